@@ -253,7 +253,7 @@ func TestReceiveWaitsForHoldersThatAreAway(t *testing.T) {
 		ct.Check(t, relay.Kill())
 	}
 	ct.Fails(t, p.start("--timeout", "5s").Wait(), 75, "can't be reached")
-	p.wantState("waiting")
+	p.wantState("receiving") // which holds off an expiry
 	waiting := p.start("--timeout", "1m")
 	restartAll(t, c.Relays())
 	ct.Check(t, waiting.Wait().Err())

@@ -182,6 +182,9 @@ func drain(ctx context.Context, node *nodedir.Node, tracker *progress.Tracker) (
 			if now.DrainLeft < last.DrainLeft {
 				tracker.Advance(0)
 			}
+			if now.Trouble != "" && now.Trouble != last.Trouble {
+				tracker.Warn(now.Trouble)
+			}
 			if last = now; now.Resting != "" {
 				tracker.Wait("the relay is resting: " + now.Resting)
 			} else if now.DrainLeft > 0 {

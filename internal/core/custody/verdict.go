@@ -71,3 +71,9 @@ func (e Evidence) withUnsure(counts []placement.Count) []placement.Count {
 	}
 	return counts
 }
+
+// What [placement.Lost] and [Unknown] mean, in every view, as words that can follow a colon.
+const (
+	LostText    = "parts of it can be neither read nor rebuilt; unless their holders return, it must be sent again"
+	UnknownText = "no relay that answers has a part of it, or only one does; others that may hold it gave this machine no answer in time, or have damaged copies"
+)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
@@ -175,4 +176,18 @@ func (p *Placer) Share() int {
 		}
 	}
 	return min(share, p.normal().most)
+}
+
+// CheckReached reports whether an upload reaches so many volunteers that none need have more than its share. If not,
+// the error is of class [fault.Later]. Where no share binds, it leaves that to [Placer.Pick].
+func (p *Placer) CheckReached(isDown func(identity.ID) bool) error {
+	most := p.normal().most
+	need := (p.cfg.Geometry.Width()*p.cfg.Copies + most - 1) / most
+	reached := countVolunteers(p.roster, need, func(r *roster.Relay) bool { return r.Counts() && !isDown(r.ID) })
+	if all := len(p.roster.Volunteers().Keys); reached < min(need, all) && need > p.cfg.Copies {
+		return fault.WithHint(
+			fault.Later.Errorf("this machine reaches only %d of the %d volunteers, and needs %d, so that none holds too much of the package", reached, all, need),
+			"a firewall may be in the way; `baton doctor` checks this machine's connection")
+	}
+	return nil
 }

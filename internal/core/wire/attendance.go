@@ -1,5 +1,45 @@
 package wire
 
-// Attendance returns the time, in Unix milliseconds, since which every relay that
-// has left a record node's view has come back. It is for members only.
-var Attendance = Call[None, int64]{"/v2/roster/attendance", 64, 64}
+import (
+	"baton/internal/core/codec"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+)
+
+// MaxAbsences is how many relays an answer to [Attendance] names.
+const MaxAbsences = 16
+
+// Attendance returns the relays that last left a record node's view, and may come back. It is for members only.
+var Attendance = Call[None, Absences]{"/v2/roster/attendance", 64, MaxAbsences * 1024}
+
+// Absences are the relays that are away. All times are Unix milliseconds.
+type Absences struct {
+	Since  int64               // one that left before may be missing from the list
+	Latest codec.List[Absence] // the earliest first
+}
+
+// An Absence is a relay that has left a view.
+type Absence struct {
+	Relay  identity.ID    `cbor:"1,keyasint"`
+	At     int64          `cbor:"2,keyasint"`
+	Serial network.Serial `cbor:"3,keyasint,omitzero"`
+	Addr   string         `cbor:"4,keyasint,omitempty"`
+}
+
+// UnmarshalCBOR also decodes the pair that record nodes have saved with earlier views.
+func (a *Absence) UnmarshalCBOR(data []byte) error {
+	type plain Absence
+	type pair struct {
+		_     struct{} `cbor:",toarray"`
+		Relay identity.ID
+		At    int64
+	}
+	return codec.DecodeEither(data, (*plain)(a), func(old pair) plain { return plain{Relay: old.Relay, At: old.At} })
+}
+
+// Cut keeps only the latest most.
+func (a *Absences) Cut(most int) {
+	if over := len(a.Latest) - most; over > 0 {
+		a.Since, a.Latest = max(a.Since, a.Latest[over-1].At), a.Latest[over:]
+	}
+}

@@ -56,6 +56,7 @@ type CheckInRequest struct {
 	Withheld int64 `cbor:",omitempty"` // see [roster.Relay]
 	Uplink   int64
 	Draining bool           `cbor:",omitempty"`
+	Drained  bool           `cbor:",omitempty"` // it has handed all its lots on, and leaves for good
 	Away     roster.HourSet `cbor:",omitempty"`
 	Backlog  Backlog
 	Time     int64 // the relay's clock, in Unix seconds; only ever warned about

@@ -82,7 +82,7 @@ func TestHoldersThatAreOnlyPausedAreNoLoss(t *testing.T) {
 	}
 	out := t.TempDir()
 	ct.Fails(t, s.receive(id, out, "--timeout", "30s"), 75, "silent or away")
-	s.wantSeen(id, "waiting", 0)
+	s.wantSeen(id, "receiving", 0)
 	for _, relay := range later {
 		ct.Check(t, relay.Resume())
 	}

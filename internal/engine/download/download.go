@@ -26,6 +26,7 @@ import (
 type Config struct {
 	Delivery delivery.ID
 	Geometry geometry.Geometry
+	Copies   int // that the sender asked for
 	Ticket   identity.Signature
 	Timers   network.Timers
 	Limit    float64 // the bytes a second to which the host holds the program, or 0

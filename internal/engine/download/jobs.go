@@ -97,9 +97,10 @@ type (
 	// Searched ends a [Search].
 	Searched struct {
 		machine.News
-		Partial  bool  // the roster or the roll call could not be had
-		Unheard  bool  // some relay is silent or away, and repair may have given it lots
-		Released error // proves that the relays have deleted the delivery
+		Partial      bool           // the roster or the roll call could not be had
+		Unheard      bool           // some relay is silent or away, and repair may have given it lots
+		Silent, Away []network.Peer // such relays, on the roster and off it, as far as they are known
+		Released     error          // proves that the relays have deleted the delivery
 	}
 
 	// Audit makes a relay read a piece of its own that arrived damaged. It has no event.

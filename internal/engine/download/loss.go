@@ -5,8 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/printable"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
@@ -36,7 +40,7 @@ func (m *Machine) outlook(l *lot, row int) outlook {
 	switch {
 	case l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row):
 		return hopeful
-	case m.search.unheard && l.mayHaveMoved(row):
+	case m.mayHaveMoved(l, row):
 		return hopeful
 	case len(open) == 0:
 		return hopeless
@@ -46,12 +50,15 @@ func (m *Machine) outlook(l *lot, row int) outlook {
 	return hopeful
 }
 
-// mayHaveMoved reports whether a piece has no known holder, or one that is simply without it.
-func (l *lot) mayHaveMoved(row int) bool {
-	return len(l.holders) == 0 || slices.ContainsFunc(l.holders, func(h *holding) bool { return h.gone && !h.wrong.Has(row) })
+// mayHaveMoved reports whether a relay that was not heard may have a piece. Repair gives it to
+// none while enough holders keep a copy, be it bad. Those that simply lack it decide nothing,
+// since a rerun may not be told of them.
+func (m *Machine) mayHaveMoved(l *lot, row int) bool {
+	bad := slices.DeleteFunc(slices.Clone(l.holders), func(h *holding) bool { return !h.wrong.Has(row) })
+	return m.search.unheard && len(bad) < m.config.Copies
 }
 
-// judge ends the download if whole searches agree on a loss, and else says what it waits for.
+// judge ends the download if whole searches agree on a loss or the overtime has passed, and else says what it waits for.
 func (m *Machine) judge(whole bool) {
 	var waiting string
 	var loss error
@@ -82,9 +89,16 @@ func (m *Machine) judge(whole bool) {
 	case whole:
 		s.lost = 0
 	}
-	if s.lost >= lossRounds && loss != nil && !m.retrying() {
+	if whole && s.waitedSince.IsZero() {
+		s.waitedSince = m.now
+	}
+	switch patience := m.config.Timers.Abandon; {
+	case s.lost >= lossRounds && loss != nil && !m.retrying():
 		m.finish(loss)
-	} else {
+	case whole && m.now.Sub(s.waitedSince) >= patience:
+		m.finish(fault.WithHint(fault.Later.Errorf("gave up after %s: %s", patience.Round(time.Second), waiting),
+			"what has arrived is kept: run the same command to go on from here, or ask the sender to send it again"))
+	default:
 		m.out.Add(Report{Waiting: waiting})
 	}
 }
@@ -129,8 +143,8 @@ func (m *Machine) loss(l *lot, row int) error {
 // whyWait names a blocked piece and, if only its row can still give it, one that is out of reach there.
 func (m *Machine) whyWait(l *lot, row int) string {
 	why := fmt.Sprintf("no holder gives %s right now: %s", m.name(l, row), l.account(row))
-	if m.search.unheard && l.mayHaveMoved(row) {
-		why += "; a relay that is silent or away may have it"
+	if m.mayHaveMoved(l, row) {
+		why += "; a relay that is silent or away may have it" + m.search.awaited()
 	}
 	away := slices.IndexFunc(l.stripe.lots, func(other *lot) bool {
 		return m.supplyOf(other, row, nil) == unusable && m.outlook(other, row) != hopeless
@@ -139,7 +153,40 @@ func (m *Machine) whyWait(l *lot, row int) string {
 		other := l.stripe.lots[away]
 		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", m.name(other, row), other.account(row))
 	}
-	return why
+	return m.verdict(l, row) + why
+}
+
+// verdict returns the words of `status` for a row that the relays which answer can't give, or none.
+func (m *Machine) verdict(l *lot, row int) string {
+	given := func(l *lot) bool {
+		return l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row) || m.works(l, row)
+	}
+	switch s := &m.search; {
+	case !s.unheard || given(l) || len(slices.DeleteFunc(slices.Clone(l.stripe.lots), given)) <= m.g.Parity:
+		return ""
+	case len(s.silent) > 0:
+		return fmt.Sprintf("the delivery's custody is %s: %s; ", custody.Unknown, custody.UnknownText)
+	}
+	return fmt.Sprintf("the delivery is %s: %s; ", placement.Lost, custody.LostText)
+}
+
+// awaited names some of the relays that were not heard.
+func (s *search) awaited() string {
+	const mostShown = 3
+	var names []string
+	for _, peer := range slices.Concat(s.silent, s.away) {
+		if len(names) < mostShown {
+			names = append(names, address(peer))
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return ", such as " + strings.Join(names, " or ")
+}
+
+func address(peer network.Peer) string {
+	return strings.TrimSuffix(peer.ID.Short()+" at "+printable.Text(peer.Addr), " at ")
 }
 
 func (m *Machine) name(l *lot, row int) string {
@@ -156,7 +203,7 @@ func (l *lot) account(row int) string {
 	}
 	var lines []string
 	for _, h := range l.holders {
-		lines = append(lines, fmt.Sprintf("%s at %s (%s)", h.peer.ID.Short(), printable.Text(h.peer.Addr), h.outcome(row)))
+		lines = append(lines, fmt.Sprintf("%s (%s)", address(h.peer), h.outcome(row)))
 	}
 	return "tried " + strings.Join(lines, "; ")
 }

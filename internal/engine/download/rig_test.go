@@ -44,6 +44,7 @@ type rig struct {
 	*world.World
 	t       testing.TB
 	g       geometry.Geometry
+	scale   int // of the timers
 	user    *world.Node
 	relays  []*relay
 	holders [][]*relay // by lot
@@ -144,7 +145,7 @@ func (r *rig) fetch(limit time.Duration, only ...int) ending {
 
 func (r *rig) newMachine(whole bool) *download.Machine {
 	return download.New(download.Config{
-		Geometry: r.g, Timers: network.DefaultTimers(1), Limit: r.user.Link().Limit, Listed: !whole, Whole: whole,
+		Geometry: r.g, Copies: 3, Timers: network.DefaultTimers(max(r.scale, 1)), Limit: r.user.Link().Limit, Listed: !whole, Whole: whole,
 		IsRoot: func(lot int, hashes []digest.Hash) bool { return slices.Equal(hashes, hashesOf(r.g, lot)) },
 	})
 }

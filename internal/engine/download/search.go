@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/network"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/tuning"
 )
@@ -22,10 +23,12 @@ type search struct {
 	notBefore    time.Time
 	forgivenAt   time.Time
 
-	unheard bool // as the last search of everyone said
-	blocked bool // some piece can be neither fetched nor rebuilt
-	inVain  int  // searches that have ended since
-	lost    int  // and those of everyone that showed a loss
+	unheard      bool // as the last search of everyone said
+	silent, away []network.Peer
+	waitedSince  time.Time // of the first whole search since a piece has been blocked
+	blocked      bool      // some piece can be neither fetched nor rebuilt
+	inVain       int       // searches that have ended since
+	lost         int       // and those of everyone that showed a loss
 }
 
 // starting reports whether more of the handoff's signers may yet be named.
@@ -70,7 +73,7 @@ func (m *Machine) searched(e Searched) {
 		return
 	}
 	if s.reach == Everyone {
-		s.unheard = e.Unheard
+		s.unheard, s.silent, s.away = e.Unheard, e.Silent, e.Away
 	}
 	s.keepersAt = m.now
 	s.notBefore = m.now.Add(min(tuning.SearchPause<<min(s.inVain, 8), tuning.LongWait))
@@ -126,7 +129,7 @@ func (m *Machine) unblock() {
 		l.blocked = delivery.RowSet{}
 	}
 	s := &m.search
-	s.blocked, s.inVain, s.lost, m.stirred = false, 0, 0, true
+	s.blocked, s.waitedSince, s.inVain, s.lost, m.stirred = false, time.Time{}, 0, 0, true
 	if soon := m.now.Add(tuning.SearchPause); soon.Before(s.notBefore) {
 		s.notBefore = soon
 	}

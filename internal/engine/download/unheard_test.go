@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/fault"
 	"baton/internal/core/wire"
 	"baton/internal/lab/seeded/world"
@@ -31,4 +32,19 @@ func TestCopiesThatAreAllSeenToBeBadAreALossThoughARelayIsUnheard(t *testing.T) 
 	if end := r.fetch(time.Minute); !fault.Integrity.Has(end.err) {
 		t.Fatalf("got %v", end.err)
 	}
+}
+
+func TestAWaitForAnUnheardRelayEndsWithTheOvertime(t *testing.T) {
+	r := small(t, 3)
+	r.unheard = true
+	for _, m := range r.relays {
+		m.refusal = wire.Unknown
+	}
+	r.scale = 72
+	end := r.fetch(2 * time.Hour)
+	if !fault.Later.Has(end.err) {
+		t.Fatalf("got %v", end.err)
+	}
+	mustSay(t, end.err.Error(), "gave up after 1h")
+	mustSay(t, r.waiting, custody.LostText)
 }

@@ -307,6 +307,8 @@ func (m *Machine) addHolder(l *lot) bool {
 // waiting returns what keeps the upload from going on, or nil.
 func (m *Machine) waiting() error {
 	switch {
+	case m.cutOff != nil:
+		return m.cutOff
 	case m.shortage != nil && m.trouble != nil:
 		return fmt.Errorf("%w; the last relay to fall out: %w", m.shortage, m.trouble)
 	case m.shortage != nil:
@@ -359,11 +361,25 @@ func (m *Machine) reconsider(r *relay) {
 	}
 }
 
+// reviewReach stops the putting of pieces while the relays within reach could never take them all.
+func (m *Machine) reviewReach() {
+	was := m.cutOff != nil
+	if m.cutOff = nil; m.shortage != nil {
+		m.cutOff = m.placer.CheckReached(func(id identity.ID) bool { return m.byID[id] != nil && !m.byID[id].downAt.IsZero() })
+	}
+	if was != (m.cutOff != nil) {
+		for _, l := range m.active {
+			m.touch(l)
+		}
+	}
+}
+
 // reviewRelays ends rests, and renews the roster.
 func (m *Machine) reviewRelays() {
 	if m.shortage, m.starved = m.starved, nil; m.shortage == nil && m.roster != nil {
 		m.shortage = placement.CheckPorts(m.config.Copies, m.roster)
 	}
+	m.reviewReach()
 	clear(m.unplaced)
 	rest := tuning.Rest
 	if m.shortage != nil || m.uncredited {

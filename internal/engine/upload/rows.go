@@ -23,6 +23,7 @@ type encoding struct {
 	job           Encode
 	sourceChecked bool
 	rootedStripes int
+	cutOff        error // see [Machine.reviewReach]
 }
 
 func (m *Machine) unencodedBytes() int64 {
@@ -255,6 +256,9 @@ func (h *holding) doubt() doubt {
 }
 
 func (m *Machine) offer(h *holding, rows delivery.RowSet) {
+	if m.cutOff != nil {
+		rows = delivery.RowSet{}
+	}
 	switch rows {
 	case h.offered:
 	case delivery.RowSet{}:

@@ -64,7 +64,7 @@ func (r *recipient) run() {
 	}
 	begin := func() {
 		r.begin(download.New(download.Config{
-			Delivery: d.ID, Geometry: d.Geometry, Ticket: ticketOf(r.ID), Timers: r.net.Config.Timers, IsRoot: d.areHashes,
+			Delivery: d.ID, Geometry: d.Geometry, Copies: d.Copies, Ticket: ticketOf(r.ID), Timers: r.net.Config.Timers, IsRoot: d.areHashes,
 			Listed: r.listed, Whole: true, Limit: r.Link().Limit,
 		}), r.do)
 	}

@@ -1,35 +1,56 @@
 package follow
 
 import (
+	"cmp"
 	"context"
-	"time"
+	"slices"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
+	"baton/internal/system/wait"
 )
 
-// NoneAwaySince reports whether every relay that has left the roster since a time of the record
-// nodes' is back on it. That takes the word of an honest node, so it is false if too few answer.
-func NoneAwaySince(ctx context.Context, net *network.Network, client *transport.Client, since time.Time) bool {
+// AskAbsences returns the relays that are away, as far as that is the word of an honest record node.
+// It takes a quorum, since a node on an old disk knows of none until it has asked the others.
+func AskAbsences(ctx context.Context, net *network.Network, client *transport.Client) (all wire.Absences, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	net = net.Newest()
-	answers := make(chan bool, len(net.Records))
-	for _, node := range net.Records {
-		go func() {
-			millis, err := transport.Do(ctx, client, node, wire.Attendance, wire.None{})
-			answers <- err == nil && millis <= since.UnixMilli()
-		}()
-	}
-	agreed := 0
-	for range net.Records {
-		if <-answers {
-			agreed++
-		}
-		if agreed > net.Faulty {
-			return true
+	var lists []wire.Absences
+	for list, err := range wait.Each(net.Records, func(node network.Peer) (wire.Absences, error) {
+		return transport.Do(ctx, client, node, wire.Attendance, wire.None{})
+	}) {
+		if err == nil && len(list.Latest) <= wire.MaxAbsences {
+			lists = append(lists, list)
 		}
 	}
-	return false
+	if len(lists) < net.Quorum() {
+		return all, false
+	}
+	return agreed(lists, net.Faulty), true
+}
+
+// agreed lists the relays that more than faulty nodes name. A node's list is then whole only since the last other one.
+func agreed(lists []wire.Absences, faulty int) (all wire.Absences) {
+	horizons := make([]int64, len(lists))
+	for i, list := range lists {
+		horizons[i] = list.Since
+		for _, left := range list.Latest {
+			same := func(other wire.Absence) bool { other.At = left.At; return other == left }
+			witnesses := slices.DeleteFunc(slices.Clone(lists), func(other wire.Absences) bool { return !slices.ContainsFunc(other.Latest, same) })
+			switch at := slices.IndexFunc(all.Latest, same); {
+			case len(witnesses) <= faulty:
+				horizons[i] = max(horizons[i], left.At)
+			case at < 0:
+				all.Latest = append(all.Latest, left)
+			default:
+				all.Latest[at].At = max(all.Latest[at].At, left.At)
+			}
+		}
+	}
+	slices.Sort(horizons)
+	slices.SortFunc(all.Latest, func(a, b wire.Absence) int { return cmp.Compare(a.At, b.At) })
+	all.Since = horizons[faulty]
+	return all
 }

@@ -25,6 +25,14 @@ var errNotYet = errors.New("it has not checked in yet")
 // enough to matter. It does not block.
 func (f *Follower) CheckInNow() { f.report.Raise() }
 
+// SayDrained tells the record nodes at once that the relay has handed all its lots on, and leaves for good.
+func (f *Follower) SayDrained() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.drained = true
+	f.checkInEverywhere()
+}
+
 // reportLoop starts the check-ins: the first, and one for each real change.
 func (f *Follower) reportLoop(ctx context.Context) {
 	for first := true; ctx.Err() == nil; first = false {
@@ -124,7 +132,7 @@ func (f *Follower) checkInRequest() wire.CheckInRequest {
 	return wire.CheckInRequest{
 		Member: settings.Member, Addr: f.ownAddr(), Way: f.way, Boot: f.config.Boot,
 		Capacity: settings.Capacity - f.told.Withheld, Free: f.told.Free, Withheld: f.told.Withheld,
-		Uplink: settings.DeclaredUplink(), Draining: f.told.Draining, Away: f.config.Away,
+		Uplink: settings.DeclaredUplink(), Draining: f.told.Draining, Drained: f.drained, Away: f.config.Away,
 		Backlog: f.told.Backlog, Time: time.Now().Unix(),
 	}
 }

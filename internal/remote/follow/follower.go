@@ -72,7 +72,8 @@ type Follower struct {
 	changed   chan struct{}
 	refreshed chan struct{} // closed at the end of the next refresh to begin
 	left      map[identity.ID]time.Time
-	told      Report                   // what check-ins carry
+	told      Report // what check-ins carry
+	drained   bool
 	lastFree  int64                    // as last read
 	located   [network.Families]string // the relay's own addresses, as last found
 	joinErr   error

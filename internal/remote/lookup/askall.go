@@ -3,11 +3,13 @@ package lookup
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/holder"
@@ -25,12 +27,11 @@ func (f Finder) AskAll(ctx context.Context, r *roster.Roster) (Holders, error) {
 	return holders, err
 }
 
-// Canvass is [Finder.AskAll] that also reports whether every relay said what it holds.
-func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, allAnswered bool, _ error) {
-	var answers atomic.Int64
+// Canvass is [Finder.AskAll] that also returns the relays that did not say what they hold. One that forges its answer has had its say.
+func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, silent []network.Peer, _ error) {
 	auditor, nonce := holder.Auditor(f), holder.NewNonce()
 	var mu sync.Mutex
-	found := claims{}
+	found, heard := claims{}, map[identity.ID]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(askAllCalls)
 	for _, relay := range r.Relays() {
@@ -44,23 +45,25 @@ func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, allAn
 			if _, released := ReleaseIn(err, f.Network, f.Delivery.ID); released {
 				return err
 			}
-			if err == nil || wire.Unknown.Has(err) {
-				answers.Add(1)
-			}
+			mu.Lock()
+			defer mu.Unlock()
+			heard[relay.ID] = err == nil || wire.Unknown.Has(err) || fault.Integrity.Has(err)
 			if err == nil && answer.Sources().Len() > 0 {
-				mu.Lock()
-				defer mu.Unlock()
 				found.add(Holder{Peer: relay.Peer(), Record: answer.Record, Signed: answer.Signed, Current: true, Placement: answer.Placement, Sources: answer.Sources()})
 			}
 			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return Holders{}, false, err
+		return Holders{}, nil, err
 	}
-	allAnswered = int(answers.Load()) == len(r.Relays())
+	for _, relay := range r.Relays() {
+		if !heard[relay.ID] {
+			silent = append(silent, relay.Peer())
+		}
+	}
 	if len(found) == 0 {
-		return Holders{}, allAnswered, passing("no relay that answers holds any of the delivery", nil)
+		return Holders{}, silent, passing("no relay that answers holds any of the delivery", nil)
 	}
-	return found.holders(), allAnswered, nil
+	return found.holders(), silent, nil
 }

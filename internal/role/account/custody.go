@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
@@ -37,8 +38,8 @@ func Explain(v placement.Verdict) string {
 		placement.Safe:       "it has every copy that the sender asked for",
 		placement.Short:      "it can be received, and the relays make the missing copies where there is room",
 		placement.Endangered: "it can be received now, but parts of it are down to one copy or to parity",
-		placement.Lost:       "parts of it can be neither read nor rebuilt; unless their holders return, it must be sent again",
-		Unknown:              "no relay that answers has a part of it, or only one does; others that may hold it gave this machine no answer in time, or have damaged copies",
+		placement.Lost:       custody.LostText,
+		Unknown:              custody.UnknownText,
 		Uploading:            "the sender has not handed it off yet",
 		Released:             "the delivery has ended, and the relays delete it",
 	}[v]

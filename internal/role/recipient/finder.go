@@ -2,6 +2,7 @@ package recipient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,17 +12,22 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
+	"baton/internal/engine/tuning"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/lookup"
 )
 
 // keeperTimeout is short because the roll call and the roster stand in for keepers.
 const keeperTimeout = 5 * time.Second
+
+// dateSlack is how long before the handoff's date a holder may have left: its receipt is older than that date.
+const dateSlack = tuning.ReceiptLife
 
 var errReleased = fault.NotFound.Errorf("the delivery has ended, and the relays have deleted it")
 
@@ -124,12 +130,16 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if reach != download.Signers {
 		ask(&keepersErr, func() (lookup.Holders, error) { return f.askKeepers(ctx, relays, keeperTimeout) })
 	}
-	var released, allAnswered, noneAway bool
+	var released, allKnown bool
+	var silent, away []network.Peer
 	if reach == download.Everyone {
-		asking.Go(func() { released = f.releasedOnRecord(ctx) })
-		asking.Go(func() { noneAway = follow.NoneAwaySince(ctx, h.Network, f.session.Client, f.session.record.HandedOff) })
+		asking.Go(func() {
+			rec := f.latestRecord(ctx)
+			released = len(rec.Release) > 0
+			away, allKnown = f.awaySince(ctx, rec.HandedOff)
+		})
 		ask(&allErr, func() (holders lookup.Holders, err error) {
-			holders, allAnswered, err = f.lookup.Canvass(ctx, relays)
+			holders, silent, err = f.lookup.Canvass(ctx, relays)
 			return holders, err
 		})
 	}
@@ -140,15 +150,29 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if released || wire.Released.Has(keepersErr) || wire.Released.Has(allErr) {
 		return download.Searched{Released: errReleased}
 	}
-	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: !allAnswered || !noneAway}
+	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: len(silent)+len(away) > 0 || !allKnown, Silent: silent, Away: away}
 }
 
-// releasedOnRecord asks the record nodes, since relays forget a release when they restart.
-func (f *finder) releasedOnRecord(ctx context.Context) bool {
+// latestRecord asks the record nodes, since relays forget a release when they restart, and
+// one node's first word may lack the handoff's date. If they are silent it returns the session's.
+func (f *finder) latestRecord(ctx context.Context) *record.Record {
 	ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
 	defer cancel()
-	rec, err := f.session.Records.Read(ctx, f.session.Delivery)
-	return err == nil && len(rec.Release) > 0
+	if rec, err := f.session.Records.Read(ctx, f.session.Delivery); err == nil {
+		return rec
+	}
+	return f.session.record
+}
+
+// awaySince returns relays that have left the roster since a time and may return, the latest first, and whether those are all.
+func (f *finder) awaySince(ctx context.Context, since time.Time) (away []network.Peer, all bool) {
+	absences, ok := follow.AskAbsences(ctx, f.session.Home.Network, f.session.Client)
+	for _, left := range slices.Backward(absences.Latest) {
+		if left.At >= since.Add(-dateSlack).UnixMilli() {
+			away = append(away, network.Peer{ID: left.Relay, Addr: left.Addr})
+		}
+	}
+	return away, ok && absences.Since <= since.UnixMilli()
 }
 
 func hinted(hints []wire.Hint, relays *roster.Roster) (event download.Found) {

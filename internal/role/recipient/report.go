@@ -31,19 +31,24 @@ func (r *reception) motion() motion { return motion{r.stirs.Load(), r.Progress.S
 // report signs progress until ctx ends: as soon as the work advances, at each step, and again while a long step
 // advances, in whatever phase. That holds off the release, and shows that the receive has not stalled. A step is noted
 // in the ledger before it leaves, so no run signs it again for being new, even if it reached too few nodes to be read.
+// A wait for a holder, who may only be resting, holds off the release too. It keeps the date of the last advance, and so shows as a stall.
 func (r *reception) report(ctx context.Context) {
 	if r.confirmed(ctx) != nil {
 		return
 	}
 	var signedAt time.Time
 	var signedBytes int64
-	var signedFor motion
+	var signedFor, seen motion
+	movedAt := time.Now()
 	began, renewal := time.Now(), record.Patience(r.Home.Network)/3
 	pause := func() time.Duration { return max(min(time.Since(began)/100, renewal/10), reportEvery) }
 	for last := r.me.Step; wait.Sleep(ctx, pause()) == nil; {
 		now, t, bytes := r.motion(), r.tally.Load(), int64(0)
+		if now != seen {
+			seen, movedAt = now, time.Now()
+		}
 		// A run that is refused at once signs no progress.
-		due := now != signedFor && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)
+		due := (now != signedFor || r.waiting.Load()) && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)
 		if t != nil {
 			last, bytes = max(last, t.ledger.step()), t.meter.verifiedBytes()
 			step := r.stepOf(min(bytes, t.chosenBytes))
@@ -58,7 +63,7 @@ func (r *reception) report(ctx context.Context) {
 		if t != nil {
 			verified = t.meter.lots()
 		}
-		if signedAt, signedBytes, signedFor = time.Now(), bytes, now; r.signProgress(ctx, last, verified) != nil {
+		if signedAt, signedBytes, signedFor = time.Now(), bytes, now; r.signProgress(ctx, last, verified, time.Since(movedAt)) != nil {
 			signedAt = signedAt.Add(-renewal * 9 / 10) // it is tried again soon
 		}
 	}

@@ -44,17 +44,18 @@ func (s *session) stepOf(bytes int64) int {
 }
 
 // signProgress gives the last step for one who is complete, since no other holds off the release then.
-func (s *session) signProgress(ctx context.Context, step int, verified delivery.LotSet) error {
+func (s *session) signProgress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
 	if s.me.State == record.Complete {
 		step = statement.ProgressSteps
 	}
-	return s.signStep(ctx, step, verified)
+	return s.signStep(ctx, step, verified, ago)
 }
 
-func (s *session) signStep(ctx context.Context, step int, verified delivery.LotSet) error {
+// signStep dates the step by when the work last advanced, which was so long ago.
+func (s *session) signStep(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
 	s.me.Again = step == statement.ProgressSteps
 	body := statement.Progress{
-		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli(), Step: step,
+		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
 		Verified: merkle.Subset(s.Delivery, verified, func(lot int) digest.Hash { return s.lotRoots[lot] }),
 	}
 	return s.Records.Write(ctx, s.Delivery, sign(s, body))
@@ -75,7 +76,7 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 	if step := r.stepOf(bytes); step > r.me.Step || r.me.State == record.Failed {
 		ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
 		defer cancel()
-		if err := r.signProgress(ctx, step, delivery.LotSet{}); err != nil {
+		if err := r.signProgress(ctx, step, delivery.LotSet{}, 0); err != nil {
 			r.Progress.Warn("how much you have received is not on record: " + err.Error())
 		}
 	}
@@ -108,7 +109,7 @@ func (s *session) endAgain(ctx context.Context) {
 	if s.me.Again {
 		ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
 		defer cancel()
-		_ = s.signStep(ctx, statement.ProgressSteps-1, delivery.LotSet{})
+		_ = s.signStep(ctx, statement.ProgressSteps-1, delivery.LotSet{}, 0)
 	}
 }
 

@@ -56,6 +56,7 @@ type transfer struct {
 	answers sync.Map // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
 	storing atomic.Int32 // pieces that the errand has in hand
+	waiting atomic.Bool  // for a holder
 }
 
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
@@ -80,7 +81,7 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 	}
 	m := download.New(download.Config{
 		MaxConns: 2 * transport.MaxFlows(),
-		Delivery: t.Delivery, Geometry: t.geometry, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
+		Delivery: t.Delivery, Geometry: t.geometry, Copies: t.record.Admitted.Copies, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
 		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole,
 	})
 	t.errand = e
@@ -138,7 +139,7 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 	case download.Audit:
 		t.spawn(func(ctx context.Context) { t.audit(ctx, j) })
 	case download.Report:
-		if j.Waiting != "" {
+		if t.waiting.Store(j.Waiting != ""); j.Waiting != "" {
 			t.Progress.Wait(j.Waiting)
 		} else if t.storing.Load() == 0 { // or else progress is the disk's to make
 			t.Progress.Advance(0)

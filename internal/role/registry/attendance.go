@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,47 +9,72 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/remote/follow"
+	"baton/internal/system/wait"
 )
 
 // maxDepartures bounds the departures that are remembered.
 const maxDepartures = 1024
 
-// departures are the relays that have left the view. Repair may have given lots to any of them,
-// so while one is away a recipient who finds no holder can't know that the lots are lost.
-// They are saved with the view, in which one that left during a stop is still listed, and then leaves.
-type departures struct {
-	Since  int64 // before which any may be forgotten; all times are Unix milliseconds
-	Latest []departure
-}
+// departures are the relays that have left the view. Repair may have given lots to any of them. So while one is away, a recipient
+// who finds no holder can't know that the lots are lost. The departures are saved with the view, in
+// which a relay that left during a stop is still listed, and then leaves.
+type departures = wire.Absences
 
-type departure struct {
-	_     struct{} `cbor:",toarray"`
-	Relay identity.ID
-	At    int64
-}
-
-// add leaves out a relay that was handing its lots on, since none of its copies counted.
-func (d *departures) add(relay roster.Relay) {
-	if relay.Draining {
-		return
-	}
-	d.Latest = append(d.Latest, departure{Relay: relay.ID, At: time.Now().UnixMilli()})
-	if len(d.Latest) > maxDepartures {
-		d.Since, d.Latest = d.Latest[0].At, d.Latest[1:]
+// noteDeparture forgets a relay that has drained for good. One that rests, or stops while it drains, keeps its lots.
+func (s *Service) noteDeparture(relay roster.Relay, drained bool) {
+	d := &s.departures
+	d.Latest = slices.DeleteFunc(slices.Clone(d.Latest), func(left wire.Absence) bool { return left.Relay == relay.ID }) // the old list may be being saved
+	if !drained {
+		d.Latest = append(d.Latest, wire.Absence{Relay: relay.ID, At: time.Now().UnixMilli(), Serial: relay.Serial, Addr: relay.Addr})
+		d.Cut(maxDepartures)
 	}
 }
 
 // attendance serves [wire.Attendance].
-func (s *Service) attendance(_ context.Context, from identity.ID, _ wire.None) (int64, error) {
+func (s *Service) attendance(_ context.Context, from identity.ID, _ wire.None) (wire.Absences, error) {
 	if err := s.config.Members.Insider(from); err != nil {
-		return 0, err
+		return wire.Absences{}, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, left := range slices.Backward(s.departures.Latest) {
-		if s.members[left.Relay] == nil {
-			return left.At, nil
+	away := s.departures
+	away.Latest = slices.DeleteFunc(slices.Clone(away.Latest), func(left wire.Absence) bool {
+		return s.members[left.Relay] != nil || s.config.Members.Withdrawn(left.Serial)
+	})
+	away.Cut(wire.MaxAbsences)
+	return away, nil
+}
+
+// learnDepartures takes from the other nodes what a new, empty or old disk lacks. It asks a second
+// time for the relays that died during the start, which the others had yet to drop.
+func (s *Service) learnDepartures(ctx context.Context) {
+	for learnt := 0; learnt < 2; {
+		heard, ok := follow.AskAbsences(ctx, s.config.Node.Network, s.config.Client)
+		s.mu.Lock()
+		pause := max(sweepEvery, s.pace().CheckIn)
+		if ok {
+			s.mergeDepartures(heard)
+			learnt, pause = learnt+1, s.pace().Down
+		}
+		s.mu.Unlock()
+		if wait.Sleep(ctx, pause) != nil {
+			return
 		}
 	}
-	return s.departures.Since, nil
+}
+
+func (s *Service) mergeDepartures(heard wire.Absences) {
+	d := &s.departures
+	d.Latest = slices.Clone(d.Latest)
+	for _, left := range heard.Latest {
+		if at := slices.IndexFunc(d.Latest, func(own wire.Absence) bool { return own.Relay == left.Relay }); at < 0 {
+			d.Latest = append(d.Latest, left)
+		} else if d.Latest[at].At < left.At {
+			d.Latest[at] = left
+		}
+	}
+	slices.SortStableFunc(d.Latest, func(a, b wire.Absence) int { return cmp.Compare(a.At, b.At) })
+	d.Since = min(d.Since, heard.Since)
+	d.Cut(maxDepartures)
 }

@@ -90,6 +90,7 @@ type member struct {
 	proven  time.Time     // its last good dial-back; zero if it is only known from the disk
 	failing bool          // its last dial-back failed, so its polls are no sign of life
 	silence time.Duration // counted only while this node runs
+	drained bool          // see [wire.CheckInRequest]
 	backlog wire.Backlog
 	offset  time.Duration // of this node's clock from the relay's
 }
@@ -144,7 +145,7 @@ func sourceOf(ctx context.Context) netip.Addr { return ctx.Value(sourceKey{}).(n
 // Run drops silent relays, wakes followers and saves the view, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var group errgroup.Group
-	for _, loop := range []func(context.Context){s.sweepLoop, s.pushLoop, s.saveLoop, s.churnLoop} {
+	for _, loop := range []func(context.Context){s.sweepLoop, s.pushLoop, s.saveLoop, s.churnLoop, s.learnDepartures} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
@@ -200,8 +201,8 @@ func (s *Service) setBacklog(m *member, backlog wire.Backlog) {
 
 func (s *Service) drop(id identity.ID, why string) {
 	s.setBacklog(s.members[id], wire.Backlog{})
+	s.noteDeparture(s.ledger.View()[id], s.members[id].drained)
 	delete(s.members, id)
-	s.departures.add(s.ledger.View()[id])
 	s.ledger.Drop(id)
 	s.changed.Raise()
 	s.metrics.dropped.Inc()

@@ -43,12 +43,17 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	r.announcer.Probed(a.ID, from)
 	// Filling is read first, so that a lot which is signed meanwhile is in one of the two.
 	reply.Filling = indexes(shelf.Filling())
-	if reply.Proofs, err = r.prove(ctx, r.reader(a, from, isRelay), shelf, a, request.Spots); err != nil {
-		return reply, err
-	}
-	record, err := shelf.Record()
-	if err != nil {
-		return reply, err
+	var record custody.Record
+	for range 2 { // a lot that is healed between its proof and the record would fail the audit
+		if reply.Proofs, err = r.prove(ctx, r.reader(a, from, isRelay), shelf, a, request.Spots); err != nil {
+			return reply, err
+		}
+		if record, err = shelf.Record(); err != nil {
+			return reply, err
+		}
+		if provesAll(record, request.Spots, reply.Proofs) {
+			break
+		}
 	}
 	reply.Remnants = shelf.Remnants()
 	reply.Remnants = reply.Remnants[:min(len(reply.Remnants), wire.MaxRemnants)]
@@ -57,6 +62,16 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	}
 	reply.Record, reply.Draining, reply.Placement = r.sign(record, request.Nonce), r.drain.active(), r.placement(a.ID)
 	return reply, nil
+}
+
+// provesAll reports whether each spot in one of record's lots has a proof.
+func provesAll(record custody.Record, spots []custody.Spot, proofs []custody.Proof) bool {
+	for i, spot := range spots {
+		if record.Lots.Has(spot.Lot) && proofs[i].Slice == nil {
+			return false
+		}
+	}
+	return true
 }
 
 var errServesNoUser = wire.Unavailable.Refuse("the relay serves this delivery only to other relays just now")

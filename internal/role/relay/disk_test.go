@@ -3,13 +3,17 @@ package relay_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/lotkit"
+	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
 )
 
@@ -120,4 +124,54 @@ func TestAUsersQuestionFindsDamageInAnyRow(t *testing.T) {
 			t.Errorf("with row %d damaged it signs for %d lots, and has the remnants %v", row, answer.Lots.Len(), answer.Remnants)
 		}
 	}
+}
+
+// A heldCensus lets a test stop a relay between an audit's proofs and its record.
+type heldCensus struct {
+	lotstore.FS
+	gate sync.RWMutex
+	held atomic.Bool
+}
+
+func (h *heldCensus) Size(name string) (int64, error) {
+	if !h.gate.TryRLock() {
+		h.held.Store(true)
+		h.gate.RLock()
+	}
+	defer h.gate.RUnlock()
+	return h.FS.Size(name)
+}
+
+func TestALotThatIsHealedDuringAnAuditPassesIt(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	r, folder := newRig(t, 60), t.TempDir()
+	disk := &heldCensus{FS: lotstore.Dir(folder, func() error { return nil })}
+	a, b, p := r.add(disk), r.add(nil), r.parcel(2, 1, 2, 4096, 1)
+	p.store(0, a, b)
+	p.store(1, a)
+	b.stop()
+	files, err := filepath.Glob(filepath.Join(folder, p.ID.String()+"-0-*"))
+	check(t, err)
+	data, err := os.ReadFile(files[0])
+	check(t, err)
+	data[len(data)-8192]++
+	check(t, os.WriteFile(files[0], data, 0o600))
+	eventually(t, "the damage is found", func() bool { _, _ = p.ask(a, 0); return a.status().Damaged == 1 })
+
+	disk.gate.Lock()
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		for healed := false; !healed; {
+			answer, err := p.ask(a, 0)
+			if healed = err != nil || answer.Lots.Has(0); err != nil || len(answer.Failed) > 0 {
+				t.Errorf("it fails the audit of %v: %v", answer.Failed, err)
+			}
+		}
+	})
+	eventually(t, "a census is held up", disk.held.Load)
+	b.start()
+	eventually(t, "it is healed", func() bool { return a.status().Damaged == 0 })
+	disk.gate.Unlock()
+	asking.Wait()
 }

@@ -138,7 +138,9 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		}
 		r.drain.left.Store(int64(left))
 		if left == 0 {
-			r.drain.finished.Store(true)
+			if r.drain.finished.Store(true); r.drain.ordered.Load() { // one that only rests keeps its lots, and comes back
+				r.follower.SayDrained()
+			}
 			_ = wait.Sleep(ctx, drainLinger)
 			return ErrDrained
 		}
