@@ -3,10 +3,10 @@ package page
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -27,29 +27,20 @@ func TestEditKeepsTheUploadAndChangesItsRecipients(t *testing.T) {
 	ct.Must(u.network.User("carol").Receive(t.Context(), begun, t.TempDir()))(t)
 }
 
-// Two holders die while the certificate waits for the record nodes.
+// The certificate is on record, though this home was never told so, and two of the three holders are dead.
 func TestResumeMakesTheCopiesOfASendThatWasNeverSafe(t *testing.T) {
 	u := newUpload(t)
-	relays, records := u.network.Relays(), u.network.Records()[:2]
-	each := func(nodes []*cluster.Node, do func(*cluster.Node) error) {
-		for _, node := range nodes {
-			ct.Check(t, do(node))
+	begun := u.stopMidway()
+	u.resumeBlind(func() {
+		twin := &cluster.User{Binary: u.alice.Binary, Home: filepath.Join(t.TempDir(), "home")}
+		ct.Check(t, os.CopyFS(twin.Home, os.DirFS(u.alice.Home)))
+		ct.Check(t, ct.Want("the twin's delivery", ct.Must(twin.Send(t.Context(), u.source, "bob"))(t).Delivery, begun))
+		for _, relay := range u.network.Relays()[1:] {
+			ct.Check(t, relay.Kill())
 		}
-	}
-	u.begin("4MB")
-	ct.Eventually(t, time.Minute, func() error {
-		sent := ct.Must(u.alice.Sent(t.Context()))(t)
-		return ct.Want("bob is named", len(sent) > 0 && sent[0].Of(u.bob) != "", true)
+		// The list closes rows that need no more.
+		eval[bool](u.tab, `import("/api.js").then(({ get, post }) => post("transfers/1/limit").then(() => get("deliveries"))).then(Boolean)`)
 	})
-	each(records, (*cluster.Node).Pause)
-	u.see("Collecting the relays' receipts", "Held up")
-	each(relays[1:], (*cluster.Node).Kill)
-	each(records, (*cluster.Node).Resume)
-	ct.Eventually(t, time.Minute, func() error { return ct.Want("the state", u.only().State, "in_custody") })
-	u.click("Stop")
-	u.see("Stopped")
-	eval[bool](u.tab, `import("/api.js").then(({ get }) => get("deliveries")).then(Boolean)`) // which closes rows that need no more
-	u.click("Resume")
 	u.until(`document.querySelector(".transfer[data-state=done], .transfer .notice") !== null`)
 	u.lack("safe to go offline")
 
