@@ -24,6 +24,9 @@ type Absence struct {
 	At     int64          `cbor:"2,keyasint"`
 	Serial network.Serial `cbor:"3,keyasint,omitzero"`
 	Addr   string         `cbor:"4,keyasint,omitempty"`
+
+	Region    string `cbor:"5,keyasint,omitempty"`
+	Volunteer string `cbor:"6,keyasint,omitempty"`
 }
 
 // UnmarshalCBOR also decodes the pair that record nodes have saved with earlier views.

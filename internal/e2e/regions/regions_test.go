@@ -97,6 +97,23 @@ func TestTheRestrictionHoldsThroughRepairAndDrainsUntilItIsWidened(t *testing.T)
 	says(t, c.Operator().Run(t.Context(), "verify", proof, "--network", c.NetworkFile), "relays in asia, europe")
 }
 
+func TestASendWaitsForAnAllowedRelayThatHasLeft(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 9, TimeScale: 60})
+	path, _ := ct.Package(t, 0, 1e5, 1)
+	away := in(c, europe)[0]
+	ct.Check(t, away.Kill())
+	send := func(timeout string) cluster.Result {
+		return c.User("alice").Run(t.Context(), "send", path, "--to", "bob", "--regions", "europe", "--timeout", timeout)
+	}
+	ct.Eventually(t, patience, func() error {
+		return ct.Want("it is dropped", strings.Contains(c.Operator().Run(t.Context(), "network", "status", "--dir", c.Dir, "--json").Stdout, `"relays_up":8`), true)
+	})
+	ct.Fails(t, send("3s"), 75, "no progress for 3s", "only 2 volunteers")
+	ct.Check(t, away.Restart(t.Context()))
+	ct.Check(t, send(patience.String()).Err())
+}
+
 func TestASendThatItsRelaysCannotKeepIsRefusedAtOnce(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 7, Capacity: 50e6})

@@ -26,7 +26,7 @@ func (s *Service) noteDeparture(relay roster.Relay, drained bool) {
 	d := &s.departures
 	d.Latest = slices.DeleteFunc(slices.Clone(d.Latest), func(left wire.Absence) bool { return left.Relay == relay.ID }) // the old list may be being saved
 	if !drained {
-		d.Latest = append(d.Latest, wire.Absence{Relay: relay.ID, At: time.Now().UnixMilli(), Serial: relay.Serial, Addr: relay.Addr})
+		d.Latest = append(d.Latest, wire.Absence{Relay: relay.ID, At: time.Now().UnixMilli(), Serial: relay.Serial, Addr: relay.Addr, Region: relay.Region, Volunteer: relay.Volunteer})
 		d.Cut(maxDepartures)
 	}
 }

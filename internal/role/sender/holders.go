@@ -14,9 +14,12 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/remote/follow"
 )
 
-// checkHolders refuses, with no wait, a package that the allowed relays could not keep if they were empty.
+// checkHolders refuses, with no wait, a package that the allowed relays could not keep if they were
+// empty, unless one of them has lately left and may be back soon.
 func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	if s.Holders.IsZero() {
 		return nil
@@ -25,7 +28,8 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	if err != nil {
 		return err
 	}
-	if err := admission.CheckWorthWaiting(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife); err != nil {
+	err = admission.CheckWorthWaiting(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife)
+	if err != nil && !s.allowedMayBeAway(ctx) {
 		return err
 	}
 	unknown := s.Holders.Sorted()
@@ -37,6 +41,14 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 		s.Progress.Warn(fmt.Sprintf("no relay that is up matches %q; if that is misspelt, `baton widen` adds the right name", slices.Concat(unknown.Regions, unknown.Volunteers)))
 	}
 	return nil
+}
+
+// allowedMayBeAway reports whether the roster may lack a relay that the send allows.
+func (s *send) allowedMayBeAway(ctx context.Context) bool {
+	absences, known := follow.AskAbsences(ctx, s.Home.Network, s.Client)
+	return !known || slices.ContainsFunc(absences.Latest, func(left wire.Absence) bool {
+		return s.Holders.Allows(&roster.Relay{Addr: left.Addr, Region: left.Region, Volunteer: left.Volunteer})
+	})
 }
 
 // errWidened ends a run of the upload's machine, so that the next can use more relays.
