@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/statement"
@@ -41,13 +42,13 @@ const (
 type Refusal struct {
 	Code       Code
 	Reason     string
-	Hint       string            `cbor:",omitempty"` // the user's next step; not made printable
-	RetryAfter time.Duration     `cbor:",omitempty"`
-	Release    statement.Release `cbor:",omitempty"`
-	Spent      bool              `cbor:",omitempty"` // of a conflict: the invite or seat is someone else's
-	Turn       fault.Turn        `cbor:",omitzero"`  // of an offer that stands in line
-	Ending     bool              `cbor:",omitempty"` // of a conflict: the node has voted to release the data
-	Unlisted   []identity.ID     `cbor:",omitempty"` // of a short roll call: some holders that the node does not count
+	Hint       string                  `cbor:",omitempty"` // the user's next step; not made printable
+	RetryAfter time.Duration           `cbor:",omitempty"`
+	Release    statement.Release       `cbor:",omitempty"`
+	Spent      bool                    `cbor:",omitempty"` // of a conflict: the invite or seat is someone else's
+	Turn       fault.Turn              `cbor:",omitzero"`  // of an offer that stands in line
+	Ending     bool                    `cbor:",omitempty"` // of a conflict: the node has voted to release the data
+	Unlisted   codec.List[identity.ID] `cbor:",omitempty"` // of a short roll call: some holders that the node does not count
 }
 
 // FormerPrefix starts the paths that programs of the first version call.
