@@ -12,3 +12,4 @@ download ended and signed. The lookout now ends it. It also keeps running while 
 
 **A part.** After `--only`, a folder that looks whole gets a second pass that nobody asked for. It put `failed` on record before its error became a warning. Trouble with local files
 in that pass is no longer recorded. The share that is signed for had also counted an old file whose first piece came for its neighbour; it goes by the middle piece now.
+`TestOnlyTheFileThatDiffersIsNamed` had asserted the false `failed`, and now wants `receiving`.

@@ -62,5 +62,5 @@ func TestOnlyTheFileThatDiffersIsNamed(t *testing.T) {
 	// A part that makes the folder look whole signs for nothing that is wrong.
 	ct.Check(t, os.WriteFile(filepath.Join(out, "reel/150.dpx"), []byte(files["000.dpx"]), 0o644))
 	s.run(s.carol, line("receive", sent.Delivery, "--out", out, "--only", "001.dpx"), "150.dpx", "only a part")
-	s.wantState(sent.Delivery, s.carol, "failed")
+	s.wantState(sent.Delivery, s.carol, "receiving")
 }

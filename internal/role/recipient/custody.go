@@ -73,7 +73,7 @@ func (s *session) newCensus(ctx context.Context, window *holder.Window) (*census
 	if err != nil {
 		return nil, err
 	}
-	me, _ := rec.Recipient(s.Home.Key.ID())
+	me, _ := s.line(rec)
 	s.record, s.geometry = rec, rec.Admitted.Geometry
 	if s.Home.Key.ID() != rec.Sender {
 		if err := s.actAs(me); err != nil {
