@@ -40,7 +40,10 @@ func (h *Home) Backup(to io.Writer, passphrase string) error {
 		return err
 	}
 	for _, pattern := range backedUp {
-		names, _ := fs.Glob(files, pattern) // the patterns are well formed
+		names, err := disk.Glob(files, pattern)
+		if err != nil {
+			return fault.Local.Errorf("back up %s: %w", h.Dir, err)
+		}
 		for _, name := range names {
 			if err := archiveFile(archive, files, name); err != nil {
 				return fault.Local.Wrap(err)

@@ -62,7 +62,10 @@ func pack(dir fs.FS, patterns []string) ([]byte, error) {
 	zipped := gzip.NewWriter(&archive)
 	files := tar.NewWriter(zipped)
 	for _, pattern := range patterns {
-		names, _ := fs.Glob(dir, pattern) // the patterns are the program's
+		names, err := disk.Glob(dir, pattern)
+		if err != nil {
+			return nil, err
+		}
 		for _, name := range names {
 			data, err := fs.ReadFile(dir, name)
 			if err == nil {

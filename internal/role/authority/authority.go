@@ -90,8 +90,10 @@ func lock(dir, verb string) (unlock func(), err error) {
 // Open reads the folder in dir. It keeps the epochs that its network follows from then on.
 func Open(dir string) (a *Authority, err error) {
 	a = &Authority{Dir: dir, keys: map[identity.ID]*identity.Key{}}
-	names, _ := fs.Glob(os.DirFS(dir), "network*"+keySuffix) // the pattern is sound
-	if len(names) == 0 {
+	names, err := disk.Glob(os.DirFS(dir), "network*"+keySuffix)
+	if err != nil {
+		return nil, fault.Local.Errorf("read the network's folder %s: %w", dir, err)
+	} else if len(names) == 0 {
 		names = []string{keyFile}
 	}
 	for _, name := range names {
