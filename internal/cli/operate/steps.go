@@ -25,6 +25,7 @@ type rollCall struct {
 	failed map[identity.ID]error          // the others
 	draft  *signed.Message                // the operator's, or else one that a node has approved
 	next   network.Epoch
+	astray []network.Peer // nodes of the epoch that don't answer at the draft's new address
 }
 
 func callRoll(ctx context.Context, n *network.Network, key *identity.Key, pending *signed.Message) rollCall {
@@ -56,8 +57,18 @@ func callRoll(ctx context.Context, n *network.Network, key *identity.Key, pendin
 	for _, peer := range n.Records {
 		r.consider(r.states[peer.ID].Draft)
 	}
-	ask(r.outside(r.next.Records), formerTimeout)
+	moved := slices.DeleteFunc(slices.Clone(r.next.Records), func(p network.Peer) bool { return !n.IsRecordNode(p.ID) || slices.Contains(n.Records, p) })
+	for _, peer := range moved {
+		delete(r.failed, peer.ID)
+	}
+	ask(slices.Concat(moved, r.outside(r.next.Records)), formerTimeout)
 	group.Wait()
+	for _, peer := range moved {
+		if err := r.failed[peer.ID]; err != nil {
+			r.astray = append(r.astray, peer)
+			delete(r.failed, peer.ID)
+		}
+	}
 	return r
 }
 
@@ -128,6 +139,9 @@ func (r rollCall) steps() []string {
 		if lacking := r.net.Size().Closers(r.next.Rival) - len(r.those(nodes, approved)); lacking > 0 {
 			add(r.those(nodes, func(s wire.NodeState) bool { return !approved(s) }),
 				fmt.Sprintf("the draft %.16s of epoch %d needs `baton record approve` on %d more of %%s", r.draft.Hash(), r.next.Number, lacking))
+		}
+		for _, peer := range r.astray {
+			steps = append(steps, fmt.Sprintf("have %s answer at %s, which the draft gives it; if that is a mistake, sign another draft with `baton network change --instead`", peer.ID.Short(), peer.Addr))
 		}
 		stopped, unreached = r.silent(r.outside(r.next.Records))
 		add(stopped, "start the new node %s with `baton record run --network` and the draft's file; if it runs, a firewall turns calls to its port away")

@@ -26,16 +26,17 @@ type caucus struct {
 	draft *draft
 
 	mu       sync.Mutex
-	states   map[identity.ID]wire.NodeState
+	states   map[network.Peer]wire.NodeState // by the address at which each was said
 	closings map[identity.ID]signed.Message // checked, and kept if the node falls silent
 }
 
-func (c *caucus) hear(node identity.ID, state wire.NodeState, err error) {
+func (c *caucus) hear(peer network.Peer, state wire.NodeState, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.states[node] = state; err != nil {
-		delete(c.states, node)
+	if c.states[peer] = state; err != nil {
+		delete(c.states, peer)
 	}
+	node := peer.ID
 	if _, known := c.closings[node]; !known && state.Closing != nil && state.Closing.Author.ID() == node &&
 		c.net.CheckClosing(*state.Closing, c.draft.signed.Hash()) == nil {
 		c.closings[node] = *state.Closing
@@ -43,25 +44,25 @@ func (c *caucus) hear(node identity.ID, state wire.NodeState, err error) {
 }
 
 // ripe reports whether the pause would be short: enough operators have approved, and
-// the next epoch's nodes are at hand. Once an honest node has found so, all follow.
+// the next epoch's nodes answer at its addresses. Once an honest node has found so, all follow.
 func (c *caucus) ripe() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	approvals, present := 0, 0
-	for _, node := range c.net.Records {
-		if d := c.states[node.ID].Draft; d != nil && d.Hash() == c.draft.signed.Hash() {
-			approvals++
+	approvals, present := map[identity.ID]bool{}, 0
+	for node, state := range c.states {
+		if c.net.IsRecordNode(node.ID) && state.Draft != nil && state.Draft.Hash() == c.draft.signed.Hash() {
+			approvals[node.ID] = true
 		}
 	}
 	prepared := true
 	for _, node := range c.draft.Records {
-		state, up := c.states[node.ID]
+		state, up := c.states[node]
 		if prepared = prepared && (c.net.IsRecordNode(node.ID) || state.Stage == wire.Prepared); up {
 			present++
 		}
 	}
 	return len(c.closings) > c.net.Faulty ||
-		prepared && approvals >= c.net.Size().Closers(c.draft.Rival) && present >= c.draft.Size().Quorum()
+		prepared && len(approvals) >= c.net.Size().Closers(c.draft.Rival) && present >= c.draft.Size().Quorum()
 }
 
 // link returns the next epoch, once enough have closed for it.
@@ -95,12 +96,17 @@ func (n *node) convene(ctx context.Context, t *term, d *draft) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	defer func() { cancel(); group.Wait() }()
-	c := &caucus{net: t.net, draft: d, states: map[identity.ID]wire.NodeState{}, closings: map[identity.ID]signed.Message{}}
-	for _, peer := range n.others(t.net.Records, d.Records) {
-		group.Go(func() { n.poll(ctx, c, peer) })
+	c := &caucus{net: t.net, draft: d, states: map[network.Peer]wire.NodeState{}, closings: map[identity.ID]signed.Message{}}
+	var self network.Peer
+	for _, peer := range addresses(t.net.Records, d.Records) {
+		if peer.ID == n.key.ID() && slices.Contains(t.net.Records, peer) {
+			self = peer
+		} else { // at a new address it must find itself like any other
+			group.Go(func() { n.poll(ctx, c, peer) })
+		}
 	}
 	for read := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, stateEvery/2) {
-		c.hear(n.key.ID(), wire.NodeState{Draft: &d.signed, Closing: t.closed.Load()}, nil)
+		c.hear(self, wire.NodeState{Draft: &d.signed, Closing: t.closed.Load()}, nil)
 		var err error
 		if link, whole := c.link(); whole {
 			err = t.net.Follow(link)
@@ -123,7 +129,7 @@ func (n *node) poll(ctx context.Context, c *caucus, peer network.Peer) {
 		call, cancel := context.WithTimeout(ctx, stateTimeout)
 		state, err := chain.Do(call, n.client, c.net, peer, wire.RecordState, wire.None{})
 		cancel()
-		c.hear(peer.ID, state, err)
+		c.hear(peer, state, err)
 	}
 }
 
@@ -164,6 +170,11 @@ func (n *node) others(lists ...[]network.Peer) (peers []network.Peer) {
 	return peers
 }
 
+// addresses returns each node once for each address that the present epoch or the next gives it.
+func addresses(present, next []network.Peer) []network.Peer {
+	return slices.Concat(present, slices.DeleteFunc(slices.Clone(next), func(p network.Peer) bool { return slices.Contains(present, p) }))
+}
+
 // standBy is the term of a node that is not among the epoch's. One that a draft brings
 // in copies the record, so that the pause need not wait for that. Any other only tells
 // those who still call it where the network has gone.
@@ -178,14 +189,17 @@ func (n *node) standBy(ctx context.Context, t *term) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	merged, copied := make(chan merge), map[identity.ID]bool{}
-	for _, peer := range t.net.Records {
-		group.Go(func() { n.follow(ctx, t, peer, merged) })
+	for _, peer := range addresses(t.net.Records, t.draft.Load().Records) {
+		if t.net.IsRecordNode(peer.ID) {
+			group.Go(func() { n.follow(ctx, t, peer, merged) })
+		}
 	}
 	for {
 		select {
 		case m := <-merged:
-			copied[m.from] = true
-			t.copied.Store(len(copied) >= t.net.Size().Witnesses())
+			if copied[m.from] = true; len(copied) >= t.net.Size().Witnesses() && !t.copied.Load() {
+				t.copied.Store(n.store.noteCopied(ctx, t.net.Epoch) == nil)
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -30,6 +30,8 @@ const (
 
 var (
 	takenKey = []byte("taken")
+	// copiedKey has the epoch whose record a node copied before it was one of the next.
+	copiedKey = []byte("copied")
 	// inheritedBucket has the claims that an earlier epoch may have granted. Its first write makes it.
 	inheritedBucket = []byte("inherited")
 )
@@ -51,6 +53,21 @@ func takenIn(tx *bolt.Tx) int64 {
 func (t *txn) setTaken(number epoch.Number) {
 	t.put(metaBucket, takenKey, binary.AppendVarint(nil, int64(number)))
 	t.taken = &number
+}
+
+func (s *store) noteCopied(ctx context.Context, number epoch.Number) error {
+	return s.update(ctx, func(t *txn) error {
+		t.put(metaBucket, copiedKey, binary.AppendVarint(nil, int64(number)))
+		return nil
+	})
+}
+
+// copiedFor reports whether the store was filled for its node to join an epoch, and so is no lost disk's successor.
+func (s *store) copiedFor(number epoch.Number) bool {
+	copied, err := query(s, func(tx *bolt.Tx) (bool, error) {
+		return bytes.Equal(tx.Bucket(metaBucket).Get(copiedKey), binary.AppendVarint(nil, int64(number-1))), nil
+	})
+	return err == nil && copied
 }
 
 // mustTakeOver reports whether the node has yet to merge what came before t.
@@ -88,7 +105,7 @@ func (n *node) catchUp(ctx context.Context, t *term, seasoned bool, merged <-cha
 	s := &start{need: t.net.Size().CatchUp(), peers: map[identity.ID]bool{}, pledges: map[identity.ID]wire.Pledges{}}
 	if seasoned {
 		s.need.Wanted = s.need.Least
-	} else if n.store.taken() == blank { // it is known to have lost its disk, if it had one
+	} else if n.store.taken() == blank && !n.store.copiedFor(t.net.Epoch) { // it is known to have lost its disk, if it had one
 		s.need.Least = s.need.Wanted
 	}
 	for warnings := time.Tick(stillStarting); ; {
