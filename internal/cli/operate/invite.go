@@ -10,11 +10,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/cli/output"
+	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/admission"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/role/authority"
+	"baton/internal/system/progress"
 )
 
 func inviteCommand() *cobra.Command {
@@ -103,6 +105,12 @@ func invitesCommand() *cobra.Command {
 		operator, err := authority.Open(*dir)
 		if err != nil {
 			return err
+		}
+		_, err = program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (int, error) { return operator.RecoverNotes(ctx) })
+		if cmd.Context().Err() != nil {
+			return err
+		} else if err != nil {
+			output.For(cmd).Warn("these are the folder's own notes, which lack what was done elsewhere or since a backup: " + err.Error())
 		}
 		notes, err := operator.Invites()
 		if err != nil {

@@ -32,30 +32,22 @@ What it has handed off goes on, and its unfinished uploads are released.`,
 	dir := authorityFlag(cmd)
 	unused := cmd.Flags().Bool("unused", false, "of a shared invite or an invite key: keep those who have joined")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		operator, err := openToInvite(cmd.Context(), *dir)
+		operator, err := authority.Open(*dir)
 		if err != nil {
 			return err
 		}
-		note, serial, err := operator.Find(args[0])
-		if err != nil {
-			return err
-		}
-		if *unused && note.Count == 0 {
-			return fault.Usage.Errorf("--unused is for a shared invite or an invite key")
-		}
-		client := transport.NewClient(operator.Key, new(transport.Link))
-		defer client.Close()
-		w := withdrawal{quorum.New(operator.Network, operator.Key, client), note, *unused}
-		_, err = program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (struct{}, error) {
-			return struct{}{}, tracker.Retry(ctx, func() error { return w.run(ctx, serial) })
+		note, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (authority.Issued, error) {
+			tracker.Phase("withdrawing", 0)
+			return progress.Await(ctx, tracker, func() (authority.Issued, error) { return withdraw(ctx, operator, args[0], *unused) })
 		})
 		if err != nil {
 			return err
 		}
 		text := fmt.Sprintf("The invite %s is withdrawn.", note.Serial)
-		if note.Withdrawn, note.Closed = note.Withdrawn || !*unused, *unused; *unused {
+		if note.Withdrawn = note.Withdrawn || !*unused; *unused {
 			text = fmt.Sprintf("Nobody else can join by %s.", note.Serial)
 		}
+		note.Closed = !note.Withdrawn
 		if err := operator.Note(note); err != nil {
 			return err
 		}
@@ -64,37 +56,58 @@ What it has handed off goes on, and its unfinished uploads are released.`,
 	return cmd
 }
 
-type withdrawal struct {
-	records *quorum.Client
-	authority.Issued
-	unused bool
-}
-
-func (w withdrawal) run(ctx context.Context, serial network.Serial) error {
-	if w.Count == 0 || serial == w.Shared() { // which for an invite key ends all its free seats
-		if err := w.records.Withdraw(ctx, serial); err != nil || w.unused {
-			return err
+// withdraw ends the invite that which names. The record says what that is, since the folder may be an old one.
+func withdraw(ctx context.Context, operator *authority.Authority, which string, unused bool) (authority.Issued, error) {
+	if _, err := operator.RecoverNotes(ctx); err != nil {
+		return authority.Issued{}, err
+	}
+	note, serial, err := operator.Find(which)
+	if err != nil {
+		return note, err
+	}
+	if unused && note.Count == 0 {
+		return note, fault.Usage.Errorf("--unused is for a shared invite or an invite key")
+	}
+	client := transport.NewClient(operator.Key, new(transport.Link))
+	defer client.Close()
+	records := quorum.New(operator.Network, operator.Key, client)
+	if note.Count == 0 || serial == note.Shared() { // which for an invite key ends all its free seats
+		if err := records.Withdraw(ctx, serial); err != nil || unused {
+			return note, err
 		}
 	}
-	for first, end := w.First, w.First+w.Count; first < end; first += wire.SeatWindow {
-		if err := w.seats(ctx, first, min(wire.SeatWindow, end-first)); err != nil {
-			return err
-		}
+	if !note.Known() {
+		return note, fault.WithHint(fault.NotFound.Errorf("neither this folder nor any member has an invite with the serial %s", note.Serial),
+			"if it is an unused invite for one, that has now ended; an unused shared one can be withdrawn only in the folder that signed it")
 	}
-	return nil
+	for open := operator.OpenSeats(note); len(open) > 0; {
+		window, _ := slices.BinarySearch(open, open[0]+wire.SeatWindow)
+		if err := withdrawSeats(ctx, records, note.Shared(), open[:window], unused); err != nil {
+			return note, err
+		}
+		open = open[window:]
+	}
+	return note, nil
 }
 
-func (w withdrawal) seats(ctx context.Context, first, count int) error {
+// withdrawSeats takes seats of one window, in order.
+func withdrawSeats(ctx context.Context, records *quorum.Client, family network.Serial, seats []int, unused bool) error {
 	const atOnce = 16
-	free, err := w.records.FreeSeats(ctx, w.Shared(), first, count)
+	free, err := records.FreeSeats(ctx, family, seats[0], seats[len(seats)-1]-seats[0]+1)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for index := first; index < first+count; index++ {
-		if !w.unused || slices.Contains(free, index) {
-			group.Go(func() error { return w.records.WithdrawSeat(ctx, w.Shared(), index) })
+	for _, index := range seats {
+		if !unused || slices.Contains(free, index) {
+			group.Go(func() error {
+				err := records.WithdrawSeat(ctx, family, index)
+				if err == nil {
+					progress.From(ctx).Advance(0)
+				}
+				return err
+			})
 		}
 	}
 	return group.Wait()

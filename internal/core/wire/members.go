@@ -5,8 +5,8 @@ import (
 	"baton/internal/core/network"
 )
 
-// RecordMembers lists a part of the members for whose invites the caller answers. It is for
-// the root key and the invite keys.
+// RecordMembers lists a part of the members for whose invites the caller answers, and of the invites
+// that were withdrawn unused. It is for the root key and the invite keys.
 var RecordMembers = Call[MemberPart, codec.List[Joined]]{"/v2/record/members", 16, 16 << 20}
 
 // A MemberPart is one of 256 even parts of all members.
@@ -23,4 +23,11 @@ type Joined struct {
 	// If the invite has seats, Serial is that of Family's seat number Seat.
 	Family network.Serial `cbor:"7,keyasint,omitzero"`
 	Seat   int            `cbor:"8,keyasint,omitzero"`
+	// These are the invite's own.
+	First   int   `cbor:"9,keyasint,omitzero"`
+	Seats   int   `cbor:"10,keyasint,omitzero"`
+	Expires int64 `cbor:"11,keyasint,omitzero"`
 }
+
+// Spent reports whether there is a member. An invite that was withdrawn unused has only its serial.
+func (j Joined) Spent() bool { return j.Role != "" }

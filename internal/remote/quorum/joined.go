@@ -1,14 +1,18 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 )
 
-// Joined returns a part of the members whom the client's key has invited. It believes
+// Joined returns a part of the members for whom the client's key answers, and of the invites
+// that were withdrawn unused. It believes
 // what more nodes say than may lie, which they do of every join that is done.
 func (c *Client) Joined(ctx context.Context, part wire.MemberPart) (members []wire.Joined, err error) {
 	c = c.now()
@@ -18,6 +22,9 @@ func (c *Client) Joined(ctx context.Context, part wire.MemberPart) (members []wi
 		take: func(_ network.Peer, reply codec.List[wire.Joined]) error {
 			counted := map[network.Serial]bool{}
 			for _, j := range reply {
+				if j.Family != (network.Serial{}) && j.Seats == 0 {
+					return errors.New("it does not say which places an invite has; upgrade it")
+				}
 				if counted[j.Serial] {
 					continue
 				}
@@ -35,5 +42,7 @@ func (c *Client) Joined(ctx context.Context, part wire.MemberPart) (members []wi
 			members = append(members, j)
 		}
 	}
+	// A member's own entry goes last, since some nodes may know only of its withdrawal.
+	slices.SortFunc(members, func(a, b wire.Joined) int { return cmp.Compare(a.Role, b.Role) })
 	return members, err
 }

@@ -44,6 +44,7 @@ type Authority struct {
 
 	keys  map[identity.ID]*identity.Key
 	taken int // an invite key's seats, up to the last that the network has given
+	roll  roll
 }
 
 // Init makes a key for the network that n describes but for its id, and stores
@@ -149,6 +150,9 @@ type Issued struct {
 	Seats
 }
 
+// Known reports whether more is known of the invite than its serial.
+func (n Issued) Known() bool { return n.Role != "" || n.Count > 0 }
+
 // Note stores note, in place of any with its serial.
 func (a *Authority) Note(note Issued) error {
 	data, err := json.Marshal(note)
@@ -188,22 +192,24 @@ func (a *Authority) Invites() ([]Issued, error) {
 }
 
 // Find returns the one invite that which names: by its name, or by the start of
-// its serial. A whole serial needs no note.
+// its serial. A whole serial needs no note. If no member has it either, the result is not [Issued.Known].
 func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 	const leastPrefix = 6
 	notes, err := a.Invites()
 	if err != nil {
 		return Issued{}, network.Serial{}, err
 	}
-	if inviter, ok := a.Network.Inviter(a.Key.ID()); ok && !slices.ContainsFunc(notes, func(n Issued) bool { return len(which) >= leastPrefix && strings.HasPrefix(n.Serial, which) }) {
+	if inviter, ok := a.Network.Inviter(a.Key.ID()); ok && !a.roll[which].Spent() && !slices.ContainsFunc(notes, func(n Issued) bool { return len(which) >= leastPrefix && strings.HasPrefix(n.Serial, which) }) {
 		which = inviter.Scope(which)
 	}
 	notes = slices.DeleteFunc(a.withParts(notes, which), func(n Issued) bool {
 		return (which == "" || n.Name != which) && (len(which) < leastPrefix || !strings.HasPrefix(n.Serial, which))
 	})
 	found := Issued{Format: inviteFormat, Serial: which}
-	if len(notes) == 1 {
+	if len(notes) == 1 && notes[0].Known() {
 		found = notes[0]
+	} else if spent, ok := a.roll.unnoted(which); ok {
+		found = spent
 	}
 	serial, err := hex.DecodeString(found.Serial)
 	if err != nil || len(serial) != len(network.Serial{}) {

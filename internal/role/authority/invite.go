@@ -73,9 +73,7 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 	}
 	if terms.Seats > 0 {
 		note.Seats = Seats{Family: note.Serial, First: terms.First, Count: terms.Seats}
-		if note.Serial = note.Seat(0); terms.Shared() { // no member has that of the whole
-			note.Serial = fmt.Sprintf("%x", terms.Serial.Seat(-1-terms.First))
-		}
+		note.Serial = note.listed()
 	}
 	return token, note, a.Note(note)
 }
@@ -156,3 +154,11 @@ func (s Seats) Shared() (serial network.Serial) {
 
 // Seat returns the serial of one, counted from the first.
 func (s Seats) Seat(i int) string { return fmt.Sprintf("%x", s.Shared().Seat(s.First+i)) }
+
+// listed returns the serial of an invite for all the seats. No member has that of a shared one.
+func (s Seats) listed() string {
+	if s.Count == 1 {
+		return s.Seat(0)
+	}
+	return fmt.Sprintf("%x", s.Shared().Seat(-1-s.First))
+}

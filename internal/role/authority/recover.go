@@ -2,9 +2,11 @@ package authority
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"math"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,62 +15,181 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
 )
 
 // partsAtOnce hide the round trips of a long link.
 const partsAtOnce = 8
 
-// RecoverNotes asks the network for the joins and withdrawals that a folder from a backup has
-// no note of, and returns how many notes that changed. It can't learn of invites that are unused.
-func (a *Authority) RecoverNotes(ctx context.Context) (int, error) {
+// A roll is what the record says of the invites that are spent or withdrawn, by serial.
+type roll map[string]wire.Joined
+
+// RecoverNotes takes up the newest epoch, and brings the notes into line with the record's joins
+// and withdrawals. It returns how many notes that changed. It can't learn of invites that are unused.
+func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
+	for asker := a.Key; ; asker = a.Key {
+		a.roll, err = a.readRoll(ctx)
+		if err := a.choose(); err != nil {
+			return 0, err
+		} else if a.Key == asker {
+			break
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
 	notes, err := a.Invites()
 	if err != nil {
 		return 0, err
 	}
-	own, shared := map[string]Issued{}, map[string][]Seats{}
+	stored := map[string]Issued{}
 	for _, note := range notes {
-		own[note.Serial], shared[note.Family] = note, append(shared[note.Family], note.Seats)
+		stored[note.Serial] = note
 	}
-	client := transport.NewClient(a.Key, new(transport.Link))
-	defer client.Close()
-	records := quorum.New(a.Network, a.Key, client)
-	var changed atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partsAtOnce)
-	for part := 0; part <= math.MaxUint8 && ctx.Err() == nil; part++ {
-		group.Go(func() error {
-			members, err := records.Joined(ctx, wire.MemberPart(part))
-			for _, j := range members {
-				if note, news := noteOf(j, own, shared); news && err == nil {
-					err = a.Note(note)
-					changed.Add(1)
-				}
+	for _, note := range a.recovered(notes) {
+		if before := stored[note.Serial]; note != before {
+			if err := a.Note(note); err != nil {
+				return changed, err
 			}
-			return err
-		})
-	}
-	err = group.Wait()
-	return int(changed.Load()), err
-}
-
-// noteOf returns the note that a member needs, unless those that are there will do.
-func noteOf(j wire.Joined, own map[string]Issued, shared map[string][]Seats) (note Issued, news bool) {
-	serial, family := hex.EncodeToString(j.Serial[:]), hex.EncodeToString(j.Family[:])
-	if known, ok := own[serial]; ok {
-		news, known.Withdrawn = j.Withdrawn && !known.Withdrawn, true
-		return known, news
-	}
-	for _, seats := range shared[family] {
-		if seats.First <= j.Seat && j.Seat < seats.First+seats.Count {
-			return note, false
+			changed++
 		}
 	}
-	note = Issued{
-		Format: inviteFormat, Serial: serial, Role: j.Role, Name: j.Name, Region: j.Region, Quota: j.Quota,
-		Time: time.Now().UTC(), Withdrawn: j.Withdrawn,
+	return changed, nil
+}
+
+func (a *Authority) readRoll(ctx context.Context) (roll, error) {
+	client := transport.NewClient(a.Key, new(transport.Link))
+	defer client.Close()
+	records, r := quorum.New(a.Network, a.Key, client), roll{}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partsAtOnce)
+	for part := range math.MaxUint8 + 1 {
+		group.Go(func() error {
+			members, err := records.Joined(ctx, wire.MemberPart(part))
+			if err != nil {
+				return err
+			}
+			progress.From(ctx).Advance(0)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, j := range members {
+				r[hex.EncodeToString(j.Serial[:])] = j
+			}
+			return nil
+		})
 	}
-	if j.Family != (network.Serial{}) {
-		note.Seats = Seats{family, j.Seat, 1}
+	return r, group.Wait()
+}
+
+// recovered returns the notes as the roll has them.
+func (a *Authority) recovered(notes []Issued) (all []Issued) {
+	bySerial := map[string]Issued{}
+	for _, note := range notes {
+		bySerial[note.Serial] = note
 	}
-	return note, true
+	keys := a.inviteKeys()
+	for serial, j := range a.roll {
+		spent := inviteOf(j)
+		if !j.Spent() || slices.ContainsFunc(keys, func(key Issued) bool { return key.Serial == spent.Family }) {
+			continue
+		}
+		if seat, ok := bySerial[serial]; ok && spent.Count > 1 && seat.Name == spent.Name {
+			seat.Name = network.SeatName(seat.Name, j.Seat) // so that the name means the whole invite
+			bySerial[serial] = seat
+		}
+		known, ok := bySerial[spent.Serial]
+		if ok && known.Role != "" && known.admitted(j) {
+			continue
+		} else if ok && known.Role != "" { // a restored invite key has given the seat twice
+			var other network.Serial
+			rand.Read(other[:])
+			known.Serial = hex.EncodeToString(other[:])
+			bySerial[known.Serial] = known
+		}
+		bySerial[spent.Serial] = spent
+	}
+	for _, key := range keys {
+		if _, noted := bySerial[key.Serial]; !noted && a.roll[key.Serial].Withdrawn {
+			bySerial[key.Serial] = key
+		}
+	}
+	for _, note := range bySerial {
+		all = append(all, a.roll.mark(note))
+	}
+	return all
+}
+
+// inviteOf returns the note of the whole invite by which a member came.
+func inviteOf(j wire.Joined) Issued {
+	note := Issued{
+		Format: inviteFormat, Serial: hex.EncodeToString(j.Serial[:]), Role: j.Role, Name: j.Name, Region: j.Region, Quota: j.Quota,
+		Time: time.Now().UTC(),
+	}
+	if j.Expires != 0 {
+		note.Expires = time.Unix(j.Expires, 0).UTC()
+	}
+	if j.Seats > 0 {
+		note.Seats = Seats{hex.EncodeToString(j.Family[:]), j.First, j.Seats}
+		note.Serial = note.listed()
+	}
+	return note
+}
+
+// admitted reports whether a member in one of n's seats came by n. An invite key admits all in its seats.
+func (n Issued) admitted(j wire.Joined) bool {
+	if n.Serial == n.Family || n.Count == 0 {
+		return true
+	}
+	sameName := j.Name == "" || n.Name == j.Name || n.Name == network.SeatName(j.Name, j.Seat)
+	return sameName && n.Role == j.Role && (n.Expires.IsZero() || n.Expires.Unix() == j.Expires)
+}
+
+// open returns the numbers of n's seats that are neither withdrawn, nor taken by another invite's member.
+func (r roll) open(n Issued) (seats []int) {
+	for i := range n.Count {
+		if j := r[n.Seat(i)]; !j.Withdrawn && (!j.Spent() || n.admitted(j)) {
+			seats = append(seats, n.First+i)
+		}
+	}
+	return seats
+}
+
+// mark returns n as withdrawn or closed if the record has it so, and otherwise as neither.
+func (r roll) mark(n Issued) Issued {
+	if n.Count == 0 {
+		n.Withdrawn = r[n.Serial].Withdrawn
+		return n
+	}
+	free, ended := 0, 0
+	for i := range n.Count {
+		if j := r[n.Seat(i)]; !j.Spent() && j.Withdrawn {
+			ended++
+		} else if !j.Spent() {
+			free++
+		}
+	}
+	n.Withdrawn = len(r.open(n)) == 0
+	n.Closed = !n.Withdrawn && (n.Serial == n.Family && r[n.Serial].Withdrawn || free == 0 && ended > 0)
+	return n
+}
+
+// OpenSeats returns the numbers of the seats that a withdrawal of n has yet to end, as of [Authority.RecoverNotes].
+func (a *Authority) OpenSeats(n Issued) []int { return a.roll.open(n) }
+
+// unnoted returns the invite or the seat with a whole serial, if the record has a member of it.
+func (r roll) unnoted(serial string) (Issued, bool) {
+	if j := r[serial]; j.Spent() {
+		seat := inviteOf(j)
+		if seat.Count > 1 {
+			seat.Serial, seat.Name, seat.Seats = serial, network.SeatName(seat.Name, j.Seat), Seats{seat.Family, j.Seat, 1}
+		}
+		return seat, true
+	}
+	for _, j := range r {
+		if whole := inviteOf(j); j.Spent() && whole.Serial == serial {
+			return whole, true
+		}
+	}
+	return Issued{}, false
 }

@@ -14,7 +14,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// joined gives an invite key its own members, and the root key those of every root key.
+// joined gives an invite key its own members, and the root key all.
 func (n *node) joined(_ context.Context, from identity.ID, part wire.MemberPart) (codec.List[wire.Joined], error) {
 	if !n.keyring().has(from) {
 		return nil, wire.Forbidden.Refuse("only the network's key and its invite keys may list members")
@@ -25,20 +25,21 @@ func (n *node) joined(_ context.Context, from identity.ID, part wire.MemberPart)
 			if err != nil {
 				return nil, err
 			} else if standing.Member == nil {
+				members = append(members, wire.Joined{Serial: standing.Serial, Withdrawn: standing.Withdrawal != nil})
 				continue
 			}
 			membership := standing.Member.Membership
 			invite := membership.Signed()
-			if invite.Issuer != from && (invite.Inviter != "" || from != n.now().Root()) {
+			if invite.Issuer != from && from != n.now().Root() {
 				continue
 			}
 			j := wire.Joined{
 				Serial: standing.Serial, Role: invite.Role, Name: cmp.Or(membership.Name.Text, invite.Volunteer),
-				Region: invite.Region, Quota: invite.Quota, Withdrawn: standing.Withdrawal != nil,
+				Region: invite.Region, Quota: invite.Quota, Withdrawn: standing.Withdrawal != nil, Expires: invite.Expires,
 			}
 			if invite.Seats > 0 {
 				claim, _ := signed.Decode[network.Claim](membership.Claim) // it was checked at the join
-				j.Family, j.Seat = invite.Serial, invite.First+claim.Seat
+				j.Family, j.Seat, j.First, j.Seats = invite.Serial, invite.First+claim.Seat, invite.First, invite.Seats
 			}
 			members = append(members, j)
 		}
