@@ -59,7 +59,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The record node {{ $labels.instance }} does not answer, or can't write. Its /healthz says why."
+          summary: "The record node {{ $labels.instance }} does not answer, can't write, or is not reached by the others. `baton network status` says why."
       - alert: BatonNoQuorum
         expr: (sum(baton_record_ready) or vector(0)) < (max(baton_record_quorum) or vector(1))
         for: 1m

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +41,13 @@ relays that hold it, receive it, check the proof, and clean up.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			started, printer := time.Now(), output.For(cmd)
-			proven, err := run(cmd.Context(), printer)
+			ctx := cmd.Context()
+			if !signal.Ignored(syscall.SIGHUP) { // the nodes would outlive a closed terminal
+				var stop context.CancelFunc
+				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+				defer stop()
+			}
+			proven, err := run(ctx, printer)
 			if err != nil {
 				return err
 			}

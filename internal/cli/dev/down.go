@@ -37,7 +37,7 @@ func stop(ctx context.Context, find func() []int) (int, error) {
 		if len(now) == 0 {
 			return len(killed), nil
 		}
-		// A lock names its last holder for an instant, so a process must be seen twice.
+		// Outside Linux a lock names its last holder for an instant, so a process must be seen twice.
 		for _, pid := range now {
 			if pid > 0 && slices.Contains(before, pid) {
 				if err := kill(pid); err != nil {
@@ -75,7 +75,7 @@ func lockHolders(dir string) (pids []int) {
 // holderOf returns the process that has a node's folder open, if there is one.
 func holderOf(dir string) []int {
 	if holder, running := nodedir.Running(dir); running {
-		return []int{holder.PID}
+		return []int{lockedBy(nodedir.LockPath(dir), holder.PID)}
 	}
 	return nil
 }

@@ -137,8 +137,21 @@ func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node
 		} else if err != nil {
 			return err
 		}
-		return allListed(survey, nodes, boots)
+		return allListed(survey, nodes, boots, func(at network.Peer, relay Node) bool { return isRefused(ctx, client, at, relay) })
 	})
+}
+
+// isRefused reports whether a record node will never list a relay, as after the withdrawal of its invite.
+func isRefused(ctx context.Context, client *transport.Client, at network.Peer, relay Node) bool {
+	node, err := nodedir.Inspect(relay.Dir)
+	if err != nil {
+		return false
+	}
+	invite, err := node.Relay.Member.Check(node.Network, relay.ID, network.Relay)
+	if err == nil {
+		_, err = transport.Do(ctx, client, at, wire.RecordRelayInvite, invite)
+	}
+	return wire.Conflict.Has(err)
 }
 
 // noQuorumToJoin lets relays be added while too many record nodes are down: they
@@ -149,8 +162,8 @@ func noQuorumToJoin(n *network.Network, survey follow.Survey, nodes []Node) bool
 }
 
 // allListed reports a relay among nodes that a record node does not list under
-// its present boot. A record node may be silent unless it is among nodes.
-func allListed(survey follow.Survey, nodes []Node, boots []roster.Boot) error {
+// its present boot, unless it is refused for good. A record node may be silent unless it is among nodes.
+func allListed(survey follow.Survey, nodes []Node, boots []roster.Boot, refused func(network.Peer, Node) bool) error {
 	for _, answer := range survey.Nodes {
 		if answer.Err != nil {
 			if among(nodes, answer.Peer.ID) {
@@ -159,7 +172,7 @@ func allListed(survey follow.Survey, nodes []Node, boots []roster.Boot) error {
 			continue
 		}
 		for i, node := range nodes {
-			if node.Role == nodedir.Relay && answer.View[node.ID].Boot != boots[i] {
+			if node.Role == nodedir.Relay && answer.View[node.ID].Boot != boots[i] && !refused(answer.Peer, node) {
 				return fmt.Errorf("the record node at %s does not list %s", answer.Peer.Addr, node.Name)
 			}
 		}

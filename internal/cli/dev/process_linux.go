@@ -3,6 +3,7 @@ package dev
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -26,4 +27,34 @@ func runningCommands(dir string) (pids []int) {
 		}
 	}
 	return pids
+}
+
+// lockedBy returns the process that holds the lock on path, or 0 if none is in sight. The one that
+// the lock names is only tried first: that may be an earlier holder's number, or another namespace's.
+func lockedBy(path string, named int) int {
+	lock, err := os.Stat(path)
+	if err != nil {
+		return 0
+	}
+	holds := func(pid int) bool {
+		process := filepath.Join("/proc", strconv.Itoa(pid))
+		open, _ := os.ReadDir(filepath.Join(process, "fdinfo"))
+		return slices.ContainsFunc(open, func(fd os.DirEntry) bool {
+			if info, _ := os.ReadFile(filepath.Join(process, "fdinfo", fd.Name())); !strings.Contains(string(info), " WRITE ") {
+				return false
+			}
+			file, err := os.Stat(filepath.Join(process, "fd", fd.Name()))
+			return err == nil && os.SameFile(file, lock)
+		})
+	}
+	if holds(named) {
+		return named
+	}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && holds(pid) {
+			return pid
+		}
+	}
+	return 0
 }

@@ -19,6 +19,7 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/role/authority"
+	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 )
@@ -27,7 +28,7 @@ import (
 const maxBackupBytes = 1 << 30
 
 // nodeFiles are what a node can't get from the others.
-var nodeFiles = []string{"identity/key", "identity/*.json"}
+var nodeFiles = []string{"identity/key", "identity/*.json", relay.TrafficFile}
 
 // backupCommand saves the files that match patterns, in the folder that open returns.
 func backupCommand(patterns []string, open func() (dir string, err error)) *cobra.Command {
@@ -97,6 +98,12 @@ func unpack(backup, dir string, patterns []string) error {
 		if there, err := disk.ReadFile(filepath.Join(dir, name)); isKey && err == nil && !bytes.Equal(there, files[name]) {
 			return fault.Local.Errorf("%s holds another key than the backup", dir)
 		}
+	}
+	keys, err := disk.Glob(os.DirFS(dir), patterns[0])
+	if err != nil {
+		return fault.Local.Wrap(err)
+	} else if len(keys) > 0 && !slices.ContainsFunc(keys, func(name string) bool { return files[name] != nil }) {
+		return fault.Local.Errorf("%s holds another key than the backup", dir)
 	}
 	for _, name := range names {
 		path := filepath.Join(dir, name)

@@ -188,6 +188,9 @@ adds may then copy the record. The node goes on until enough others have approve
 			if err != nil {
 				return err
 			}
+			if node.Network.Newest().Epoch > after.Epoch { // and an approval of the next draft stays
+				return reportDraft(cmd, after, *draft, args[0], "It has taken effect already.")
+			}
 			if err := node.Approve(after, *draft); err != nil {
 				return fault.Local.Wrap(err)
 			}

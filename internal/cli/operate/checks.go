@@ -143,7 +143,9 @@ func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 	}
 	need := int64(leastFreeBytes)
 	if node.Role == nodedir.Relay && running {
-		if status, err := queryRelay(ctx, node); err == nil {
+		if status, err := queryRelay(ctx, node); err == nil && status.Trouble != "" {
+			return finding{"disk", problem, status.Trouble, "the relay takes no new lots until that is mended"}
+		} else if err == nil {
 			need = node.Relay.Capacity - status.Used
 		}
 	}

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,9 @@ func (d *daemon) logger(cmd *cobra.Command) *slog.Logger {
 
 func (d *daemon) serveMetrics(ctx context.Context, listener net.Listener, node *nodedir.Node, health func(context.Context) error) error {
 	check := func(ctx context.Context) error {
-		if !d.ready.Load() {
+		if !d.ready.Load() && node.Role == nodedir.Record { // which answers calls while it catches up
+			return fmt.Errorf("starting: %w", cmp.Or(health(ctx), errors.New("it has just caught up")))
+		} else if !d.ready.Load() {
 			return errors.New("starting")
 		}
 		if err := node.CheckStore(); err != nil {

@@ -44,7 +44,10 @@ vouch that all who get the invite are different people.`,
 	cmd.MarkFlagsMutuallyExclusive("user", "region")
 	cmd.MarkFlagsMutuallyExclusive("relay", "quota")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		operator, err := openToInvite(cmd.Context(), *dir)
+		operator, err := authority.Open(*dir)
+		if err == nil {
+			err = operator.Refresh(cmd.Context())
+		}
 		if err != nil {
 			return err
 		}
@@ -87,15 +90,6 @@ vouch that all who get the invite are different people.`,
 		}{token.String(), note}, token.String())
 	}
 	return cmd
-}
-
-// openToInvite opens an operator's or an inviter's folder, with any epoch that it may be waiting for.
-func openToInvite(ctx context.Context, dir string) (*authority.Authority, error) {
-	operator, err := authority.Open(dir)
-	if err == nil && (operator.Pending() != nil || operator.Delegate) {
-		err = operator.Refresh(ctx)
-	}
-	return operator, err
 }
 
 func invitesCommand() *cobra.Command {

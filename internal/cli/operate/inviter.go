@@ -46,6 +46,7 @@ func inviterCommand() *cobra.Command {
 type inviterChange struct {
 	add           string
 	remove, roles []string
+	regions       []string
 	count         int
 	quota         units.Size
 	term          units.Duration
@@ -56,6 +57,7 @@ func (c *inviterChange) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.add, "add-inviter", "", "let the key from `NAME=ID` invite, or change its limits; what it signs is named NAME/...")
 	flags.StringArrayVar(&c.remove, "remove-inviter", nil, "end the invite key with this `name`; those who have joined stay")
 	flags.StringSliceVar(&c.roles, "roles", []string{string(network.Relay)}, "whom the added invite key may invite: user, relay or both")
+	flags.StringSliceVar(&c.regions, "regions", nil, "the regions in which it may put relays (default: none)")
 	flags.IntVar(&c.count, "count", 20, "how many members it may bring in, in all")
 	flags.Var(&c.quota, "quota", "the most that it may give one user")
 	flags.Var(&c.term, "expires", "how long it may invite")
@@ -78,7 +80,7 @@ func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, err
 	if err != nil || c.quota <= 0 || c.term <= 0 {
 		return nil, fault.Usage.Errorf("--add-inviter takes NAME=ID, with the id that `baton network inviter` printed, and limits above zero")
 	}
-	added := network.Inviter{Key: key, Name: name, Quota: int64(c.quota), Count: c.count, Expires: time.Now().Add(time.Duration(c.term)).Unix()}
+	added := network.Inviter{Key: key, Name: name, Quota: int64(c.quota), Count: c.count, Regions: c.regions, Expires: time.Now().Add(time.Duration(c.term)).Unix()}
 	for _, role := range c.roles {
 		added.Roles = append(added.Roles, network.Role(role))
 	}
@@ -102,6 +104,9 @@ func inviterChanges(before, after []network.Inviter) (changes []string) {
 			until := "for good"
 			if i.Expires != 0 {
 				until = "until " + time.Unix(i.Expires, 0).UTC().Format(time.DateOnly)
+			}
+			if len(i.Regions) > 0 {
+				until += fmt.Sprintf(", and put relays in %q", i.Regions)
 			}
 			changes = append(changes, fmt.Sprintf("lets %q (%s) invite %d members as %v, with quotas of up to %s, %s",
 				i.Name, i.Key, i.Count, i.Roles, cmp.Or(strings.TrimPrefix(units.Size(i.Quota).String(), "0"), "any size"), until))

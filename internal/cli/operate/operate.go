@@ -3,11 +3,14 @@
 package operate
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +18,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/role/recordnode"
+	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 )
 
@@ -42,6 +47,9 @@ func ReadInvite(stdin io.Reader, arg string) (network.Token, error) {
 	}
 	return network.ParseToken(string(text))
 }
+
+// dataOf names what a node makes in its store when it first runs.
+var dataOf = map[nodedir.Role]string{nodedir.Relay: relay.LotsFolder, nodedir.Record: recordnode.StoreFile}
 
 // A folder is the --dir of a role's commands.
 type folder struct {
@@ -85,9 +93,21 @@ func (f *folder) inspect() (*nodedir.Node, error) {
 	return node, err
 }
 
-// open locks the node.
-func (f *folder) open() (*nodedir.Node, error) {
+// edit changes the node's settings.
+func (f *folder) edit(ctx context.Context, change func(*nodedir.Node) error) (*nodedir.Node, error) {
 	if _, err := f.inspect(); err != nil {
+		return nil, err
+	}
+	return nodedir.Edit(ctx, f.dir, change)
+}
+
+// open locks the node, in order to run it. Root goes on as root where it has written the node's data as such.
+func (f *folder) open() (*nodedir.Node, error) {
+	node, err := nodedir.Inspect(f.dir)
+	if err == nil && (node.Role != f.role || !nodedir.IsRoots(filepath.Join(node.StoreDir, dataOf[f.role]))) {
+		_, err = f.inspect()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return nodedir.Open(f.dir)
@@ -107,7 +127,7 @@ const storeUsage = "the `folder` for the node's data, if not in its own folder"
 
 // sinceBackup says what a node's backup lacks, and the network can't give back.
 var sinceBackup = map[nodedir.Role]string{
-	nodedir.Relay:  "the backup has the settings of its day. If the whole folder was lost, so are a drain and this month's count of traffic",
+	nodedir.Relay:  "the backup has the settings and the count of traffic of its day. If the whole folder was lost, so are a drain and the traffic since",
 	nodedir.Record: "a draft that this node approved after the backup must be approved again",
 }
 
@@ -133,12 +153,12 @@ marker is written again.`,
 			if err != nil {
 				return err
 			}
-			restored, err := node.Restore()
-			if err != nil {
+			restored, text := false, "The store in %s is in place, so nothing was changed."
+			if from != "" && !node.HasOwnStore() && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
+				text = "The key and the settings are back, but the store in %s has no marker. Mount its disk; if its data is gone too, run `restore` again without --from."
+			} else if restored, err = node.Restore(); err != nil {
 				return err
-			}
-			text := "The store in %s is in place, so nothing was changed."
-			if restored {
+			} else if restored {
 				text = "The store in %s has a new marker. The node keeps what is there, and catches up when it runs."
 			}
 			return output.For(cmd).Result("restore", struct {

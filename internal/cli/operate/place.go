@@ -32,14 +32,8 @@ func recordSetCommand(f *folder) *cobra.Command {
 	store := cmd.Flags().String("store", "", movedStoreUsage)
 	require(cmd.MarkFlagRequired("store"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		node, err := f.inspect()
+		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error { return nameStore(node, *store) })
 		if err != nil {
-			return err
-		}
-		if err := nameStore(node, *store); err != nil {
-			return err
-		}
-		if err := node.Save(); err != nil {
 			return err
 		}
 		return output.For(cmd).Result("store", output.NewPath(node.StoreDir), "That holds from its next start.")

@@ -61,7 +61,7 @@ func recordRunCommand(f *folder) *cobra.Command {
 			return err
 		}
 		defer node.Close()
-		if err := adoptNetwork(node, *networkFile); err != nil {
+		if err := adoptNetwork(cmd.Context(), node, *networkFile); err != nil {
 			return err
 		}
 		return d.run(cmd, node, func(ctx context.Context) error {
@@ -72,12 +72,14 @@ func recordRunCommand(f *folder) *cobra.Command {
 }
 
 // adoptNetwork stores the network in file as the node's. A node never changes networks.
-func adoptNetwork(node *nodedir.Node, file string) error {
+func adoptNetwork(ctx context.Context, node *nodedir.Node, file string) error {
 	if file == "" {
 		if node.Network == nil {
 			return fault.WithHint(fault.Usage.Errorf("this record node has no network yet"), "pass --network with the file that `baton network init` made")
+		} else if node.Network.Ever(func(n *network.Network) bool { return n.IsRecordNode(node.Key.ID()) }) {
+			return nil
 		}
-		return nil
+		file = node.NetworkPath() // a new node's may be the draft that adds it
 	}
 	given, draft, err := authority.ReadDraft(file)
 	if err != nil {
@@ -91,14 +93,16 @@ func adoptNetwork(node *nodedir.Node, file string) error {
 	if node.Network != nil && (node.Network.ID != given.ID || given.Follow(node.Network.Links(epoch.First)...) != nil) {
 		return fault.Usage.Errorf("this record node belongs to the network %s, and %s is of another", node.Network.ID.Short(), file)
 	}
-	if !incoming && !given.Ever(func(n *network.Network) bool { return n.IsRecordNode(self) }) {
+	if !incoming && file != node.NetworkPath() && !given.Ever(func(n *network.Network) bool { return n.IsRecordNode(self) }) {
 		return fault.Usage.Errorf("%s: %s is not a record node of the network %q", file, self.Short(), given.Name)
 	}
-	node.Network = given.Newest()
-	if err := node.Save(); err != nil {
-		return fmt.Errorf("%s: %w", file, err)
+	if node.Network == nil || node.Network.Newest().Hash() != given.Newest().Hash() { // so a node starts on a full disk
+		node.Network = given.Newest()
+		if _, err := nodedir.Edit(ctx, node.Dir, func(stored *nodedir.Node) error { stored.Network = node.Network; return nil }); err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		}
 	}
-	if incoming && given == node.Network {
+	if incoming && given == given.Newest() {
 		return fault.Local.Wrap(node.Approve(given, *draft))
 	}
 	return nil

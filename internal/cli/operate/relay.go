@@ -103,46 +103,48 @@ func relaySetCommand(f *folder) *cobra.Command {
 	given := newRelayFlags(cmd.Flags(), "")
 	store := cmd.Flags().String("store", "", movedStoreUsage)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		node, err := f.inspect()
+		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error { return given.apply(cmd, node, *store) })
 		if err != nil {
-			return err
-		}
-		if given.Addr != "" && node.Listen == listenFor(node.Relay.Addr) {
-			node.Listen = listenFor(given.Addr)
-		}
-		node.Relay.Addr, node.Listen = cmp.Or(given.Addr, node.Relay.Addr), cmp.Or(given.listen, node.Listen)
-		set := func(flag string, setting *int64, value int64) {
-			if cmd.Flags().Changed(flag) {
-				*setting = value
-			}
-		}
-		set("capacity", &node.Relay.Capacity, given.Capacity)
-		set("uplink", &node.Relay.Uplink, given.Uplink)
-		set("upload-limit", &node.Relay.UploadLimit, given.UploadLimit)
-		set("download-limit", &node.Relay.DownloadLimit, given.DownloadLimit)
-		set("monthly-limit", &node.Relay.MonthlyLimit, given.MonthlyLimit)
-		if cmd.Flags().Changed("outbound-only") {
-			if err := setOutboundOnly(cmd.Context(), node, given.OutboundOnly, given.listen != ""); err != nil {
-				return err
-			}
-		}
-		if *store != "" {
-			if err := nameStore(node, *store); err != nil {
-				return err
-			}
-		}
-		if cmd.Flags().Changed("hours") {
-			node.Relay.Hours = given.Hours
-			if err := pinZone(&node.Relay.Terms); err != nil {
-				return err
-			}
-		}
-		if err := node.Save(); err != nil {
 			return err
 		}
 		return reportSettings(cmd, node, "That holds from its next start.")
 	}
 	return cmd
+}
+
+// apply gives node the settings whose flags cmd was given.
+func (r *relayFlags) apply(cmd *cobra.Command, node *nodedir.Node, store string) error {
+	if r.Addr != "" && node.Listen == listenFor(node.Relay.Addr) {
+		node.Listen = listenFor(r.Addr)
+	}
+	node.Relay.Addr, node.Listen = cmp.Or(r.Addr, node.Relay.Addr), cmp.Or(r.listen, node.Listen)
+	set := func(flag string, setting *int64, value int64) {
+		if cmd.Flags().Changed(flag) {
+			*setting = value
+		}
+	}
+	set("capacity", &node.Relay.Capacity, r.Capacity)
+	set("uplink", &node.Relay.Uplink, r.Uplink)
+	set("upload-limit", &node.Relay.UploadLimit, r.UploadLimit)
+	set("download-limit", &node.Relay.DownloadLimit, r.DownloadLimit)
+	set("monthly-limit", &node.Relay.MonthlyLimit, r.MonthlyLimit)
+	if cmd.Flags().Changed("outbound-only") {
+		if err := setOutboundOnly(cmd.Context(), node, r.OutboundOnly, r.listen != ""); err != nil {
+			return err
+		}
+	}
+	if store != "" {
+		if err := nameStore(node, store); err != nil {
+			return err
+		}
+	}
+	if cmd.Flags().Changed("hours") {
+		node.Relay.Hours = r.Hours
+		if err := pinZone(&node.Relay.Terms); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // setOutboundOnly also moves the relay off the default port or back to its own, unless it was just given one.

@@ -67,6 +67,11 @@ func openHome() (*home.Home, error) {
 	return home.Peek(dir)
 }
 
+// A troubleError is a node's own account of why it can't write, which says more than its refusals.
+type troubleError string
+
+func (e troubleError) Error() string { return string(e) }
+
 // serves returns nil if a record node says that it can vote and write.
 func serves(ctx context.Context, client *transport.Client, peer network.Peer) error {
 	state, err := transport.Do(ctx, client, peer, wire.RecordState, wire.None{})
@@ -74,7 +79,7 @@ func serves(ctx context.Context, client *transport.Client, peer network.Peer) er
 	case err != nil:
 		return err
 	case state.Trouble != "":
-		return transport.Blame(peer, errors.New(printable.Text(wire.Shown(state.Trouble))))
+		return transport.Blame(peer, troubleError(printable.Text(wire.Shown(state.Trouble))))
 	case state.Stage == wire.Serving:
 		return nil
 	}
@@ -119,7 +124,7 @@ func surveyEpoch(ctx context.Context, n *network.Network, key *identity.Key) (fo
 	var group sync.WaitGroup
 	unready := make([]error, len(n.Records))
 	for i, peer := range n.Records {
-		group.Go(func() { unready[i] = cmp.Or(RecordReady(ctx, client, peer), serves(ctx, client, peer)) })
+		group.Go(func() { unready[i] = cmp.Or(serves(ctx, client, peer), RecordReady(ctx, client, peer)) })
 	}
 	seeking, found := context.WithCancel(ctx)
 	defer found()
@@ -132,7 +137,7 @@ func surveyEpoch(ctx context.Context, n *network.Network, key *identity.Key) (fo
 	}
 	group.Wait()
 	for i := range survey.Nodes {
-		if survey.Nodes[i].Err == nil {
+		if _, troubled := errors.AsType[troubleError](unready[i]); troubled || survey.Nodes[i].Err == nil {
 			survey.Nodes[i].Err = unready[i]
 		}
 	}

@@ -71,23 +71,36 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	client := transport.NewClient(operator.Key, new(transport.Link))
 	defer client.Close()
 	records := quorum.New(operator.Network, operator.Key, client)
-	if note.Count == 0 || serial == note.Shared() { // which for an invite key ends all its free seats
-		if err := records.Withdraw(ctx, serial); err != nil || unused {
+	if note.Count == 0 {
+		if err := records.Withdraw(ctx, serial); err != nil || note.Known() {
 			return note, err
 		}
-	}
-	if !note.Known() {
 		return note, fault.WithHint(fault.NotFound.Errorf("neither this folder nor any member has an invite with the serial %s", note.Serial),
 			"if it is an unused invite for one, that has now ended; an unused shared one can be withdrawn only in the folder that signed it")
 	}
-	for open := operator.OpenSeats(note); len(open) > 0; {
+	for _, part := range operator.WithFormer(note) {
+		if err := withdrawShared(ctx, records, part, operator.OpenSeats(part), unused); err != nil {
+			return note, err
+		}
+	}
+	return note, nil
+}
+
+// withdrawShared ends the open seats of an invite or an invite key.
+func withdrawShared(ctx context.Context, records *quorum.Client, note authority.Issued, open []int, unused bool) error {
+	if note.Serial == note.Family { // an invite key, whose own withdrawal ends all its free seats
+		if err := records.Withdraw(ctx, note.Shared()); err != nil || unused {
+			return err
+		}
+	}
+	for len(open) > 0 {
 		window, _ := slices.BinarySearch(open, open[0]+wire.SeatWindow)
 		if err := withdrawSeats(ctx, records, note.Shared(), open[:window], unused); err != nil {
-			return note, err
+			return err
 		}
 		open = open[window:]
 	}
-	return note, nil
+	return nil
 }
 
 // withdrawSeats takes seats of one window, in order.

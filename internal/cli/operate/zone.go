@@ -3,6 +3,7 @@ package operate
 import (
 	"cmp"
 	"os"
+	"path"
 	"strings"
 	"time"
 	_ "time/tzdata" // small machines and containers have no zone files
@@ -32,7 +33,7 @@ func zoneOf(terms allowance.Terms) (zone *time.Location, err error) {
 	name := strings.TrimPrefix(cmp.Or(os.Getenv("TZ"), terms.Zone), ":")
 	if target, err := os.Readlink(systemZoneFile); name == "" && err == nil {
 		name = systemZoneFile
-		if _, named, ok := strings.Cut(target, "zoneinfo/"); ok {
+		if _, named, ok := strings.Cut(path.Clean(target), "zoneinfo/"); ok {
 			name = named
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
@@ -18,9 +19,18 @@ type Inviter struct {
 	Serial  Serial      `cbor:"2,keyasint,omitzero"` // of its seats; the root key withdraws it like an invite
 	Name    string      `cbor:"3,keyasint,omitzero"`
 	Roles   []Role      `cbor:"4,keyasint,omitempty"`
-	Quota   int64       `cbor:"5,keyasint,omitzero"` // the most that it gives one user
-	Count   int         `cbor:"6,keyasint,omitzero"` // of its seats
-	Expires int64       `cbor:"7,keyasint,omitzero"` // in Unix seconds; none of its invites outlasts it
+	Quota   int64       `cbor:"5,keyasint,omitzero"`  // the most that it gives one user
+	Count   int         `cbor:"6,keyasint,omitzero"`  // of its seats
+	Expires int64       `cbor:"7,keyasint,omitzero"`  // in Unix seconds; none of its invites outlasts it
+	Regions []string    `cbor:"8,keyasint,omitempty"` // in which it may put relays
+}
+
+// Expired reports whether the key's term is over. Only a record node's clock may give now.
+func (i Inviter) Expired(now time.Time) bool { return i.Expires != 0 && now.Unix() >= i.Expires }
+
+// MayGive reports whether i may put a relay in a region. "" is none.
+func (i Inviter) MayGive(region string) bool {
+	return region == "" || slices.Contains(i.Regions, region)
 }
 
 // Equal reports whether two inviters agree in all.
@@ -58,6 +68,13 @@ func (n *Network) MayInvite(invite Invite) bool {
 	return issuer == n.Root() || named && inviter.allows(invite)
 }
 
+// MayPlace reports whether an invite's issuer may give its region in n's own epoch. It is apart
+// from [Network.MayInvite], since a relay that has joined keeps a region that no epoch allowed.
+func (n *Network) MayPlace(invite Invite) bool {
+	inviter, named := n.Inviter(invite.issuer(n))
+	return !named || inviter.MayGive(invite.Region)
+}
+
 // Ever reports whether something holds in any known epoch of n's network.
 func (n *Network) Ever(holds func(*Network) bool) bool {
 	for n = n.Newest(); n != nil; n = n.previous {
@@ -85,6 +102,9 @@ func checkInviters(draft Epoch) (err error) {
 			return fault.Usage.Errorf("an invite key brings in 1 to %d members, and has no limit below zero", MaxSeats)
 		}
 		err = errors.Join(err, CheckLabel("inviter's name", i.Name))
+		for _, region := range i.Regions {
+			err = errors.Join(err, CheckLabel("region", region))
+		}
 	}
 	return err
 }

@@ -243,6 +243,22 @@ func (a *Authority) withParts(notes []Issued, which string) []Issued {
 	return append(parts, notes...)
 }
 
+// WithFormer returns an invite key with those that the same key was before it was removed and allowed
+// again, and any other invite alone.
+func (a *Authority) WithFormer(note Issued) []Issued {
+	holders := map[string]identity.ID{}
+	for number := epoch.First; number <= a.Network.Epoch; number++ {
+		n, _ := a.Network.At(number)
+		for _, i := range n.Draft().Inviters {
+			holders[hex.EncodeToString(i.Serial[:])] = i.Key
+		}
+	}
+	holder, isKey := holders[note.Serial]
+	return append(slices.DeleteFunc(a.inviteKeys(), func(key Issued) bool {
+		return !isKey || key.Serial == note.Serial || holders[key.Serial] != holder
+	}), note)
+}
+
 // inviteKeys returns those of every epoch, oldest first. Each has its last name, and all the seats that it ever had.
 func (a *Authority) inviteKeys() (keys []Issued) {
 	for number := epoch.First; number <= a.Network.Epoch && !a.Delegate; number++ {

@@ -126,6 +126,8 @@ func delegate(inviter network.Inviter, terms *network.Invite, name string) (stri
 	switch {
 	case !slices.Contains(inviter.Roles, terms.Role):
 		why = fmt.Sprintf("may invite no %s", terms.Role)
+	case !inviter.MayGive(terms.Region):
+		why = fmt.Sprintf("may not put a relay in the region %.80q; the network's operator allows that with `baton network change --add-inviter` and --regions", terms.Region)
 	case terms.Expired(time.Now()):
 		why = "has expired"
 	case terms.First+terms.Seats > inviter.Count:

@@ -29,9 +29,7 @@ type roll map[string]wire.Joined
 func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 	for asker := a.Key; ; asker = a.Key {
 		a.roll, err = a.readRoll(ctx)
-		if err := a.choose(); err != nil {
-			return 0, err
-		} else if a.Key == asker {
+		if a.choose() != nil || a.Key == asker { // the record nodes have said why a key won't do
 			break
 		}
 	}

@@ -27,7 +27,7 @@ type caucus struct {
 
 	mu       sync.Mutex
 	states   map[network.Peer]wire.NodeState // by the address at which each was said
-	closings map[identity.ID]signed.Message // checked, and kept if the node falls silent
+	closings map[identity.ID]signed.Message  // checked, and kept if the node falls silent
 }
 
 func (c *caucus) hear(peer network.Peer, state wire.NodeState, err error) {

@@ -79,6 +79,9 @@ func checkDatabase(db *bolt.DB) error {
 			return nil
 		}
 		_, _ = io.Copy(io.Discard, file) // it fills the cache faster than page by page
+		if err := checkPages(file, tx); err != nil {
+			return err
+		}
 		// Check runs in a goroutine of its own, where a fault is fatal. So this one reads every row first.
 		err := tx.ForEach(func(_ []byte, b *bolt.Bucket) error {
 			return b.ForEach(func(key, value []byte) error {

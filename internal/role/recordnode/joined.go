@@ -17,7 +17,7 @@ import (
 // joined gives an invite key its own members, and the root key all.
 func (n *node) joined(_ context.Context, from identity.ID, part wire.MemberPart) (codec.List[wire.Joined], error) {
 	if !n.keyring().has(from) {
-		return nil, wire.Forbidden.Refuse("only the network's key and its invite keys may list members")
+		return nil, wire.Forbidden.Refuse("that is for the network's key and its invite keys, unless they are replaced, withdrawn or past their term")
 	}
 	return query(n.store, func(tx *bolt.Tx) (members codec.List[wire.Joined], _ error) {
 		for _, value := range scan(tx.Bucket(standingsBucket), []byte{byte(part)}, nil) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -33,12 +34,12 @@ func (n *node) keyring() keyring { return keyring{n.now(), n.store} }
 // has reports whether id is the root key, or an invite key that is good.
 func (k keyring) has(id identity.ID) bool {
 	inviter, named := k.net.Inviter(id)
-	return id == k.net.Root() || named && !k.store.isWithdrawn(inviter.Serial)
+	return id == k.net.Root() || named && !k.store.isWithdrawn(inviter.Serial) && !inviter.Expired(time.Now())
 }
 
 // MayInvite implements [record.Authority].
 func (k keyring) MayInvite(invite network.Invite) bool {
-	return k.net.MayInvite(invite) && !k.store.isWithdrawn(invite.Serial)
+	return k.net.MayInvite(invite) && k.net.MayPlace(invite) && !k.store.isWithdrawn(invite.Serial)
 }
 
 // MayWithdraw implements [record.Authority].

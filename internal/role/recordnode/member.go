@@ -54,8 +54,10 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 		return errSpent
 	case n.store.isWithdrawn(invite.Serial):
 		return wire.Conflict.Refuse("the network's operator has withdrawn the key that signed the invite")
-	case !n.now().MayInvite(invite):
+	case !n.now().MayInvite(invite) && (invite.Issuer != identity.ID{} || !n.registry.ClaimedBy(serial, member)): // which spent it under format 1
 		return wire.Conflict.Refuse("the key that signed the invite has since been replaced; ask for a new one")
+	case !n.now().MayPlace(invite):
+		return wire.Conflict.Refuse("the key that signed the invite may not give its region; ask for a new one")
 	case invite.Expired(time.Now()):
 		return wire.Conflict.Refuse("the invite expired unused at " + time.Unix(invite.Expires, 0).UTC().Format("2006-01-02 15:04 MST") + "; ask for a new one")
 	}

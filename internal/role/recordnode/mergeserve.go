@@ -8,6 +8,7 @@ import (
 )
 
 func (n *node) serveSums(_ context.Context, _ identity.ID, request wire.SumsRequest) (reply wire.SumsReply, _ error) {
+	n.noteCalled()
 	if request.Starting { // before the sums, so that a proposal which closes now is in one or the other
 		reply.Open = n.live.open()
 	}

@@ -2,10 +2,17 @@ package recordnode
 
 import (
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"baton/internal/core/wire"
+)
+
+// A node from which no other has merged for so many rounds, and this much longer, is out of reach.
+const (
+	missedMerges = 4
+	leastSilence = 15 * time.Second
 )
 
 type metrics struct {
@@ -29,14 +36,16 @@ func newMetrics(n *node) *metrics {
 		commits:  prometheus.NewCounter(counter("commits_total", "Synced commits of the store.")),
 		releases: prometheus.NewCounter(counter("releases_total", "Live deliveries that were released.")),
 	}
+	n.noteCalled()
 	m.collectors = []prometheus.Collector{
 		m.calls, m.merges, m.commits, m.releases,
 		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(f figures) float64 { return float64(f.deliveries) }),
 		gauge("promised_bytes", "Space that live deliveries take on relays.", func(f figures) float64 { return float64(f.stored) }),
 		gauge("waiting_offers", "Offers that wait for room.", func(f figures) float64 { return float64(f.waiting) }),
 		gauge("quorum", "Record nodes that make a quorum.", func(figures) float64 { return float64(n.now().Quorum()) }),
-		gauge("ready", "1 while the node has caught up, and can vote and write.", func(figures) float64 {
-			if n.stage(n.term.Load()) == wire.Serving && n.trouble() == nil {
+		gauge("ready", "1 while the node has caught up, can vote and write, and is reached by another.", func(figures) float64 {
+			reached := time.Since(*n.store.health.merged.Load()) < missedMerges*n.net.Timers.Gossip+leastSilence
+			if n.stage(n.term.Load()) == wire.Serving && n.trouble() == nil && reached {
 				return 1
 			}
 			return 0
@@ -52,6 +61,8 @@ func (m *metrics) noteCall(name string, err error) {
 	}
 	m.calls.WithLabelValues(name, outcome).Inc()
 }
+
+func (n *node) noteCalled() { n.store.health.merged.Store(new(time.Now())) }
 
 func (m *metrics) noteMerge(err error) { m.merges.WithLabelValues(outcomeOf(err)).Inc() }
 

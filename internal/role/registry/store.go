@@ -49,6 +49,11 @@ func (s *Service) ClaimedByAnother(invite network.Serial, id identity.ID) bool {
 	return slices.ContainsFunc(s.claims, func(c savedClaim) bool { return c.Serial == invite && c.Claim.Relay != id })
 }
 
+// ClaimedBy reports whether the relay id spent an invite under format 1.
+func (s *Service) ClaimedBy(invite network.Serial, id identity.ID) bool {
+	return slices.ContainsFunc(s.claims, func(c savedClaim) bool { return c.Serial == invite && c.Claim.Relay == id })
+}
+
 func (s *Service) viewPath() string { return filepath.Join(s.config.Node.StoreDir, "roster.cbor") }
 
 func (s *Service) load() savedView {

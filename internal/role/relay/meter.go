@@ -23,8 +23,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// trafficFile is in the node's folder, so that a new disk brings no new allowance.
-const trafficFile = "traffic.json"
+// TrafficFile is in the node's folder, so that a new disk brings no new allowance.
+const TrafficFile = "traffic.json"
 
 const (
 	// trafficBytes is the file's size, whatever the numbers in it.
@@ -84,7 +84,7 @@ func openMeter(node *nodedir.Node) (*meter, error) {
 	return m, nil
 }
 
-func (m *meter) path() string { return filepath.Join(m.node.Dir, trafficFile) }
+func (m *meter) path() string { return filepath.Join(m.node.Dir, TrafficFile) }
 
 // link returns a link whose traffic stops once the month's has reached ceiling.
 func (m *meter) link(ceiling int64) *transport.Link {

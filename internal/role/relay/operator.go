@@ -9,6 +9,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/wait"
@@ -94,7 +95,7 @@ func operate(ctx context.Context, node *nodedir.Node, call wire.Call[wire.None, 
 	defer cancel()
 	client := transport.NewLocalClient(node.Key)
 	defer client.Close()
-	status, err := transport.Do(ctx, client, node.Local(), call, wire.None{})
+	status, err := transport.Do(ctx, client, network.Peer{ID: node.Key.ID(), Addr: strings.Join(node.LocalAddrs(), ",")}, call, wire.None{})
 	if err != nil {
 		return Status{}, fmt.Errorf("ask the relay: %w", err)
 	}

@@ -134,6 +134,9 @@ func (r *relay) serve(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
+	if r.node.Relay.OutboundOnly {
+		listener = localListener{listener}
+	}
 	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Streams: r.host.Accept, Board: r.reach.Board, Log: r.log}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })

@@ -39,10 +39,9 @@ func (s *shifts) takeSeat(ctx context.Context) error {
 		}
 	}
 	s.Log.Info("joined", "volunteer", node.Relay.Member.Terms().Volunteer)
-	stored, err := nodedir.Inspect(node.Dir) // `relay set` may have changed it meanwhile
-	if err != nil {
-		return err
-	}
-	stored.Network, stored.Relay.Member, stored.Relay.SharedInvite = node.Network, node.Relay.Member, ""
-	return fault.Local.Wrap(stored.Save())
+	_, err = nodedir.Edit(ctx, node.Dir, func(stored *nodedir.Node) error { // `relay set` may have changed it meanwhile
+		stored.Network, stored.Relay.Member, stored.Relay.SharedInvite = node.Network, node.Relay.Member, ""
+		return nil
+	})
+	return fault.Local.Wrap(err)
 }

@@ -30,10 +30,11 @@ const (
 
 // The files in identity/.
 const (
-	keyFile      = "key"
-	settingsFile = "node.json"
-	networkFile  = "network.json"
-	lockFile     = "lock"
+	keyFile          = "key"
+	settingsFile     = "node.json"
+	networkFile      = "network.json"
+	lockFile         = "lock"
+	settingsLockFile = "settings.lock"
 )
 
 const settingsFormat = 1
@@ -80,6 +81,7 @@ type Node struct {
 	Listen   string
 	Relay    RelaySettings
 
+	former []string // see [Node.LocalAddrs]
 	unlock func()
 }
 
@@ -87,6 +89,7 @@ type settings struct {
 	Format int           `json:"format"`
 	Role   Role          `json:"role"`
 	Listen string        `json:"listen"`
+	Former []string      `json:"formerly_at,omitempty"`
 	Store  string        `json:"store"` // absolute, or from the node's folder
 	Relay  RelaySettings `json:"relay,omitzero"`
 	Member []byte        `json:"membership,omitempty"`
@@ -94,6 +97,9 @@ type settings struct {
 }
 
 func identityPath(dir, name string) string { return filepath.Join(dir, "identity", name) }
+
+// NetworkPath returns where the node keeps its network's file.
+func (n *Node) NetworkPath() string { return identityPath(n.Dir, networkFile) }
 
 // Open reads the node in dir and locks it against a second process. If the
 // store's marker is missing, it fails with [ErrNoStore] and creates nothing.
@@ -170,9 +176,12 @@ func (n *Node) lock(verb string) (err error) {
 	return nil
 }
 
+// LockPath returns the file that the process of the node in dir has locked.
+func LockPath(dir string) string { return identityPath(dir, lockFile) }
+
 // Running returns the process that has the node in dir open, if there is one.
 func Running(dir string) (holder disk.Holder, running bool) {
-	return disk.HolderOf(identityPath(dir, lockFile))
+	return disk.HolderOf(LockPath(dir))
 }
 
 // Close gives up the lock, if n holds it.

@@ -66,3 +66,9 @@ func AsCaller(work func() error) error {
 	}
 	return errors.Join(work(), syscall.Seteuid(owner))
 }
+
+// IsRoots reports whether path itself, and not what it may link to, belongs to root.
+func IsRoots(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Sys().(*syscall.Stat_t).Uid == 0
+}

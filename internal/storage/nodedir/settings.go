@@ -1,12 +1,14 @@
 package nodedir
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"baton/internal/core/allowance"
@@ -76,9 +78,9 @@ func (n *Node) Save() error {
 			return err
 		}
 	}
-	s := settings{Format: settingsFormat, Role: n.Role, Listen: n.Listen, Store: n.StoreDir, Relay: n.Relay}
-	if inside, err := filepath.Rel(n.Dir, n.StoreDir); err == nil && filepath.IsLocal(inside) {
-		s.Store = inside
+	s := settings{Format: settingsFormat, Role: n.Role, Listen: n.Listen, Former: n.former, Store: n.StoreDir, Relay: n.Relay}
+	if n.HasOwnStore() {
+		s.Store, _ = filepath.Rel(n.Dir, n.StoreDir)
 	}
 	if n.Role == Relay {
 		s.Member, s.Invite = codec.Encode(n.Relay.Member), n.Relay.SharedInvite
@@ -90,11 +92,37 @@ func (n *Node) Save() error {
 	return disk.WriteFile(identityPath(n.Dir, settingsFile), append(data, '\n'), 0o600)
 }
 
+// Edit saves what change makes of the settings in dir, as they are once no other edit is under way.
+func Edit(ctx context.Context, dir string, change func(*Node) error) (*Node, error) {
+	for {
+		unlock, err := disk.Lock(identityPath(dir, settingsLockFile), "a change of the settings")
+		if _, busy := errors.AsType[*disk.LockedError](err); busy && ctx.Err() == nil {
+			continue // each try waits a little
+		} else if err != nil {
+			return nil, fault.Local.Wrap(err)
+		}
+		defer unlock()
+		n, err := Inspect(dir)
+		if err != nil {
+			return nil, err
+		}
+		before := n.LocalAddrs()
+		if err := change(n); err != nil {
+			return nil, err
+		}
+		n.former = nil
+		if _, running := Running(dir); running {
+			n.former = slices.DeleteFunc(before, func(addr string) bool { return addr == n.Local().Addr })
+		}
+		return n, n.Save()
+	}
+}
+
 func (s settings) node(dir string) (n *Node, err error) {
 	if s.Format != settingsFormat {
 		return nil, fmt.Errorf("settings of format %d; this program reads format %d", s.Format, settingsFormat)
 	}
-	n = &Node{Role: s.Role, Dir: dir, StoreDir: s.Store, Listen: s.Listen, Relay: s.Relay}
+	n = &Node{Role: s.Role, Dir: dir, StoreDir: s.Store, Listen: s.Listen, former: s.Former, Relay: s.Relay}
 	if !filepath.IsAbs(n.StoreDir) {
 		n.StoreDir = filepath.Join(dir, n.StoreDir)
 	}

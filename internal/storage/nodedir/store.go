@@ -32,6 +32,12 @@ func (n *Node) mark() error {
 	return disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600)
 }
 
+// HasOwnStore reports whether the store is inside the node's folder.
+func (n *Node) HasOwnStore() bool {
+	inside, err := filepath.Rel(n.Dir, n.StoreDir)
+	return err == nil && filepath.IsLocal(inside)
+}
+
 // CheckStore reports an error unless n.StoreDir is, right now, this node's store.
 func (n *Node) CheckStore() error {
 	found, err := disk.ReadFile(n.markerPath())

@@ -1,0 +1,14 @@
+# Alerts, doctor and the health page passed a broken node
+- Rows: B18
+- Scripts: no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting
+- Tests: its scripts
+- State: mended
+- Cost: none
+
+**Found** by a model that tested the operator's tools. Each had the cause at hand, and did not look.
+
+- `baton_record_ready` was a node's own word. It now also needs another node to have begun a merge from it within four rounds and 15 s, so the present alerts fire behind a firewall.
+- `doctor` asked the relay for its status and read only its space. It now reports the relay's trouble.
+- `/healthz` said "starting" before it asked, and `network status` preferred "catching up" to the node's account of its disk. `record run --network` also wrote the file that it had, and so exited on a full disk.
+
+`doctor-passes-broken-store` now runs the relay as the folder's owner, and needs it to have trouble: run by root it has none since [another fix](nodes-of-earlier-releases.md).

@@ -1,0 +1,13 @@
+# A new record node never served
+- Rows: C11
+- Scripts: restart-in-change-never-catches-up, packaged-new-node-stalls-change, stale-approval-erases-the-new-one
+- Tests: its scripts
+- State: mended
+- Cost: one more row in a new node's store
+
+**Found** by models that tested changes of epoch. Three small causes stalled a change.
+
+- A new node knew only in memory that it had copied the record. Restarted as the epoch began, it took itself for one that had lost its disk, and waited for more peers than ran. The store now says which epoch it was filled for.
+  Lowering the need after any takeover was simpler, but would also have lowered it for a node that really lost its disk.
+- A draft that was copied to `identity/network.json`, as the manual says for a service, was read without its draft. A node that no epoch names now takes that file as `--network` would.
+- `record approve` of the draft that had just taken effect wrote it over the approval of the next one. It now says that it is in effect, and writes nothing.

@@ -1,0 +1,18 @@
+# A withdrawal went by the folder's notes
+- Rows: A22, B17, C9
+- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working
+- Tests: its scripts
+- State: mended
+- Cost: `withdraw` and `invites` make 256 quorum calls, eight at a time; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first
+
+**Found** by models that tested the operator's tools. `withdraw` exited 0 and ended nobody, too few, or another invite's member, and `invites` was false after a restore and empty for the spare.
+
+**Cause.** The folder's notes and its copy of the epochs were taken for the truth. Only `restore` asked the record, and the answer had one seat for each member, not the invite's range, and nothing of invites that were withdrawn unused.
+
+**Fix.** Both commands first read the record's whole roll, which takes them to the newest epoch, and mend the notes by it. The roll now has each invite's range and expiry, the unused withdrawals, and for the root key the invite keys' members.
+A seat whose member came by another invite is left alone. An invite key is withdrawn with every serial that it has had. A serial that nobody knows exits 3. Seats that are withdrawn are skipped, and each other counts as progress. `invite` always looks for a newer epoch.
+
+**Weighed.** Record nodes could take the withdrawal of a shared invite's listed serial for the end of all its seats. That would also cover an unused one of which no note is left, but needs a second rule on the nodes for a case that the error names.
+A restored invite key can still give a seat twice, and withdrawing one unused invite then ends the other too: the record knows nothing of either.
+
+**Wrong guess.** For `dev up` I looked a relay up in the part of the roll that its serial's first byte names. The parts go by a hash of it.

@@ -1,0 +1,13 @@
+# Tests failed on a busy unmount and a taken port
+- Rows: T4
+- Scripts: none
+- Tests: the tests themselves
+- State: mended: by inference, since neither failure was seen again
+- Cost: none
+
+**Found** in CI runs of [the work that failed CI](../refused-work.md). Their logs are gone.
+
+**The unmount.** Three tests unmounted once, with no patience. A child that another test has forked holds every open file until it execs, and that is enough for `EBUSY`.
+The two that only clean up now detach, and the one that goes on afterwards tries for a minute, like the other tests of disks.
+
+**The port.** `sparePort` took a port from the range of outgoing connections, checked in one address family, and gave it up before the relay bound it. It now takes one below that range that is free in both.
