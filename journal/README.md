@@ -4,6 +4,11 @@ Each page records one design decision: the problem, the options with their numbe
 A page tells how things stood when it was written, so it may name code that has since moved. The [manual](../README.md#documentation) describes the present.
 Many pages end with their subject's rules in detail, which the manual only outlines.
 
+## Bugs
+
+- [bugs](bugs/README.md): one page for each cause, with its state and what its fix cost.
+- [refused-work](refused-work.md): the work that failed CI, and where it is kept.
+
 ## Formats and files
 
 - [geometry](geometry.md): pieces of 1 MiB, in lots of up to 256.

@@ -38,7 +38,7 @@ func texts(t *testing.T, patterns ...string) map[string]string {
 func manual(t *testing.T) map[string]string { return texts(t, "README.md", "docs/*.md") }
 
 func sources(t *testing.T) map[string]string {
-	return texts(t, "*.go", "cmd/*/*.go", "internal/*/*.go", "internal/*/*/*.go", "internal/*/*/*/*.go", "scripts/*", "packaging/*")
+	return texts(t, "*.go", "cmd/*/*.go", "internal/*/*.go", "internal/*/*/*.go", "internal/*/*/*/*.go", "scripts/*-*", "scripts/release", "scripts/bugs/run", "packaging/*")
 }
 
 // matches returns the first group of each match.
@@ -69,7 +69,7 @@ func anchors(page string) (names []string) {
 
 func TestLinksInTheDocsResolve(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^):\s]+)\)`) // a colon marks an address on the web
-	pages := texts(t, "*.md", "docs/*.md", "journal/*.md")
+	pages := texts(t, "*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md")
 	for name, page := range pages {
 		for _, target := range matches(link, page) {
 			file, anchor, _ := strings.Cut(target, "#")

@@ -140,7 +140,7 @@ func (m *meter) update() time.Time {
 func (m *meter) save(ahead int64) error {
 	if m.stalled != nil {
 		select {
-		case <-m.stalled:
+		case m.unsaved = <-m.stalled:
 			m.stalled = nil
 		default:
 			return m.unsaved

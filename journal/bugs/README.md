@@ -1,0 +1,89 @@
+# Bugs
+
+One page for each cause, those that are not wholly mended first. Models found, mended and tested them all.
+Rows are those of the list of known bugs at commit da7122e: T for tests, A and P1 to P5 for losses, B and the other P for wrong answers, C for hangs, D for other promises, and K for those with no script.
+The scripts that a page names are in `scripts/bugs`.
+
+| Rows | Cause | State | Cost |
+|---|---|---|---|
+| B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download | a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown` |
+| K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
+| K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
+| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a store of over 256 MiB is not walked at the start, so a cycle there still hangs a call | one more pass over a cached file of up to 256 MiB at the start |
+| D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
+| T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
+| T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
+| T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
+| T4 | [Tests failed on a busy unmount and a taken port](tests-and-the-machine.md) | mended: by inference, since neither failure was seen again | none |
+| A1 | [A package could pose as another's partial data](package-named-as-partial.md) | mended | a package called `.baton-*.partial` can't be received, and root can't resume another user's download |
+| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | mended | one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
+| A3 | [The rerun of an interrupted merge moved the user's files](merge-recovery.md) | mended | the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again |
+| A4, A5, K7 (a forgotten write on a share), D4 (read-only files) | [A recipient signed for bytes that another program had changed](times-stood-in-for-bytes.md) | mended | every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s |
+| A6 | [A source changed with no change of its times, and two versions were mixed](source-times-stand-for-bytes.md) | mended | a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic |
+| A7 | [A power cut put a signed-for package back into the hidden folder](power-cut-without-journal.md) | mended | three more syncs of a folder for each receive; in a merge, one for each folder that is moved or left |
+| A7 | [A send left out a drive that belongs inside its source](send-leaves-out-inner-drive.md) | mended | one note in the home for each mount point inside a source |
+| A7 | [A watch wrote under a drive that was not mounted](watch-under-absent-drive.md) | mended | none |
+| A8, B4 | [A drain ended, or was forgotten, while the relay was needed](drain-ends-too-soon.md) | mended | a relay that can read no header of a delivery is `unknown` to its askers, and can't finish a drain, until a keeper gives it the grant |
+| A9 | [Scattered damage that parity could bear was never healed](damaged-lots-named-nowhere.md) | mended | a damaged lot is read once more; a relay that can't heal from what the keepers know asks every relay, at most once a round for each delivery |
+| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays |
+| A11 | [A relay with a monthly limit served nothing once its disk took no writes](limit-stops-serving.md) | mended | a restart forgets the traffic since the disk failed, so restarts on a failed disk can pass the limit; a stalled disk holds traffic up once, for 3 s |
+| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip. |
+| A12 (the recipient's side) | [A receive that checked or copied what was there signed no progress](progress-in-every-phase.md) | mended | one more statement for a receive of over half a second, and one for each ten minutes of work on its own disk |
+| A13 | [After a withdrawal the data was deleted too early](wait-for-withdrawn-recipients.md) | mended | A delivery with a revoked, withdrawn recipient who never signed is kept three days, also with a shorter `--keep`. |
+| A14 | [A revocation exited 0, and the data was deleted on the revoked receipt](revocation-was-no-promise.md) | mended | A `revoke` that is killed between its two round trips delays a `delivered` release by 72 hours. |
+| A15 | [An interrupted or simultaneous edit undid one that had exited 0](interrupted-edit-undoes-later-one.md) | mended | optional fields in a read and in a node's notes, so record nodes upgrade first; an edit's reads also carry the edits that are open |
+| A16 | [A send took an error for absence, or an end for a failure](send-takes-errors-for-absence.md) | mended | a rerun with fewer copies waits 30 s for silent relays before it gives up its upload |
+| A16 | [A send cancelled its own finished upload after short votes](short-votes-cancel-the-upload.md) | mended | three optional fields on the wire, so record nodes upgrade first; one more round trip for the certificate of a resumed send |
+| A17, C2, K3 | [A send exited 0, or said "safe", with fewer than k copies](send-exits-0-short.md) | mended | a rerun that finds a copy missing reads the whole source, and waits while no relay can take the copy |
+| A18 | [A read that ran across the release lacked the last receipt](read-across-the-release.md) | mended | One more round trip for a read in the moments after a release. |
+| A19, B10 | [A rerun compared with a request that was saved too late, or not found](reruns-and-their-request.md) | mended | optional fields in a send's journal; a first send reads the attempt of every journal in the home |
+| A20 | [A revoked recipient got the key, though `revoke` said that it had none](key-given-beside-a-revocation.md) | mended | Collecting the key takes one more round trip between record nodes. |
+| A21 | [A withdrawn key joined again](withdrawn-key-joined-again.md) | mended | A withdrawn user or relay needs a new key. |
+| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | `withdraw` and `invites` make 256 quorum calls, eight at a time; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
+| A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them |
+| A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder, and is lost too, takes a second `restore` |
+| P1, P2, P3, P5, P6 | [The page sent what its form did not show](page-sends-what-it-does-not-show.md) | mended | an edit of the title, the note, the copies or a lifted region uploads everything again |
+| P4 | [Adding a group brought back a revoked person](group-brings-back-revoked.md) | mended | one more read of the record when a group or a list is added |
+| P7 | [Closing a dialog did not call off its work](page-close-signs.md) | mended | none |
+| P8, T3 | [A row of the page deleted another's partial data, or left its own with no row](page-partial-data.md) | mended | none |
+| P9 | [A sender could use up its own link](sender-spends-own-link.md) | mended | none |
+| P10, P11, P13 | [The page said what was not so, in small ways](page-slips.md) | mended | none |
+| P12 | [A slow send was slow to stop, and a resumed one misnamed its work](slow-send-on-the-page.md) | mended | none |
+| B3 | [Keepers counted a withdrawn relay's copies for ten minutes](withdrawn-holders-linger.md) | mended | a holder that only the record nodes can't reach is replaced after 15 s off the roster, where it had ten minutes |
+| B6 | [A revoked signer made a delivery `delivered`](two-meanings-of-delivered.md) | mended | `state` in JSON changes for such deliveries, also in old proofs, and a revocation can undo `delivered` until the release. |
+| B8 | [A download went on after a cancel, and one that exited 0 recorded a failure](download-ignored-the-record.md) | mended | none |
+| B8, C6 | [A recipient with a link and a name was stranded or refused](receive-kept-to-one-line.md) | mended | none |
+| B9, D2 (moved away) | [A proof's sample and a hash list were made of unverified bytes](unverified-reads.md) | mended | `send --mhl` reads a source whose times don't show every write once more, before the send |
+| B10 | [`add` took one character of an id](add-takes-one-character.md) | mended | none |
+| B10 | [A list's row that began with # was dropped in silence](import-skips-hash-row.md) | mended | none |
+| B11 | [A hook never got an event](events-dropped.md) | mended | a watch reads one small file for each event that it has ever told, at its start; a hook that always fails on an event gets it for ever |
+| B12 | [A hook's last event was false](last-event-false.md) | mended | none |
+| B13 | [A watch signed for a sender that it no longer trusted, and passed on a sender's words](watch-obeys-strangers.md) | mended | none |
+| B14 | [Lists of file names ignored the umask](umask-ignored-for-lists.md) | mended | none |
+| B15 | [An invite key gave any region, and acted after its term](invite-key-limits.md) | mended | an invite key gives no region until a change allows it; earlier programs can't read an epoch that does |
+| B15 | [An outbound-only relay took calls at a named address](outbound-only-listens.md) | mended | none |
+| B16, D10 | [The network on one machine killed a stranger, did not restart, and outlived the demo](dev-network.md) | mended; outside Linux `dev down` still takes the lock's word | none |
+| B17 | [A change of a relay's settings was lost, or cut off its commands](settings-of-a-node.md) | mended | none |
+| B18 | [Alerts, doctor and the health page passed a broken node](health-that-hides-trouble.md) | mended | none |
+| K3 | [A burst of dials was taken for a router, and receipts a minute old counted](burst-of-dials-ages-receipts.md) | mended | none |
+| C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
+| C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | mended | none |
+| C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
+| C9 | [A frozen disk counted as progress](frozen-disk-counted-as-progress.md) | mended | none |
+| C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | mended | a hook can't read from the terminal, and one that hangs is not ended by `--timeout` |
+| C9 | [A timeout ended a scan that advanced](timeout-ends-healthy-scan.md) | mended | none |
+| C11 | [A new record node never served](new-record-node-never-serves.md) | mended | one more row in a new node's store |
+| C12 | [Nodes that ran with an earlier release did not start](nodes-of-earlier-releases.md) | mended | none |
+| D2 | [A part was fetched again, or left hidden data behind](parts-fetched-again.md) | mended | with `--only`, 64 bytes of notes and two more hashes for each piece that also holds unwanted files |
+| D3 | [Times or permissions did not arrive](times-and-modes-lost.md) | mended | none |
+| D4 | [A leased file, a large file on 32 bits, or a snapshot failed a transfer](ordinary-files-failed.md) | mended | on Btrfs no space is reserved ahead, so a disk that others fill shows only at a write |
+| D6 | [Exit codes, classes of errors and JSON fields were not as documented](answers-not-as-documented.md) | mended | a script that took exit code 1 of `status --wait` for an end must take 3 |
+| D7 | [A protected guest could not join, and a pasted link was refused](guest-and-pasted-link.md) | mended | none |
+| none | [A group kept another name than the one given](group-keeps-another-name.md) | mended | none |
+| none | [A slow webhook, and a second function, never took their events](hooks-that-hear-nothing.md) | mended | a `Wait` whose function is renamed, or that spans the upgrade, tells its events again, under the same ids |
+| none | [A lock that could not be looked at passed for free](lock-error-means-free.md) | mended | none |
+| none | [A path within the limit could not be sent](long-path-not-sent.md) | mended | none |
+| none | [`key protect` left the plain key behind a symbolic link](protect-leaves-plain-key.md) | mended | none |
+| none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
+| none | [A resumed send wrote a hash list of files that it had not sent](resumed-hash-list-of-other-files.md) | mended | none |
+| none | [A secret key that was given as a file was echoed](secret-key-echoed.md) | mended | none |
