@@ -64,7 +64,7 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 	if b.Set = old.Merge(set); b.Set == old {
 		return b
 	}
-	certified := old.certified()
+	certified := old.Certified()
 	voted := old.releaseOf(b.Node) != nil
 	for _, it := range b.Set.since(old) {
 		if voted && b.Set.promises(it) {

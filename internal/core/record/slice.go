@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,23 +28,32 @@ func (r *Record) IsFor(user identity.ID) bool {
 
 // SeenBy returns what reader may see of s. For a recipient that is its slice: what
 // concerns the whole delivery, and what concerns itself, its teams and its links.
-// A slice is a valid set, and grows as s does.
-func (s *Set) SeenBy(reader identity.ID) *Set {
+// A slice is a valid set.
+func (s *Set) SeenBy(reader identity.ID) *Set { return s.seenBy(reader, s.frame().sameTerm) }
+
+// seenBy shows reader those who have had its team's name, and for whom fellows holds.
+func (s *Set) seenBy(reader identity.ID, fellows fellowship) *Set {
 	if !s.Readable(reader) {
 		return NewSet(s.net, s.id)
 	} else if s.SliceOf(reader) == (identity.ID{}) {
 		return s
 	}
 	slice := NewSet(s.net, s.id)
-	for _, it := range slices.Concat(s.frame().common, s.sliceOf(reader)) {
+	for _, it := range s.withStamps(slices.Concat(s.frame().common, s.sliceOf(reader, fellows))) {
 		slice.put(it)
-		if dated, ok := it.stampedAs(); ok {
-			for _, stamp := range s.stamps.group(dated) {
-				slice.put(stamp)
-			}
-		}
 	}
 	return slice
+}
+
+// withStamps returns items, followed by the stamps on them.
+func (s *Set) withStamps(items []*item) []*item {
+	all := slices.Clip(items)
+	for _, it := range items {
+		if dated, ok := it.stampedAs(); ok {
+			all = append(all, s.stamps.group(dated)...)
+		}
+	}
+	return all
 }
 
 // parts are an outline's statements by whom they concern.
@@ -52,6 +62,7 @@ type parts struct {
 	about   map[identity.ID][]*item // by the key that is named
 	members map[string][]identity.ID
 	belongs map[identity.ID][]string
+	terms   map[seat][]int                // see [teamTerms]
 	links   map[identity.ID][]identity.ID // by owner
 	owners  map[identity.ID][]identity.ID // by link
 }
@@ -59,7 +70,7 @@ type parts struct {
 func partsOf(items []*item) parts {
 	p := parts{
 		about: map[identity.ID][]*item{}, members: map[string][]identity.ID{}, belongs: map[identity.ID][]string{},
-		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{},
+		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{}, terms: teamTerms(items),
 	}
 	for _, it := range items {
 		var subject identity.ID
@@ -81,7 +92,8 @@ func partsOf(items []*item) parts {
 	return p
 }
 
-// onlyTeam returns the team of one who is nothing else to the delivery, or "". All such members have one slice.
+// onlyTeam names the team and its terms for one who is nothing else to the delivery, or returns "".
+// All with one such name have one slice.
 func (p *parts) onlyTeam(key identity.ID) string {
 	otherwise := slices.ContainsFunc(p.about[key], func(it *item) bool {
 		naming, ok := it.body.(statement.Recipients)
@@ -90,11 +102,11 @@ func (p *parts) onlyTeam(key identity.ID) string {
 	if otherwise || len(p.belongs[key]) != 1 || len(p.links[key]) > 0 {
 		return ""
 	}
-	return p.belongs[key][0]
+	return fmt.Sprint(p.terms[seat{p.belongs[key][0], key}], p.belongs[key][0])
 }
 
 // sliceOf returns the statements of reader's slice that are not common, without stamps. Some may come twice.
-func (s *Set) sliceOf(reader identity.ID) []*item {
+func (s *Set) sliceOf(reader identity.ID, fellows fellowship) []*item {
 	p := s.frame()
 	items := slices.Concat(p.about[reader], s.signedBy(reader))
 	// others takes the namings that fit, but not what key is as the owner of links.
@@ -115,7 +127,9 @@ func (s *Set) sliceOf(reader identity.ID) []*item {
 	}
 	for _, team := range p.belongs[reader] {
 		for _, member := range p.members[team] {
-			others(member, func(naming statement.Recipients) bool { return naming.Team == team })
+			if fellows(team, reader, member) {
+				others(member, func(naming statement.Recipients) bool { return naming.Team == team })
+			}
 		}
 	}
 	return items
@@ -131,9 +145,9 @@ func (s *Set) readersOf(older *Set) map[identity.ID]bool {
 		return s.outline.named
 	}
 	p, readers := s.frame(), map[identity.ID]bool{}
-	for it := range s.own.since(&older.own) {
-		sharing := append([]identity.ID{it.author}, p.owners[it.author]...)
-		for _, team := range p.belongs[it.author] {
+	for signer := range s.signersSince(older) {
+		sharing := append([]identity.ID{signer}, p.owners[signer]...)
+		for _, team := range p.belongs[signer] {
 			sharing = append(sharing, p.members[team]...)
 		}
 		for _, reader := range sharing {
@@ -145,16 +159,34 @@ func (s *Set) readersOf(older *Set) map[identity.ID]bool {
 	return readers
 }
 
-// SliceVersions returns [Set.Version] in parts, of which none changes with what its reader may not see: one
-// for all recipients, which has the state, and one for each whose slice may differ from an older set's.
+// signersSince returns those with statements, or stamps on their receipts or claims, that an older set lacks.
+func (s *Set) signersSince(older *Set) map[identity.ID]bool {
+	signers := map[identity.ID]bool{}
+	for it := range s.own.since(&older.own) {
+		signers[it.author] = true
+	}
+	for it := range s.stamps.since(&older.stamps) {
+		dated := it.body.(statement.Stamp).For
+		if receipts := s.receipts.group(dated); receipts != nil {
+			signers[receipts[0].author] = true
+		} else if claim := s.outline.get(dated, dated); claim != nil && claim.kind() == kindLinkClaim {
+			signers[claim.owner] = true
+		}
+	}
+	return signers
+}
+
+// SliceVersions names the slices as [Set.Sum] does the whole. It does so in parts,
+// of which none changes with what its reader may not see: one for all recipients, which has the state,
+// and one for each whose slice may differ from an older set's. The second is nil if there are no slices.
 func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own map[identity.ID]digest.Hash) {
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return common, nil
 	}
 	sum := func(items []*item) digest.Hash {
-		hashes := make([]digest.Hash, len(items))
-		for i, it := range items {
-			hashes[i] = it.hash
+		var hashes []digest.Hash
+		for _, it := range s.withStamps(items) {
+			hashes = append(hashes, it.hash)
 		}
 		return digestOf(hashes)
 	}
@@ -163,7 +195,7 @@ func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own
 		team := s.frame().onlyTeam(reader)
 		version, known := teams[team]
 		if !known || team == "" {
-			version = sum(s.sliceOf(reader))
+			version = sum(s.sliceOf(reader, s.frame().sameTerm))
 		}
 		teams[team], own[reader] = version, version
 	}
@@ -199,9 +231,11 @@ func (r *Record) Done() bool {
 	return r.Certificate != nil && !slices.ContainsFunc(r.Recipients, Recipient.Pending)
 }
 
-// checkSlice reports whether s has only what a view of slice may show.
+// checkSlice reports whether s has only what a view of slice may show. It allows all who
+// have had a team's name, as older proofs show them, and a node may that lacks a revocation.
 func (s *Set) checkSlice(slice identity.ID) error {
-	if slice != (identity.ID{}) && (s.SliceOf(slice) != slice || s.SeenBy(slice).Len() != s.Len()) {
+	anyTerm := func(string, identity.ID, identity.ID) bool { return true }
+	if slice != (identity.ID{}) && (s.SliceOf(slice) != slice || s.seenBy(slice, anyTerm).Len() != s.Len()) {
 		return fault.Integrity.Errorf("a recipient's part of the record has statements that are no part of it")
 	}
 	return nil

@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"testing"
+	"time"
 
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
@@ -38,5 +39,33 @@ func TestASlicesVersionIsTheDigestOfWhatIsNotCommon(t *testing.T) {
 		if versions[reader.ID()] != record.Digest(record.Lacking(common, set.SeenBy(reader.ID()).Entries())) {
 			t.Errorf("%s has the version of another slice", reader.Name)
 		}
+	}
+}
+
+func TestATeamsNameShowsNoEarlierOrLaterHouse(t *testing.T) {
+	s := newScene(5, statement.Offer{})
+	dave, erin, frank, team := s.User("dave", 0), s.User("erin", 0), s.User("frank", 0), statement.Recipients{Team: "team"}
+	set := s.after(s.NameAs(s.carol, team), s.NameAs(dave, team), s.Revoke(s.carol), s.Revoke(dave),
+		s.NameAs(erin, team), s.NameAs(frank, team), s.Revoke(frank), s.Complete(erin))
+	_, versions := set.SliceVersions(record.NewSet(s.Net, s.ID), false)
+	for reader, fellow := range map[*recordtest.Member]*recordtest.Member{s.carol: dave, dave: s.carol, erin: frank, frank: erin} {
+		seen := set.SeenBy(reader.ID()).Record()
+		if _, named := seen.Recipient(fellow.ID()); !named || len(seen.Recipients) != 2 {
+			t.Errorf("%s sees %d recipients, and %s among them: %t", reader.Name, len(seen.Recipients), fellow.Name, named)
+		}
+	}
+	if versions[dave.ID()] == versions[erin.ID()] {
+		t.Error("both houses have one version")
+	}
+}
+
+func TestAStampChangesTheVersionsOfThoseWhoSeeIt(t *testing.T) {
+	s := newScene(5, statement.Offer{})
+	older := s.after(s.Name(s.carol), s.Complete(s.bob))
+	stamped := recordtest.Stamped(older, s.Nodes[0], time.Now())
+	commonBefore, before := older.SliceVersions(record.NewSet(s.Net, s.ID), false)
+	common, changed := stamped.SliceVersions(older, false)
+	if version, has := changed[s.bob.ID()]; !has || version == before[s.bob.ID()] || len(changed) != 1 || common == commonBefore {
+		t.Errorf("the signer has a version: %t, and %d have one; the common one has changed: %t", has, len(changed), common != commonBefore)
 	}
 }

@@ -22,20 +22,13 @@ func sumOf(tables ...*table) digest.Hash {
 	return digest.Sum("parts", sums)
 }
 
-// Sum names the set among record nodes. It is [Set.Digest], unless that would take long.
+// Sum names the set among record nodes, and is its version in lists.
+// It is [Set.Digest], unless that would take long.
 func (s *Set) Sum() digest.Hash {
 	if s.large() {
 		return sumOf(&s.outline.table, &s.own, &s.stamps)
 	}
 	return s.Digest()
-}
-
-// Version is [Set.Sum] without the stamps, on which nodes differ until they merge.
-func (s *Set) Version() digest.Hash {
-	if s.large() {
-		return sumOf(&s.outline.table, &s.own)
-	}
-	return digestIn(&s.outline.table, &s.own)
 }
 
 // Digest is [Digest] of the set's entries.

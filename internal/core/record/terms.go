@@ -27,13 +27,14 @@ func (b Ballot) overtime(actual *Record, at time.Duration) time.Duration {
 // Held returns for how long the node has known of the handoff, from which the
 // terms of format 1 count.
 func (b Ballot) Held(now time.Duration) time.Duration {
-	if !b.Set.certified() {
+	if !b.Set.Certified() {
 		return 0
 	}
 	return now - b.Handoff
 }
 
-func (s *Set) certified() bool {
+// Certified reports whether s has a certificate.
+func (s *Set) Certified() bool {
 	return slices.ContainsFunc(s.frame().common, func(it *item) bool { return it.kind() == kindCertificate })
 }
 

@@ -21,13 +21,14 @@ import (
 
 // A node keeps one delivery's record in memory, and never merges with its peers.
 type node struct {
-	mu     sync.Mutex
-	set    *record.Set
-	next   *record.Set // if not nil, what it holds once it has given a view
-	clock  time.Time
-	down   bool
-	ending bool // it votes for nothing
-	late   bool // it stores, and says that this came after its vote to release
+	mu         sync.Mutex
+	set        *record.Set
+	next       *record.Set // if not nil, what it holds once it has given a view
+	clock      time.Time
+	down       bool
+	unwritable bool
+	ending     bool // it votes for nothing
+	late       bool // it stores, and says that this came after its vote to release
 }
 
 type nodes struct {
@@ -103,6 +104,9 @@ func (n *nodes) routes(i int) http.Handler {
 		return reply, nil
 	})
 	serve(mux, own, wire.RecordWrite, func(r wire.WriteRequest) (wire.WriteReply, error) {
+		if own.unwritable {
+			return wire.WriteReply{}, wire.Unavailable.Refuse("its disk is full")
+		}
 		set, err := own.set.Add(r.Entries...)
 		if err != nil {
 			return wire.WriteReply{}, err

@@ -75,11 +75,12 @@ func TestASplitVoteIsToldFromARefusalAndFromAnOutage(t *testing.T) {
 		faults                           []func(*node)
 		later, refused, split, unsettled bool
 	}{
-		"one against":           {faults: []func(*node){ending}},
-		"two against":           {faults: []func(*node){ending, ending}, refused: true},
-		"two down":              {faults: []func(*node){down, down}, later: true},
-		"one against, one down": {faults: []func(*node){ending, down}, later: true, split: true},
-		"one late, one down":    {faults: []func(*node){late, down}, later: true, split: true, unsettled: true},
+		"one against":               {faults: []func(*node){ending}},
+		"two against":               {faults: []func(*node){ending, ending}, refused: true},
+		"two down":                  {faults: []func(*node){down, down}, later: true},
+		"one against, one down":     {faults: []func(*node){ending, down}, later: true, split: true},
+		"one can't write, one down": {faults: []func(*node){func(n *node) { n.unwritable = true }, down}, later: true, unsettled: true},
+		"one late, one down":        {faults: []func(*node){late, down}, later: true, split: true, unsettled: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)

@@ -99,8 +99,8 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 			return reply, err
 		},
 	})
-	if errors.Is(err, ErrSplit) {
-		return fault.Later.Wrap(unsettled{err})
+	if fault.Later.Has(err) {
+		return unsettled{err}
 	}
 	return err
 }
@@ -117,10 +117,10 @@ func (c *Client) Try(ctx context.Context, id delivery.ID, statements []signed.Me
 	})
 }
 
-// unsettled is an [ErrSplit] that is also [ErrUnsettled].
+// unsettled is an error that is also [ErrUnsettled].
 type unsettled struct{ error }
 
-func (unsettled) Unwrap() error { return ErrUnsettled }
+func (u unsettled) Unwrap() []error { return []error{u.error, ErrUnsettled} }
 
 // store writes entries to one node, and checks its signature for them. The reply
 // has its stamps on the statements in date.

@@ -63,6 +63,9 @@ func liveBytes(tx *bolt.Tx, b record.Ballot) int64 {
 // end does what follows from a commit to a released delivery: it drops what nobody
 // needs any more, and charges the rest to the invite.
 func (t *txn) end(before, b record.Ballot, r *record.Record) {
+	if r.Certificate != nil && before.Set.Summary().Release != nil && !before.Set.Certified() {
+		t.untrim(b.Set, r)
+	}
 	if r.Admitted.Format != statement.Format1 {
 		t.trim(r)
 	}
@@ -82,6 +85,15 @@ func (t *txn) end(before, b record.Ballot, r *record.Record) {
 	if invite := inviteOf(r.Admitted.Offer).Serial; charge != 0 {
 		t.put(metaBucket, keptKey(invite), binary.AppendVarint(nil, keptIn(t.tx, invite)+charge))
 	}
+}
+
+// untrim undoes the end of a delivery whose certificate the node has learned only after its release.
+func (t *txn) untrim(set *record.Set, r *record.Record) {
+	t.want(r.ID, set.Attachments(record.NewSet(t.store.net, r.ID)))
+	for _, party := range set.Parties() {
+		t.put(partiesBucket, join(party[:], r.ID[:]), marked)
+	}
+	t.putSummaries(set)
 }
 
 // trim deletes a released delivery's attachments. One that was in custody keeps its

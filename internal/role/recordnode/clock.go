@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,11 +24,12 @@ const (
 
 // A clock counts how long the node has run, over all its starts. It never reads
 // the date, which only stamps show, so a wrong or jumping date can't bring a release forward. Time that
-// the node is down or frozen only delays its votes.
+// the node is down, frozen or deaf only delays its votes.
 type clock struct {
 	mu      sync.Mutex
 	elapsed time.Duration
 	read    time.Time // monotonic
+	stopped bool
 }
 
 func newClock(elapsed time.Duration) *clock { return &clock{elapsed: elapsed, read: time.Now()} }
@@ -36,8 +38,44 @@ func (c *clock) now() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	c.elapsed, c.read = c.elapsed+min(now.Sub(c.read), longestStep), now
+	if !c.stopped {
+		c.elapsed += min(now.Sub(c.read), longestStep)
+	}
+	c.read = now
 	return c.elapsed
+}
+
+// stop says whether the time since the last reading counts, and all until the next call.
+func (c *clock) stop(stopped bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stopped = stopped
+}
+
+// deaf reports whether a download's progress or a sender's sign of life could not get on
+// record just now. Their silence then says nothing about them.
+func (n *node) deaf() bool {
+	t := n.term.Load()
+	return !t.isReady() || !t.open() || n.trouble() != nil || n.cutOff(t)
+}
+
+// cutOff reports whether the node and those that last answered it are no quorum.
+func (n *node) cutOff(t *term) bool {
+	n.silent.mu.Lock()
+	defer n.silent.mu.Unlock()
+	return len(slices.DeleteFunc(slices.Clone(t.net.Records), func(p network.Peer) bool { return n.silent.peers[p.ID] })) < t.net.Quorum()
+}
+
+// silence has the peers from which the last merge failed.
+type silence struct {
+	mu    sync.Mutex
+	peers map[identity.ID]bool
+}
+
+func (s *silence) note(peer identity.ID, silent bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.peers[peer] = silent
 }
 
 // keepTime reads the clock often enough for it to run, and saves it while any
@@ -56,6 +94,7 @@ func (n *node) keepTime(ctx context.Context) {
 		}
 	})
 	for wait.Sleep(ctx, tick) == nil {
+		n.store.clock.stop(n.deaf())
 		n.relays.refresh()
 	}
 }

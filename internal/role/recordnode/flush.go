@@ -163,9 +163,7 @@ func (t *txn) putSet(set, before *record.Set, o derived) {
 	}
 	if o.Release != nil {
 		t.put(printsBucket, id[:], o.print[:])
-		if set.Admitted().Format != statement.Format1 { // whose rows no program changes that knows no summaries
-			t.putSummaries(set)
-		}
+		t.putSummaries(set)
 	}
 }
 

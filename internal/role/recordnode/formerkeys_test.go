@@ -132,6 +132,30 @@ func TestAReplacedRootKeyHasNoPowerEvenWithALyingNode(t *testing.T) {
 	}
 }
 
+func TestAnEmptyNodeThatHearsALiarFirstDropsItsForgedTerms(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	alice := n.joinEverywhere(n.alice)
+	n.changeEpoch(func(e *network.Epoch) { e.Root = recordtest.Key("new root").ID() })
+	asRelay := *alice.Member
+	asRelay.Membership = network.NewToken(n.Net, n.Key, network.Invite{Role: network.Relay, Serial: n.alice.Serial}, recordtest.Key("thief")).Claim(n.alice.ID())
+	forged := record.Standing{Serial: n.alice.Serial, Member: &asRelay}
+	n.showing(4, map[digest.Hash]*wire.Item{standingKey(n.alice.Serial): {Standing: codec.Encode(forged)}})
+	n.stop(0, 1, 2, 3)
+	check(t, os.Remove(n.file(0)))
+	n.launch(0)
+	role := func() (role network.Role) {
+		reply, err := call(n, n.Nodes[0], 0, wire.MergeItems, wire.ItemsRequest{Keys: []digest.Hash{standingKey(n.alice.Serial)}})
+		if err == nil && reply.Items[0] != nil {
+			role = must(codec.Decode[record.Standing](reply.Items[0].Standing))(t).Member.Terms().Role
+		}
+		return role
+	}
+	eventually(t, "the empty node has the liar's terms", func() bool { return role() == network.Relay })
+	n.start(1, 2, 3)
+	eventually(t, "it has the true ones", func() bool { return role() == network.User })
+}
+
 func TestAMiddleRelayTakesOnlyInvitesThatAreValidNow(t *testing.T) {
 	t.Parallel()
 	n, ctx := startNet(t, netOptions{}), t.Context()

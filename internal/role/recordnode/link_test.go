@@ -76,13 +76,14 @@ func TestALinkGivesNothingButItsDelivery(t *testing.T) {
 	check(t, n.as(owner).Claim(ctx, d.ID, link.Key, nil))
 	eventually(t, "the owner gets the roster", func() bool { return roster(owner) == nil })
 	must(n.as(owner).Attachment(ctx, d.ID, wrapped))(t)
+	must(n.as(owner).Withdrawn(ctx, []identity.ID{n.alice.ID()}))(t) // its sender
 	for what, err := range map[string]error{
 		"the link's own key reads":    second(n.as(link).Read(ctx, d.ID)),
 		"it gets a wrapped key":       second(n.as(link).Attachment(ctx, d.ID, wrapped)),
 		"it signs":                    n.as(link).Write(ctx, d.ID, d.Complete(link)),
 		"it gets the roster":          roster(link),
 		"the owner looks up a member": second(n.as(owner).User(ctx, n.alice.ID())),
-		"it asks who is withdrawn":    second(n.as(owner).Withdrawn(ctx, []identity.ID{n.alice.ID()})),
+		"it asks who is withdrawn":    second(n.as(owner).Withdrawn(ctx, []identity.ID{n.alice.ID(), n.bob.ID()})),
 		"it sends":                    n.admit(n.offer(owner, 1000, keep)),
 	} {
 		if err == nil {

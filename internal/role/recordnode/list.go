@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
 
@@ -21,6 +22,9 @@ const (
 )
 
 func (t *txn) putSummaries(set *record.Set) {
+	if set.Admitted().Format == statement.Format1 { // a program that knows no summaries may change its rows
+		return
+	}
 	id := set.ID()
 	root := t.tx.Bucket(rootsBucket).Get(id[:])
 	for _, party := range set.Parties() {

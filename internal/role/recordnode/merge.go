@@ -41,6 +41,7 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 		skipped := n.badItems.Load()
 		m, err := n.mergeAll(ctx, t, peer)
 		n.metrics.noteMerge(err)
+		n.silent.note(peer.ID, fault.Later.Has(err))
 		notUpYet := pause < tick && fault.Later.Has(err) || wire.Forbidden.Has(err) && n.stage(t) != wire.Serving
 		if err != nil && ctx.Err() == nil && !notUpYet && warnings.Allow() {
 			n.log.Warn("can't merge from a record node", "peer", peer.ID.Short(), "addr", peer.Addr, "err", err)
@@ -55,6 +56,8 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 		next := gossip/2 + rand.N(gossip)
 		if !t.isReady() && (err != nil || n.badItems.Load() > skipped || n.mustTakeOver(t) || !t.net.IsRecordNode(n.key.ID())) {
 			next = pause
+		} else if err != nil && n.cutOff(t) { // its clock stands meanwhile
+			next = min(next, pause)
 		}
 		if wait.Sleep(ctx, next) != nil {
 			return

@@ -153,7 +153,11 @@ func (n *node) checkStanding(peer network.Peer, key digest.Hash, encoded []byte)
 	if err != nil {
 		return nil, bad(err)
 	}
-	return n.weigh(peer.ID, report)
+	write, err := n.weigh(peer.ID, report)
+	if write == nil {
+		return nil, err
+	}
+	return n.hearsay.noting(standing.Serial, write), err
 }
 
 func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool) (func(*txn) error, error) {

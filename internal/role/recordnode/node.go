@@ -67,6 +67,8 @@ type node struct {
 	registry   *registry.Service
 	relays     *recentRelays
 	fetching   fetching
+	silent     silence
+	hearsay    hearsay
 	unreadable *rate.Limiter // of warnings
 	badItems   atomic.Int64  // that peers have shown
 	metrics    *metrics
@@ -84,6 +86,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
 		large: newBudget(largeRequestsBytes, record.MaxProofBytes), dir: dir, version: config.Version, renewals: make(chan delivery.ID, wire.MaxReleaseIDs),
 		unreadable: rate.NewLimiter(rate.Every(warnEvery), 1), fetching: fetching{keys: map[digest.Hash]bool{}},
+		silent: silence{peers: map[identity.ID]bool{}},
 	}
 	defer n.client.Close()
 	ctx, stop := context.WithCancel(ctx)
@@ -129,6 +132,7 @@ func (n *node) run(ctx context.Context, config Config) error {
 	group.Go(func() error { return n.registry.Run(ctx) })
 	group.Go(func() error { return n.store.run(ctx) })
 	group.Go(func() error { n.keepTime(ctx); return nil })
+	group.Go(func() error { n.confirmTerms(ctx); return nil })
 	group.Go(func() error { n.keepSound(ctx); return nil })
 	group.Go(func() error {
 		defer context.AfterFunc(ctx, func() { n.term.Load().end() })()

@@ -27,6 +27,7 @@ const (
 	indexed         // the open claims and draws are listed
 	summed          // the checksums are right
 	verified        // and are not of rows that were damaged before
+	renewed         // the versions, and what follows from withdrawals, are by today's rules
 )
 
 const (
@@ -41,12 +42,13 @@ func (s *store) surveyed() survey { return survey(s.survey.Load()) }
 // keepSound surveys the store if need be, and then scrubs it until ctx ends. Damage stops the node.
 func (n *node) keepSound(ctx context.Context) {
 	s := n.store
-	steps := [verified]func(context.Context) error{
-		foreign: func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.indexPledges(ctx)) },
-		indexed: s.sumRows,
-		summed:  s.verifyRows,
+	steps := [renewed]func(context.Context) error{
+		foreign:  func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.indexPledges(ctx)) },
+		indexed:  s.sumRows,
+		summed:   s.verifyRows,
+		verified: func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.renewVersions(ctx)) },
 	}
-	for ctx.Err() == nil && s.surveyed() < verified {
+	for ctx.Err() == nil && s.surveyed() < renewed {
 		done := s.surveyed()
 		err := steps[done](ctx)
 		if err == nil {

@@ -248,7 +248,7 @@ func (s *story) checkDerived(n *node) {
 		if live := get(tx, liveBucket, s.d.ID[:]); r.Release == nil && !bytes.Equal(live, codec.Encode(newLiveRow(tx, b, r))) {
 			return none, errors.New("the live row")
 		}
-		for reader, version := range want.slices {
+		for reader, version := range want {
 			if !bytes.Equal(get(tx, versionsBucket, join(s.d.ID[:], reader[:])), version[:]) {
 				return none, errors.New("a slice's version")
 			}

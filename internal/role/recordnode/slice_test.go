@@ -152,3 +152,16 @@ func TestASliceIsAsSmallAmongAThousand(t *testing.T) {
 		t.Errorf("a proof grows from %d to %d bytes, and traffic from %d to %d", proof, crowded, traffic, crowdedTraffic)
 	}
 }
+
+// The sender's receipt is in nobody else's slice, and changes the state in all.
+func TestTheSendersOwnReceiptChangesTheOthersVersions(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.handOff(statement.Offer{Keep: time.Hour}, n.bob, n.alice)
+	n.complete(d, n.bob)
+	n.complete(d, n.alice)
+	eventually(t, "bob's list has the version of a delivered one", func() bool {
+		version, r := must(n.as(n.bob).Catalog(t.Context()))(t).Versions[d.ID], must(n.as(n.bob).Read(t.Context(), d.ID))(t)
+		return version != digest.Hash{} && r.State == record.Delivered && r.HoldsAt(version)
+	})
+}

@@ -145,7 +145,7 @@ func (s *store) create() error {
 			}
 		}
 		t := newTxn(s)
-		t.tx, t.now, t.surveyed = tx, 0, verified
+		t.tx, t.now, t.surveyed = tx, 0, renewed
 		t.setTaken(blank)
 		return t.flush()
 	})

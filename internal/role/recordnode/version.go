@@ -2,6 +2,9 @@ package recordnode
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"slices"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -11,34 +14,30 @@ import (
 	"baton/internal/core/record"
 )
 
-// versionsBucket is made by the first commit that needs it. A record that has no
-// row in it has no stamps, so its digest in the index is its version.
+// versionsBucket has the versions of slices, and is made by the first commit that needs it.
+// That of a whole record is its digest in the index.
 var versionsBucket = []byte("versions")
 
 // versions are a delivery's rows. A recipient's version is of two: that of the zero id, which all share, and its own.
-type versions struct {
-	whole  digest.Hash
-	slices map[identity.ID]digest.Hash
-}
+type versions map[identity.ID]digest.Hash
 
 func versionsOf(set, before *record.Set, state record.State) versions {
 	common, rows := set.SliceVersions(before, state == record.Delivered)
-	if len(rows) > 0 {
+	if rows != nil {
 		rows[identity.ID{}] = common
 	}
-	return versions{set.Version(), rows}
+	return rows
 }
 
-func (t *txn) putVersions(id delivery.ID, v versions) {
-	t.put(versionsBucket, id[:], v.whole[:])
-	for reader, row := range v.slices {
+func (t *txn) putVersions(id delivery.ID, rows versions) {
+	for reader, row := range rows {
 		if key := join(id[:], reader[:]); !bytes.Equal(get(t.tx, versionsBucket, key), row[:]) {
 			t.put(versionsBucket, key, row[:])
 		}
 	}
 }
 
-// versionIn returns [record.Set.Version] of what reader may see of a delivery.
+// versionIn returns the version of what reader may see of a delivery.
 func versionIn(tx *bolt.Tx, id []byte, reader identity.ID) (version digest.Hash) {
 	if own := get(tx, versionsBucket, join(id, reader[:])); own != nil {
 		var common, mine digest.Hash
@@ -46,8 +45,46 @@ func versionIn(tx *bolt.Tx, id []byte, reader identity.ID) (version digest.Hash)
 		copy(mine[:], own)
 		return record.SliceVersion(common, mine)
 	}
-	if copy(version[:], get(tx, versionsBucket, id)) == 0 {
-		copy(version[:], tx.Bucket(indexBucket).Get(id))
-	}
+	copy(version[:], tx.Bucket(indexBucket).Get(id))
 	return version
+}
+
+// renewedAtOnce keeps a commit of renewed versions short, since others wait for it.
+const renewedAtOnce = 32
+
+// renewVersions replaces those that an earlier release stored, which leave out the stamps.
+// Nodes that differ in a version have its record read for every list.
+func (s *store) renewVersions(ctx context.Context) error {
+	var ids []delivery.ID
+	err := s.eachRow(ctx, notesBucket, func(_ *bolt.Tx, key, _ []byte) error {
+		ids = append(ids, delivery.ID(key))
+		return nil
+	})
+	for batch := range slices.Chunk(ids, renewedAtOnce) {
+		if err != nil {
+			break
+		}
+		err = s.update(ctx, func(t *txn) (err error) {
+			for _, id := range batch {
+				err = cmp.Or(err, t.renewVersions(id))
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// renewVersions goes by the stored set. An edit in the same commit is written afterwards.
+func (t *txn) renewVersions(id delivery.ID) error {
+	b, err := t.store.ballotIn(t.tx, id)
+	if err != nil || b.Set.Len() == 0 {
+		return err
+	}
+	summary := b.Set.Summary()
+	t.remove(versionsBucket, id[:])
+	t.putVersions(id, versionsOf(b.Set, record.NewSet(t.store.net, id), summary.State))
+	if summary.Release != nil {
+		t.putSummaries(b.Set)
+	}
+	return nil
 }

@@ -140,12 +140,12 @@ func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
 	return nil
 }
 
-// withdrawn says which of some users have no good invite left.
+// withdrawn says which of some users have no good invite left. A guest may ask only about its senders.
 func (n *node) withdrawn(_ context.Context, from identity.ID, request wire.Users) (wire.Users, error) {
 	if known, err := n.store.knows(from); !known {
 		return wire.Users{}, cmp.Or(err, error(errOutsider))
 	}
-	if guest, err := n.store.guest(from); guest != nil || err != nil {
+	if guest, err := n.store.guest(from); err != nil || guest != nil && !n.store.onlySenders(from, request.IDs) {
 		return wire.Users{}, cmp.Or(err, error(errOutsider))
 	}
 	if len(request.IDs) > statement.MaxRecipients {
@@ -154,4 +154,20 @@ func (n *node) withdrawn(_ context.Context, from identity.ID, request wire.Users
 	return query(n.store, func(tx *bolt.Tx) (wire.Users, error) {
 		return wire.Users{IDs: slices.DeleteFunc(request.IDs, func(id identity.ID) bool { return !withdrawnIn(tx, id) })}, nil
 	})
+}
+
+// onlySenders reports whether each of users has sent a live delivery of party's.
+func (s *store) onlySenders(party identity.ID, users []identity.ID) bool {
+	senders, _ := query(s, func(tx *bolt.Tx) (senders []identity.ID, _ error) {
+		for id := range scan(tx.Bucket(partiesBucket), party[:], nil) {
+			if tx.Bucket(liveBucket).Get(id) == nil {
+				continue
+			}
+			if b, err := s.ballotIn(tx, delivery.ID(id)); err == nil {
+				senders = append(senders, b.Set.Admitted().Sender)
+			}
+		}
+		return senders, nil
+	})
+	return !slices.ContainsFunc(users, func(user identity.ID) bool { return !slices.Contains(senders, user) })
 }

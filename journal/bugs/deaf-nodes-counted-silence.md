@@ -1,0 +1,14 @@
+# Record nodes that could not write took a download for silent
+- Rows: none (a lead, and a tester's find)
+- Scripts: unwritable-nodes-end-overtime
+- Tests: TestTheClockStandsWhileNoProgressCouldGetOnRecord
+- State: mended
+- Cost: Every term runs late by the time that the nodes could not write, were changing epoch, or had no quorum.
+
+**Found by** a model that read the record node, and shown by another that tested the operator's tools.
+
+**How it showed.** The disks of four or five nodes took no writes for longer than the patience. The moment they were back, the data was released under a download that had reported all along. An upload was abandoned in the same way.
+
+**Cause.** The clock ran while the node refused every statement.
+
+**Fix.** It stands while the node can't write, is catching up, has closed, or reaches too few peers for a quorum. The last covers an outage of the nodes' own network. A fault between a recipient and all nodes, while they reach each other, still looks like silence.
