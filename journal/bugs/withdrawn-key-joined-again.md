@@ -1,6 +1,6 @@
 # A withdrawn key joined again
 - Rows: A21
-- Scripts: withdrawn-key-joins-again
+- Scripts: withdrawn-key-joins-again, restored-relay-undoes-its-withdrawal
 - Tests: TestAWithdrawnKeyCannotUseAnotherInvite
 - State: mended
 - Cost: A withdrawn user or relay needs a new key.

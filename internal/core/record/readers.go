@@ -18,7 +18,8 @@ const MaxMarks = 2 * statement.MaxRecipients
 // or are its sender. The zero value bars nobody.
 type Readers struct {
 	// Closed turns the list round, to the only keys that are served. That is for a
-	// withdrawn sender, whose key can sign a ticket for anyone.
+	// withdrawn sender, whose key can sign a ticket for anyone, and gives every link's key.
+	// So the list has a link's owner in its place, and stands for a ticket.
 	Closed bool             `cbor:"1,keyasint,omitzero"`
 	Marks  codec.List[Mark] `cbor:"2,keyasint,omitempty"` // sorted
 }
@@ -38,11 +39,16 @@ func (r *Record) Readers(withdrawn func(identity.ID) bool) Readers {
 	readers := Readers{Closed: withdrawn(r.Sender)}
 	for _, line := range r.Recipients {
 		served := !line.Revoked && !r.Void(line, withdrawn)
-		if line.ID != r.Sender && served == readers.Closed {
-			readers.Marks = append(readers.Marks, markOf(r.ID, line.ID))
+		key := line.ID
+		if readers.Closed {
+			key = line.Signer()
+		}
+		if key != r.Sender && served == readers.Closed {
+			readers.Marks = append(readers.Marks, markOf(r.ID, key))
 		}
 	}
 	slices.SortFunc(readers.Marks, compareMarks)
+	readers.Marks = slices.Compact(readers.Marks)
 	return readers
 }
 
@@ -59,6 +65,11 @@ func (r *Record) Void(line Recipient, withdrawn func(identity.ID) bool) bool {
 func (rs Readers) Bars(id delivery.ID, key identity.ID) bool {
 	_, listed := slices.BinarySearchFunc(rs.Marks, markOf(id, key), compareMarks)
 	return listed != rs.Closed
+}
+
+// Vouches reports whether key is served without a ticket of its own.
+func (rs Readers) Vouches(id delivery.ID, key identity.ID) bool {
+	return rs.Closed && !rs.Bars(id, key)
 }
 
 // IsZero reports whether rs bar nobody.

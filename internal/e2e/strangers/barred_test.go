@@ -102,6 +102,7 @@ func TestRelaysRefuseRevokedAndWithdrawnRecipients(t *testing.T) {
 		}
 	}
 
+	s.await(bob, true)
 	for _, node := range c.Records() {
 		ct.Check(t, node.Kill())
 	}
@@ -110,6 +111,7 @@ func TestRelaysRefuseRevokedAndWithdrawnRecipients(t *testing.T) {
 		ct.Check(t, relay.Restart(ctx))
 	}
 	s.await(bob, true) // with no word from the record
+	ct.Check(t, s.serve(carol, false))
 }
 
 func TestAWithdrawnSendersKeyOpensNothing(t *testing.T) {
@@ -132,7 +134,8 @@ func TestAWithdrawnSendersKeyOpensNothing(t *testing.T) {
 	if _, named := s.Recipient(unusedLink.ID()); !named {
 		t.Fatal("the test derives another key than the link's")
 	}
-	for _, key := range []*identity.Key{s.alice.Key, invented, unusedLink} {
+	usedLink := identity.FromSeed(identity.Seed(s.alice.Key.Derive("link", s.ID[:], []byte("North"), digest.Number(0))))
+	for _, key := range []*identity.Key{s.alice.Key, invented, unusedLink, usedLink} {
 		thief := ct.Must(front.NewActor(key, s.alice.Network, network.Membership{}))(t)
 		s.await(thief, false)
 		thief.Close()
@@ -143,4 +146,24 @@ func TestAWithdrawnSendersKeyOpensNothing(t *testing.T) {
 	}
 	ct.Receive(t, c.User("bob"), sent.Delivery, manifest)
 	ct.Receive(t, owner, sent.Delivery, manifest)
+}
+
+func TestADownloadByALinkOutlastsItsSendersWithdrawal(t *testing.T) {
+	t.Parallel()
+	c, ctx := ct.Start(t, cluster.Options{Relays: 3}), t.Context()
+	path, _ := ct.Package(t, 0, 12e6, 1)
+	sent := ct.Must(cluster.Last[struct {
+		Delivery string
+		Links    []struct{ Link string }
+	}](c.User("alice").JSON(ctx, "send", path, "--to-link", "North")))(t)
+	s, owner := shelve(t, c, sent.Delivery), &cluster.User{Binary: c.Binary, Home: t.TempDir()}
+	received, out := make(chan error, 1), t.TempDir()
+	go func() {
+		received <- owner.Run(ctx, "receive", sent.Links[0].Link, "--out", out, "--limit", "1MB", "--timeout", "2m").Err()
+	}()
+	ct.Eventually(t, time.Minute, func() error {
+		return ct.Want("the key is collected", ct.Must(s.alice.Records.Read(ctx, s.ID))(t).Recipients[0].Collected, true)
+	})
+	s.withdraw("alice")
+	ct.Check(t, <-received)
 }

@@ -206,7 +206,7 @@ func (m *Machine) admit(c *conn, id delivery.ID) (by caller, refusal *wire.Refus
 	case c.peer == s.admitted.Sender:
 		return caller{account: s.sender()}, m.barring(c, id), false
 	}
-	if t := m.ticketFor(c, s); t != nil && t.valid {
+	if t := m.ticketFor(c, s); t != nil && (t.valid || m.Vouches != nil && m.Vouches(id, c.peer)) {
 		return caller{account: s.sender()}, m.barring(c, id), false
 	} else if t != nil {
 		return by, errTicket, false

@@ -39,6 +39,8 @@ type Config struct {
 	FileBytes func(a *statement.Admitted, lot int) int64
 	// Bars reports whether the record has revoked or withdrawn a sender or a ticket's holder. If nil, none is.
 	Bars func(id delivery.ID, key identity.ID) bool
+	// Vouches reports whether the record lets in a key whose ticket is not its own. If nil, it lets in none.
+	Vouches func(id delivery.ID, key identity.ID) bool
 }
 
 // Facts answers from memory, and changes nothing.

@@ -57,6 +57,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Terms returns those of a delivery that restricts its holders, and must not block. It is called with the lock held.
 	Terms func(a *statement.Admitted, short bool) placement.Terms
+	// Vouches reports whether the record lets in a key whose ticket is not its own. If nil, it lets in none.
+	Vouches func(delivery.ID, identity.ID) bool
 	// Released returns the release that the relay holds for a delivery.
 	Released func(delivery.ID) (statement.Release, bool)
 	// Release is told of a checked release that a peer answered with.

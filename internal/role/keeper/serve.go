@@ -232,7 +232,7 @@ func (k *Keeper) mayLook(ctx context.Context, a *statement.Admitted, from identi
 		return true
 	}
 	if ticket != (identity.Signature{}) {
-		return a.CheckTicket(from, ticket) == nil
+		return a.CheckTicket(from, ticket) == nil || k.Vouches != nil && k.Vouches(a.ID, from)
 	}
 	return k.Follower.Knows(ctx, from)
 }

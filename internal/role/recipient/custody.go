@@ -76,7 +76,7 @@ func (s *session) newCensus(ctx context.Context, window *holder.Window) (*census
 	me, _ := s.line(rec)
 	s.record, s.geometry = rec, rec.Admitted.Geometry
 	if s.Home.Key.ID() != rec.Sender {
-		if err := s.actAs(me); err != nil {
+		if err := s.actAs(ctx, me); err != nil {
 			return nil, err
 		}
 	}

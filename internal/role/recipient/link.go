@@ -1,15 +1,18 @@
 package recipient
 
 import (
+	"context"
+
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/home/memo"
 )
 
 // actAs makes the session me's. The sender has made a link's ticket and wrapped its keys for
 // the link's own key, so its owner shows that to relays. It signs and reads as itself.
-func (s *session) actAs(me record.Recipient) error {
+func (s *session) actAs(ctx context.Context, me record.Recipient) error {
 	if s.me = me; me.Link == "" || s.named.ID() == me.ID {
 		return nil
 	}
@@ -21,6 +24,18 @@ func (s *session) actAs(me record.Recipient) error {
 	if key == nil {
 		return fault.WithHint(fault.NotFound.Errorf("this home has lost its link to delivery %s", s.Delivery.Short()), "run `baton receive` with the link again")
 	}
-	s.named, s.relays = key, transport.NewClient(key, s.Client.Link())
+	if s.named = key; !s.senderWithdrawn(ctx) {
+		s.relays = transport.NewClient(key, s.Client.Link())
+	}
 	return nil
+}
+
+// senderWithdrawn reports whether relays serve a link's owner in place of the link, whose key the
+// sender's gives. If the record nodes don't say, the lookout asks again.
+func (s *session) senderWithdrawn(ctx context.Context) bool {
+	if s.released() {
+		return false
+	}
+	withdrawn, err := s.Records.Withdrawn(ctx, []identity.ID{s.record.Sender})
+	return err == nil && len(withdrawn) > 0
 }

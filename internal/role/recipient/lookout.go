@@ -65,6 +65,9 @@ func (l *lookout) look(ctx context.Context) error {
 	if barred := l.transfer.barred(rec, err); barred != nil || err != nil {
 		return barred
 	}
+	if t := l.transfer; t.relays != t.Client && t.senderWithdrawn(ctx) {
+		return errOtherKey
+	}
 	l.looked = time.Now()
 	return nil
 }

@@ -27,7 +27,7 @@ type session struct {
 	*tasks
 	finder *finder
 	named  *identity.Key     // the key that the sender has named: the user's, or its link's
-	relays *transport.Client // proves named
+	relays *transport.Client // proves named, unless the sender is withdrawn
 	clock  *follow.Clock     // dates its statements
 
 	// Set by load.
@@ -113,7 +113,7 @@ func (s *session) load(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return s.actAs(me)
+		return s.actAs(ctx, me)
 	})
 }
 

@@ -219,6 +219,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 			}
 		})
 	}
+	n.shareStamps(d, 1, 2, 3, 4)
 	check(t, second(alice.Sent(ctx))) // it may write back
 	check(t, n.as(n.carol).Write(ctx, d.ID, d.Progress(n.carol, 1, 1)))
 	sent("the sender's list with news", map[string]int{"list": 1, "views": 1}, record.Receiving)

@@ -56,10 +56,11 @@ func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identit
 	switch _, checked := r.tickets.Get(key); {
 	case checked, from == a.Sender:
 	case ticket != nil && *ticket != (identity.Signature{}):
-		if a.CheckTicket(from, *ticket) != nil {
+		if a.CheckTicket(from, *ticket) == nil {
+			r.tickets.Add(key, struct{}{})
+		} else if !r.vouches(a.ID, from) {
 			return false, wire.Forbidden.Refuse("the ticket is not the sender's for this caller")
 		}
-		r.tickets.Add(key, struct{}{})
 	case r.follower.Knows(ctx, from):
 		return true, nil
 	default:

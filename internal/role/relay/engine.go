@@ -19,9 +19,10 @@ import (
 
 // startMachine gives the relay its machine, which learns what the store holds.
 func (r *relay) startMachine() {
+	r.loadReaders()
 	settings := r.node.Relay
 	config := hold.Config{
-		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r}, FileBytes: lotstore.FileBytes, Bars: r.bars,
+		Self: r.node.Key.ID(), Seed: rand.Uint64(), Network: r.net, Facts: facts{r}, FileBytes: lotstore.FileBytes, Bars: r.bars, Vouches: r.vouches,
 		Capacity: r.store.Capacity, Uplink: settings.Rate(), Downlink: settings.DownloadLimit,
 	}
 	for _, id := range r.store.Deliveries() {

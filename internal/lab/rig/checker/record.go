@@ -212,13 +212,22 @@ func (c *checker) checkReads(d *delivery) {
 	}
 }
 
-// closedBefore reports whether a read before later saw it delivered, and no add can
-// have taken effect between the two. One that failed can at any time after its start.
+// closedBefore reports whether a read before later saw it delivered, and no add, nor a revocation
+// of one of its signers, can have taken effect between the two. One that failed can at any time after its start.
 func (d *delivery) closedBefore(later read) bool {
 	adds := d.runs(history.Add, "")
 	return slices.ContainsFunc(d.reads, func(r read) bool {
-		return r.State == "delivered" && r.end.Before(later.start) && !slices.ContainsFunc(adds, func(add command) bool {
-			return !add.start.After(later.end) && (add.Code != 0 || !add.end.Before(r.start))
+		if r.State != "delivered" || !r.end.Before(later.start) {
+			return false
+		}
+		reopening := slices.Clone(adds)
+		for _, revoke := range d.runs(history.Revoke, "") {
+			if began(d.runs(history.Receive, revoke.Target)).Before(r.end) { // a slice does not show who else has signed
+				reopening = append(reopening, revoke)
+			}
+		}
+		return !slices.ContainsFunc(reopening, func(edit command) bool {
+			return !edit.start.After(later.end) && (edit.Code != 0 || !edit.end.Before(r.start))
 		})
 	})
 }

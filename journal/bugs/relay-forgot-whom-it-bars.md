@@ -1,0 +1,14 @@
+# A restarted relay served a revoked recipient
+- Rows: A20
+- Scripts: restarted-relay-forgets-revocation
+- Tests: TestRelaysRefuseRevokedAndWithdrawnRecipients
+- State: mended
+- Cost: A relay keeps one more small file, `readers.cbor`.
+
+**Found by** a model that tested access.
+
+**How it showed.** Two record nodes were down, and the relays restarted. A recipient whom they had been refusing got the whole file.
+
+**Cause.** What the record nodes last said was only in memory.
+
+**Fix.** The relay saves it when it changes, and reads it before it serves. The file is beside the store, whose disk may be mounted later. One that can't be read draws a warning, and the relay then serves on tickets until the nodes answer: refusing everyone would let a bad sector stop a delivery.
