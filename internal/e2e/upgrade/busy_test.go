@@ -189,7 +189,7 @@ func TestUpgradeOfABusyNetwork(t *testing.T) {
 	close(s.upgraded)
 	s.awaitARound()
 	ct.Fails(t, l.bob.Run(t.Context(), "receive", stranded.id, "--out", t.TempDir(), "--timeout", "10s"), 75)
-	ct.Check(t, ct.Want("bob, who waits for late relays", l.status(stranded.id).Of(l.bob), "waiting"))
+	ct.Check(t, ct.Want("bob, who waits for late relays", l.status(stranded.id).Of(l.bob), "receiving"))
 
 	step("the late relays")
 	for _, relay := range late {

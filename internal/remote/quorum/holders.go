@@ -13,21 +13,18 @@ import (
 
 // Holders returns the relays that may hold a delivery, with all that its sender has added.
 func (c *Client) Holders(ctx context.Context, a *statement.Admitted) (roster.Filter, error) {
-	c, holders := c.now(), a.Holders
+	widenings, err := c.Widenings(ctx, a)
+	return widenings.Apply(a.Holders), err
+}
+
+// Widenings returns what a delivery's sender has added. They hold even with an error, though too few nodes have answered.
+func (c *Client) Widenings(ctx context.Context, a *statement.Admitted) (statement.Widenings, error) {
+	c, widenings := c.now(), statement.Widenings{}
 	err := gather(ctx, c, round[codec.List[signed.Message]]{
 		what: "read where a delivery may be held", ask: calling(c, wire.RecordWidenings, a.ID),
-		take: func(_ network.Peer, widenings codec.List[signed.Message]) error {
-			for _, m := range widenings {
-				amendment, err := signed.OpenFrom[statement.Amendment](m, c.net.ID, a.Sender)
-				if err != nil {
-					return err
-				}
-				if amendment.Delivery == a.ID {
-					holders = holders.Widened(amendment.Holders)
-				}
-			}
-			return nil
+		take: func(_ network.Peer, messages codec.List[signed.Message]) error {
+			return widenings.Take(messages, c.net.ID, a)
 		},
 	})
-	return holders, err
+	return widenings, err
 }

@@ -16,10 +16,9 @@ import (
 // maxDepartures bounds the departures that are remembered.
 const maxDepartures = 1024
 
-// departures are the relays that have left the view. Repair may have given lots to any of them. So while one is away, a recipient
+// Repair may have given lots to any relay that has left the view. So while one is away, a recipient
 // who finds no holder can't know that the lots are lost. The departures are saved with the view, in
 // which a relay that left during a stop is still listed, and then leaves.
-type departures = wire.Absences
 
 // noteDeparture forgets a relay that has drained for good. One that rests, or stops while it drains, keeps its lots.
 func (s *Service) noteDeparture(relay roster.Relay, drained bool) {

@@ -64,7 +64,7 @@ type Service struct {
 
 	mu         sync.Mutex
 	ledger     *roster.Ledger
-	departures departures
+	departures wire.Absences
 	members    map[identity.ID]*member // those in the ledger's view
 	dialing    map[network.Serial]bool
 	dials      int           // that those may have under way

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
+	"baton/internal/core/wire"
 	"baton/internal/system/disk"
 	"baton/internal/system/wait"
 )
@@ -28,7 +29,7 @@ type savedView struct {
 	Ledger roster.SavedLedger
 	Claims []savedClaim
 
-	Departures departures `cbor:",omitzero"`
+	Departures wire.Absences `cbor:",omitzero"`
 }
 
 // A savedClaim ties an invite to the relay that spent it under format 1, when

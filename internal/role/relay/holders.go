@@ -2,14 +2,20 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"time"
 
+	"baton/internal/connect/transport"
+	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/core/wire"
 	"baton/internal/system/cache"
+	"baton/internal/system/wait"
 )
 
 // widenings are what the relay has learnt of the holders that senders have added.
@@ -30,6 +36,7 @@ const refusalAge = 2 * time.Second
 
 type widening struct {
 	roster.Filter
+	signed  statement.Widenings // never changed once it is known
 	askedAt time.Time
 }
 
@@ -96,8 +103,34 @@ func (r *relay) askHolders(ctx context.Context, a *statement.Admitted, maxAge ti
 	if time.Since(known.askedAt) < maxAge {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	call, cancel := context.WithTimeout(ctx, askTimeout)
+	found, err := r.records.Widenings(call, a)
+	cancel()
+	if err != nil {
+		r.askKeepersForWidenings(ctx, a, found)
+	}
+	known, _ = r.widenings.known.Get(a.ID)
+	maps.Copy(found, known.signed)
+	r.widenings.known.Add(a.ID, widening{found.Apply(a.Holders), found, time.Now()})
+}
+
+// askKeepersForWidenings adds what they know to found. They ask the record nodes now and then, so repair needs none.
+func (r *relay) askKeepersForWidenings(ctx context.Context, a *statement.Admitted, found statement.Widenings) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout/2)
 	defer cancel()
-	holders, _ := r.records.Holders(ctx, a) // what the sender has signed holds, though too few have answered
-	r.widenings.known.Add(a.ID, widening{holders.Widened(known.Filter), time.Now()})
+	for messages, err := range wait.Each(r.follower.Roster().Keepers(a.ID), func(keeper roster.Relay) (codec.List[signed.Message], error) {
+		return transport.Do(ctx, r.peers, keeper.Peer(), wire.Widenings, a.ID)
+	}) {
+		if err == nil {
+			_ = found.Take(messages, r.net.ID, a) // another keeper may be honest
+		}
+	}
+}
+
+func (r *relay) serveWidenings(ctx context.Context, from identity.ID, id delivery.ID) (codec.List[signed.Message], error) {
+	if !r.follower.Knows(ctx, from) {
+		return nil, r.refusal(wire.Forbidden.Refuse("only relays on the roster ask where a delivery may be held"))
+	}
+	known, _ := r.widenings.known.Get(id)
+	return known.signed.Messages(), nil
 }

@@ -178,7 +178,7 @@ func open(s *shifts) (*relay, error) {
 	var err error
 	r.store, err = lotstore.Open(lotstore.Config{
 		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity),
-		Changed: r.changed, Log: r.log,
+		Changed: r.changed, Log: r.log, Alone: r.isListed,
 	})
 	if err != nil {
 		return nil, err
@@ -209,6 +209,7 @@ func (r *relay) routes() http.Handler {
 	mux := http.NewServeMux()
 	transport.Handle(mux, wire.Custody, r.serveCustody)
 	transport.Handle(mux, wire.Mend, r.serveMend)
+	transport.Handle(mux, wire.Widenings, r.serveWidenings)
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)
 	transport.Handle(mux, wire.Clock, follow.TellTime)
@@ -216,6 +217,12 @@ func (r *relay) routes() http.Handler {
 	r.reach.Mount(mux)
 	r.keeper.Mount(mux)
 	return r.boundMessages(r.metrics.countRequests(mux))
+}
+
+// isListed reports whether the roster has this very start of the relay, and so no copy of it runs beside it.
+func (r *relay) isListed() bool {
+	self, listed := r.follower.Roster().Get(r.node.Key.ID())
+	return listed && self.Boot == r.boot
 }
 
 // free returns the space that the relay offers.

@@ -133,9 +133,12 @@ func (s *Store) free() int64 {
 // left over. It tries a write, unless the store is well and no lot is filling,
 // so that an idle disk can sleep. The store's owner calls it at the start and then regularly.
 func (s *Store) Probe() {
+	alone := s.Alone == nil || s.Alone()
 	s.mu.Lock()
-	litter := s.litter
-	s.litter, s.health.probing = nil, time.Now()
+	var litter []fileName
+	if s.health.probing = time.Now(); alone {
+		litter, s.litter = s.litter, nil
+	}
 	s.mu.Unlock()
 	s.closeReaders()
 	for _, name := range litter {

@@ -47,7 +47,9 @@ type Config struct {
 	Capacity int64
 	// Changed is called, with no lock held, after a lot was signed for, withdrawn or lost.
 	Changed func(id delivery.ID, lot int)
-	Log     *slog.Logger
+	// Alone, if not nil, reports whether no other process can be filling lots in the folder. Until then partial files stay.
+	Alone func() bool
+	Log   *slog.Logger
 }
 
 // A Store is all of one relay's lots.
