@@ -102,7 +102,7 @@ func TestResumeSendsNothingThatWasDeliveredMeanwhile(t *testing.T) {
 		ct.Must(u.bob.Receive(t.Context(), begun, t.TempDir()))(t)
 	})
 	u.settle()
-	u.see("It is safe to go offline")
+	u.seeIn(".transfer[data-state=done]", "Every recipient has signed")
 	ct.Check(t, ct.Want("the delivery", u.only().Delivery, begun))
 }
 
