@@ -7,10 +7,8 @@ import (
 
 	"baton"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 )
-
-// maxLinkBytes is far more than a link takes after many changes of the record nodes.
-const maxLinkBytes = 4 << 20
 
 // readLink returns the link that arg is, or that - stands for, or else "".
 func readLink(cmd *cobra.Command, arg string) (string, error) {
@@ -19,7 +17,7 @@ func readLink(cmd *cobra.Command, arg string) (string, error) {
 	} else if arg != "-" {
 		return "", nil
 	}
-	given, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), maxLinkBytes))
+	given, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), network.MaxFileBytes))
 	if err == nil && len(given) == 0 {
 		return "", fault.Usage.Errorf("there is no link on standard input")
 	}

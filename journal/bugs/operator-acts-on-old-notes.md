@@ -1,6 +1,6 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
-- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working
+- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join
 - Tests: its scripts
 - State: mended
 - Cost: `withdraw` and `invites` make 256 quorum calls, eight at a time; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first
@@ -12,7 +12,9 @@
 **Fix.** Both commands first read the record's whole roll, which takes them to the newest epoch, and mend the notes by it. The roll now has each invite's range and expiry, the unused withdrawals, and for the root key the invite keys' members.
 A seat whose member came by another invite is left alone. An invite key is withdrawn with every serial that it has had. A serial that nobody knows exits 3. Seats that are withdrawn are skipped, and each other counts as progress. `invite` always looks for a newer epoch.
 
-**Weighed.** Record nodes could take the withdrawal of a shared invite's listed serial for the end of all its seats. That would also cover an unused one of which no note is left, but needs a second rule on the nodes for a case that the error names.
-A restored invite key can still give a seat twice, and withdrawing one unused invite then ends the other too: the record knows nothing of either.
+**Wrong guess.** I first left `--unused` as it was: read the free seats, and withdraw each. A tester then showed that it withdrew people who joined meanwhile, and let in one whose failed join had left votes.
+A shared invite is now closed by one statement, the withdrawal of its listed serial, after which nodes vote only for members who are on record.
 
-**Wrong guess.** For `dev up` I looked a relay up in the part of the roll that its serial's first byte names. The parts go by a hash of it.
+**Left.** A restored invite key can still give a seat twice, and withdrawing one unused invite then ends the other too: the record knows nothing of either.
+
+**Another wrong guess.** For `dev up` I looked a relay up in the part of the roll that its serial's first byte names. The parts go by a hash of it.

@@ -23,8 +23,6 @@ import (
 	"baton/internal/storage/nodedir"
 )
 
-const maxInviteBytes = 1 << 20
-
 // Commands returns `baton network`, `record`, `relay` and `doctor`.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{networkCommand(), recordCommand(), relayCommand(), doctorCommand()}
@@ -41,7 +39,7 @@ func ReadInvite(stdin io.Reader, arg string) (network.Token, error) {
 		defer file.Close()
 		stdin = file
 	}
-	text, err := io.ReadAll(io.LimitReader(stdin, maxInviteBytes))
+	text, err := io.ReadAll(io.LimitReader(stdin, network.MaxFileBytes))
 	if err != nil {
 		return network.Token{}, fault.Local.Wrap(err)
 	}

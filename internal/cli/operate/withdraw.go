@@ -76,7 +76,7 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 			return note, err
 		}
 		return note, fault.WithHint(fault.NotFound.Errorf("neither this folder nor any member has an invite with the serial %s", note.Serial),
-			"if it is an unused invite for one, that has now ended; an unused shared one can be withdrawn only in the folder that signed it")
+			"check it for a slip; if an unused invite has it, nobody can now join by that")
 	}
 	for _, part := range operator.WithFormer(note) {
 		if err := withdrawShared(ctx, records, part, operator.OpenSeats(part), unused); err != nil {
@@ -90,6 +90,10 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 func withdrawShared(ctx context.Context, records *quorum.Client, note authority.Issued, open []int, unused bool) error {
 	if note.Serial == note.Family { // an invite key, whose own withdrawal ends all its free seats
 		if err := records.Withdraw(ctx, note.Shared()); err != nil || unused {
+			return err
+		}
+	} else if note.IsWhole() { // and so does that of a shared invite
+		if err := records.WithdrawSeat(ctx, note.Shared(), network.Whole(note.First)); err != nil || unused {
 			return err
 		}
 	}

@@ -18,7 +18,8 @@ import (
 const (
 	MaxRecords   = 32
 	MaxTimeScale = 3600
-	maxFileBytes = 2 * MaxEpochs * MaxLinkBytes
+	// MaxFileBytes bounds the file, and an invite or a link, which carry all its epochs.
+	MaxFileBytes = 2 * MaxEpochs * MaxLinkBytes
 )
 
 // A file is of the second format once it has a chain, which a program that reads
@@ -44,8 +45,8 @@ func Parse(data []byte) (*Network, error) {
 
 // ParseWithDraft also returns the checked draft of a next epoch, if the file has one.
 func ParseWithDraft(data []byte) (*Network, *signed.Message, error) {
-	if len(data) > maxFileBytes {
-		return nil, nil, fault.Usage.Errorf("not a network file: it is larger than %d bytes", maxFileBytes)
+	if len(data) > MaxFileBytes {
+		return nil, nil, fault.Usage.Errorf("not a network file: it is larger than %d bytes", MaxFileBytes)
 	}
 	parsed := file{Network: new(Network)}
 	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &parsed); err != nil {

@@ -19,6 +19,10 @@ func (s Serial) Seat(index int) Serial {
 	return Serial(hash[:len(s)])
 }
 
+// Whole returns the index whose serial stands for a whole shared invite with that first seat.
+// No member has it, and its withdrawal ends all the seats that are free.
+func Whole(first int) int { return -1 - first }
+
 // Shared reports whether i admits several members.
 func (i Invite) Shared() bool { return i.Seats > 1 }
 

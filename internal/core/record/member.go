@@ -21,7 +21,7 @@ type Withdrawal struct {
 	Serial network.Serial
 }
 
-// An Unseating is an inviter's [Withdrawal] of one of its own seats.
+// An Unseating is an inviter's [Withdrawal] of one of its own seats, or of a [network.Whole] invite.
 type Unseating struct {
 	Index int `cbor:"1,keyasint,omitzero"`
 }
@@ -37,7 +37,7 @@ func MayWithdraw(net *network.Network, m signed.Message, serial network.Serial) 
 	}
 	inviter, named := net.Inviter(author)
 	seat, err := signed.Open[Unseating](m, net.ID)
-	return named && err == nil && 0 <= seat.Index && seat.Index < inviter.Count && inviter.Serial.Seat(seat.Index) == serial
+	return named && err == nil && network.Whole(inviter.Count) < seat.Index && seat.Index < inviter.Count && inviter.Serial.Seat(seat.Index) == serial
 }
 
 // Kind implements [signed.Body].

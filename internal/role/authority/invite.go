@@ -157,10 +157,13 @@ func (s Seats) Shared() (serial network.Serial) {
 // Seat returns the serial of one, counted from the first.
 func (s Seats) Seat(i int) string { return fmt.Sprintf("%x", s.Shared().Seat(s.First+i)) }
 
+// IsWhole reports whether n is all of a shared invite, and has the serial that stands for that.
+func (n Issued) IsWhole() bool { return n.Count > 1 && n.Serial == n.listed() }
+
 // listed returns the serial of an invite for all the seats. No member has that of a shared one.
 func (s Seats) listed() string {
 	if s.Count == 1 {
 		return s.Seat(0)
 	}
-	return fmt.Sprintf("%x", s.Shared().Seat(-1-s.First))
+	return fmt.Sprintf("%x", s.Shared().Seat(network.Whole(s.First)))
 }

@@ -168,7 +168,7 @@ func (r roll) mark(n Issued) Issued {
 		}
 	}
 	n.Withdrawn = len(r.open(n)) == 0
-	n.Closed = !n.Withdrawn && (n.Serial == n.Family && r[n.Serial].Withdrawn || free == 0 && ended > 0)
+	n.Closed = !n.Withdrawn && (r[n.Serial].Withdrawn || free == 0 && ended > 0)
 	return n
 }
 

@@ -3,6 +3,7 @@ package recordnode
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"baton/internal/core/identity"
@@ -48,12 +49,16 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 	switch {
 	case err != nil:
 		return err
+	case holder == member && n.isClosed(invite) && !n.store.isSpent(serial): // a join that failed keeps no place
+		return noPlace(invite)
 	case holder == member:
 		return n.checkTerms(membership)
 	case holder != identity.ID{} || n.registry.ClaimedByAnother(serial, member):
 		return errSpent
 	case n.store.isWithdrawn(invite.Serial):
 		return wire.Conflict.Refuse("the network's operator has withdrawn the key that signed the invite")
+	case n.isClosed(invite):
+		return noPlace(invite)
 	case !n.now().MayInvite(invite) && (invite.Issuer != identity.ID{} || !n.registry.ClaimedBy(serial, member)): // which spent it under format 1
 		return wire.Conflict.Refuse("the key that signed the invite has since been replaced; ask for a new one")
 	case !n.now().MayPlace(invite):
@@ -67,6 +72,21 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 		}
 		return nil
 	})
+}
+
+// isClosed reports whether the free seats of an invite are withdrawn, by themselves or with their invite key.
+func (n *node) isClosed(invite network.Invite) bool {
+	return n.store.isWithdrawn(invite.Serial) || invite.Shared() && n.store.isWithdrawn(invite.Serial.Seat(network.Whole(invite.First)))
+}
+
+func noPlace(invite network.Invite) error {
+	return wire.Conflict.Refuse(fmt.Sprintf("all %d places of the invite are taken or withdrawn; ask for a new one", invite.Seats))
+}
+
+// isSpent reports whether a member is known to be on record for an invite.
+func (s *store) isSpent(serial network.Serial) bool {
+	standing, err := s.standing(serial)
+	return err == nil && standing.Member != nil
 }
 
 func (n *node) seats(_ context.Context, from identity.ID, request wire.SeatsRequest) (seats wire.Seats, _ error) {
