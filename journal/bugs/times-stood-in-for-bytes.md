@@ -1,7 +1,7 @@
 # A recipient signed for bytes that another program had changed
 - Rows: A4, A5, K7 (a forgotten write on a share), D4 (read-only files)
 - Scripts: small-file-tagger, coarse-times-tagger, share-tagger-while-syncing, open-writer-signed-for, merge-signs-changed-file, two-receives-sign-a-mixture, read-only-files-not-mended, parallel-parts-collide
-- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAFolderMayBeMovedOnAsSoonAsItHasItsName, TestFilesThatAreTouchedAtEveryReadStillArrive
+- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAPackageMayBeMovedOnAsSoonAsItHasItsName, TestFilesThatAreTouchedAtEveryReadStillArrive
 - State: mended
 - Cost: every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s
 
@@ -35,7 +35,7 @@ Measured with 100 files of 10 MB from four relays on loopback, on a busy 32-core
 | bindfs, that merge | 3.70 GB | 5.73 GB |
 | bindfs, all is there | 1.00 GB | 2.03 GB |
 
-**Two slips.** The first version found the package by its name after the rename, so a program that moved it on at once failed the receive. The folder is now held open. A lone file is still found by its name.
+**Two slips.** The first version found the package by its name after the rename, so a program that moved it on at once failed the receive. It is now held open.
 It also gave up on files whose change time moved during each of three reads, as a job that sets permissions every few minutes would cause. Those now get the read under the final name.
 
 **Rejected.** Sealing the files again, as a resume does: it costs the download's CPU again, and with `--only` needs holders at the end.

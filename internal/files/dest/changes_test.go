@@ -209,8 +209,14 @@ func TestAFolderThatIsDeletedFromThePartialDataIsMadeAgain(t *testing.T) {
 	expect(t, out, p.files)
 }
 
-func TestAFolderMayBeMovedOnAsSoonAsItHasItsName(t *testing.T) {
-	p := pack(t, sample)
+func TestAPackageMayBeMovedOnAsSoonAsItHasItsName(t *testing.T) {
+	for _, content := range []files{sample, {"film": "a lone file"}} {
+		moveOn(t, pack(t, content))
+	}
+}
+
+func moveOn(t *testing.T, p *parcel) {
+	t.Helper()
 	for _, timed := range []bool{true, false} {
 		out, next := t.TempDir(), t.TempDir()
 		mover := spy{before: func(call, name string) error {

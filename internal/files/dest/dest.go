@@ -9,6 +9,7 @@ package dest
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -55,7 +56,7 @@ type Dest struct {
 	timesTell          bool // see [volume]
 	pins               pins
 	finalLock          *flock.Flock // nil until the commit
-	finalTop           *os.Root     // see [Dest.followFinal]
+	finalTop           io.Closer    // see [Dest.followFinal]
 }
 
 // A shape is the entries that are wanted from a listing.

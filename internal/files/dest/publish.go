@@ -97,14 +97,11 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 	return d.syncMoves(moved)
 }
 
-// followFinal keeps hold of the package's folder, which a program that waits for it may move on at once.
+// followFinal keeps hold of the package, which a program that waits for it may move on at once.
 func (d *Dest) followFinal() {
-	if d.listing.Entries[0].Kind != listing.Folder {
-		return
-	}
-	if top, err := d.area.dir.OpenRoot(d.listing.Name); err == nil { // or else it is reached by its name
+	if followed, held, err := tree.Follow(d.area.dir, d.listing); err == nil { // or else it is reached by its name
 		d.final.tree.Release()
-		d.finalTop, d.final.tree = top, tree.NewIn(top, ".", d.listing)
+		d.final.tree, d.finalTop = followed, held
 	}
 }
 

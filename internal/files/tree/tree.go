@@ -48,7 +48,8 @@ type Tree struct {
 	listing *listing.Listing
 	grafts  map[int]string // the entries that are reached by a path of their own, as entry 0 is
 	root    *os.Root       // if not nil, no link leads out of it
-	top     string         // entry 0's path in root
+	around  Parent         // of entry 0, if that is not reached by its path
+	top     string         // entry 0's path in both
 	folders *Pool[int32, *os.Root]
 	files   *Pool[int, *os.File]
 }
@@ -64,7 +65,7 @@ func New(top string, l *listing.Listing) *Tree {
 // NewIn returns the tree whose entry 0 is at top in root. It takes no grafts.
 func NewIn(root *os.Root, top string, l *listing.Listing) *Tree {
 	t := New(filepath.Join(root.Name(), top), l)
-	t.root, t.top = root, top
+	t.root, t.around, t.top = root, root, top
 	return t
 }
 
@@ -109,8 +110,8 @@ func (t *Tree) InFolder(i int32, use func(*os.Root) error) error { return t.fold
 
 // At calls use with the folder around entry i and the entry's name there.
 func (t *Tree) At(i int, use func(parent Parent, name string) error) error {
-	if i == 0 && t.root != nil {
-		return use(t.root, t.top)
+	if i == 0 && t.around != nil {
+		return use(t.around, t.top)
 	} else if path, grafted := t.grafts[i]; grafted {
 		return use(ByPath, path)
 	}
