@@ -6,7 +6,7 @@ import (
 	"baton/internal/core/record"
 )
 
-// The record's states say what is signed, and a receipt stays on record when its signer is
+// A recipient's state says what is signed, and a receipt stays on record when its signer is
 // revoked. That signer may be a stranger with a misdirected link. So every count, list, report
 // and event goes by the standings below, for which such a receipt is nobody's.
 
@@ -22,20 +22,12 @@ func standingOf(r record.Recipient) record.RecipientState {
 	return r.State
 }
 
-// standing is the one rule for how a delivery stands. s has the recipients of r.
-func (s Status) standing(r *record.Record) record.State {
-	_, named := s.Signed()
-	switch {
-	case r.State != record.Delivered || r.Arrived():
-		return r.State
-	case s.Partial && named == 0:
+// standing is the one rule for how a delivery stands.
+func standing(r *record.Record) record.State {
+	if r.State == record.Delivered && !r.Arrived() {
 		return RevokedReader
-	case s.Cancelled:
-		return record.Cancelled
-	case s.Released:
-		return record.Expired
 	}
-	return record.InCustody
+	return r.State
 }
 
 // endsByCancel reports whether the sender has cancelled r before it could expire. Nobody cancels what

@@ -105,7 +105,7 @@ func (v Viewer) Status(r *record.Record) Status {
 	if me, named := r.Recipient(v.ID); named {
 		s.Mine, s.MyStanding = me.State, standingOf(me)
 	}
-	s.Standing = s.standing(r)
+	s.Standing = standing(r)
 	return s
 }
 

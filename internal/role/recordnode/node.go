@@ -81,7 +81,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	if dir.Network == nil {
 		return errors.New("this record node has no network")
 	}
-	dir.Network.Hold(chain.Holder{Save: dir.KeepEpoch})
 	n := &node{
 		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
 		large: newBudget(largeRequestsBytes, record.MaxProofBytes), dir: dir, version: config.Version, renewals: make(chan delivery.ID, wire.MaxReleaseIDs),
@@ -91,6 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer n.client.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	dir.Network.Hold(chain.Holder{Save: dir.KeepEpoch, Relays: n.successors})
 	n.beginTerm(ctx)
 	n.quorum = quorum.New(n.net, n.key, n.client)
 	if n.store, err = openStore(filepath.Join(dir.StoreDir, StoreFile), n.net, n.key.ID(), dir.CheckStore); err != nil {
@@ -113,6 +113,15 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}
 	return n.run(ctx, config)
+}
+
+// successors returns the nodes of the draft that the operator has approved. They may
+// have taken over while this one was down, and be all that is left to ask.
+func (n *node) successors() []network.Peer {
+	if d := n.term.Load().draft.Load(); d != nil {
+		return d.Records
+	}
+	return nil
 }
 
 func (n *node) run(ctx context.Context, config Config) error {

@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -175,6 +176,19 @@ func TestOnlyAnApprovedDraftOpensTheRecord(t *testing.T) {
 	eventually(t, "the node that approved lets it copy", func() bool { return copies(0) })
 	if copies(1) {
 		t.Error("another node lets it copy too")
+	}
+}
+
+func TestANodeSeeksTheNextEpochAtItsDraftsNodes(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	draft, incoming := n.Net.Draft(), recordtest.Key("incoming")
+	draft.Records[4] = network.Peer{ID: incoming.ID(), Addr: "127.0.0.1:1"}
+	check(t, n.nodes[0].dir.Approve(n.Net, n.Link(draft).Epoch))
+	n.stop(0)
+	n.start(0) // the nodes here share one network, which has the holder of the last to start
+	if !slices.Contains(n.Net.Others(), draft.Records[4]) {
+		t.Errorf("beside its own epoch's nodes it asks %v", n.Net.Others())
 	}
 }
 
