@@ -129,6 +129,25 @@ func (e Event) recipient() string {
 	return printable.Text(cmp.Or(e.Recipient.Name, e.Recipient.ID.String()))
 }
 
+// topic is the same for those events of a delivery that undo each other.
+func (e Event) topic() string {
+	switch e.Kind {
+	case EventArrived, EventUntrusted, EventReceived, EventFailed, EventEnded, EventBlocked, EventUnblocked:
+		return "watch"
+	case EventSafe, EventShort, EventEndangered, EventLost, EventUnknown:
+		return "custody"
+	case EventDelivered, EventCancelled, EventExpired:
+		return "end"
+	case EventSigned, EventRecipientFailed, EventRevoked:
+		if e.Recipient.Team != nil {
+			return e.Recipient.Team[0].ID.String()
+		}
+		return e.Recipient.ID.String()
+	default:
+		return ""
+	}
+}
+
 // Hooks say who is told of events. An event is on disk until each hook has had it, so a hook
 // gets its events in order and at least once, also across runs. A slow one holds up nothing else.
 type Hooks struct {
@@ -206,7 +225,7 @@ func post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	if err != nil {
 		return err
 	}
-	m, delivery, from := notify.Message{ID: e.ID, Body: body, About: aboutHook}, "", ""
+	m, delivery, from := notify.Message{ID: e.ID, Body: body, About: aboutHook, Topic: e.topic()}, "", ""
 	if e.Delivery != (DeliveryID{}) {
 		delivery, from = e.Delivery.String(), e.sender()
 	}

@@ -1,9 +1,9 @@
 # A hook's last event was false
 - Rows: B12
-- Scripts: reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once
+- Scripts: reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once, repeat-has-the-last-word
 - Tests: TestWhatIsSoAgainIsToldAgain
 - State: mended
-- Cost: none
+- Cost: after a repeat, a hook gets the events that undid it once more
 
 A model that tested `watch`, hooks and JSON found these. An event's id named a state, so the second coming of that state was taken for told.
 
@@ -14,4 +14,5 @@ if something that undoes it has been told since. First ids are as they were, so 
   It now takes the home's copy, and `ended` names a package that has its final name.
 - A wait that was started again knew no earlier verdict, so it told `short` at once. It starts from the one that was told last.
 
-An event on which a command failed is still repeated after later ones, as documented; its `time` shows its age.
+An event on which a command had failed was repeated after later ones that undid it, and so had the last word; the model that mended the above saw that.
+Those later ones are now kept, and follow it again once it is taken. To repeat all later events would have copied terabytes again for nothing.

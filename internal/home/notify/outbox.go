@@ -48,6 +48,9 @@ type Message struct {
 	Env  [][]byte // NAME=value, for a command
 	// About is the kind of hook whose [Setback] this tells of, if it does. That hook does not get it.
 	About string `json:",omitempty"`
+	// Topic is the same in the messages of one subject that undo each other, and may be empty. If one is
+	// repeated after the hook has taken later ones, those follow it again, so that the last word is true.
+	Topic string `json:",omitempty"`
 
 	file string // that holds it for the hook, unless the disk has refused
 }
@@ -150,7 +153,7 @@ func (o *Outbox) Post(m Message) {
 	defer o.mu.Unlock()
 	if !o.posted.has(m.ID) {
 		o.last++
-		o.enter(posting{m, o.posted.nextPlace(m.ID), o.last})
+		o.enter(posting{Message: m, Place: o.posted.nextPlace(m.ID), number: o.last})
 	}
 }
 
@@ -228,9 +231,9 @@ func (o *Outbox) conclude(q *queue, t *telling, failure error) {
 	o.tracker.Advance(0)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	t.letter.running, t.letter.failed = false, true
-	if o.failure = cmp.Or(o.failure, failure); !errors.Is(failure, errMendable) {
-		if err := q.remove(t.letter); err != nil {
+	o.failure = cmp.Or(o.failure, failure)
+	if t.letter.running, t.letter.failed = false, errors.Is(failure, errMendable); !t.letter.failed {
+		if err := q.finish(t.letter); err != nil {
 			o.tracker.Warn(err.Error())
 		}
 	}
@@ -257,6 +260,6 @@ func (o *Outbox) busy() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return slices.ContainsFunc(o.queues, func(q *queue) bool {
-		return slices.ContainsFunc(q.letters, func(l *letter) bool { return !l.failed })
+		return slices.ContainsFunc(q.letters, func(l *letter) bool { return !l.failed && !q.rests(l) })
 	})
 }

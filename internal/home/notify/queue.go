@@ -18,7 +18,9 @@ import (
 type posting struct {
 	Message
 	// Place is its rank in the [ledger]. It is 0 in one that this outbox has not posted itself.
-	Place  int   `json:",omitempty"`
+	Place int `json:",omitempty"`
+	// Taken says that the hook has had it, and that it is kept only to follow a repeat.
+	Taken  bool  `json:",omitempty"`
 	number int64 // names its file, in every queue
 }
 
@@ -96,6 +98,10 @@ func (q *queue) store(l *letter) error {
 	if l.file != "" {
 		return nil
 	}
+	return q.write(l)
+}
+
+func (q *queue) write(l *letter) error {
 	data, err := json.Marshal(l.posting)
 	if err == nil {
 		err = disk.WriteFile(q.path(l.number), data, 0o600)
@@ -105,6 +111,25 @@ func (q *queue) store(l *letter) error {
 	}
 	return err
 }
+
+// finish takes l off the queue, unless it undoes a letter that is still to be repeated.
+func (q *queue) finish(l *letter) error {
+	defer q.wake.Raise()
+	if !q.undoes(l) {
+		return q.remove(l)
+	}
+	l.Taken = true
+	return q.write(l)
+}
+
+func (q *queue) undoes(l *letter) bool {
+	return l.Topic != "" && slices.ContainsFunc(q.letters, func(other *letter) bool {
+		return other.number < l.number && other.Topic == l.Topic && subjectOf(other.ID) == subjectOf(l.ID)
+	})
+}
+
+// rests reports whether l only waits for the repeat of another.
+func (q *queue) rests(l *letter) bool { return l.Taken && q.undoes(l) }
 
 func (q *queue) remove(l *letter) error {
 	q.letters = slices.DeleteFunc(q.letters, func(other *letter) bool { return other == l })
@@ -135,5 +160,5 @@ func (q *queue) lastNumber() int64 {
 
 // due returns the letters that the hook is to be told of next.
 func (q *queue) due() []*letter {
-	return slices.DeleteFunc(slices.Clone(q.letters), func(l *letter) bool { return l.failed || l.running })
+	return slices.DeleteFunc(slices.Clone(q.letters), func(l *letter) bool { return l.failed || l.running || q.rests(l) })
 }

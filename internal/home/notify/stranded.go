@@ -94,7 +94,7 @@ func (o *Outbox) inherit(q *queue, dir, owner string) error {
 			return err
 		}
 		o.last++
-		moved := &letter{posting: posting{Message: l.Message, number: o.last}}
+		moved := &letter{posting: posting{Message: l.Message, Taken: l.Taken, number: o.last}}
 		q.add(moved)
 		if err := q.store(moved); err != nil {
 			return err
