@@ -50,11 +50,12 @@ func (k *Keeper) copyFellows(ctx context.Context, d *duty) {
 	k.locked(func(now time.Time) { d.Seconded(holders, now) })
 }
 
-func (k *Keeper) askAll(ctx context.Context, d *duty) {
+// askAll reports whether every relay on the roster has said what it holds.
+func (k *Keeper) askAll(ctx context.Context, d *duty) bool {
 	finder := lookup.Finder{Client: k.Client, Network: k.Node.Network, Delivery: d.admitted}
-	holders, err := finder.AskAll(ctx, k.Follower.Roster())
+	holders, silent, err := finder.Canvass(ctx, k.Follower.Roster())
 	if k.ended(d, err) {
-		return
+		return false
 	}
 	k.locked(func(now time.Time) {
 		for _, h := range holders.All() {
@@ -64,4 +65,5 @@ func (k *Keeper) askAll(ctx context.Context, d *duty) {
 			}
 		}
 	})
+	return len(silent) == 0
 }

@@ -89,6 +89,7 @@ type duty struct {
 	fillAt     time.Time                         // of the next step in filling up
 	fillBy     time.Time                         // by when every holder has had time to announce
 	inRound    bool
+	loss       lossInquiry
 	neededAt   time.Time // when it last heard from a holder, as one of the keepers or not
 }
 
@@ -198,6 +199,9 @@ func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
 		}
 		return func(ctx context.Context) { k.fill(ctx, d) }
 	}
+	if d.inquiryIsDue(now) {
+		return func(ctx context.Context) { k.inquire(ctx, d) }
+	}
 	if lots := d.Due(now); lots.Len() > 0 && d.NeedsSeconding(now) {
 		return func(ctx context.Context) { k.copyFellows(ctx, d) }
 	} else if lots.Len() > 0 {
@@ -265,7 +269,7 @@ func (k *Keeper) Backlog() (sum wire.Backlog) {
 	k.locked(func(now time.Time) {
 		for _, d := range k.duties {
 			if d.Filled() {
-				sum = sum.Plus(d.Backlog(now), 1)
+				sum = sum.Plus(d.backlog(now), 1)
 				d.Weigh(&strain, now)
 			}
 		}

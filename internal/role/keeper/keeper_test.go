@@ -277,3 +277,27 @@ func TestABacklogIsBatchedAndYieldsToNews(t *testing.T) {
 		t.Fatalf("%d requests were in flight at once", most)
 	}
 }
+
+func TestAKeeperReportsNoLossUntilItHasHeardEveryRelay(t *testing.T) {
+	t.Parallel()
+	n := newTestNet(t, 12)
+	n.fresh.Store(true)
+	a := n.admit()
+	ranked := n.ranked(a)
+	first, unheard := ranked[0], ranked[len(ranked)-1] // which is no keeper, and has never announced
+	unheard.stop()
+	_, err := transport.Do(t.Context(), n.finder(n.sender, a).Client, first.Peer(), wire.Publish, wire.PublishRequest{Grant: a.Grant})
+	must(t, err)
+	for until := time.Now().Add(time.Second); time.Now().Before(until); time.Sleep(10 * time.Millisecond) {
+		if b := first.keeper.Backlog(); b.LostDeliveries > 0 {
+			t.Fatalf("it reports %+v", b)
+		}
+	}
+	n.start(unheard)
+	eventually(t, func() error {
+		if b := first.keeper.Backlog(); b.LostDeliveries != 1 {
+			return fmt.Errorf("with all heard, it reports %+v", b)
+		}
+		return nil
+	})
+}

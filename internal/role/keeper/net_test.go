@@ -37,10 +37,11 @@ type testNet struct {
 	sender  *identity.Key
 	nodes   map[identity.ID]*node
 	roster  atomic.Pointer[roster.Roster]
+	fresh   atomic.Bool
 }
 
 func (n *testNet) Roster() *roster.Roster { return n.roster.Load() }
-func (n *testNet) Fresh() bool            { return false }
+func (n *testNet) Fresh() bool            { return n.fresh.Load() }
 
 func (n *testNet) Knows(_ context.Context, id identity.ID) bool {
 	_, ok := n.Roster().Get(id)

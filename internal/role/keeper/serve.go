@@ -173,7 +173,7 @@ func (k *Keeper) reportsOn(a *statement.Admitted) (reports bool) {
 	if d := k.takeOn(a); d != nil {
 		k.locked(func(now time.Time) {
 			d.NoteUploaded()
-			reports = d.Reports(now)
+			reports = d.Reports(now) && (d.loss.heardAll || !d.SeemsLost(now))
 		})
 	}
 	return reports
