@@ -13,20 +13,25 @@ const (
 	leastWindow = 8
 	// A link that has carried less than idleBytes for idleTime and three round trips is idle.
 	idleBytes, idleTime = 2 << 10, 250 * time.Millisecond
+	// busyBytes is a few proofs.
+	busyBytes = 48 << 10
 )
 
 // A Window keeps a user's audits to as many at a time as the link carries, so that none is late for the
 // others' sake. It grows while answers are quick or the link is idle. It is safe for concurrent use.
 type Window struct {
-	link *transport.Link
+	link meter
 	free chan struct{}
 
 	mu   sync.Mutex
 	size int
 }
 
+// A meter counts what arrives, as [transport.Link] does.
+type meter interface{ Received() int64 }
+
 // NewWindow returns one for the calls over link.
-func NewWindow(link *transport.Link) *Window {
+func NewWindow(link meter) *Window {
 	w := &Window{link: link, free: make(chan struct{}, transport.MaxFlows())}
 	w.grow(leastWindow)
 	return w
@@ -39,22 +44,35 @@ func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, ask 
 	case <-ctx.Done():
 		return
 	}
-	ctx, cancel := transport.WhileMoving(ctx, patience)
-	defer cancel()
-	began, received := time.Now(), w.link.Received()
-	idle := time.AfterFunc(idleTime+3*roundTrip, func() {
-		if w.link.Received()-received < idleBytes {
-			w.grow(3)
-		}
-	})
-	defer idle.Stop()
-	switch answered := ask(ctx); {
+	began := time.Now()
+	answered, crowded := w.try(ctx, patience, roundTrip, ask)
+	if !answered && crowded && ctx.Err() == nil { // its packets may have been lost among the others'
+		answered, _ = w.try(ctx, patience, roundTrip, ask)
+	}
+	switch {
 	case answered && time.Since(began) < patience/2:
 		w.grow(1)
 	case answered && w.shrink():
 		return
 	}
 	w.free <- struct{}{}
+}
+
+// try also reports whether the link was still busy in the second half of the patience.
+func (w *Window) try(ctx context.Context, patience, roundTrip time.Duration, ask func(context.Context) bool) (answered, crowded bool) {
+	ctx, cancel := transport.WhileMoving(ctx, patience)
+	defer cancel()
+	received := w.link.Received()
+	idle := time.AfterFunc(idleTime+3*roundTrip, func() {
+		if w.link.Received()-received < idleBytes {
+			w.grow(3)
+		}
+	})
+	defer idle.Stop()
+	halfway := make(chan int64, 1)
+	half := time.AfterFunc(patience/2, func() { halfway <- w.link.Received() })
+	answered = ask(ctx)
+	return answered, !half.Stop() && w.link.Received()-<-halfway > busyBytes
 }
 
 func (w *Window) grow(places int) {
