@@ -68,6 +68,15 @@ func (r *Record) Lines(id identity.ID) (lines []Recipient) {
 	return lines
 }
 
+// Line returns the recipient that is named by key itself, whatever links key owns.
+func (r *Record) Line(key identity.ID) (Recipient, bool) {
+	at, named := r.index[key]
+	if !named {
+		return Recipient{}, false
+	}
+	return r.Recipients[at], true
+}
+
 // Recipient returns the first of [Record.Lines] that is not revoked, or else the
 // first. It reports false if id was never named.
 func (r *Record) Recipient(id identity.ID) (Recipient, bool) {

@@ -34,6 +34,7 @@ type download struct {
 	hasKey bool
 	parts  map[string]bool // in the person's folder
 	signed time.Time
+	again  bool // it has signed, and may have begun to fetch again without ending
 }
 
 type delivery struct {
@@ -47,6 +48,7 @@ type delivery struct {
 	settled, expiresFrom time.Time // no later than when the two terms began
 	cancelled, released  bool
 	usedOnly             bool
+	withdrawn            map[string]bool // the model's
 }
 
 // A model is all that the sender has done, and what came of it.
@@ -158,13 +160,31 @@ func (d *delivery) state() string {
 	return "in_custody"
 }
 
+// awaitsNewKey reports whether a seat is revoked that nobody has signed for, and that only a withdrawn key
+// could use. The sender then has three days to name another.
+func (d *delivery) awaitsNewKey() bool {
+	return slices.ContainsFunc(d.lines(), func(line []*seat) bool {
+		return d.standing(line...) != "complete" && slices.ContainsFunc(line, func(s *seat) bool {
+			return !s.good() && d.signedState(s) != "complete" && d.withdrawn[cmp.Or(s.holder, sender)]
+		})
+	})
+}
+
+// mayBeFetched reports whether a download that has not ended may put off the release beyond the story.
+func (d *delivery) mayBeFetched() bool {
+	return !d.cancelled && slices.ContainsFunc(d.seats, func(s *seat) bool {
+		got := d.downloads[s.holder]
+		return s.good() && got != nil && (got.again || got.state != "complete")
+	})
+}
+
 // due returns the earliest time at which the data may go, if that is within the story.
 func (d *delivery) due() (at time.Time, soon bool) {
 	var times []time.Time
 	if d.cancelled {
 		times = append(times, time.Time{})
 	}
-	if d.state() == "delivered" && d.keep < long {
+	if d.state() == "delivered" && d.keep < long && !d.awaitsNewKey() {
 		times = append(times, d.settled.Add(d.keep))
 	}
 	if d.expires == short {
@@ -204,7 +224,7 @@ func (m *model) send(again bool, keep time.Duration) int {
 		return exitUsage
 	}
 	m.keep = keep
-	m.deliveries = append(m.deliveries, &delivery{cut: m.cut, keep: keep, downloads: map[string]*download{}})
+	m.deliveries = append(m.deliveries, &delivery{cut: m.cut, keep: keep, downloads: map[string]*download{}, withdrawn: m.withdrawn})
 	for _, h := range m.to {
 		m.add(h)
 	}
@@ -330,6 +350,7 @@ func (m *model) receive(who, how string) int {
 			state = "receiving"
 		}
 	}
+	got.again = got.state == "complete" && how == "fails"
 	got.hasKey = got.hasKey || how != "fails"
 	if state == "complete" {
 		clear(got.parts) // the folder is taken away

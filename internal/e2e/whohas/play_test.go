@@ -325,7 +325,6 @@ func (p *play) fetch(s step) bool {
 		args[3] = filepath.Join(p.dir, "blocked")
 	}
 	var want int
-	hadSigned := d.downloads[s.who] != nil && d.downloads[s.who].state == "complete"
 	if s.name == "" {
 		want = p.receive(s.who, s.how)
 	} else {
@@ -336,10 +335,6 @@ func (p *play) fetch(s step) bool {
 	if user := p.users[s.who]; user.ID == "" && want != exitNotYours {
 		me, _ := cluster.Last[struct{ ID string }](p.run(s.who, "id")) // the views show if that fails
 		user.ID = me.ID
-	}
-	if at, soon := d.due(); hadSigned && soon && time.Now().After(at) && ran.Code == exitNotYours && want != exitNotYours {
-		p.undecided.Add(1) // its claim has completed the delivery, and the release came before the download
-		return false
 	}
 	if !p.exits(s, ran, want) {
 		return false
@@ -399,6 +394,9 @@ func (p *play) awaitRelease() bool {
 		case got.Released:
 			d.released = true
 			return true
+		case d.mayBeFetched() && time.Since(at) > 2*short:
+			p.undecided.Add(1) // only a receive that is slow enough signs progress
+			return false
 		case time.Since(began) > patience:
 			return p.find("the data stays", "it is %s, and should be %s", got.State, d.state())
 		}

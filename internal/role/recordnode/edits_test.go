@@ -92,3 +92,17 @@ func (n *testNet) editor() sender.Editor {
 		Client: n.transport(n.alice.Key), Records: n.as(n.alice), Progress: progress.New(nil),
 	}
 }
+
+func TestALinksOwnerCanBeAddedToATeam(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{}), t.Context()
+	n.joinEverywhere(n.alice)
+	n.joinEverywhere(n.carol)
+	d, link := n.handOff(keep, n.bob), guest("link")
+	check(t, n.propose(d, d.NameAs(link, statement.Recipients{Link: "North"})))
+	check(t, n.as(n.carol).Claim(ctx, d.ID, link.Key, nil))
+	must(n.editor().Add(ctx, d.ID, sender.Addressees{Teams: []sender.Team{{Name: "Sound", Members: []identity.ID{n.carol.ID()}}}}))(t)
+	if line, _ := n.read(d).Line(n.carol.ID()); line.Team != "Sound" {
+		t.Errorf("she is in the team %q", line.Team)
+	}
+}

@@ -184,7 +184,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 	}
 	for _, key := range keys {
 		who := key.Card().ID()
-		if recipient, _ := known.Recipient(who); recipient.Revoked {
+		if recipient, _ := known.Line(who); recipient.Revoked {
 			return overtaken(id, "revoked "+who.String())
 		} else if recipient.Team != key.team || known.open.MayMove(who, key.team) {
 			return overtaken(id, "named "+who.String()+" for another house")
@@ -221,7 +221,7 @@ func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, key
 	}
 	var ids []identity.ID
 	for _, key := range keys {
-		if recipient, named := known.Recipient(key.Card().ID()); !named || recipient.Revoked || own[recipient.PackageKey] {
+		if recipient, named := known.Line(key.Card().ID()); !named || recipient.Revoked || own[recipient.PackageKey] {
 			ids = append(ids, key.Card().ID())
 		}
 	}
