@@ -13,3 +13,4 @@ A relay now names its damaged lots beside its record, with the rows that are not
 Healers and recipients find such lots by asking every relay, and rebuilds take them as inputs. Keepers order nothing from them: once the holders have healed, ordinary repair goes on.
 
 The rows are only the holder's word, so they turn `lost` into `unknown`, and not into `endangered`.
+At first a relay looked for bad rows once in a round of healing. A delivery with one row ruined in every copy then stayed `unknown` for minutes, so it now looks before each lot.

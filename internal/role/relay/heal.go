@@ -38,34 +38,47 @@ func (r *relay) heal(ctx context.Context) error {
 			pause = min(2*pause, r.net.Timers.Audit)
 		case <-ctx.Done():
 		}
+		surveyed := -1 // the count of withdrawn lots at the last survey
+		survey := func() {
+			if lost := r.store.Usage().Lost; lost != surveyed {
+				surveyed = lost
+				r.surveyDamage(ctx)
+			}
+		}
 		for _, id := range r.store.Deliveries() {
-			r.healShelf(ctx, id)
+			r.healShelf(ctx, id, survey)
 		}
 	}
 	return nil
 }
 
-func (r *relay) healShelf(ctx context.Context, id delivery.ID) {
+// surveyDamage finds the bad rows of lots that are newly damaged. Until then no verdict can call them lost.
+func (r *relay) surveyDamage(ctx context.Context) {
+	for _, id := range r.store.Deliveries() {
+		shelf, a, err := r.shelf(id)
+		if err != nil {
+			continue
+		}
+		for _, lot := range shelf.Damaged() {
+			if sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes()); err == nil {
+				_ = lot.Survey(sealed) // or the next round does
+				r.pool.Put(sealed)
+			}
+		}
+	}
+}
+
+// healShelf calls survey before each lot, since healing is slow and finds more damage.
+func (r *relay) healShelf(ctx context.Context, id delivery.ID, survey func()) {
 	shelf, a, err := r.shelf(id)
 	if errors.Is(err, lotstore.ErrNoGrant) {
 		if a = r.askForGrant(ctx, id); a == nil {
 			return
 		}
 		a = shelf.Learn(a)
+		r.surveyDamage(ctx)
 	} else if err != nil {
 		return
-	}
-	lots := shelf.Damaged()
-	if len(lots) == 0 {
-		return
-	}
-	sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
-	if err != nil {
-		return
-	}
-	defer r.pool.Put(sealed)
-	for _, lot := range lots {
-		_ = lot.Survey(sealed) // or the next round does
 	}
 	// Keepers name no damaged lots, so where they know of too few others, every relay is asked.
 	everyone := sync.OnceValue(func() lookup.Holders {
@@ -73,11 +86,12 @@ func (r *relay) healShelf(ctx context.Context, id delivery.ID) {
 		r.refused(id, err)
 		return found
 	})
-	for _, lot := range lots {
+	for _, lot := range shelf.Damaged() {
+		survey()
 		stripe := a.Geometry.Stripe(lot.Index())
-		err := r.healLot(ctx, lot, byColumn(a, stripe, r.findStripe(ctx, a, stripe)), sealed)
+		err := r.healLot(ctx, lot, byColumn(a, stripe, r.findStripe(ctx, a, stripe)))
 		if fault.Later.Has(err) || errors.Is(err, lotstore.ErrDamaged) {
-			err = r.healLot(ctx, lot, byColumn(a, stripe, everyone()), sealed)
+			err = r.healLot(ctx, lot, byColumn(a, stripe, everyone()))
 		}
 		if err != nil {
 			r.log.Debug("could not heal a lot", "delivery", id.Short(), "lot", lot.Index(), "err", err)
@@ -102,10 +116,15 @@ func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admi
 }
 
 // healLot takes rows from holders, which has those of the lot's stripe by column.
-func (r *relay) healLot(ctx context.Context, lot *lotstore.Lot, holders [][]network.Peer, sealed []byte) error {
+func (r *relay) healLot(ctx context.Context, lot *lotstore.Lot, holders [][]network.Peer) error {
 	a := lot.Admitted()
 	stripe := a.Geometry.Stripe(lot.Index())
-	err := lot.Heal(sealed, lotstore.Source{
+	sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
+	if err != nil {
+		return err
+	}
+	defer r.pool.Put(sealed)
+	err = lot.Heal(sealed, lotstore.Source{
 		Piece: func(row int) error { return r.fetchRow(ctx, lot, row, holders, sealed) },
 		Roots: func() (signed.Message, error) { return r.askForRoots(ctx, a, stripe, holders) },
 	})
