@@ -1,6 +1,6 @@
 # A rerun compared with a request that was saved too late, or not found
 - Rows: A19, B10
-- Scripts: edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, more-regions-cancel-widened-upload
+- Scripts: edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, rerun-through-last-link-regrants, more-regions-cancel-widened-upload
 - Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
 - State: mended
 - Cost: optional fields in a send's journal; a first send reads the attempt of every journal in the home
@@ -20,3 +20,4 @@ Models that tested the connectors, files and reruns found it. Someone who was ed
 | Regions were compared with the widened list | Covering the last request is enough |
 
 Keying the journal by the real path was the obvious fix for links. It would lose the journal when a stable link is pointed at a drive's new mount point, so the real path is only a second way to find it.
+It first resolved only the folders above the source, and a tester showed that a link to the source itself needs it too.

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/listing"
+	"baton/internal/system/disk"
 )
 
 // exclusions parses the patterns for the source at top. One that starts with a
@@ -22,7 +24,7 @@ func exclusions(texts []string, top, inPackage string) (patterns []listing.Patte
 			return nil, err
 		}
 		patterns = append(patterns, pattern)
-		rest := below(top, filepath.ToSlash(text))
+		rest := cmp.Or(below(top, filepath.ToSlash(text)), belowMatch(top, text))
 		if inner, err := parse(inPackage + asStored(top, rest)); err == nil && rest != "" {
 			patterns = append(patterns, inner)
 		}
@@ -67,24 +69,50 @@ func asStored(folder, path string) string {
 	return strings.Join(steps, "/")
 }
 
-// fullPaths returns the patterns that are full paths, with the links in their plain beginning resolved.
-func fullPaths(texts []string) (patterns []listing.Pattern) {
+// fullPaths returns the patterns that are full paths on this computer. One that names something from the package's top means only that.
+func (w walker) fullPaths(texts []string) (patterns []listing.Pattern) {
 	for _, text := range texts {
-		if !filepath.IsAbs(text) {
-			continue
-		}
-		text = filepath.Clean(text)
-		for folder := filepath.Dir(text); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
-			if resolved, err := filepath.EvalSymlinks(folder); err == nil {
-				text = resolved + text[len(folder):]
-				break
+		inPackage := slices.ContainsFunc(w.parts, func(p part) bool {
+			inner, within := text, true
+			if w.gathered() {
+				inner, within = strings.CutPrefix(text+"/", "/"+p.name+"/")
 			}
-		}
-		if pattern, err := parse(filepath.ToSlash(text)); err == nil {
+			_, err := os.Lstat(filepath.Join(p.path, inner))
+			return within && err == nil
+		})
+		if pattern, err := parse(resolveStart(text)); err == nil && filepath.IsAbs(text) && !inPackage {
 			patterns = append(patterns, pattern)
 		}
 	}
 	return patterns
+}
+
+// resolveStart returns a pattern as a full path with slashes, and with no links in its plain beginning.
+func resolveStart(text string) string {
+	text, _ = filepath.Abs(text)
+	for folder := filepath.Dir(text); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+		if resolved, err := filepath.EvalSymlinks(folder); err == nil {
+			return filepath.ToSlash(resolved + text[len(folder):])
+		}
+	}
+	return filepath.ToSlash(text)
+}
+
+// belowMatch is [below] for a start with wildcards. A pattern that begins with one is no path on the disk.
+func belowMatch(top, text string) string {
+	if strings.IndexAny(text, "*?[") <= 0 || !strings.Contains(filepath.ToSlash(text), "/") {
+		return ""
+	}
+	steps := strings.Split(resolveStart(text), "/")
+	target, _ := disk.RealPath(top) // the scan reports an error
+	for _, path := range []string{resolveStart(top), filepath.ToSlash(target)} {
+		if depth := strings.Count(path, "/") + 1; depth < len(steps) {
+			if start, err := parse(strings.Join(steps[:depth], "/")); err == nil && start.Matches(norm.NFC.String(path)) {
+				return strings.Join(steps[depth:], "/")
+			}
+		}
+	}
+	return ""
 }
 
 // throughParent returns the patterns that reach one of several paths, which arrives

@@ -105,7 +105,7 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	if w.advance = opts.Advance; w.advance == nil {
 		w.advance = func() {}
 	}
-	if w.links, w.onDisk = opts.Links, fullPaths(opts.Exclude); opts.Home != "" {
+	if w.links, w.onDisk = opts.Links, w.fullPaths(opts.Exclude); opts.Home != "" {
 		if w.home, err = os.Stat(opts.Home); err != nil {
 			return w, fault.Local.Wrap(err)
 		}

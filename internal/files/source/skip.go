@@ -19,6 +19,8 @@ const (
 	isJunk    reason = "programs keep their own notes there"
 	isPartial reason = "baton keeps an unfinished download there"
 	isHome    reason = "baton keeps your key and its notes there"
+
+	isExcluded reason = "--exclude names the place that it leads to, or lies in"
 )
 
 func skipsName(name string) reason {
@@ -67,7 +69,10 @@ type skipped struct {
 }
 
 func (t *skipTally) add(path string, why reason) {
-	if at := slices.IndexFunc(*t, func(s skipped) bool { return s.why == why && filepath.Base(s.first) == filepath.Base(path) }); at >= 0 {
+	like := func(s skipped) bool {
+		return s.why == why && (why == isExcluded || filepath.Base(s.first) == filepath.Base(path))
+	}
+	if at := slices.IndexFunc(*t, like); at >= 0 {
 		(*t)[at].more++
 	} else {
 		*t = append(*t, skipped{first: path, why: why})
@@ -77,7 +82,9 @@ func (t *skipTally) add(path string, why reason) {
 func (t *skipTally) report(warn func(string)) {
 	for _, s := range *t {
 		what := printable.Text(s.first)
-		if s.more > 0 {
+		if s.more > 0 && s.why == isExcluded {
+			what += fmt.Sprintf(" and %d more", s.more)
+		} else if s.more > 0 {
 			what += fmt.Sprintf(" and %d more of that name", s.more)
 		}
 		warn("skipped " + what + ": " + string(s.why))

@@ -67,9 +67,6 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	visit := func(in spot, parent int32, name string, mode fs.FileMode) error {
 		path := filepath.Join(in.folder, name)
 		followed, mode, why, err := w.resolve(in, name, mode)
-		if w.excludesOnDisk(followed) {
-			return nil
-		}
 		if why != "" {
 			v.skip(path, why)
 			return nil
@@ -93,7 +90,7 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		parent := last
 		for _, child := range children {
 			name := child.Name()
-			if w.excludes(in.entryPath, name) || len(in.left) > 0 && w.excludesOnDisk(filepath.Join(in.folder, name)) {
+			if w.excludes(in.entryPath, name) {
 				continue
 			}
 			if err := visit(in, parent, name, child.Type()); err != nil {
@@ -120,6 +117,9 @@ func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string
 		if followed, mode, err = in.follow(name); followed != "" {
 			why = w.skipsTarget(followed, mode)
 		}
+	}
+	if why == "" && (w.excludesOnDisk(followed) || len(in.left) > 0 && w.excludesOnDisk(filepath.Join(in.folder, name))) {
+		why = isExcluded
 	}
 	return followed, mode, why, err
 }

@@ -37,10 +37,13 @@ func (o *Options) workKey() string {
 // realKey is the workKey of the same send, with no link on the way to its paths.
 func (o *Options) realKey() string {
 	resolve := func(path string) string {
-		if folder, err := disk.RealPath(filepath.Dir(path)); err == nil { // or the scan fails
-			return filepath.Join(folder, filepath.Base(path))
+		resolved, err := disk.RealPath(path)
+		if err != nil { // so the scan fails
+			return path
+		} else if name := filepath.Base(path); name != filepath.Base(resolved) { // under which it arrives
+			return resolved + "\x00" + name
 		}
-		return path
+		return resolved
 	}
 	direct := *o
 	direct.Parts = nil
