@@ -100,7 +100,9 @@ func invitesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (int, error) { return operator.RecoverNotes(ctx) })
+		_, err = program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (struct{}, error) {
+			return struct{}{}, operator.Consult(ctx, operator.Invites)
+		})
 		if cmd.Context().Err() != nil {
 			return err
 		} else if err != nil {

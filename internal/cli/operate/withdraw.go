@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -58,7 +59,14 @@ What it has handed off goes on, and its unfinished uploads are released.`,
 
 // withdraw ends the invite that which names. The record says what that is, since the folder may be an old one.
 func withdraw(ctx context.Context, operator *authority.Authority, which string, unused bool) (authority.Issued, error) {
-	if _, err := operator.RecoverNotes(ctx); err != nil {
+	err := operator.Consult(ctx, func() ([]authority.Issued, error) {
+		note, _, err := operator.Find(which)
+		if err == nil && !note.Known() {
+			err = fs.ErrNotExist
+		}
+		return operator.WithFormer(note), err
+	})
+	if err != nil {
 		return authority.Issued{}, err
 	}
 	note, serial, err := operator.Find(which)

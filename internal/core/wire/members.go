@@ -2,6 +2,7 @@ package wire
 
 import (
 	"baton/internal/core/codec"
+	"baton/internal/core/digest"
 	"baton/internal/core/network"
 )
 
@@ -11,6 +12,12 @@ var RecordMembers = Call[MemberPart, codec.List[Joined]]{"/v2/record/members", 1
 
 // A MemberPart is one of 256 even parts of all members.
 type MemberPart uint8
+
+// StandingKey returns the key under which record nodes keep and merge what they know of an invite.
+func StandingKey(serial network.Serial) digest.Hash { return digest.Sum("invite", serial[:]) }
+
+// PartOf returns the part that has an invite.
+func PartOf(serial network.Serial) MemberPart { return MemberPart(StandingKey(serial)[0]) }
 
 // Joined is what an issuer notes of a member's invite.
 type Joined struct {

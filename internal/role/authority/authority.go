@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/wire"
 	"baton/internal/system/disk"
 )
 
@@ -45,6 +46,7 @@ type Authority struct {
 	keys  map[identity.ID]*identity.Key
 	taken int // an invite key's seats, up to the last that the network has given
 	roll  roll
+	read  map[wire.MemberPart]bool // the parts of the record that are in it
 }
 
 // Init makes a key for the network that n describes but for its id, and stores
@@ -58,7 +60,11 @@ func Init(dir string, n *network.Network) (*Authority, error) {
 	if err := create(dir, keyFile, key, n); err != nil {
 		return nil, err
 	}
-	return Open(dir)
+	a, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return a, a.markComplete()
 }
 
 func create(dir, file string, key *identity.Key, n *network.Network) error {

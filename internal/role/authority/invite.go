@@ -148,8 +148,10 @@ type Seats struct {
 }
 
 // Shared returns the serial that the seats share.
-func (s Seats) Shared() (serial network.Serial) {
-	decoded, _ := hex.DecodeString(s.Family) // as this program wrote it
+func (s Seats) Shared() network.Serial { return parseSerial(s.Family) }
+
+func parseSerial(text string) (serial network.Serial) {
+	decoded, _ := hex.DecodeString(text) // as this program wrote it
 	copy(serial[:], decoded)
 	return serial
 }

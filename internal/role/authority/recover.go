@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"maps"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -12,9 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 )
 
@@ -24,18 +29,102 @@ const partsAtOnce = 8
 // A roll is what the record says of the invites that are spent or withdrawn, by serial.
 type roll map[string]wire.Joined
 
-// RecoverNotes takes up the newest epoch, and brings the notes into line with the record's joins
+// RecoverNotes takes up the newest epoch, and brings the notes into line with all the record's joins
 // and withdrawals. It returns how many notes that changed. It can't learn of invites that are unused.
 func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
-	for asker := a.Key; ; asker = a.Key {
-		a.roll, err = a.readRoll(ctx)
-		if a.choose() != nil || a.Key == asker { // the record nodes have said why a key won't do
-			break
-		}
+	all := make([]wire.MemberPart, math.MaxUint8+1)
+	for part := range all {
+		all[part] = wire.MemberPart(part)
 	}
-	if err != nil {
+	if err := a.readRoll(ctx, all); err != nil {
 		return 0, err
 	}
+	if changed, err = a.mendNotes(true); err != nil {
+		return changed, err
+	}
+	return changed, a.markComplete()
+}
+
+// Consult is [Authority.RecoverNotes] for the invites that pick returns. In a folder that has a note of
+// every invite, it reads only their parts of the record, so that the cost does not follow the network's age.
+func (a *Authority) Consult(ctx context.Context, pick func() ([]Issued, error)) error {
+	a.roll, a.read = nil, nil
+	for {
+		notes, err := pick()
+		if _, missing := os.Stat(a.completePath()); err != nil || missing != nil {
+			_, err := a.RecoverNotes(ctx)
+			return err
+		}
+		unread := a.unread(notes...)
+		if len(unread) == 0 { // also of what a newer epoch has added
+			_, err := a.mendNotes(false)
+			return err
+		}
+		if err := a.readRoll(ctx, unread); err != nil {
+			return err
+		}
+	}
+}
+
+// completePath names a file that says that the folder has a note of every invite that is spent. No backup has it.
+func (a *Authority) completePath() string { return filepath.Join(a.Dir, invitesDir, "complete") }
+
+func (a *Authority) markComplete() error {
+	if err := disk.MkdirAll(filepath.Dir(a.completePath()), 0o700); err != nil {
+		return fault.Local.Wrap(err)
+	}
+	return fault.Local.Wrap(disk.WriteFile(a.completePath(), nil, 0o600))
+}
+
+// unread returns the parts of the record that some notes need, and that the roll lacks.
+func (a *Authority) unread(notes ...Issued) []wire.MemberPart {
+	parts := map[wire.MemberPart]bool{}
+	for _, note := range notes {
+		parts[wire.PartOf(parseSerial(note.Serial))] = true
+		for i := range note.Count {
+			parts[wire.PartOf(note.Shared().Seat(note.First+i))] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Collect(maps.Keys(parts)), func(part wire.MemberPart) bool { return a.read[part] })
+}
+
+// readRoll adds parts to the roll, and takes up the newest epoch.
+func (a *Authority) readRoll(ctx context.Context, parts []wire.MemberPart) error {
+	if a.roll == nil {
+		a.roll, a.read = roll{}, map[wire.MemberPart]bool{}
+	}
+	asker := a.Key
+	client := transport.NewClient(asker, new(transport.Link))
+	defer client.Close()
+	records := quorum.New(a.Network, asker, client)
+	var mu sync.Mutex
+	group, asking := errgroup.WithContext(ctx)
+	group.SetLimit(partsAtOnce)
+	for _, part := range parts {
+		group.Go(func() error {
+			members, err := records.Joined(asking, part)
+			if err != nil {
+				return err
+			}
+			progress.From(ctx).Advance(0)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, j := range members {
+				a.roll[hex.EncodeToString(j.Serial[:])] = j
+			}
+			a.read[part] = true
+			return nil
+		})
+	}
+	err := group.Wait()
+	if a.choose() == nil && a.Key != asker { // otherwise the record nodes have said why a key won't do
+		return a.readRoll(ctx, parts)
+	}
+	return err
+}
+
+// mendNotes stores what the roll changes in the notes whose parts are read, and with add the notes that are missing.
+func (a *Authority) mendNotes(add bool) (changed int, _ error) {
 	notes, err := a.Invites()
 	if err != nil {
 		return 0, err
@@ -44,8 +133,8 @@ func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 	for _, note := range notes {
 		stored[note.Serial] = note
 	}
-	for _, note := range a.recovered(notes) {
-		if before := stored[note.Serial]; note != before {
+	for _, note := range a.recovered(notes, add) {
+		if note != stored[note.Serial] {
 			if err := a.Note(note); err != nil {
 				return changed, err
 			}
@@ -55,33 +144,8 @@ func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 	return changed, nil
 }
 
-func (a *Authority) readRoll(ctx context.Context) (roll, error) {
-	client := transport.NewClient(a.Key, new(transport.Link))
-	defer client.Close()
-	records, r := quorum.New(a.Network, a.Key, client), roll{}
-	var mu sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partsAtOnce)
-	for part := range math.MaxUint8 + 1 {
-		group.Go(func() error {
-			members, err := records.Joined(ctx, wire.MemberPart(part))
-			if err != nil {
-				return err
-			}
-			progress.From(ctx).Advance(0)
-			mu.Lock()
-			defer mu.Unlock()
-			for _, j := range members {
-				r[hex.EncodeToString(j.Serial[:])] = j
-			}
-			return nil
-		})
-	}
-	return r, group.Wait()
-}
-
 // recovered returns the notes as the roll has them.
-func (a *Authority) recovered(notes []Issued) (all []Issued) {
+func (a *Authority) recovered(notes []Issued, add bool) (all []Issued) {
 	bySerial := map[string]Issued{}
 	for _, note := range notes {
 		bySerial[note.Serial] = note
@@ -97,7 +161,7 @@ func (a *Authority) recovered(notes []Issued) (all []Issued) {
 			bySerial[serial] = seat
 		}
 		known, ok := bySerial[spent.Serial]
-		if ok && known.Role != "" && known.admitted(j) {
+		if !ok && !add || ok && known.Role != "" && known.admitted(j) {
 			continue
 		} else if ok && known.Role != "" { // a restored invite key has given the seat twice
 			var other network.Serial
@@ -113,7 +177,10 @@ func (a *Authority) recovered(notes []Issued) (all []Issued) {
 		}
 	}
 	for _, note := range bySerial {
-		all = append(all, a.roll.mark(note))
+		if len(a.unread(note)) == 0 {
+			note = a.roll.mark(note)
+		}
+		all = append(all, note)
 	}
 	return all
 }
@@ -172,7 +239,7 @@ func (r roll) mark(n Issued) Issued {
 	return n
 }
 
-// OpenSeats returns the numbers of the seats that a withdrawal of n has yet to end, as of [Authority.RecoverNotes].
+// OpenSeats returns the numbers of the seats that a withdrawal of n has yet to end, as of [Authority.Consult].
 func (a *Authority) OpenSeats(n Issued) []int { return a.roll.open(n) }
 
 // unnoted returns the invite or the seat with a whole serial, if the record has a member of it.

@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/wire"
 )
 
 // marked is the value of a row whose key says it all.
@@ -124,7 +125,7 @@ func shelfStart(shelf int) []byte {
 	return binary.BigEndian.AppendUint16(nil, uint16(shelf<<16/shelves))
 }
 
-func standingKey(serial network.Serial) digest.Hash { return digest.Sum("invite", serial[:]) }
+func standingKey(serial network.Serial) digest.Hash { return wire.StandingKey(serial) }
 
 // stand merges news of an invite.
 func (t *txn) stand(news record.News) error {
