@@ -38,7 +38,6 @@ What it has handed off goes on, and its unfinished uploads are released.`,
 			return err
 		}
 		note, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (authority.Issued, error) {
-			tracker.Phase("withdrawing", 0)
 			return progress.Await(ctx, tracker, func() (authority.Issued, error) { return withdraw(ctx, operator, args[0], *unused) })
 		})
 		if err != nil {

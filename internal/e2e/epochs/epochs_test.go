@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	core "baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/sample"
+	"baton/internal/role/authority"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
@@ -244,9 +246,13 @@ func TestTheRootKeyIsRotatedAndLost(t *testing.T) {
 	n.await(n.Dir, 1, 5, "")
 
 	ct.Fails(t, n.join(unspent), 1, "has since been replaced")
-	ct.Fails(t, n.join(n.invite(stolen, "mallory")), 1, "has since been replaced")
+	thief := ct.Must(authority.Open(stolen))(t) // who signs without asking the network
+	forged, _, err := thief.Invite(core.Invite{Role: core.User}, "mallory")
+	ct.Check(t, err)
+	ct.Fails(t, n.join(forged.String()), 1, "has since been replaced")
 	ct.Fails(t, n.try("network", "withdraw", "--dir", stolen, "alice"), 1, "")
 	ct.Fails(t, n.try("network", "change", "--dir", stolen, "--new-key"), 5, "neither the network's root key nor its spare")
+	ct.Fails(t, n.try("network", "invite", "--dir", stolen, "--user", "mallory"), 5, "neither the network's root key nor its spare")
 	ct.Check(t, n.join(n.invite(n.Dir, "frank")).Err())
 	n.works()
 
