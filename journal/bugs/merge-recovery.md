@@ -1,7 +1,7 @@
 # The rerun of an interrupted merge moved the user's files
 - Rows: A3
-- Scripts: merge-hides-users-files, power-cut-after-merge, sealed-partial-unchecked
-- Tests: TestAnInterruptedMergeMovesNothingOfTheUsers, TestWhatAnInterruptedMergeLeftIsCheckedAgain, TestFilesThatAnEarlierReleaseHidAreNotDeleted, TestPartialDataThatCannotBeExaminedIsKept, TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice
+- Scripts: merge-hides-users-files, power-cut-after-merge, sealed-partial-unchecked, whole-receive-deletes-hidden-own-files
+- Tests: TestOnlyAMergeOfAnEarlierReleaseIsNotDiscardedUnseen, TestAnInterruptedMergeMovesNothingOfTheUsers, TestWhatAnInterruptedMergeLeftIsCheckedAgain, TestFilesThatAnEarlierReleaseHidAreNotDeleted, TestPartialDataThatCannotBeExaminedIsKept, TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice
 - State: mended
 - Cost: the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again
 
@@ -13,6 +13,8 @@ into the hidden folder, and a later run deleted that. It also gave changed parti
 **Fix.** That recovery is gone. A complete final tree is checked in place. Otherwise it is an ordinary resume, which first copies the moved
 files back, and checks them with the rest. The hidden folder's removal is synced, so a power cut does not bring it back.
 If an earlier release has already hidden somebody's files there, the receive names them and stops.
+A model that tested the fix showed that the other ways of deleting partial data, which have no file list, still deleted them. Marks now hold a byte,
+and a folder with an earlier release's empty `sealed` is left for the user to look through.
 
 Taking back also cured a rename whose sync had failed, which a second sync does not write. Now the rename is made again only after the package is verified,
 and only for what holds nothing else. Beside a folder that has gained other files, a name is made and removed. That rewrites a folder of one block,

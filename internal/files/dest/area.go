@@ -29,6 +29,9 @@ const (
 	sealedMark   = "sealed" // a merge has begun, so what the tree lacks was moved to its final name
 )
 
+// markText tells a mark from the empty ones of the releases up to da7122e.
+const markText = "2"
+
 // ErrBusy means that another process has the partial data.
 var ErrBusy = errors.New("already receiving this delivery")
 
@@ -181,7 +184,7 @@ func (a *area) mark(name string) error {
 	if set, err := a.has(name); set || err != nil {
 		return err
 	}
-	err := a.own.WriteFile(name, nil, 0o600)
+	err := a.own.WriteFile(name, []byte(markText), 0o600)
 	if err == nil {
 		err = a.volume.syncFolder(a.dir, a.name)
 	}

@@ -104,6 +104,9 @@ func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err erro
 		if err := d.stage.removeStrays(ctx); err != nil {
 			return nil, err
 		}
+		if err := d.proceed(ctx); err != nil { // it may take seconds, so the last look at the files follows it
+			return nil, err
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type Options struct {
 	Only    listing.Selection
 	Warn    func(string) // gets printable lines, one at a time; may be nil
 	Wait    func(string) // is told what holds the work up, and then ""; may be nil
+	// Proceed is asked just before anything gets its final name, and its error ends the commit. It may be nil.
+	Proceed func(context.Context) error
 }
 
 // A Dest is a package on its way into a folder. ReadAt and WriteAt are safe
@@ -44,6 +46,7 @@ type Dest struct {
 	consent Consent
 	warn    *warner
 	wait    func(string)
+	proceed func(context.Context) error
 	volume  volume
 	area    *area
 	final   *View
@@ -81,6 +84,9 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
 	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v}
+	if d.proceed = opts.Proceed; d.proceed == nil {
+		d.proceed = context.Cause
+	}
 	if d.wait = opts.Wait; d.wait == nil {
 		d.wait = func(string) {}
 	}

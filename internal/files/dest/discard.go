@@ -1,12 +1,15 @@
 package dest
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/files/tree"
 )
 
 // DiscardAt is [Dest.Discard] for the [Dest.PartialPath] of an earlier run, and needs
@@ -21,6 +24,13 @@ func DiscardAt(path string) error {
 	a, err := openArea(filepath.Dir(path), id, disk{}, &warner{})
 	if err != nil {
 		return err
+	}
+	defer a.close()
+	// The merges of earlier releases took moved folders back, with all that was in them.
+	if seal, err := a.own.Lstat(sealedMark); err == nil && seal.Size() == 0 {
+		return fault.Local.Errorf("%s is left by an earlier version's merge, and may hold files of your own: look through it, and delete it yourself", printable.Text(path))
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return tree.Failure("examine", a.path(sealedMark), err)
 	}
 	return a.remove()
 }

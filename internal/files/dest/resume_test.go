@@ -269,3 +269,14 @@ func TestPartialDataThatCannotBeExaminedIsKept(t *testing.T) {
 		t.Errorf("%d pieces were lost", n)
 	}
 }
+
+func TestOnlyAMergeOfAnEarlierReleaseIsNotDiscardedUnseen(t *testing.T) {
+	p := pack(t, sample)
+	area := areaOf(t, p)
+	must(t, DiscardAt(filepath.Join(stopMerge(t, p), area)))
+	out := treetest.Write(t, stopMerge(t, p), files{area + "/" + sealedMark: "", area + "/tree/film/s/notes": "mine"})
+	refused(t, DiscardAt(filepath.Join(out, area)), "your own")
+	if got := treetest.Read(t, out)[area+"/tree/film/s/notes"]; got != "mine" {
+		t.Errorf("the user's file holds %q", got)
+	}
+}

@@ -2,6 +2,7 @@ package recipient
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/engine/download"
@@ -17,11 +18,13 @@ const firstLook, longestLook = 5 * time.Second, time.Minute
 type lookout struct {
 	*tasks
 	transfer *transfer
-	looked   time.Time
+	looked   atomic.Pointer[time.Time]
 }
 
 func newLookout(ctx context.Context, t *transfer) *lookout {
-	return &lookout{newTasks(ctx), t, time.Now()}
+	l := &lookout{tasks: newTasks(ctx), transfer: t}
+	l.looked.Store(new(time.Now()))
+	return l
 }
 
 func (l *lookout) start() {
@@ -49,9 +52,9 @@ func (l *lookout) start() {
 	})
 }
 
-// finish looks a last time, unless it has just done so.
-func (l *lookout) finish(ctx context.Context) error {
-	if l.stop(); time.Since(l.looked) < firstLook {
+// glance looks, unless it has just done so.
+func (l *lookout) glance(ctx context.Context) error {
+	if time.Since(*l.looked.Load()) < firstLook {
 		return nil
 	}
 	return l.look(ctx)
@@ -68,6 +71,6 @@ func (l *lookout) look(ctx context.Context) error {
 	if t := l.transfer; t.relays != t.Client && t.senderWithdrawn(ctx) {
 		return errOtherKey
 	}
-	l.looked = time.Now()
+	l.looked.Store(new(time.Now()))
 	return nil
 }

@@ -157,7 +157,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Wait: r.Progress.Wait}
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Wait: r.Progress.Wait, Proceed: r.lookout.glance}
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	if done(); err != nil {
@@ -207,11 +207,6 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	if r.filling != nil {
 		r.filling.meter.finish()
 	}
-	if r.dest.Existing() { // or else the lookout goes on until the files are read back
-		if err := r.lookout.finish(ctx); err != nil {
-			return err
-		}
-	}
 	if err := r.pkg.keepListing(); err != nil {
 		return err
 	}
@@ -219,14 +214,12 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	r.keepSample() // the files may be taken away as soon as they have their name
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		defer r.Progress.Phase("syncing", 0)
-		wrong, err := r.pkg.sums.readBack(ctx, files, ranges, r.Progress)
-		if err == nil && len(wrong) == 0 {
-			err = r.lookout.finish(ctx)
-		}
-		return wrong, err
+		return r.pkg.sums.readBack(ctx, files, ranges, r.Progress)
 	})
-	if err == nil {
-		r.keepSample()
+	if err != nil {
+		return err
 	}
-	return err
+	r.keepSample()
+	r.lookout.stop()
+	return r.lookout.glance(ctx)
 }
