@@ -23,10 +23,16 @@ type seat struct {
 	holder    string // the person, or the link's owner
 	secret    string // the link
 	claimed   time.Time
-	revokedAt int // counts the revocations from 1; 0 while it is good
+	revokedAt int   // counts the revocations from 1; 0 while it is good
+	terms     []int // of its team, in which it was named. One ends when all its members are revoked
 }
 
 func (s *seat) good() bool { return s.revokedAt == 0 }
+
+// sees reports whether the holder of s is shown other.
+func (s *seat) sees(other *seat) bool {
+	return s == other || s.house.kind == "team" && slices.ContainsFunc(s.terms, func(term int) bool { return slices.Contains(other.terms, term) })
+}
 
 // A download is what one person has done about one delivery, under whatever seat.
 type download struct {
@@ -43,6 +49,7 @@ type delivery struct {
 	seats       []*seat
 	downloads   map[string]*download
 	revocations int
+	terms       int
 
 	keep, expires        time.Duration
 	settled, expiresFrom time.Time // no later than when the two terms began
@@ -263,7 +270,15 @@ func (m *model) add(h house) int {
 			return exitUsage
 		}
 	}
+	d.terms++
+	term := d.terms
+	if sitting := d.where(func(s *seat) bool {
+		return h.kind == "team" && s.house == house{kind: h.kind, name: h.name} && s.good()
+	}); len(sitting) > 0 {
+		term = slices.Max(sitting[0].terms)
+	}
 	for _, s := range named {
+		s.terms = append(s.terms, term)
 		if s.revokedAt, d.settled = 0, m.now; !slices.Contains(d.seats, s) {
 			d.seats = append(d.seats, s)
 		}

@@ -244,7 +244,7 @@ func (p *play) compareSlice(got status, d *delivery, who string) string {
 	own := d.seatsOf(who)
 	var seats []string
 	for _, s := range d.seats {
-		if slices.ContainsFunc(own, func(mine *seat) bool { return mine == s || s.house.kind == "team" && s.house == mine.house }) {
+		if slices.ContainsFunc(own, func(mine *seat) bool { return mine.sees(s) }) {
 			seats = append(seats, d.describe(s))
 		}
 	}
