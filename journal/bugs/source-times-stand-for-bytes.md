@@ -1,6 +1,6 @@
 # A source changed with no change of its times, and two versions were mixed
 - Rows: A6
-- Scripts: no-ctime-mixes-versions, long-write-mixes-versions, mapped-write-on-overlay-mixes-versions
+- Scripts: no-ctime-mixes-versions, long-write-mixes-versions, mapped-write-on-overlay-mixes-versions, cached-reread-mixes-versions
 - Tests: TestTimesTellNothingWhileAFileHasAWriter
 - State: mended
 - Cost: a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic
@@ -9,6 +9,7 @@ A model that tested files found it. On exFAT an edit that kept the date, and on 
 
 Times were trusted on every file system but tmpfs, and beside an open writer. Now they are trusted only on a list of local file systems, and only if a read lease shows that nobody has the file open for writing.
 Otherwise the source is read again before the seal, and its stamp is zero, so that no later run trusts it either.
+At first that second read could come from the kernel's cache, as a model that tested the fix showed on a share. The scan and the check now drop each such file from it.
 
 Only a file's owner gets a lease. Distrusting every other file would double the reading for most studios' sources, so there a change time that is over an hour old is trusted: one call writes at most 2 GB.
 A write that stands still through both reads, or for that hour, stays unseen. No reader can tell it from a finished file.

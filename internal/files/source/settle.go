@@ -15,7 +15,7 @@ const longestWrite = time.Hour
 // map to a page that is dirty already. So m is noted first, the tick is waited
 // out, and then the writers are looked for.
 func (s *Source) settle(file *os.File, m fingerprint) bool {
-	if s.unsettled.Load() || !s.volumes.keepsChangeTimes(file) {
+	if s.uncache(file) || s.unsettled.Load() {
 		return false
 	}
 	tick := 20 * time.Millisecond // the kernel's
@@ -30,6 +30,29 @@ func (s *Source) settle(file *os.File, m fingerprint) bool {
 		return !written
 	}
 	return age > longestWrite && s.volumes.cleanMappedPages(file)
+}
+
+// uncache reports whether file lies where others can write unseen. What is read of it next then
+// comes from there, and not from this computer's cache, as far as the system allows.
+func (s *Source) uncache(file *os.File) bool {
+	if s.volumes.keepsChangeTimes(file) {
+		return false
+	}
+	_ = dropPages(file) // a file system that refuses has no such cache, or fails the read too
+	return true
+}
+
+// uncacheEntry is [Source.uncache] before the second read of a source whose times don't tell.
+func (s *Source) uncacheEntry(i int) error {
+	if s.TimesTell() || s.listing.Entries[i].Size == 0 {
+		return nil
+	}
+	file, err := s.tree.Open(i)
+	if err != nil {
+		return err
+	}
+	s.uncache(file)
+	return file.Close()
 }
 
 // TimesTell reports whether [Source.Stamp] and [Source.Unchanged] show every

@@ -5,6 +5,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/system/disk"
 )
 
 type volumes struct{}
@@ -15,6 +17,8 @@ func (*volumes) keepsChangeTimes(file *os.File) bool {
 	name := unix.ByteSliceToString(volume.Fstypename[:])
 	return err == nil && (name == "apfs" || name == "hfs")
 }
+
+func dropPages(file *os.File) error { return disk.Uncache(file) }
 
 func hasWriter(*os.File) (written, known bool) { return false, false }
 

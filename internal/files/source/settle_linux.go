@@ -46,6 +46,9 @@ func (v *volumes) cleanMappedPages(file *os.File) bool {
 	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
 }
 
+// dropPages is lighter than disk.Uncache, which reads all of a file that stays cached.
+func dropPages(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
+
 // hasWriter asks for a read lease, which a file's owner gets only while no program has it open or mapped for writing.
 func hasWriter(file *os.File) (written, known bool) {
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err != nil {

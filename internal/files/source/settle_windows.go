@@ -1,6 +1,10 @@
 package source
 
-import "os"
+import (
+	"os"
+
+	"baton/internal/system/disk"
+)
 
 type volumes struct{}
 
@@ -8,5 +12,7 @@ type volumes struct{}
 func (*volumes) keepsChangeTimes(*os.File) bool { return false }
 
 func (*volumes) cleanMappedPages(*os.File) bool { return false }
+
+func dropPages(file *os.File) error { return disk.Uncache(file) }
 
 func hasWriter(*os.File) (written, known bool) { return false, false }

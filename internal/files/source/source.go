@@ -155,6 +155,8 @@ func (s *Source) compareEntry(i int) error {
 		var info fs.FileInfo
 		if info, err = s.tree.Lstat(i); err == nil && (!s.sameFile(i, info) || fingerprintOf(info) != s.fingerprints[i]) {
 			return errChanged
+		} else if err == nil {
+			err = s.uncacheEntry(i)
 		}
 	case listing.Link:
 		var target string
