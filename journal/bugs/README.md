@@ -6,11 +6,13 @@ The scripts that a page names are in `scripts/bugs`.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download | a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown` |
+| B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download; two lying keepers can hide a loss from the operator, though not from users | a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown` |
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
+| K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a store of over 256 MiB is not walked at the start, so a cycle there still hangs a call | one more pass over a cached file of up to 256 MiB at the start |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
+| new | [An invite could not be used after many changes of the network](invites-and-epochs.md) | partly: an unused invite can't join once every record node that it names has gone | none |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
@@ -35,11 +37,14 @@ The scripts that a page names are in `scripts/bugs`.
 | A16 | [A send took an error for absence, or an end for a failure](send-takes-errors-for-absence.md) | mended | a rerun with fewer copies waits 30 s for silent relays before it gives up its upload |
 | A16 | [A send cancelled its own finished upload after short votes](short-votes-cancel-the-upload.md) | mended | three optional fields on the wire, so record nodes upgrade first; one more round trip for the certificate of a resumed send |
 | A17, C2, K3 | [A send exited 0, or said "safe", with fewer than k copies](send-exits-0-short.md) | mended | a rerun that finds a copy missing reads the whole source, and waits while no relay can take the copy |
+| A18, B7 | [Lists showed less than `status` had shown](cache-guessed-at-final-records.md) | mended | A list reads a record again until a quorum has merged its stamps, about 10 s. After the upgrade each node renews its versions once, and lists read every record until a quorum has. |
 | A18 | [A read that ran across the release lacked the last receipt](read-across-the-release.md) | mended | One more round trip for a read in the moments after a release. |
 | A19, B10 | [A rerun compared with a request that was saved too late, or not found](reruns-and-their-request.md) | mended | optional fields in a send's journal; a first send reads the attempt of every journal in the home |
 | A20 | [A revoked recipient got the key, though `revoke` said that it had none](key-given-beside-a-revocation.md) | mended | Collecting the key takes one more round trip between record nodes. |
+| A20 | [A restarted relay served a revoked recipient](relay-forgot-whom-it-bars.md) | mended | A relay keeps one more small file, `readers.cbor`. |
 | A21 | [A withdrawn key joined again](withdrawn-key-joined-again.md) | mended | A withdrawn user or relay needs a new key. |
-| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | `withdraw` and `invites` make 256 quorum calls, eight at a time; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
+| A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it needs this version, and so do the relays that serve it. |
+| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | `withdraw` and `invites` make a quorum call for each invite or seat, 256 at most; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
 | A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them |
 | A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder, and is lost too, takes a second `restore` |
 | P1, P2, P3, P5, P6 | [The page sent what its form did not show](page-sends-what-it-does-not-show.md) | mended | an edit of the title, the note, the copies or a lifted region uploads everything again |
@@ -49,7 +54,9 @@ The scripts that a page names are in `scripts/bugs`.
 | P9 | [A sender could use up its own link](sender-spends-own-link.md) | mended | none |
 | P10, P11, P13 | [The page said what was not so, in small ways](page-slips.md) | mended | none |
 | P12 | [A slow send was slow to stop, and a resumed one misnamed its work](slow-send-on-the-page.md) | mended | none |
+| B3 | [Without record nodes, repair did not know that a delivery was widened](widening-forgotten.md) | mended | one new call among relays; if all keepers restart while the record nodes are down, the widening waits for those |
 | B3 | [Keepers counted a withdrawn relay's copies for ten minutes](withdrawn-holders-linger.md) | mended | a holder that only the record nodes can't reach is replaced after 15 s off the roster, where it had ten minutes |
+| B5 | [An edit said "is not changed" and took effect, and a late one showed beside the release](failed-edit-took-effect.md) | mended | A split edit no longer says that it is void, also where it is. |
 | B6 | [A revoked signer made a delivery `delivered`](two-meanings-of-delivered.md) | mended | `state` in JSON changes for such deliveries, also in old proofs, and a revocation can undo `delivered` until the release. |
 | B8 | [A download went on after a cancel, and one that exited 0 recorded a failure](download-ignored-the-record.md) | mended | none |
 | B8, C6 | [A recipient with a link and a name was stranded or refused](receive-kept-to-one-line.md) | mended | none |
@@ -57,8 +64,9 @@ The scripts that a page names are in `scripts/bugs`.
 | B10 | [`add` took one character of an id](add-takes-one-character.md) | mended | none |
 | B10 | [A list's row that began with # was dropped in silence](import-skips-hash-row.md) | mended | none |
 | B11 | [A hook never got an event](events-dropped.md) | mended | a watch reads one small file for each event that it has ever told, at its start; a hook that always fails on an event gets it for ever |
-| B12 | [A hook's last event was false](last-event-false.md) | mended | none |
+| B12 | [A hook's last event was false](last-event-false.md) | mended | after a repeat, a hook gets the events that undid it once more |
 | B13 | [A watch signed for a sender that it no longer trusted, and passed on a sender's words](watch-obeys-strangers.md) | mended | none |
+| B14 | [Two houses learned of each other through a team's name](team-name-shows-another-house.md) | mended | none |
 | B14 | [Lists of file names ignored the umask](umask-ignored-for-lists.md) | mended | none |
 | B15 | [An invite key gave any region, and acted after its term](invite-key-limits.md) | mended | an invite key gives no region until a change allows it; earlier programs can't read an epoch that does |
 | B15 | [An outbound-only relay took calls at a named address](outbound-only-listens.md) | mended | none |
@@ -66,7 +74,9 @@ The scripts that a page names are in `scripts/bugs`.
 | B17 | [A change of a relay's settings was lost, or cut off its commands](settings-of-a-node.md) | mended | none |
 | B18 | [Alerts, doctor and the health page passed a broken node](health-that-hides-trouble.md) | mended | none |
 | K3 | [A burst of dials was taken for a router, and receipts a minute old counted](burst-of-dials-ages-receipts.md) | mended | none |
+| K8 | [An empty record node kept a former key's forged terms for a member](empty-node-kept-forged-terms.md) | mended | A node that catches up fetches each member of a former key once from every peer. |
 | C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
+| C2 | [On a slow link a sound holder was now and then called silent](crowded-holder-called-silent.md) | mended | a holder that is silent while the link is busy takes twice the wait |
 | C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | mended | none |
 | C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
 | C9 | [A frozen disk counted as progress](frozen-disk-counted-as-progress.md) | mended | none |
@@ -79,11 +89,16 @@ The scripts that a page names are in `scripts/bugs`.
 | D4 | [A leased file, a large file on 32 bits, or a snapshot failed a transfer](ordinary-files-failed.md) | mended | on Btrfs no space is reserved ahead, so a disk that others fill shows only at a write |
 | D6 | [Exit codes, classes of errors and JSON fields were not as documented](answers-not-as-documented.md) | mended | a script that took exit code 1 of `status --wait` for an end must take 3 |
 | D7 | [A protected guest could not join, and a pasted link was refused](guest-and-pasted-link.md) | mended | none |
+| none (a lead, and a tester's find) | [Record nodes that could not write took a download for silent](deaf-nodes-counted-silence.md) | mended | Every term runs late by the time that the nodes could not write, were changing epoch, or had no quorum. |
 | none | [A group kept another name than the one given](group-keeps-another-name.md) | mended | none |
 | none | [A slow webhook, and a second function, never took their events](hooks-that-hear-nothing.md) | mended | a `Wait` whose function is renamed, or that spans the upgrade, tells its events again, under the same ids |
+| none (a tester's find) | [A new record node that was down during the change never joined](late-node-asked-only-the-old-ones.md) | mended | none |
 | none | [A lock that could not be looked at passed for free](lock-error-means-free.md) | mended | none |
 | none | [A path within the limit could not be sent](long-path-not-sent.md) | mended | none |
 | none | [`key protect` left the plain key behind a symbolic link](protect-leaves-plain-key.md) | mended | none |
+| none (a lead) | [A node that learned a release before the certificate dropped the keys for good](release-before-certificate.md) | mended | none |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
 | none | [A resumed send wrote a hash list of files that it had not sent](resumed-hash-list-of-other-files.md) | mended | none |
 | none | [A secret key that was given as a file was echoed](secret-key-echoed.md) | mended | none |
+| leads | [A twin deleted partial lots, and a healed lot failed its audit](twin-and-audit.md) | mended | a relay removes left-over files only once it is listed |
+| none (made by the mend of A15) | [Adding a link's owner to a team exited 1, though it took effect](links-owner-added-to-a-team.md) | mended | none |
