@@ -1,6 +1,6 @@
 # The data was deleted under a download that advanced
 - Rows: A12
-- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download
+- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first
 - Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne
 - State: mended
 - Cost: A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip.
@@ -12,8 +12,11 @@
 **Cause.** The overtime rested on things that pass. It needed a recipient in the state `receiving`, which any `failed` ends. Its patience shrank with the term, while the recipient kept the pace that it began with.
 And only `expired` had an overtime: a teammate's download, or a signer's second one, held off no `delivered` release.
 
-**Fix.** The patience is fixed. Any progress of one who is neither revoked nor complete holds off both kinds of release. One who is complete signs step 20, which no release ever signed, and ends that with another step.
+**Fix.** The patience is fixed. Any progress of one who is neither revoked nor complete holds off both kinds of release. One who is complete signs step 20, which no release ever signed, and ends that with a step that verifies nothing.
 It signs that before it claims a link, since the claim alone completes the delivery.
 
 **Not taken.** A new field in `progress` would have made the record unreadable for older programs, which decode strictly. Counting all progress of a signer would delay every release, since a node often learns the last step with the receipt or after it.
 A node keeps one time for all downloads, so a teammate who stopped long ago can add 30 minutes after another's download. A time for each would make every commit cost as much as there are recipients.
+
+**The first fix was not whole.** A tester ran a second receive to its end beside a slow one. It signed the end, or the receipt, for both. A home's receives now share a lock: the last one signs the end, and an earlier one signs step 20 before its receipt.
+Telling from the record whether another is running failed on paper, since a resumed receive looks the same and would delay every release. So the same key in two homes can still end the other's overtime. That key has a receipt on record by then.

@@ -88,7 +88,7 @@ type Recipient struct {
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
 	Revoked   bool // also if it is complete
-	Again     bool // its latest progress says that it fetches the package though it is complete
+	Again     bool // it has said that it fetches the package though it is complete, and not that it has ended
 	RevokedAt int  // Seq of the first revocation that holds, or 0
 	// Time is of the statement that gave it its state: by the stamps for a receipt of
 	// format 2, and otherwise by the author's clock.
@@ -203,7 +203,7 @@ func (r *Recipient) fold(it *item) {
 		}
 	case statement.Progress:
 		r.Step, r.NextSeq = max(r.Step, b.Step), b.Seq+1
-		r.advanced, r.Again = true, b.Step == statement.ProgressSteps
+		r.advanced, r.Again = true, b.Step == statement.ProgressSteps || r.Again && b.Verified != digest.Hash{}
 	case statement.Failed:
 		state, r.NextSeq = Failed, b.Seq+1
 	case statement.Complete:

@@ -83,11 +83,12 @@ func TestADownloadHoldsOffTheReleaseOfADeliveredOne(t *testing.T) {
 	south := s.NameAs(link, statement.Recipients{Link: "South"})
 	twice := s.ballot(s.after(s.Complete(s.bob), south, s.Progress(s.bob, 1, again)), now-1).Merge(s.after(south, s.Claim(link, s.bob, 1, true)), now)
 	checkDue(t, map[string]dueCase{
-		"a teammate's":                 {teamed, now + patience, statement.Delivered},
-		"a revoked teammate's":         {teamed.Merge(s.after(s.Revoke(s.carol)), now), now, statement.Delivered},
-		"a signer's, by a link":        {twice, now + patience, statement.Delivered},
-		"a signer's that has ended":    {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now, statement.Delivered},
-		"one learned with its receipt": {s.ballot(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now, statement.Delivered},
+		"a teammate's":                      {teamed, now + patience, statement.Delivered},
+		"a revoked teammate's":              {teamed.Merge(s.after(s.Revoke(s.carol)), now), now, statement.Delivered},
+		"a signer's, by a link":             {twice, now + patience, statement.Delivered},
+		"one that began before the receipt": {twice.Merge(s.after(s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: 2, Step: 7, Verified: s.Root})), 2*now), 2*now + patience, statement.Delivered},
+		"a signer's that has ended":         {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now, statement.Delivered},
+		"one learned with its receipt":      {s.ballot(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now, statement.Delivered},
 	})
 }
 

@@ -20,7 +20,7 @@ type Collected struct {
 // may skip steps, and signs a long one again to show that it goes on.
 //
 // The last step is only for one who is complete, and says that it fetches the package
-// again. A later statement with any other step ends that.
+// again. A later statement with another step and a zero Verified ends that.
 type Progress struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID

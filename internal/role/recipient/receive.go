@@ -63,6 +63,7 @@ type reception struct {
 	rechecks int // of files that other programs have changed
 
 	reporter *tasks
+	company  company
 	opened   atomic.Bool // the destination has passed its checks
 	tally    atomic.Pointer[tally]
 }
@@ -79,6 +80,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
+	r.company = joinCompany(t.pkg.memo.Dir)
 	defer r.close()
 	if !r.released() {
 		r.reporter.spawn(r.report)
@@ -112,6 +114,7 @@ func (r *reception) close() {
 		_ = r.dest.Close() // it gives no error
 	}
 	r.marks.close()
+	r.company.leave()
 }
 
 func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, error) {
@@ -133,8 +136,8 @@ func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, e
 		}
 		return download.Committed{}, err
 	}
-	if r.reporter.stop(); !r.pkg.only.All() {
-		r.endAgain(ctx)
+	r.reporter.stop()
+	if r.handOver(ctx, r.pkg.only.All()); !r.pkg.only.All() {
 		return download.Ended{}, nil
 	}
 	return download.Ended{}, r.complete(ctx)

@@ -48,15 +48,19 @@ func (s *session) signProgress(ctx context.Context, step int, verified delivery.
 	if s.me.State == record.Complete {
 		step = statement.ProgressSteps
 	}
-	return s.signStep(ctx, step, verified, ago)
+	return s.signStep(ctx, step, s.subset(verified), ago)
+}
+
+func (s *session) subset(lots delivery.LotSet) digest.Hash {
+	return merkle.Subset(s.Delivery, lots, func(lot int) digest.Hash { return s.lotRoots[lot] })
 }
 
 // signStep dates the step by when the work last advanced, which was so long ago.
-func (s *session) signStep(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
+func (s *session) signStep(ctx context.Context, step int, verified digest.Hash, ago time.Duration) error {
 	s.me.Again = step == statement.ProgressSteps
 	body := statement.Progress{
 		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
-		Verified: merkle.Subset(s.Delivery, verified, func(lot int) digest.Hash { return s.lotRoots[lot] }),
+		Verified: verified,
 	}
 	return s.Records.Write(ctx, s.Delivery, sign(s, body))
 }
@@ -91,7 +95,6 @@ func (s *session) nextSeq() int {
 // complete puts the receipt on record, unless it is there.
 func (s *session) complete(ctx context.Context) error {
 	if s.me.State == record.Complete {
-		s.endAgain(ctx)
 		return nil
 	}
 	s.Progress.Phase("signing the receipt", 0)
@@ -101,16 +104,6 @@ func (s *session) complete(ctx context.Context) error {
 	}
 	m := sign(s, receipt)
 	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
-}
-
-// endAgain lets the release go ahead that a download after the receipt has held off. If that
-// is not on record, the release is only late.
-func (s *session) endAgain(ctx context.Context) {
-	if s.me.Again {
-		ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
-		defer cancel()
-		_ = s.signStep(ctx, statement.ProgressSteps-1, delivery.LotSet{}, 0)
-	}
 }
 
 // explain returns the error that a failed run should end with. Data that has vanished may
