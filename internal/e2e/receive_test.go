@@ -147,7 +147,7 @@ func resumeWithLittleFetchedTwice(t *testing.T, flags ...string) {
 	if !strings.Contains(got.Run.Stderr, "1 of the pieces kept") {
 		t.Errorf("the damaged piece went unmentioned:\n%s", got.Run.Stderr)
 	}
-	if n := recordOf(t, c, p.bob, p.id).Recipients[0].Statements; n > statement.ProgressSteps+1 {
+	if n := recordOf(t, c, p.bob, p.id).Recipients[0].Statements; n > statement.ProgressSteps+2 { // steps 0 to 19, the key and the receipt
 		t.Errorf("bob signed %d statements", n)
 	}
 }

@@ -14,3 +14,5 @@ and again while anything advances. A statement that fails is tried again after a
 It takes its sequence numbers above those that the lookout has seen, so a second command can't outrank it for long; that had been a lead.
 
 **Wrong guess.** The first test waited for the state `receiving`, which collecting the key gives by itself. It now starts from `failed`, which only progress outdates.
+
+The statement at step 0 makes 22 the most that one recipient has on record, as it was for a delivery that expires. The tests of a resumed receive allowed 21, and now allow 22.
