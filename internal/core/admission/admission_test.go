@@ -30,7 +30,7 @@ var start = time.Unix(1e9, 0)
 func relays(capacities ...int64) []roster.Relay {
 	list := make([]roster.Relay, len(capacities))
 	for i, c := range capacities {
-		list[i] = roster.Relay{ID: identity.ID{byte(i)}, Volunteer: fmt.Sprint(i), Capacity: c, Free: c, Uplink: 125e6}
+		list[i] = roster.Relay{ID: identity.ID{byte(i)}, Volunteer: fmt.Sprint(i), RankKey: roster.RankKey{byte(i + 1)}, Capacity: c, Free: c, Uplink: 125e6}
 	}
 	return list
 }

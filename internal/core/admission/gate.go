@@ -88,7 +88,11 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	g.reckon(now)
 	own := g.account(o.Invite)
-	if err := cmp.Or(checkLimits(o, own.live, len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r), g.checkRestricted(o, r)); err != nil {
+	if err := cmp.Or(checkLimits(o, own.live, len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r)); err != nil {
+		return err
+	}
+	allowed, err := g.allowedLimit(o, r)
+	if err != nil {
 		return err
 	}
 	need, limit := Stored(o.Geometry, o.Copies), g.limitFor(o, r)
@@ -102,9 +106,15 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 		g.turns = nil
 	}
 	g.serve(now)
-	me := own.stand(o, need, now)
-	ahead, held := g.head(me, limit, now)
-	if err := g.checkRoom(own, need, held, limit); err != nil {
+	me := own.stand(o, need, allowed, now)
+	ahead, first, held := g.head(me, limit, now)
+	if err = cmp.Or(g.checkRestricted(me, r), g.checkRoom(own, need, held, limit)); err == nil && held > 0 {
+		err = g.checkHeldOn(first, me, r)
+	}
+	if err != nil {
+		if senders := g.senders(); !own.earns(me, limit/int64(senders), g.mostGathered(limit, senders)) {
+			return fault.WithTurn(err, fault.Turn{Place: ahead + 1}) // others pass it, so their pace says nothing
+		}
 		return g.turn(err, ahead, 0, now)
 	}
 	if excess := g.excess(own, me); excess > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/roster"
 )
 
 const (
@@ -14,8 +15,8 @@ const (
 	Patience = time.Minute
 	// mostPlaces bounds one invite's part of the line. Its further offers wait behind all others.
 	mostPlaces = 64
-	// mostShares, in even shares of the limit, is the most that an invite may gather by having room held.
-	// So on a full network one user in a hundred keeps a twentieth of it from the others at worst.
+	// mostShares, in even shares of the limit, is what any invite may gather by having room held.
+	// So on a full network one user in a hundred keeps a twentieth of it from the others that way.
 	mostShares = 5
 )
 
@@ -28,6 +29,8 @@ type waiter struct {
 	id          delivery.ID
 	turn        int64 // in Unix milliseconds
 	stored      int64
+	holders     roster.Filter
+	allowed     int64 // what those relays can keep, if it names any
 	first, last time.Time
 }
 
@@ -37,24 +40,24 @@ func (w waiter) before(other waiter) bool {
 
 // stand returns o's place. Its turn is the time in the offer, on which all record
 // nodes agree, as far as that is near the time at which it came.
-func (a *account) stand(o Offer, stored int64, now time.Time) waiter {
+func (a *account) stand(o Offer, stored, allowed int64, now time.Time) waiter {
 	w, known := a.line[o.ID]
 	if !known {
-		w = waiter{id: o.ID, stored: stored, first: now, turn: min(max(o.Time, now.Add(-Patience).UnixMilli()), now.Add(Patience).UnixMilli())}
+		w = waiter{id: o.ID, stored: stored, holders: o.Holders, first: now, turn: min(max(o.Time, now.Add(-Patience).UnixMilli()), now.Add(Patience).UnixMilli())}
 	}
-	if w.last = now; known || len(a.line) < mostPlaces {
+	if w.last, w.allowed = now, allowed; known || len(a.line) < mostPlaces {
 		a.line[o.ID] = w
 	}
 	return w
 }
 
 // head returns how many offers wait before me, and the bytes held for the first
-// of them that has earned it. Without that, small offers would starve a large
+// of them that has earned it, if any has. Without that, small offers would starve a large
 // one. The first one's invite is charged for the room.
-func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, held int64) {
-	var first waiter
+func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, first waiter, held int64) {
 	var payer *account
 	senders := g.senders()
+	most := g.mostGathered(limit, senders)
 	for _, a := range g.accounts {
 		a.queued.rest(now, g.lease)
 		for id, w := range a.line {
@@ -64,28 +67,41 @@ func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, held int6
 			if w.before(me) {
 				ahead++
 			}
-			if a.earns(w, limit, senders) && (payer == nil || w.before(first)) {
+			if w.last.Sub(w.first) >= Patience && a.earns(w, limit/int64(senders), most) && (payer == nil || w.before(first)) {
 				first, payer = w, a
 			}
 		}
 	}
 	if payer == nil {
-		return ahead, 0
+		return ahead, first, 0
 	}
 	if payer.queued.hold(first.stored, now, g.lease); first.before(me) {
 		held = first.stored + toLeave(payer, first.stored, limit, senders)
 	}
-	return ahead, held
+	return ahead, first, held
 }
 
-// MostHeld returns the most that an invite may come to have on relays through room that is held for it.
+// MostHeld returns what an invite may always come to have on relays through room that is held for it.
 func MostHeld(limit int64, senders int) int64 { return min(limit, limit/int64(senders)*mostShares) }
+
+// mostGathered returns what an invite may come to have just now. Larger packages than [MostHeld]
+// take turns, since whoever gathers room may keep it for good: none gathers while
+// invites have over a twentieth of the limit beyond that.
+func (g *Gate) mostGathered(limit int64, senders int) int64 {
+	most, beyond := MostHeld(limit, senders), int64(0)
+	for _, a := range g.accounts {
+		beyond += max(a.live.stored-most, 0)
+	}
+	if beyond > limit/leftPart {
+		return most
+	}
+	return limit
+}
 
 // earns reports whether room may be held for w. None is held for an invite that
 // is out of credit, has an even share already, or would have too many. Its offer waits until the room is to spare.
-func (a *account) earns(w waiter, limit int64, senders int) bool {
-	return w.last.Sub(w.first) >= Patience && a.live.stored <= limit/int64(senders) && a.live.stored+w.stored <= MostHeld(limit, senders) &&
-		a.queued.covers(w.stored) && a.uploads.covers(a.uploads.held+w.stored)
+func (a *account) earns(w waiter, even, most int64) bool {
+	return a.live.stored <= even && a.live.stored+w.stored <= most && a.queued.covers(w.stored) && a.uploads.covers(a.uploads.held+w.stored)
 }
 
 // Waiting returns the length of the line at the last decision.

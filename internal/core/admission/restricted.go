@@ -33,39 +33,68 @@ func checkHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, e
 }
 
 // CheckWorthWaiting returns why the relays that an offer allows could not keep it even when empty.
-// It goes by what their volunteers gave, since a disk that is full of other files may yet have room.
+// It goes by what their volunteers gave, since a disk that is full of other files may yet have room,
+// and a relay that hands its lots on may only be about to rest.
 func CheckWorthWaiting(o Offer, r *roster.Roster, life time.Duration) error {
 	given := slices.Clone(r.Relays())
 	for i := range given {
-		given[i].Capacity += given[i].Withheld
+		given[i].Capacity, given[i].Draining = given[i].Capacity+given[i].Withheld, false
 	}
 	_, err := checkHolders(o, roster.New(given), life)
 	return err
 }
 
-// checkRestricted reports whether the relays that o allows have room for it. Each other
-// delivery takes of them what it would if it were spread evenly over its own relays.
-func (g *Gate) checkRestricted(o Offer, r *roster.Roster) error {
+// allowedLimit is [checkHolders] for a restricted offer, and 0 for any other.
+func (g *Gate) allowedLimit(o Offer, r *roster.Roster) (int64, error) {
 	if o.Holders.IsZero() {
+		return 0, nil
+	}
+	return checkHolders(o, r, g.life())
+}
+
+// checkRestricted reports whether the relays that w allows have room for it.
+func (g *Gate) checkRestricted(w waiter, r *roster.Roster) error {
+	if w.holders.IsZero() {
 		return nil
 	}
-	room, err := checkHolders(o, r, g.life())
-	if err != nil {
-		return err
+	if room := g.roomFor(w, r); w.stored > room {
+		return fault.Later.Errorf("the %s are full: the package needs %s and there is room for %s", w.holders, size(w.stored), size(max(room, 0)))
 	}
-	overlaps := map[string]float64{}
+	return nil
+}
+
+// leastOverlap is how much of an offer must go to the relays of an earlier one to wait for it.
+// Otherwise an offer to three volunteers could hold up a whole network.
+const leastOverlap = 0.25
+
+// checkHeldOn reports whether me leaves room for first on the relays that first allows.
+func (g *Gate) checkHeldOn(first, me waiter, r *roster.Roster) error {
+	if first.holders.IsZero() {
+		return nil
+	}
+	if part := overlap(me.holders, first.holders, r); part >= leastOverlap && int64(part*float64(me.stored))+first.stored > g.roomFor(first, r) {
+		return fault.Later.Errorf("the network is full: room on relays that the package would use is held for an earlier offer")
+	}
+	return nil
+}
+
+// roomFor returns what the admitted offers leave of the relays that w allows.
+func (g *Gate) roomFor(w waiter, r *roster.Roster) int64 {
+	room, overlaps := w.allowed, map[string]float64{}
 	for _, e := range g.offers {
 		key := e.holders.Key()
 		if _, known := overlaps[key]; !known {
-			theirs := r.Within(e.holders)
-			overlaps[key] = float64(usable(theirs.Within(o.Holders))) / float64(max(1, usable(theirs)))
+			overlaps[key] = overlap(e.holders, w.holders, r)
 		}
 		room -= int64(overlaps[key] * float64(e.charge.stored))
 	}
-	if need := Stored(o.Geometry, o.Copies); need > room {
-		return fault.Later.Errorf("the %s are full: the package needs %s and there is room for %s", o.Holders, size(need), size(max(room, 0)))
-	}
-	return nil
+	return room
+}
+
+// overlap returns the part of a delivery that lies on some relays, if it is spread evenly over its own.
+func overlap(own, some roster.Filter, r *roster.Roster) float64 {
+	theirs := r.Within(own)
+	return float64(usable(theirs.Within(some))) / float64(max(1, usable(theirs)))
 }
 
 func usable(r *roster.Roster) (bytes int64) {

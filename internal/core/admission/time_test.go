@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/fault"
 )
 
 const day = 24 * time.Hour
@@ -124,23 +125,50 @@ func TestASlowUploadWaitsOnlyIfItsRoomIsGone(t *testing.T) {
 	want(later, 4*day+time.Hour, false)
 }
 
-// Such an offer would take all that is released until it fits, and could then keep it for good.
-func TestNoRoomIsHeldForManyEvenShares(t *testing.T) {
+// Such an offer takes all that is released until it fits, and could then keep it for good.
+func TestRoomForManyEvenSharesIsHeldForOneAtATime(t *testing.T) {
 	gate := gateWith()
 	for n := range 60 {
 		gate.HandedOff(offer(10+n, 25e6), start)
 	}
-	want, greedy := asking(t, gate), offer(1, 400e6)
+	want, large, greedy := asking(t, gate), offer(1, 400e6), offer(2, 400e6)
+	want(large, 0, false)
+	want(large, time.Minute, false)
+	want(offer(99, 25e6), time.Minute, false)
+	for n := range 10 {
+		gate.Drop(offer(60+n, 1).ID, start.Add(time.Minute))
+	}
+	want(large, time.Minute, true)
+	gate.HandedOff(large, start.Add(time.Minute))
 	for minute := range 30 {
-		after := time.Duration(minute) * time.Minute
-		want(greedy, after, false)
+		after := time.Duration(3+minute) * time.Minute
+		if turn := fault.TurnOf(gate.Decide(greedy, eight(), start.Add(after))); turn.Place == 0 || turn.Wait != 0 {
+			t.Fatalf("after %v it is told %+v", after, turn)
+		}
 		gate.Drop(offer(10+minute, 1).ID, start.Add(after))
 		want(offer(100+minute, 25e6), after, true)
 	}
-	for n := range 10 {
-		gate.Drop(offer(100+n, 1).ID, start.Add(30*time.Minute))
+	gate.Drop(large.ID, start.Add(33*time.Minute))
+	want(greedy, 33*time.Minute, true)
+}
+
+func TestRoomIsHeldOnTheRelaysOfARestrictedOffer(t *testing.T) {
+	on := func(o admission.Offer, volunteers ...string) admission.Offer {
+		o.Holders.Volunteers = volunteers
+		return o
 	}
-	want(greedy, 30*time.Minute, true)
+	old, large := on(offer(9, 400e6), "0", "1", "2"), on(offer(1, 500e6), "0", "1", "2")
+	gate := gateWith(old)
+	want := asking(t, gate)
+	if err := gate.Decide(large, eight(), start); fault.TurnOf(err).Place != 1 {
+		t.Fatalf("it has no place in line: %v", err)
+	}
+	want(large, time.Minute, false)
+	want(on(offer(2, 50e6), "0", "1", "2"), time.Minute, false)
+	want(offer(3, 50e6), time.Minute, false)
+	want(on(offer(4, 50e6), "3", "4", "5"), time.Minute, true)
+	gate.Drop(old.ID, start.Add(time.Minute))
+	want(large, time.Minute, true)
 }
 
 func TestManySlowUploadsKeepTheirRoom(t *testing.T) {

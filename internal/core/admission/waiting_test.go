@@ -32,5 +32,11 @@ func TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes(t *testing.T) 
 		if err := admission.CheckWorthWaiting(offer, roster.New(relays), placement.MeanLife); (err == nil) != c.waits {
 			t.Errorf("with %s: %v", name, err)
 		}
+		for i := range relays {
+			relays[i].Draining = true
+		}
+		if err := admission.CheckWorthWaiting(offer, roster.New(relays), placement.MeanLife); (err == nil) != c.waits {
+			t.Errorf("with %s that are about to rest: %v", name, err)
+		}
 	}
 }
