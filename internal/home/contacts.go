@@ -8,7 +8,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/fault"
@@ -47,11 +46,11 @@ func loadMap[M ~map[string]V, V any](path string) (M, error) {
 }
 
 func editMap[M ~map[string]V, V any](d disk.Disk, path string, edit func(M) error) error {
-	lock := flock.New(path + ".lock")
-	if err := lock.Lock(); err != nil {
+	unlock, err := disk.AwaitLock(path + ".lock")
+	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer unlock()
 	all, err := loadMap[M](path)
 	if err != nil {
 		return err

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/gofrs/flock"
-
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
@@ -60,11 +58,11 @@ func visit(dir string, net *network.Network) error {
 	if err := disk.MkdirAll(dir, privateFolder); err != nil {
 		return fault.Local.Wrap(err)
 	}
-	turn := flock.New(h.path("visit.lock")) // receives of several links may start at once
-	if err := turn.Lock(); err != nil {
-		return fault.Local.Wrap(err)
+	endTurn, err := disk.AwaitLock(h.path("visit.lock")) // receives of several links may start at once
+	if err != nil {
+		return err
 	}
-	defer turn.Close()
+	defer endTurn()
 	unlock, err := disk.Lock(h.path("join.lock"), "making a home in "+dir)
 	if err != nil {
 		return err

@@ -29,11 +29,14 @@ func checkBulk(ctx context.Context, n *network.Network, relays *roster.Roster) [
 	for _, i := range rand.Perm(len(listed))[:min(len(listed), bulkPeers)] {
 		peers = append(peers, listed[i].Peer())
 	}
-	small := echoing(ctx, peers, 1)
+	// Both echoes take one connection, so that a slow way to make it is not taken for dropped packets.
+	client := transport.NewClient(identity.NewKey(), new(transport.Link))
+	defer client.Close()
+	small := echoing(ctx, client, peers, 1)
 	if len(small) == 0 {
 		return nil // the other checks say why
 	}
-	large := echoing(ctx, small, wire.EchoBytes)
+	large := echoing(ctx, client, small, wire.EchoBytes)
 	f := finding{Check: "bulk data", Result: passed, Detail: fmt.Sprintf("large packets get through to %d of %d nodes tried, in an echo of %s", len(large), len(small), units.Size(wire.EchoBytes))}
 	if len(large) < len(small) {
 		f.Result, f.Hint = warned, "large packets seem to be dropped on the way, as by a VPN or a DSL router: "+
@@ -46,11 +49,9 @@ func checkBulk(ctx context.Context, n *network.Network, relays *roster.Roster) [
 }
 
 // echoing returns those of peers that return so many bytes in time.
-func echoing(ctx context.Context, peers []network.Peer, bytes int) []network.Peer {
+func echoing(ctx context.Context, client *transport.Client, peers []network.Peer, bytes int) []network.Peer {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	client := transport.NewClient(identity.NewKey(), new(transport.Link))
-	defer client.Close()
 	peers = slices.Clone(peers)
 	var group sync.WaitGroup
 	for i, peer := range peers {

@@ -31,7 +31,15 @@ const (
 	enoughFlows    = 256 // to fill a long, lossy link without BBR
 )
 
-func checkRecords(n *network.Network, survey follow.Survey) finding {
+// probe finds the step at which the way to a node fails.
+func probe(ctx context.Context, node network.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	return transport.NewClient(identity.NewKey(), new(transport.Link)).Probe(ctx, node)
+}
+
+// checkRecords waits for the [probe] of one of them on way only if none has answered.
+func checkRecords(n *network.Network, survey follow.Survey, way <-chan error) finding {
 	n = n.Newest()
 	up := 0
 	var trouble error
@@ -40,12 +48,15 @@ func checkRecords(n *network.Network, survey follow.Survey) finding {
 			up++
 		}
 	}
+	if up == 0 {
+		trouble = cmp.Or(<-way, trouble)
+	}
 	f := finding{Check: "record nodes", Result: passed, Detail: fmt.Sprintf("%d of %d answer, and a quorum is %d", up, len(n.Records), n.Quorum())}
 	if trouble != nil {
 		f.Result, f.Detail = warned, f.Detail+"; "+trouble.Error()
 	}
 	if up < n.Quorum() {
-		f.Result, f.Hint = problem, cmp.Or(fault.Hint(trouble), absenceHint(trouble, up))
+		f.Result, f.Hint = problem, absenceHint(trouble, up)
 	}
 	return f
 }
@@ -56,12 +67,14 @@ func absenceHint(trouble error, up int) string {
 	switch {
 	case errors.Is(trouble, transport.ErrWrongKey):
 		return moved
+	case errors.Is(trouble, transport.ErrOlder) || errors.Is(trouble, transport.ErrProxyRefused):
+		return fault.Hint(trouble)
 	case up > 0:
 		return "this machine reaches some of them, so tell the network's operator; " + moved
-	case notListening(trouble):
+	case notListening(trouble) && fault.Hint(trouble) == "":
 		return "nothing listens there, so they are down, or " + moved
 	}
-	return "if they are up, a firewall may block outbound connections, and HTTPS_PROXY names a proxy; or " + moved
+	return cmp.Or(fault.Hint(trouble), "check this machine's connection") + "; or " + moved
 }
 
 // notListening reports whether a machine answered that its port is closed.
@@ -100,7 +113,7 @@ func checkRelays(ctx context.Context, r *roster.Roster) finding {
 		f.Result, f.Detail = warned, f.Detail+"; "+errs[0].Error()
 	}
 	if 2*len(errs) > tried {
-		f.Result, f.Hint = problem, "a firewall may block the relays' ports; HTTPS_PROXY names a proxy"
+		f.Result, f.Hint = problem, cmp.Or(fault.Hint(errs[0]), "a firewall may block the relays' ports; HTTPS_PROXY names a proxy")
 	}
 	return f
 }
@@ -140,6 +153,9 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 	if err := node.CheckStore(); err != nil {
 		return failed("disk", err)
+	}
+	if err := disk.CheckInodes(node.StoreDir); err != nil {
+		return finding{"disk", problem, err.Error(), "delete other small files there, or use another disk"}
 	}
 	need := int64(leastFreeBytes)
 	if node.Role == nodedir.Relay && running {

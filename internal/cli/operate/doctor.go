@@ -133,11 +133,13 @@ func explainOutsider(ctx context.Context, node *nodedir.Node, f finding) finding
 
 // examineNetwork checks the record nodes first, and then the clock if it can.
 func examineNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, []finding) {
+	way := make(chan error, 1)
+	go func() { way <- probe(ctx, n.Newest().Records[0]) }()
 	survey, err := surveyNetwork(ctx, n, key)
 	if errors.Is(err, follow.ErrOutsider) {
 		return survey, []finding{{"record nodes", problem, err.Error(), outsiderHint}}
 	}
-	findings := []finding{checkRecords(n, survey)}
+	findings := []finding{checkRecords(n, survey, way)}
 	if err == nil {
 		findings = append(findings, checkClock(survey))
 	}

@@ -2,6 +2,7 @@ package portmap
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
@@ -18,7 +19,9 @@ func (natPMP) forward(_ context.Context, r route, outside uint16, lease time.Dur
 	}
 	client := natpmp.NewClientWithLocalAndTimeout(r.gateway.AsSlice(), r.inside.Addr().AsSlice(), patience)
 	result, err := client.AddPortMappingWithDuration("tcp", int(r.inside.Port()), int(outside), lease)
-	if err != nil {
+	if err != nil && strings.HasPrefix(err.Error(), "Timed out") { // the library has no other sign of silence
+		return 0, errNoAnswer
+	} else if err != nil {
 		return 0, err
 	}
 	return result.MappedExternalPort, nil

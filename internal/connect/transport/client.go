@@ -76,6 +76,14 @@ func NewLocalClient(key *identity.Key) *Client {
 // KeepIdle lowers the number of idle connections that c keeps. Call it before any request.
 func (c *Client) KeepIdle(most int) { c.pool.MaxIdleConns = min(c.pool.MaxIdleConns, most) }
 
+// Fleeting returns a client like c that closes each connection after its call. It is for one question to many peers.
+func (c *Client) Fleeting() *Client {
+	fleeting := *c
+	fleeting.pool = c.pool.Clone()
+	fleeting.pool.DisableKeepAlives = true
+	return &fleeting
+}
+
 // Link returns the link that c uses.
 func (c *Client) Link() *Link { return c.link }
 
@@ -159,7 +167,7 @@ func (c *Client) open(ctx context.Context, s *socket, peer identity.ID, protocol
 	}
 	conn := secure(s, tls.Client, config)
 	if err := conn.shakeHands(ctx); err != nil {
-		return nil, errors.Join(err, conn.Close())
+		return nil, errors.Join(handshakeFailure(err), conn.Close())
 	}
 	return conn, nil
 }

@@ -15,8 +15,12 @@ func (c *Client) Identify(ctx context.Context, addr string) (identity.ID, error)
 	}
 	conn := tls.Client(raw, c.tls.Clone())
 	defer conn.Close()
-	if err := conn.HandshakeContext(ctx); err != nil {
-		return identity.ID{}, err
+	var id identity.ID
+	if err = conn.HandshakeContext(ctx); err == nil {
+		id, err = provenID(conn.ConnectionState())
 	}
-	return provenID(conn.ConnectionState())
+	if err != nil {
+		return identity.ID{}, handshakeFailure(err)
+	}
+	return id, nil
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -38,11 +39,12 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	if proxy == nil {
-		return dialDirect(ctx, addr)
+		conn, err := dialDirect(ctx, addr)
+		return conn, dialFailure(err)
 	}
 	conn, err := dialDirect(ctx, proxy.Host)
 	if err != nil {
-		return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
+		return nil, fault.WithHint(fmt.Errorf("proxy %s can't be reached: %w", proxy.Host, err), proxyHint)
 	}
 	if proxy.Scheme == "https" {
 		conn = tls.Client(conn, &tls.Config{ServerName: proxy.Hostname(), MinVersion: tls.VersionTLS12})
@@ -53,7 +55,7 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	}
 	if err != nil {
 		_ = conn.Close()
-		return nil, fmt.Errorf("proxy %s: %w", proxy.Host, err)
+		return nil, fault.WithHint(fmt.Errorf("proxy %s: %w", proxy.Host, err), cmp.Or(fault.Hint(err), tunnelHint))
 	}
 	return conn, nil
 }

@@ -48,7 +48,7 @@ func provenID(state tls.ConnectionState) (identity.ID, error) {
 	signing, ok := cert.PublicKey.(ed25519.PublicKey)
 	wrapping, err := digest.Parse(cert.Subject.CommonName)
 	if !ok || err != nil {
-		return identity.ID{}, errors.New("the peer's certificate holds no baton identity")
+		return identity.ID{}, errForeignCertificate
 	}
 	card := identity.Card{Signing: [32]byte(signing), Wrapping: wrapping}
 	return card.ID(), card.Check()

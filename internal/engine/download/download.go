@@ -8,6 +8,7 @@
 package download
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -74,6 +75,7 @@ type Machine struct {
 
 // New returns a download that starts with its first [machine.Tick].
 func New(config Config) *Machine {
+	config.MaxConns = min(cmp.Or(config.MaxConns, tuning.UserConns), tuning.UserConns)
 	m := &Machine{
 		config: config, g: config.Geometry, budget: machine.Budget{Limit: tuning.DownloadBytes},
 		relays: map[identity.ID]*relay{}, holders: make([][]*relay, config.Geometry.Lots()),
@@ -156,6 +158,10 @@ func (m *Machine) notice(notice sched.Notice) {
 		m.up(m.relays[n.Peer])
 	case sched.Down:
 		m.down(m.relays[n.Peer], n.Err)
+	case sched.Limited:
+		for id, r := range m.relays {
+			r.down = m.sched.Peer(id).Down
+		}
 	case sched.Stuck:
 		if l := m.openLot(n.Lot); l != nil {
 			l.stripe.troubled, m.stirred = true, true

@@ -115,6 +115,8 @@ func (s *Scheduler) mayDial(p *peer) bool {
 		return true
 	case p.rest.wait > 0: // its last one failed
 		return false
+	case !slices.ContainsFunc(p.flows, func(f *flow) bool { return !f.barred }):
+		return true
 	case s.small() && near(2*s.leastTrip(p)): // a handshake costs more than the round trips that it saves
 		if s.heard.IsZero() {
 			s.reviewBy(s.now.Add(tuning.Jitter))

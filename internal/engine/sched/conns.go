@@ -1,16 +1,57 @@
 package sched
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/engine/tuning"
 )
 
-// SetMaxConns changes [Config.MaxConns].
-func (s *Scheduler) SetMaxConns(conns int) { s.config.MaxConns, s.stale = conns, true }
+// routing finds a router that drops all connections beyond a number, and keeps under that.
+type routing struct {
+	mostConns int       // the limit, while there is none
+	passedAt  time.Time // when the newest connection that has opened was dialled
+	foundAt   time.Time // or zero
+}
 
-// OpenConns returns how many connections are past their handshake.
-func (s *Scheduler) OpenConns() int { return len(s.flows) - len(s.dialling) }
+// watchRouter takes it for the router if many connections stand and answer, while the newer dials to
+// about as many peers bring nothing. Where peers have failed instead, some newer dials get through.
+func (s *Scheduler) watchRouter() {
+	if !s.foundAt.IsZero() {
+		if s.now.Sub(s.foundAt) > tuning.Narrowed {
+			s.foundAt = time.Time{}
+			s.setMaxConns(s.mostConns)
+		}
+		return
+	}
+	open := len(s.flows) - len(s.dialling)
+	least := max(open*2/3, tuning.CallConns)
+	if open < 2*tuning.CallConns || len(s.dialling) <= least {
+		return
+	}
+	shutOut, patience := map[*peer]bool{}, 2*tuning.Patience+s.backlog()
+	for _, f := range s.dialling {
+		if !f.dialled.Before(s.passedAt) && s.heard.Sub(f.dialled) > patience {
+			shutOut[f.peer] = true
+		}
+	}
+	if len(shutOut) <= least {
+		return
+	}
+	for _, p := range s.peerList {
+		if !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.open }) {
+			s.HangUp(p.to.ID)
+		}
+	}
+	s.mostConns, s.foundAt = s.config.MaxConns, s.now
+	s.setMaxConns(open - tuning.CallConns)
+}
+
+func (s *Scheduler) setMaxConns(conns int) {
+	s.config.MaxConns, s.stale = conns, true
+	s.notify(Limited{Conns: conns, Fewer: !s.foundAt.IsZero()})
+}
 
 // HangUp closes all connections to a peer, and forgets whether it answered.
 func (s *Scheduler) HangUp(id identity.ID) {

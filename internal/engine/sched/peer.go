@@ -181,6 +181,9 @@ func (s *Scheduler) open(f *flow, roundTrip time.Duration) {
 	f.open, f.used, s.stale = true, s.now, true
 	f.peer.measure(roundTrip)
 	s.answered(s.now.Add(-roundTrip))
+	if f.dialled.After(s.passedAt) {
+		s.passedAt = f.dialled
+	}
 	s.hear(f.peer)
 }
 

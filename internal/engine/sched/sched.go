@@ -106,6 +106,12 @@ type (
 	}
 	// Up says that a peer has answered, for the first time or after [Down].
 	Up struct{ Peer identity.ID }
+	// Limited says that the scheduler now keeps to so many connections: Fewer than it was
+	// given, since the router seems to drop the rest. No peer that went [Down] for that is to blame.
+	Limited struct {
+		Conns int
+		Fewer bool
+	}
 	// Stuck says that a lot has needed rows which no working source offers. It comes
 	// once each time that this begins; see [Scheduler.Stuck].
 	Stuck struct{ Lot frame.Lot }
@@ -115,6 +121,7 @@ func (Moved) isNotice()   {}
 func (Refused) isNotice() {}
 func (Down) isNotice()    {}
 func (Up) isNotice()      {}
+func (Limited) isNotice() {}
 func (Stuck) isNotice()   {}
 
 // A PeerState is what is known of a peer.

@@ -111,6 +111,19 @@ func TestBytesAreKeptWhenTunnelsAreCut(t *testing.T) {
 	})
 }
 
+// Relays that restart together look like a proxy that cuts connections, so flows are spent early.
+func TestASmallPutToNearPeersOutlastsItsFirstFlows(t *testing.T) {
+	cut := world.Link{Up: 1e9, Down: 1e9, Limit: 500e3, CutAfter: 60e3}
+	near := func(*world.World, int) world.Link { return world.Link{Up: 1e9, Down: 1e9} }
+	r := newRig(t, 1, trial{bytes: 1e6, push: true, link: cut, lan: true, relays: 12, relayOf: near})
+	if err := r.world.Run(20*time.Second, nil); err != nil {
+		t.Fatal(err)
+	}
+	if left := r.user.s.Totals().Left; left > 0 {
+		t.Errorf("%d bytes are left", left)
+	}
+}
+
 func TestTunnelsThatCarryNothingShowNoProgressAndAreDialledSeldom(t *testing.T) {
 	cut := with(link(20), func(l *world.Link) { l.CutAfter = 8e3 })
 	bothWays(t, trial{bytes: 20e6, link: cut, relays: 10}, func(t *testing.T, r *rig) {

@@ -55,6 +55,7 @@ type Scheduler struct {
 	seating
 	outlook
 	pulse
+	routing
 }
 
 // New returns a scheduler with nothing to do.
@@ -189,6 +190,7 @@ func (s *Scheduler) review() {
 			l.served += tuning.Review
 		}
 	}
+	s.watchRouter()
 	s.watchPeers()
 	if len(s.active) > 0 {
 		s.hedge()

@@ -10,9 +10,9 @@ const (
 	// RowsAhead is the most rows that are encoded and not yet sent. With fewer, one
 	// slow holder would leave the link idle; more would only reserve lots early.
 	RowsAhead = 4
-	// SenderConns leaves 512 connections in all with those to record nodes and keepers. Home routers and
+	// UserConns leaves a sender or a recipient 512 connections in all with those to record nodes and keepers. Home routers and
 	// proxies hold that many, and it is more than a pool of holders and its flows need.
-	SenderConns = 496
+	UserConns = 496
 	// CallConns is what calls to record nodes and keepers need.
 	CallConns = 8
 	// Narrowed is how long a router is taken to allow few connections. Finding it out again takes 10 s.

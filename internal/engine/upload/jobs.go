@@ -76,11 +76,12 @@ type (
 	// Published ends [Publish].
 	Published struct{ machine.News }
 
-	// Survey asks what is held of the delivery by some relays and, if Menders is
-	// set or one of them is silent, by those that the keepers know of.
+	// Survey asks what is held of the delivery by some relays and, if Menders is set or one of them
+	// is silent, by those that the keepers know of. It asks so many at once, on connections that it closes.
 	Survey struct {
 		machine.Work
 		Relays  []identity.ID
+		AtOnce  int
 		Menders bool
 		Roster  *roster.Roster
 	}

@@ -27,6 +27,7 @@ type placing struct {
 	// wary says that a lot was refused, so that pieces wait for the answer to a reservation.
 	wary      bool
 	surveying bool
+	asked     []identity.ID // by a first survey
 	// spareBytes is what is left of [placement.SpareBytes].
 	spareBytes int64
 	// starved is why some lot found no holder since the last review, and trouble
@@ -49,12 +50,15 @@ func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
 // pickEarly dials likely holders of the first stripe, which saves two round trips. Each lot gets
 // one before any gets two, or the last lots would have only the slow relays that are left.
 func (m *Machine) pickEarly() {
-	placer := m.newPlacer(m.config.Cached)
+	placer, dialled := m.newPlacer(m.config.Cached), map[identity.ID]bool{}
 	for range m.config.Copies {
 		for lot := range m.g.Width() {
 			if r, err := placer.Pick(lot); err == nil {
 				m.earlyPicks = append(m.earlyPicks, pick{lot, r.ID})
-				m.sched.Warm(r.Peer())
+				if len(dialled) < m.turns() {
+					dialled[r.ID] = true
+					m.sched.Warm(r.Peer())
+				}
 			}
 		}
 	}
@@ -167,8 +171,8 @@ func (m *Machine) deal(lots []*lot) {
 }
 
 func (m *Machine) survey(ids []identity.ID, menders bool) {
-	m.surveying = true
-	m.out.Add(Survey{Relays: slices.Clone(ids), Menders: menders, Roster: m.roster})
+	m.surveying, m.asked = true, slices.Clone(ids)
+	m.out.Add(Survey{Relays: slices.Clone(ids), AtOnce: m.conns / 2, Menders: menders, Roster: m.roster})
 }
 
 // surveyed counts on what relays say they have. A lot that one is filling is taken
@@ -191,6 +195,16 @@ func (m *Machine) surveyed(found []Finding) {
 				}
 			}
 		}
+	}
+	// If many were silent, the sender's router or link may take only a few calls at once.
+	asked := len(m.asked)
+	silent := slices.DeleteFunc(m.asked, func(id identity.ID) bool {
+		_, listed := m.roster.Get(id)
+		return !listed || m.byID[id] != nil
+	})
+	if m.asked = nil; len(silent) > max(asked/4, tuning.CallConns) {
+		m.surveying = true
+		m.out.Add(Survey{Relays: silent, AtOnce: 2 * tuning.CallConns, Roster: m.roster})
 	}
 	for _, l := range m.active {
 		m.touch(l)

@@ -26,6 +26,7 @@ type calling struct {
 	certifying, certified bool
 	uncredited            bool // the record nodes want other holders, and a new roster will show which
 	publishing            bool
+	handedInAt            time.Time
 	published             []*holding // the copies in the last roll call that went to the keepers
 }
 
@@ -55,7 +56,7 @@ func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
 // life returns the age up to which a receipt counts. Where holders take so many turns that the
 // first one's would not last for the last one's, it is longer by that time.
 func (m *Machine) life() time.Duration {
-	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.roundTrip + tuning.Slack)
+	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.longestTrip + tuning.Slack)
 	if pass < tuning.ReceiptLife {
 		return tuning.ReceiptLife
 	}
@@ -280,7 +281,7 @@ func (m *Machine) handOff() {
 		m.certifying = true
 		m.out.Add(Certify{Call: call})
 	}
-	m.publishing, m.published = true, copies
+	m.publishing, m.published, m.handedInAt = true, copies, m.now
 	m.out.Add(Publish{Call: call, Roster: m.roster})
 	m.report()
 }

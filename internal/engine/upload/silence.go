@@ -18,7 +18,6 @@ func (m *Machine) down(n sched.Down) {
 		m.blame(r, len(r.copies), cmp.Or(n.Err, errors.New("it does not answer")))
 		m.touchLotsOf(r)
 		m.touchRelay(r)
-		m.narrow()
 	}
 }
 

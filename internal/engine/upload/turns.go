@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/engine/sched"
 	"baton/internal/engine/tuning"
 )
 
@@ -13,9 +14,6 @@ type turning struct {
 	conns, warm int
 	line        []*relay
 	crowdedAt   time.Time // when a relay last waited in it
-	narrowedAt  time.Time // when a router was taken to allow few connections, or zero
-	mostOpen    int       // the most connections that have stood at once of late
-	mostOpenAt  time.Time
 }
 
 // A turn is a relay's part in that.
@@ -51,6 +49,7 @@ func (m *Machine) connect(r *relay) {
 		m.sched.Warm(r.Peer())
 	default:
 		r.inLine, m.line, m.crowdedAt = true, append(m.line, r), m.now
+		m.sched.Cool(r.ID) // it may be an early pick
 		m.sched.HangUp(r.ID)
 		m.touchLotsOf(r)
 	}
@@ -68,12 +67,9 @@ func (m *Machine) disconnect(r *relay) {
 
 // takeTurns gives the first in line the connections of those that have had their turn.
 func (m *Machine) takeTurns() {
-	if open := m.sched.OpenConns(); open >= m.mostOpen || m.now.Sub(m.mostOpenAt) > tuning.ReceiptLife {
-		m.mostOpen, m.mostOpenAt = open, m.now
-	}
-	if !m.narrowedAt.IsZero() && m.now.Sub(m.narrowedAt) > tuning.Narrowed {
-		m.narrowedAt = time.Time{}
-		m.setConns(m.config.MaxConns)
+	// The calls that hand in a roll call may find the router full of holders that have answered.
+	if (m.certifying || m.publishing) && m.now.Sub(m.handedInAt) > 2*tuning.Patience+m.contact() {
+		m.crowdedAt = m.now
 	}
 	for _, r := range m.relays {
 		if m.warm+len(m.line) > m.turns() && r.warm && m.now.Sub(r.warmAt) > tuning.Patience && !m.inUse(r) {
@@ -97,26 +93,12 @@ func (m *Machine) inUse(r *relay) bool {
 	}))
 }
 
-func (m *Machine) setConns(conns int) {
-	m.conns = conns
-	m.sched.SetMaxConns(conns)
-}
-
-// narrow takes it for the sender's own router if most relays have never answered, while many connections stand.
-// Some routers drop all beyond a number. The sender then keeps under that, and all begin again.
-// If far more have just stood, it is only a burst of dials that has lost packets.
-func (m *Machine) narrow() {
-	down, open := 0, m.sched.OpenConns()
-	for _, r := range m.relays {
-		if r.warm && !r.downAt.IsZero() && m.sched.Peer(r.ID).Heard.IsZero() {
-			down++
-		}
-	}
-	if down <= max(m.warm/2, tuning.CallConns) || open < max(2*tuning.CallConns, m.mostOpen/2) || !m.narrowedAt.IsZero() {
+// limited takes a new number of connections. With fewer, all relays begin again.
+func (m *Machine) limited(n sched.Limited) {
+	if m.conns = n.Conns; !n.Fewer {
 		return
 	}
-	m.narrowedAt, m.crowdedAt = m.now, m.now
-	m.setConns(open - tuning.CallConns)
+	m.crowdedAt = m.now
 	for _, r := range m.relays {
 		r.refused = time.Time{}
 		m.up(r.ID)

@@ -97,7 +97,7 @@ type progress struct {
 
 // New returns an upload that starts with its first [machine.Tick].
 func New(config Config) *Machine {
-	config.MaxConns = min(cmp.Or(config.MaxConns, tuning.SenderConns), tuning.SenderConns)
+	config.MaxConns = min(cmp.Or(config.MaxConns, tuning.UserConns), tuning.UserConns)
 	g := config.Geometry
 	row := g.Width() * g.SealedBytes()
 	m := &Machine{
@@ -208,6 +208,8 @@ func (m *Machine) notice(notice sched.Notice) {
 		m.refusedPiece(n)
 	case sched.Down:
 		m.down(n)
+	case sched.Limited:
+		m.limited(n)
 	case sched.Up:
 		m.up(n.Peer)
 	}

@@ -115,6 +115,10 @@ func (d *Delivery) Release() {
 func (d *Delivery) lookUp(from *world.Node, r *roster.Roster, lots delivery.LotSet, done func([]claim)) {
 	const wanted, hedgeAfter, linger, timeout = roster.FirstKeepers, 700 * time.Millisecond, 50 * time.Millisecond, 20 * time.Second
 	waiting, start := r.Ranked(d.ID, 3*roster.KeeperCount, func(roster.Relay) bool { return true }), d.net.Elapsed()
+	call := from.Call
+	if from == d.Sender.Node {
+		call = from.CallOnce
+	}
 	var claims []claim
 	answers, pending, ended := 0, 0, false
 	end := func() {
@@ -138,7 +142,7 @@ func (d *Delivery) lookUp(from *world.Node, r *roster.Roster, lots delivery.LotS
 		for ; keepers > 0 && len(waiting) > 0 && !ended; keepers-- {
 			to := d.net.relays[waiting[0].ID]
 			waiting, pending = waiting[1:], pending+1
-			from.Call(to.Node, 2*askBytes, timeout, func(reply world.Reply) {
+			call(to.Node, 2*askBytes, timeout, func(reply world.Reply) {
 				found := to.keeper.lookup(d, lots)
 				reply(found.bytes(), func() { heard(found) })
 			}, func(error) { heard(nil) })

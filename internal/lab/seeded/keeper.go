@@ -311,3 +311,18 @@ func all[T any](items []T, done func(), start func(item T, done func())) {
 	}
 	one()
 }
+
+// some is [all] for so many items at once.
+func some[T any](items []T, atOnce int, done func(), start func(item T, done func())) {
+	var work func(struct{}, func())
+	work = func(_ struct{}, done func()) {
+		if len(items) == 0 {
+			done()
+			return
+		}
+		item := items[0]
+		items = items[1:]
+		start(item, func() { work(struct{}{}, done) })
+	}
+	all(make([]struct{}, atOnce), done, work)
+}

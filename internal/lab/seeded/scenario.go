@@ -26,7 +26,7 @@ type Scenario struct {
 
 // Scenarios returns all of them.
 func Scenarios() []Scenario {
-	return slices.Concat(workloadScenarios(), linkScenarios, faultScenarios, sendScenarios, parityScenarios, []Scenario{randomFaults, randomHomes, randomPassing, randomHarsh})
+	return slices.Concat(workloadScenarios(), linkScenarios, faultScenarios, sendScenarios, routerScenarios, parityScenarios, []Scenario{randomFaults, randomHomes, randomPassing, randomHarsh})
 }
 
 // Named returns one scenario.

@@ -34,7 +34,7 @@ func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
 
 func TestScenariosMeetTheirGoals(t *testing.T) {
 	long.Only(t)
-	for _, s := range slices.Concat(faultScenarios, sendScenarios, parityScenarios) {
+	for _, s := range slices.Concat(faultScenarios, sendScenarios, routerScenarios, parityScenarios) {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(s.seeds + 1) {

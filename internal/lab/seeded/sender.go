@@ -242,7 +242,7 @@ func (s *sender) survey(job upload.Survey) {
 			return
 		}
 		asked[id] = true
-		s.Call(r.Node, askBytes, keeperTimeout, func(reply world.Reply) {
+		s.CallOnce(r.Node, askBytes, keeperTimeout, func(reply world.Reply) {
 			c, answer := r.probed(s.Of, nil)
 			reply(recordBytes, func() {
 				found = append(found, upload.Finding{Relay: id, Signed: c.record.Lots, Filling: answer.Filling, Placed: c.placed})
@@ -254,13 +254,13 @@ func (s *sender) survey(job upload.Survey) {
 		})
 	}
 	end := func() { s.Tell(upload.Surveyed{Found: found}) }
-	all(job.Relays, func() {
+	some(job.Relays, job.AtOnce, func() {
 		if !more {
 			end()
 			return
 		}
 		s.Of.lookUp(s.Node, job.Roster, delivery.LotSet{}, func(claims []claim) {
-			all(claims, end, func(c claim, done func()) { ask(c.holder.ID, done) })
+			some(claims, job.AtOnce, end, func(c claim, done func()) { ask(c.holder.ID, done) })
 		})
 	}, ask)
 }

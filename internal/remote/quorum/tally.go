@@ -162,7 +162,20 @@ func (t *tally) failure(what string) error {
 		return fault.Later.Errorf("%w: %s", ErrSplit, t.shortfall(what))
 	}
 	// The causes are shown, not wrapped: one node's word must not class the error.
-	return fault.Later.Errorf("%s", t.shortfall(what))
+	return fault.WithHint(fault.Later.Errorf("%s", t.shortfall(what)), t.sharedHint())
+}
+
+// sharedHint returns the hint for a failure on the way to the nodes, if that alone leaves no quorum.
+func (t *tally) sharedHint() string {
+	nodes := map[string]int{}
+	for _, err := range t.errs {
+		if hint := fault.Hint(err); hint != "" {
+			if nodes[hint]++; nodes[hint] > t.spare() {
+				return hint
+			}
+		}
+	}
+	return ""
 }
 
 func hinted(err error, refusal *wire.Refusal) error {

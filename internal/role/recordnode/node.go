@@ -118,7 +118,11 @@ func Run(ctx context.Context, config Config) (err error) {
 // successors returns the nodes of the draft that the operator has approved. They may
 // have taken over while this one was down, and be all that is left to ask.
 func (n *node) successors() []network.Peer {
-	if d := n.term.Load().draft.Load(); d != nil {
+	t := n.term.Load()
+	if t == nil { // a search has come before the first term
+		return nil
+	}
+	if d := t.draft.Load(); d != nil {
 		return d.Records
 	}
 	return nil

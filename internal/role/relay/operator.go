@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
 	"baton/internal/system/wait"
 )
 
@@ -49,6 +51,9 @@ func (r *relay) status() Status {
 	status.Backlog, status.Reach = r.keeper.Backlog().Lots, r.reach.Status()
 	status.Trouble = r.folderTrouble()
 	if err := r.store.Trouble(); err != nil {
+		if disk.Full(err) {
+			err = cmp.Or(disk.CheckInodes(r.node.StoreDir), err)
+		}
 		status.Trouble = strings.TrimSuffix(err.Error()+"; "+status.Trouble, "; ")
 	}
 	if err := r.follower.Reachability(); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
@@ -238,7 +239,7 @@ func (s *send) volunteersAnswering(ctx context.Context, known *record.Record) (i
 	if err != nil {
 		return 0, err
 	}
-	found, err := (&run{send: s, admitted: known.Admitted}).askEach(ctx, relays, used)
+	found, err := (&run{send: s, admitted: known.Admitted}).askEach(ctx, relays, used, transport.MaxFlows())
 	volunteers := map[string]bool{}
 	for _, f := range found {
 		if relay, _ := relays.Get(f.Relay); relay.Counts() {

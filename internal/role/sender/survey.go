@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
@@ -26,16 +25,23 @@ func (r *run) finder() lookup.Finder {
 	return lookup.Finder{Client: r.Client, Network: r.Home.Network, Delivery: r.admitted}
 }
 
+// surveyor leaves no connection open, since the upload may need all that its router allows.
+func (r *run) surveyor() lookup.Finder {
+	finder := r.finder()
+	finder.Client = r.Client.Fleeting()
+	return finder
+}
+
 // survey finds what the relays of an earlier run still hold, and the copies that
 // keepers have made meanwhile.
 func (r *run) survey(ctx context.Context, job upload.Survey) (machine.Event, error) {
-	found, err := r.askEach(ctx, job.Roster, job.Relays)
+	found, err := r.askEach(ctx, job.Roster, job.Relays, job.AtOnce)
 	if err != nil || len(found) == len(job.Relays) && !job.Menders {
 		return upload.Surveyed{Found: found}, err
 	}
 	findCtx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
-	holders, err := r.finder().Find(findCtx, job.Roster)
+	holders, err := r.surveyor().Find(findCtx, job.Roster)
 	if err := r.checkReleased(err); err != nil {
 		return nil, err
 	}
@@ -45,15 +51,15 @@ func (r *run) survey(ctx context.Context, job upload.Survey) (machine.Event, err
 			menders = append(menders, h.ID)
 		}
 	}
-	more, err := r.askEach(ctx, job.Roster, menders)
+	more, err := r.askEach(ctx, job.Roster, menders, job.AtOnce)
 	return upload.Surveyed{Found: append(found, more...)}, err
 }
 
 // askEach returns a finding for each of the relays that answers.
-func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity.ID) ([]upload.Finding, error) {
-	found := make([]upload.Finding, len(ids))
+func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity.ID, atOnce int) ([]upload.Finding, error) {
+	found, auditor := make([]upload.Finding, len(ids)), holder.Auditor(r.surveyor())
 	var group errgroup.Group
-	group.SetLimit(transport.MaxFlows())
+	group.SetLimit(atOnce)
 	for i, id := range ids {
 		entry, listed := relays.Get(id)
 		if !listed {
@@ -62,7 +68,7 @@ func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, surveyTime)
 			defer cancel()
-			answer, err := holder.Auditor(r.finder()).Ask(ctx, entry.Peer(), holder.NewNonce())
+			answer, err := auditor.Ask(ctx, entry.Peer(), holder.NewNonce())
 			if err == nil || wire.Unknown.Has(err) {
 				found[i] = upload.Finding{Relay: id, Signed: answer.Lots, Filling: answer.Filling, Placed: answer.Placement.Lots}
 			}

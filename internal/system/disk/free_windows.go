@@ -13,5 +13,8 @@ func Free(path string) (int64, error) {
 	return int64(free), err
 }
 
+// CheckInodes has nothing to check on Windows.
+func CheckInodes(string) error { return nil }
+
 // CheckWritable can't tell on Windows, where only a write does.
 func CheckWritable(string) error { return nil }

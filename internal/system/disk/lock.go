@@ -1,16 +1,17 @@
 package disk
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/gofrs/flock"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 )
 
@@ -47,7 +48,7 @@ func Lock(path, what string) (unlock func(), err error) {
 	for range lockTries {
 		locked, err := lock.TryLock()
 		if err != nil {
-			return nil, err
+			return nil, lockFailure(path, err)
 		}
 		if locked {
 			name(path, Holder{os.Getpid(), what})
@@ -58,6 +59,20 @@ func Lock(path, what string) (unlock func(), err error) {
 	return nil, &LockedError{readHolder(path)}
 }
 
+// AwaitLock is [Lock] for a lock that is held only briefly, and so is waited for.
+func AwaitLock(path string) (unlock func(), err error) {
+	lock := flock.New(path)
+	if err := lock.Lock(); err != nil {
+		return nil, lockFailure(path, err)
+	}
+	return func() { _ = lock.Close() }, nil
+}
+
+func lockFailure(path string, err error) error {
+	return fault.WithHint(fault.Local.Errorf("can't take the lock %s in %s: %w", printable.Text(filepath.Base(path)), printable.Text(filepath.Dir(path)), err),
+		"if that folder is on a share without file locks, use one on a local disk")
+}
+
 // CheckUnlocked returns nil only if nobody holds the lock at path, and a [*LockedError] if someone does. It creates nothing.
 func CheckUnlocked(path string) error {
 	lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
@@ -66,7 +81,10 @@ func CheckUnlocked(path string) error {
 	if free || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return cmp.Or[error](err, &LockedError{readHolder(path)})
+	if err != nil {
+		return lockFailure(path, err)
+	}
+	return &LockedError{readHolder(path)}
 }
 
 // HolderOf returns who is known to hold the lock at path, for a message. Before acting on its absence, use [CheckUnlocked].

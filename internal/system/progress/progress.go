@@ -33,7 +33,8 @@ type Tracker struct {
 	excused  time.Duration // in all
 	covered  time.Time     // up to when
 	busy     int           // calls of Busy that are not done
-	retried  time.Time     // the last failure in Retry
+	trouble  error         // the last failure in Retry
+	retried  time.Time     // when it was
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -149,9 +150,11 @@ func (t *Tracker) endWhen(ctx context.Context, why string, left func() time.Dura
 func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() time.Duration) error {
 	for {
 		t.mu.Lock()
-		left, state := timeLeft(), t.state
+		left, state, trouble := timeLeft(), t.state, t.trouble
 		t.mu.Unlock()
-		if left <= 0 && state.Waiting != "" {
+		if left <= 0 && trouble != nil && trouble.Error() == state.Waiting {
+			return fault.WithHint(fault.Later.Errorf("%s: %s", why, state.Waiting), fault.Hint(trouble))
+		} else if left <= 0 && state.Waiting != "" {
 			return fault.Later.Errorf("%s: %s", why, state.Waiting)
 		} else if left <= 0 {
 			return fault.Later.Errorf("%s while %s", why, state.Phase)
@@ -185,7 +188,7 @@ func (t *Tracker) Retry(ctx context.Context, try func() error) error {
 func (t *Tracker) noteRetry(err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.state.Waiting, t.state.Turn, t.retried = err.Error(), fault.TurnOf(err), time.Now()
+	t.state.Waiting, t.state.Turn, t.trouble, t.retried = err.Error(), fault.TurnOf(err), err, time.Now()
 }
 
 // Await is [Tracker.Retry] for a call with a result.

@@ -12,6 +12,15 @@ type Reply func(bytes int, then func())
 // serve runs on the other node when the request is there, and may answer later.
 // Either the reply runs on the caller, or failed does, unless its process has ended.
 func (n *Node) Call(to *Node, bytes int, timeout time.Duration, serve func(Reply), failed func(error)) {
+	n.call(to, bytes, timeout, serve, failed, true)
+}
+
+// CallOnce is [Node.Call] on a connection that is closed after it.
+func (n *Node) CallOnce(to *Node, bytes int, timeout time.Duration, serve func(Reply), failed func(error)) {
+	n.call(to, bytes, timeout, serve, failed, false)
+}
+
+func (n *Node) call(to *Node, bytes int, timeout time.Duration, serve func(Reply), failed func(error), keep bool) {
 	p := n.process
 	if p == nil {
 		return
@@ -29,8 +38,11 @@ func (n *Node) Call(to *Node, bytes int, timeout time.Duration, serve func(Reply
 	s.post(bytes, func(server *socket) {
 		serve(func(bytes int, then func()) {
 			server.post(bytes, func(*socket) {
-				ended, s.failed = true, nil
-				p.idle[to] = append(p.idle[to], s)
+				if ended, s.failed = true, nil; keep {
+					p.idle[to] = append(p.idle[to], s)
+				} else {
+					s.close()
+				}
 				then()
 			})
 		})

@@ -1,0 +1,50 @@
+package seeded
+
+import (
+	"time"
+
+	"baton/internal/engine/hold"
+	"baton/internal/lab/workload"
+)
+
+// behindRouter is a transfer that needs five minutes, whose user's router drops all connections beyond 32.
+func behindRouter(name, about string, sends bool, then func(*Transfer)) Scenario {
+	const mostConns, mostStretch = 32, 1.5
+	user := func(net *Network) *Transfer {
+		if sends {
+			return net.Transfers[0]
+		}
+		return net.Transfers[1]
+	}
+	return Scenario{
+		Name: name, About: about, limit: 10 * time.Minute,
+		work: func(seed uint64) workload.Workload {
+			slow, fast := workload.Link{Region: int(seed % 3), Mbit: 10}, workload.Link{Mbit: 200}
+			if sends {
+				return plain(seed, 200, 3, single(300*slow.PayloadRate(), slow))
+			}
+			return plain(seed, 200, 3, single(300*slow.PayloadRate(), fast, slow))
+		},
+		prepare: func(net *Network) {
+			net.SetTimeScale(1)
+			t := user(net)
+			link := t.Link()
+			link.MaxConns, t.rollTakes = mostConns, 15*time.Second
+			t.SetLink(link)
+			then(t)
+		},
+		goals: func(net *Network) error {
+			stretch := user(net).Outcome().Stretch()
+			return miss(stretch <= mostStretch, "it has a stretch of %.3f, not %.1f", stretch, mostStretch)
+		},
+	}
+}
+
+var routerScenarios = []Scenario{
+	behindRouter("receive-small-router", "the recipient's router drops all connections beyond 32, and a holder dies", false, func(t *Transfer) {
+		t.at(0.3, func() { t.Of.holders(hold.Signed)[0].Vanish() })
+	}),
+	behindRouter("resend-small-router", "behind such a router a sender is killed at 60%, and run again", true, func(t *Transfer) {
+		t.at(0.6, t.Restart)
+	}),
+}
