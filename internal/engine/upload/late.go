@@ -23,7 +23,6 @@ type judging struct {
 	// long a third take over a receipt, which two slow holders in three can't raise.
 	// pending is how long most will need for what they owe now.
 	usual, usualAnswer, pending, roundTrip time.Duration
-	longestTrip                            time.Duration // the most that roundTrip has been, since holders that take turns are measured anew
 	backlog                                time.Duration // of the sender's own link, behind which any question waits
 	// While no relay is heard, the sender's own link may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
@@ -95,7 +94,7 @@ func (m *Machine) measure() {
 	}
 	m.usual, m.usualAnswer = m.waits.usual(m.now), quantile(answers, 1, 3)
 	m.pending, m.roundTrip, m.backlog = min(most(lefts), tuning.Stall), most(trips), 0
-	m.longestTrip = max(m.longestTrip, m.roundTrip)
+	m.measureTurns()
 	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
 		m.backlog = min(time.Duration(float64(m.timeLeft())*float64(owed)/float64(left)), tuning.Standstill)
 	}

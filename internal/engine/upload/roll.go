@@ -56,7 +56,7 @@ func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
 // life returns the age up to which a receipt counts. Where holders take so many turns that the
 // first one's would not last for the last one's, it is longer by that time.
 func (m *Machine) life() time.Duration {
-	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.longestTrip + tuning.Slack)
+	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.turnTrip + tuning.Slack)
 	if pass < tuning.ReceiptLife {
 		return tuning.ReceiptLife
 	}

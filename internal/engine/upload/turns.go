@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,17 +14,34 @@ import (
 type turning struct {
 	conns, warm int
 	line        []*relay
-	crowdedAt   time.Time // when a relay last waited in it
+	crowdedAt   time.Time     // when a relay last waited in it
+	turnTrip    time.Duration // the round trip, also while the connected ones are unmeasured
 }
 
 // A turn is a relay's part in that.
 type turn struct {
 	warm, inLine bool
 	warmAt       time.Time
+	trip         time.Duration // the least that any of its turns has shown, or zero
 }
 
 // turns returns how many relays may be connected, which leaves some connections for further flows.
 func (m *Machine) turns() int { return max(m.conns-max(m.conns/8, tuning.LeastFlows), 1) }
+
+// measureTurns remembers round trips, since the scheduler forgets a peer between its turns.
+// Only the quickest are believed, since a short turn may see nothing but the link's queue.
+func (m *Machine) measureTurns() {
+	var trips []time.Duration
+	for _, r := range m.relays {
+		if peer := m.sched.Peer(r.ID); !peer.Heard.IsZero() {
+			r.trip = min(cmp.Or(r.trip, peer.RoundTrip), peer.RoundTrip)
+		}
+		if r.trip > 0 && len(r.copies) > 0 {
+			trips = append(trips, r.trip)
+		}
+	}
+	m.turnTrip = max(m.roundTrip, quantile(trips, 1, 8))
+}
 
 // needs reports whether r has a use for a connection. One that is down is dialled until it is back,
 // to be told what it may forget. One that has signed for all its lots is left alone until the

@@ -152,11 +152,13 @@ func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() ti
 		t.mu.Lock()
 		left, state, trouble := timeLeft(), t.state, t.trouble
 		t.mu.Unlock()
-		if left <= 0 && trouble != nil && trouble.Error() == state.Waiting {
+		switch {
+		case left > 0:
+		case trouble != nil && trouble.Error() == state.Waiting:
 			return fault.WithHint(fault.Later.Errorf("%s: %s", why, state.Waiting), fault.Hint(trouble))
-		} else if left <= 0 && state.Waiting != "" {
+		case state.Waiting != "":
 			return fault.Later.Errorf("%s: %s", why, state.Waiting)
-		} else if left <= 0 {
+		default:
 			return fault.Later.Errorf("%s while %s", why, state.Phase)
 		}
 		if err := wait.Sleep(ctx, left); err != nil {
