@@ -152,10 +152,7 @@ func readBackup(backup string, patterns []string) (map[string][]byte, error) {
 }
 
 func (f *folder) backupCommand() *cobra.Command {
-	return backupCommand(nodeFiles, func() (string, error) {
-		_, err := f.inspect()
-		return f.dir, err
-	})
+	return backupCommand(nodeFiles, func() (string, error) { return f.dir, f.actAsNode() })
 }
 
 func networkBackupCommand() *cobra.Command {

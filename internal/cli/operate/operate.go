@@ -99,13 +99,18 @@ func (f *folder) edit(ctx context.Context, change func(*nodedir.Node) error) (*n
 	return nodedir.Edit(ctx, f.dir, change)
 }
 
-// open locks the node, in order to run it. Root goes on as root where it has written the node's data as such.
-func (f *folder) open() (*nodedir.Node, error) {
+// actAsNode goes on as the user who runs the node: its folder's owner, unless root has written its data.
+func (f *folder) actAsNode() error {
 	node, err := nodedir.Inspect(f.dir)
 	if err == nil && (node.Role != f.role || !nodedir.IsRoots(filepath.Join(node.StoreDir, dataOf[f.role]))) {
 		_, err = f.inspect()
 	}
-	if err != nil {
+	return err
+}
+
+// open locks the node, in order to run it.
+func (f *folder) open() (*nodedir.Node, error) {
+	if err := f.actAsNode(); err != nil {
 		return nil, err
 	}
 	return nodedir.Open(f.dir)

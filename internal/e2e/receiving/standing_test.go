@@ -98,6 +98,8 @@ func TestALossIsToldThoughTheRecordNodesHaveRestarted(t *testing.T) {
 		for _, lot := range relay.SignedLots() {
 			ct.Check(t, os.Remove(lot))
 		}
+	}
+	for _, relay := range s.Relays() { // only now, or one would repair the other
 		ct.Check(t, relay.Restart(t.Context()))
 	}
 	node := s.Records()[0]
