@@ -11,3 +11,7 @@
 The two that only clean up now detach, and the one that goes on afterwards tries for a minute, like the other tests of disks.
 
 **The port.** `sparePort` took a port from the range of outgoing connections, checked in one address family, and gave it up before the relay bound it. It now takes one below that range that is free in both.
+
+**Two more**, seen once each in CI on busy cores.
+`TestSavedVotesKeepTheirPromiseInTheNextEpoch` found that its network "has another epoch 1". All the package's test networks had the same keys, and a first epoch's hash leaves out addresses, so a reused port could hand one test another's epoch. That is inferred; each network now has a root key of its own.
+`TestALossIsToldThoughTheRecordNodesHaveRestarted` wiped and restarted the relays one by one, so the first could be repaired from the last, and the receive rightly ended with the files. It now wipes all before any restarts.

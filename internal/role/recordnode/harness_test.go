@@ -155,6 +155,9 @@ func startNet(t testing.TB, options netOptions) *testNet {
 	nets <- struct{}{}
 	t.Cleanup(func() { <-nets })
 	w := recordtest.NewWorld(5)
+	// A port that one test's node has left may be another's next, who must not pass on its epochs.
+	w.Key = recordtest.Key("network of " + t.Name())
+	w.Net.ID = w.Key.ID()
 	n := &testNet{World: w, t: t, relays: w.Relays(6), alice: w.User("alice", 0), bob: w.User("bob", 0), carol: w.User("carol", 0)}
 	n.callers = map[identity.ID]caller{}
 	w.Net.Timers.CheckIn = time.Second
