@@ -36,11 +36,12 @@ type Finding struct {
 
 // Judge is the one rule for "safe", "lost" and all between.
 func Judge(c *placement.Counter, e Evidence) Finding {
-	counts := c.Exposed(c.Count(e.Shown))
+	held := c.Count(e.Shown)
+	counts := c.Exposed(held, func(id identity.ID) bool { _, unsure := e.Unsure[id]; return unsure })
 	shown := placement.Judge(c.Geometry, c.Copies, counts)
 	possible := shown
 	if shown.Endangered > 0 {
-		possible.Endangered = placement.Judge(c.Geometry, c.Copies, c.Exposed(e.withUnsure(counts))).Endangered
+		possible.Endangered = placement.Judge(c.Geometry, c.Copies, c.Exposed(e.withUnsure(held), nil)).Endangered
 	}
 	if e.Unsettled || len(e.Unsure) > 0 { // repair may have given any lot to any relay, on an earlier roster
 		possible.Lost = 0

@@ -58,3 +58,28 @@ func TestOnlyEvidenceMakesADeliveryLost(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentOpenPortDoesNotCount(t *testing.T) {
+	g, err := geometry.Plan(1<<10, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lots []int
+	for lot := range g.Lots() {
+		lots = append(lots, lot)
+	}
+	relays, evidence := make([]roster.Relay, 4), custody.Evidence{}
+	for i := range relays {
+		relays[i] = roster.Relay{ID: identity.ID{byte(i)}, Volunteer: fmt.Sprint(i), Addr: "relay:1"}
+	}
+	relays[2].SetReach(roster.Reach{Middles: [roster.MiddleCount]string{"192.0.2.1:1"}})
+	for _, relay := range relays[:3] {
+		evidence.Shown = append(evidence.Shown, placement.Holding{Relay: relay, Lots: delivery.Lots(lots...), Placed: delivery.Lots(lots...)})
+	}
+	counter := placement.NewCounter(placement.Terms{Geometry: g, Copies: 3}, roster.New(relays))
+	heard := custody.Judge(counter, evidence).Verdict
+	evidence.Unsure = map[identity.ID]delivery.LotSet{relays[3].ID: {}}
+	if silent := custody.Judge(counter, evidence).Verdict; heard != placement.Safe || silent != placement.Short {
+		t.Errorf("it is %s with the third open port heard, and %s with that one silent", heard, silent)
+	}
+}

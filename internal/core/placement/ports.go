@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 )
 
@@ -22,10 +23,18 @@ func countVolunteers(r *roster.Roster, most int, fits func(*roster.Relay) bool) 
 	return len(found)
 }
 
+// answering returns fits for only the relays that are not silent, which may be nil. The roster lists a dead relay for a minute more.
+func answering(fits func(*roster.Relay) bool, silent func(identity.ID) bool) func(*roster.Relay) bool {
+	return func(r *roster.Relay) bool { return fits(r) && (silent == nil || !silent(r.ID)) }
+}
+
 // CheckPorts reports whether r has so many volunteers with an open port that the loss of
 // all but one of a lot's holders can't cut the last one off. If not, the error is of class [fault.Later].
-func CheckPorts(copies int, r *roster.Roster) error {
-	open := countVolunteers(r, copies, (*roster.Relay).Reachable)
+func CheckPorts(copies int, r *roster.Roster) error { return CheckAnsweringPorts(copies, r, nil) }
+
+// CheckAnsweringPorts is [CheckPorts] without the relays that are silent.
+func CheckAnsweringPorts(copies int, r *roster.Roster, silent func(identity.ID) bool) error {
+	open := countVolunteers(r, copies, answering((*roster.Relay).Reachable, silent))
 	if open == copies {
 		return nil
 	}
@@ -36,12 +45,12 @@ func CheckPorts(copies int, r *roster.Roster) error {
 
 // Exposed returns counts as recipients stand to them: no lot has more copies than there are
 // volunteers with an open port. Repair goes by the plain counts, since no further copy helps.
-func (c *Counter) Exposed(counts []Count) []Count {
-	open := countVolunteers(c.whole, c.Copies, (*roster.Relay).Reachable)
+func (c *Counter) Exposed(counts []Count, silent func(identity.ID) bool) []Count {
+	open := countVolunteers(c.whole, c.Copies, answering((*roster.Relay).Reachable, silent))
 	if open == c.Copies {
 		return counts
 	}
-	counts, lone := slices.Clone(counts), LonePort(c.whole)
+	counts, lone := slices.Clone(counts), LonePort(c.whole, silent)
 	for i := range counts {
 		n := &counts[i]
 		if n.Copies, n.Anywhere = min(n.Copies, open), min(n.Anywhere, open); lone {
@@ -52,8 +61,8 @@ func (c *Counter) Exposed(counts []Count) []Count {
 }
 
 // LonePort reports whether the loss of one volunteer would leave r no relay that recipients can call.
-func LonePort(r *roster.Roster) bool {
-	return countVolunteers(r, 2, func(relay *roster.Relay) bool { return !relay.OutboundOnly() }) < 2
+func LonePort(r *roster.Roster, silent func(identity.ID) bool) bool {
+	return countVolunteers(r, 2, answering(func(relay *roster.Relay) bool { return !relay.OutboundOnly() }, silent)) < 2
 }
 
 // hasPortsForAll reports whether every lot can be given a reachable holder, with no volunteer over its share.

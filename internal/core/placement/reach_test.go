@@ -81,7 +81,7 @@ func TestCopiesCountNoFurtherThanOpenPorts(t *testing.T) {
 			}
 		}
 		counter := placement.NewCounter(placement.Terms{Geometry: g, Copies: 3}, r)
-		got, err := placement.Judge(g, 3, counter.Exposed(counter.Count(holdings))).Verdict(), placement.Feasible(g, 3, r)
+		got, err := placement.Judge(g, 3, counter.Exposed(counter.Count(holdings), nil)).Verdict(), placement.Feasible(g, 3, r)
 		if got != c.want || (err == nil) != (c.want == placement.Safe) {
 			t.Errorf("with %d open ports of %d it is %s, and admission says %v", c.open, c.relays, got, err)
 		}

@@ -43,7 +43,7 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 	if d.self >= Reporters {
 		return b
 	}
-	if whole.Lost = d.lost(); d.cfg.Copies > 1 && placement.LonePort(d.roster) && d.uploaded {
+	if whole.Lost = d.lost(); d.cfg.Copies > 1 && placement.LonePort(d.roster, nil) && d.uploaded {
 		whole.Endangered = d.cfg.Geometry.Lots()
 	}
 	switch verdict := d.verdict(whole); {

@@ -25,5 +25,6 @@ func TestALyingKeeperPassesCallsOnAsAMiddleRelay(t *testing.T) {
 	s := newScene(t, cluster.Options{Relays: copies + 1, OutboundOnly: 1})
 	ct.Check(t, s.Operator().Run(t.Context(), "relay", "set", "--dir", s.Relays()[0].Dir, "--capacity", "1kB").Err()) // so the outbound-only one is needed
 	s.corrupt("idle", s.Relays()[:copies]...)
-	s.send("through liars")
+	sent := s.send("through liars")
+	ct.Check(t, sent.held(s.Relays()[copies:], 1))
 }

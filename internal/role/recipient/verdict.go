@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 	"baton/internal/remote/holder"
 )
@@ -28,12 +29,18 @@ func Verdict(ctx context.Context, opts Options, window *holder.Window) (CustodyR
 		return c.report(), nil
 	}
 	if c.sample(ctx) {
-		if report := c.report(); report.Health.Endangered == 0 {
+		if report := c.report(); report.Health.Endangered == 0 && !c.portsInDoubt(report) {
 			return report, context.Cause(ctx)
 		}
 	}
 	c.take(ctx)
 	return c.report(), context.Cause(ctx)
+}
+
+// portsInDoubt reports whether a short delivery may only lack word from open ports that hold none of it.
+func (c *census) portsInDoubt(report CustodyReport) bool {
+	unheard := func(id identity.ID) bool { return !c.heard[id] && c.vouched[id].Len() == 0 }
+	return report.Verdict != placement.Safe && placement.CheckAnsweringPorts(report.Wanted, c.relays, unheard) != nil
 }
 
 // sample reports whether the holders that it asks bear the keepers out. The rest then count on the keepers' word.

@@ -183,7 +183,7 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	}
 	_ = group.Wait() // nothing fails
 	counter := placement.NewCounter(r.doubtTerms(a), relays)
-	counts := counter.Exposed(counter.Count(holdings))
+	counts := counter.Exposed(counter.Count(holdings), nil)
 	for lot := range mine.All() {
 		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++
