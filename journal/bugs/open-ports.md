@@ -1,7 +1,7 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
-- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends
-- Tests: TestCopiesCountNoFurtherThanOpenPorts
+- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts
+- Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount
 - State: mended
 - Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays
 
@@ -14,3 +14,6 @@ Both came from asking the wrong thing: whether a lot has one reachable holder. A
 in the network. Admission and the handoff now ask for that, and verdicts and drains count no more copies than there are open ports. A reachable holder is still wanted for speed, but only where the shares allow one for every lot.
 
 Capping the count that repair uses would have had keepers order copies without end, so it keeps the plain one. A larger share for the few reachable volunteers would have helped colluders.
+
+The first fix counted the roster's open ports, and a model that tested it showed that one which had just died still counted. A send now leaves out those that it has found down, and a verdict those that it has not heard.
+A send never calls an open port that has no room, and a drain calls none, so they still take the roster's word for up to a minute.

@@ -375,11 +375,15 @@ func (m *Machine) reconsider(r *relay) {
 	}
 }
 
+func (m *Machine) isDown(id identity.ID) bool {
+	return m.byID[id] != nil && !m.byID[id].downAt.IsZero()
+}
+
 // reviewReach stops the putting of pieces while the relays within reach could never take them all.
 func (m *Machine) reviewReach() {
 	was := m.cutOff != nil
 	if m.cutOff = nil; m.shortage != nil {
-		m.cutOff = m.placer.CheckReached(func(id identity.ID) bool { return m.byID[id] != nil && !m.byID[id].downAt.IsZero() })
+		m.cutOff = m.placer.CheckReached(m.isDown)
 	}
 	if was != (m.cutOff != nil) {
 		for _, l := range m.active {
@@ -391,7 +395,7 @@ func (m *Machine) reviewReach() {
 // reviewRelays ends rests, and renews the roster.
 func (m *Machine) reviewRelays() {
 	if m.shortage, m.starved = m.starved, nil; m.shortage == nil && m.roster != nil {
-		m.shortage = placement.CheckPorts(m.config.Copies, m.roster)
+		m.shortage = placement.CheckAnsweringPorts(m.config.Copies, m.roster, m.isDown)
 	}
 	m.reviewReach()
 	clear(m.unplaced)

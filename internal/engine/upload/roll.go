@@ -255,7 +255,7 @@ func (m *Machine) handOff() {
 			}
 		}
 	}
-	if placement.CheckPorts(m.config.Copies, m.roster) != nil {
+	if placement.CheckAnsweringPorts(m.config.Copies, m.roster, m.isDown) != nil {
 		return
 	}
 	if m.certified && m.published != nil && m.credited(m.published) {
