@@ -129,23 +129,28 @@ func (e Event) recipient() string {
 	return printable.Text(cmp.Or(e.Recipient.Name, e.Recipient.ID.String()))
 }
 
-// topic is the same for those events of a delivery that undo each other.
-func (e Event) topic() string {
+// topic returns what e speaks of, and the topics of the delivery's earlier events that it makes untrue.
+func (e Event) topic() (topic string, undoes []string) {
+	const arrival, hindrance = "arrival", "hindrance"
 	switch e.Kind {
-	case EventArrived, EventUntrusted, EventReceived, EventFailed, EventEnded, EventBlocked, EventUnblocked:
-		return "watch"
+	case EventArrived:
+		return arrival, []string{hindrance}
+	case EventReceived:
+		return "", []string{hindrance}
+	case EventUntrusted, EventFailed, EventEnded, EventBlocked, EventUnblocked:
+		return hindrance, []string{arrival, hindrance}
 	case EventSafe, EventShort, EventEndangered, EventLost, EventUnknown:
-		return "custody"
+		topic = "custody"
 	case EventDelivered, EventCancelled, EventExpired:
-		return "end"
+		topic = "end"
 	case EventSigned, EventRecipientFailed, EventRevoked:
-		if e.Recipient.Team != nil {
-			return e.Recipient.Team[0].ID.String()
+		if topic = e.Recipient.ID.String(); e.Recipient.Team != nil {
+			topic = e.Recipient.Team[0].ID.String()
 		}
-		return e.Recipient.ID.String()
 	default:
-		return ""
+		return "", nil
 	}
+	return topic, []string{topic}
 }
 
 // Hooks say who is told of events. An event is on disk until each hook has had it, so a hook
@@ -225,7 +230,8 @@ func post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	if err != nil {
 		return err
 	}
-	m, delivery, from := notify.Message{ID: e.ID, Body: body, About: aboutHook, Topic: e.topic()}, "", ""
+	m, delivery, from := notify.Message{ID: e.ID, Body: body, About: aboutHook}, "", ""
+	m.Topic, m.Undoes = e.topic()
 	if e.Delivery != (DeliveryID{}) {
 		delivery, from = e.Delivery.String(), e.sender()
 	}

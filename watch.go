@@ -116,6 +116,7 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	err = watch.Run(ctx, watch.Config{
 		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, "past.1"), Every: w.Every, Patience: w.patience(), Once: w.Once,
 		Trusted: w.trusted, Fetch: w.fetch, Discard: w.client.DiscardPartial,
+		Name:    func(id DeliveryID) string { return keptListing(user, id).Name },
 		Tell:    func(e watch.Event) error { return w.tell(outbox, e) },
 		History: func(id DeliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) },
 	})
@@ -230,7 +231,7 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id Deliver
 	}
 	list, err := previewHashList(ctx, user, id, ReceiveOptions{})
 	if fault.NotFound.Has(err) { // revoked as it signed: the files are here all the same
-		return watch.Fetched{Path: got.Path, Title: keptTitle(user, id)}, nil
+		return watch.Fetched{Path: got.Path, Title: keptListing(user, id).Title}, nil
 	} else if err != nil {
 		return watch.Fetched{}, err
 	}
@@ -253,12 +254,12 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id Deliver
 	return fetched, nil
 }
 
-// keptTitle returns the title in the file list that the home has, if it has one.
-func keptTitle(user *account.Account, id DeliveryID) string {
+// keptListing returns the file list that the home has of a delivery, or an empty one.
+func keptListing(user *account.Account, id DeliveryID) *Listing {
 	if kept, err := memo.Open(user.Home, id); err == nil {
 		if list, err := listing.Decode(kept.Listing()); err == nil {
-			return list.Title
+			return list
 		}
 	}
-	return ""
+	return &Listing{}
 }

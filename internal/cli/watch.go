@@ -59,7 +59,7 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 	printer := output.Unattended(cmd)
 	events := output.NewBacklog(printer.Out)
 	defer events.Flush(cmd.Context())
-	printer.Out, options.Output = events, printer.Err
+	printer.Out = events
 	// To the package 0 means the default, and to these flags it does not.
 	options.Every = max(options.Every, 1)
 	if options.Timeout = program.Patience(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {

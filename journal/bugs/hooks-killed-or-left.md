@@ -1,6 +1,6 @@
 # Hooks were killed at work, or outlived their watch
 - Rows: C9, D5
-- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook
+- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch
 - Tests: its scripts
 - State: mended
 - Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`
@@ -10,4 +10,6 @@ Models that tested hooks found these.
 - `--timeout` killed a hook that worked for longer, at every run. The clock now stops while a program or a function runs. A webhook that is slow still counts as away.
 - A stop killed only the hook's shell, so its copy ran on beside the next run's. A hook is now a process group, which gets SIGTERM and after 5 s SIGKILL.
   It inherits a lock on its event's file, so after a kill of baton the next run waits for it.
-- A hook wrote straight to baton's standard error, and died when that was closed. It now writes to a pipe that baton always reads.
+- A hook wrote straight to baton's standard error, and died when that was closed. It now gets no output if the reader has gone.
+  A first fix gave it a pipe that baton read. A model that tested it found that work which a hook had left running then died with baton.
+  A reader that leaves in the middle of a call can still end that call, whose event is then repeated.

@@ -1,6 +1,6 @@
 # A hook's last event was false
 - Rows: B12
-- Scripts: reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once, repeat-has-the-last-word
+- Scripts: reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once, repeat-has-the-last-word, taken-received-is-repeated-for-ever, ended-names-a-stray-file
 - Tests: TestWhatIsSoAgainIsToldAgain
 - State: mended
 - Cost: after a repeat, a hook gets the events that undid it once more
@@ -16,3 +16,6 @@ if something that undoes it has been told since. First ids are as they were, so 
 
 An event on which a command had failed was repeated after later ones that undid it, and so had the last word; the model that mended the above saw that.
 Those later ones are now kept, and follow it again once it is taken. To repeat all later events would have copied terabytes again for nothing.
+
+A model that tested these fixes found two faults in them. `received` followed a repeat of `arrived`, which it does not undo, and a hook that had moved the package failed on it for ever.
+Each event now names what it undoes, and a failure on an event that was taken before ends its repeat. And `ended` took any file in the delivery's folder for the package; it now goes by the package's name.

@@ -66,9 +66,14 @@ func lacksMeans(err error) bool {
 	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOMEM || errno == syscall.EAGAIN
 }
 
-// passOutput gives cmd a pipe that is read to its end, whatever becomes of c's output.
+// passOutput gives cmd an output that it does not die of. A file is passed as it is, so that what cmd leaves
+// running outlives this process, unless its reader has gone. Any other gets a pipe that is read to its end.
 func (c command) passOutput(cmd *exec.Cmd) (flush func(), _ error) {
-	if c.output == nil {
+	file, isFile := c.output.(*os.File)
+	if isFile && !readerIsGone(file) {
+		cmd.Stdout, cmd.Stderr = file, file
+	}
+	if isFile || c.output == nil {
 		return func() {}, nil
 	}
 	from, to, err := os.Pipe()

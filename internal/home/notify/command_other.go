@@ -4,6 +4,7 @@ package notify
 
 import (
 	"context"
+	"os"
 	"os/exec"
 )
 
@@ -15,3 +16,6 @@ func runWhole(ctx context.Context, cmd *exec.Cmd, _ string) error {
 	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
 	return cmd.Wait()
 }
+
+// readerIsGone is false, since no signal ends a program that writes to a closed pipe here.
+func readerIsGone(*os.File) bool { return false }

@@ -58,3 +58,10 @@ func runWhole(ctx context.Context, cmd *exec.Cmd, file string) error {
 	}
 	return context.Cause(ctx) // a script that cleans up may exit with 0
 }
+
+// readerIsGone reports whether a write to a pipe or a socket would raise SIGPIPE.
+func readerIsGone(file *os.File) bool {
+	state := []unix.PollFd{{Fd: int32(file.Fd()), Events: unix.POLLOUT}}
+	_, err := unix.Poll(state, 0)
+	return err == nil && state[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
+}

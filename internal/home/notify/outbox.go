@@ -48,9 +48,10 @@ type Message struct {
 	Env  [][]byte // NAME=value, for a command
 	// About is the kind of hook whose [Setback] this tells of, if it does. That hook does not get it.
 	About string `json:",omitempty"`
-	// Topic is the same in the messages of one subject that undo each other, and may be empty. If one is
-	// repeated after the hook has taken later ones, those follow it again, so that the last word is true.
-	Topic string `json:",omitempty"`
+	// Undoes has the topics of the subject's earlier messages that this one makes untrue. If such a
+	// one is repeated after the hook has taken this, this follows it again, so that the last word is true.
+	Topic  string   `json:",omitempty"`
+	Undoes []string `json:",omitempty"`
 
 	file string // that holds it for the hook, unless the disk has refused
 }
@@ -225,6 +226,10 @@ func (o *Outbox) begin(q *queue) *telling {
 // conclude takes a message off those that are due. It reports a failure first, so that
 // [Outbox.Drain] also waits for what is posted about it.
 func (o *Outbox) conclude(q *queue, t *telling, failure error) {
+	if failure != nil && t.letter.Taken { // the hook may well be unable to do its work twice
+		o.tracker.Warn(fmt.Sprintf("the %s had taken the event %s, and has failed on its repeat", q.Kind(), t.ID))
+		failure = nil
+	}
 	if failure != nil {
 		o.report(Setback{q.Kind(), t.Message, true, failure})
 	}

@@ -123,8 +123,8 @@ func (q *queue) finish(l *letter) error {
 }
 
 func (q *queue) undoes(l *letter) bool {
-	return l.Topic != "" && slices.ContainsFunc(q.letters, func(other *letter) bool {
-		return other.number < l.number && other.Topic == l.Topic && subjectOf(other.ID) == subjectOf(l.ID)
+	return slices.ContainsFunc(q.letters, func(other *letter) bool {
+		return other.number < l.number && slices.Contains(l.Undoes, other.Topic) && subjectOf(other.ID) == subjectOf(l.ID)
 	})
 }
 

@@ -88,9 +88,9 @@ func (f *Folder) placeOf(s account.Status) (string, error) {
 	return filepath.Join(f.dir, s.Sent().Format(time.DateOnly)+suffix), fault.Local.Wrap(err)
 }
 
-// find returns a delivery's package, or "" if it does not have its final name here. It first calls
+// find returns a delivery's package, which is called name, or "" if it does not have its final name here. It first calls
 // tidy with the delivery's place, unless that is nil, and then removes the place if it is empty.
-func (f *Folder) find(ctx context.Context, s account.Status, tidy func(place string) error) (string, error) {
+func (f *Folder) find(ctx context.Context, s account.Status, name string, tidy func(place string) error) (string, error) {
 	return f.use(ctx, func() (string, error) {
 		place, err := f.placeOf(s)
 		if err != nil {
@@ -105,7 +105,7 @@ func (f *Folder) find(ctx context.Context, s account.Status, tidy func(place str
 			return "", kept
 		}
 		for _, entry := range entries {
-			if partial, _ := filepath.Match(".baton-*.partial", entry.Name()); !partial {
+			if entry.Name() == name {
 				return filepath.Join(place, entry.Name()), kept
 			}
 		}

@@ -88,7 +88,7 @@ func (w *watch) mayBeHere(ctx context.Context, s account.Status) bool {
 	if _, news := w.news(s, Event{}, Ended); s.MyStanding != record.Complete || !news {
 		return false
 	}
-	path, err := w.Folder.find(ctx, s, nil)
+	path, err := w.Folder.find(ctx, s, w.Name(s.Delivery), nil)
 	return path != "" || err != nil // the fetch says what is wrong
 }
 
@@ -124,7 +124,7 @@ func (w *watch) end(ctx context.Context, e *entry) error {
 
 // remains returns the package of a delivery that has ended, if it had got its final name by then.
 func (w *watch) remains(ctx context.Context, s account.Status) string {
-	path, err := w.Folder.find(ctx, s, func(place string) (err error) {
+	path, err := w.Folder.find(ctx, s, w.Name(s.Delivery), func(place string) (err error) {
 		if over(s) {
 			err = w.Discard(s.Delivery, place)
 		}

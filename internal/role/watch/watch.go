@@ -60,6 +60,8 @@ type Config struct {
 	// Fetch receives a delivery into dir, or gives up when it stalls. It is called
 	// for one delivery at a time.
 	Fetch func(ctx context.Context, id delivery.ID, dir string) (Fetched, error)
+	// Name returns that of a delivery's package, or "" if Fetch has never got that far.
+	Name func(delivery.ID) string
 	// Discard deletes the partial data that Fetch has left in dir.
 	Discard func(id delivery.ID, dir string) error
 	// Tell gets an event that is not in its delivery's History. It is from then on, also in later runs.
