@@ -10,9 +10,11 @@ The scripts that a page names are in `scripts/bugs`.
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
 | K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
+| C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a store of over 256 MiB is not walked at the start, so a cycle there still hangs a call | one more pass over a cached file of up to 256 MiB at the start |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
 | new | [An invite could not be used after many changes of the network](invites-and-epochs.md) | partly: an unused invite can't join once every record node that it names has gone | none |
+| none (a test that fails now and then) | [On busy cores a killed receive can fetch over 64 MiB twice](kill-repeats-over-64-mib.md) | open: it was not repeated, and no change was tried | none |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
@@ -78,6 +80,8 @@ The scripts that a page names are in `scripts/bugs`.
 | C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
 | C2 | [On a slow link a sound holder was now and then called silent](crowded-holder-called-silent.md) | mended | a holder that is silent while the link is busy takes twice the wait |
 | C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | mended | none |
+| C4 | [With few connections or open files a transfer stalled](few-connections.md) | mended | a receive keeps at most 512 connections; a roll call that takes over 4 s to hand in hangs up on its holders |
+| C5 | [After the relays restarted, a small send crawled](spent-flow-blocks-dials.md) | mended | none |
 | C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
 | C9 | [A frozen disk counted as progress](frozen-disk-counted-as-progress.md) | mended | none |
 | C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | mended | a hook can't read from the terminal, and one that hangs is not ended by `--timeout` |
@@ -89,6 +93,7 @@ The scripts that a page names are in `scripts/bugs`.
 | D4 | [A leased file, a large file on 32 bits, or a snapshot failed a transfer](ordinary-files-failed.md) | mended | on Btrfs no space is reserved ahead, so a disk that others fill shows only at a write |
 | D6 | [Exit codes, classes of errors and JSON fields were not as documented](answers-not-as-documented.md) | mended | a script that took exit code 1 of `status --wait` for an end must take 3 |
 | D7 | [A protected guest could not join, and a pasted link was refused](guest-and-pasted-link.md) | mended | none |
+| D9 | [Errors and doctor named no cause, or a false one](errors-name-no-cause.md) | mended | none |
 | none (a lead, and a tester's find) | [Record nodes that could not write took a download for silent](deaf-nodes-counted-silence.md) | mended | Every term runs late by the time that the nodes could not write, were changing epoch, or had no quorum. |
 | none | [A group kept another name than the one given](group-keeps-another-name.md) | mended | none |
 | none | [A slow webhook, and a second function, never took their events](hooks-that-hear-nothing.md) | mended | a `Wait` whose function is renamed, or that spans the upgrade, tells its events again, under the same ids |
@@ -99,6 +104,7 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a lead) | [A node that learned a release before the certificate dropped the keys for good](release-before-certificate.md) | mended | none |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
 | none | [A resumed send wrote a hash list of files that it had not sent](resumed-hash-list-of-other-files.md) | mended | none |
+| none | [A record node could crash as it started](search-before-first-term.md) | mended | none |
 | none | [A secret key that was given as a file was echoed](secret-key-echoed.md) | mended | none |
 | leads | [A twin deleted partial lots, and a healed lot failed its audit](twin-and-audit.md) | mended | a relay removes left-over files only once it is listed |
 | none (made by the mend of A15) | [Adding a link's owner to a team exited 1, though it took effect](links-owner-added-to-a-team.md) | mended | none |
