@@ -1,6 +1,6 @@
 # Adding a group brought back a revoked person
 - Rows: P4
-- Scripts: none
+- Scripts: grown-group-stays-revoked
 - Tests: TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone
 - State: mended
 - Cost: one more read of the record when a group or a list is added
@@ -10,3 +10,5 @@ at the record, so its members could not be told from people who were named one b
 
 `Add` now keeps each group and list apart until it has read the record, and treats it as it does a team: one who was revoked
 alone stays out, with a warning, and a group that was revoked together comes back together.
+
+A model that tested the fix found that such a group stayed out once it had gained a member. Newcomers now keep out only one who was revoked alone.

@@ -56,17 +56,28 @@ func (a *Account) crowds(who Who) (crowds [][]identity.ID, _ error) {
 	return crowds, nil
 }
 
-// welcome returns those of crowd who are not revoked in known or, if all are, those who were revoked last.
+// welcome returns those of crowd who are not revoked in known. If all whom it names are revoked, it also returns
+// those who were revoked last, unless that is one alone beside newcomers.
 func welcome(known *record.Record, crowd []identity.ID) []identity.ID {
-	revokedAt := func(person identity.ID) int {
-		if line, _ := known.Recipient(person); line.Revoked {
-			return line.RevokedAt
-		}
-		return math.MaxInt
-	}
+	var newcomers, latest []identity.ID
 	last := 0
 	for _, person := range crowd {
-		last = max(last, revokedAt(person))
+		line, named := known.Recipient(person)
+		at := math.MaxInt
+		if line.Revoked {
+			at = line.RevokedAt
+		}
+		switch {
+		case !named:
+			newcomers = append(newcomers, person)
+		case at > last:
+			last, latest = at, []identity.ID{person}
+		case at == last && !slices.Contains(latest, person):
+			latest = append(latest, person)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(crowd), func(person identity.ID) bool { return revokedAt(person) < last })
+	if last != math.MaxInt && len(latest) == 1 && len(newcomers) > 0 {
+		return newcomers
+	}
+	return append(latest, newcomers...)
 }
