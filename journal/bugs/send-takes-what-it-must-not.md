@@ -1,6 +1,6 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files
+- Scripts: follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
@@ -14,5 +14,5 @@ Now the walk asks one question of all three (`files/source/skip.go`), and knows 
 Patterns are matched step by step, so a name with brackets can lead to a wildcard. One that is made from a path no longer lets `*` stand for the package's name.
 Full paths also apply behind followed links. Accents are composed before the match, and a path gets the case that its names have on the disk.
 
-The first fix caused two bugs, which a model that tested it found. `./day*/x` no longer reached a source called `day1`: a path's beginning may now have wildcards.
+The first fix caused two bugs, which a model that tested it found. `./day*/x` no longer reached a source called `day1`: a path's beginning may now have wildcards. Another tester showed that it must also be tried against the path as typed, since a wildcard can stand for a link.
 And `/media` meant both the package's folder and the computer's, so linked footage was dropped in silence. It now means the package's if that exists, and what is dropped behind a link is named.

@@ -103,11 +103,14 @@ func belowMatch(top, text string) string {
 	if strings.IndexAny(text, "*?[") <= 0 || !strings.Contains(filepath.ToSlash(text), "/") {
 		return ""
 	}
-	steps := strings.Split(resolveStart(text), "/")
+	full, _ := filepath.Abs(text)
+	typed, _ := filepath.Abs(top)
 	target, _ := disk.RealPath(top) // the scan reports an error
-	for _, path := range []string{resolveStart(top), filepath.ToSlash(target)} {
-		if depth := strings.Count(path, "/") + 1; depth < len(steps) {
-			if start, err := parse(strings.Join(steps[:depth], "/")); err == nil && start.Matches(norm.NFC.String(path)) {
+	for _, pattern := range []string{filepath.ToSlash(full), resolveStart(text)} {
+		steps := strings.Split(pattern, "/")
+		for _, path := range []string{filepath.ToSlash(typed), resolveStart(top), filepath.ToSlash(target)} {
+			depth := min(strings.Count(path, "/")+1, len(steps))
+			if start, err := parse(strings.Join(steps[:depth], "/")); err == nil && depth < len(steps) && start.Matches(norm.NFC.String(path)) {
 				return strings.Join(steps[depth:], "/")
 			}
 		}
