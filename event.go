@@ -251,7 +251,7 @@ type WaitOptions struct {
 	Node string // as for [Client.StatusAt]
 }
 
-// Wait returns a delivery's record once every recipient has signed, and fails if a hook does, or with
+// Wait returns a delivery's record once every unrevoked recipient has signed, and fails if a hook does, or with
 // [ErrNotFound] if it ends in another way. It returns only when the hooks have been told all. Called again with the same
 // hooks, it tells only of what they have not taken; a Func is known by its name in the program. A recipient's step counts as progress.
 func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Status, error) {

@@ -39,7 +39,7 @@ type SendOptions struct {
 	Symlinks    Symlinks
 
 	Copies  int            // how many volunteers hold each part; 0 is [DefaultCopies]
-	Holders Holders        // the only relays that may ever hold it; zero is any
+	Holders Holders        // the only relays that may hold it, until it is widened; zero is any
 	Expires time.Duration  // from the handoff until the data is deleted; 0 is never
 	Keep    *time.Duration // from the last receipt until the data is deleted; nil is [DefaultKeep]
 

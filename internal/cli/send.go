@@ -93,7 +93,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 		},
 	}
 	who.addFlags(cmd)
-	where.addFlags(cmd, "keep every copy, for life, on")
+	where.addFlags(cmd, "keep every copy, until it is widened, on")
 	addLimitFlag(cmd, &options.Limit)
 	addHashListFlag(cmd, &options.HashList)
 	addTermsFlags(cmd, "after the handoff", &options.Expires, &keep)

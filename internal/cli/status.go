@@ -50,7 +50,7 @@ func statusCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&options.Node, "node", "", "show the record as the record node at `ADDR` returns it")
-	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every recipient has signed; fail if the delivery ends first")
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every recipient who is not revoked has signed; fail if the delivery ends first")
 	addHookFlags(cmd, &options.Hooks)
 	return cmd
 }

@@ -6,6 +6,7 @@ The scripts that a page names are in `scripts/bugs`.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
+| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | partly: if one key receives in two homes, the receipt from one can end the other's overtime | A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip. |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download; two lying keepers can hide a loss from the operator, though not from users | a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown` |
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
 | K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
@@ -31,7 +32,6 @@ The scripts that a page names are in `scripts/bugs`.
 | A9 | [Scattered damage that parity could bear was never healed](damaged-lots-named-nowhere.md) | mended | a damaged lot is read once more; a relay that can't heal from what the keepers know asks every relay, at most once a round for each delivery |
 | A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays |
 | A11 | [A relay with a monthly limit served nothing once its disk took no writes](limit-stops-serving.md) | mended | a restart forgets the traffic since the disk failed, so restarts on a failed disk can pass the limit; a stalled disk holds traffic up once, for 3 s |
-| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip. |
 | A12 (the recipient's side) | [A receive that checked or copied what was there signed no progress](progress-in-every-phase.md) | mended | one more statement for a receive of over half a second, and one for each ten minutes of work on its own disk |
 | A13 | [After a withdrawal the data was deleted too early](wait-for-withdrawn-recipients.md) | mended | A delivery with a revoked, withdrawn recipient who never signed is kept three days, also with a shorter `--keep`. |
 | A14 | [A revocation exited 0, and the data was deleted on the revoked receipt](revocation-was-no-promise.md) | mended | A `revoke` that is killed between its two round trips delays a `delivered` release by 72 hours. |
@@ -45,7 +45,7 @@ The scripts that a page names are in `scripts/bugs`.
 | A20 | [A revoked recipient got the key, though `revoke` said that it had none](key-given-beside-a-revocation.md) | mended | Collecting the key takes one more round trip between record nodes. |
 | A20 | [A restarted relay served a revoked recipient](relay-forgot-whom-it-bars.md) | mended | A relay keeps one more small file, `readers.cbor`. |
 | A21 | [A withdrawn key joined again](withdrawn-key-joined-again.md) | mended | A withdrawn user or relay needs a new key. |
-| A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it needs this version, and so do the relays that serve it. |
+| A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended; the second script shows the cost, and is expected to fail | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it needs this version, and so do the relays that serve it. |
 | A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | `withdraw` and `invites` make a quorum call for each invite or seat, 256 at most; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
 | A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them |
 | A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder, and is lost too, takes a second `restore` |

@@ -1,8 +1,8 @@
 # The data was deleted under a download that advanced
 - Rows: A12
-- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first
+- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime
 - Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne
-- State: mended
+- State: partly: if one key receives in two homes, the receipt from one can end the other's overtime
 - Cost: A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip.
 
 **Found by** the models that tested the record and the known limits.

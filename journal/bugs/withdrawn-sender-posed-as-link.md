@@ -1,8 +1,8 @@
 # A withdrawn sender fetched as a link that it had made
 - Rows: A21
-- Scripts: withdrawn-sender-poses-as-link
+- Scripts: withdrawn-sender-poses-as-link, upgrade-cuts-off-link-of-withdrawn-sender
 - Tests: TestAWithdrawnSendersKeyOpensNothing, TestADownloadByALinkOutlastsItsSendersWithdrawal
-- State: mended
+- State: mended; the second script shows the cost, and is expected to fail
 - Cost: A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it needs this version, and so do the relays that serve it.
 
 **Found by** a model that tried the known limits on the real programs.

@@ -59,11 +59,12 @@ func (n *node) deaf() bool {
 	return !t.isReady() || !t.open() || n.trouble() != nil || n.cutOff(t)
 }
 
-// cutOff reports whether the node and those that last answered it are no quorum.
+// cutOff reports whether the node and those that last answered it are no majority. If the
+// nodes fall into parts of which none is a quorum, every quorum has such a node, whose vote then waits.
 func (n *node) cutOff(t *term) bool {
 	n.silent.mu.Lock()
 	defer n.silent.mu.Unlock()
-	return len(slices.DeleteFunc(slices.Clone(t.net.Records), func(p network.Peer) bool { return n.silent.peers[p.ID] })) < t.net.Quorum()
+	return len(slices.DeleteFunc(slices.Clone(t.net.Records), func(p network.Peer) bool { return n.silent.peers[p.ID] })) <= len(t.net.Records)/2
 }
 
 // silence has the peers from which the last merge failed.

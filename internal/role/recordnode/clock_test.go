@@ -19,7 +19,8 @@ func TestTheClockStandsWhileNoProgressCouldGetOnRecord(t *testing.T) {
 			}
 		},
 		"it has closed": func(n *node, deaf bool) { n.term.Load().mute.Store(deaf) },
-		"it reaches no quorum": func(n *node, deaf bool) {
+		"it reaches no majority": func(n *node, deaf bool) {
+			n.silent.note(s.Nodes[3].ID(), true)
 			n.silent.note(s.Nodes[1].ID(), true)
 			n.silent.note(s.Nodes[2].ID(), deaf)
 		},
