@@ -56,10 +56,14 @@ func (s *Scheduler) waited(p *peer) time.Duration {
 	return max(s.cleared.Sub(p.asked), waited/8)
 }
 
-// ping asks on the flow that should answer first.
+// ping asks on the flow that should answer first, and on those that may be [Scheduler.deaf] and hold up work.
 func (s *Scheduler) ping(p *peer) {
-	f := slices.MinFunc(p.flows, func(a, b *flow) int { return cmp.Or(a.pinged.Compare(b.pinged), a.owed-b.owed) })
-	s.pingOn(f)
+	first := slices.MinFunc(p.flows, func(a, b *flow) int { return cmp.Or(a.pinged.Compare(b.pinged), a.owed-b.owed) })
+	for _, f := range p.flows {
+		if f == first || s.isSpliced(p.to) && (f == p.home || f.owed > 0) {
+			s.pingOn(f)
+		}
+	}
 	s.await(p)
 }
 
@@ -146,7 +150,7 @@ func (s *Scheduler) watchPeer(p *peer, backlog, between time.Duration) {
 	}
 }
 
-// watchFlows need not be part of each review, since all that it looks for takes half a minute.
+// watchFlows need not be part of each review, since all that it looks for takes seconds.
 func (s *Scheduler) watchFlows(backlog time.Duration) {
 	s.flowsSeen = s.now
 	for _, p := range s.peerList {
@@ -154,6 +158,14 @@ func (s *Scheduler) watchFlows(backlog time.Duration) {
 			s.watchFlow(f, backlog)
 		}
 	}
+}
+
+// deaf reports whether f has brought nothing for too long since a ping, while its peer was heard on
+// others. Each flow to a spliced peer may pass another middle relay, and so fail alone.
+func (s *Scheduler) deaf(f *flow, backlog time.Duration) bool {
+	p := f.peer
+	patience := tuning.Patience + 2*p.trip() + max(backlog, timeFor(f.owed, f.rate(tuning.FastFlow)))
+	return !f.pinged.IsZero() && min(p.heard.Sub(f.pinged), p.heard.Sub(f.heard)) > patience && s.isSpliced(p.to)
 }
 
 // watchFlow closes a flow that is stalled, deaf or long idle. A peer whose flows all stall gets a rest.
@@ -165,7 +177,8 @@ func (s *Scheduler) watchFlow(f *flow, backlog time.Duration) {
 		if s.close(f); !slices.ContainsFunc(p.flows, moves) {
 			s.shun(p)
 		}
-	case !f.pinged.IsZero() && s.now.Sub(f.pinged) > stall && f.owed == 0,
+	case s.deaf(f, backlog),
+		!f.pinged.IsZero() && s.now.Sub(f.pinged) > stall && f.owed == 0,
 		f.open && len(f.spans) == 0 && s.now.Sub(f.used) > tuning.Stall && (f != p.home || !p.warm && len(p.flows) == 1):
 		s.close(f)
 	}

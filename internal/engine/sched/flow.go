@@ -26,6 +26,7 @@ type flow struct {
 	open     bool
 	dialled  time.Time
 	used     time.Time     // when it last had a use
+	heard    time.Time     // its last frame
 	pinged   time.Time     // zero once answered
 	quickest time.Duration // of a gauge: its pong that took least since the gauges were last believed
 	claim    int           // the last plan that kept it for a lot

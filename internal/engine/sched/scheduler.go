@@ -107,6 +107,7 @@ func (s *Scheduler) Step(now time.Time, event machine.Event, out *machine.Effect
 }
 
 func (s *Scheduler) got(f *flow, got frame.Frame) bool {
+	f.heard = s.now
 	s.hear(f.peer)
 	switch got := got.(type) {
 	case frame.Data:

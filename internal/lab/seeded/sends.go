@@ -134,6 +134,26 @@ var sendScenarios = []Scenario{
 	lastSeconds("send-tail", 61, 1.2),
 	slowedHolders(),
 	{
+		Name: "send-lost-middles", About: "three middle relays vanish near the end, and the holders behind them answer only on new connections",
+		work: func(seed uint64) workload.Workload {
+			link := workload.Link{Region: int(seed % 3), Mbit: 20}
+			w := plain(seed, 40, 3, single(20*link.PayloadRate(), link))
+			for i := range w.Relays {
+				w.Relays[i].OutboundOnly = i >= len(w.Relays)/2
+			}
+			return w
+		},
+		prepare: func(net *Network) {
+			net.SetTimeScale(1)
+			net.Transfers[0].at(0.7, func() {
+				for _, r := range net.Relays[len(net.Relays)-3:] {
+					r.Middles[0].Vanish()
+				}
+			})
+		},
+		seeds: 8, goals: sendEnds(32*time.Second, 1.1, 1.25),
+	},
+	{
 		Name: "send-crawling-entries", About: "nine holders crawl at about 100 kB/s, and the pieces that were on their way to them must go elsewhere",
 		work: func(seed uint64) workload.Workload {
 			return plain(seed, 60, 3, single(500e6, workload.Link{Region: int(seed % 3), Mbit: 200}))
