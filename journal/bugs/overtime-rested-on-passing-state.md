@@ -1,6 +1,6 @@
 # The data was deleted under a download that advanced
 - Rows: A12
-- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime
+- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, outage-drops-the-handover
 - Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne
 - State: partly: if one key receives in two homes, the receipt from one can end the other's overtime
 - Cost: A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip.
@@ -20,3 +20,5 @@ A node keeps one time for all downloads, so a teammate who stopped long ago can 
 
 **The first fix was not whole.** A tester ran a second receive to its end beside a slow one. It signed the end, or the receipt, for both. A home's receives now share a lock: the last one signs the end, and an earlier one signs step 20 before its receipt.
 Telling from the record whether another is running failed on paper, since a resumed receive looks the same and would delay every release. So the same key in two homes can still end the other's overtime. That key has a receipt on record by then.
+
+The statement that passes the hold to the home's other receives was first given 10 s, while the receipt after it was tried without end. A tester lost it to a short outage. It is now tried as long.

@@ -1,6 +1,6 @@
 # Two houses learned of each other through a team's name
 - Rows: B14
-- Scripts: revoked-team-watches-successors
+- Scripts: revoked-team-watches-successors, regrouped-team-shows-expired
 - Tests: TestATeamsNameShowsNoEarlierOrLaterHouse
 - State: mended
 - Cost: none
@@ -12,5 +12,7 @@
 **Cause.** A slice had everyone who had ever had the team's name.
 
 **Fix.** A team's term ends when all its members are revoked, and a slice has only those who shared a term with its reader. Readers still accept a slice with all of them, since old proofs have those.
+
+**Wrong guess.** A fellow first came with all its namings. If it was in the next house too, the reader saw that seat waiting without the teammate who had signed, and so `expired` of a delivered package. A tester found that; a slice now has only the namings of the reader's terms.
 
 **Not taken.** Showing only those whose own memberships overlapped would hide from a new member that a revoked one has the files.

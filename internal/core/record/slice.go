@@ -62,7 +62,8 @@ type parts struct {
 	about   map[identity.ID][]*item // by the key that is named
 	members map[string][]identity.ID
 	belongs map[identity.ID][]string
-	terms   map[seat][]int                // see [teamTerms]
+	terms   map[seat][]int // see [teamTerms]
+	termOf  map[*item]int
 	links   map[identity.ID][]identity.ID // by owner
 	owners  map[identity.ID][]identity.ID // by link
 }
@@ -70,8 +71,9 @@ type parts struct {
 func partsOf(items []*item) parts {
 	p := parts{
 		about: map[identity.ID][]*item{}, members: map[string][]identity.ID{}, belongs: map[identity.ID][]string{},
-		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{}, terms: teamTerms(items),
+		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{},
 	}
+	p.terms, p.termOf = teamTerms(items)
 	for _, it := range items {
 		var subject identity.ID
 		switch b := it.body.(type) {
@@ -110,11 +112,11 @@ func (s *Set) sliceOf(reader identity.ID, fellows fellowship) []*item {
 	p := s.frame()
 	items := slices.Concat(p.about[reader], s.signedBy(reader))
 	// others takes the namings that fit, but not what key is as the owner of links.
-	others := func(key identity.ID, fits func(statement.Recipients) bool) {
+	others := func(key identity.ID, fits func(*item) bool) {
 		person := false
 		for _, it := range p.about[key] {
 			naming, isNaming := it.body.(statement.Recipients)
-			if it.kind() == kindRevoke || isNaming && fits(naming) {
+			if it.kind() == kindRevoke || isNaming && fits(it) {
 				items, person = append(items, it), person || isNaming && naming.Link == ""
 			}
 		}
@@ -123,12 +125,16 @@ func (s *Set) sliceOf(reader identity.ID, fellows fellowship) []*item {
 		}
 	}
 	for _, link := range p.links[reader] {
-		others(link, func(statement.Recipients) bool { return true })
+		others(link, func(*item) bool { return true })
 	}
 	for _, team := range p.belongs[reader] {
+		fits := func(it *item) bool {
+			naming, isNaming := it.body.(statement.Recipients)
+			return isNaming && naming.Team == team && fellows(seat{team, reader}, it)
+		}
 		for _, member := range p.members[team] {
-			if fellows(team, reader, member) {
-				others(member, func(naming statement.Recipients) bool { return naming.Team == team })
+			if slices.ContainsFunc(p.about[member], fits) {
+				others(member, fits)
 			}
 		}
 	}
@@ -234,7 +240,7 @@ func (r *Record) Done() bool {
 // checkSlice reports whether s has only what a view of slice may show. It allows all who
 // have had a team's name, as older proofs show them, and a node may that lacks a revocation.
 func (s *Set) checkSlice(slice identity.ID) error {
-	anyTerm := func(string, identity.ID, identity.ID) bool { return true }
+	anyTerm := func(seat, *item) bool { return true }
 	if slice != (identity.ID{}) && (s.SliceOf(slice) != slice || s.seenBy(slice, anyTerm).Len() != s.Len()) {
 		return fault.Integrity.Errorf("a recipient's part of the record has statements that are no part of it")
 	}

@@ -13,12 +13,13 @@ type seat struct {
 	member identity.ID
 }
 
-// A fellowship reports whether two who have had a team's name may see each other.
-type fellowship func(team string, a, b identity.ID) bool
+// A fellowship reports whether the holder of a seat may see another naming for its team.
+type fellowship func(reader seat, naming *item) bool
 
-// teamTerms returns in which terms of its team each seat was taken. A term ends once all its members
+// teamTerms returns in which terms of its team each seat was taken, and that of each naming. A term ends once all its members
 // are revoked, since the name may then go to another house. items are in the order of compareItems.
-func teamTerms(items []*item) map[seat][]int {
+func teamTerms(items []*item) (map[seat][]int, map[*item]int) {
+	termOf := map[*item]int{}
 	terms, current, seated := map[seat][]int{}, map[string]int{}, map[string]map[identity.ID]bool{}
 	teamOf := map[identity.ID]string{}
 	for _, it := range items {
@@ -32,15 +33,15 @@ func teamTerms(items []*item) map[seat][]int {
 			}
 			taken := seat{b.Team, b.Named[0].ID}
 			seated[b.Team][taken.member], teamOf[taken.member] = true, b.Team
-			terms[taken] = slices.Compact(append(terms[taken], current[b.Team]))
+			terms[taken], termOf[it] = slices.Compact(append(terms[taken], current[b.Team])), current[b.Team]
 		case statement.Revoke:
 			delete(seated[teamOf[b.Revoked[0]]], b.Revoked[0])
 		}
 	}
-	return terms
+	return terms, termOf
 }
 
-// sameTerm is the [fellowship] of those who have shared a term.
-func (p *parts) sameTerm(team string, a, b identity.ID) bool {
-	return slices.ContainsFunc(p.terms[seat{team, a}], func(term int) bool { return slices.Contains(p.terms[seat{team, b}], term) })
+// sameTerm is the [fellowship] of the reader's own terms. A fellow's seat in another would show without its teammates' receipts.
+func (p *parts) sameTerm(reader seat, naming *item) bool {
+	return slices.Contains(p.terms[reader], p.termOf[naming])
 }

@@ -34,15 +34,15 @@ func (c company) leave() (others bool) {
 }
 
 // handOver ends the receive's hold on the release, or passes it to the others that are running.
-// It comes before the receipt, which would end theirs too. It is not worth failing for.
+// That comes before the receipt, which would end theirs too, and so is tried as long as the receipt would be.
 func (r *reception) handOver(ctx context.Context, signing bool) {
-	ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
-	defer cancel()
 	switch others := r.company.leave(); {
 	case r.released():
 	case others && signing:
-		_ = r.signStep(ctx, statement.ProgressSteps, r.subset(delivery.LotSet{}), 0)
+		_ = r.Progress.Retry(ctx, func() error { return r.signStep(ctx, statement.ProgressSteps, r.subset(delivery.LotSet{}), 0) }) // a refusal is no reason not to sign
 	case !others && r.me.Again:
-		_ = r.signStep(ctx, statement.ProgressSteps-1, digest.Hash{}, 0)
+		brief, cancel := context.WithTimeout(ctx, farewellTimeout)
+		defer cancel()
+		_ = r.signStep(brief, statement.ProgressSteps-1, digest.Hash{}, 0) // the hold also ends by itself
 	}
 }
