@@ -11,6 +11,7 @@ The scripts that a page names are in `scripts/bugs`.
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
 | K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
+| C4 | [A download that fills its router can't reach the record](full-router.md) | open: no fix was tried yet | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a store of over 256 MiB is not walked at the start, so a cycle there still hangs a call | one more pass over a cached file of up to 256 MiB at the start |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
@@ -100,6 +101,7 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a tester's find) | [A new record node that was down during the change never joined](late-node-asked-only-the-old-ones.md) | mended | none |
 | none | [A lock that could not be looked at passed for free](lock-error-means-free.md) | mended | none |
 | none | [A path within the limit could not be sent](long-path-not-sent.md) | mended | none |
+| none | [A lost middle relay held a send up for half a minute](lost-middle-stalls-send.md) | mended | a few more pings to outbound-only peers |
 | none | [`key protect` left the plain key behind a symbolic link](protect-leaves-plain-key.md) | mended | none |
 | none (a lead) | [A node that learned a release before the certificate dropped the keys for good](release-before-certificate.md) | mended | none |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |

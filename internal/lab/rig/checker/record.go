@@ -213,16 +213,20 @@ func (c *checker) checkReads(d *delivery) {
 }
 
 // closedBefore reports whether a read before later saw it delivered, and no add, nor a revocation
-// of one of its signers, can have taken effect between the two. One that failed can at any time after its start.
+// of its last good signer, can have taken effect between the two. One that failed can at any time after its start.
 func (d *delivery) closedBefore(later read) bool {
 	adds := d.runs(history.Add, "")
+	// A revoked signer's team waits again, whoever else has signed.
+	stillSigned := len(d.Houses) == 0 && slices.ContainsFunc(later.Recipients, func(line history.Recipient) bool {
+		return line.State == "complete" && len(d.runs(history.Revoke, line.ID)) == 0
+	})
 	return slices.ContainsFunc(d.reads, func(r read) bool {
 		if r.State != "delivered" || !r.end.Before(later.start) {
 			return false
 		}
 		reopening := slices.Clone(adds)
 		for _, revoke := range d.runs(history.Revoke, "") {
-			if began(d.runs(history.Receive, revoke.Target)).Before(r.end) { // a slice does not show who else has signed
+			if !stillSigned && began(d.runs(history.Receive, revoke.Target)).Before(r.end) { // a slice does not show who else has signed
 				reopening = append(reopening, revoke)
 			}
 		}
