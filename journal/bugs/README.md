@@ -7,12 +7,14 @@ The scripts that a page names are in `scripts/bugs`.
 | Rows | Cause | State | Cost |
 |---|---|---|---|
 | A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | partly: if one key receives in two homes, the receipt from one can end the other's overtime | A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip. |
+| P5, P6 | [A new delivery on the page met an earlier one](page-meets-an-earlier-delivery.md) | partly: a stopped upload can still be cancelled without a question; no fix for that was tried yet | none |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download; two lying keepers can hide a loss from the operator, though not from users | a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown` |
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
 | K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
 | C4 | [A download that fills its router can't reach the record](full-router.md) | open: no fix was tried yet | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
+| C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | partly: a hook that prints is held up while nobody reads standard error | a hook can't read from the terminal, and one that hangs is not ended by `--timeout` |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a store of over 256 MiB is not walked at the start, so a cycle there still hangs a call | one more pass over a cached file of up to 256 MiB at the start |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
 | new | [An invite could not be used after many changes of the network](invites-and-epochs.md) | partly: an unused invite can't join once every record node that it names has gone | none |
@@ -85,7 +87,6 @@ The scripts that a page names are in `scripts/bugs`.
 | C5 | [After the relays restarted, a small send crawled](spent-flow-blocks-dials.md) | mended | none |
 | C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
 | C9 | [A frozen disk counted as progress](frozen-disk-counted-as-progress.md) | mended | none |
-| C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | mended | a hook can't read from the terminal, and one that hangs is not ended by `--timeout` |
 | C9 | [A timeout ended a scan that advanced](timeout-ends-healthy-scan.md) | mended | none |
 | C11 | [A new record node never served](new-record-node-never-serves.md) | mended | one more row in a new node's store |
 | C12 | [Nodes that ran with an earlier release did not start](nodes-of-earlier-releases.md) | mended | none |

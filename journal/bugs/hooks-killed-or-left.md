@@ -1,8 +1,8 @@
 # Hooks were killed at work, or outlived their watch
 - Rows: C9, D5
-- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch
+- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch, unread-stderr-stalls-hooks
 - Tests: its scripts
-- State: mended
+- State: partly: a hook that prints is held up while nobody reads standard error
 - Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`
 
 Models that tested hooks found these.
@@ -13,3 +13,5 @@ Models that tested hooks found these.
 - A hook wrote straight to baton's standard error, and died when that was closed. It now gets no output if the reader has gone.
   A first fix gave it a pipe that baton read. A model that tested it found that work which a hook had left running then died with baton.
   A reader that leaves in the middle of a call can still end that call, whose event is then repeated.
+
+**Open.** Giving a hook the real standard error, so that work which it leaves running outlives the watch, brought back what commit da7122e had: a stalled reader blocks a hook that prints. A tester showed that; a pipe cures one and breaks the other.

@@ -1,6 +1,6 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Scripts: exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
@@ -16,3 +16,5 @@ Full paths also apply behind followed links. Accents are composed before the mat
 
 The first fix caused two bugs, which a model that tested it found. `./day*/x` no longer reached a source called `day1`: a path's beginning may now have wildcards. Another tester showed that it must also be tried against the path as typed, since a wildcard can stand for a link.
 And `/media` meant both the package's folder and the computer's, so linked footage was dropped in silence. It now means the package's if that exists, and what is dropped behind a link is named.
+
+A last tester found that a start with wildcards was not tried for one of several named paths. It is now. A pattern that *begins* with a wildcard is still matched only inside the package.

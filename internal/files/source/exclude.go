@@ -122,7 +122,7 @@ func belowMatch(top, text string) string {
 // as name, from the folder that holds it. They pick nothing in the other paths.
 func throughParent(texts []string, part, name string) (patterns []listing.Pattern) {
 	for _, text := range texts {
-		first, rest, _ := strings.Cut(below(filepath.Dir(part), filepath.ToSlash(text)), "/")
+		first, rest, _ := strings.Cut(cmp.Or(below(filepath.Dir(part), filepath.ToSlash(text)), belowMatch(filepath.Dir(part), text)), "/")
 		if step, err := parse(first); err == nil && step.Matches(norm.NFC.String(name)) {
 			if inner, err := parse("./" + listing.Literal(name) + "/" + rest); err == nil {
 				patterns = append(patterns, inner)

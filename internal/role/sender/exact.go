@@ -22,6 +22,8 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	var why string
 	last := s.lastRequest()
 	otherHolders := s.Holders.Key() != last.Holders.Key()
+	// A resumed send follows what its delivery was given since. A new one has only its form's terms.
+	amended := s.Resume != known.ID && !hasTerms(known, &known.Admitted.Expires, &known.Admitted.Keep) && !hasTerms(known, &s.Expires, &s.Keep)
 	switch {
 	case s.retitled:
 		why = "has another title or note"
@@ -29,7 +31,7 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 		why = fmt.Sprintf("has %d copies for life", known.Admitted.Copies)
 	case otherHolders && known.Holders.Widened(s.Holders).Key() != s.Holders.Key():
 		why = fmt.Sprintf("may be held on any %s, and that can only be added to", known.Holders)
-	case !edited && known.Certificate != nil && (otherHolders || s.Expires != last.Expires || s.Keep != last.Keep):
+	case !edited && known.Certificate != nil && (otherHolders || s.Expires != last.Expires || s.Keep != last.Keep || amended):
 		why = "has other terms"
 	default:
 		return nil
