@@ -9,9 +9,11 @@ The scripts that a page names are in `scripts/bugs`.
 | A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | partly: if one key receives in two homes, the receipt from one can end the other's overtime | A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip. |
 | P5, P6 | [A new delivery on the page met an earlier one](page-meets-an-earlier-delivery.md) | partly: a stopped upload can still be cancelled without a question; no fix for that was tried yet | none |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download; two lying keepers can hide a loss from the operator, though not from users | a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown` |
+| K1, K2, K6, K8 to K11 | [Known bugs that have no script, and no attempt yet](not-yet-tried.md) | open: not tried yet | none |
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
 | K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
+| K8 | [A proof with files gives its key to whoever can guess 32 ranges](proof-opens-for-other-files.md) | open: no fix was tried yet | none |
 | C4 | [A download that fills its router can't reach the record](full-router.md) | open: no fix was tried yet | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | partly: a hook that prints is held up while nobody reads standard error | a hook can't read from the terminal, and one that hangs is not ended by `--timeout` |

@@ -1,6 +1,6 @@
 # A link was spent by a try that wrote nothing
 - Rows: D7
-- Scripts: link-spent-by-a-failed-try
+- Scripts: link-spent-by-a-failed-try, link-spent-by-a-name-in-the-way
 - Tests: its scripts
 - State: partly: a destination that is too small or in the way still uses the link, and the error says so
 - Cost: none
