@@ -1,6 +1,6 @@
 # Small offers starved a large or a restricted one
 - Rows: C7, K2
-- Scripts: small-offers-starve-large, restricted-offer-starves
+- Scripts: small-offers-starve-large, restricted-offer-starves, restricted-wait-closes-admission
 - Tests: TestRoomForManyEvenSharesIsHeldForOneAtATime, TestRoomIsHeldOnTheRelaysOfARestrictedOffer, TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes
 - State: partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed
 - Cost: one user can gather its whole quota on a full network, and delay new offers for a day while it does
@@ -14,3 +14,5 @@ A restricted offer was refused before it stood in line. It now stands there, and
 Holding up all offers would let one to three volunteers stop a network.
 
 A restricted send also gave up at once if its relays were handing their lots on before a rest. It now waits.
+
+**Wrong guess.** Room on a restricted offer's relays was first held against unrestricted offers too. A tester showed that one waiting send then closed a network that was a seventh full. It is now held only against restricted ones.

@@ -64,12 +64,13 @@ func (g *Gate) checkRestricted(w waiter, r *roster.Roster) error {
 }
 
 // leastOverlap is how much of an offer must go to the relays of an earlier one to wait for it.
-// Otherwise an offer to three volunteers could hold up a whole network.
+// Otherwise an offer to three volunteers could hold up a whole region.
 const leastOverlap = 0.25
 
 // checkHeldOn reports whether me leaves room for first on the relays that first allows.
+// An offer that may use any relay never waits for that, or one user could close an empty network.
 func (g *Gate) checkHeldOn(first, me waiter, r *roster.Roster) error {
-	if first.holders.IsZero() {
+	if first.holders.IsZero() || me.holders.IsZero() {
 		return nil
 	}
 	if part := overlap(me.holders, first.holders, r); part >= leastOverlap && int64(part*float64(me.stored))+first.stored > g.roomFor(first, r) {

@@ -165,7 +165,7 @@ func TestRoomIsHeldOnTheRelaysOfARestrictedOffer(t *testing.T) {
 	}
 	want(large, time.Minute, false)
 	want(on(offer(2, 50e6), "0", "1", "2"), time.Minute, false)
-	want(offer(3, 50e6), time.Minute, false)
+	want(offer(3, 50e6), time.Minute, true)
 	want(on(offer(4, 50e6), "3", "4", "5"), time.Minute, true)
 	gate.Drop(old.ID, start.Add(time.Minute))
 	want(large, time.Minute, true)
