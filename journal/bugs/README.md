@@ -14,6 +14,7 @@ The scripts that a page names are in `scripts/bugs`.
 | K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
 | K8 | [A proof with files gives its key to whoever can guess 32 ranges](proof-opens-for-other-files.md) | open: no fix was tried yet | none |
+| C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | partly: the send says why and waits, but only after it has uploaded for a second or so | none |
 | C4 | [A download that fills its router can't reach the record](full-router.md) | open: no fix was tried yet | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | partly: a hook that prints is held up while nobody reads standard error | a hook can't read from the terminal, and one that hangs is not ended by `--timeout` |
@@ -84,7 +85,6 @@ The scripts that a page names are in `scripts/bugs`.
 | K8 | [An empty record node kept a former key's forged terms for a member](empty-node-kept-forged-terms.md) | mended | A node that catches up fetches each member of a former key once from every peer. |
 | C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
 | C2 | [On a slow link a sound holder was now and then called silent](crowded-holder-called-silent.md) | mended | a holder that is silent while the link is busy takes twice the wait |
-| C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | mended | none |
 | C4 | [With few connections or open files a transfer stalled](few-connections.md) | mended | a receive keeps at most 512 connections; a roll call that takes over 4 s to hand in hangs up on its holders |
 | C5 | [After the relays restarted, a small send crawled](spent-flow-blocks-dials.md) | mended | none |
 | C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
