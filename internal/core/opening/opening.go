@@ -6,6 +6,8 @@ package opening
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,41 +24,20 @@ import (
 	"baton/internal/core/signed"
 )
 
-const (
-	header = "baton proof with files 1\n"
-
-	// A sample is few enough reads for a spinning disk to do in a moment.
-	sampleRanges, sampleRangeBytes = 32, 32 << 10
-)
+// The first lines of the two formats. Only a home that has kept no more than a sample writes the first.
+const header1, header2 = "baton proof with files 1\n", "baton proof with files 2\n"
 
 // An Opening is signed by the party who made it, so that no byte of a proof goes unchecked.
 type Opening struct {
 	Delivery delivery.ID `cbor:"1,keyasint"`
 	Outline  []byte      `cbor:"2,keyasint"` // a listing with no title, note, modes or times
 	LotRoots []byte      `cbor:"3,keyasint"`
-	Locked   []byte      `cbor:"4,keyasint"` // the package key and the listing, sealed under the [Sample]
+	Locked   []byte      `cbor:"4,keyasint"`           // the package key and the listing, sealed under the [Lock]
+	Clues    []byte      `cbor:"5,keyasint,omitempty"` // the lock's hints and the files' times, sealed under the [Sample]
 }
 
 // Kind implements [signed.Body].
 func (Opening) Kind() signed.Kind { return "opening" }
-
-// Contents are a package's files, end to end.
-type Contents interface {
-	ReadAt(p []byte, off int64) error
-}
-
-// Sample returns a secret of those who have the files: a hash of ranges from all over
-// them, the first and the last bytes included.
-func Sample(id delivery.ID, contents Contents, size int64) (digest.Hash, error) {
-	sample := make([]byte, min(size, sampleRanges*sampleRangeBytes))
-	for i, part := range slices.Collect(slices.Chunk(sample, sampleRangeBytes)) {
-		skipped := (size - int64(len(sample))) * int64(i) / (sampleRanges - 1)
-		if err := contents.ReadAt(part, int64(i)*sampleRangeBytes+skipped); err != nil {
-			return digest.Hash{}, err
-		}
-	}
-	return digest.Sum("sample", id[:], sample), nil
-}
 
 // Secrets are what an opening locks.
 type Secrets struct {
@@ -64,13 +45,43 @@ type Secrets struct {
 	Listing []byte // encoded
 }
 
+// clues tell which files differ, and lead to no key.
+type clues struct {
+	_     struct{} `cbor:",toarray"`
+	Hints []byte
+	Times []byte // of each entry, in 8 bytes
+}
+
 // New returns the opening of a delivery, whose seal has lotRoots attached.
-func New(id delivery.ID, lotRoots []byte, secrets Secrets, sample digest.Hash) (Opening, error) {
-	outline, err := outlineOf(secrets.Listing)
-	plain := slices.Concat(secrets.Key[:], secrets.Listing)
-	locked := make([]byte, len(plain)+geometry.Overhead)
-	crypt.Key(sample).Seal(locked, plain, 0)
-	return Opening{Delivery: id, Outline: outline, LotRoots: lotRoots, Locked: locked}, err
+func New(id delivery.ID, lotRoots []byte, secrets Secrets, lock Lock) (Opening, error) {
+	l, err := listing.Decode(secrets.Listing)
+	if err != nil {
+		return Opening{}, err
+	}
+	o := Opening{Delivery: id, LotRoots: lotRoots, Locked: seal(lock.key(), slices.Concat(secrets.Key[:], secrets.Listing), 0)}
+	if lock.CoversAll() {
+		c := clues{Hints: lock.Hints}
+		for _, entry := range l.Entries {
+			c.Times = binary.BigEndian.AppendUint64(c.Times, uint64(entry.ModTime))
+		}
+		o.Clues = seal(crypt.Key(lock.Sample), codec.Encode(c), 1)
+	}
+	o.Outline, err = outlineOf(secrets.Listing)
+	return o, err
+}
+
+func seal(key crypt.Key, plain []byte, index int) []byte {
+	sealed := make([]byte, len(plain)+geometry.Overhead)
+	key.Seal(sealed, plain, index)
+	return sealed
+}
+
+func open(key crypt.Key, sealed []byte, index int) ([]byte, error) {
+	plain := make([]byte, max(0, len(sealed)-geometry.Overhead))
+	if len(sealed) < geometry.Overhead || key.Open(plain, sealed, index) != nil {
+		return nil, ErrLocked
+	}
+	return plain, nil
 }
 
 func outlineOf(encoded []byte) ([]byte, error) {
@@ -88,11 +99,38 @@ func outlineOf(encoded []byte) ([]byte, error) {
 // ErrLocked means that the files are not those that an opening was made for.
 var ErrLocked = fault.Integrity.Errorf("the files have other content than was sent")
 
+// CoversAll reports whether o needs a lock that does.
+func (o *Opening) CoversAll() bool { return len(o.Clues) > 0 }
+
+// Compare is for an opening that covers all. It gives the entries of its outline their times, and returns a function for the
+// data lots in which a lock's files differ, counted without parity. That misses one of 65,536.
+func (o *Opening) Compare(sample digest.Hash, outline *listing.Listing) (differing func(Lock) []int, err error) {
+	plain, err := open(crypt.Key(sample), o.Clues, 1)
+	if err != nil {
+		return nil, err
+	}
+	c, err := codec.Decode[clues](plain)
+	if err != nil || len(c.Times) != 8*len(outline.Entries) {
+		return nil, fault.Integrity.Errorf("the proof's list of files is damaged")
+	}
+	for i := range outline.Entries {
+		outline.Entries[i].ModTime = int64(binary.BigEndian.Uint64(c.Times[8*i:]))
+	}
+	return func(l Lock) (lots []int) {
+		for at := 0; at+hintBytes <= min(len(l.Hints), len(c.Hints)); at += hintBytes {
+			if !bytes.HasPrefix(l.Hints[at:], c.Hints[at:at+hintBytes]) {
+				lots = append(lots, at/hintBytes)
+			}
+		}
+		return lots
+	}, nil
+}
+
 // Unlock returns the secrets, once they fit the record's offer and the outline.
-func (o *Opening) Unlock(r *record.Record, sample digest.Hash) (Secrets, error) {
-	plain := make([]byte, len(o.Locked)-geometry.Overhead)
-	if crypt.Key(sample).Open(plain, o.Locked, 0) != nil {
-		return Secrets{}, ErrLocked
+func (o *Opening) Unlock(r *record.Record, lock Lock) (Secrets, error) {
+	plain, err := open(lock.key(), o.Locked, 0)
+	if err != nil {
+		return Secrets{}, err
 	}
 	s, a := Secrets{crypt.Key(plain), plain[len(crypt.Key{}):]}, r.Admitted
 	outline, err := outlineOf(s.Listing)
@@ -104,10 +142,27 @@ func (o *Opening) Unlock(r *record.Record, sample digest.Hash) (Secrets, error) 
 
 // MaxBytes bounds the proof that begins with start.
 func MaxBytes(start []byte) int {
-	if bytes.HasPrefix(start, []byte(header)) {
-		return record.MaxProofBytes + record.MaxAttachmentBytes + 2*listing.MaxEncodedBytes
+	if headerOf(start) != "" {
+		return record.MaxProofBytes + 2*record.MaxAttachmentBytes + 3*listing.MaxEncodedBytes
 	}
 	return record.MaxProofBytes
+}
+
+// headerOf returns the first line of a proof with files, or "".
+func headerOf(start []byte) string {
+	for _, header := range []string{header1, header2} {
+		if bytes.HasPrefix(start, []byte(header)) {
+			return header
+		}
+	}
+	return ""
+}
+
+func (o *Opening) header() string {
+	if o.CoversAll() {
+		return header2
+	}
+	return header1
 }
 
 type opened struct {
@@ -118,14 +173,15 @@ type opened struct {
 
 // Proof returns the proof of r with o, as one file.
 func (o *Opening) Proof(r *record.Record, party *identity.Key, network identity.ID) []byte {
-	return append([]byte(header), codec.Encode(opened{Proof: r.Proof(), Opening: signed.Sign(party, network, *o)})...)
+	return append([]byte(o.header()), codec.Encode(opened{Proof: r.Proof(), Opening: signed.Sign(party, network, *o)})...)
 }
 
 // VerifyProof is [record.VerifyProof] for a proof that may have an opening. That is nil if it
 // has none. Its outline is only its maker's word, until the files have given the root.
 func VerifyProof(data []byte, net *network.Network) (*record.Record, *Opening, error) {
-	body, has := bytes.CutPrefix(data, []byte(header))
-	if !has {
+	header := headerOf(data)
+	body := data[len(header):]
+	if header == "" {
 		r, err := record.VerifyProof(data, net)
 		return r, nil, err
 	}
@@ -138,7 +194,9 @@ func VerifyProof(data []byte, net *network.Network) (*record.Record, *Opening, e
 		return nil, nil, err
 	}
 	o, err := signed.Open[Opening](file.Opening, net.ID)
-	if err == nil {
+	if err == nil && o.header() != header {
+		err = errors.New("it is of another format than the first line says")
+	} else if err == nil {
 		err = o.check(r, file.Opening.Author.ID())
 	}
 	if err != nil {

@@ -75,6 +75,8 @@ func TestReleasedWorkGoesOn(t *testing.T) {
 			sent := ct.Must(alice.Send(t.Context(), halfSent, "bob", "--timeout", patience.String()))(t)
 			ct.Check(t, ct.Want("the resumed send", sent.Delivery, stored.HalfSent))
 			sameFile(t, ct.Must(bob.Receive(t.Context(), sent.Delivery, t.TempDir(), "--timeout", patience.String()))(t).Path, halfSent)
+			ct.Check(t, alice.Run(t.Context(), "proof", sent.Delivery, "--with-files", "--out", fresh).Err())
+			ct.Check(t, c.Operator().Run(t.Context(), "verify", fresh, "--network", c.NetworkFile, "--files", halfSent).Err())
 
 			got := ct.Must(bob.Receive(t.Context(), stored.HalfReceived, ingest, "--timeout", patience.String()))(t)
 			sameFile(t, got.Path, halfReceived)

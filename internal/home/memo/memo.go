@@ -6,6 +6,7 @@ package memo
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -14,6 +15,8 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/listing"
+	"baton/internal/core/opening"
+	"baton/internal/core/record"
 	"baton/internal/home"
 	"baton/internal/system/disk"
 )
@@ -42,13 +45,18 @@ func (m *Memo) ReadListing() ([]byte, error) { return m.load("listing", listing.
 // KeepListing stores the encoded listing.
 func (m *Memo) KeepListing(encoded []byte) error { return m.keep("listing", encoded) }
 
-// Sample returns what [Memo.KeepSample] stored.
-func (m *Memo) Sample() (sample digest.Hash, ok bool) {
-	return sample, copy(sample[:], m.read("sample", digest.Size)) == digest.Size
+// Lock returns what [Memo.KeepLock] stored, or else the sample that an earlier version kept.
+func (m *Memo) Lock() (opening.Lock, bool) {
+	if lock, ok := opening.DecodeLock(m.read("lock", record.MaxAttachmentBytes)); ok {
+		return lock, true
+	} else if _, err := os.Lstat(m.file("lock")); !errors.Is(err, fs.ErrNotExist) {
+		return lock, false
+	}
+	return opening.DecodeLock(m.read("sample", digest.Size))
 }
 
-// KeepSample stores opening.Sample of the contents.
-func (m *Memo) KeepSample(sample digest.Hash) error { return m.keep("sample", sample[:]) }
+// KeepLock stores what locks a proof with files.
+func (m *Memo) KeepLock(lock opening.Lock) error { return m.keep("lock", lock.Encode()) }
 
 // Link returns the key of a link that the home owns, or nil.
 func (m *Memo) Link(id identity.ID) *identity.Key {

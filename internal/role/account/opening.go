@@ -23,13 +23,16 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record) ([]byte, erro
 		return nil, err
 	}
 	secrets, isSender := opening.Secrets{Listing: kept.Listing()}, r.Sender == a.Home.ID()
-	sample, sampled := kept.Sample()
-	if secrets.Listing == nil || !sampled {
+	lock, locks := kept.Lock()
+	if secrets.Listing == nil || !locks {
 		hint := "receive it, or run `baton check` on the files, and then try again"
 		if isSender {
 			hint = "use the home that sent it, or ask a recipient for the proof"
 		}
 		return nil, fault.WithHint(fault.Local.Errorf("this home has no note of the files of delivery %s", r.ID.Short()), hint)
+	}
+	if !lock.CoversAll() {
+		a.Progress.Warn("an earlier version made this home's note of the files, so nearly the same files open this proof's key; a recipient's proof after `baton check` takes all of them")
 	}
 	if isSender {
 		secrets.Key = crypt.PackageKey(a.Home.Key, r.Admitted.Salt)
@@ -40,7 +43,7 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	o, err := opening.New(r.ID, lotRoots, secrets, sample)
+	o, err := opening.New(r.ID, lotRoots, secrets, lock)
 	if err != nil {
 		return nil, err
 	}

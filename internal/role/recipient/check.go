@@ -66,7 +66,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 	if wrong := c.differs.take(c.pkg); len(wrong) > 0 {
 		return nil, fault.Integrity.Wrap(c.view.Conflicts(wrong))
 	}
-	c.keepSample()
+	c.keepLock()
 	return download.Ended{}, refuseExtra(ctx, c.view)
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"baton/internal/core/crypt"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -27,21 +28,54 @@ func PackageKey(ctx context.Context, opts Options) (crypt.Key, error) {
 	return s.collect(ctx)
 }
 
-// keepSample reads the sample that locks this user's openings, unless it has that, and stores it beside
+// keepLock makes the lock of this user's openings, unless it has that, and stores it beside
 // the caller's further work. Only a later `proof --with-files` needs it. Bytes that have changed give none.
-func (t *transfer) keepSample() {
-	if t.sampled || !t.pkg.only.All() {
+func (t *transfer) keepLock() {
+	if t.locked || !t.pkg.only.All() {
 		return
 	}
 	sample, err := opening.Sample(t.Delivery, t.pkg.sums.guard(t.pkg.files), t.geometry.ContentBytes)
-	if t.sampled = err == nil; !t.sampled {
+	if t.locked = err == nil; !t.locked {
 		return
 	}
+	lock, _ := t.pkg.sums.lock(sample)
 	t.spawn(func(context.Context) {
-		if kept, _ := t.pkg.memo.Sample(); kept != sample {
-			_ = t.pkg.memo.KeepSample(sample) // a full home must not keep a package from its receipt
+		if kept, _ := t.pkg.memo.Lock(); kept.Whole != lock.Whole {
+			_ = t.pkg.memo.KeepLock(lock) // a full home must not keep a package from its receipt
 		}
 	})
+}
+
+// lockOf returns the lock that p's files give. It fails if o tells where those differ.
+func lockOf(ctx context.Context, id delivery.ID, o *opening.Opening, p *knownPackage, view *dest.View, tracker *progress.Tracker) (lock opening.Lock, err error) {
+	g := p.geometry
+	if lock.Sample, err = opening.Sample(id, view, g.ContentBytes); err != nil || !o.CoversAll() {
+		return lock, err
+	}
+	differing, err := o.Compare(lock.Sample, p.listing)
+	if err != nil {
+		return lock, err
+	}
+	sums := newSums(p)
+	if err := sums.noteAll(ctx, view, tracker); err != nil {
+		return lock, err
+	}
+	lock, _ = sums.lock(lock.Sample)
+	var wrong []dest.Difference
+	for _, lot := range differing(lock) {
+		stripe, column := lot/g.Data, lot%g.Data
+		var suspects []int
+		for row := range g.RowsIn(stripe) {
+			if index := g.Index(g.Lot(stripe, column), row); !p.implied(index) {
+				suspects = append(suspects, index)
+			}
+		}
+		wrong = append(wrong, p.ranges(suspects))
+	}
+	if len(wrong) > 0 {
+		return lock, fault.Integrity.Wrap(view.Conflicts(wrong))
+	}
+	return lock, nil
 }
 
 // VerifyFiles reports whether the file or folder at path, whatever it is called now, has
@@ -62,16 +96,15 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 		return nil, suggestInner(err, filepath.Join(path, p.listing.Name))
 	}
 	defer view.Close()
-	sample, err := opening.Sample(r.ID, view, g.ContentBytes)
-	if err != nil {
-		return nil, err
+	var secrets opening.Secrets
+	lock, err := lockOf(ctx, r.ID, o, p, view, tracker)
+	if err == nil {
+		secrets, err = o.Unlock(r, lock)
 	}
-	secrets, err := o.Unlock(r, sample)
 	if errors.Is(err, opening.ErrLocked) {
-		err = fault.WithHint(fmt.Errorf("%w, and this proof can't tell which", err), "a recipient's `baton check` names them")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is not what was sent: %w", printable.Text(path), err)
+		return nil, fault.WithHint(fmt.Errorf("%s is not what was sent: %w, and this proof can't tell which", printable.Text(path), err), "a recipient's `baton check` names them")
+	} else if err != nil {
+		return nil, err
 	}
 	sent, err := listing.Decode(secrets.Listing)
 	if err != nil {

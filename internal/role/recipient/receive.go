@@ -214,7 +214,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.localPhase(ctx, "syncing")()
-	r.keepSample() // the files may be taken away as soon as they have their name
+	r.keepLock() // the files may be taken away as soon as they have their name
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		defer r.Progress.Phase("syncing", 0)
 		return r.pkg.sums.readBack(ctx, files, ranges, r.Progress)
@@ -222,7 +222,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	r.keepSample()
+	r.keepLock()
 	r.lookout.stop()
 	return r.lookout.glance(ctx)
 }

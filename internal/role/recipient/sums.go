@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
+	"baton/internal/core/opening"
 	"baton/internal/core/printable"
 	"baton/internal/files/dest"
 	"baton/internal/files/tree"
@@ -53,6 +54,7 @@ func (s *Sums) witness(index int, piece digest.Hash, plain []byte) witness {
 	return witness{piece, digest.Sum("wanted bytes", piece[:], slices.Concat(s.wanted(index, plain)...))}
 }
 
+// of is [opening.PieceSum] where all is wanted.
 func (s *Sums) of(index int, plain []byte) uint64 {
 	sum := xxhash.New()
 	for _, part := range s.wanted(index, plain) {
@@ -72,6 +74,17 @@ func (s *Sums) read(files contents, index int, room []byte) (plain []byte, same 
 	return plain, err == nil && s.of(index, plain) == s.byPiece[index].Load(), err
 }
 
+// lock is for when all is wanted, and every piece is noted.
+func (s *Sums) lock(sample digest.Hash) (opening.Lock, error) {
+	g := s.geometry
+	return opening.NewLock(g, sample, func(stripe int) (sums []uint64, _ error) {
+		for index := range between(g.FirstRow(stripe)*g.Data, min(g.FirstRow(stripe+1)*g.Data, g.Pieces())) {
+			sums = append(sums, s.byPiece[index].Load())
+		}
+		return sums, nil
+	})
+}
+
 // piecesOf returns the pieces that hold some ranges, which are in order.
 func piecesOf(g geometry.Geometry, ranges []listing.Range) (pieces []int) {
 	for _, r := range ranges {
@@ -82,35 +95,55 @@ func piecesOf(g geometry.Geometry, ranges []listing.Range) (pieces []int) {
 
 // readBack does the work of a [dest.Check].
 func (s *Sums) readBack(ctx context.Context, files contents, ranges []listing.Range, tracker *progress.Tracker) ([]listing.Range, error) {
-	pieces, total := piecesOf(s.geometry, ranges), int64(0)
+	var mu sync.Mutex
+	var wrong []int
+	err := s.each(ctx, piecesOf(s.geometry, ranges), "reading the files back", tracker, func(index int, room []byte) error {
+		_, same, err := s.read(files, index, room)
+		if err != nil && !disk.Lost(err) && !errors.Is(err, tree.ErrShort) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if !same {
+			mu.Lock()
+			wrong = append(wrong, index)
+			mu.Unlock()
+		}
+		return nil
+	})
+	slices.Sort(wrong)
+	return rangesOf(s.geometry, wrong), err
+}
+
+// noteAll takes files as they are.
+func (s *Sums) noteAll(ctx context.Context, files contents, tracker *progress.Tracker) error {
+	pieces := slices.Collect(between(s.geometry.ListingPieces(), s.geometry.Pieces()))
+	return s.each(ctx, pieces, "reading the files", tracker, func(index int, room []byte) error {
+		plain, _, err := s.read(files, index, room)
+		s.note(index, plain)
+		return err
+	})
+}
+
+// each calls read for some pieces, in order and side by side.
+func (s *Sums) each(ctx context.Context, pieces []int, phase string, tracker *progress.Tracker, read func(index int, room []byte) error) error {
+	total := int64(0)
 	for _, index := range pieces {
 		total += int64(s.geometry.Span(index).Length)
 	}
-	tracker.Phase("reading the files back", total)
+	tracker.Phase(phase, total)
 	var next atomic.Int64
-	var mu sync.Mutex
-	var wrong []int
 	workers, ctx := errgroup.WithContext(ctx)
 	for range min(readBackWorkers, len(pieces)) {
 		workers.Go(func() error {
 			room := make([]byte, s.geometry.PieceBytes)
 			for at := int(next.Add(1)); at <= len(pieces) && ctx.Err() == nil; at = int(next.Add(1)) {
-				plain, same, err := s.read(files, pieces[at-1], room)
-				if err != nil && !disk.Lost(err) && !errors.Is(err, tree.ErrShort) && !errors.Is(err, fs.ErrNotExist) {
+				if err := read(pieces[at-1], room); err != nil {
 					return err
-				} else if !same {
-					mu.Lock()
-					wrong = append(wrong, pieces[at-1])
-					mu.Unlock()
 				}
-				tracker.Advance(int64(len(plain)))
+				tracker.Advance(int64(s.geometry.Span(pieces[at-1]).Length))
 			}
 			return context.Cause(ctx)
 		})
 	}
-	err := workers.Wait()
-	slices.Sort(wrong)
-	return rangesOf(s.geometry, wrong), err
+	return workers.Wait()
 }
 
 // verified are contents that give only the bytes which were verified. They are not for concurrent use.

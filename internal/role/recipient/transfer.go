@@ -52,7 +52,7 @@ type transfer struct {
 	pkg     *knownPackage
 	host    *host.Host
 	lookout *lookout
-	sampled bool     // see [transfer.keepSample]
+	locked  bool     // see [transfer.keepLock]
 	answers sync.Map // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
 	storing atomic.Int32 // pieces that the errand has in hand

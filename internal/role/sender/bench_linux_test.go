@@ -76,7 +76,7 @@ func BenchmarkResumeOf8TB(b *testing.B) {
 	e := encoderOf(b, path, dir)
 	finished := e.g.Stripes() * 9 / 10
 	for row := range e.g.FirstRow(finished) {
-		treetest.Must(b, e.journal.putRow(e.g, row, make([]digest.Hash, e.g.Width())))
+		treetest.Must(b, e.journal.putRow(row, make([]digest.Hash, e.g.Width())))
 	}
 	treetest.Must(b, e.journal.sync())
 	e.journal.close()

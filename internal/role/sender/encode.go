@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
+	"baton/internal/core/opening"
 	"baton/internal/core/parity"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -55,6 +56,7 @@ type encoder struct {
 type piece struct {
 	lot, row  int
 	sealed    []byte
+	sum       uint64 // see [opening.PieceSum]
 	hash      digest.Hash
 	signature identity.Signature
 }
@@ -110,28 +112,31 @@ func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	if err := e.sealInto(p.sealed, e.g.Index(p.lot, p.row), hasRead); err != nil {
+	sum, err := e.sealInto(p.sealed, e.g.Index(p.lot, p.row), hasRead)
+	if err != nil {
 		return err
 	}
+	p.sum = sum
 	e.sign(p)
 	return nil
 }
 
-// sealInto reads the piece at index and seals it in place.
-func (e *encoder) sealInto(sealed []byte, index int, hasRead func()) error {
+// sealInto reads the piece at index and seals it in place. It returns its sum.
+func (e *encoder) sealInto(sealed []byte, index int, hasRead func()) (uint64, error) {
 	span, key, plain := e.g.Span(index), e.key, crypt.Plain(sealed)
 	if span.Listing {
 		copy(plain, e.listing[span.Offset:])
 		key = key.Listing()
 	} else if span.Length > 0 {
 		if err := e.contents.ReadAt(plain[:span.Length], span.Offset); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	hasRead()
 	clear(plain[span.Length:])
+	sum := opening.PieceSum(plain[:span.Length])
 	key.Seal(sealed, plain, index)
-	return nil
+	return sum, nil
 }
 
 // compare returns errChanged unless some rows of a stripe give the hashes that the journal has. Parity
@@ -142,18 +147,22 @@ func (e *encoder) compare(ctx context.Context, stripe int, rows delivery.RowSet,
 		if err != nil || noted == nil {
 			return cmp.Or(err, e.journal.errLost())
 		}
+		sums := make([]uint64, e.g.Data)
 		err = e.reader.row(e.g.Data, func(column int, hasRead func()) error {
 			sealed, err := compared.Get(ctx, e.g.SealedBytes())
 			if err != nil {
 				return err
 			}
 			defer compared.Put(sealed)
-			err = e.sealInto(sealed, e.g.Index(e.g.Lot(stripe, column), row), hasRead)
+			sums[column], err = e.sealInto(sealed, e.g.Index(e.g.Lot(stripe, column), row), hasRead)
 			if err == nil && merkle.Piece(sealed) != noted[column] {
 				return errChanged
 			}
 			return err
 		})
+		if err == nil {
+			err = e.journal.putSums(e.g, e.g.FirstRow(stripe)+row, noted, sums)
+		}
 		if err != nil {
 			return err
 		}
@@ -187,17 +196,20 @@ func (e *encoder) addParity(pieces []piece) error {
 // note journals a new row's hashes before any of it is sent, and holds a row
 // that is read again to them.
 func (e *encoder) note(packageRow int, noted []digest.Hash, pieces []piece) error {
-	hashes := make([]digest.Hash, len(pieces))
+	hashes, sums := make([]digest.Hash, len(pieces)), make([]uint64, len(pieces))
 	for column, p := range pieces {
 		if noted != nil && p.sealed != nil && p.hash != noted[column] {
 			return errChanged
 		}
-		hashes[column] = p.hash
+		hashes[column], sums[column] = p.hash, p.sum
 	}
 	if noted != nil {
 		return nil
 	}
-	return e.journal.putRow(e.g, packageRow, hashes)
+	if err := e.journal.putSums(e.g, packageRow, hashes, sums[:e.g.Data]); err != nil {
+		return err
+	}
+	return e.journal.putRow(packageRow, hashes)
 }
 
 // notedRows returns the rows of stripe whose hashes the journal has, and those

@@ -2,6 +2,7 @@ package sender
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
+	"baton/internal/core/opening"
 	"baton/internal/core/signed"
 	"baton/internal/files/source"
 	"baton/internal/system/disk"
@@ -66,7 +68,7 @@ type journal struct {
 	dir    string
 	unlock func()
 	id     delivery.ID // of the attempt; set by load and begin, before any row is noted
-	hashes disk.File   // a checksum and the hashes of each row, at the row's place
+	hashes disk.File   // a checksum and the hashes of each row, at the row's place, and after all rows their sums in the same way
 	relays disk.File   // ids, end to end
 }
 
@@ -186,30 +188,69 @@ func (j *journal) save(a *attempt) error {
 
 func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }
 
-// rowSum covers the attempt, since a power cut can bring back an earlier one's rows.
-func (j *journal) rowSum(row int, hashes []byte) digest.Hash {
-	return digest.Sum("journal row", j.id[:], digest.Number(row), hashes)
+// entrySum covers the attempt, since a power cut can bring back an earlier one's rows.
+func (j *journal) entrySum(purpose string, row int, data []byte) digest.Hash {
+	return digest.Sum(purpose, j.id[:], digest.Number(row), data)
+}
+
+// putEntry writes one of the entries of equal length that begin at start.
+func (j *journal) putEntry(purpose string, start int64, row int, data []byte) error {
+	sum := j.entrySum(purpose, row, data)
+	_, err := j.hashes.WriteAt(append(sum[:], data...), start+int64(row)*int64(digest.Size+len(data)))
+	return fault.Local.Wrap(err)
+}
+
+// entry returns what putEntry wrote, or nil if it wrote nothing that survived.
+func (j *journal) entry(purpose string, start int64, row, length int) ([]byte, error) {
+	entry := make([]byte, digest.Size+length)
+	if _, err := j.hashes.ReadAt(entry, start+int64(row)*int64(len(entry))); err != nil && !errors.Is(err, io.EOF) && !disk.Lost(err) {
+		return nil, fault.Local.Wrap(err)
+	}
+	if sum := j.entrySum(purpose, row, entry[digest.Size:]); !bytes.HasPrefix(entry, sum[:]) {
+		return nil, nil
+	}
+	return entry[digest.Size:], nil
 }
 
 // putRow notes the piece hashes of a package row. They are safe from a kill at
 // once, and from a power cut after sync.
-func (j *journal) putRow(g geometry.Geometry, row int, hashes []digest.Hash) error {
-	joined := digest.Join(hashes)
-	sum := j.rowSum(row, joined)
-	_, err := j.hashes.WriteAt(append(sum[:], joined...), int64(row)*int64(rowEntryBytes(g)))
-	return fault.Local.Wrap(err)
+func (j *journal) putRow(row int, hashes []digest.Hash) error {
+	return j.putEntry("journal row", 0, row, digest.Join(hashes))
 }
 
 // row returns what putRow noted, or nil if it noted nothing that survived.
 func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
-	entry := make([]byte, rowEntryBytes(g))
-	if _, err := j.hashes.ReadAt(entry, int64(row)*int64(len(entry))); err != nil && !errors.Is(err, io.EOF) && !disk.Lost(err) {
-		return nil, fault.Local.Wrap(err)
+	joined, err := j.entry("journal row", 0, row, g.Width()*digest.Size)
+	if joined == nil {
+		return nil, err
 	}
-	if sum := j.rowSum(row, entry[digest.Size:]); !bytes.HasPrefix(entry, sum[:]) {
-		return nil, nil
+	return digest.Split(joined)
+}
+
+func sumsStart(g geometry.Geometry) int64 { return int64(g.Rows()) * int64(rowEntryBytes(g)) }
+
+// putSums notes the [opening.PieceSum] of each data piece, from bytes that give the row's hashes.
+func (j *journal) putSums(g geometry.Geometry, row int, hashes []digest.Hash, sums []uint64) error {
+	of := j.entrySum("journal row", row, digest.Join(hashes))
+	joined, _ := binary.Append(of[:], binary.BigEndian, sums) // it takes any numbers
+	return j.putEntry("journal sums", sumsStart(g), row, joined)
+}
+
+// sums returns what putSums noted for the row's present hashes, or nil.
+func (j *journal) sums(g geometry.Geometry, row int) ([]uint64, error) {
+	hashes, err := j.row(g, row)
+	if hashes == nil {
+		return nil, err
 	}
-	return digest.Split(entry[digest.Size:])
+	of := j.entrySum("journal row", row, digest.Join(hashes))
+	entry, err := j.entry("journal sums", sumsStart(g), row, digest.Size+g.Data*opening.SumBytes)
+	joined, fits := bytes.CutPrefix(entry, of[:])
+	if !fits {
+		return nil, err
+	}
+	sums := make([]uint64, g.Data)
+	_, err = binary.Decode(joined, binary.BigEndian, sums)
+	return sums, err
 }
 
 // errLost is for a row that putRow noted, and row does not return.

@@ -1,6 +1,8 @@
 package sender
 
 import (
+	"cmp"
+	"context"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -25,15 +27,56 @@ func (s *send) beginMemo() *memoWriter {
 	return w
 }
 
-// keepSample is for when all rows are read. Sooner, its seeks would slow a spinning disk.
-func (w *memoWriter) keepSample(contents opening.Contents, size int64) {
+// keepLock is for when all rows are read. Sooner, the sample's seeks would slow a spinning disk.
+func (w *memoWriter) keepLock(e *encoder) {
+	contents := e.contents
 	w.write(func(m *memo.Memo) error {
-		sample, err := opening.Sample(w.id, contents, size)
+		sample, err := opening.Sample(w.id, contents, e.g.ContentBytes)
 		if err != nil {
 			return err
 		}
-		return m.KeepSample(sample)
+		lock, err := opening.NewLock(e.g, sample, e.stripeSums)
+		if err != nil {
+			return err
+		}
+		return m.KeepLock(lock)
 	})
+}
+
+// stripeSums returns the sums of a stripe's data pieces.
+func (e *encoder) stripeSums(stripe int) (all []uint64, _ error) {
+	for row := range e.g.RowsIn(stripe) {
+		sums, err := e.journal.sums(e.g, e.g.FirstRow(stripe)+row)
+		if sums == nil {
+			return nil, cmp.Or(err, e.journal.errLost())
+		}
+		all = append(all, sums...)
+	}
+	return all, nil
+}
+
+// sumRest reads the rows again whose sums the journal lacks, after a power cut or an upgrade.
+func (s *send) sumRest(ctx context.Context, e *encoder) error {
+	lacking, err := e.encodedRows()
+	left := 0
+	for stripe, encoded := range lacking {
+		lacking[stripe] = delivery.RowSet{}
+		for row := range encoded.All() {
+			if sums, err := e.journal.sums(e.g, e.g.FirstRow(stripe)+row); err != nil {
+				return err
+			} else if sums == nil {
+				lacking[stripe].Add(row)
+				left++
+			}
+		}
+	}
+	if left > 0 {
+		s.Progress.Phase(comparingPhase, int64(left)*e.rowBytes())
+	}
+	for stripe := 0; stripe < len(lacking) && err == nil; stripe++ {
+		err = e.compare(ctx, stripe, lacking[stripe], s.Progress.Advance)
+	}
+	return err
 }
 
 func (w *memoWriter) write(keep func(*memo.Memo) error) {

@@ -181,10 +181,13 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		if err := r.awaitReadBack(ctx); err != nil {
 			return nil, err
 		}
+		if err := r.sumRest(ctx, r.encoder); err != nil {
+			return nil, err
+		}
 		if err := r.checkSource(ctx, r.encoder); err != nil {
 			return nil, err
 		}
-		r.memo.keepSample(r.source, r.encoder.g.ContentBytes)
+		r.memo.keepLock(r.encoder)
 		return upload.SourceChecked{}, nil
 	case upload.Verify:
 		return r.verify(j)
