@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
+	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -59,6 +60,9 @@ func (h *Home) Join(ctx context.Context, token network.Token, tracker *progress.
 	} else if !errors.Is(err, ErrNotJoined) {
 		return nil, err
 	}
+	if err := h.takeUpEpochs(); err != nil {
+		return nil, err
+	}
 	if err := h.makeKey(); err != nil {
 		return nil, err
 	}
@@ -67,6 +71,35 @@ func (h *Home) Join(ctx context.Context, token network.Token, tracker *progress.
 		return nil, err
 	}
 	return h, h.settle()
+}
+
+// Foretell keeps a network's epochs in a folder that is no home yet, for an invite that names none of the present record nodes.
+func Foretell(dir string, net *network.Network) error {
+	if err := disk.MkdirAll(dir, privateFolder); err != nil {
+		return fault.Local.Wrap(err)
+	}
+	h := &Home{Dir: dir, Network: net}
+	unlock, err := disk.Lock(h.path("join.lock"), "joining in "+dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if _, err := Peek(dir); !errors.Is(err, ErrNotJoined) {
+		return cmp.Or(err, fault.Later.Errorf("%s has just joined a network", dir))
+	}
+	if err := h.takeUpEpochs(); err != nil {
+		return err
+	}
+	return fault.Local.Wrap(disk.WriteFile(h.path(networkFile), net.Newest().Marshal(), privateFile))
+}
+
+// takeUpEpochs adds the epochs of h's network that its folder knows from [Foretell], or as a guest's.
+func (h *Home) takeUpEpochs() error {
+	known, err := parseFile(h.path(networkFile), network.Parse)
+	if err != nil || known.First().Hash() != h.Network.First().Hash() {
+		return nil //nolint:nilerr // the invite has all that is needed, as a rule
+	}
+	return h.Network.Follow(known.Links(epoch.First)...)
 }
 
 // makeKey gives h a key that survives a power cut, unless it has one.

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -14,8 +15,10 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
+	"baton/internal/home"
 	"baton/internal/role/authority"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
 )
 
 // A change is what `baton network change` is asked for.
@@ -225,23 +228,48 @@ func draftFor(node *nodedir.Node, file string) (*network.Network, *signed.Messag
 	return after, draft, nil
 }
 
+// takeUp stores the epochs of file in dir, or else in the user's home, and returns the newest that is known there.
+func takeUp(dir, file string) (*network.Network, error) {
+	if _, err := openHome(); dir == "" && errors.Is(err, home.ErrNotJoined) {
+		n, _, err := authority.ReadDraft(file)
+		if err == nil {
+			dir, err = home.DefaultDir()
+		}
+		if err == nil {
+			err = home.Foretell(dir, n)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return n.Newest(), nil
+	}
+	n, _, err := findNetwork(dir, "")
+	if err == nil {
+		_, _, err = authority.Adopt(n, file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n, bare := n.Newest(), filepath.Join(dir, authority.NetworkFile)
+	if kept, unread := authority.ReadNetwork(bare); dir != "" && unread == nil && kept.ID == n.ID && kept.Epoch < n.Epoch { // a folder with no key
+		err = fault.Local.Wrap(disk.WriteFile(bare, n.Marshal(), 0o644))
+	}
+	return n, err
+}
+
 func updateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "update FILE [--dir DIR]", Short: "Take up the epochs in a network's file", Args: cobra.ExactArgs(1),
 		Long: `Take up the epochs in a newer file of your network. It is needed only after so long
-an absence that no record node and no relay is left at an address that you know.
-A node must be started again afterwards.`,
+an absence that no record node and no relay is left at an address that you know,
+or before `+"`join`"+` with an invite of that age. A node must be started again afterwards.`,
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of the network, or of one of its nodes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		n, _, err := findNetwork(*dir, "")
-		if err == nil {
-			_, _, err = authority.Adopt(n, args[0])
-		}
+		n, err := takeUp(*dir, args[0])
 		if err != nil {
 			return err
 		}
-		n = n.Newest()
 		return output.For(cmd).Result("network", struct {
 			ID    identity.ID  `json:"id"`
 			Epoch epoch.Number `json:"epoch"`

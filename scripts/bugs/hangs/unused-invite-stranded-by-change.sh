@@ -13,8 +13,10 @@ await(){ for _ in $(seq "${2:-60}"); do [ "$("$B" network status --dir net --jso
 send(){ as alice send "$@" --timeout 60s --json >sent 2>err || setup "send: $(tail -2 err)"; D=$(tail -1 sent | jq -r .delivery); }
 "$B" dev up --dir net --relays 3 >/dev/null 2>&1 || setup "dev up"
 "$B" network invite --dir net --user carol >invite || setup invite
+"$B" network invite --dir net --relay late >relay.invite || setup invite; mkdir bare; cp net/network.json bare
 for i in $(seq $([ -n "$CONTROL" ] && echo 1 || echo 0) 4); do "$B" dev replace --dir net record-$i >/dev/null 2>&1 || setup replace; done
-as carol join invite --timeout 8s >/dev/null 2>&1 && { echo right; exit 0; }
-as carol network update net/network.json
-as carol join invite --timeout 8s >/dev/null 2>&1 && { echo right; exit 0; }
-echo "FAULT: a good invite can't be used"; exit 1
+as carol join invite --timeout 8s >/dev/null 2>&1 || { as carol network update net/network.json; as carol join invite --timeout 60s >/dev/null 2>&1; } || { echo "FAULT: a good invite can't be used"; exit 1; }
+"$B" relay init relay.invite --dir net/relay-late --capacity 1GB --uplink 1Gbit --outbound-only >/dev/null && "$B" network update net/network.json --dir net/relay-late || setup "relay init"
+start relay-late; await '.relays_up==4' 90 || { echo "FAULT: a relay's good invite can't be used"; exit 1; }
+"$B" network update net/network.json --dir bare >/dev/null && cmp -s net/network.json bare/network.json || { echo "FAULT: network update exits 0, and stores nothing"; exit 1; }
+echo right
