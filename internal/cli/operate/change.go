@@ -262,7 +262,7 @@ func updateCommand() *cobra.Command {
 		Use: "update FILE [--dir DIR]", Short: "Take up the epochs in a network's file", Args: cobra.ExactArgs(1),
 		Long: `Take up the epochs in a newer file of your network. It is needed only after so long
 an absence that no record node and no relay is left at an address that you know,
-or before `+"`join`"+` with an invite of that age. A node must be started again afterwards.`,
+or before ` + "`join`" + ` with an invite of that age. A node must be started again afterwards.`,
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of the network, or of one of its nodes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
