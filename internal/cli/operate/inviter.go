@@ -50,11 +50,13 @@ type inviterChange struct {
 	count         int
 	quota         units.Size
 	term          units.Duration
+	given         func(flag string) bool
 }
 
 func (c *inviterChange) addFlags(flags *pflag.FlagSet) {
+	c.given = flags.Changed
 	c.quota, c.term = admission.DefaultQuota, units.Duration(365*24*time.Hour)
-	flags.StringVar(&c.add, "add-inviter", "", "let the key from `NAME=ID` invite, or change its limits; what it signs is named NAME/...")
+	flags.StringVar(&c.add, "add-inviter", "", "let the key from `NAME=ID` invite, or change those of its limits that are given; what it signs is named NAME/...")
 	flags.StringArrayVar(&c.remove, "remove-inviter", nil, "end the invite key with this `name`; those who have joined stay")
 	flags.StringSliceVar(&c.roles, "roles", []string{string(network.Relay)}, "whom the added invite key may invite: user, relay or both")
 	flags.StringSliceVar(&c.regions, "regions", nil, "the regions in which it may put relays (default: none)")
@@ -86,10 +88,30 @@ func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, err
 	}
 	rand.Read(added.Serial[:])
 	if at := slices.IndexFunc(inviters, func(i network.Inviter) bool { return i.Key == key }); at >= 0 {
-		added.Serial = inviters[at].Serial // so that its count goes on
+		c.keepRest(&added, inviters[at])
 		inviters = slices.Delete(inviters, at, at+1)
 	}
 	return append(inviters, added), nil
+}
+
+// keepRest gives a key that is allowed again its earlier limits, but for those that are given and a term that is over.
+func (c inviterChange) keepRest(added *network.Inviter, before network.Inviter) {
+	added.Serial = before.Serial // so that its count goes on
+	if !c.given("roles") {
+		added.Roles = before.Roles
+	}
+	if !c.given("regions") {
+		added.Regions = before.Regions
+	}
+	if !c.given("count") {
+		added.Count = before.Count
+	}
+	if !c.given("quota") {
+		added.Quota = before.Quota
+	}
+	if !c.given("expires") && (before.Expires == 0 || before.Expires > time.Now().Unix()) {
+		added.Expires = before.Expires
+	}
 }
 
 // inviterChanges describes what differs between two epochs' invite keys.
