@@ -40,18 +40,20 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 		}
 		j.Receive.Delivery, j.Receive.Entries = earlier.Receive.Delivery, earlier.Receive.Entries
 	}
-	return query(ctx, func(ctx context.Context) (transferView, error) {
-		if f.Runs != nil {
-			t, err := s.lists.get(ctx, s.client(), f.Delivery)
-			if err != nil {
-				return transferView{}, err
-			}
-			if j.Receive.Entries = t.within(f.Runs); len(j.Receive.Entries) == 0 {
-				return transferView{}, fault.Usage.Errorf("no file is chosen")
-			}
+	if f.Runs != nil {
+		t, err := s.fileList(ctx, f.Delivery)
+		if err != nil {
+			return transferView{}, err
 		}
-		return s.queueReceive(ctx, j, f.Replaces)
-	})
+		if j.Receive.Entries = t.within(f.Runs); len(j.Receive.Entries) == 0 {
+			return transferView{}, fault.Usage.Errorf("no file is chosen")
+		}
+	}
+	return s.queueReceive(ctx, j, f.Replaces)
+}
+
+func (s *server) fileList(ctx context.Context, id baton.DeliveryID) (*tree, error) {
+	return query(ctx, func(ctx context.Context) (*tree, error) { return s.lists.get(ctx, s.client(), id) })
 }
 
 type linkForm struct {
@@ -68,25 +70,24 @@ func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, e
 	if err := dest.CheckWritable(string(j.Path)); err != nil {
 		return transferView{}, fault.WithHint(err, "The link is still unused. Choose another folder.")
 	}
-	return query(ctx, func(ctx context.Context) (transferView, error) {
-		if j.Receive.Delivery, err = s.claim(ctx, f.Link); err != nil {
-			return transferView{}, err
-		}
-		return s.queueReceive(ctx, j, 0)
-	})
+	j.Receive.Delivery, err = query(ctx, func(ctx context.Context) (baton.DeliveryID, error) { return s.claim(ctx, f.Link) })
+	if err != nil {
+		return transferView{}, err
+	}
+	return s.queueReceive(ctx, j, 0)
 }
 
 func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transferView, error) {
 	id := j.Receive.Delivery
-	status, err := s.client().Status(ctx, id.String())
+	status, err := query(ctx, func(ctx context.Context) (baton.Status, error) { return s.client().Status(ctx, id.String()) })
 	if err != nil {
 		return transferView{}, err
 	}
 	j.Receive.Signed = status.Mine == baton.Complete
 	if s.client().Label(id) == (baton.Label{}) {
-		_, _ = s.lists.get(ctx, s.client(), id) // for the title: the receive itself says what is wrong
+		_, _ = s.fileList(ctx, id) // for the title: the receive itself says what is wrong
 	}
-	if ctx.Err() != nil { // the user has closed the dialog, or sees it fail
+	if ctx.Err() != nil { // the user has closed the dialog
 		return transferView{}, context.Cause(ctx)
 	}
 	heading := cmp.Or(s.client().Label(id).Heading(), "Delivery "+id.Short())

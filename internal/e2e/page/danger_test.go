@@ -29,3 +29,26 @@ func TestThePageShowsALostDeliveryUnasked(t *testing.T) {
 	b.see("it must be sent again", "Checked ")
 	b.lack("can rebuild", "Safe")
 }
+
+func TestADownloadWaitsForHoldersThatCannotGiveItsTitle(t *testing.T) {
+	t.Parallel()
+	m := mishaps{tab: openBrowser(t), c: ct.Start(t, cluster.Options{Relays: 3})}
+	m.alice, m.bob = m.c.User("alice"), m.c.User("bob")
+	path, _ := ct.Package(t, 0, 1e5, 1)
+	id := ct.Must(m.alice.Send(t.Context(), path, "bob"))(t).Delivery
+	for _, relay := range m.c.Relays() {
+		ct.Check(t, relay.Pause())
+	}
+	m.open(ct.StartUI(t, m.bob).Link(t))
+	m.click("Delivery " + id[:12])
+	m.click("Receive all")
+	m.paste("place", t.TempDir())
+	m.click("Receive")
+	m.see("Stop")
+	for _, relay := range m.c.Relays() {
+		ct.Check(t, relay.Resume())
+	}
+	ct.Eventually(t, time.Minute, func() error {
+		return ct.Want("bob", ct.Must(m.alice.Status(t.Context(), id))(t).Of(m.bob), "complete")
+	})
+}
