@@ -53,10 +53,12 @@ type SendOptions struct {
 	// applied to it. Other recipients need Edits too.
 	Resume string
 	// Edits is the delivery of an earlier try with other recipients or paths. This call goes on with its upload
-	// if it can, and adds and revokes recipients to match. If not, as for another title or note, it cancels that upload.
+	// if it can, and adds and revokes recipients to match. If not, as for another title or note, it cancels that upload;
+	// one that is handed off stays, for only those of its recipients who are still named.
 	Edits string
 	// Exact fails with [ErrDiffers] where the call would go on with a delivery that keeps another title, note or number
 	// of copies, or would change the terms of one that is handed off. That of Edits is exempt, and Again makes a new one.
+	// It cancels no unfinished upload but that of Resume or Edits: a new delivery is made beside it.
 	Exact bool
 	Log   *slog.Logger // gets, at debug level, which relays fall out and why
 }

@@ -1,14 +1,19 @@
 # A new delivery on the page met an earlier one
 - Rows: P5, P6
 - Scripts: page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
-- Tests: its scripts
-- State: partly: a stopped upload can still be cancelled without a question; no fix for that was tried yet
-- Cost: none
+- Tests: TestAnExactSendEndsNothingButItsOwn
+- State: mended
+- Cost: a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads
 
-**Found** by a model that tried the page's fixes in Chromium.
+**Found** by a model that tried the page's fixes in Chromium. The last three rows were its leads, and the test repeated them.
 
-**Mended.** A form with no deadline said "Done" of an earlier delivery whose deadline had been set on its own page, and the data was deleted then. The form was compared with the last request, and not with the record. It is now refused as having other terms.
+| It showed as | Cause | Fix |
+|---|---|---|
+| A form with no deadline said "Done" of a delivery that had been given one | it was compared with the last request, and not with the record | it is refused as having other terms |
+| A new delivery with another title or other exclusions cancelled a stopped upload | a home had one journal for the same paths and people | an exact send cancels only the upload of `Resume` or `Edits`. It otherwise takes the next journal (`keyBeside`), and a resume finds that by its delivery |
+| A refused edit cancelled its upload | `takeOver` gave it up before the other delivery was checked | `leave` does so afterwards |
+| An edit of a delivery that was handed off cancelled another row's upload | it needed that one's journal | it takes the next |
+| A form for one region said "Done" of a delivery that had been widened | as the first | it is refused |
+| An edit with another title left an unticked person in the delivery that was handed off | a new one was begun, and the old one left as it was | `dropEditedOut` revokes them first |
 
-**Open.** A home has one journal for the same paths and people. So a new delivery of those with another title or other exclusions cancels the stopped upload, though the hint says that it stays. And `takeOver` gives up an edited upload before `checkExact` refuses the edit. No confirmed data is lost.
-
-**The lab is now out of date.** Its page client repeats a send as a new form, also after it has changed the terms. That is now refused, so a seed that draws it breaks the rule `exit-code`, as 62103 does. The client should resume the row instead.
+Moving the stopped upload's journal aside would have kept the newest send under the usual key. But it needs a rename of a folder that another run may lock, and the new journal needs none.

@@ -1,6 +1,7 @@
 package sending
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -50,6 +51,62 @@ func TestEditsLeaveTheRecipientsThatTheLastOneNames(t *testing.T) {
 			sent, _ := r.send()
 			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery, Copies: 4})
 			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrUsage), true))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { story(newResend(t, c)) })
+	}
+}
+
+func TestAnExactSendEndsNothingButItsOwn(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 9, Records: 1, Users: []string{"alice", "bob", "carol"}})
+	alice := ct.Must(baton.Open(c.User("alice").Home))(t)
+	try := func(r resend, o baton.SendOptions, people ...string) (string, error) {
+		o.Paths, o.To, o.Exact = []string{r.path}, baton.Who{People: people}, true
+		sent, err := alice.Send(r.Context(), o)
+		return sent.Delivery.String(), err
+	}
+	for name, story := range map[string]func(r resend){
+		"two uploads of the same paths both resume": func(r resend) {
+			first := r.interrupted()
+			ctx, stop := context.WithCancel(r.Context())
+			defer stop()
+			var second string
+			ctx, done := baton.Observe(ctx, baton.Observer{Progress: func(now baton.Progress) {
+				if now.Delivery != "" {
+					second = now.Delivery
+					stop()
+				}
+			}})
+			other := baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Title: "other", Again: true, Exact: true, Limit: 100e3}
+			_, _ = alice.Send(ctx, other) // it is stopped
+			done()
+			r.wantState(second, "uploading")
+			ct.Check(r, ct.Want("the first", ct.Must(try(r, baton.SendOptions{Resume: first}, "bob"))(r), first))
+			ct.Check(r, ct.Want("the second", ct.Must(try(r, baton.SendOptions{Resume: second, Title: "other", Again: true}, "bob"))(r), second))
+		},
+		"other bytes under the same names": func(r resend) {
+			first := r.interrupted()
+			ct.Check(r, os.WriteFile(r.path, make([]byte, ct.Must(os.Stat(r.path))(r).Size()), 0o600))
+			ct.Must(try(r, baton.SendOptions{}, "bob"))(r)
+			r.wantState(first, "uploading")
+		},
+		"an edit of one that is handed off, beside an upload": func(r resend) {
+			sent := ct.Must(try(r, baton.SendOptions{}, "carol"))(r)
+			other := r.interrupted()
+			ct.Check(r, ct.Want("the delivery", ct.Must(try(r, baton.SendOptions{Edits: sent}, "bob"))(r), sent))
+			r.wantState(other, "uploading")
+		},
+		"another title and fewer people after the handoff": func(r resend) {
+			sent, _ := r.send("--to", "carol")
+			ct.Must(try(r, baton.SendOptions{Edits: sent.Delivery, Title: "other"}, "bob"))(r)
+			ct.Fails(r, c.User("carol").Run(r.Context(), "receive", sent.Delivery, "--out", r.TempDir()), 3, "revoked")
+		},
+		"regions that were widened since": func(r resend) {
+			sent, _ := r.send("--regions", "europe")
+			r.edit("widen", sent.Delivery, "--regions", "asia")
+			_, err := try(r, baton.SendOptions{Holders: baton.Holders{Regions: []string{"europe"}}}, "bob")
+			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrDiffers), true))
 		},
 	} {
 		t.Run(name, func(t *testing.T) { story(newResend(t, c)) })

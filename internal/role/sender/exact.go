@@ -12,6 +12,14 @@ import (
 // ErrDiffers means that an [Options.Exact] send has met an earlier delivery that is not as it asks.
 var ErrDiffers = errors.New("has the same files for the same people")
 
+// errOccupied means that a journal has an unfinished upload which the send must leave, so it needs another.
+var errOccupied = errors.New("the journal is another upload's")
+
+// spares reports whether known is an unfinished upload that the send may go on with, but not cancel.
+func (s *send) spares(known *record.Record) bool {
+	return s.Exact && known.State == record.Uploading && known.ID != s.Resume && known.ID != s.Edits
+}
+
 // checkExact returns nil if an edit, or a send that is [Options.Exact], can go on with known.
 // An edit takes the place of what can't be changed to suit it.
 func (s *send) checkExact(ctx context.Context, known *record.Record) error {
@@ -23,13 +31,14 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	last := s.lastRequest()
 	otherHolders := s.Holders.Key() != last.Holders.Key()
 	// A resumed send follows what its delivery was given since. A new one has only its form's terms.
-	amended := s.Resume != known.ID && !hasTerms(known, &known.Admitted.Expires, &known.Admitted.Keep) && !hasTerms(known, &s.Expires, &s.Keep)
+	fresh := !edited && s.Resume != known.ID
+	amended := fresh && !hasTerms(known, &known.Admitted.Expires, &known.Admitted.Keep) && !hasTerms(known, &s.Expires, &s.Keep)
 	switch {
 	case s.retitled:
 		why = "has another title or note"
 	case s.Copies < known.Admitted.Copies:
 		why = fmt.Sprintf("has %d copies for life", known.Admitted.Copies)
-	case otherHolders && known.Holders.Widened(s.Holders).Key() != s.Holders.Key():
+	case (otherHolders || fresh) && known.Holders.Widened(s.Holders).Key() != s.Holders.Key():
 		why = fmt.Sprintf("may be held on any %s, and that can only be added to", known.Holders)
 	case !edited && known.Certificate != nil && (otherHolders || s.Expires != last.Expires || s.Keep != last.Keep || amended):
 		why = "has other terms"

@@ -51,7 +51,7 @@ func (s *send) firstScan(ctx context.Context) error {
 func (s *send) headStart(ctx context.Context) error {
 	last := s.lastRequest()
 	known, err := s.read(ctx)
-	if err != nil || known == nil || known.State != record.Uploading || s.tookOver ||
+	if err != nil || known == nil || known.State != record.Uploading || s.tookOver || s.spares(known) ||
 		s.Copies != known.Admitted.Copies || s.Holders.Key() != last.Holders.Key() {
 		return err
 	}

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	e, err := s.newEncoder()
-	if err == nil && known != nil && known.State == record.Uploading {
+	if err == nil && known != nil && known.State == record.Uploading && !s.spares(known) {
 		s.unsure = !s.untouched()
 	} else if err == nil {
 		err = s.matchBytes(func() error { return s.compare(ctx, e, known) })
@@ -44,6 +45,9 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if errors.Is(err, errChanged) {
 		return Result{}, s.startAnew(ctx, known, otherBytes)
 	} else if err != nil {
+		return Result{}, err
+	}
+	if err := s.leave(ctx); err != nil {
 		return Result{}, err
 	}
 	if known != nil && checkLive(known) == nil {
@@ -123,6 +127,7 @@ func (s *send) compare(ctx context.Context, e *encoder, known *record.Record) er
 
 // startAnew returns errStartAnew if a new delivery may take the place of known, which may be nil,
 // and cancels that if it is not handed off. why says what is wrong with it, unless that is plain.
+// For an upload that the send spares it returns errOccupied.
 func (s *send) startAnew(ctx context.Context, known *record.Record, why string) error {
 	if known == nil {
 		return errStartAnew
@@ -134,18 +139,29 @@ func (s *send) startAnew(ctx context.Context, known *record.Record, why string) 
 		return errStartAnew
 	}
 	next := "starting a new one"
-	if known.State == record.Uploading {
+	cancels := known.State == record.Uploading && !s.spares(known)
+	if cancels {
 		next = "cancelling it, and " + next
 	} else if checkLive(known) == nil {
 		next += ", and leaving that until you run `baton cancel " + known.ID.Short() + "`"
 	}
 	s.Progress.Warn(fmt.Sprintf("the earlier delivery %s %s; %s", known.ID.Short(), why, next))
-	if known.State == record.Uploading {
-		if err := s.editor().Cancel(ctx, known.ID); err != nil {
-			return err
-		}
+	switch {
+	case cancels:
+		return cmp.Or(s.editor().Cancel(ctx, known.ID), errStartAnew)
+	case s.spares(known):
+		return errOccupied
 	}
 	return errStartAnew
+}
+
+// dropEditedOut revokes those whom an edit no longer names, in a delivery that is handed off and can't be changed to suit it.
+func (s *send) dropEditedOut(ctx context.Context) error {
+	known, dropped := s.earlier, s.lastRequest().everyone().without(s.addressees())
+	if dropped.empty() || known == nil || known.Certificate == nil || checkLive(known) != nil || known.Arrived() {
+		return nil
+	}
+	return s.editor().drop(ctx, known.ID, dropped, s.addressees())
 }
 
 // checkRevoked keeps a rerun from giving a new delivery to those whom the user has revoked in known.

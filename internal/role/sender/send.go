@@ -67,6 +67,7 @@ type Options struct {
 	// Edits, if set, is the delivery of an earlier try with other options, whose upload this one takes over.
 	Edits delivery.ID
 	// Exact refuses to go on with a delivery that would keep another title, or whose terms would change, unless it is that of Edits.
+	// It cancels no upload but that of Resume or Edits.
 	Exact bool
 
 	// Afterwards, if not nil, is work that follows the handoff. It may take hours, so the copies are then counted again.
@@ -84,6 +85,7 @@ type Options struct {
 	earlierKind string // of an earlier version's journal, whose attempt it may finish; it begins none
 	key         string // of its journal
 	tookOver    bool   // the journal was another command's, and the recipients are still to be edited
+	leaves      bool   // the upload of Edits is of no use, and is still to be cancelled
 }
 
 // A Result names a delivery that was handed off.
@@ -156,16 +158,19 @@ func sendAnyVersion(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, err
 	}
 	for _, then := range earlier {
-		if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) {
+		if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) && !errors.Is(err, errOccupied) {
 			return result, err
 		}
 	}
-	if opts.Edits != (delivery.ID{}) {
-		if err := opts.takeOver(ctx); err != nil {
-			return Result{}, err
+	for ; ; opts.key = keyBeside(opts.key) {
+		var result Result
+		if err = opts.takeOver(ctx); err == nil {
+			result, err = sendWith(ctx, opts)
+		}
+		if !errors.Is(err, errOccupied) {
+			return result, err
 		}
 	}
-	return sendWith(ctx, opts)
 }
 
 func sendWith(ctx context.Context, opts Options) (Result, error) {
@@ -304,6 +309,9 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 // conclude returns a result that is true when it returns.
 func (s *send) conclude(ctx context.Context) (Result, error) {
 	result, err := s.attempts(ctx)
+	if err == nil {
+		err = s.leave(ctx)
+	}
 	if err != nil || s.Afterwards == nil {
 		return result, err
 	}
@@ -346,6 +354,12 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 		if err := s.lookUp(ctx, s.addressees()); err != nil { // before a new attempt replaces the journal's
 			return Result{}, err
 		}
+		if err := s.dropEditedOut(ctx); err != nil {
+			return Result{}, err
+		}
+	}
+	if err := s.leave(ctx); err != nil {
+		return Result{}, err
 	}
 	for s.earlierKind == "" {
 		if err := s.offer(ctx); err != nil {

@@ -34,6 +34,9 @@ func (o *Options) workKey() string {
 	return digest.Sum("send 3", what, to).String()[:32]
 }
 
+// keyBeside names the journal of a send that finds the one at key occupied.
+func keyBeside(key string) string { return digest.Sum("send beside", []byte(key)).String()[:32] }
+
 // realKey is the workKey of the same send, with no link on the way to its paths.
 func (o *Options) realKey() string {
 	resolve := func(path string) string {
@@ -100,11 +103,26 @@ func (o *Options) locate() (found []Options, _ error) {
 			found = append(found, as(kind, key))
 		}
 	}
-	if own, err := readAttempt(o.Home.WorkPath(workKind, o.key)); own != nil || err != nil || len(found) > 0 {
-		return found, nil // whoever opens it reports the error
+	own, err := readAttempt(o.Home.WorkPath(workKind, o.key))
+	named := cmp.Or(o.Resume, o.Edits)
+	if own != nil && own.id() == named {
+		return nil, nil
+	}
+	settled := own != nil || err != nil || len(found) > 0 // whoever opens it reports the error
+	if settled && named == (delivery.ID{}) {
+		return found, nil
 	}
 	all, _ := o.journals() // one that can't be read is most likely of other files, and must not stop every send
 	keys, direct := slices.SortedFunc(maps.Keys(all), func(a, b string) int { return cmp.Compare(all[b].terms().Time, all[a].terms().Time) }), o.realKey()
+	for key, a := range all { // it may be beside another
+		if a.id() == named && a.RealKey == direct && !slices.ContainsFunc(found, func(then Options) bool { return then.key == key }) {
+			o.key = key
+			return nil, nil
+		}
+	}
+	if settled {
+		return found, nil
+	}
 	for _, key := range keys {
 		if key == direct || all[key].RealKey == direct {
 			o.key = key
@@ -151,9 +169,12 @@ func (o *Options) findJournal(id delivery.ID) (dir string, _ *attempt, _ error) 
 	return "", nil, unread
 }
 
-// takeOver moves the journal of [Options.Edits] to where this command keeps its own. If the command has
-// an upload under way, or a delivery of the same files, it goes on with that, and the other's upload is cancelled.
+// takeOver moves the journal of any [Options.Edits] to where this command keeps its own. If the command has
+// an upload under way, or a delivery of the same files, it tries that first, and leaves the other's upload.
 func (o *Options) takeOver(ctx context.Context) error {
+	if o.leaves = false; o.Edits == (delivery.ID{}) {
+		return nil
+	}
 	own := o.Home.WorkPath(workKind, o.key)
 	present, err := readAttempt(own)
 	if err != nil || present != nil && present.id() == o.Edits {
@@ -169,15 +190,20 @@ func (o *Options) takeOver(ctx context.Context) error {
 		}
 	}
 	s := &send{Options: *o, records: quorum.New(o.Home.Network, o.Home.Key, o.Client)}
-	keep := edited == nil
-	if !keep && present != nil {
+	o.leaves = edited == nil
+	if !o.leaves && present != nil {
 		known, err := s.readOf(ctx, present.id())
 		if err != nil {
 			return err
 		}
 		if known != nil && checkLive(known) == nil && !known.Arrived() {
 			// A delivery that is handed off can't be cancelled in passing, so it is the one to edit.
-			if keep = !edited.HandedOff && (known.State == record.Uploading || present.Listing == edited.Listing); !keep {
+			switch {
+			case !edited.HandedOff && (known.State == record.Uploading || present.Listing == edited.Listing):
+				o.leaves = true
+			case s.spares(known):
+				err = errOccupied
+			default:
 				err = s.giveUp(ctx, known.ID)
 			}
 		}
@@ -185,14 +211,23 @@ func (o *Options) takeOver(ctx context.Context) error {
 			return err
 		}
 	}
-	if keep {
-		return s.giveUp(ctx, o.Edits)
+	if o.leaves {
+		return nil
 	}
 	if err := os.RemoveAll(own); err != nil {
 		return fault.Local.Wrap(err)
 	}
 	o.tookOver = true
 	return fault.Local.Wrap(os.Rename(dir, own))
+}
+
+// leave gives up the delivery of [Options.Edits] if the send goes on without it. It waits until that is not refused.
+func (s *send) leave(ctx context.Context) error {
+	if !s.leaves {
+		return nil
+	}
+	s.leaves = false
+	return s.giveUp(ctx, s.Edits)
 }
 
 // giveUp cancels a delivery that an edit leaves behind, unless it is handed off.
