@@ -1,7 +1,7 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
-- Tests: TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
+- Scripts: exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Tests: TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
 
@@ -17,4 +17,8 @@ Full paths also apply behind followed links. Accents are composed before the mat
 The first fix caused two bugs, which a model that tested it found. `./day*/x` no longer reached a source called `day1`: a path's beginning may now have wildcards. Another tester showed that it must also be tried against the path as typed, since a wildcard can stand for a link.
 And `/media` meant both the package's folder and the computer's, so linked footage was dropped in silence. It now means the package's if that exists, and what is dropped behind a link is named.
 
-A last tester found that a start with wildcards was not tried for one of several named paths. It is now. A pattern that *begins* with a wildcard is still matched only inside the package.
+A last tester found that a start with wildcards was not tried for one of several named paths. It is now.
+
+Three more ways were found later, the last two by a model that tested `send`. A pattern that *begins* with a wildcard was matched only inside the package, so `*/day1/fees.txt` missed in `send shoot/day1`.
+It is now a path from the working folder too. That reading may not be meant, so what it alone drops is named. A folder's path did not reach the named paths in it, and a lone file escaped its own relative path.
+And `[!A]` meant "! or A", so exactly the wrong files went.

@@ -9,9 +9,9 @@ import (
 	"baton/internal/core/printable"
 )
 
-// A Pattern picks entries, in the syntax of [path.Match]. Without a slash it
-// is matched against names at any depth. With one it is matched against whole
-// paths, with or without the package's name in front. A name or path always
+// A Pattern picks entries, in the syntax of [path.Match], where ! negates a class too.
+// Without a slash it is matched against names at any depth. With one it is matched against
+// whole paths, with or without the package's name in front. A name or path always
 // matches itself, whatever characters it holds.
 type Pattern struct {
 	glob     string
@@ -46,18 +46,39 @@ func (p Pattern) Matches(entryPath string) bool {
 
 // matches takes each step of a path as a pattern or as a name, so that one with brackets can lead to a pattern.
 func (p Pattern) matches(text string) bool {
-	if matched, _ := path.Match(p.glob, text); matched { // its brackets may hold a slash
+	if match(p.glob, text) { // its brackets may hold a slash
 		return true
 	}
 	for glob := p.glob; ; {
 		step, moreSteps, goesOn := strings.Cut(glob, "/")
 		name, moreNames, deeper := strings.Cut(text, "/")
-		matched, _ := path.Match(step, name) // a malformed pattern can still be a name
-		if matched = (matched || step == name) && goesOn == deeper; !matched || !goesOn {
+		if matched := (match(step, name) || step == name) && goesOn == deeper; !matched || !goesOn {
 			return matched
 		}
 		glob, text = moreSteps, moreNames
 	}
+}
+
+// match is false for a malformed pattern, which can still be a name.
+func match(glob, text string) bool {
+	if strings.Contains(glob, "[!") {
+		spelt, inClass := []byte(glob), false
+		for i := 0; i+1 < len(spelt); i++ {
+			switch c := spelt[i]; {
+			case c == '\\':
+				i++
+			case c == ']':
+				inClass = false
+			case c == '[' && !inClass:
+				if inClass = true; spelt[i+1] == '!' {
+					spelt[i+1] = '^'
+				}
+			}
+		}
+		glob = string(spelt)
+	}
+	matched, _ := path.Match(glob, text)
+	return matched
 }
 
 // IsPartial reports whether a receive keeps unfinished data under such a name.

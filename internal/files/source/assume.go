@@ -15,7 +15,8 @@ func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error
 		return nil, err
 	}
 	for i := 1; i < len(earlier.Entries) && len(opts.Exclude) > 0; i++ {
-		if e := earlier.Entries[i]; s.walker.excludes(earlier.Path(int(e.Parent)), e.Name) {
+		e := earlier.Entries[i]
+		if folder := earlier.Path(int(e.Parent)); s.walker.excludes(folder, e.Name) || s.walker.excludesAsPath(folder, e.Name) {
 			return nil, errChanged
 		}
 	}
@@ -23,7 +24,7 @@ func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error
 	for i := 1; i < len(earlier.Entries) && s.walker.gathered(); i++ {
 		if e := earlier.Entries[i]; e.Parent == 0 {
 			at := slices.IndexFunc(s.walker.parts, func(p part) bool { return p.name == e.Name })
-			if at < 0 {
+			if at < 0 || s.walker.parts[at].excluded {
 				return nil, errChanged
 			}
 			s.tree.Graft(i, s.walker.parts[at].path)

@@ -69,9 +69,11 @@ func asStored(folder, path string) string {
 	return strings.Join(steps, "/")
 }
 
-// fullPaths returns the patterns that are full paths on this computer. One that names something from the package's top means only that.
-func (w walker) fullPaths(texts []string) (patterns []listing.Pattern) {
+// paths returns the patterns that are paths on this computer: the full ones, and those with the relative ones.
+// A full one that names something from the package's top means only that.
+func (w walker) paths(texts []string) (full, all []listing.Pattern) {
 	for _, text := range texts {
+		isFull := filepath.IsAbs(text)
 		inPackage := slices.ContainsFunc(w.parts, func(p part) bool {
 			inner, within := text, true
 			if w.gathered() {
@@ -80,11 +82,39 @@ func (w walker) fullPaths(texts []string) (patterns []listing.Pattern) {
 			_, err := os.Lstat(filepath.Join(p.path, inner))
 			return within && err == nil
 		})
-		if pattern, err := parse(resolveStart(text)); err == nil && filepath.IsAbs(text) && !inPackage {
-			patterns = append(patterns, pattern)
+		if isFull && inPackage || !strings.Contains(filepath.ToSlash(text), "/") {
+			continue
+		}
+		typed, _ := filepath.Abs(text)
+		for _, path := range []string{filepath.ToSlash(typed), resolveStart(text)} {
+			if pattern, err := parse(path); err == nil {
+				if all = append(all, pattern); isFull {
+					full = append(full, pattern)
+				}
+			}
 		}
 	}
-	return patterns
+	return full, all
+}
+
+// picks reports whether a pattern picks a full path, which may be "", or a folder above it.
+func picks(patterns []listing.Pattern, path string) bool {
+	for ; len(patterns) > 0 && path != filepath.Dir(path); path = filepath.Dir(path) {
+		if matchesAny(patterns, filepath.ToSlash(path)) {
+			return true
+		}
+	}
+	return false
+}
+
+// fromHere returns, as full paths, the patterns for a path that begins with a wildcard.
+func fromHere(texts []string) (full []string) {
+	for _, text := range texts {
+		if path, err := filepath.Abs(text); err == nil && strings.IndexAny(text, "*?[") == 0 && strings.Contains(filepath.ToSlash(text), "/") {
+			full = append(full, filepath.ToSlash(path))
+		}
+	}
+	return full
 }
 
 // resolveStart returns a pattern as a full path with slashes, and with no links in its plain beginning.
@@ -98,7 +128,7 @@ func resolveStart(text string) string {
 	return filepath.ToSlash(text)
 }
 
-// belowMatch is [below] for a start with wildcards. A pattern that begins with one is no path on the disk.
+// belowMatch is [below] for a start with wildcards. A pattern that begins with one is left to [fromHere].
 func belowMatch(top, text string) string {
 	if strings.IndexAny(text, "*?[") <= 0 || !strings.Contains(filepath.ToSlash(text), "/") {
 		return ""

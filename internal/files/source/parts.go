@@ -19,7 +19,9 @@ const gatheredMode = 0o755
 // A part is a file or folder that the user named.
 type part struct {
 	path, name string // its real path, and the name that it arrives under
+	given      string // the full path by which it was named
 	mode       os.FileMode
+	excluded   bool // a pattern picks it, or a folder that holds it, by its path on this computer
 }
 
 // gather returns the walker of a folder called name that holds the paths.
@@ -75,6 +77,7 @@ func findPart(path string) (p part, err error) {
 	if p.path, err = disk.RealPath(path); err != nil {
 		return p, tree.Failure("send", path, err)
 	}
+	p.given, _ = filepath.Abs(path) // RealPath has done the same
 	if p.name = filepath.Base(path); p.name == "." || p.name == ".." {
 		p.name = filepath.Base(p.path)
 	}

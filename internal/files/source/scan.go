@@ -94,18 +94,25 @@ func locate(path string, opts Options) (*Source, error) {
 }
 
 func newWalker(path string, opts Options) (w walker, err error) {
-	if len(opts.Parts) > 0 {
-		w, err = gather(path, opts.Parts, opts)
-	} else {
-		w, err = single(path, opts)
-	}
-	if err != nil {
+	if w, err = findParts(path, opts); err != nil {
 		return w, err
+	}
+	if paths := fromHere(opts.Exclude); paths != nil {
+		outer, err := findParts(path, Options{Parts: opts.Parts, Exclude: paths})
+		if err != nil {
+			return w, err
+		}
+		w.asPath = outer.exclude
+	}
+	var paths []listing.Pattern
+	w.onDisk, paths = w.paths(opts.Exclude)
+	for i, p := range w.parts {
+		w.parts[i].excluded = picks(paths, p.given) || picks(paths, p.path)
 	}
 	if w.advance = opts.Advance; w.advance == nil {
 		w.advance = func() {}
 	}
-	if w.links, w.onDisk = opts.Links, w.fullPaths(opts.Exclude); opts.Home != "" {
+	if w.links = opts.Links; opts.Home != "" {
 		if w.home, err = os.Stat(opts.Home); err != nil {
 			return w, fault.Local.Wrap(err)
 		}
@@ -117,13 +124,16 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	top := w.parts[0]
 	if why := w.skipsPart(top); why != "" {
 		return w, fault.Usage.Errorf("%s is never sent: %s", printable.Text(path), why)
-	} else if !top.mode.IsDir() && (w.excludes("", top.name) || w.excludesOnDisk(top.path)) {
+	} else if !top.mode.IsDir() && (w.excludes("", top.name) || top.excluded) {
 		return w, fault.Usage.Errorf("%s is excluded, so there is nothing to send", printable.Text(path))
 	}
 	return w, nil
 }
 
-func single(path string, opts Options) (w walker, err error) {
+func findParts(path string, opts Options) (w walker, err error) {
+	if len(opts.Parts) > 0 {
+		return gather(path, opts.Parts, opts)
+	}
 	if w.exclude, err = exclusions(opts.Exclude, path, "./"); err != nil {
 		return w, err
 	}

@@ -58,3 +58,33 @@ func TestAPathLeavesOutOnlyWhatItNames(t *testing.T) {
 		t.Errorf("it sends %q, %v", got, err)
 	}
 }
+
+func TestAPatternMeansWhatItWouldToTheShell(t *testing.T) {
+	dir := film(t, treetest.Files{"day1/A.mov": "1", "day1/fees.txt": "x", "day1/private/fees": "y", "day2/B.mov": "2"})
+	t.Chdir(filepath.Dir(dir))
+	named := []string{"film/day1/A.mov", "film/day1/fees.txt", "film/day1/private", "film/day2/B.mov"}
+	for _, c := range []struct {
+		path, pattern, want string
+		parts               []string
+	}{
+		{"film/day1", "*/day1/fees.txt", "1y", nil},
+		{"film/day1", "*/*/private/", "1x", nil},
+		{"film/day1", "[!A]*", "1", nil},
+		{"film/day1", "[x[!]*", "1xy", nil},
+		{"rushes", "*/*1/*.txt", "12y", named},
+		{"rushes", "?ilm/day1/private/*", "12x", named},
+		{"rushes", "*/day1", "2", named},
+		{"rushes", "film/day2/", "1xy", named},
+		{"rushes", dir + "/day2", "1xy", named},
+	} {
+		s, err := source.Scan(t.Context(), c.path, source.Options{Parts: c.parts, Exclude: []string{c.pattern}})
+		must(t, err)
+		if got, err := contents(s); got != c.want {
+			t.Errorf("%s without %s is %q, %v", c.path, c.pattern, got, err)
+		}
+		must(t, s.Close())
+	}
+	if _, err := source.Scan(t.Context(), named[1], source.Options{Exclude: named[1:2]}); !fault.Usage.Has(err) {
+		t.Errorf("a send of only what is excluded gives %v", err)
+	}
+}

@@ -25,6 +25,7 @@ type walker struct {
 	parts     []part
 	exclude   []listing.Pattern
 	onDisk    []listing.Pattern // those that are full paths, and so also reach behind a followed link
+	asPath    []listing.Pattern // what those that begin with a wildcard pick as paths from the working folder, which may not be meant
 	links     Links
 	home      fs.FileInfo // or nil
 	advance   func()
@@ -106,6 +107,9 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		if why := w.skipsPart(p); why != "" {
 			v.skip(p.path, why)
 			return nil
+		} else if p.excluded {
+			v.skip(p.given, isExcluded)
+			return nil
 		}
 		return take(spot{entryPath: w.name}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path)
 	})
@@ -118,7 +122,7 @@ func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string
 			why = w.skipsTarget(followed, mode)
 		}
 	}
-	if why == "" && (w.excludesOnDisk(followed) || len(in.left) > 0 && w.excludesOnDisk(filepath.Join(in.folder, name))) {
+	if why == "" && (w.excludesAsPath(in.entryPath, name) || picks(w.onDisk, followed) || len(in.left) > 0 && picks(w.onDisk, filepath.Join(in.folder, name))) {
 		why = isExcluded
 	}
 	return followed, mode, why, err
@@ -160,14 +164,8 @@ func (w walker) excludes(folderPath, name string) bool {
 	return len(w.exclude) > 0 && matchesAny(w.exclude, folderPath+"/"+name)
 }
 
-// excludesOnDisk reports whether a pattern picks a real path, which may be "", or a folder above it.
-func (w walker) excludesOnDisk(path string) bool {
-	for ; len(w.onDisk) > 0 && path != filepath.Dir(path); path = filepath.Dir(path) {
-		if matchesAny(w.onDisk, filepath.ToSlash(path)) {
-			return true
-		}
-	}
-	return false
+func (w walker) excludesAsPath(folderPath, name string) bool {
+	return len(w.asPath) > 0 && matchesAny(w.asPath, folderPath+"/"+name)
 }
 
 func special(mode fs.FileMode) error {
