@@ -1,8 +1,8 @@
 # Tests failed on a busy unmount and a taken port
 - Rows: T4
 - Scripts: none
-- Tests: the tests themselves
-- State: mended: by inference, since neither failure was seen again
+- Tests: TestADiskEndsBeforeAnotherNamespaceThatHasItMounted, and the tests themselves
+- State: mended: the first unmounts and the port by inference, since neither failure was seen again
 - Cost: none
 
 **Found** in CI runs of [the work that failed CI](../refused-work.md). Their logs are gone.
@@ -15,3 +15,7 @@ The two that only clean up now detach, and the one that goes on afterwards tries
 **Two more**, seen once each in CI on busy cores.
 `TestSavedVotesKeepTheirPromiseInTheNextEpoch` found that its network "has another epoch 1". All the package's test networks had the same keys, and a first epoch's hash leaves out addresses, so a reused port could hand one test another's epoch. That is inferred; each network now has a root key of its own.
 `TestALossIsToldThoughTheRecordNodesHaveRestarted` wiped and restarted the relays one by one, so the first could be repaired from the last, and the receive rightly ended with the files. It now wipes all before any restarts.
+
+**A disk that another namespace held.** `TestTheScrubFindsABadSectorWhateverItsError` failed once on a busy machine, and then in 5 of 6 runs beside the bugs' scripts, always after it had passed: its FUSE device could not be unmounted for two minutes.
+A mount namespace that is made during a test gets a copy of the test's disk, which keeps the loop device open. Removing the mount point ends every such copy, so each disk's end now does that. The test then passed 45 of 45 runs.
+The first guess was a sound lot that fails with its bad neighbour, in one merged request. No run showed that.

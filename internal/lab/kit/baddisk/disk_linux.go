@@ -76,12 +76,26 @@ func New(t testing.TB, kind Kind) *Disk {
 	if err != nil {
 		t.Skip("it needs to mount a FUSE file system:", err)
 	}
-	t.Cleanup(func() { ct.Eventually(t, patience, server.Unmount) })
+	t.Cleanup(func() {
+		ct.Eventually(t, patience, func() error { return syscall.Unmount(filepath.Dir(d.served), 0) })
+		unmountElsewhere(t, filepath.Dir(d.served))
+		server.Wait()
+	})
 	if err := d.mount(); err != nil {
 		t.Skip("it needs to mount a loop device:", err)
 	}
-	t.Cleanup(d.Unplug)
+	t.Cleanup(func() {
+		d.Unplug()
+		unmountElsewhere(t, d.Dir)
+	})
 	return d
+}
+
+// unmountElsewhere removes a folder that is no longer a mount point here. A mount namespace that
+// was made meanwhile keeps the file system, its cache and its device until then.
+func unmountElsewhere(t testing.TB, dir string) {
+	t.Helper()
+	ct.Check(t, Run("rm", "-r", dir))
 }
 
 // Run runs a program to its end. The error holds its output.
@@ -160,9 +174,7 @@ func (d *Disk) PowerCut() {
 	d.t.Helper()
 	d.Fail(func([]byte) bool { return true })
 	d.Unplug()
-	// A mount namespace that was made meanwhile keeps the file system and its cache alive,
-	// until the folder that it is mounted on goes.
-	ct.Check(d.t, Run("rmdir", d.Dir))
+	unmountElsewhere(d.t, d.Dir)
 	ct.Check(d.t, os.Mkdir(d.Dir, 0o700))
 	d.Plug()
 }

@@ -12,13 +12,24 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-// Tests that run beside this one make mount namespaces, each with a copy of every mount.
-func TestAPowerCutReachesADiskThatAnotherNamespaceHasMounted(t *testing.T) {
-	d := New(t, NoJournal)
+// copyMounts makes a mount namespace with a copy of every mount, as tests that run beside this one do.
+func copyMounts(t *testing.T) {
 	bystander := exec.CommandContext(t.Context(), "sleep", "600")
 	bystander.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 	ct.Check(t, bystander.Start())
 	t.Cleanup(func() { _ = bystander.Wait() })
+}
+
+func TestADiskEndsBeforeAnotherNamespaceThatHasItMounted(t *testing.T) {
+	t.Run("disk", func(inner *testing.T) {
+		New(inner, Ext4)
+		copyMounts(t)
+	})
+}
+
+func TestAPowerCutReachesADiskThatAnotherNamespaceHasMounted(t *testing.T) {
+	d := New(t, NoJournal)
+	copyMounts(t)
 
 	file := filepath.Join(d.Dir, "unsynced")
 	d.Fail(Holding("unsynced"))
