@@ -1,13 +1,13 @@
 # Backups and restores left things out, or marked the wrong folder
 - Rows: A24, D8
-- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-disables-the-root-key
+- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-marks-the-default-store, restore-disables-the-root-key
 - Tests: its scripts
 - State: mended
-- Cost: a node whose store is outside its folder, and is lost too, takes a second `restore`
+- Cost: a node whose store is outside its folder or on a disk of its own, and is lost too, takes a second `restore`
 
 **Found** by models that tested the operator's tools.
 
 - `fs.Glob` takes a folder that it can't list for an empty one, so a backup exited 0 without it. `disk.Glob` fails instead, in all three places that listed by pattern.
 - A relay's backup lacked its count of traffic. It has it now; what was moved after the backup is still unknown, and `restore` says so.
-- `restore --from` is the only way to get a key back, and also declared the data gone. With the disk not yet mounted that left a marker under the mount point, so the relay later ran as an empty one. It now leaves a store outside its folder alone.
+- `restore --from` is the only way to get a key back, and also declared the data gone. With the disk not yet mounted that left a marker under the mount point, so the relay later ran as an empty one. It now leaves a store outside its folder alone. That went by the path, and a second tester mounted the disk at `DIR/store`. So the backup now notes a store that is a mount, a link or missing; for an older backup, only the system's table of mounts can tell.
 - Keys were compared only under the same file name, so an invite key's backup went into the root key's folder and took it over. A folder with keys now takes only a backup that has one of them.

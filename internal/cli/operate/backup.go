@@ -30,8 +30,11 @@ const maxBackupBytes = 1 << 30
 // nodeFiles are what a node can't get from the others.
 var nodeFiles = []string{"identity/key", "identity/*.json", relay.TrafficFile}
 
+// storeApart names an empty entry of a backup, which says that the node's store may not go with its folder.
+const storeApart = "store-apart"
+
 // backupCommand saves the files that match patterns, in the folder that open returns.
-func backupCommand(patterns []string, open func() (dir string, err error)) *cobra.Command {
+func backupCommand(patterns []string, open func() (dir string, apart bool, err error)) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "backup --dir DIR --out FILE", Short: "Save all that can't be replaced in one file", Args: cobra.NoArgs,
 		Long: "Save the keys and settings in a new tar.gz file, which `restore --from` reads. It is\nnot encrypted, so keep it as private as the folder.",
@@ -39,14 +42,14 @@ func backupCommand(patterns []string, open func() (dir string, err error)) *cobr
 	out := cmd.Flags().String("out", "", "the `file` to write")
 	require(cmd.MarkFlagRequired("out"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		dir, err := open()
+		dir, apart, err := open()
 		if err != nil {
 			return err
 		}
 		if nodedir.AsCaller(func() error { _, err := os.Lstat(*out); return err }) == nil {
 			return fault.Local.Errorf("%s is in the way", *out)
 		}
-		archive, err := pack(os.DirFS(dir), patterns)
+		archive, err := pack(os.DirFS(dir), patterns, apart)
 		if err == nil {
 			err = nodedir.AsCaller(func() error { return disk.WriteFile(*out, archive, 0o600) })
 		}
@@ -58,7 +61,7 @@ func backupCommand(patterns []string, open func() (dir string, err error)) *cobr
 	return cmd
 }
 
-func pack(dir fs.FS, patterns []string) ([]byte, error) {
+func pack(dir fs.FS, patterns []string, apart bool) ([]byte, error) {
 	var archive bytes.Buffer
 	zipped := gzip.NewWriter(&archive)
 	files := tar.NewWriter(zipped)
@@ -80,18 +83,27 @@ func pack(dir fs.FS, patterns []string) ([]byte, error) {
 			}
 		}
 	}
+	if apart {
+		if err := files.WriteHeader(&tar.Header{Name: storeApart, Mode: 0o600}); err != nil {
+			return nil, err
+		}
+	}
 	err := errors.Join(files.Close(), zipped.Close())
 	return archive.Bytes(), err
 }
 
 // unpack puts the files of a backup that match patterns in dir. It writes nothing
 // unless the backup is whole, and keeps the files that are there, which may be newer.
-func unpack(backup, dir string, patterns []string) error {
+func unpack(backup, dir string, patterns []string) (apart bool, _ error) {
 	var files map[string][]byte
-	err := nodedir.AsCaller(func() (err error) { files, err = readBackup(backup, patterns); return err })
+	err := nodedir.AsCaller(func() (err error) { files, apart, err = readBackup(backup, patterns); return err })
 	if err != nil {
-		return fault.Local.Errorf("%s is no whole backup of this kind of folder: %w", backup, err)
+		return false, fault.Local.Errorf("%s is no whole backup of this kind of folder: %w", backup, err)
 	}
+	return apart, putBack(files, dir, patterns)
+}
+
+func putBack(files map[string][]byte, dir string, patterns []string) error {
 	names := slices.Sorted(maps.Keys(files))
 	for _, name := range names {
 		isKey, _ := filepath.Match(patterns[0], name)
@@ -117,15 +129,15 @@ func unpack(backup, dir string, patterns []string) error {
 	return nil
 }
 
-func readBackup(backup string, patterns []string) (map[string][]byte, error) {
+func readBackup(backup string, patterns []string) (_ map[string][]byte, apart bool, _ error) {
 	file, err := os.Open(backup)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer file.Close()
 	zipped, err := gzip.NewReader(file)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	plain := io.LimitReader(zipped, maxBackupBytes)
 	files, archive := map[string][]byte{}, tar.NewReader(plain)
@@ -134,32 +146,39 @@ func readBackup(backup string, patterns []string) (map[string][]byte, error) {
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		apart = apart || header.Name == storeApart
 		if filepath.IsLocal(header.Name) && slices.ContainsFunc(patterns, func(pattern string) bool { ok, _ := filepath.Match(pattern, header.Name); return ok }) {
 			if files[header.Name], err = io.ReadAll(archive); err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 	}
 	if _, err := io.Copy(io.Discard, plain); err != nil { // the checksum comes last
-		return nil, err
+		return nil, false, err
 	}
 	if len(files) == 0 {
-		return nil, errors.New("it has none of the files")
+		return nil, false, errors.New("it has none of the files")
 	}
-	return files, nil
+	return files, apart, nil
 }
 
 func (f *folder) backupCommand() *cobra.Command {
-	return backupCommand(nodeFiles, func() (string, error) { return f.dir, f.actAsNode() })
+	return backupCommand(nodeFiles, func() (string, bool, error) {
+		if err := f.actAsNode(); err != nil {
+			return "", false, err
+		}
+		node, err := nodedir.Inspect(f.dir)
+		return f.dir, err == nil && (node.StoreLiesApart() || node.CheckStore() != nil), err
+	})
 }
 
 func networkBackupCommand() *cobra.Command {
 	var dir *string
-	cmd := backupCommand(authority.Files, func() (string, error) {
+	cmd := backupCommand(authority.Files, func() (string, bool, error) {
 		_, err := authority.Open(*dir)
-		return *dir, err
+		return *dir, false, err
 	})
 	dir = authorityFlag(cmd)
 	return cmd
@@ -170,7 +189,7 @@ func networkRestoreCommand() *cobra.Command {
 	dir, from := authorityFlag(cmd), cmd.Flags().String("from", "", "the backup's `file`")
 	require(cmd.MarkFlagRequired("from"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := unpack(*from, *dir, authority.Files); err != nil {
+		if _, err := unpack(*from, *dir, authority.Files); err != nil {
 			return err
 		}
 		operator, err := authority.Open(*dir)

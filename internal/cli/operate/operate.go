@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -102,10 +103,15 @@ func (f *folder) edit(ctx context.Context, change func(*nodedir.Node) error) (*n
 // actAsNode goes on as the user who runs the node: its folder's owner, unless root has written its data.
 func (f *folder) actAsNode() error {
 	node, err := nodedir.Inspect(f.dir)
-	if err == nil && (node.Role != f.role || !nodedir.IsRoots(filepath.Join(node.StoreDir, dataOf[f.role]))) {
+	if err == nil && (node.Role != f.role || !slices.ContainsFunc(writtenByRun(node), nodedir.IsRoots)) {
 		_, err = f.inspect()
 	}
 	return err
+}
+
+// writtenByRun returns what only a running node writes. Some of it outlasts the store.
+func writtenByRun(node *nodedir.Node) []string {
+	return []string{filepath.Join(node.StoreDir, dataOf[node.Role]), filepath.Join(node.Dir, relay.TrafficFile)}
 }
 
 // open locks the node, in order to run it.
@@ -142,12 +148,13 @@ func restoreCommand(f *folder) *cobra.Command {
 catches up. DIR/identity must be in place, or come --from a backup. Nothing is
 deleted. If the data's disk is only not mounted, mount it instead. A damaged
 marker is written again.`,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			apart := false
 			if from != "" {
 				if err := nodedir.ActAsOwner(f.dir); err != nil {
 					return err
 				}
-				if err := unpack(from, f.dir, nodeFiles); err != nil {
+				if apart, err = unpack(from, f.dir, nodeFiles); err != nil {
 					return err
 				}
 				output.For(cmd).Warn(sinceBackup[f.role])
@@ -157,7 +164,7 @@ marker is written again.`,
 				return err
 			}
 			restored, text := false, "The store in %s is in place, so nothing was changed."
-			if from != "" && !node.HasOwnStore() && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
+			if from != "" && (apart || node.StoreLiesApart()) && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
 				text = "The key and the settings are back, but the store in %s has no marker. Mount its disk; if its data is gone too, run `restore` again without --from."
 			} else if restored, err = node.Restore(); err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"baton/internal/core/fault"
@@ -36,6 +37,19 @@ func (n *Node) mark() error {
 func (n *Node) HasOwnStore() bool {
 	inside, err := filepath.Rel(n.Dir, n.StoreDir)
 	return err == nil && filepath.IsLocal(inside)
+}
+
+// StoreLiesApart reports whether the store is, or may be, on another disk than the node's folder.
+func (n *Node) StoreLiesApart() bool {
+	if !n.HasOwnStore() {
+		return true
+	}
+	for path := filepath.Clean(n.StoreDir); len(path) > len(filepath.Clean(n.Dir)); path = filepath.Dir(path) {
+		if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink != 0 || disk.IsMountPoint(path) || disk.Awaited()(path) {
+			return true
+		}
+	}
+	return false
 }
 
 // CheckStore reports an error unless n.StoreDir is, right now, this node's store.
