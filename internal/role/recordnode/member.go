@@ -16,6 +16,7 @@ import (
 var (
 	errWithdrawn = wire.Conflict.Refuse("the network's operator has withdrawn the invite")
 	errSpent     = wire.ErrSpent
+	errRegion    = wire.Conflict.Refuse("the key that signed the invite may not give its region; ask for a new one")
 	errOldKey    = wire.Conflict.Refuse("the network's operator has withdrawn this key; join with a new one, in a new home or folder")
 )
 
@@ -62,7 +63,7 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 	case !n.now().MayInvite(invite) && (invite.Issuer != identity.ID{} || !n.registry.ClaimedBy(serial, member)): // which spent it under format 1
 		return wire.Conflict.Refuse("the key that signed the invite has since been replaced; ask for a new one")
 	case !n.now().MayPlace(invite):
-		return wire.Conflict.Refuse("the key that signed the invite may not give its region; ask for a new one")
+		return errRegion
 	case invite.Expired(time.Now()):
 		return wire.Conflict.Refuse("the invite expired unused at " + time.Unix(invite.Expires, 0).UTC().Format("2006-01-02 15:04 MST") + "; ask for a new one")
 	}
@@ -113,7 +114,23 @@ func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.S
 	if news.Withdrawal != standing.Withdrawal {
 		return wire.None{}, wire.Forbidden.Refuse("that key has been replaced or withdrawn")
 	}
+	if err := n.checkRegion(standing); err != nil {
+		return wire.None{}, err
+	}
 	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(news) })
+}
+
+// checkRegion refuses a member whose region its key may not give, unless it has joined with that.
+// Its votes may be for another invite to the same seat.
+func (n *node) checkRegion(shown record.Standing) error {
+	if shown.Member == nil || n.now().MayPlace(shown.Member.Membership.Signed()) {
+		return nil
+	}
+	own, err := n.store.standing(shown.Serial)
+	if err == nil && (own.Member == nil || own.Member.Membership.Invite.Hash() != shown.Member.Membership.Invite.Hash()) {
+		return errRegion
+	}
+	return err
 }
 
 func (n *node) publicKey(_ context.Context, from identity.ID, request wire.KeyRequest) (wire.KeyReply, error) {

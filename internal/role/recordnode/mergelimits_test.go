@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
+	"baton/internal/remote/quorum"
 )
 
 // withGuild adds an invite key, and returns what signs its seats.
@@ -108,4 +109,24 @@ func TestARecordOfAnySizeIsMerged(t *testing.T) {
 	if len(record.Lacking(reply.Entries, d.Entries(last))) > 0 {
 		t.Error("the node lacks the end of the record")
 	}
+}
+
+func TestVotesForASeatBuyNoRegionThatItsKeyMayNotGive(t *testing.T) {
+	t.Parallel()
+	n, m := startNet(t, netOptions{timers: noGossip}), guest("relay")
+	family, seat := n.withGuild()
+	terms := network.Invite{Role: network.Relay, Volunteer: "guild/a"}
+	member := record.Member{Membership: seat(0, terms, m), Public: m.Public()}
+	var votes []signed.Message
+	for i := range n.Net.Quorum() {
+		votes = append(votes, must(call(n, m.Key, i, wire.RecordJoin, member))(t).Votes...)
+	}
+	terms.Region = "europe"
+	member.Membership, member.Votes = seat(0, terms, m), votes
+	if _, err := call(n, m.Key, 0, wire.RecordStanding, record.Standing{Serial: family.Seat(0), Member: &member}); err == nil {
+		t.Error("a node stores the region under the votes for another invite")
+	}
+	wantError(t, "a join with the region", n.as(m).JoinAsRelay(t.Context(), member.Membership), quorum.ErrRefused)
+	terms.Region = ""
+	check(t, n.as(m).JoinAsRelay(t.Context(), seat(0, terms, m)))
 }
