@@ -1,15 +1,15 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
 - Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join
-- Tests: its scripts
+- Tests: its scripts, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`
 - State: mended
-- Cost: `withdraw` and `invites` make a quorum call for each invite or seat, 256 at most; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first
+- Cost: `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first
 
 **Found** by models that tested the operator's tools. `withdraw` exited 0 and ended nobody, too few, or another invite's member, and `invites` was false after a restore and empty for the spare.
 
 **Cause.** The folder's notes and its copy of the epochs were taken for the truth. Only `restore` asked the record, and the answer had one seat for each member, not the invite's range, and nothing of invites that were withdrawn unused.
 
-**Fix.** Both commands first read the record's roll, which takes them to the newest epoch, and mend the notes by it. I had them read all of it, until `TestLimitsAndAge` showed that their cost then followed the network's age. They now read only their invites' parts, unless the folder is not known to have every note, or lacks the one that is named. Of two copies of one folder that both sign, each lists the other's invites only after `restore`. The roll now has each invite's range and expiry, the unused withdrawals, and for the root key the invite keys' members.
+**Fix.** Both commands first read the record's roll, which takes them to the newest epoch, and mend the notes by it. I had them read all of it, until `TestLimitsAndAge` showed that their cost then followed the network's age. They then read their invites' 256ths of it, which the search at its full size showed to follow the age as well: 4 MB and 158 MB of a store after 87,600 joins. They now ask for their invites by serial, unless the folder is not known to have every note, or lacks the one that is named. Of two copies of one folder that both sign, each lists the other's invites only after `restore`. The roll now has each invite's range and expiry, the unused withdrawals, and for the root key the invite keys' members.
 A seat whose member came by another invite is left alone. An invite key is withdrawn with every serial that it has had. A serial that nobody knows exits 3. Seats that are withdrawn are skipped, and each other counts as progress. `invite` always looks for a newer epoch.
 
 **Wrong guess.** I first left `--unused` as it was: read the free seats, and withdraw each. A tester then showed that it withdrew people who joined meanwhile, and let in one whose failed join had left votes.

@@ -10,14 +10,17 @@ import (
 // that were withdrawn unused. It is for the root key and the invite keys.
 var RecordMembers = Call[MemberPart, codec.List[Joined]]{"/v2/record/members", 16, 16 << 20}
 
+// RecordMembersOf is [RecordMembers] for up to [MaxSerials] invites.
+var RecordMembersOf = Call[codec.List[network.Serial], codec.List[Joined]]{"/v2/record/members-of", 32 * MaxSerials, 16 << 20}
+
+// MaxSerials bounds the invites of one [RecordMembersOf].
+const MaxSerials = 256
+
 // A MemberPart is one of 256 even parts of all members.
 type MemberPart uint8
 
 // StandingKey returns the key under which record nodes keep and merge what they know of an invite.
 func StandingKey(serial network.Serial) digest.Hash { return digest.Sum("invite", serial[:]) }
-
-// PartOf returns the part that has an invite.
-func PartOf(serial network.Serial) MemberPart { return MemberPart(StandingKey(serial)[0]) }
 
 // Joined is what an issuer notes of a member's invite.
 type Joined struct {

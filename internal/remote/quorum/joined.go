@@ -12,13 +12,22 @@ import (
 )
 
 // Joined returns a part of the members for whom the client's key answers, and of the invites
-// that were withdrawn unused. It believes
-// what more nodes say than may lie, which they do of every join that is done.
-func (c *Client) Joined(ctx context.Context, part wire.MemberPart) (members []wire.Joined, err error) {
+// that were withdrawn unused.
+func (c *Client) Joined(ctx context.Context, part wire.MemberPart) ([]wire.Joined, error) {
+	return joined(ctx, c, wire.RecordMembers, part)
+}
+
+// JoinedBy is [Client.Joined] for up to [wire.MaxSerials] invites.
+func (c *Client) JoinedBy(ctx context.Context, serials []network.Serial) ([]wire.Joined, error) {
+	return joined(ctx, c, wire.RecordMembersOf, serials)
+}
+
+// joined believes what more nodes say than may lie, which they do of every join that is done.
+func joined[Request any](ctx context.Context, c *Client, call wire.Call[Request, codec.List[wire.Joined]], request Request) (members []wire.Joined, err error) {
 	c = c.now()
 	said, withdrawn := map[wire.Joined]int{}, map[network.Serial]int{}
 	err = gather(ctx, c, round[codec.List[wire.Joined]]{
-		what: "list the members", ask: calling(c, wire.RecordMembers, part),
+		what: "list the members", ask: calling(c, call, request),
 		take: func(_ network.Peer, reply codec.List[wire.Joined]) error {
 			counted := map[network.Serial]bool{}
 			for _, j := range reply {

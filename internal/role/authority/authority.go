@@ -19,7 +19,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/wire"
 	"baton/internal/system/disk"
 )
 
@@ -46,7 +45,8 @@ type Authority struct {
 	keys  map[identity.ID]*identity.Key
 	taken int // an invite key's seats, up to the last that the network has given
 	roll  roll
-	read  map[wire.MemberPart]bool // the parts of the record that are in it
+	read  map[network.Serial]bool // the invites that were asked for
+	whole bool                    // or all of them
 }
 
 // Init makes a key for the network that n describes but for its id, and stores

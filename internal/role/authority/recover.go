@@ -26,19 +26,25 @@ import (
 // partsAtOnce hide the round trips of a long link.
 const partsAtOnce = 8
 
+// mostAsked invites and seats are asked for by name. Of so many, most may be free, and the whole roll is likely less.
+const mostAsked = 32 * wire.MaxSerials
+
 // A roll is what the record says of the invites that are spent or withdrawn, by serial.
 type roll map[string]wire.Joined
 
 // RecoverNotes takes up the newest epoch, and brings the notes into line with all the record's joins
 // and withdrawals. It returns how many notes that changed. It can't learn of invites that are unused.
 func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
-	all := make([]wire.MemberPart, math.MaxUint8+1)
-	for part := range all {
-		all[part] = wire.MemberPart(part)
+	var readings []reading
+	for part := range math.MaxUint8 + 1 {
+		readings = append(readings, func(ctx context.Context, records *quorum.Client) ([]wire.Joined, error) {
+			return records.Joined(ctx, wire.MemberPart(part))
+		})
 	}
-	if err := a.readRoll(ctx, all); err != nil {
+	if err := a.readRoll(ctx, readings); err != nil {
 		return 0, err
 	}
+	a.whole = true
 	if changed, err = a.mendNotes(true); err != nil {
 		return changed, err
 	}
@@ -46,22 +52,31 @@ func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 }
 
 // Consult is [Authority.RecoverNotes] for the invites that pick returns. In a folder that has a note of
-// every invite, it reads only their parts of the record, so that the cost does not follow the network's age.
+// every invite, it asks only for those, so that the cost does not follow the network's age.
 func (a *Authority) Consult(ctx context.Context, pick func() ([]Issued, error)) error {
-	a.roll, a.read = nil, nil
+	a.roll, a.read, a.whole = nil, map[network.Serial]bool{}, false
 	for {
 		notes, err := pick()
-		if _, missing := os.Stat(a.completePath()); err != nil || missing != nil {
+		unread := a.unread(notes...)
+		if _, missing := os.Stat(a.completePath()); err != nil || missing != nil || len(unread) > mostAsked {
 			_, err := a.RecoverNotes(ctx)
 			return err
 		}
-		unread := a.unread(notes...)
 		if len(unread) == 0 { // also of what a newer epoch has added
 			_, err := a.mendNotes(false)
 			return err
 		}
-		if err := a.readRoll(ctx, unread); err != nil {
+		var readings []reading
+		for serials := range slices.Chunk(unread, wire.MaxSerials) {
+			readings = append(readings, func(ctx context.Context, records *quorum.Client) ([]wire.Joined, error) {
+				return records.JoinedBy(ctx, serials)
+			})
+		}
+		if err := a.readRoll(ctx, readings); err != nil {
 			return err
+		}
+		for _, serial := range unread {
+			a.read[serial] = true
 		}
 	}
 }
@@ -76,22 +91,28 @@ func (a *Authority) markComplete() error {
 	return fault.Local.Wrap(disk.WriteFile(a.completePath(), nil, 0o600))
 }
 
-// unread returns the parts of the record that some notes need, and that the roll lacks.
-func (a *Authority) unread(notes ...Issued) []wire.MemberPart {
-	parts := map[wire.MemberPart]bool{}
+// unread returns the invites and seats of some notes, of which the roll knows nothing yet.
+func (a *Authority) unread(notes ...Issued) []network.Serial {
+	if a.whole {
+		return nil
+	}
+	serials := map[network.Serial]bool{}
 	for _, note := range notes {
-		parts[wire.PartOf(parseSerial(note.Serial))] = true
+		serials[parseSerial(note.Serial)] = true
 		for i := range note.Count {
-			parts[wire.PartOf(note.Shared().Seat(note.First+i))] = true
+			serials[note.Shared().Seat(note.First+i)] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Collect(maps.Keys(parts)), func(part wire.MemberPart) bool { return a.read[part] })
+	return slices.DeleteFunc(slices.Collect(maps.Keys(serials)), func(serial network.Serial) bool { return a.read[serial] })
 }
 
-// readRoll adds parts to the roll, and takes up the newest epoch.
-func (a *Authority) readRoll(ctx context.Context, parts []wire.MemberPart) error {
+// A reading gets some of the roll.
+type reading func(context.Context, *quorum.Client) ([]wire.Joined, error)
+
+// readRoll adds to the roll, and takes up the newest epoch.
+func (a *Authority) readRoll(ctx context.Context, readings []reading) error {
 	if a.roll == nil {
-		a.roll, a.read = roll{}, map[wire.MemberPart]bool{}
+		a.roll = roll{}
 	}
 	asker := a.Key
 	client := transport.NewClient(asker, new(transport.Link))
@@ -100,9 +121,9 @@ func (a *Authority) readRoll(ctx context.Context, parts []wire.MemberPart) error
 	var mu sync.Mutex
 	group, asking := errgroup.WithContext(ctx)
 	group.SetLimit(partsAtOnce)
-	for _, part := range parts {
+	for _, read := range readings {
 		group.Go(func() error {
-			members, err := records.Joined(asking, part)
+			members, err := read(asking, records)
 			if err != nil {
 				return err
 			}
@@ -112,18 +133,17 @@ func (a *Authority) readRoll(ctx context.Context, parts []wire.MemberPart) error
 			for _, j := range members {
 				a.roll[hex.EncodeToString(j.Serial[:])] = j
 			}
-			a.read[part] = true
 			return nil
 		})
 	}
 	err := group.Wait()
 	if a.choose() == nil && a.Key != asker { // otherwise the record nodes have said why a key won't do
-		return a.readRoll(ctx, parts)
+		return a.readRoll(ctx, readings)
 	}
 	return err
 }
 
-// mendNotes stores what the roll changes in the notes whose parts are read, and with add the notes that are missing.
+// mendNotes stores what the roll changes in the notes that were asked for, and with add the notes that are missing.
 func (a *Authority) mendNotes(add bool) (changed int, _ error) {
 	notes, err := a.Invites()
 	if err != nil {
