@@ -61,3 +61,21 @@ func TestARuinedDeliveryTimesOutOnlyForAHolderThatIsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOutageGivesAQueryTheRelaysTimeBesides(t *testing.T) {
+	takes := func(seconds int, verb, way string, down ...string) func(story) {
+		return func(s story) {
+			s["setting"] = &history.Event{Setting: &history.Setting{Spare: 1}}
+			s["fault"] = &history.Event{Start: at(79), End: at(90), Fault: &history.Fault{Nodes: down}}
+			s.run("slow", 80, history.Command{Verb: verb, Way: way, User: "ana", Interim: true, Results: []history.Result{{Delivery: "d"}}})
+			s["slow"].End = at(80 + seconds)
+		}
+	}
+	wantCaught(t, map[string]plant{
+		"the page's verdict after an outage": {takes(20, history.Verdict, history.ByPage, "record-0", "record-1"), nil},
+		"and far later":                      {takes(25, history.Verdict, history.ByPage, "record-0", "record-1"), []Rule{Hang}},
+		"beside a quorum":                    {takes(20, history.Verdict, history.ByPage, "record-0"), []Rule{Hang}},
+		"the page's status asks no relay":    {takes(20, history.Status, history.ByPage, "record-0", "record-1"), []Rule{Hang}},
+		"a command has one deadline":         {takes(20, history.Custody, history.ByCommand, "record-0", "record-1"), []Rule{Hang}},
+	})
+}

@@ -26,13 +26,17 @@ func (c command) isQuery() bool {
 	return slices.Contains([]string{history.Status, history.Inbox, history.Custody, history.Proof, history.Report, history.Verdict}, c.Verb)
 }
 
-// limit returns how long a query may take. The page and a program read the record first, and
-// then give the relays their own time.
-func (c command) limit() time.Duration {
-	if c.Way == history.ByCommand {
-		return queryLimit
+// relaysPatience is how long a verdict waits for relays that are silent.
+const relaysPatience = 9 * time.Second
+
+// limit returns how long a query may take. The page and a program ask the relays in a step of
+// its own, which follows whatever time the record nodes have taken to come back.
+func (c *checker) limit(query command) time.Duration {
+	asksRelays := query.Verb == history.Custody || query.Verb == history.Verdict || query.Verb == history.Status && query.Way == history.ByPackage
+	if query.Way != history.ByCommand && asksRelays && c.hindered(query) {
+		return queryLimit + relaysPatience
 	}
-	return 2 * queryLimit
+	return queryLimit
 }
 
 // mayGiveUp reports whether c stops by itself while the record nodes don't answer.
@@ -53,7 +57,7 @@ func (c *checker) checkCommands() {
 		switch took := cmd.end.Sub(cmd.start); {
 		case cmd.Rerun && cmd.Signal == "" && cmd.Code != exitLater:
 			c.broke(Grudge, "%s exited with %d, where its last run had waited in vain", cmd, cmd.Code)
-		case cmd.isQuery() && took > cmd.limit(), cmd.Signal == history.Overdue && took > queryLimit:
+		case cmd.isQuery() && took > c.limit(cmd), cmd.Signal == history.Overdue && took > queryLimit:
 			c.broke(Hang, "%s: %.600s", cmd, cmd.Stderr)
 		case cmd.Code == 0 && len(cmd.Results) == 0 && cmd.Verb != history.Inbox:
 			c.broke(ExitCode, "%s exited with 0 and gave no result", cmd)

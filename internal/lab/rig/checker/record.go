@@ -216,9 +216,10 @@ func (c *checker) checkReads(d *delivery) {
 // of its last good signer, can have taken effect between the two. One that failed can at any time after its start.
 func (d *delivery) closedBefore(later read) bool {
 	adds := d.runs(history.Add, "")
-	// A revoked signer's team waits again, whoever else has signed.
-	stillSigned := len(d.Houses) == 0 && slices.ContainsFunc(later.Recipients, func(line history.Recipient) bool {
-		return line.State == "complete" && len(d.runs(history.Revoke, line.ID)) == 0
+	// Whoever stays a recipient of what was delivered has signed.
+	oneStays := slices.ContainsFunc(d.everyone(), func(who string) bool {
+		named, _ := d.standing(who, later.span)
+		return named.surely
 	})
 	return slices.ContainsFunc(d.reads, func(r read) bool {
 		if r.State != "delivered" || !r.end.Before(later.start) {
@@ -226,7 +227,7 @@ func (d *delivery) closedBefore(later read) bool {
 		}
 		reopening := slices.Clone(adds)
 		for _, revoke := range d.runs(history.Revoke, "") {
-			if !stillSigned && began(d.runs(history.Receive, revoke.Target)).Before(r.end) { // a slice does not show who else has signed
+			if !oneStays && began(d.finishing(revoke.Target)).Before(r.end) {
 				reopening = append(reopening, revoke)
 			}
 		}
