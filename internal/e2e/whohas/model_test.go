@@ -177,7 +177,7 @@ func (d *delivery) awaitsNewKey() bool {
 	})
 }
 
-// mayBeFetched reports whether a download that has not ended may put off the release beyond the story.
+// mayBeFetched reports whether a download that has not ended may put off the release.
 func (d *delivery) mayBeFetched() bool {
 	return !d.cancelled && slices.ContainsFunc(d.seats, func(s *seat) bool {
 		got := d.downloads[s.holder]

@@ -204,7 +204,9 @@ func (p *play) take(s step) bool {
 		}
 	}
 	args, want := p.command(s)
-	if ran = p.run(sender, args...); racing && time.Now().After(deadline) {
+	ran = p.run(sender, args...)
+	cameFirst := ran.Code == exitDone && slices.Contains(edits, s.verb) // since what exits 0 is in effect
+	if racing && time.Now().After(deadline) && !cameFirst {
 		p.undecided.Add(1) // either may have come first
 		return false
 	}
@@ -375,6 +377,9 @@ func (p *play) look() bool {
 	return true
 }
 
+// downloadHold is how long a download's last progress puts off a release.
+const downloadHold = 30 * time.Minute / timeScale
+
 func (p *play) awaitRelease() bool {
 	d := p.newest()
 	at, soon := d.due()
@@ -394,9 +399,7 @@ func (p *play) awaitRelease() bool {
 		case got.Released:
 			d.released = true
 			return true
-		case d.mayBeFetched() && time.Since(at) > 2*short:
-			p.undecided.Add(1) // only a receive that is slow enough signs progress
-			return false
+		case d.mayBeFetched() && time.Since(began) < patience+downloadHold: // only a receive that is slow enough signs progress
 		case time.Since(began) > patience:
 			return p.find("the data stays", "it is %s, and should be %s", got.State, d.state())
 		}
