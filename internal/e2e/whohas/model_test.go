@@ -29,9 +29,21 @@ type seat struct {
 
 func (s *seat) good() bool { return s.revokedAt == 0 }
 
-// sees reports whether the holder of s is shown other.
-func (s *seat) sees(other *seat) bool {
-	return s == other || s.house.kind == "team" && slices.ContainsFunc(s.terms, func(term int) bool { return slices.Contains(other.terms, term) })
+// seenFrom returns s as it is shown to the holder of some seats, or nil. A former
+// teammate who has since been named in a new team of that name stays revoked there.
+func (s *seat) seenFrom(own []*seat) *seat {
+	shares := func(term int) bool {
+		return slices.ContainsFunc(own, func(mine *seat) bool { return mine.house.kind == "team" && slices.Contains(mine.terms, term) })
+	}
+	switch {
+	case slices.Contains(own, s), len(s.terms) > 0 && shares(slices.Max(s.terms)):
+		return s
+	case slices.ContainsFunc(s.terms, shares):
+		former := *s
+		former.revokedAt = 1
+		return &former
+	}
+	return nil
 }
 
 // A download is what one person has done about one delivery, under whatever seat.

@@ -244,8 +244,8 @@ func (p *play) compareSlice(got status, d *delivery, who string) string {
 	own := d.seatsOf(who)
 	var seats []string
 	for _, s := range d.seats {
-		if slices.ContainsFunc(own, func(mine *seat) bool { return mine.sees(s) }) {
-			seats = append(seats, d.describe(s))
+		if seen := s.seenFrom(own); seen != nil {
+			seats = append(seats, d.describe(seen))
 		}
 	}
 	state := d.state()
