@@ -141,6 +141,8 @@ func (m *Machine) handle(event machine.Event) {
 		m.collected()
 	case Committed:
 		m.out.Add(Sign{})
+	case Called:
+		m.sched.GiveWay(e.Failed)
 	case Ended:
 		m.finish(e.Err)
 	}

@@ -15,6 +15,12 @@ type Ended struct {
 	Err error
 }
 
+// Called tells whether the record nodes answered the last call to them.
+type Called struct {
+	machine.News
+	Failed bool
+}
+
 // The steps of a receive, in order. Each job is followed by its event.
 type (
 	// Prepare reads the listing, whose pieces have been taken, and opens the destination.

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,29 @@ type routing struct {
 	mostConns int       // the limit, while there is none
 	passedAt  time.Time // when the newest connection that has opened was dialled
 	foundAt   time.Time // or zero
+	wayConns  int       // the limit while it gives way to calls, or 0
+}
+
+func (s *Scheduler) maxConns() int {
+	return min(s.config.MaxConns, cmp.Or(s.wayConns, s.config.MaxConns))
+}
+
+// GiveWay says whether the program's calls fail. While they do, it leaves them room in a router that
+// its flows may have filled. It does that once, so nodes that are away slow the transfer little.
+func (s *Scheduler) GiveWay(failing bool) {
+	open := len(s.flows) - len(s.dialling)
+	if !failing {
+		s.wayConns, s.stale = 0, s.stale || s.wayConns > 0
+	} else if s.wayConns == 0 && open > tuning.LeastFlows {
+		s.wayConns = max(open-2*tuning.CallConns, tuning.LeastFlows)
+	}
+	for len(s.flows) > s.maxConns() && s.wayConns > 0 {
+		if len(s.dialling) > 0 {
+			s.close(s.dialling[0])
+		} else {
+			s.close(slices.MinFunc(slices.Collect(s.allFlows()), func(a, b *flow) int { return a.owed - b.owed }))
+		}
+	}
 }
 
 // watchRouter takes it for the router if many connections stand and answer, while the newer dials to

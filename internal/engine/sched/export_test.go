@@ -66,3 +66,6 @@ func (c *piece) accountedFor() bool {
 	}
 	return len(rest) == 0
 }
+
+// Conns returns how many connections are open or being dialled.
+func (s *Scheduler) Conns() int { return len(s.flows) }

@@ -146,7 +146,7 @@ func (s *Scheduler) dismiss(p *peer, tainted bool) {
 
 // makeRoom reports whether another connection fits, if need be in place of the one that is longest idle.
 func (s *Scheduler) makeRoom() bool {
-	if len(s.flows) < s.config.MaxConns {
+	if len(s.flows) < s.maxConns() {
 		return true
 	}
 	var oldest *flow
@@ -159,7 +159,7 @@ func (s *Scheduler) makeRoom() bool {
 	if oldest != nil {
 		s.close(oldest)
 	}
-	return len(s.flows) < s.config.MaxConns
+	return len(s.flows) < s.maxConns()
 }
 
 func (s *Scheduler) dial(p *peer) *flow {

@@ -2,6 +2,7 @@ package sched_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/sched"
+	"baton/internal/engine/tuning"
 	"baton/internal/lab/kit/long"
 	"baton/internal/lab/seeded/world"
 )
@@ -192,6 +194,22 @@ func TestConnectionsStayWithinTheirBound(t *testing.T) {
 			t.Errorf("it had %d connections, and ended %v late", r.node.PeakConns, over)
 		}
 	})
+}
+
+func TestItGivesWayOnceToCallsThatFail(t *testing.T) {
+	r := newRig(t, 1, trial{bytes: 200e6, link: link(50), relays: 24, relayOf: unequal, conns: 32})
+	r.user.audited = true
+	var conns []int
+	for i, failing := range []bool{true, true, true, false, false} {
+		r.node.TellAfter(time.Duration(i+1)*4*time.Second, errand{do: func(*machine.Effects) {
+			conns = append(conns, r.user.s.Conns())
+			r.user.s.GiveWay(failing)
+		}})
+	}
+	r.run()
+	if left := conns[0] - 2*tuning.CallConns; slices.Max(conns[1:4]) > left || conns[3] < left-2 || conns[4] <= left {
+		t.Errorf("it had %v connections", conns)
+	}
 }
 
 func TestAVeryFastLinkIsFilledWithFewFlows(t *testing.T) {

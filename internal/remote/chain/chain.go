@@ -76,6 +76,7 @@ func Seek(ctx context.Context, client *transport.Client, net *network.Network) {
 func seek(ctx context.Context, client *transport.Client, net *network.Network, relays int) {
 	ctx, cancel := context.WithTimeout(ctx, seekTimeout)
 	defer cancel()
+	client = client.Fleeting() // or idle connections to the relays could fill a router, and keep the record nodes out of reach
 	var group sync.WaitGroup
 	ask := func(peer network.Peer) error {
 		err := Ask(ctx, client, net, peer)

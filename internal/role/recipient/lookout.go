@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton/internal/core/fault"
+	"baton/internal/core/record"
 	"baton/internal/engine/download"
 	"baton/internal/system/wait"
 )
@@ -14,7 +16,8 @@ import (
 const firstLook, longestLook = 5 * time.Second, time.Minute
 
 // A lookout ends a download whose recipient has been revoked or withdrawn. Relays learn
-// of that later, and their refusals prove nothing.
+// of that later, and their refusals prove nothing. It also finds out if the download's own
+// connections shut out the calls to the record, well before that would have the data released.
 type lookout struct {
 	*tasks
 	transfer *transfer
@@ -30,9 +33,9 @@ func newLookout(ctx context.Context, t *transfer) *lookout {
 func (l *lookout) start() {
 	l.spawn(func(ctx context.Context) {
 		began, before := time.Now(), l.transfer.Progress.Snapshot()
-		tried := began
+		tried, longest := began, min(longestLook, record.Patience(l.transfer.Home.Network)/6)
 		for nap := firstLook / 5; wait.Sleep(ctx, nap) == nil; {
-			now, pause := l.transfer.Progress.Snapshot(), min(max(tried.Sub(began)/2, firstLook), longestLook)
+			now, pause := l.transfer.Progress.Snapshot(), max(min(tried.Sub(began)/2, longest), firstLook)
 			left := longestLook
 			if now.Total > 0 && now.Done > before.Done {
 				left = time.Duration(min(float64(now.Total-now.Done)/float64(now.Done-before.Done)*float64(nap), float64(2*longestLook)))
@@ -65,6 +68,7 @@ func (l *lookout) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
 	rec, err := l.transfer.Records.Read(ctx, l.transfer.Delivery)
+	l.transfer.host.Post(download.Called{Failed: fault.Later.Has(err)})
 	if barred := l.transfer.barred(rec, err); barred != nil || err != nil {
 		return barred
 	}
