@@ -18,6 +18,7 @@ var ErrWithholds = errors.New("others get no rows from it")
 type judging struct {
 	reviewedAt time.Time
 	keptAt     time.Time // when a piece last came further, or none was to be put
+	advancedAt time.Time // when anything last came further
 	waits      waits
 	// usual is how long nearly all holders have lately taken over one thing, and usualAnswer how
 	// long a third take over a receipt, which two slow holders in three can't raise.
@@ -106,8 +107,12 @@ func (m *Machine) contact() time.Duration {
 }
 
 // queued returns the part of the usual wait that only queues explain. Where there are
-// any, some sound holders wait many times as long as most.
+// any, some sound holders wait many times as long as most. But while much is owed, queues yield
+// something all the time. So they don't explain a standstill of the whole upload, or little is left to put again.
 func (m *Machine) queued() time.Duration {
+	if m.now.Sub(m.advancedAt) > tuning.Standstill+4*m.roundTrip {
+		return 0
+	}
 	return min(tuning.QueueTail*max(m.usual-tuning.QuietWait, 0), tuning.LongestQueue)
 }
 

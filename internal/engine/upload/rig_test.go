@@ -47,6 +47,7 @@ type rig struct {
 	finished       bool
 	put, reserved  int // pieces, and copies
 	mostConns      int
+	longestIdle    time.Duration // of the link, between two pieces
 	oldestAtFinish time.Duration // of the receipts that were counted, since their signing
 }
 
@@ -155,6 +156,7 @@ func (r *rig) carryOut(effect machine.Effect) {
 			r.hear(c.to, e.Conn, e.Frame)
 		}
 	case machine.SendData:
+		r.longestIdle = max(r.longestIdle, r.now.Sub(cmp.Or(r.linkAt, r.now)))
 		r.linkAt = slices.MaxFunc([]time.Time{r.now, r.linkAt}, time.Time.Compare).Add(timeFor(e.Range.Length, r.rate))
 		r.after(r.linkAt.Sub(r.now), func() { r.arrive(e) })
 	case machine.Finish:

@@ -316,6 +316,9 @@ func (m *Machine) report() {
 	if kept := m.sched.Totals().Kept; kept > m.mostKept {
 		m.mostKept, m.advanced = kept, true
 	}
+	if m.advanced {
+		m.advancedAt = m.now
+	}
 	m.out.Add(Report{Phase: phase, Sent: m.sent, Advanced: m.advanced, Waiting: m.waiting()})
 	m.advanced = false
 }

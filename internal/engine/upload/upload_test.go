@@ -128,3 +128,18 @@ func TestLongWaitsAreForgottenOnceTheirCauseHasPassed(t *testing.T) {
 		t.Errorf("what is usual is %v, and then %v", during, after)
 	}
 }
+
+func TestLongWaitsExcuseNoStandstill(t *testing.T) {
+	r := newRig(t, 5, 2, 0, 30*time.Second)
+	r.spread = 8 * time.Second
+	if r.run(25 * time.Second); !r.m.jammed() {
+		t.Fatal("the waits are not taken for a jam")
+	}
+	for _, f := range r.fakes {
+		f.hoards = true
+	}
+	if r.ends(3 * time.Minute); r.longestIdle > tuning.Standstill+2*time.Second {
+		t.Errorf("the sender's link is idle for %v", r.longestIdle)
+	}
+	r.wantBeyond(2*r.g.Rows()*r.g.Width(), 0)
+}
