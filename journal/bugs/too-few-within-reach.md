@@ -1,13 +1,13 @@
 # A send behind a firewall uploaded everything, and then waited with a false reason
 - Rows: C3
 - Scripts: ten-reachable-relays-not-enough
-- Tests: its scripts
-- State: partly: the send says why and waits, but only after it has uploaded for a second or so
-- Cost: none
+- Tests: TestNothingIsPutWhileTooFewVolunteersAreWithinReach
+- State: mended
+- Cost: the first piece waits until the quickest third or so of the holders have shaken hands
 
 Found by a model that tested the documented limits. The sender reached 10 of 40 volunteers, whose shares could not hold three copies. It uploaded 100%, and said that relays were full.
 
-A larger share would help colluders, so the send has to wait. It now stops putting pieces as soon as it finds that, says how many volunteers it reaches and needs, and goes on when more answer.
-A firewall that drops calls, and does not refuse them, shows only after some seconds of upload. Calling every relay first would have slowed every send.
+A larger share would help colluders, so the send has to wait. It puts no piece until enough volunteers have answered to hold all copies within their shares, with k-1 to spare, or until all the holders that it picked have. If too many are down it says how many it reaches and needs, and goes on when more answer.
+An upload that relays already hold a part of begins at once, and stops when a lot finds no holder for that reason.
 
-**Open.** The wait should come before the upload. The script allows a tenth of its package, and one CI run in four saw 11%. Its bound stays, and it is listed as open until the send holds its pieces back for the first answers.
+**The first fix** had only that stop. It uploaded for a second or so, and one CI run in four saw 11% where the script allows 10%.

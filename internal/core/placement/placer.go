@@ -178,12 +178,29 @@ func (p *Placer) Share() int {
 	return min(share, p.normal().most)
 }
 
+// fewestVolunteers returns how many it takes to hold all copies of a stripe within their shares.
+func (p *Placer) fewestVolunteers() int {
+	most := p.normal().most
+	return (p.cfg.Geometry.Width()*p.cfg.Copies + most - 1) / most
+}
+
+func (p *Placer) countReached(most int, isDown func(identity.ID) bool) int {
+	return countVolunteers(p.roster, most, func(r *roster.Relay) bool { return r.Counts() && !isDown(r.ID) })
+}
+
+// ReachesPlenty reports whether the shares leave a holder for every copy, in whatever order they are picked.
+// With fewer, the last volunteers that have some share left may all hold the last lot already.
+func (p *Placer) ReachesPlenty(isDown func(identity.ID) bool) bool {
+	need := p.fewestVolunteers()
+	plenty := need + p.cfg.Copies - 1
+	return need <= p.cfg.Copies || p.countReached(plenty, isDown) >= plenty
+}
+
 // CheckReached reports whether an upload reaches so many volunteers that none need have more than its share. If not,
 // the error is of class [fault.Later]. Where no share binds, it leaves that to [Placer.Pick].
 func (p *Placer) CheckReached(isDown func(identity.ID) bool) error {
-	most := p.normal().most
-	need := (p.cfg.Geometry.Width()*p.cfg.Copies + most - 1) / most
-	reached := countVolunteers(p.roster, need, func(r *roster.Relay) bool { return r.Counts() && !isDown(r.ID) })
+	need := p.fewestVolunteers()
+	reached := p.countReached(need, isDown)
 	if all := len(p.roster.Volunteers().Keys); reached < min(need, all) && need > p.cfg.Copies {
 		return fault.WithHint(
 			fault.Later.Errorf("this machine reaches only %d of the %d volunteers, and needs %d, so that none holds too much of the package", reached, all, need),

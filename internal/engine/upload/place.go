@@ -379,19 +379,6 @@ func (m *Machine) isDown(id identity.ID) bool {
 	return m.byID[id] != nil && !m.byID[id].downAt.IsZero()
 }
 
-// reviewReach stops the putting of pieces while the relays within reach could never take them all.
-func (m *Machine) reviewReach() {
-	was := m.cutOff != nil
-	if m.cutOff = nil; m.shortage != nil {
-		m.cutOff = m.placer.CheckReached(m.isDown)
-	}
-	if was != (m.cutOff != nil) {
-		for _, l := range m.active {
-			m.touch(l)
-		}
-	}
-}
-
 // reviewRelays ends rests, and renews the roster.
 func (m *Machine) reviewRelays() {
 	if m.shortage, m.starved = m.starved, nil; m.shortage == nil && m.roster != nil {

@@ -77,6 +77,10 @@ type wireEnd struct {
 func newRig(t *testing.T, relays, stripes, maxConns int, needs time.Duration) *rig {
 	const piece = 64 << 10
 	g := geometry.Geometry{ListingBytes: 80, ContentBytes: int64(stripes*16-1) * piece, PieceBytes: piece, Data: 4, Parity: 2, StripeRows: 4}
+	return newRigFor(t, g, relays, maxConns, needs)
+}
+
+func newRigFor(t *testing.T, g geometry.Geometry, relays, maxConns int, needs time.Duration) *rig {
 	r := &rig{t: t, g: g, now: time.Unix(1e9, 0), conns: map[machine.Conn]*wireEnd{}, rate: float64(g.UploadBytes()) / needs.Seconds(), spread: trip}
 	for i := range relays {
 		name := fmt.Sprint("relay", i)

@@ -23,7 +23,6 @@ type encoding struct {
 	job           Encode
 	sourceChecked bool
 	rootedStripes int
-	cutOff        error // see [Machine.reviewReach]
 }
 
 func (m *Machine) unencodedBytes() int64 {
@@ -256,7 +255,7 @@ func (h *holding) doubt() doubt {
 }
 
 func (m *Machine) offer(h *holding, rows delivery.RowSet) {
-	if m.cutOff != nil {
+	if !m.mayPut() {
 		rows = delivery.RowSet{}
 	}
 	switch rows {

@@ -5,7 +5,7 @@
 // rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
 // them, and roll.go gathers and records their receipts. debt.go has what each holder owes,
 // late.go helps those that owe too long, and silence.go finds those that are gone.
-// turns.go says who is connected.
+// turns.go says who is connected, and reach.go whether enough can be.
 // parity.go decides who makes each row's parity, and builders.go chooses and briefs the relays that do.
 package upload
 
@@ -81,6 +81,7 @@ type Machine struct {
 	homes   map[identity.ID]machine.Conn // also of relays that were only picked early
 
 	placing
+	reaching
 	turning
 	encoding
 	delegating
@@ -102,9 +103,10 @@ func New(config Config) *Machine {
 	row := g.Width() * g.SealedBytes()
 	m := &Machine{
 		config: config, g: g, byID: map[identity.ID]*relay{}, homes: map[identity.ID]machine.Conn{},
-		turning: turning{conns: config.MaxConns},
-		placing: placing{unplaced: map[*lot]bool{}},
-		budget:  machine.Budget{Limit: max(min(tuning.UploadMemory, tuning.RowsAhead*row), 2*row)},
+		turning:  turning{conns: config.MaxConns},
+		placing:  placing{unplaced: map[*lot]bool{}},
+		reaching: reaching{answered: map[identity.ID]bool{}},
+		budget:   machine.Budget{Limit: max(min(tuning.UploadMemory, tuning.RowsAhead*row), 2*row)},
 	}
 	m.sched = sched.New(sched.Config{Budget: &m.budget, Greet: m.greet, Limit: config.Limit, MaxConns: config.MaxConns})
 	for index := range g.Stripes() {
@@ -212,6 +214,7 @@ func (m *Machine) notice(notice sched.Notice) {
 		m.limited(n)
 	case sched.Up:
 		m.up(n.Peer)
+		m.noteAnswer(n.Peer)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/geometry"
 	"baton/internal/engine/tuning"
 )
 
@@ -142,4 +143,22 @@ func TestLongWaitsExcuseNoStandstill(t *testing.T) {
 		t.Errorf("the sender's link is idle for %v", r.longestIdle)
 	}
 	r.wantBeyond(2*r.g.Rows()*r.g.Width(), 0)
+}
+
+func TestNothingIsPutWhileTooFewVolunteersAreWithinReach(t *testing.T) {
+	g, err := geometry.Plan(80, 8e6)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := newRigFor(t, g, 40, 0, time.Second)
+	for _, f := range r.fakes[4:] {
+		f.down = true
+	}
+	if r.run(20 * time.Second); r.put > 0 || r.m.waiting() == nil {
+		t.Errorf("%d pieces were put, and it waits because: %v", r.put, r.m.waiting())
+	}
+	for _, f := range r.fakes {
+		f.down = false
+	}
+	r.ends(time.Minute)
 }
