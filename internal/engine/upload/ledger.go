@@ -219,6 +219,7 @@ func (m *Machine) dismiss(h *holding) {
 	if h.state < whole {
 		r.forget, r.owedForget = r.forget.Union(delivery.Lots(l.name.Index)), true
 	}
+	h.state = min(h.state, whole) // a roll call that was handed in may still have it
 	r.granted = r.granted && len(r.copies) > 0
 	m.touchRelay(r)
 	m.touch(l)

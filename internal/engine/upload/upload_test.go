@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -161,4 +162,13 @@ func TestNothingIsPutWhileTooFewVolunteersAreWithinReach(t *testing.T) {
 		f.down = false
 	}
 	r.ends(time.Minute)
+}
+
+func TestAHolderThatIsDismissedAfterTheRollCallDatesNothing(t *testing.T) {
+	r := newRig(t, 12, 1, 0, time.Second)
+	r.ends(time.Minute)
+	r.m.bar(r.m.published[0].relay, errors.New("it has lied"))
+	if lapses := r.m.Lapses(); !lapses.After(r.now) {
+		t.Errorf("the others' receipts lapsed %v ago", r.now.Sub(lapses))
+	}
 }
