@@ -1,9 +1,9 @@
 # The data was deleted under a download that advanced
 - Rows: A12
-- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, outage-drops-the-handover
-- Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne
-- State: partly: if one key receives in two homes, the receipt from one can end the other's overtime
-- Cost: A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip.
+- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, other-home-ends-a-second-download, outage-drops-the-handover
+- Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne, TestOneHomeEndsNoOtherHomesDownload
+- State: mended
+- Cost: A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip.
 
 **Found by** the models that tested the record and the known limits.
 
@@ -19,6 +19,14 @@ It signs that before it claims a link, since the claim alone completes the deliv
 A node keeps one time for all downloads, so a teammate who stopped long ago can add 30 minutes after another's download. A time for each would make every commit cost as much as there are recipients.
 
 **The first fix was not whole.** A tester ran a second receive to its end beside a slow one. It signed the end, or the receipt, for both. A home's receives now share a lock: the last one signs the end, and an earlier one signs step 20 before its receipt.
-Telling from the record whether another is running failed on paper, since a resumed receive looks the same and would delay every release. So the same key in two homes can still end the other's overtime. That key has a receipt on record by then.
+Telling from the record whether another is running failed on paper, since a resumed receive looks the same and would delay every release.
 
 The statement that passes the hold to the home's other receives was first given 10 s, while the receipt after it was tried without end. A tester lost it to a short outage. It is now tried as long.
+
+**One key in two homes.** Progress now carries a mark of its home, in the last bytes of the subset root, which older programs take as any hash. A resumed receive has the same mark, and a copy of the home another.
+A node that sees two marks of one key notes that for good, since one home's steps replace the other's. From then on only time ends a hold on that delivery.
+The first try still failed the script: a receive of under half a second signs no progress, so its receipt came with no mark. It now signs one step first, if the key has any on record.
+A receive of an older program has no mark, and can still end another home's hold.
+
+**Sequence numbers.** A lead said that a second receive's higher numbers can outrank a running download's progress. They did, until the download next read the record, which is within a minute and so mattered only with fast timers.
+A node now counts progress that its author brings, also if it has no place for it. A download that reads that its key's hold has ended signs again at once.

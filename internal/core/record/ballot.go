@@ -44,6 +44,7 @@ type Notes struct {
 	// Forsaken are the edits among them, which a later edit must still outrank.
 	Forsaken []Proposal `cbor:",omitempty"`
 
+	ManyHomes bool          `cbor:",omitempty"` // a key has received it in several, so only time ends the hold of any progress
 	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
 	Excused   []identity.ID `cbor:",omitempty"` // the recipients who are not served, and whose invites are withdrawn
@@ -87,14 +88,12 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 				b.Amended = now
 			}
 		case kindProgress:
-			if b.Set.fetching(it.author) {
-				b.Fetched = now
-			}
+			b = b.progressed(it, old, now)
 		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for one more
 			if old.rival(it) == nil && !it.isBid() {
 				b.Settled = now
 			}
-			if it.kind() == kindLinkClaim && b.Set.fetching(it.owner) { // its progress may have come first
+			if it.kind() == kindLinkClaim && b.Set.signsFor(it.owner, Recipient.fetching) { // its progress may have come first
 				b.Fetched = now
 			}
 		}

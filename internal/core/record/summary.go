@@ -136,9 +136,9 @@ func (s *Set) line(at int) Recipient {
 	return f.house(places, &s.own)[slices.Index(places, at)]
 }
 
-// fetching reports whether signer may be downloading for a line that is not revoked.
-func (s *Set) fetching(signer identity.ID) bool {
-	return slices.ContainsFunc(s.frame().blank.signers[signer], func(at int) bool { return s.line(at).fetching() })
+// signsFor reports whether one of signer's lines fits.
+func (s *Set) signsFor(signer identity.ID, fits func(Recipient) bool) bool {
+	return slices.ContainsFunc(s.frame().blank.signers[signer], func(at int) bool { return fits(s.line(at)) })
 }
 
 // named returns the line of a key, if it has one.

@@ -18,7 +18,7 @@ func Patience(net *network.Network) time.Duration { return max(3*net.Timers.Hear
 
 // overtime returns at, or later while a download is under way.
 func (b Ballot) overtime(actual *Record, at time.Duration) time.Duration {
-	if b.Fetched == 0 || actual.census.fetching == 0 {
+	if b.Fetched == 0 || actual.census.fetching == 0 && !b.ManyHomes {
 		return at
 	}
 	return min(max(at, after(b.Fetched, Patience(b.Set.net))), after(at, b.Set.lapse()))

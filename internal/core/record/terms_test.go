@@ -184,3 +184,32 @@ func TestTheEndIsFinal(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHomeEndsNoOtherHomesDownload(t *testing.T) {
+	const now = time.Hour
+	s := newScene(5, statement.Offer{})
+	patience := record.Patience(s.Net)
+	from := func(home byte, seq, step int) signed.Message {
+		return s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: seq, Step: step, Verified: statement.HomeMark{home}.On(s.Root)})
+	}
+	slow := s.ballot(s.after(from(1, 5, 7)), now-1)
+	then := func(b record.Ballot, statements ...signed.Message) record.Ballot {
+		return b.Merge(s.after(statements...), now)
+	}
+	hear := func(b record.Ballot, m signed.Message) record.Ballot {
+		b, _ = b.Hear(s.bob.ID(), s.Entries(m), now)
+		return b
+	}
+	signs, replaced := s.Complete(s.bob), then(slow, from(2, 6, 7))
+	again := s.ballot(s.after(signs, from(1, 5, statement.ProgressSteps)), now-1)
+	checkDue(t, map[string]dueCase{
+		"one home":                 {then(slow, from(1, 6, 19), signs), now, statement.Delivered},
+		"the other signs":          {then(slow, from(2, 6, 19), signs), now + patience, statement.Delivered},
+		"its step was replaced":    {then(replaced, signs), now + patience, statement.Delivered},
+		"it goes on":               {then(replaced, signs).Merge(s.after(from(1, 7, 7)), 2*now), 2*now + patience, statement.Delivered},
+		"its number was too low":   {then(hear(slow, from(2, 4, 7)), signs), now + patience, statement.Delivered},
+		"too low, in the same one": {hear(again, from(1, 4, statement.ProgressSteps)), now + patience, statement.Delivered},
+		"the other's ends":         {then(then(again, from(2, 6, statement.ProgressSteps)), s.Progress(s.bob, 7, 19)), now + patience, statement.Delivered},
+		"a new node learns of all": {s.ballot(s.after(from(1, 5, 7), from(2, 6, 19), signs), now), now + patience, statement.Delivered},
+	})
+}

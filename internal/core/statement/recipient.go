@@ -27,7 +27,28 @@ type Progress struct {
 	Seq      int // a recipient numbers its progress and failures, from 1
 	Time     int64
 	Step     int
-	Verified digest.Hash // merkle.Subset of the lots verified so far
+	Verified digest.Hash // merkle.Subset of the lots verified so far, which may end with a [HomeMark]
+}
+
+// A HomeMark tells apart the homes that receive one delivery with one key.
+type HomeMark [8]byte
+
+// markTag comes before the mark in [Progress.Verified]. The statement can have no
+// field for it, since every reader must decode every statement.
+const markTag = "home"
+
+const markAt = digest.Size - len(HomeMark{})
+
+// On returns a subset's root with m in place of its end.
+func (m HomeMark) On(root digest.Hash) digest.Hash {
+	copy(root[markAt-len(markTag):], markTag+string(m[:]))
+	return root
+}
+
+// Home returns the mark of the home that signed p, if it has one.
+func (p Progress) Home() (HomeMark, bool) {
+	mark := HomeMark(p.Verified[markAt:])
+	return mark, mark.On(p.Verified) == p.Verified
 }
 
 // Failed says that the recipient could not get the package. A later

@@ -2,12 +2,16 @@ package recipient
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
 	"baton/internal/core/statement"
 )
 
@@ -23,6 +27,20 @@ func joinCompany(dir string) company {
 	c := company{flock.New(filepath.Join(dir, companyFile))}
 	_ = c.lock.RLock()
 	return c
+}
+
+// mark differs for a copy of the home, on this machine or another, and stays for a resumed receive.
+// The lock is never written, so its time is that of the home's first receive.
+func (c company) mark(key *identity.Key) statement.HomeMark {
+	var made int64
+	if info, err := os.Stat(c.lock.Path()); err == nil {
+		made = info.ModTime().UnixNano()
+	}
+	host, _ := os.Hostname()
+	path, _ := filepath.Abs(c.lock.Path())
+	secret := key.Seed()
+	sum := digest.Sum("home's mark", secret[:], fmt.Appendf(nil, "%q %q %d", host, path, made))
+	return statement.HomeMark(sum[:])
 }
 
 // leave reports whether another receive is known to be running. It may be called again.
@@ -43,6 +61,19 @@ func (r *reception) handOver(ctx context.Context, signing bool) {
 	case !others && r.me.Again:
 		brief, cancel := context.WithTimeout(ctx, farewellTimeout)
 		defer cancel()
-		_ = r.signStep(brief, statement.ProgressSteps-1, digest.Hash{}, 0) // the hold also ends by itself
+		if r.showHome(brief) == nil {
+			_ = r.signStep(brief, statement.ProgressSteps-1, digest.Hash{}, 0) // the hold also ends by itself
+		}
+	case signing && r.me.State != record.Complete:
+		_ = r.Progress.Retry(ctx, func() error { return r.showHome(ctx) })
 	}
+}
+
+// showHome puts the home's mark beside any progress of the key's, unless the receive has done so.
+// The record nodes then let it end no hold that may be another home's.
+func (r *reception) showHome(ctx context.Context) error {
+	if r.marked || max(r.me.NextSeq, r.lastSeen().NextSeq) <= 1 {
+		return nil
+	}
+	return r.signStep(ctx, min(r.me.Step, statement.ProgressSteps-1), r.subset(delivery.LotSet{}), 0)
 }

@@ -38,6 +38,7 @@ func (r *reception) report(ctx context.Context) {
 	}
 	var signedAt time.Time
 	var signedBytes int64
+	var endedAt int
 	var signedFor, seen motion
 	movedAt := time.Now()
 	began, renewal := time.Now(), record.Patience(r.Home.Network)/3
@@ -46,6 +47,9 @@ func (r *reception) report(ctx context.Context) {
 		now, t, bytes := r.motion(), r.tally.Load(), int64(0)
 		if now != seen {
 			seen, movedAt = now, time.Now()
+		}
+		if line := r.lastSeen(); line.State == record.Complete && !line.Again && line.NextSeq != endedAt {
+			signedAt, endedAt = time.Time{}, line.NextSeq // another command has ended the key's hold
 		}
 		// A run that is refused at once signs no progress.
 		due := (now != signedFor || r.waiting.Load()) && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)

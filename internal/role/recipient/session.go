@@ -35,10 +35,11 @@ type session struct {
 	me       record.Recipient
 	geometry geometry.Geometry
 
+	marked   bool          // some progress of its own is on record
 	lotRoots []digest.Hash // set by newTransfer
 
-	stirs   atomic.Int64 // counts the progress that no meter shows
-	seenSeq atomic.Int64 // NextSeq when the record was last read, which another command may have raised
+	stirs atomic.Int64                     // counts the progress that no meter shows
+	seen  atomic.Pointer[record.Recipient] // see lastSeen
 }
 
 // newSession starts fetching the roster. The caller must close the session.
@@ -147,7 +148,7 @@ func (s *session) barred(rec *record.Record, err error) error {
 		return nil //nolint:nilerr // see above
 	}
 	me, _ := rec.Recipient(s.Home.Key.ID())
-	switch s.seenSeq.Store(int64(me.NextSeq)); {
+	switch s.seen.Store(&me); {
 	case me.Revoked:
 		return revoked(rec)
 	case me.State != record.Complete && (rec.State == record.Cancelled || rec.State == record.Expired):

@@ -44,15 +44,23 @@ func (s *session) stepOf(bytes int64) int {
 }
 
 // signProgress gives the last step for one who is complete, since no other holds off the release then.
-func (s *session) signProgress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
-	if s.me.State == record.Complete {
+func (r *reception) signProgress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
+	if r.me.State == record.Complete || r.lastSeen().State == record.Complete {
 		step = statement.ProgressSteps
 	}
-	return s.signStep(ctx, step, s.subset(verified), ago)
+	return r.signStep(ctx, step, r.subset(verified), ago)
 }
 
-func (s *session) subset(lots delivery.LotSet) digest.Hash {
-	return merkle.Subset(s.Delivery, lots, func(lot int) digest.Hash { return s.lotRoots[lot] })
+func (r *reception) subset(lots delivery.LotSet) digest.Hash {
+	return r.company.mark(r.Home.Key).On(merkle.Subset(r.Delivery, lots, func(lot int) digest.Hash { return r.lotRoots[lot] }))
+}
+
+// lastSeen returns the user's line as it was last read in a download. Another command may have changed it.
+func (s *session) lastSeen() record.Recipient {
+	if line := s.seen.Load(); line != nil {
+		return *line
+	}
+	return record.Recipient{}
 }
 
 // signStep dates the step by when the work last advanced, which was so long ago.
@@ -62,7 +70,9 @@ func (s *session) signStep(ctx context.Context, step int, verified digest.Hash, 
 		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
 		Verified: verified,
 	}
-	return s.Records.Write(ctx, s.Delivery, sign(s, body))
+	err := s.Records.Write(ctx, s.Delivery, sign(s, body))
+	s.marked = s.marked || err == nil
+	return err
 }
 
 // reportPart signs for the share of the package that this part and earlier ones have left
@@ -88,7 +98,7 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 }
 
 func (s *session) nextSeq() int {
-	s.me.NextSeq = max(s.me.NextSeq, int(s.seenSeq.Load())) + 1
+	s.me.NextSeq = max(s.me.NextSeq, s.lastSeen().NextSeq) + 1
 	return s.me.NextSeq - 1
 }
 

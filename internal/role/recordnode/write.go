@@ -27,10 +27,14 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if err == nil {
 		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkAuthors(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
 	}
-	if err == nil && (b.Set.Merge(verified) != b.Set || len(b.Set.UndatedAmong(request.Date, n.key.ID())) > 0) {
+	if err != nil {
+		return wire.WriteReply{}, err
+	}
+	if _, heard := b.Hear(from, request.Entries, 0); heard || b.Set.Merge(verified) != b.Set || len(b.Set.UndatedAmong(request.Date, n.key.ID())) > 0 {
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-				return n.learn(b, verified, t.now, request.Date...), nil
+				b, _ = n.learn(b, verified, t.now, request.Date...).Hear(from, request.Entries, t.now)
+				return b, nil
 			})
 		})
 		if err == nil {
