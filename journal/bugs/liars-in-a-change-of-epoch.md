@@ -1,22 +1,41 @@
-# Liars in a change of epoch can freeze deliveries, or hide a release
+# Liars in a change of epoch could freeze deliveries, or hide a release
 - Rows: K5
 - Scripts: none
-- Tests: TestModelFindsTheLimit, and the model in internal/core/epoch
-- State: open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise
-- Cost: none
+- Tests: TestNoChangeOfEpochBreaksAPromise, TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum, TestALiarBringsNoRetiredKeysReleaseIntoALaterEpoch, TestAThiefCannotHandInARetiredReleaseInParts. What is open: TestModelFindsTheLimit (in core/epoch and in core/record), TestALiarAndRetiredKeysStillMoveATime
+- State: partly: what is left takes more than f faulty nodes in one epoch, and is listed below
+- Cost: a signature for each node and release. No release while two or three nodes of five are upgraded. A change waits 3 s for a dead node if a release is half voted
 
-**Found by** the models that built the release votes and the epochs. Each case takes more faulty nodes than f, counting those that are down or on an old disk. None is mended, and here is why none can be by other rules for the same votes.
+**Found by** the models that built the release votes and the epochs. The cases need a record node that lies about its votes, so they are shown on real nodes in Go tests and in the model, not by scripts.
 
-**A freeze.** Three closers of five answer, and one says that it voted to release. Either it lies, or it voted with the two that are gone and with a liar who now denies it. The new nodes see the same in both worlds.
-In the second the relays may have deleted the data, so a promise would be false. Safety wins: the delivery takes no more promises, and keeps its data and terms. It takes a liar and two closers that give no state within 3 s of the third.
+**Wrong guess.** This page first argued that each case takes more than f faulty nodes, and that no rule can tell it from one that must end otherwise. Both were false.
+A freeze took one liar and two honest nodes that were 3 s late. And the argument held only for the same messages: it assumed that a closer's report of its vote is a bare word.
 
-**A liar and an old disk.** Four closers answer, and one says that it voted. Either it lies, while the node that is being replaced is dead: the commonest change, with one liar. Or it voted with the dead node, a liar and a node that has forgotten.
-Binding the new nodes would freeze every delivery in the first world, so the second can't be borne too.
+## Mended
 
-**Seven nodes, two liars and an old disk.** Two quorums of five share three nodes, which may be just those. A quorum of six would bear it, and would stop the network when two nodes are down.
+**The freeze.** A leader always asked q nodes whether a release was due before it asked for votes. Those answers are now signed, and make a sounding. A node votes only if it is shown one, keeps it, and hands it over with its vote.
+A report binds only with a sounding, or if f+1 nodes make it or have signed it. In the model the liars' word alone now freezes nothing, however few closers answer.
 
-**Retired keys.** A forged release of an earlier epoch deletes nothing unless the new nodes inherited it. That takes a quorum of that epoch's keys, and the freeze above.
+**A liar and an old disk.** Allowing for f+1 nodes that deny their vote would have let one liar freeze every delivery whenever a dead node is replaced. With a sounding it can't, so the rule now allows for that.
+The model had 6,667 broken states there and has none, and it still finds them with the old rule planted.
+The price: where one node alone has voted, the vote may now bind if the fifth closer is silent. That delivery was due on a quorum. It keeps its data, and takes no more promises.
 
-**Tried on paper.** Checking a claimed vote against the record rules out only deliveries that could never be due, which a freeze does not harm beyond `add`. Honest closers' clocks prove nothing, since any may be far behind.
-Lifting a freeze when a slow closer answers later fails on the closers that stay: once they have taken over, they report what they inherited as their own.
-What would tell the worlds apart is a roll call of the relays under the new epoch. That needs the epoch in their signed receipts, which older programs decode strictly.
+**Retired keys and a liar.** A node that copied the record took any old release on one peer's word, and then voted for it anew. So after enough replacements the data was deleted. It now needs f+1 nodes of one epoch for a release from before the epoch that it takes over from.
+
+**Retired keys alone** (found on the way). A forged release was refused only whole. Two nodes each took two of its votes, and every read then failed. A retired node's vote is now taken only from a peer, and the commit checks again.
+
+## Left, and why
+
+Let a node be faulty if it lies, has gone back to an old disk, or its key is in a thief's hands. The brief sets no number; the manual's is f in each epoch, and within an epoch five nodes also bear a liar beside an old disk.
+
+**A liar and an old disk, with two of five out of reach.** Say L lies, O forgets, and A, B and C are sound. In one run L, O, A and B store a write or vote for a release, O goes back, and A and B are cut off. In another none of that happened, and A and B are dead.
+L, O and C hold the same bytes in both, so the new nodes must act alike. To be safe in the first they must wait for A or B, and then no network would ever recover from two dead nodes, which the manual promises. The run has two faulty nodes where f is 1.
+
+**Seven nodes, two liars and an old disk.** Two quorums of five share three nodes, which may be just those, and each of the other four sees only one side. That is three faulty nodes of seven, and no protocol bears a third.
+A rule for old disks alone could: each node would store every vote with a quorum before it gives it. That is a further round for every write, and was not built.
+
+**Two retired keys and a liar move a time.** That is f+1 keys of one epoch. A true stamp that only one new node got from a closer must still spread, or reads that saw it would fail for good. The other nodes get the same bytes from that node as from a liar with the stolen keys.
+Only keys that can't sign for the past would tell them apart. A time can only move earlier, and decides no release.
+
+**A quorum of retired keys, a liar and an empty disk.** A node that starts empty can't know whether the last epoch has just ended, so it takes that epoch's release from one peer: the last sound closer may be the only one to have it. It then counts as a second liar.
+
+**Unused invites.** A claim to an invite is still a bare word. With two of five out of reach, a liar can spoil the unused invites whose serials it knows. The operator gives new ones, and no data is at stake. The model counts those states in "two claims".

@@ -51,13 +51,39 @@ func (s Size) Latecomer() Need { return Need{2*s.Faulty + 1, s.Faulty + 1} }
 
 // MayHaveQuorum reports whether a quorum may have given a vote that pledged of the
 // asked nodes report, since liars may deny theirs. The next epoch must then honour it.
-func (s Size) MayHaveQuorum(pledged, asked int) bool {
-	return pledged+s.Nodes-asked+min(s.Faulty, asked-pledged) >= s.Quorum()
+func (s Size) MayHaveQuorum(pledged, asked int) bool { return s.mayReach(s.Faulty, pledged, asked) }
+
+func (s Size) mayReach(deniers, pledged, asked int) bool {
+	return pledged+s.Nodes-asked+min(deniers, asked-pledged) >= s.Quorum()
 }
 
 // MayBeInherited is [Size.MayHaveQuorum] for a node that comes late, and asks those
 // of its own epoch that have taken over. Every honest one knows a vote that had a quorum.
 func (s Size) MayBeInherited(pledged, asked int) bool { return pledged >= asked-s.Faulty }
+
+// An Ending is what a node hears of one delivery when it takes over.
+type Ending struct {
+	Pledged, Asked int  // of the nodes, as for [Size.MayHaveQuorum]
+	Shown          bool // signatures that liars can't make show that its release was due
+	Fresh          bool // those are a sounding of the epoch that hands over, or a later one
+}
+
+// MayBeReleased reports whether the next epoch must honour the votes to release. No liar can make up a
+// fresh sounding, so beside one it can allow for a node that has forgotten its vote, too.
+func (s Size) MayBeReleased(e Ending) bool {
+	if e.Fresh {
+		return s.mayReach(s.Faulty+1, e.Pledged, e.Asked)
+	}
+	return s.credible(e) && s.MayHaveQuorum(e.Pledged, e.Asked)
+}
+
+// MayInheritRelease is [Size.MayBeReleased] for a node that comes late.
+func (s Size) MayInheritRelease(e Ending) bool {
+	return s.credible(e) && s.MayBeInherited(e.Pledged, e.Asked)
+}
+
+// credible reports whether e rests on more than the liars' word.
+func (s Size) credible(e Ending) bool { return e.Shown || e.Pledged > s.Faulty }
 
 // Stamps returns how many stamps date a statement.
 func (s Size) Stamps() int { return 2*s.Faulty + 1 }

@@ -44,6 +44,7 @@ func TestNoChangeOfEpochBreaksAPromise(t *testing.T) {
 		"two claims":                   replaceOne.with(claims),
 		"all that is wanted":           replaceOne.with(patient),
 		"lapses":                       replaceAll.with(ofFour, lapses),
+		"an old disk and a liar":       replaceAll.with(oldDisk, patient),
 		"an old disk":                  replaceAll.with(ofFour, oldDisk, noLiars),
 	}
 	if *large {
@@ -65,7 +66,7 @@ func TestNoChangeOfEpochBreaksAPromise(t *testing.T) {
 			if found.promisedLater == 0 || found.releasedLater == 0 {
 				t.Error("the second epoch never reaches one side of the race")
 			}
-			if found.unsafe(c.lapses) || !c.hasty && found.frozen > 0 {
+			if found.unsafe(c.lapses) || !(c.hasty && c.claims) && found.frozen > 0 {
 				t.Error("a rule is broken")
 			}
 		})
@@ -77,6 +78,8 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 		return func(s epoch.Size) epoch.Need { return epoch.Need{Least: need(s).Least - 1} }
 	}
 	mostSay := func(s epoch.Size, pledged, _ int) bool { return pledged > s.Faulty }
+	mostPledge := func(s epoch.Size, e epoch.Ending) bool { return mostSay(s, e.Pledged, e.Asked) }
+	unsounded := func(s epoch.Size, e epoch.Ending) bool { return s.MayHaveQuorum(e.Pledged, e.Asked) }
 	for name, c := range map[string]struct {
 		change
 		plant func(*rules)
@@ -87,9 +90,10 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 		"a closer still acknowledges":      {replaceAll, func(r *rules) { r.closedIsMute = false }},
 		"a crash undoes a closing":         {replaceAll.with(ofFour), func(r *rules) { r.closingIsSafe = false }},
 		"open promises stay behind":        {replaceAll, func(r *rules) { r.handsOverOpen = false }},
-		"release votes bind only from f+1": {replaceAll, func(r *rules) { r.binds = mostSay }},
+		"release votes bind only from f+1": {replaceAll, func(r *rules) { r.releases = mostPledge }},
+		"no vote is ever forgotten":        {replaceAll.with(oldDisk, patient), func(r *rules) { r.releases = unsounded }},
 		"claims bind only from f+1":        {replaceAll.with(claims), func(r *rules) { r.binds = mostSay }},
-		"a latecomer believes only f+1":    {replaceAll, func(r *rules) { r.bindsLate = mostSay }},
+		"a latecomer believes only f+1":    {replaceAll, func(r *rules) { r.releasesLate = mostPledge }},
 		"an inherited release is not late": {replaceAll.with(ofFour, lapses), func(r *rules) { r.lateIfBound = false }},
 		"votes of two epochs combine":      {replaceAll, func(r *rules) { r.votesCombine = true }},
 	} {
@@ -104,15 +108,12 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 	}
 }
 
-// A node that loses its disk during a change counts among the f. Beside a liar it can hide
-// a vote to release, and a write too if the next epoch makes do with the least.
+// Expected to fail, if it asked for safety: with two nodes of five out of reach, a liar and a node on an old disk
+// can hide a write or a release. The next epoch then has the word of one sound node, which was left out of that quorum.
 func TestModelFindsTheLimit(t *testing.T) {
 	long.Only(t)
-	if explore(replaceAll.with(oldDisk), productRules(), func(f findings) bool { return f.forgotten > 0 }).forgotten == 0 {
-		t.Error("no write is lost in haste")
-	}
-	found := explore(replaceAll.with(oldDisk, patient), productRules(), func(f findings) bool { return !*large && f.promiseBroken > 0 })
-	if t.Logf("%+v", found); found.promiseBroken == 0 || found.forgotten > 0 {
+	found := explore(replaceAll.with(oldDisk), productRules(), func(f findings) bool { return f.forgotten > 0 && f.promiseBroken > 0 })
+	if t.Logf("%+v", found); found.forgotten == 0 || found.promiseBroken == 0 {
 		t.Error("the limit is not where the documents say")
 	}
 }
@@ -120,7 +121,7 @@ func TestModelFindsTheLimit(t *testing.T) {
 // Were any closer's vote to release enough, one liar could stop every upload and every edit.
 func TestModelCatchesALiarThatFreezesDeliveries(t *testing.T) {
 	r := productRules()
-	r.binds = func(_ epoch.Size, pledged, _ int) bool { return pledged > 0 }
+	r.releases = func(_ epoch.Size, e epoch.Ending) bool { return e.Pledged > 0 }
 	if explore(replaceAll.with(patient), r, func(f findings) bool { return f.frozen > 0 }).frozen == 0 {
 		t.Error("the model finds nothing")
 	}

@@ -47,6 +47,8 @@ type rules struct {
 	latecomer     func(epoch.Size) epoch.Need
 	binds         func(size epoch.Size, pledged, asked int) bool
 	bindsLate     func(size epoch.Size, pledged, asked int) bool
+	releases      func(epoch.Size, epoch.Ending) bool // as the two above, which are for claims
+	releasesLate  func(epoch.Size, epoch.Ending) bool
 	handsOverOpen bool // closers pass on the promises that they voted for
 	lateIfBound   bool // a node that inherited a release does not acknowledge a promise
 	closedIsMute  bool // a closer acknowledges no write
@@ -59,6 +61,7 @@ func productRules() rules {
 	return rules{
 		closers: func(s epoch.Size) int { return s.Closers(false) }, handover: epoch.Size.Handover, latecomer: epoch.Size.Latecomer,
 		binds: epoch.Size.MayHaveQuorum, bindsLate: epoch.Size.MayBeInherited,
+		releases: epoch.Size.MayBeReleased, releasesLate: epoch.Size.MayInheritRelease,
 		handsOverOpen: true, lateIfBound: true, closedIsMute: true, closingIsSafe: true, onlyFromMute: true,
 	}
 }
@@ -161,15 +164,16 @@ func (m *model) merged(w *world, n node, from uint, withOpen bool) node {
 }
 
 // takeOver returns n once it has merged from some nodes, of which asked includes the liars.
-func (m *model) takeOver(w *world, i int, from uint, asked int, binds func(pledged int) bool) node {
+// Each of those that has pledged a release has its sounding, and a liar alone has none.
+func (m *model) takeOver(w *world, i int, from uint, asked int, binds func(epoch.Ending) bool) node {
 	n := m.merged(w, w.nodes[i], from, m.handsOverOpen) | serving
 	for side := range 2 {
 		pledged := m.count(w, from, func(peer node) bool { return peer.pledged(side) })
-		if (m.claims || side == 1) && binds(pledged) {
+		if (m.claims || side == 1) && binds(epoch.Ending{Pledged: pledged, Asked: asked, Shown: pledged > 0, Fresh: pledged > 0}) {
 			n |= inherited0 << side
 		}
 	}
-	if binds(asked - bits.OnesCount(from)) {
+	if binds(epoch.Ending{Pledged: asked - bits.OnesCount(from), Asked: asked}) {
 		m.found.frozen++
 	}
 	if n &^= stale; i == 0 && w.forgot {
@@ -229,15 +233,25 @@ func (m *model) serve(w *world, n node, e int, yield func(node)) {
 	}
 }
 
+// rule returns the one for the race, among the nodes of an epoch.
+func (m *model) rule(e int, claims func(epoch.Size, int, int) bool, releases func(epoch.Size, epoch.Ending) bool) func(epoch.Ending) bool {
+	return func(heard epoch.Ending) bool {
+		if m.claims {
+			return claims(m.sizes[e], heard.Pledged, heard.Asked)
+		}
+		return releases(m.sizes[e], heard)
+	}
+}
+
 func (m *model) takeOvers(w *world, i int, yield func(node)) {
 	for from, asked := range m.subsets(w, m.members[0], 0, func(peer node) bool { return peer.has(closed) || !m.onlyFromMute }) {
 		if asked >= m.need(m.handover(m.sizes[0])) {
-			yield(m.takeOver(w, i, from, asked, func(pledged int) bool { return m.binds(m.sizes[0], pledged, asked) }))
+			yield(m.takeOver(w, i, from, asked, m.rule(0, m.binds, m.releases)))
 		}
 	}
 	for from, asked := range m.subsets(w, m.members[1], 1, func(peer node) bool { return peer.has(serving) }) {
 		if asked >= m.need(m.latecomer(m.sizes[1])) {
-			yield(m.takeOver(w, i, from, asked, func(pledged int) bool { return m.bindsLate(m.sizes[1], pledged, asked) }))
+			yield(m.takeOver(w, i, from, asked, m.rule(1, m.bindsLate, m.releasesLate)))
 		}
 	}
 }

@@ -44,6 +44,9 @@ type Notes struct {
 	// Forsaken are the edits among them, which a later edit must still outrank.
 	Forsaken []Proposal `cbor:",omitempty"`
 
+	// Sounding is the latest for which the node has voted to release, or that it has inherited.
+	Sounding statement.Sounding `cbor:",omitempty"`
+
 	ManyHomes bool          `cbor:",omitempty"` // a key has received it in several, so only time ends the hold of any progress
 	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff

@@ -108,12 +108,41 @@ func (s *Set) straddles(views []map[digest.Hash]bool) bool {
 // release, or has taken over from an epoch that may have released the delivery.
 func (b Ballot) Ending() bool { return b.Inherited || b.Set.releaseOf(b.Node) != nil }
 
+// ReleaseVoters returns the most nodes of one epoch that have voted to release.
+func (s *Set) ReleaseVoters() (most int) {
+	voters := map[statement.Epoch]int{}
+	for _, it := range s.frame().common {
+		if it.kind() == kindRelease {
+			voters[it.epoch]++
+			most = max(most, voters[it.epoch])
+		}
+	}
+	return most
+}
+
 // Forges reports whether news would end the delivery by the votes of an epoch before
 // b.Epoch, though that epoch's nodes handed over no such ending. It takes their keys.
 func (b Ballot) Forges(news *Set) bool {
-	if b.Epoch == epoch.First || b.Inherited {
+	if b.Epoch <= epoch.First || news == b.Set || !b.awaitsNoRelease() {
 		return false
 	}
-	release := news.ending().release
-	return release != nil && release.Epoch() < b.Epoch && b.Set.ending().release == nil
+	release := b.Set.Merge(news).ending().release
+	return release != nil && release.Epoch() < b.Epoch
+}
+
+func (b Ballot) awaitsNoRelease() bool { return !b.Inherited && b.Set.ending().release == nil }
+
+// Revives reports whether news has a vote to release by a node that has retired, which no epoch has handed over.
+// Two nodes that each took a few of those would show a reader a release.
+func (b Ballot) Revives(news *Set) bool {
+	present := b.Set.net.Newest()
+	if present.Epoch == epoch.First || !b.awaitsNoRelease() {
+		return false
+	}
+	for it := range news.outline.since(&b.Set.outline.table) {
+		if it.kind() == kindRelease && !present.IsRecordNode(it.author) {
+			return true
+		}
+	}
+	return false
 }

@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 )
 
 // The calls by which a network goes from one epoch to the next.
@@ -65,11 +66,12 @@ type NodeState struct {
 
 // Pledges are the votes that a node has given or inherited, of which it knows no outcome.
 type Pledges struct {
-	Taken  epoch.Number                  // the last epoch for which it has merged all that came before
-	Ending codec.List[delivery.ID]       `cbor:",omitempty"`
-	Claims codec.List[Claim]             `cbor:",omitempty"`
-	Draws  codec.List[record.RankQuorum] `cbor:",omitempty"`
-	Next   []byte                        `cbor:",omitempty"` // where they go on, unless this is the last page
+	Taken     epoch.Number                   // the last epoch for which it has merged all that came before
+	Ending    codec.List[delivery.ID]        `cbor:",omitempty"`
+	Soundings codec.List[statement.Sounding] `cbor:",omitempty"` // of those
+	Claims    codec.List[Claim]              `cbor:",omitempty"`
+	Draws     codec.List[record.RankQuorum]  `cbor:",omitempty"`
+	Next      []byte                         `cbor:",omitempty"` // where they go on, unless this is the last page
 }
 
 // A Claim is a vote to spend an invite on one identity.

@@ -6,13 +6,14 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 )
 
 // The calls between record nodes. A node serves all but the first also while it
 // is starting.
 var (
-	// RecordRelease asks whether a release is due, or for the vote. [Busy] means that it is not.
-	RecordRelease = Call[ReleaseRequest, Votes]{"/v2/record/release", 1 << 10, 4 << 10}
+	// RecordRelease asks for a [statement.Due], or for the vote. [Busy] means that it is not.
+	RecordRelease = Call[ReleaseRequest, Votes]{"/v2/record/release", 16 << 10, 4 << 10}
 	// MergeSums finds the shelves on which two nodes differ.
 	MergeSums = Call[SumsRequest, SumsReply]{"/v2/merge/sums", 4 << 10, 4 << 20}
 	// MergeIndex lists shelves.
@@ -47,7 +48,8 @@ const (
 // A ReleaseRequest without Vote changes nothing.
 type ReleaseRequest struct {
 	Delivery delivery.ID
-	Vote     bool `cbor:",omitempty"`
+	Vote     bool               `cbor:",omitempty"`
+	Sounding statement.Sounding `cbor:",omitempty"` // which a vote needs
 }
 
 // A SumsRequest has the caller's sums.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -65,27 +66,35 @@ func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[de
 // until a quorum finds it due, so one that is cut off or misled can't split the vote.
 func (c *Client) Release(ctx context.Context, id delivery.ID) error {
 	c = c.now()
-	err := gather(ctx, c, round[wire.Votes]{what: "sound out a release", delivery: id, ask: calling(c, wire.RecordRelease, wire.ReleaseRequest{Delivery: id})})
+	sounding, err := c.askToRelease(ctx, "sound out a release", wire.ReleaseRequest{Delivery: id}, func(m signed.Message, node identity.ID) error {
+		return record.CheckVote(c.net, m, node, statement.Due{Delivery: id, Epoch: c.net.Epoch})
+	})
 	if err != nil {
 		return err
 	}
-	var votes []signed.Message
-	err = gather(ctx, c, round[wire.Votes]{
-		what: "vote for a release", delivery: id,
-		ask: calling(c, wire.RecordRelease, wire.ReleaseRequest{Delivery: id, Vote: true}),
-		take: func(node network.Peer, reply wire.Votes) error {
-			if len(reply.Votes) != 1 {
-				return errors.New("it gave no vote")
-			}
-			if err := record.CheckReleaseVote(c.net, reply.Votes[0], node.ID, id); err != nil {
-				return err
-			}
-			votes = append(votes, reply.Votes[0])
-			return nil
-		},
+	votes, err := c.askToRelease(ctx, "vote for a release", wire.ReleaseRequest{Delivery: id, Vote: true, Sounding: sounding}, func(m signed.Message, node identity.ID) error {
+		return record.CheckReleaseVote(c.net, m, node, id)
 	})
 	if err != nil {
 		return err
 	}
 	return c.Write(ctx, id, votes...)
+}
+
+// askToRelease returns one signature of each node of a quorum.
+func (c *Client) askToRelease(ctx context.Context, what string, request wire.ReleaseRequest, check func(signed.Message, identity.ID) error) (signatures []signed.Message, _ error) {
+	err := gather(ctx, c, round[wire.Votes]{
+		what: what, delivery: request.Delivery, ask: calling(c, wire.RecordRelease, request),
+		take: func(node network.Peer, reply wire.Votes) error {
+			if len(reply.Votes) != 1 {
+				return errors.New("it signed nothing")
+			}
+			if err := check(reply.Votes[0], node.ID); err != nil {
+				return err
+			}
+			signatures = append(signatures, reply.Votes[0])
+			return nil
+		},
+	})
+	return signatures, err
 }

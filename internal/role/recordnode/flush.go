@@ -111,6 +111,9 @@ func (t *txn) putBallot(id delivery.ID, o derived) {
 	} else {
 		b = t.noteWithdrawals(b, o.record())
 	}
+	if o.Release != nil {
+		b.Sounding = nil
+	}
 	t.after[id] = b
 	t.put(notesBucket, id[:], codec.Encode(b.Notes))
 	if b.Set != before.Set {

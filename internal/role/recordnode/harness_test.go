@@ -389,8 +389,17 @@ func (n *testNet) awaitRelease(d *recordtest.Delivery, state record.State) {
 func (n *testNet) kept(d *recordtest.Delivery, nodes ...int) {
 	n.t.Helper()
 	for _, i := range nodes {
-		if _, err := call(n, n.Nodes[0], i, wire.RecordRelease, wire.ReleaseRequest{Delivery: d.ID, Vote: true}); !wire.Busy.Has(err) {
+		if _, err := call(n, n.Nodes[0], i, wire.RecordRelease, askForVote(n.World, d.ID)); !wire.Busy.Has(err) {
 			n.t.Fatalf("node %d, asked to release too early: %v", i, err)
 		}
 	}
+}
+
+// askForVote is the request of a leader for whom every node has said that the release is due.
+func askForVote(w *recordtest.World, id delivery.ID) wire.ReleaseRequest {
+	request := wire.ReleaseRequest{Delivery: id, Vote: true}
+	for _, node := range w.Nodes {
+		request.Sounding = append(request.Sounding, w.Sign(node, statement.Due{Delivery: id, Epoch: w.Net.Newest().Epoch}))
+	}
+	return request
 }

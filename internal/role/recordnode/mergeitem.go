@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/epoch"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
@@ -29,7 +30,7 @@ func bad(err error) error {
 }
 
 func (n *node) mergeItems(ctx context.Context, net *network.Network, peer network.Peer, keys []digest.Hash, adopt bool) error {
-	keys, err := n.mergeLarge(ctx, peer, keys, adopt)
+	keys, err := n.mergeLarge(ctx, net, peer, keys, adopt)
 	if err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func (n *node) mergeItems(ctx context.Context, net *network.Network, peer networ
 }
 
 // mergeLarge fetches only the parts that differ of the large live deliveries among keys, and returns the other keys.
-func (n *node) mergeLarge(ctx context.Context, peer network.Peer, keys []digest.Hash, adopt bool) (others []digest.Hash, _ error) {
+func (n *node) mergeLarge(ctx context.Context, net *network.Network, peer network.Peer, keys []digest.Hash, adopt bool) (others []digest.Hash, _ error) {
 	for _, key := range keys {
 		request := wire.ItemsRequest{Keys: []digest.Hash{key}}
 		if id := delivery.ID(key); n.live.has(id) {
@@ -64,7 +65,7 @@ func (n *node) mergeLarge(ctx context.Context, peer network.Peer, keys []digest.
 		}
 		if request.Have == nil {
 			others = append(others, key)
-		} else if err := n.mergePages(ctx, peer, request, adopt); err != nil {
+		} else if err := n.mergePages(ctx, net, peer, request, adopt); err != nil {
 			return nil, err
 		}
 	}
@@ -81,8 +82,9 @@ func (n *node) storeItems(ctx context.Context, net *network.Network, peer networ
 		return nil
 	})
 	vouched := n.vouched(ctx, net, peer, keys, prints)
+	since := n.releasedSince(ctx, net, peer, keys, items, vouched)
 	failed := onAllCores(len(items), func(i int) (err error) {
-		writes[i], err = n.checkItem(peer, keys[i], items[i], adopt, vouched[i])
+		writes[i], err = n.checkItem(peer, keys[i], items[i], adopt, vouched[i], since[i])
 		if errors.Is(err, errBadItem) {
 			n.noteBad(peer, keys[i], err)
 			items[i], err = nil, nil
@@ -95,7 +97,7 @@ func (n *node) storeItems(ctx context.Context, net *network.Network, peer networ
 	}
 	for i, item := range items {
 		if item != nil && item.Next != nil {
-			if err := n.mergePages(ctx, peer, wire.ItemsRequest{Keys: keys[i : i+1], From: *item.Next}, adopt); err != nil {
+			if err := n.mergePages(ctx, net, peer, wire.ItemsRequest{Keys: keys[i : i+1], From: *item.Next}, adopt); err != nil {
 				return err
 			}
 		}
@@ -105,7 +107,7 @@ func (n *node) storeItems(ctx context.Context, net *network.Network, peer networ
 
 // mergePages fetches one delivery to its end. A later page can rest on what the peer has learned
 // since the first, so after a bad one the merge starts anew.
-func (n *node) mergePages(ctx context.Context, peer network.Peer, request wire.ItemsRequest, adopt bool) error {
+func (n *node) mergePages(ctx context.Context, net *network.Network, peer network.Peer, request wire.ItemsRequest, adopt bool) error {
 	for {
 		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, request)
 		if err != nil {
@@ -113,7 +115,8 @@ func (n *node) mergePages(ctx context.Context, peer network.Peer, request wire.I
 		} else if len(reply.Items) != 1 {
 			return errNoProgress
 		}
-		write, err := n.checkItem(peer, request.Keys[0], reply.Items[0], adopt, false)
+		since := n.releasedSince(ctx, net, peer, request.Keys, reply.Items, []bool{false})
+		write, err := n.checkItem(peer, request.Keys[0], reply.Items[0], adopt, false, since[0])
 		if errors.Is(err, errBadItem) && request.From == (record.Place{}) {
 			n.noteBad(peer, request.Keys[0], err)
 			return nil
@@ -129,7 +132,7 @@ func (n *node) mergePages(ctx context.Context, peer network.Peer, request wire.I
 
 // checkItem verifies a peer's item, and returns the write that merges it, or nil
 // if it has no news. What only a later version can read is left out.
-func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, adopt, vouched bool) (func(*txn) error, error) {
+func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, adopt, vouched bool, since epoch.Number) (func(*txn) error, error) {
 	switch {
 	case item == nil:
 		return nil, bad(errors.New("the peer lists it and lacks it"))
@@ -138,7 +141,7 @@ func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, ad
 	case !adopt:
 		item.Open = nil
 	}
-	return n.checkDelivery(delivery.ID(key), item, vouched)
+	return n.checkDelivery(delivery.ID(key), item, vouched, since)
 }
 
 func (n *node) checkStanding(peer network.Peer, key digest.Hash, encoded []byte) (func(*txn) error, error) {
@@ -160,7 +163,8 @@ func (n *node) checkStanding(peer network.Peer, key digest.Hash, encoded []byte)
 	return n.hearsay.noting(standing.Serial, write), err
 }
 
-func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool) (func(*txn) error, error) {
+// checkDelivery takes no release of an epoch before since.
+func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, since epoch.Number) (func(*txn) error, error) {
 	var verified *record.Set
 	if vouched { // before the look at the store, which waits for any commit
 		verified, _ = record.Restore(n.net, id, item.Entries) // nil if some are unreadable
@@ -189,6 +193,11 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool) (fun
 	}
 	return func(t *txn) error {
 		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
+			if (record.Ballot{Epoch: since, Set: b.Set, Notes: b.Notes}).Forges(verified) {
+				return b, errLoneRelease
+			} else if err := n.checkForged(b, verified); err != nil {
+				return b, err
+			}
 			for _, hash := range verified.Attachments(b.Set) {
 				if data, ok := attachments[hash]; ok {
 					t.attach(id, hash, data)

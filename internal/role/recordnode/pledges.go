@@ -75,7 +75,9 @@ func (n *node) morePledges(_ context.Context, _ identity.ID, from []byte) (wire.
 				if b, err := n.store.ballotIn(tx, id); err != nil {
 					return p, err
 				} else if b.Ending() {
-					p.Ending = append(p.Ending, id)
+					if p.Ending = append(p.Ending, id); b.Sounding != nil {
+						p.Soundings = append(p.Soundings, b.Sounding)
+					}
 				}
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
 )
@@ -26,7 +27,10 @@ const (
 	maxReleasing = 32
 )
 
-var errNotDue = wire.Busy.Refuse("the release is not due here")
+var (
+	errNotDue     = wire.Busy.Refuse("the release is not due here")
+	errNotSounded = wire.Forbidden.Refuse("a vote to release needs a quorum's word that it is due; upgrade the record node that asks")
+)
 
 // A timer is when the node next looks at a delivery's release.
 type timer struct {
@@ -148,15 +152,23 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 		if _, due := n.live.judged(b).Due(n.store.clock.now()); !due {
 			return wire.Votes{}, errNotDue
 		}
-		if !request.Vote {
-			return wire.Votes{}, nil
+	}
+	due := statement.Due{Delivery: id, Epoch: term.net.Epoch}
+	if !request.Vote {
+		return wire.Votes{Votes: []signed.Message{signed.Sign(n.key, n.net.ID, due)}}, nil
+	}
+	if b.ReleaseVote() == nil {
+		sounding, err := request.Sounding.Check(n.net)
+		if err != nil || sounding.Says() != due {
+			return wire.Votes{}, errNotSounded
 		}
-		err := n.store.update(ctx, func(t *txn) error {
+		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
 				if b.Epoch = term.net.Epoch; !term.open() || !term.isReady() { // the vote would spread by merges
 					return b, errClosed
 				}
 				if b, ok := n.live.judged(b).Release(n.key, t.now); ok {
+					b.Sounding = sounding
 					return b, nil
 				}
 				return b, errNotDue

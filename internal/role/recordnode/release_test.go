@@ -85,7 +85,7 @@ func TestASplitVoteKeepsTheDataUntilItIsWithdrawn(t *testing.T) {
 	}
 	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
 	for i := 3; i < 5; i++ {
-		must(call(n, n.Nodes[0], i, wire.RecordRelease, wire.ReleaseRequest{Delivery: d.ID, Vote: true}))(t)
+		must(call(n, n.Nodes[0], i, wire.RecordRelease, askForVote(n.World, d.ID)))(t)
 	}
 	wantError(t, "the added recipient", n.propose(d, add), quorum.ErrRefused)
 	n.kept(d, 0, 1, 2)

@@ -271,7 +271,7 @@ func (s *story) cancel() {
 		s.tell(s.some("told"), s.d.Entries(cancel))
 	}
 	for _, n := range s.some("asked to release") {
-		reply, _ := within(wire.RecordRelease, n.voteRelease, s.Nodes[0].ID(), wire.ReleaseRequest{Delivery: s.d.ID, Vote: true})
+		reply, _ := within(wire.RecordRelease, n.voteRelease, s.Nodes[0].ID(), askForVote(s.World, s.d.ID))
 		s.tell(s.some("told"), s.d.Entries(reply.Votes...))
 	}
 }

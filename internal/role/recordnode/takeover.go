@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
 
@@ -152,11 +153,15 @@ func (n *node) takeOverIfAble(ctx context.Context, t *term, s *start) (err error
 		return err
 	}
 	before := t.net.Previous()
-	if closers := takenBy(before, s.pledges); s.enough(before.Size().Handover(), len(closers)) {
-		return n.takeOver(ctx, t, closers, before.Size().MayHaveQuorum)
+	closers, need := takenBy(before, s.pledges), before.Size().Handover()
+	if slices.ContainsFunc(closers, func(p wire.Pledges) bool { return len(p.Soundings) > 0 }) {
+		need.Wanted = len(before.Records) // the last one may show that a vote had no quorum
+	}
+	if s.enough(need, len(closers)) {
+		return n.takeOver(ctx, t, closers, before.Size().MayHaveQuorum, before.Size().MayBeReleased)
 	}
 	if fellows := takenBy(t.net, s.pledges); s.enough(t.net.Size().Latecomer(), len(fellows)) {
-		return n.takeOver(ctx, t, fellows, t.net.Size().MayBeInherited)
+		return n.takeOver(ctx, t, fellows, t.net.Size().MayBeInherited, t.net.Size().MayInheritRelease)
 	}
 	return nil
 }
@@ -171,30 +176,46 @@ func takenBy(net *network.Network, pledges map[identity.ID]wire.Pledges) (of []w
 	return of
 }
 
-// binding returns the votes among pledges that binds holds for. Each node has one say.
-func binding[T comparable](pledges []wire.Pledges, votes func(wire.Pledges) []T, binds func(pledged, asked int) bool) map[T]bool {
-	counts, bound := map[T]int{}, map[T]bool{}
+// counted returns how many of pledges have each vote. Each node has one say.
+func counted[T comparable](pledges []wire.Pledges, votes func(wire.Pledges) []T) map[T]int {
+	counts := map[T]int{}
 	for _, p := range pledges {
-		counted := map[T]bool{}
+		seen := map[T]bool{}
 		for _, vote := range votes(p) {
-			if !counted[vote] {
-				counted[vote] = true
+			if !seen[vote] {
+				seen[vote] = true
 				counts[vote]++
 			}
 		}
 	}
-	for vote, count := range counts {
-		if binds(count, len(pledges)) {
-			bound[vote] = true
+	return counts
+}
+
+// soundingsIn returns the latest true one among pledges for each delivery.
+func soundingsIn(net *network.Network, pledges []wire.Pledges) map[delivery.ID]statement.Sounding {
+	latest := map[delivery.ID]statement.Sounding{}
+	for _, p := range pledges {
+		for _, shown := range p.Soundings {
+			due := shown.Says()
+			if known := latest[due.Delivery]; known != nil && known.Says().Epoch >= due.Epoch {
+				continue
+			}
+			sounding, err := shown.Check(net)
+			if err != nil {
+				break // the peer lies
+			}
+			latest[due.Delivery] = sounding
 		}
 	}
-	return bound
+	return latest
 }
 
 // takeOver binds the node to the votes that may have had a quorum.
-func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, binds func(pledged, asked int) bool) error {
-	ending := binding(pledges, func(p wire.Pledges) []delivery.ID { return p.Ending }, binds)
-	claims := binding(pledges, func(p wire.Pledges) []wire.Claim { return p.Claims }, binds)
+func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, spends func(pledged, asked int) bool, releases func(epoch.Ending) bool) error {
+	ending, soundings := counted(pledges, func(p wire.Pledges) []delivery.ID { return p.Ending }), soundingsIn(t.net, pledges)
+	claims := counted(pledges, func(p wire.Pledges) []wire.Claim { return p.Claims })
+	maps.DeleteFunc(claims, func(_ wire.Claim, pledged int) bool { return !spends(pledged, len(pledges)) })
+	before := t.net.Previous()
 	var draws []func(*txn) error
 	for _, p := range pledges {
 		for _, q := range p.Draws {
@@ -212,7 +233,14 @@ func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, bi
 	return n.store.update(ctx, func(x *txn) (err error) {
 		for _, id := range mayBeEnding(x.tx, ending) {
 			err = cmp.Or(err, x.edit(id, func(b record.Ballot) (record.Ballot, error) {
-				b.Inherited = ending[id]
+				sounding := soundings[id]
+				b.Inherited = ending[id] > 0 && releases(epoch.Ending{
+					Pledged: ending[id], Asked: len(pledges),
+					Shown: sounding != nil || b.Set.ReleaseVoters() > before.Faulty, Fresh: sounding != nil && sounding.Says().Epoch >= before.Epoch,
+				})
+				if b.Inherited && sounding != nil {
+					b.Sounding = sounding
+				}
 				return b, nil
 			}))
 		}
@@ -226,9 +254,9 @@ func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, bi
 
 // mayBeEnding returns the live deliveries that are among others, or may be pledged already.
 // It spares the pause the loading of all the rest.
-func mayBeEnding(tx *bolt.Tx, others map[delivery.ID]bool) (ids []delivery.ID) {
+func mayBeEnding(tx *bolt.Tx, others map[delivery.ID]int) (ids []delivery.ID) {
 	for id, value := range scan(tx.Bucket(liveBucket), nil, nil) {
-		if row, err := codec.Decode[liveRow](value); err != nil || !row.Unpledged || others[delivery.ID(id)] {
+		if row, err := codec.Decode[liveRow](value); err != nil || !row.Unpledged || others[delivery.ID(id)] > 0 {
 			ids = append(ids, delivery.ID(id))
 		}
 	}
@@ -269,12 +297,4 @@ func (s *store) rivalled(serial network.Serial, member identity.ID) (bool, error
 		}
 		return false, nil
 	})
-}
-
-// checkForged refuses a release that the nodes of an earlier epoch signed after their time.
-func (n *node) checkForged(own record.Ballot, verified *record.Set) error {
-	if own.Epoch = n.store.taken(); own.Epoch > epoch.First && verified != own.Set && own.Forges(verified) {
-		return wire.Forbidden.Refuse("the release was signed after its epoch had ended")
-	}
-	return nil
 }

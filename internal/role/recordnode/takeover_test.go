@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -42,25 +43,102 @@ func (n *testNet) replaceAll() (former *recordtest.World) {
 	return former
 }
 
-// One node's vote to release may be part of a quorum only if two others can't be asked.
+// One node's vote to release may be part of a quorum only if another can't be asked: with that one, a liar and a node
+// on an old disk. A vote for which no quorum was sounded is a liar's, however few hand over.
 func TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	for name, gone := range map[string][]int{"all hand over": nil, "two are gone": {3, 4}} {
+	for name, c := range map[string]struct {
+		gone          []int
+		sounded, ends bool
+	}{
+		"all hand over":        {nil, true, false},
+		"one is gone":          {[]int{4}, true, true},
+		"two are gone":         {[]int{3, 4}, true, true},
+		"a liar, and two gone": {[]int{3, 4}, false, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startNet(t, netOptions{timers: noGossip})
-			d := n.handOff(statement.Offer{}, n.bob)
-			vote := d.Sign(n.Nodes[0], statement.ReleaseVote{Delivery: d.ID, Reason: statement.Expired})
-			must(call(n, n.Nodes[0], 0, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: afterOffer(d, vote)}))(t)
-			n.stop(gone...)
+			d := n.plant(statement.Offer{}, 0, 1, 2, 3, 4)
+			if c.sounded {
+				n.writeTo(d, d.Entries(d.Complete(n.bob)), 0)
+				if _, err := call(n, n.Nodes[1], 0, wire.RecordRelease, wire.ReleaseRequest{Delivery: d.ID, Vote: true}); !wire.Forbidden.Has(err) {
+					t.Errorf("a request for a vote, with no sounding: %v", err)
+				}
+				must(call(n, n.Nodes[1], 0, wire.RecordRelease, askForVote(n.World, d.ID)))(t)
+			} else {
+				vote := d.Sign(n.Nodes[0], statement.ReleaseVote{Delivery: d.ID, Reason: statement.Expired})
+				must(call(n, n.Nodes[0], 0, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: afterOffer(d, vote)}))(t)
+			}
+			n.writeTo(d, d.Entries(d.Name(n.User("dana", 0))), 1, 2, 3, 4)
+			n.stop(c.gone...)
 			n.replaceAll()
-			if err := n.propose(d, d.Name(n.carol)); errors.Is(err, quorum.ErrRefused) != (gone != nil) || gone == nil && err != nil {
+			if err := n.propose(d, d.Name(n.carol)); errors.Is(err, quorum.ErrRefused) != c.ends || !c.ends && err != nil {
 				t.Errorf("adding a recipient: %v", err)
 			}
 			check(t, n.propose(d, d.Cancel()))
 			n.awaitRelease(d, record.Cancelled)
 		})
+	}
+}
+
+// forgedRelease has a quorum of an epoch's keys release d.
+func forgedRelease(former *recordtest.World, d *recordtest.Delivery) (forged statement.Release) {
+	for _, key := range former.Nodes[:4] {
+		forged = append(forged, former.Sign(key, statement.ReleaseVote{Delivery: d.ID, Reason: statement.Expired}))
+	}
+	return forged
+}
+
+// The nodes of the third epoch start empty, and a liar of the second shows them a release of the first.
+func TestALiarBringsNoRetiredKeysReleaseIntoALaterEpoch(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	live, ended := n.plant(statement.Offer{}, 0, 1, 2, 3, 4), n.plant(statement.Offer{}, 0, 1, 2, 3, 4)
+	n.complete(ended, n.bob)
+	n.awaitRelease(ended, record.Delivered)
+	former := n.replaceAll()
+	n.showing(0, map[digest.Hash]*wire.Item{digest.Hash(live.ID): {Entries: append(live.Entries(live.Offer), live.Entries(forgedRelease(former, live)...)...)}})
+	n.replaceAll()
+	for i := range n.nodes {
+		if n.own(i, live.ID).Release != nil || n.own(i, ended.ID).Release == nil {
+			t.Fatalf("node %d has the forged release, or lacks the true one", i)
+		}
+	}
+	n.kept(live, 0, 1, 2, 3, 4)
+}
+
+func TestAThiefCannotHandInARetiredReleaseInParts(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	d := n.plant(statement.Offer{}, 0, 1, 2, 3, 4)
+	forged := forgedRelease(n.replaceAll(), d)
+	for i := range n.nodes {
+		_, _ = call(n, n.bob.Key, i, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: d.Entries(forged[i%2*2:][:2]...)})
+	}
+	if r, err := n.as(n.bob).Read(t.Context(), d.ID); err != nil || r.State != record.InCustody {
+		t.Errorf("the record is %v: %v", r, err)
+	}
+}
+
+// Expected to fail, if it asked for the true time: a present liar passes on what two retired keys have stamped.
+func TestALiarAndRetiredKeysStillMoveATime(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.handOff(keep, n.bob)
+	n.complete(d, n.bob)
+	handedOff, former := n.read(d).HandedOff, n.replaceAll()
+	var stamps []signed.Message
+	for _, key := range former.Nodes[:2] {
+		stamps = append(stamps, former.Sign(key, statement.Stamp{Delivery: d.ID, For: d.Complete(n.bob).Hash(), Time: 1}))
+	}
+	n.showing(0, map[digest.Hash]*wire.Item{digest.Hash(d.ID): {Entries: d.Entries(stamps...)}})()
+	if bob, _ := n.read(d).Recipient(n.bob.ID()); !bob.Time.Before(handedOff.Add(-time.Hour)) {
+		t.Error("the limit is not where the documents say")
 	}
 }
 
@@ -125,10 +203,7 @@ func TestRetiredKeysReleaseAndDateNothing(t *testing.T) {
 	before := n.read(ended)
 	former := n.replaceAll()
 
-	var forged statement.Release
-	for _, key := range former.Nodes[:4] {
-		forged = append(forged, former.Sign(key, statement.ReleaseVote{Delivery: live.ID, Reason: statement.Expired}))
-	}
+	forged := forgedRelease(former, live)
 	if err := n.as(n.bob).Write(t.Context(), live.ID, forged...); !errors.Is(err, quorum.ErrRefused) || n.read(live).Release != nil {
 		t.Errorf("a release by the former nodes: %v", err)
 	}

@@ -34,7 +34,9 @@ func (n *node) servePrints(_ context.Context, _ identity.ID, request wire.ItemsR
 	return query(n.store, func(tx *bolt.Tx) (wire.PrintsReply, error) {
 		reply := wire.PrintsReply{Prints: make([]digest.Hash, len(request.Keys))}
 		for i, key := range request.Keys {
-			copy(reply.Prints[i][:], get(tx, printsBucket, key[:]))
+			if copy(reply.Prints[i][:], get(tx, printsBucket, key[:])) == 0 && get(tx, releasesBucket, key[:]) != nil {
+				reply.Prints[i] = fingerprint(nil) // the first version kept none; this says only that it is released
+			}
 		}
 		return reply, nil
 	})

@@ -72,10 +72,12 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *r
 	verified, err := b.Set.Add(b.Set.WithoutSecondReceipts(entries)...)
 	if err != nil {
 		return b, nil, err
-	} else if b.Set.Backdates(verified) { // if it is true, a peer has it, and the next merge brings it
-		return b, nil, wire.Unavailable.Refuse("a former record node's stamp is taken only from the present ones")
+	} else if err := n.checkForged(b, verified); err != nil {
+		return b, nil, err
+	} else if b.Set.Backdates(verified) || b.Revives(verified) { // if it is true, a peer has it, and the next merge brings it
+		return b, nil, wire.Unavailable.Refuse("what a former record node has signed is taken only from the present ones")
 	}
-	return b, verified, n.checkForged(b, verified)
+	return b, verified, nil
 }
 
 // learn returns b with the entries of verified, and the node's stamps on them and on those that are asked.

@@ -116,6 +116,9 @@ func twoFaced(l *liar) {
 		return sign(l, statement.ReleaseVote{Delivery: id, Reason: statement.Cancelled, Seen: math.MaxInt32, Epoch: l.epoch()})
 	}
 	invent(l, wire.RecordRelease, func(_ identity.ID, request wire.ReleaseRequest) wire.Votes {
+		if !request.Vote {
+			return wire.Votes{Votes: []signed.Message{sign(l, statement.Due{Delivery: request.Delivery, Epoch: l.epoch()})}}
+		}
 		return wire.Votes{Votes: []signed.Message{release(request.Delivery)}}
 	})
 	invent(l, wire.RecordReleases, func(_ identity.ID, request wire.ReleasesRequest) (reply wire.ReleasesReply) {

@@ -1,0 +1,104 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/digest"
+	"baton/internal/core/epoch"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
+)
+
+// The keys of an epoch's nodes may be stolen once it is over, and sign a release for it.
+// The present nodes would then vote for that anew. So one counts only if those before it handed it over.
+
+var (
+	errForged      = wire.Forbidden.Refuse("the release was signed after its epoch had ended")
+	errLoneRelease = errors.New("too few record nodes have the release of an earlier epoch that it shows")
+)
+
+// checkForged refuses a release of an epoch that the node has taken over from, and that has not announced it.
+// A commit checks again, since its votes may come apart.
+func (n *node) checkForged(own record.Ballot, verified *record.Set) error {
+	if own.Epoch = n.store.taken(); own.Forges(verified) {
+		return errForged
+	}
+	return nil
+}
+
+// horizon returns the earliest epoch on whose release a node takes one peer's word: the one that it copies, or takes over from.
+func (n *node) horizon(net *network.Network) epoch.Number {
+	if net.Previous() != nil && net.IsRecordNode(n.key.ID()) && n.store.taken() < net.Epoch {
+		return net.Epoch - 1
+	}
+	return net.Epoch
+}
+
+// releasedSince returns for each of source's items the earliest epoch whose release counts in it. That is any if it is vouched for,
+// or if more nodes of one epoch have a release than may lie. Only a node that has missed epochs has to ask.
+func (n *node) releasedSince(ctx context.Context, net *network.Network, source network.Peer, keys []digest.Hash, items []*wire.Item, vouched []bool) []epoch.Number {
+	horizon, since := n.horizon(net), make([]epoch.Number, len(items))
+	var doubted []int
+	for i, item := range items {
+		if n.store.taken() >= horizon || vouched[i] || item == nil {
+			continue
+		}
+		if slices.ContainsFunc(item.Entries, func(e record.Entry) bool {
+			vote, err := signed.Decode[statement.ReleaseVote](e.Statement)
+			return err == nil && vote.Epoch < horizon
+		}) {
+			since[i], doubted = horizon, append(doubted, i)
+		}
+	}
+	if len(doubted) == 0 {
+		return since
+	}
+	epochs := []*network.Network{net, net}
+	if horizon < net.Epoch {
+		epochs[1] = net.Previous()
+	}
+	type answer struct {
+		from   identity.ID
+		prints []digest.Hash
+	}
+	peers := slices.DeleteFunc(n.others(epochs[0].Records, epochs[1].Records), func(p network.Peer) bool { return p.ID == source.ID })
+	answers := make(chan answer, len(peers))
+	for _, peer := range peers {
+		go func() {
+			quick, cancel := transport.WhileMoving(ctx, sumsTimeout)
+			defer cancel()
+			reply, _ := chain.Do(quick, n.client, net, peer, wire.MergePrints, wire.ItemsRequest{Keys: keys})
+			answers <- answer{peer.ID, reply.Prints}
+		}()
+	}
+	holders := make([][]identity.ID, len(items))
+	confirm := func(from identity.ID, has func(i int) bool) {
+		doubted = slices.DeleteFunc(doubted, func(i int) bool {
+			if has(i) {
+				holders[i] = append(holders[i], from)
+			}
+			if slices.ContainsFunc(epochs, func(in *network.Network) bool { return hasHonestNode(in, holders[i]) }) {
+				since[i] = epoch.First
+			}
+			return since[i] == epoch.First
+		})
+	}
+	confirm(source.ID, func(int) bool { return true })
+	for left := len(peers); left > 0 && len(doubted) > 0; left-- {
+		a := <-answers
+		confirm(a.from, func(i int) bool { return i < len(a.prints) && a.prints[i] != digest.Hash{} })
+	}
+	return since
+}
+
+func hasHonestNode(net *network.Network, nodes []identity.ID) bool {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(id identity.ID) bool { return !net.IsRecordNode(id) })) > net.Faulty
+}
