@@ -1,12 +1,15 @@
 # A damaged page hung or crashed a record node
 - Rows: C10
-- Scripts: damaged-db-hangs-or-crashes
-- Tests: its scripts
-- State: partly: a store of over 256 MiB is not walked at the start, so a cycle there still hangs a call
-- Cost: one more pass over a cached file of up to 256 MiB at the start
+- Scripts: damaged-db-hangs-or-crashes, damaged-free-list-hangs
+- Tests: TestALargeStoreHasItsPagesWalked
+- State: mended
+- Cost: one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages
 
 **Found** by a model that read other projects' reports on bbolt. That library checks no bound: it follows a cycle of pages for ever, and allocates what a damaged count says. Its own check runs in a goroutine where a fault is fatal.
 
 **Fix.** The start first walks the pages itself, with every bound checked, and exits 5 with the hint about a damaged file.
 
-**Left.** Walking a store of many gigabytes would hold up each start for minutes on a spinning disk. The scrub could walk it in parts; that was not tried.
+**Large stores.** Walking all of many gigabytes would hold up each start for minutes on a spinning disk. But only branches lead anywhere, and all of a tree's leaves are on one level.
+So the start reads the branches and skips that level, and the scrub walks each part's leaves before it reads their rows. Until its first pass has come by, a write that meets a damaged leaf can still use much memory before it fails.
+
+**The first fix was not whole.** A tester flipped 548 bytes at random, and two still hung the start: one in the list of free pages, and one in a small bucket that lies inside its parent's page. The walk now has both, and runs before bbolt reads that list.

@@ -1,10 +1,12 @@
 package recordnode
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"runtime/debug"
 	"time"
@@ -34,6 +36,9 @@ func openDatabase(path string) (db *bolt.DB, err error) {
 		return nil, err
 	}
 	err = guard(func() (err error) {
+		if err := checkPages(path); err != nil {
+			return err
+		}
 		db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, FreelistType: bolt.FreelistMapType})
 		return err
 	})
@@ -59,28 +64,42 @@ func guard(use func() error) (err error) {
 	return use()
 }
 
-// checkDatabase finds a broken structure at the start. In a file of over checkedBytes,
-// that is left to the scrub, or to a call that comes upon it first.
-func checkDatabase(db *bolt.DB) error {
-	file, err := os.Open(db.Path())
-	if err != nil {
+// checkPages finds a broken structure before bbolt meets it. In a file of over checkedBytes
+// it leaves the leaves, which lead nowhere, to the scrub.
+func checkPages(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
 	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	db, err := bolt.Open(path, 0, &bolt.Options{Timeout: time.Second, ReadOnly: true}) // which reads no list of free pages
 	if err != nil {
 		return err
 	}
+	defer db.Close()
 	return db.View(func(tx *bolt.Tx) error {
+		reaches := onlyBranches
 		if info.Size() < tx.Size() {
 			return fmt.Errorf("%w: it has %d of %d bytes", errDamaged, info.Size(), tx.Size())
+		} else if tx.Size() <= checkedBytes {
+			reaches = everyPage
+			_, _ = io.Copy(io.Discard, file) // it fills the cache faster than page by page
 		}
+		return walkPages(tx, func(w *walk) error { return cmp.Or(w.freeList(), w.trees(reaches)) })
+	})
+}
+
+// checkDatabase has bbolt check a file of up to checkedBytes.
+func checkDatabase(db *bolt.DB) error {
+	return db.View(func(tx *bolt.Tx) error {
 		if tx.Size() > checkedBytes {
 			return nil
-		}
-		_, _ = io.Copy(io.Discard, file) // it fills the cache faster than page by page
-		if err := checkPages(file, tx); err != nil {
-			return err
 		}
 		// Check runs in a goroutine of its own, where a fault is fatal. So this one reads every row first.
 		err := tx.ForEach(func(_ []byte, b *bolt.Bucket) error {

@@ -3,72 +3,210 @@ package recordnode
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
+	"os"
 
 	bolt "go.etcd.io/bbolt"
 )
 
 // The layout of bbolt's pages, which are in the machine's byte order.
 const (
-	pageHeadBytes = 16 // its number, kind, count of elements and count of further pages
-	elementBytes  = 16
-	branchPage    = 1
-	leafPage      = 2
-	bucketElement = 1
+	pageHeadBytes   = 16 // its number, kind, count of elements and count of further pages
+	elementBytes    = 16
+	bucketHeadBytes = 16                 // its root, and a counter
+	freeListAt      = pageHeadBytes + 32 // in the first two pages, of which commits take turns
+	longCount       = 0xffff             // the free list's first element has its count
+	branchPage      = 1
+	leafPage        = 2
+	freeListPage    = 16
+	bucketElement   = 1
 )
 
-// checkPages walks tx's trees in file with every bound checked. bbolt checks none: it follows
+// A walk reads one state's pages from the file, with every bound checked. bbolt checks none: it follows
 // a cycle for ever, and allocates or reads as much as a damaged length says.
-func checkPages(file io.ReaderAt, tx *bolt.Tx) error {
-	size := uint64(tx.DB().Info().PageSize)
-	seen := make([]bool, uint64(tx.Size())/size)
-	for todo := []uint64{uint64(tx.Cursor().Bucket().Root())}; len(todo) > 0; {
-		number := todo[len(todo)-1]
-		if number >= uint64(len(seen)) || seen[number] {
-			return fmt.Errorf("%w: page %d is beyond its end, or is reached twice", errDamaged, number)
-		}
-		seen[number] = true
-		head := make([]byte, pageHeadBytes)
-		if _, err := file.ReadAt(head, int64(number*size)); err != nil {
-			return err
-		}
-		pages := 1 + uint64(binary.NativeEndian.Uint32(head[12:]))
-		if number+pages > uint64(len(seen)) {
-			return fmt.Errorf("%w: page %d goes on beyond its end", errDamaged, number)
-		}
-		page := make([]byte, pages*size)
-		if _, err := file.ReadAt(page, int64(number*size)); err != nil {
-			return err
-		}
-		below, sound := pagesBelow(page)
-		if !sound {
-			return fmt.Errorf("%w: page %d is of no known kind, or has an element outside it", errDamaged, number)
-		}
-		todo = append(todo[:len(todo)-1], below...)
+type walk struct {
+	file *os.File
+	tx   *bolt.Tx
+	size uint64
+	seen []bool
+}
+
+// An extent says whether a walk reads a page below a bucket's root. Its keys start with a byte from low to high.
+type extent func(low, high byte, leaf bool) bool
+
+func everyPage(byte, byte, bool) bool        { return true }
+func onlyBranches(_, _ byte, leaf bool) bool { return !leaf }
+
+// checkPagesOf walks to the rows whose keys start with first.
+func checkPagesOf(tx *bolt.Tx, first byte) error {
+	return walkPages(tx, func(w *walk) error {
+		return w.trees(func(low, high byte, _ bool) bool { return low <= first && first <= high })
+	})
+}
+
+func walkPages(tx *bolt.Tx, steps func(*walk) error) error {
+	file, err := os.Open(tx.DB().Path())
+	if err != nil {
+		return err
 	}
+	defer file.Close()
+	size := uint64(tx.DB().Info().PageSize)
+	return steps(&walk{file, tx, size, make([]bool, uint64(tx.Size())/size)})
+}
+
+func badPage(number uint64, why string) error {
+	return fmt.Errorf("%w: page %d %s", errDamaged, number, why)
+}
+
+func (w *walk) mark(number uint64) error {
+	if number >= uint64(len(w.seen)) || w.seen[number] {
+		return badPage(number, "is beyond its end, or is reached twice")
+	}
+	w.seen[number] = true
 	return nil
 }
 
+// read returns a page with its further ones.
+func (w *walk) read(number uint64) ([]byte, error) {
+	page := make([]byte, w.size)
+	if err := w.mark(number); err != nil {
+		return nil, err
+	} else if _, err := w.file.ReadAt(page, int64(number*w.size)); err != nil {
+		return nil, err
+	}
+	further := uint64(binary.NativeEndian.Uint32(page[12:]))
+	if further > w.filled(page)/w.size {
+		return nil, badPage(number, "goes on beyond its contents")
+	}
+	for i := range further {
+		if w.mark(number+1+i) != nil {
+			return nil, badPage(number, "goes on beyond its end, or into another")
+		}
+	}
+	page = append(page, make([]byte, further*w.size)...)
+	_, err := w.file.ReadAt(page[w.size:], int64((number+1)*w.size))
+	return page, err
+}
+
+// filled returns the most bytes that a page may have, by its start. No more than a few elements share one with further pages.
+func (w *walk) filled(start []byte) uint64 {
+	kind, count := headOf(start)
+	if kind == freeListPage {
+		return pageHeadBytes + 8*uint64(1+len(w.seen))
+	} else if count == 0 || pageHeadBytes+count*elementBytes > w.size {
+		return 0
+	}
+	last := pageHeadBytes + (count-1)*elementBytes
+	if kind == branchPage {
+		return last + field(start[last:], 0) + field(start[last:], 1)
+	}
+	return last + field(start[last:], 1) + field(start[last:], 2) + field(start[last:], 3)
+}
+
+// field returns a branch's element's place and key length, or a leaf's flags, place, key length and value length.
+func field(element []byte, n int) uint64 { return uint64(binary.NativeEndian.Uint32(element[4*n:])) }
+
+func headOf(page []byte) (kind uint16, count uint64) {
+	return binary.NativeEndian.Uint16(page[8:]), uint64(binary.NativeEndian.Uint16(page[10:]))
+}
+
+// freeList marks the free pages, so that no tree may lead to one. No commit may have begun since the walk's state.
+func (w *walk) freeList() error {
+	var at [8]byte
+	if _, err := w.file.ReadAt(at[:], int64(uint64(w.tx.ID()%2)*w.size+freeListAt)); err != nil {
+		return err
+	}
+	number := binary.NativeEndian.Uint64(at[:])
+	page, err := w.read(number)
+	if err != nil {
+		return err
+	}
+	kind, count := headOf(page)
+	free := page[pageHeadBytes:]
+	if count == longCount {
+		count, free = binary.NativeEndian.Uint64(free), free[8:]
+	}
+	if kind != freeListPage || count > uint64(len(free)/8) {
+		return badPage(number, "is no list of free pages")
+	}
+	for i := uint64(0); i < count && err == nil; i++ {
+		err = w.mark(binary.NativeEndian.Uint64(free[8*i:]))
+	}
+	return err
+}
+
+// trees walks the tree of the buckets, and as much of each bucket's as reaches says.
+func (w *walk) trees(reaches extent) error {
+	_, err := w.tree(uint64(w.tx.Cursor().Bucket().Root()), 0, 0xff, everyPage, reaches)
+	return err
+}
+
+// tree returns how many levels it has below a page. All of a tree's leaves are on one level.
+func (w *walk) tree(number uint64, low, high byte, reaches, inBuckets extent) (levels int, err error) {
+	page, err := w.read(number)
+	if err != nil {
+		return 0, err
+	}
+	below, sound := pagesBelow(page)
+	if !sound {
+		return 0, badPage(number, "is of no known kind, or has an element outside it")
+	}
+	kind, _ := headOf(page)
+	for i, child := range below {
+		from, to := low, high
+		if kind == leafPage {
+			_, err = w.tree(child.number, 0, 0xff, inBuckets, inBuckets)
+		} else {
+			if i > 0 {
+				from = child.first
+			}
+			if i+1 < len(below) {
+				to = below[i+1].first
+			}
+			if !reaches(from, to, levels == 1) {
+				err = w.mark(child.number)
+			} else if levels, err = w.tree(child.number, from, to, reaches, inBuckets); err == nil {
+				levels++
+			}
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return levels, nil
+}
+
+// A child is a page that another leads to. Under a branch, its lowest key starts with first.
+type child struct {
+	number uint64
+	first  byte
+}
+
 // pagesBelow returns a branch's children, or the roots of a leaf's buckets.
-func pagesBelow(page []byte) (below []uint64, sound bool) {
-	kind, count := binary.NativeEndian.Uint16(page[8:]), int(binary.NativeEndian.Uint16(page[10:]))
-	if kind != branchPage && kind != leafPage || pageHeadBytes+count*elementBytes > len(page) {
+func pagesBelow(page []byte) (below []child, sound bool) {
+	if len(page) < pageHeadBytes {
+		return nil, false
+	}
+	kind, count := headOf(page)
+	if kind != leafPage && (kind != branchPage || count == 0) || pageHeadBytes+count*elementBytes > uint64(len(page)) {
 		return nil, false
 	}
 	for i := range count {
 		element := page[pageHeadBytes+i*elementBytes:]
-		field := func(n int) uint64 { return uint64(binary.NativeEndian.Uint32(element[4*n:])) }
+		field := func(n int) uint64 { return field(element, n) }
 		switch room := uint64(len(element)); {
-		case kind == branchPage && field(0)+field(1) > room, kind == leafPage && field(1)+field(2)+field(3) > room:
+		case kind == branchPage && (field(1) == 0 || field(0)+field(1) > room), kind == leafPage && field(1)+field(2)+field(3) > room:
 			return nil, false
 		case kind == branchPage:
-			below = append(below, binary.NativeEndian.Uint64(element[8:]))
+			below = append(below, child{binary.NativeEndian.Uint64(element[8:]), element[field(0)]})
 		case field(0)&bucketElement == 0:
-		case field(3) < 8:
+		case field(3) < bucketHeadBytes:
 			return nil, false
 		default:
-			if root := binary.NativeEndian.Uint64(element[field(1)+field(2):]); root != 0 { // a small bucket lies in its element
-				below = append(below, root)
+			bucket := element[field(1)+field(2):][:field(3)]
+			if root := binary.NativeEndian.Uint64(bucket); root != 0 {
+				below = append(below, child{number: root})
+			} else if more, sound := pagesBelow(bucket[bucketHeadBytes:]); !sound || len(more) > 0 { // a small bucket is a leaf in its element
+				return nil, false
 			}
 		}
 	}

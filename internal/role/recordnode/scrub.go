@@ -63,7 +63,12 @@ func (n *node) keepSound(ctx context.Context) {
 	for pause := time.Duration(0); ctx.Err() == nil; pause = n.net.Timers.Scrub / groups {
 		for first := 0; first < groups && ctx.Err() == nil; first++ {
 			began := time.Now()
-			_ = s.inspect(func(tx *bolt.Tx) error { return checkRows(tx, byte(first)) })
+			_ = s.inspect(func(tx *bolt.Tx) error {
+				if err := checkPagesOf(tx, byte(first)); errors.Is(err, errDamaged) {
+					return err
+				}
+				return checkRows(tx, byte(first))
+			})
 			_ = wait.Sleep(ctx, max(pause, 3*time.Since(began)))
 		}
 	}
