@@ -2,8 +2,8 @@
 - Rows: A21
 - Scripts: withdrawn-sender-poses-as-link, upgrade-cuts-off-link-of-withdrawn-sender
 - Tests: TestAWithdrawnSendersKeyOpensNothing, TestADownloadByALinkOutlastsItsSendersWithdrawal
-- State: mended; the second script shows the cost, and is expected to fail
-- Cost: A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it needs this version, and so do the relays that serve it.
+- State: mended
+- Cost: A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it is served only by relays of its own version.
 
 **Found by** a model that tried the known limits on the real programs.
 
@@ -14,3 +14,6 @@
 **Fix.** That list has the owner instead, and stands for a ticket at holders and keepers. An owner who finds its sender withdrawn shows its own key, also in mid-download. A guest may ask the record nodes about its own senders for that.
 
 **Not taken.** An owner could always show its own key, with a signature of the link's. That changes three messages, and no older relay would serve any link.
+
+**The upgrade cut such links off.** A tester showed that the new list, which has no link's key, left relays that were not upgraded with nobody to serve. A relay now says that it knows owners, and any other gets the links' keys too, as before.
+An owner's older program at a new relay shows only the link's key, exactly as the thief does, so no rule can serve one and refuse the other. It has to upgrade.

@@ -16,7 +16,10 @@ const MaxReadersIDs = 128
 const Withdrawn Code = "withdrawn"
 
 // A ReadersRequest names at most [MaxReadersIDs] deliveries.
-type ReadersRequest struct{ Deliveries codec.List[delivery.ID] }
+type ReadersRequest struct {
+	Deliveries codec.List[delivery.ID]
+	Owners     bool `cbor:",omitempty"` // the relay can serve a link's owner under its own key
+}
 
 // A ReadersReply has one answer for each delivery, in order.
 type ReadersReply struct{ Readers codec.List[record.Readers] }

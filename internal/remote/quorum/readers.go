@@ -17,7 +17,7 @@ func (c *Client) Readers(ctx context.Context, ids []delivery.ID) (map[delivery.I
 	for batch := range slices.Chunk(ids, wire.MaxReadersIDs) {
 		answers := make([][]record.Readers, len(batch))
 		err := gather(ctx, c, round[wire.ReadersReply]{
-			what: "ask who may read", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{Deliveries: batch}),
+			what: "ask who may read", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{Deliveries: batch, Owners: true}),
 			take: func(_ network.Peer, reply wire.ReadersReply) error {
 				if len(reply.Readers) != len(batch) || slices.ContainsFunc(reply.Readers, func(rs record.Readers) bool { return len(rs.Marks) > record.MaxMarks }) {
 					return errors.New("its reply does not fit the request")

@@ -19,7 +19,15 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 		return reply, wire.Malformed.Refuse(fmt.Sprintf("at most %d deliveries are asked about at once", wire.MaxReadersIDs))
 	}
 	for _, id := range request.Deliveries {
-		reply.Readers = append(reply.Readers, n.live.readers(id))
+		readers := n.live.readers(id)
+		if readers.Closed && !request.Owners {
+			b, err := n.store.ballot(id)
+			if err != nil {
+				return reply, err
+			}
+			readers = readers.WithLinks(b.Set.Record())
+		}
+		reply.Readers = append(reply.Readers, readers)
 	}
 	return reply, nil
 }
