@@ -119,7 +119,7 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 // VoteAll is [Ballot.Vote] for each of proposals in turn.
 func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
 	r, known := b.Set.head(), b.known()
-	voted, spent := b.Ending(), spendingOf(known)
+	voted, cancelling, spent := b.Ending(), b.Cancelling(), spendingOf(known)
 	var open []Proposal
 	opened := map[digest.Hash]bool{}
 	for _, m := range proposals {
@@ -133,6 +133,9 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		frees := it.kind() == kindRevoke && !b.Set.promises(it)
 		if r.Release != nil || (r.Cancelled || voted && !frees) && it.kind() != kindCancellation {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
+		}
+		if cancelling && it.kind() != kindRevoke && b.Set.promises(it) {
+			return b, fmt.Errorf("%w: a cancellation may yet take effect", ErrConflict)
 		}
 		if err := cmp.Or(checkRoot(it, known), b.Set.checkHouse(it), spent.check(it, b.Lapsed[it.kind()])); err != nil {
 			return b, err

@@ -12,7 +12,7 @@ import (
 
 // isEdit reports whether statements of a kind can undo each other.
 func isEdit(kind signed.Kind) bool {
-	return kind == kindRecipients || kind == kindRevoke || kind == kindTerms || kind == kindAmendment
+	return kind == kindRecipients || kind == kindRevoke || kind == kindTerms || kind == kindAmendment || kind == kindCancellation
 }
 
 // Unsettled returns the edits for which the node may have voted, and which it has not seen take effect.
@@ -81,6 +81,16 @@ func (u Unsettled) NextSeq(except ...signed.Message) int {
 		}
 	}
 	return next
+}
+
+// MayCancel reports whether the delivery may yet be cancelled. Nothing outranks that.
+func (u Unsettled) MayCancel() bool {
+	return slices.ContainsFunc(u.open, func(it *item) bool { return it.kind() == kindCancellation })
+}
+
+// Cancelling reports whether the node may have voted for a cancellation that it has not seen take effect.
+func (b Ballot) Cancelling() bool {
+	return slices.ContainsFunc(b.Unsettled(), func(m signed.Message) bool { return m.Kind == kindCancellation })
 }
 
 // MayName reports whether a key that is revoked, or was never named, may yet be named.

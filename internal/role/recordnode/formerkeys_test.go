@@ -46,7 +46,9 @@ func (n *testNet) showing(liar int, items map[digest.Hash]*wire.Item) (await fun
 	}
 	n.impersonate(liar, func(mux *http.ServeMux) {
 		transport.Handle(mux, wire.MergeSums, func(_ context.Context, from identity.ID, _ wire.SumsRequest) (reply wire.SumsReply, _ error) {
-			asked[from].Add(1)
+			if count := asked[from]; count != nil { // or it is of a later epoch
+				count.Add(1)
+			}
 			for key := range items {
 				reply.Open = append(reply.Open, key)
 			}

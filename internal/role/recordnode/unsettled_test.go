@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,4 +69,18 @@ func TestNoNamingMovesAPersonToAnotherHouse(t *testing.T) {
 	if err := n.propose(d, d.NameAs(n.bob, statement.Recipients{Team: "South"})); !errors.Is(err, quorum.ErrRefused) {
 		t.Errorf("a naming for a team gives %v", err)
 	}
+}
+
+func TestNothingIsPromisedWhileACancellationMayYetArrive(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	editor, d := n.editor(), n.handOff(keep, n.bob)
+	n.interrupted(d, d.Cancel())
+	if err := editor.SetTerms(t.Context(), d.ID, new(720*time.Hour), nil); err == nil || !strings.Contains(err.Error(), "cancel") {
+		t.Errorf("a longer term gives %v", err)
+	}
+	wantError(t, "a naming by an earlier program", n.propose(d, d.Name(n.carol)), quorum.ErrEnding)
+	check(t, editor.Revoke(t.Context(), d.ID, []identity.ID{n.bob.ID()}))
+	check(t, editor.Cancel(t.Context(), d.ID))
+	n.awaitRelease(d, record.Cancelled)
 }

@@ -120,7 +120,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 	cast := func(b record.Ballot, now time.Duration) (_ record.Ballot, err error) {
 		if b, err = n.learn(b, verified, now).VoteAll(request.Proposals, now); errors.Is(err, record.ErrConflict) && b.Set.Record().Release != nil {
 			return b, released(b.Set.Record())
-		} else if errors.Is(err, record.ErrConflict) && b.Ending() {
+		} else if errors.Is(err, record.ErrConflict) && (b.Ending() || b.Cancelling()) {
 			return b, &wire.Refusal{Code: wire.Conflict, Reason: err.Error(), Ending: true}
 		}
 		return b, err

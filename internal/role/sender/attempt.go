@@ -89,11 +89,23 @@ func (s *send) read(ctx context.Context) (*record.Record, error) {
 }
 
 func (s *send) readOf(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	known, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.records.Read(ctx, id) })
+	known, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) {
+		known, open, err := s.records.ReadToEdit(ctx, id)
+		if err == nil && open.MayCancel() && checkLive(known) == nil && !known.Arrived() {
+			s.cancelling.Store(&id)
+		}
+		return known, err
+	})
 	if fault.NotFound.Has(err) {
 		return nil, nil //nolint:nilnil // no record is no error
 	}
 	return known, err
+}
+
+// mayBeCancelled reports whether a read of the delivery has shown a cancellation that may yet take effect.
+func (s *send) mayBeCancelled(id delivery.ID) bool {
+	last := s.cancelling.Load()
+	return last != nil && *last == id
 }
 
 func (s *send) editor() Editor {

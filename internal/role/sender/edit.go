@@ -74,7 +74,18 @@ func (e Editor) live(ctx context.Context, id delivery.ID) (basis, error) {
 	if err != nil {
 		return known, err
 	}
-	return known, checkLive(known.Record)
+	if err = checkLive(known.Record); err == nil && known.open.MayCancel() {
+		err = mayBeCancelled(id)
+	}
+	return known, err
+}
+
+// halfCancelled says why a delivery takes no more promises, though it is live.
+const halfCancelled = "may yet be ended by a cancel that was interrupted"
+
+func mayBeCancelled(id delivery.ID) error {
+	return fault.WithHint(fmt.Errorf("delivery %s %s", id.Short(), halfCancelled),
+		"send the package again, and end this one with `baton cancel "+id.Short()+"`")
 }
 
 func checkLive(known *record.Record) error {

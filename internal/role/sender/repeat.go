@@ -28,6 +28,8 @@ func (s *send) finishedElsewhere(ctx context.Context) (_ Result, finished bool, 
 		return Result{}, false, err
 	case known.State == record.Cancelled:
 		return Result{}, false, ErrCancelled
+	case s.mayBeCancelled(known.ID):
+		return Result{}, false, mayBeCancelled(known.ID)
 	case known.Certificate == nil || known.State == record.Expired:
 		return Result{}, false, nil
 	}

@@ -95,6 +95,8 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 		return s.startAnew(ctx, known, "")
 	case checkLive(known) != nil && (s.tookOver || !known.Arrived()):
 		return s.startAnew(ctx, known, "has ended ("+string(known.State)+")")
+	case s.mayBeCancelled(known.ID):
+		return s.startAnew(ctx, known, halfCancelled)
 	case !sameFiles:
 		return s.startAnew(ctx, known, otherBytes)
 	case s.retitled && s.Again:

@@ -118,8 +118,9 @@ type send struct {
 	unread            bool // the delivery was found finished, with no look at the source
 	unsure            bool // the source was touched between two runs, and is still to be read back
 	attempt           *attempt
-	earlier           *record.Record // the attempt's, if a run before this one put it on record
-	discarded         delivery.ID    // an attempt that has ended before its handoff
+	earlier           *record.Record              // the attempt's, if a run before this one put it on record
+	discarded         delivery.ID                 // an attempt that has ended before its handoff
+	cancelling        atomic.Pointer[delivery.ID] // see mayBeCancelled
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
 	saved func() error
 
