@@ -23,6 +23,14 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	}
 }
 
+// Two throttles at once leave a recipient 266 bit/s. What was queued then must not hold its link once they end.
+func TestALinkRecoversWhenItsThrottlesEnd(t *testing.T) {
+	t.Parallel()
+	if result := randomFaults.Run(3876, nil); result.Broken != nil {
+		t.Error(result.Broken)
+	}
+}
+
 func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	for seed := range long.Or[uint64](quickSeeds/4, 2) {

@@ -33,8 +33,12 @@ type line struct {
 	carried int64
 }
 
-func (l *line) set(bits float64, depth time.Duration) {
-	l.perByte = 8e9 / bits
+// set lets a line that has become faster work off its queue at the new rate.
+func (l *line) set(now time.Duration, bits float64, depth time.Duration) {
+	before := l.perByte
+	if l.perByte = 8e9 / bits; l.perByte < before && l.freeAt > now {
+		l.freeAt = now + time.Duration(float64(l.freeAt-now)*l.perByte/before)
+	}
 	l.depth = max(depth, l.time(4*packetBytes))
 }
 

@@ -77,9 +77,9 @@ func (n *Node) Link() Link { return n.link }
 func (n *Node) SetLink(link Link) {
 	n.link = link
 	depth := cmp.Or(link.Queue, 50*time.Millisecond)
-	n.up.set(link.Up, depth)
-	n.down.set(link.Down, depth)
-	n.splices.set(link.Up/2, depth)
+	n.up.set(n.lane.now, link.Up, depth)
+	n.down.set(n.lane.now, link.Down, depth)
+	n.splices.set(n.lane.now, link.Up/2, depth)
 }
 
 // Scale multiplies the rates of the node's link.
