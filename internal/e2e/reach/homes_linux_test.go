@@ -147,6 +147,10 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 	sender, recipient := ct.Must(s.Join(ctx, s.host()))(t), ct.Must(s.Join(ctx, s.host()))(t)
 	path, manifest := ct.Package(t, 0, 3_000_000, 1)
 	sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "5", "--timeout", patience.String()))(t)
+	held := ct.Must(sender.Custody(ctx, sent.Delivery))(t)
+	for _, h := range homes {
+		ct.Check(t, ct.Want("lots behind the router", len(h.relay.SignedLots()), held.Lots))
+	}
 	ct.Receive(t, recipient, sent.Delivery, manifest)
 
 	everyHome("once it maps again", wire.Mapped, func(h *home) error { h.startMapping(); return nil })
