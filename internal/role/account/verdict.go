@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,8 @@ const Unknown = custody.Unknown
 const (
 	// judgeTime lets silent keepers and holders time out, and keeps a query within its 15 s.
 	judgeTime = 9 * time.Second
+	// judgeGap lets a long list go on while its verdicts keep coming.
+	judgeGap = 3 * time.Second
 	// judgedAtOnce deliveries share the user's link.
 	judgedAtOnce = 16
 )
@@ -37,7 +40,7 @@ func (s Status) held() bool {
 // record can't say that, since it does not change when holders leave.
 func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	tracker := progress.From(ctx)
-	ctx, cancel := tracker.Deadline(progress.With(ctx, tracker), judgeTime, 0)
+	ctx, cancel := tracker.Deadline(progress.With(ctx, tracker), judgeTime, judgeGap)
 	defer cancel()
 	ctx, stop := transport.WhileMoving(ctx, judgeTime) // so that the time for the answers' bytes does not count
 	defer stop()
@@ -48,6 +51,7 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	window := holder.NewWindow(a.Client.Link())
 	var group errgroup.Group
 	group.SetLimit(judgedAtOnce)
+	var allBegun atomic.Bool
 	for i, s := range slices.Backward(statuses) { // the newest first
 		if !s.held() {
 			continue
@@ -59,9 +63,13 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 			if report, err := recipient.Verdict(ctx, options, window); err == nil {
 				statuses[i].Custody = custodyOf(s.Delivery, report).Verdict
 			}
+			if statuses[i].Custody != Unknown && !allBegun.Load() {
+				tracker.Advance(0)
+			}
 			return nil
 		})
 	}
+	allBegun.Store(true)
 	_ = group.Wait() // what failed is Unknown
 }
 

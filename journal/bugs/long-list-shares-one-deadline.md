@@ -1,0 +1,13 @@
+# A long list called its older deliveries unknown
+- Rows: T6, K2
+- Scripts: long-list-runs-out-of-verdicts
+- Tests: its script, TestLimitsAndAge with `-full`
+- State: mended
+- Cost: `inbox` and `sent` of over 16 live deliveries can take longer than 15 s, while verdicts keep coming
+
+**Found** by the search of limits at its full size, on a busy machine: `inbox` of 1,024 deliveries behind the slow link found 746 safe, and `sent` all of them.
+
+**Cause.** All verdicts of a list shared 9 s, beside the time for their bytes. Moments in which the process got no core are not covered by bytes, so they added up, and what was left at the end became `unknown`.
+That this is what the search met is inferred. The script starves `inbox` of 320 deliveries, and got 205.
+
+**Fix.** While deliveries have yet to be begun, each verdict gives the list three more seconds, as each record does. A short list, and one whose relays are silent, end as soon as before.
