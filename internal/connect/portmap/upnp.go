@@ -18,11 +18,14 @@ import (
 	"github.com/huin/goupnp/ssdp"
 )
 
-// The errors of UPnP that have a way round.
+// The errors of UPnP that are told apart.
 const (
 	upnpConflict      = 718
 	upnpPermanentOnly = 725
 )
+
+// errPermanentOnly declines a mapping that would stay after a relay was killed, and lead to whatever gets its address next.
+var errPermanentOnly = errors.New("it opens ports only for good, so forward this one yourself")
 
 // lanClient uses no proxy, follows no redirect, and keeps no connection.
 var lanClient = http.Client{
@@ -77,7 +80,7 @@ func add(ctx context.Context, f forwarder, inside netip.AddrPort, outside uint16
 		case upnpConflict:
 			outside = firstFree + rand.N[uint16](firstFree)
 		case upnpPermanentOnly:
-			lease = 0
+			return 0, errPermanentOnly
 		default:
 			return 0, err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 
 	"golang.org/x/sys/windows"
 )
@@ -46,10 +47,23 @@ func Rename(from, to string) error {
 	target, targetErr := windows.UTF16PtrFromString(to)
 	err := errors.Join(sourceErr, targetErr)
 	if err == nil {
-		err = windows.MoveFileEx(source, target, windows.MOVEFILE_REPLACE_EXISTING|windows.MOVEFILE_WRITE_THROUGH)
+		err = move(source, target)
 	}
 	if err != nil {
 		return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
 	}
 	return nil
+}
+
+// move tries for two seconds, since Windows replaces no file while a virus scanner or another command reads it.
+func move(source, target *uint16) (err error) {
+	const tries, pause = 100, 20 * time.Millisecond
+	for range tries {
+		err = windows.MoveFileEx(source, target, windows.MOVEFILE_REPLACE_EXISTING|windows.MOVEFILE_WRITE_THROUGH)
+		if !errors.Is(err, windows.ERROR_ACCESS_DENIED) && !errors.Is(err, windows.ERROR_SHARING_VIOLATION) {
+			break
+		}
+		time.Sleep(pause)
+	}
+	return err
 }
