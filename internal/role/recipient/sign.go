@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/files/dest"
+	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 )
 
@@ -119,7 +120,7 @@ func (s *session) complete(ctx context.Context) error {
 // explain returns the error that a failed run should end with. Data that has vanished may
 // have been cancelled meanwhile. A failure that no waiting cures goes on record.
 func (s *session) explain(ctx context.Context, cause error) error {
-	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !s.unasked && !errors.Is(cause, dest.ErrBusy)
+	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !s.unasked && !errors.Is(cause, dest.ErrBusy) && !disk.Passing(cause)
 	if !failed && !fault.NotFound.Has(cause) {
 		return cause
 	}
