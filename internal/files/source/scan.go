@@ -21,6 +21,7 @@ type Options struct {
 	Title, Note string
 	Exclude     []string // see [listing.Pattern]
 	Links       Links
+	NamedJunk   bool         // junk among the parts is taken, as earlier releases did
 	Home        string       // if set, the folder with the user's key, of which nothing is sent
 	Warn        func(string) // gets printable lines: what is skipped, and the listing's warnings
 	Advance     func()       // is called from any goroutine for each entry that is found, examined or read
@@ -112,7 +113,7 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	if w.advance = opts.Advance; w.advance == nil {
 		w.advance = func() {}
 	}
-	if w.links = opts.Links; opts.Home != "" {
+	if w.links, w.namedJunk = opts.Links, opts.NamedJunk; opts.Home != "" {
 		if w.home, err = os.Stat(opts.Home); err != nil {
 			return w, fault.Local.Wrap(err)
 		}

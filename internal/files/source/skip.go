@@ -56,7 +56,10 @@ func (w walker) skipsTarget(path string, mode fs.FileMode) reason {
 }
 
 func (w walker) skipsPart(p part) reason {
-	return cmp.Or(w.skipsTarget(p.path, p.mode), skipsName(p.name))
+	if why := cmp.Or(w.skipsTarget(p.path, p.mode), skipsName(p.name)); why != isJunk || !w.namedJunk {
+		return why
+	}
+	return ""
 }
 
 // A skipTally notes how often each name was skipped for each reason, and where first.

@@ -27,6 +27,7 @@ type walker struct {
 	onDisk    []listing.Pattern // those that are full paths, and so also reach behind a followed link
 	asPath    []listing.Pattern // what those that begin with a wildcard pick as paths from the working folder, which may not be meant
 	links     Links
+	namedJunk bool
 	home      fs.FileInfo // or nil
 	advance   func()
 }

@@ -1,6 +1,8 @@
 package sender
 
 import (
+	"context"
+	"path/filepath"
 	"slices"
 
 	"baton/internal/core/digest"
@@ -45,4 +47,45 @@ func (s *send) keptListing() (encoded []byte, _ *listing.Listing, _ error) {
 	}
 	then, err := listing.Decode(encoded)
 	return encoded, then, err
+}
+
+// hasNamedJunk reports whether an earlier release has put junk in the attempt, since it was among the
+// named paths. Scans then take it too, or the source would seem to have changed.
+func (s *send) hasNamedJunk() (bool, error) {
+	if !slices.ContainsFunc(s.Parts, func(path string) bool { return listing.IsJunk(filepath.Base(path)) }) {
+		return false, nil
+	}
+	_, then, err := s.keptListing()
+	return then != nil && slices.ContainsFunc(then.Entries, func(e listing.Entry) bool { return e.Parent == 0 && listing.IsJunk(e.Name) }), err
+}
+
+// leaveOutJunk scans again for a new attempt, if the last scan has taken junk.
+func (s *send) leaveOutJunk(ctx context.Context) error {
+	if !s.namedJunk {
+		return nil
+	}
+	s.namedJunk = false
+	return s.scan(ctx, nil)
+}
+
+// isOtherPackage reports whether the last scan has another size than the attempt, and not just for lack of some files.
+func (s *send) isOtherPackage() (bool, error) {
+	now := s.source.Listing()
+	if now.ContentBytes() == s.attempt.terms().Geometry.ContentBytes {
+		return false, nil
+	}
+	_, then, err := s.keptListing()
+	if then == nil {
+		return err == nil, err
+	}
+	sizes := map[string]int64{}
+	for i, e := range then.Entries {
+		sizes[then.Path(i)] = e.Size
+	}
+	for i, e := range now.Entries {
+		if e.Size > 0 && sizes[now.Path(i)] != e.Size {
+			return true, nil
+		}
+	}
+	return false, nil
 }

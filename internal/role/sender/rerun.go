@@ -173,7 +173,9 @@ func (s *send) checkRevoked(known *record.Record) error {
 		return nil
 	}
 	err := fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short())
-	if s.attempt.HandedOff && s.source.Listing().ContentBytes() != known.Admitted.Geometry.ContentBytes {
+	if other, unread := s.isOtherPackage(); unread != nil {
+		return unread
+	} else if other && s.attempt.HandedOff {
 		s.Progress.Warn(err.Error() + "; this is another package, and they get it")
 		return nil
 	}

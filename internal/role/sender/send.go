@@ -84,6 +84,7 @@ type Options struct {
 
 	earlierKind string // of an earlier version's journal, whose attempt it may finish; it begins none
 	key         string // of its journal
+	namedJunk   bool   // see [send.hasNamedJunk]
 	tookOver    bool   // the journal was another command's, and the recipients are still to be edited
 	leaves      bool   // the upload of Edits is of no use, and is still to be cancelled
 }
@@ -191,6 +192,9 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	if a := s.attempt; a != nil {
 		a.RealKey = s.realKey()
 		s.tookOver = s.tookOver || a.Request != nil && !a.Request.isFor(s.addressees()) // by a run that was interrupted
+		if s.namedJunk, err = s.hasNamedJunk(); err != nil {
+			return Result{}, err
+		}
 	}
 	result, err := s.run(ctx)
 	if err == nil {
@@ -278,7 +282,7 @@ func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, 
 
 func (o *Options) scanOptions(warn func(string)) source.Options {
 	return source.Options{
-		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Links, Home: o.Home.Dir, Warn: warn,
+		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Links, NamedJunk: o.namedJunk, Home: o.Home.Dir, Warn: warn,
 		Advance: func() { o.Progress.Advance(0) },
 	}
 }
@@ -363,6 +367,9 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	for s.earlierKind == "" {
+		if err := s.leaveOutJunk(ctx); err != nil {
+			return Result{}, err
+		}
 		if err := s.offer(ctx); err != nil {
 			return Result{}, err
 		}
