@@ -20,8 +20,11 @@ type calling struct {
 	nonce    custody.Nonce
 	rolling  bool      // holders are asked for their receipts
 	provedAt time.Time // when a holder last passed its audit
-	named    bool
-	short    *lot // the one that last kept the roll call from being clean
+	// The roll call has gone on with no lull since steadySince. stirredAt is its last question or answer.
+	steadySince, stirredAt time.Time
+
+	named bool
+	short *lot // the one that last kept the roll call from being clean
 
 	certifying, certified bool
 	uncredited            bool // the record nodes want other holders, and a new roster will show which
@@ -38,6 +41,7 @@ type rollEntry struct {
 	checking   *answer   // with a [Verify] job
 	last       *answer   // that was sound
 	audited    bool
+	evaded     bool // it has disowned a lot when asked to prove it
 	doubted    bool // a record node did not count it in the last roll call
 	debt       debt
 	answerTime time.Duration // of its last receipt
@@ -53,7 +57,7 @@ type answer struct {
 
 func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
 
-// life returns the age up to which a receipt counts. Where holders take so many turns that the
+// life returns the age up to which a receipt may count. Where holders take so many turns that the
 // first one's would not last for the last one's, it is longer by that time.
 func (m *Machine) life() time.Duration {
 	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.turnTrip + tuning.Slack)
@@ -61,6 +65,21 @@ func (m *Machine) life() time.Duration {
 		return tuning.ReceiptLife
 	}
 	return min(tuning.ReceiptLife+pass, tuning.LongestLife)
+}
+
+// young reports whether a counts. Only the other holders' turns make it last longer than
+// usual, and not a sleep of the sender's, or a wait for the record nodes.
+func (m *Machine) young(a *answer) bool {
+	return m.age(a) <= tuning.ReceiptLife || m.age(a) <= m.life() && !a.at.Before(m.steadySince) && !m.inLull()
+}
+
+func (m *Machine) inLull() bool { return m.now.Sub(m.stirredAt) > tuning.ReceiptLife }
+
+func (m *Machine) stir() {
+	if m.inLull() {
+		m.steadySince = m.now
+	}
+	m.stirredAt = m.now
 }
 
 // rollIsDue reports whether the roll call should begin: receipts will still be young at the end.
@@ -104,13 +123,14 @@ func (m *Machine) ask(r *relay) {
 			roll.Spots = m.spots(r)
 		}
 		r.roll, r.rollSent = &roll, false
+		m.stir()
 	}
 	m.chargeReceipt(r)
 }
 
 func (m *Machine) spots(r *relay) (spots []custody.Spot) {
 	rng, checks := m.config.Rand, min(len(r.copies), tuning.SpotChecks)
-	if r.lies > 0 {
+	if r.lies > 0 || r.evaded {
 		checks = wire.MaxSpots
 	}
 	for order, i := rng.Perm(len(r.copies)), 0; i < checks; i++ {
@@ -132,7 +152,7 @@ func (m *Machine) chargeReceipt(r *relay) {
 		m.touchLotsOf(r)
 	}
 	r.debt.set(owed, owesAnswer, delivery.RowSet{}, m.now)
-	if r.last != nil && m.age(r.last) > m.life() {
+	if r.last != nil && !m.young(r.last) {
 		for _, h := range r.copies {
 			h.state = min(h.state, whole)
 		}
@@ -147,6 +167,7 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 	}
 	roll := *r.roll
 	r.roll = nil
+	m.stir()
 	switch {
 	case f.Refusal != nil && wire.Busy.Has(f.Refusal):
 		m.trouble = f.Refusal // the next review asks again
@@ -170,11 +191,12 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 // fetched them elsewhere, or would serve no better. While it is needed, it gets
 // twice as long each time.
 func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
-	if r.debt.owed == 0 {
-		return false
+	limit := 4 * (m.contact() + m.usualAnswer) << r.tardy
+	if r.debt.owed == 0 { // it has not said that it has signed, so its time has not begun, and only a second answer can show it
+		return len(roll.Spots) > 0 && m.now.Sub(r.askedAt) > limit
 	}
 	r.answerTime = r.debt.age(m.now)
-	slow := len(roll.Spots) > 0 && r.answerTime > 4*(m.contact()+m.usualAnswer)<<r.tardy
+	slow := len(roll.Spots) > 0 && r.answerTime > limit
 	if r.debt.since = m.now; slow {
 		r.debt.late, r.suspected = true, m.now
 		m.touchLotsOf(r)
@@ -203,8 +225,10 @@ func (m *Machine) verified(e Verified) {
 			m.touchRelay(r)
 		}
 	}()
-	// A lot that it disowns proves nothing.
-	if slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return e.Lots.Has(s.Lot) }) {
+	// One that disowns an audited lot may have kept only some, so it must pass a longer audit of the rest.
+	if slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return !e.Lots.Has(s.Lot) && r.holding(s.Lot) != nil }) {
+		r.evaded = true
+	} else if slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return e.Lots.Has(s.Lot) }) {
 		r.audited, m.provedAt = true, m.now
 	}
 	for _, h := range slices.Clone(r.copies) {
@@ -235,7 +259,7 @@ func (m *Machine) verified(e Verified) {
 // counts reports whether h may stand in a roll call just now.
 func (m *Machine) counts(h *holding) bool {
 	r := h.relay
-	return h.state == attested && r.downAt.IsZero() && m.age(r.last) <= m.life()
+	return h.state == attested && r.downAt.IsZero() && m.young(r.last)
 }
 
 // handOff records a clean roll call, and ends the upload if one that is on record

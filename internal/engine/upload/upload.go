@@ -226,7 +226,7 @@ func (m *Machine) Lapses() time.Time {
 			oldest = h.relay.last.at
 		}
 	}
-	return oldest.Add(m.life())
+	return oldest.Add(min(m.life(), m.stirredAt.Sub(oldest)+tuning.ReceiptLife))
 }
 
 func (m *Machine) finish(err error) {

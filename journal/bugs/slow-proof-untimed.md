@@ -1,0 +1,13 @@
+# A holder that trickled its proofs was not timed
+- Rows: none (a test that failed now and then)
+- Scripts: none
+- Tests: TestSlowProofsDoNotCountThoughTheyComeBeforeTheNewsOfTheSigning, TestLyingHolders
+- State: mended
+- Cost: a slow receipt that comes before the news of its lots' signing is asked for again
+
+`TestLyingHolders/trickle` once ended with two true copies on a busy machine. With three runs on one core it did so in 6 of 30, and a build that printed each receipt's times showed why.
+
+A holder's time for its proofs begins when it says that it has signed. The liar's receipt overtook that news, so it owed nothing yet, and a proof that had taken seconds passed as prompt.
+Such a receipt is now timed from the question. If that is too long it is asked for again, with no blame, since an honest holder may have spent the time filling its lots.
+
+The first guess was that load raises the limit above the liar's 4 s. The limit stayed near 1 s.
