@@ -108,10 +108,10 @@ func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder) *wire.Refu
 	return nil
 }
 
-// makeRoom charges a new lot to its sender's invite, if it is within its share.
+// makeRoom charges a new lot to its sender's invite, if it is within its share. One that replaces a damaged copy has been charged.
 func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
 	free, refusal := m.room(a, index)
-	if refusal != nil {
+	if refusal != nil || m.lot(frame.Lot{Delivery: a.ID, Index: index}) != nil {
 		return refusal
 	}
 	if m.space == nil || m.now.After(m.spaceUntil) {
