@@ -63,7 +63,7 @@ const (
 )
 
 // LotsFolder is the folder in a relay's store that holds the lot files.
-const LotsFolder = "lots"
+const LotsFolder = nodedir.LotsFolder
 
 // ErrDrained is what [Run] returns once others hold all that the relay held.
 var ErrDrained = errors.New("the relay is drained")

@@ -21,6 +21,9 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	var before error
 	for {
 		began := time.Now()
+		if err := r.node.NoteLotsDisk(); err != nil {
+			r.log.Debug("could not note whether the lots have a disk of their own", "err", err)
+		}
 		r.store.Probe()
 		trouble, interval := r.store.Trouble(), min(probeInterval, max(r.net.Timers.CheckIn, idleInterval))
 		if trouble != nil {

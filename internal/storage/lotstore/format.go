@@ -40,6 +40,7 @@ var (
 	// errForeign is a file that is sound as far as can be told, but that this
 	// program can't vouch for. It is withdrawn and kept.
 	errForeign = errors.New("the lot file is not for this program")
+	errVersion = fmt.Errorf("%w: it has another format", errForeign)
 )
 
 // A header makes a lot file describe itself.
@@ -83,7 +84,7 @@ func decodeHeader(data []byte) (*header, error) {
 		return nil, fmt.Errorf("%w: its header fails its checksum", ErrDamaged)
 	}
 	if version := binary.BigEndian.Uint32(data[len(magic):]); version != formatVersion {
-		return nil, fmt.Errorf("%w: it has format %d", errForeign, version)
+		return nil, fmt.Errorf("%w, %d", errVersion, version)
 	}
 	h, err := codec.Decode[header](data[preambleBytes:length])
 	if err != nil {

@@ -54,6 +54,7 @@ func TestALotFileOfANewerFormatIsKeptAndNotSignedFor(t *testing.T) {
 	if _, err := heal(d, s.Shelf(d.ID).Lot(1), true); err == nil {
 		t.Error("it was taken for damage, and overwritten")
 	}
+	s.Release(d.ID)
 	s.Close()
 	if _, err := disk.Size(strings.TrimSuffix(name, "lot") + "bad"); err != nil || lots.Len() != 0 {
 		t.Fatalf("it signs for %v, and the file: %v", lots, err)

@@ -70,11 +70,14 @@ func (d dir) Remove(name string) error            { return os.Remove(d.at(name))
 func (d dir) SyncAfter(change func() error) error { return disk.SyncAfter(d.path, change) }
 
 func (d dir) Free() (int64, error) {
-	store := filepath.Dir(d.path)
-	if err := disk.CheckWritable(store); err != nil {
+	folder := d.path // which may have a disk of its own
+	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+		folder = filepath.Dir(folder)
+	}
+	if err := disk.CheckWritable(folder); err != nil {
 		return 0, err
 	}
-	return disk.Free(store)
+	return disk.Free(folder)
 }
 
 func (d dir) List() ([]string, error) {

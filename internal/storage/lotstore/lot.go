@@ -1,6 +1,7 @@
 package lotstore
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -209,7 +210,8 @@ func (s *Store) drop(lots []*Lot) {
 	s.discard(lots...)
 }
 
-// discard removes the files of lots that are gone, and of their former copies.
+// discard removes the files of lots that are gone, and of their former copies. It leaves one of
+// an unknown version to the program that wrote it.
 func (s *Store) discard(lots ...*Lot) {
 	for i := 0; i < len(lots); i++ {
 		if lots[i].former != nil {
@@ -218,6 +220,7 @@ func (s *Store) discard(lots ...*Lot) {
 	}
 	s.background(func() {
 		for _, lot := range lots {
+			keep := lot.hasUnknownVersion()
 			lot.file.Lock()
 			name := lot.named(lot.kind)
 			lot.kind = ""
@@ -227,7 +230,24 @@ func (s *Store) discard(lots ...*Lot) {
 			if name.kind == "" {
 				name.kind = partialFile
 			}
-			s.remove(name)
+			if !keep {
+				s.remove(name)
+			}
 		}
 	})
+}
+
+// hasUnknownVersion reads the header of a file that may have one. It needs no lock.
+func (l *Lot) hasUnknownVersion() bool {
+	l.file.RLock()
+	kind := l.kind
+	l.file.RUnlock()
+	l.shelf.store.mu.Lock()
+	read := l.root != digest.Hash{}
+	l.shelf.store.mu.Unlock()
+	if kind != damagedFile && (kind != signedFile || read) {
+		return false
+	}
+	_, err := l.readHeader()
+	return errors.Is(err, errVersion)
 }

@@ -30,6 +30,11 @@ func (n *Node) mark() error {
 	if err := disk.MkdirAll(n.StoreDir, 0o700); err != nil {
 		return err
 	}
+	if n.checkLotsDisk() != nil {
+		if err := os.Remove(n.lotsDiskPath()); err != nil {
+			return err
+		}
+	}
 	return disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600)
 }
 
@@ -58,10 +63,11 @@ func (n *Node) CheckStore() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return fault.WithHint(fault.Local.Errorf("%w: %s has no marker, so its disk may not be mounted", ErrNoStore, n.StoreDir),
-			fmt.Sprintf("mount the disk; if its data is gone for good, run `baton %s restore --dir %s`", n.Role, n.Dir))
+			n.mountHint())
 	case err != nil:
 		return fault.Local.Errorf("read the store's marker: %w", err)
 	case string(found) == n.marker():
+		return n.checkLotsDisk()
 	case isMarker(string(found)):
 		return fault.WithHint(fault.Local.Errorf("%s is not this node's store: its marker says %.120q", n.StoreDir, found),
 			"mount the right disk, or move this folder aside and restore the node")
@@ -69,7 +75,10 @@ func (n *Node) CheckStore() error {
 		return fault.WithHint(fault.Local.Errorf("%w: %s", errDamagedMarker, n.markerPath()),
 			fmt.Sprintf("check the disk; `baton %s restore --dir %s` then writes the marker again, and keeps all that is stored", n.Role, n.Dir))
 	}
-	return nil
+}
+
+func (n *Node) mountHint() string {
+	return fmt.Sprintf("mount the disk; if its data is gone for good, run `baton %s restore --dir %s`", n.Role, n.Dir)
 }
 
 // isMarker reports whether text is the sound marker of some store.
