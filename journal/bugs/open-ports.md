@@ -1,6 +1,6 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
-- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts
+- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, drain-counts-dead-open-port
 - Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount
 - State: mended
 - Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays
@@ -16,4 +16,4 @@ in the network. Admission and the handoff now ask for that, and verdicts and dra
 Capping the count that repair uses would have had keepers order copies without end, so it keeps the plain one. A larger share for the few reachable volunteers would have helped colluders.
 
 The first fix counted the roster's open ports, and a model that tested it showed that one which had just died still counted. A send now leaves out those that it has found down, and a verdict those that it has not heard.
-A send never calls an open port that has no room, and a drain calls none, so they still take the roster's word for up to a minute.
+A drain still ended on the roster's word, and now calls open ports until k have answered. A send never calls one that has no room, so it takes the roster's word for that one, for up to a minute.

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -183,13 +184,28 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	}
 	_ = group.Wait() // nothing fails
 	counter := placement.NewCounter(r.doubtTerms(a), relays)
-	counts := counter.Exposed(counter.Count(holdings), nil)
+	counts := counter.Exposed(counter.Count(holdings), r.silence(ctx))
 	for lot := range mine.All() {
 		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++
 		}
 	}
 	return left
+}
+
+// silence returns a test of whether a relay will be no way to a piece. It calls each that it is asked about, once.
+func (r *relay) silence(ctx context.Context) func(identity.ID) bool {
+	silent := map[identity.ID]bool{r.node.Key.ID(): true}
+	return func(id identity.ID) bool {
+		if _, asked := silent[id]; !asked {
+			ctx, cancel := context.WithTimeout(ctx, askTimeout)
+			defer cancel()
+			listed, _ := r.follower.Roster().Get(id)
+			_, err := transport.Do(ctx, r.peers, listed.Peer(), wire.Clock, wire.None{})
+			silent[id] = err != nil
+		}
+		return silent[id]
+	}
 }
 
 func firstShared(a, b delivery.LotSet) int {
