@@ -27,8 +27,10 @@ type contact struct {
 	placed   delivery.LotSet // by the sender's signed word
 	// dropped has the lots that it has withdrawn. Should it claim one again, that
 	// counts only once it has been proved. restored has those that it has proved
-	// so, and forfeited those that it then withdrew again, which are strays for good.
+	// so, and forfeited those that it then withdrew again, which are strays until forfeitEnds.
 	dropped, restored, forfeited delivery.LotSet
+	// forfeitEnds is when it will have had those without a break for as long as a liar is distrusted, or zero.
+	forfeitEnds time.Time
 
 	remnants []custody.Remnant // as of its last probe
 
@@ -148,7 +150,22 @@ func (d *Duty) Placed(id identity.ID, lots delivery.LotSet) bool {
 // withdraw keeps a relay from dodging audits, or putting repair off for ever,
 // by giving lots up and announcing them again.
 func (c *contact) withdraw(lots delivery.LotSet) {
-	c.dropped, c.forfeited = c.dropped.Union(lots), c.forfeited.Union(lots.Intersect(c.restored))
+	c.dropped = c.dropped.Union(lots)
+	if again := lots.Intersect(c.restored); again.Len() > 0 {
+		c.forfeited, c.forfeitEnds = c.forfeited.Union(again), time.Time{}
+	}
+}
+
+// forgive takes an answer of c's. A disk may fail twice, and menders count the healed copy, so no order would ever replace it.
+func (d *Duty) forgive(c *contact, now time.Time) {
+	switch back := c.forfeited.Intersect(c.lots).Without(c.dropped); {
+	case back.Len() == 0:
+	case c.forfeitEnds.IsZero():
+		c.forfeitEnds = now.Add(d.cfg.Policy.Distrust)
+	case now.After(c.forfeitEnds):
+		c.forfeited, c.forfeitEnds = c.forfeited.Without(back), time.Time{}
+		d.touchAll(c)
+	}
 }
 
 // sweepRounds is how often each lot of a holder is audited after it lost one.

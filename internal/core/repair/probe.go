@@ -125,6 +125,7 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	d.setFilling(c, a.Filling)
 	c.remnants = a.Remnants
 	d.audited(c, p, a, now)
+	d.forgive(c, now)
 	c.draining = a.Draining || c.relay.OutOfReach || !d.cfg.Holders.Allows(&c.relay) || d.staysUnlisted(c, now)
 	if c.relay.ID != d.cfg.Self {
 		d.heard(now)

@@ -104,6 +104,24 @@ func TestAnnouncingAndWithdrawingInTurnStopsCounting(t *testing.T) {
 	}
 }
 
+// A mender finds such a lot's copies all there, so orders for it would never end.
+func TestAHolderThatHasHealedALotTwiceCountsAgain(t *testing.T) {
+	w := newWorld(t, 5, stripes(1), 2).handOff()
+	for _, r := range w.relays {
+		r.drops = true
+	}
+	holder := w.holdersOf(0)[0]
+	for range 4 {
+		w.flicker(holder, 0)
+		w.run(time.Minute)
+	}
+	w.run(w.policy.Distrust + 2*w.policy.Audit)
+	ordered := w.ordered
+	if w.run(2 * time.Hour); w.ordered > ordered || w.backlog().Lots > 0 {
+		t.Errorf("keepers order %d more copies, and report %+v", w.ordered-ordered, w.backlog())
+	}
+}
+
 func TestOrdersThatAreNeverFinishedUseUpNothing(t *testing.T) {
 	long.Only(t)
 	w := newWorld(t, 8, stripes(30), 3).handOff()
