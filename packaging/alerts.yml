@@ -15,7 +15,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "No keeper reports on {{ $value }} deliveries, so they may be lost. See whether the relays are up and answer."
+          summary: "Holders of {{ $value }} deliveries are silent, so they may be lost. See whether the relays are up and answer."
       - alert: BatonLotsEndangered
         expr: quantile(0.5, baton_roster_endangered_lots) > 0
         for: 10m

@@ -1,9 +1,9 @@
 # Verdicts took a signature for a source, and silence for a loss
 - Rows: B1, B2, K4
-- Scripts: status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends
-- Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay
-- State: partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download; two lying keepers can hide a loss from the operator, though not from users
-- Cost: a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown`
+- Scripts: status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, few-damaged-pieces-called-safe, damage-on-slow-disks-called-safe
+- Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAUserWhoWaitsHasEveryPieceChecked, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore
+- State: partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either
+- Cost: a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`
 
 Found by models that tested custody, the record and the documented limits.
 
@@ -19,8 +19,25 @@ The other way round, silence was taken for danger, and for a loss where the sile
 Auditing every holder for each `status` was the first plan. A proof is about 28 KB, so 384 holders would take 40 s at 2 Mbit/s.
 The first spot check let a second asker pass while the first one's read hung; the script said "right" to that, and is now stricter.
 
+## What was left after that
+
+Each of these was shown on real processes, but for the last.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| One bad row in seven lots of 600 MB was `safe` in every view | A question had one lot read, and 8 MiB of it at most | The holder goes on through all its lots for as long as the asker repeats the question, up to 4 s |
+| A holder that served nobody counted for ever | Audits and pieces take different paths | An audit ends with a download of a kilobyte of its slice. Users, keepers, menders and drains all do that, or a mender would call the keeper's order needless |
+| Lying keepers hid a loss from the operator, and any relay could invent one | The figures were sums of the relays' reports | The record nodes take the users' census, now `remote/census`. The keepers' reports only hasten it |
+| A holder could disown each audited lot until it was asked for one that it had, and the rest then counted | One proof was enough | After disowning one, it must pass eight audits at once. The roll call had the same hole |
+
+Asking all eight keepers for their verdicts would have been cheaper, but eight liars would still hide a loss, and a small network has only three.
+A user asks everyone once a delivery is endangered. By arithmetic, churn keeps some lot of most 8 TB deliveries so, and a record node would make 600,000 calls a pass. So among many relays it does that only for a loss.
+Reading on in the background, or letting a repeated `send` wait for the whole reading, was dropped on paper: a few polling watches would keep every disk busy, and one liar could hold the send for ever.
+
 ## What can't be mended
 
-Seven bad pieces of one row, in all three copies, ruin 6 TB. Only reading 20 TB finds them for sure, which no query can wait for, and the scrub does.
-Likewise a relay can tell an audit from a download, so it can pass the one and refuse the other. It is then one of the k-1 holders that a delivery can lose.
-A holder that keeps only some lots can't know which will be audited, and keepers go through all of them in turn.
+A flipped bit shows only when its piece is read. A holder of 6 TB among 384 has 51 GB, which takes a disk five minutes, and a query has 15 s. A verdict that waits no longer must either count unread copies, or never say `safe` of a large delivery.
+So the scrub finds those. `damage-on-slow-disks-called-safe` shows it with slow disks in place of many bytes.
+
+A relay knows how much it is asked for. It can serve every probe and refuse a download, or turn a moment after any check, and until then it acts just as an honest one does. It is one of the k-1 holders that a delivery can lose.
+For that reason the roll call downloads nothing: a liar would only begin after it. Likewise, only fetching every piece shows that a holder has kept them all. It can't know which will be audited, and keepers go through its lots in turn.

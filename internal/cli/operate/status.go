@@ -203,7 +203,7 @@ func (s networkStatus) text(listRelays bool) string {
 		fmt.Fprintf(&text, "Lost      %s can't be read unless the holders of %s return\n", units.Count(s.LostDeliveries, "delivery"), units.Count(s.Lost, "missing lot"))
 	}
 	if s.UnknownDeliveries > 0 {
-		fmt.Fprintf(&text, "Unknown   %s may be lost: no keeper can tell\n", units.Count(s.UnknownDeliveries, "delivery"))
+		fmt.Fprintf(&text, "Unknown   %s may be lost: relays do not answer\n", units.Count(s.UnknownDeliveries, "delivery"))
 	}
 	fmt.Fprintf(&text, "Records   %d of %d nodes up; a quorum is %d\n\n", s.RecordsUp, len(s.Records), s.Quorum)
 	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "VERSION", "EPOCH", "STATE"}, func(r recordStatus) []string {

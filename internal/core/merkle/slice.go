@@ -37,12 +37,17 @@ func ProveChunk(sealed []byte, chunk int) (proof []byte, hash digest.Hash, err e
 
 // CheckSlice reports whether proof shows that slice of the piece with hash.
 func CheckSlice(proof []byte, sealedBytes, slice int, hash digest.Hash) bool {
-	return check(proof, sealedBytes, sliceGroup, slice, hash)
+	return OpenSlice(proof, sealedBytes, slice, hash) != nil
+}
+
+// OpenSlice returns the slice's bytes if [CheckSlice] would pass, and otherwise nil.
+func OpenSlice(proof []byte, sealedBytes, slice int, hash digest.Hash) []byte {
+	return open(proof, sealedBytes, sliceGroup, slice, hash)
 }
 
 // CheckChunk is [CheckSlice] for a chunk.
 func CheckChunk(proof []byte, sealedBytes, chunk int, hash digest.Hash) bool {
-	return check(proof, sealedBytes, 0, chunk, hash)
+	return open(proof, sealedBytes, 0, chunk, hash) != nil
 }
 
 func prove(sealed []byte, group, index int) (proof []byte, hash digest.Hash, err error) {
@@ -53,14 +58,16 @@ func prove(sealed []byte, group, index int) (proof []byte, hash digest.Hash, err
 	return out.Bytes(), hash, err
 }
 
-func check(proof []byte, sealedBytes, group, index int, hash digest.Hash) bool {
+func open(proof []byte, sealedBytes, group, index int, hash digest.Hash) []byte {
 	// The proof states the piece's length, and a false one would let it pass with less data.
 	if !bytes.HasPrefix(proof, binary.LittleEndian.AppendUint64(nil, uint64(sealedBytes))) {
-		return false
+		return nil
 	}
 	offset, length := groupRange(sealedBytes, group, index)
-	data, ok := bao.VerifySlice(proof, group, offset, length, hash)
-	return ok && uint64(len(data)) == length
+	if data, ok := bao.VerifySlice(proof, group, offset, length, hash); ok && uint64(len(data)) == length {
+		return data
+	}
+	return nil
 }
 
 func groupRange(sealedBytes, group, index int) (offset, length uint64) {

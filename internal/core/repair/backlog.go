@@ -57,12 +57,6 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 	return b
 }
 
-// Reports says whether [Duty.Backlog] would show the delivery as lost if it were.
-func (d *Duty) Reports(now time.Time) bool {
-	d.reassess(now)
-	return d.filled && d.Keeping() && d.self < Reporters && d.verdict(placement.Health{Lost: d.lost()}) != custody.Unknown
-}
-
 // SeemsLost reports whether this keeper is one that reports losses, and knows too few holders of some stripe.
 func (d *Duty) SeemsLost(now time.Time) bool {
 	d.reassess(now)

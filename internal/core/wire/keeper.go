@@ -77,8 +77,6 @@ type RemindRequest struct {
 // A RemindReply asks for the grants of the deliveries that the keeper does not know.
 type RemindReply struct {
 	Unknown codec.List[delivery.ID] `cbor:",omitempty"`
-	// Unsure has those of the others that the keeper's backlog would not show as lost if they were.
-	Unsure codec.List[delivery.ID] `cbor:",omitempty"`
 }
 
 // A LookupRequest asks who holds some lots or, if it names none, any lot.

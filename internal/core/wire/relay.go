@@ -40,6 +40,7 @@ type CustodyRequest struct {
 	Ticket   identity.Signature // a recipient's; zero from the sender or a relay
 	Nonce    custody.Nonce
 	Spots    codec.List[custody.Spot] `cbor:",omitempty"`
+	ReadOn   bool                     `cbor:",omitempty"` // a user will wait while the relay checks more of its lots
 }
 
 // A CustodyReply is signed after the spots were read, so it leaves out a lot
@@ -51,6 +52,7 @@ type CustodyReply struct {
 	Draining  bool                        `cbor:",omitempty"`
 	Filling   delivery.LotSet             // lots that it is still fetching
 	Remnants  codec.List[custody.Remnant] `cbor:",omitempty"` // at most MaxRemnants
+	Unread    bool                        `cbor:",omitempty"` // it would check more of its lots for a request with ReadOn
 }
 
 // A MendRequest is answered once the lots are queued, not once they are held.

@@ -2,6 +2,7 @@ package lie
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"slices"
 	"testing"
@@ -16,8 +17,8 @@ import (
 
 // Two relays of five turn liars after one delivery's handoff, and before another's upload.
 func TestLyingHolders(t *testing.T) {
-	// An audit can't tell a relay that will serve from one that won't, so deny
-	// and babble may keep their places. They count among the k-1 that may be lost.
+	// A roll call can't tell a relay that will serve from one that won't, so deny
+	// and babble may have their places at the handoff. They count among the k-1 that may be lost.
 	for lie, exposed := range map[string]bool{
 		"none": true, "discard": true, "garble": true, "trickle": true, "hoard": true, "gulp": true, "boast": true, "replay": true,
 		"deny": false, "babble": false,
@@ -39,6 +40,56 @@ func TestLyingHolders(t *testing.T) {
 			s.wantMet(hooksOf[lie]...)
 		})
 	}
+}
+
+func TestAHolderThatServesNobodyIsNoCopy(t *testing.T) {
+	s := newScene(t, cluster.Options{Relays: copies})
+	p := s.send("before the lie")
+	s.corrupt("deny", s.Relays()[0])
+	for _, user := range []string{"alice", "bob"} {
+		ct.Eventually(t, patience, func() error {
+			held, err := s.User(user).Custody(t.Context(), p.id)
+			if held.MinCopies == copies {
+				t.Fatalf("%s is told of all copies", user)
+			}
+			return cmp.Or(err, ct.Want("the verdict", held.Verdict, "short"))
+		})
+		if status := ct.Must(cluster.Last[struct{ Custody string }](s.User(user).JSON(t.Context(), "status", p.id)))(t); status.Custody == "safe" {
+			t.Errorf("%s's status calls it safe", user)
+		}
+	}
+	ct.Must(s.AddRelays(t.Context(), 1))(t)
+	p.awaitRepair(s.honestRelays())
+}
+
+func TestLyingKeepersHideNothingFromTheOperator(t *testing.T) {
+	s := newScene(t, cluster.Options{Relays: copies})
+	p := s.send("before the lie")
+	s.corrupt("idle", s.Relays()...)
+	type troubles struct {
+		Endangered int `json:"endangered_deliveries"`
+		Lost       int `json:"lost_deliveries"`
+		Unknown    int `json:"unknown_deliveries"`
+	}
+	await := func(want troubles) {
+		t.Helper()
+		ct.Eventually(t, patience, func() error {
+			seen, err := cluster.Last[troubles](s.User("alice").JSON(t.Context(), "network", "status"))
+			return cmp.Or(err, ct.Want("what the operator sees", seen, want))
+		})
+	}
+	wipe := func(relays ...*cluster.Node) {
+		for _, relay := range relays {
+			for _, path := range p.lotFiles(relay) {
+				ct.Check(t, os.Remove(path))
+			}
+		}
+	}
+	await(troubles{})
+	wipe(s.Relays()[1:]...)
+	await(troubles{Endangered: 1})
+	wipe(s.Relays()[0])
+	await(troubles{Lost: 1})
 }
 
 // hooksOf has what honest programs must have met, for a lie to count as told.

@@ -2,6 +2,7 @@
 package holder
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
@@ -38,6 +40,10 @@ type Answer struct {
 	Remnants  []custody.Remnant
 	// Failed has the audited lots that the relay signed for and could not prove.
 	Failed []int
+	// Unread says that [Auditor.ReadOn] would have the relay read more of its lots.
+	Unread bool
+
+	proved excerpt // of the first spot that passed, if any
 }
 
 // Holding returns what the answer shows of relay, to be counted.
@@ -70,12 +76,22 @@ func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce
 	for _, lot := range audit {
 		request.Spots = append(request.Spots, custody.RandomSpot(g, lot, mathrand.New(unguessable{})))
 	}
+	return a.ask(ctx, peer, request)
+}
+
+// ReadOn is [Auditor.Ask] with no audit, after the relay has spent half a second more on checking its lots. It is for users.
+func (a Auditor) ReadOn(ctx context.Context, peer network.Peer, nonce custody.Nonce) (Answer, error) {
+	return a.ask(ctx, peer, wire.CustodyRequest{Delivery: a.Delivery.ID, Ticket: a.Ticket, Nonce: nonce, ReadOn: true})
+}
+
+func (a Auditor) ask(ctx context.Context, peer network.Peer, request wire.CustodyRequest) (Answer, error) {
+	g := a.Delivery.Geometry
 	reply, err := transport.Do(ctx, a.Client, peer, wire.Custody, request)
 	if err != nil {
 		return Answer{}, err
 	}
 	record, err := custody.Open(reply.Record, a.Network.ID, a.Delivery.ID, g.Lots())
-	if err == nil && (reply.Record.Author.ID() != peer.ID || record.Nonce != nonce || !reply.Filling.Below(g.Lots())) {
+	if err == nil && (reply.Record.Author.ID() != peer.ID || record.Nonce != request.Nonce || !reply.Filling.Below(g.Lots())) {
 		err = fault.Integrity.Errorf("its custody record is not a fresh one of its own")
 	}
 	if err == nil && slices.ContainsFunc(reply.Remnants, func(r custody.Remnant) bool { return !g.HasPiece(r.Lot, 0) }) {
@@ -87,10 +103,15 @@ func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce
 	if err != nil {
 		return Answer{}, transport.Blame(peer, err)
 	}
-	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining, Filling: reply.Filling, Remnants: reply.Remnants}
+	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining, Filling: reply.Filling, Remnants: reply.Remnants, Unread: reply.Unread}
 	for i, spot := range request.Spots {
-		if record.Lots.Has(spot.Lot) && (i >= len(reply.Proofs) || reply.Proofs[i].Check(a.Delivery, spot) != nil) {
+		switch {
+		case !record.Lots.Has(spot.Lot):
+		case i >= len(reply.Proofs) || reply.Proofs[i].Check(a.Delivery, spot) != nil:
 			answer.Failed = append(answer.Failed, spot.Lot)
+		case answer.proved.data == nil:
+			proof := reply.Proofs[i]
+			answer.proved = excerpt{spot, bytes.Clone(merkle.OpenSlice(proof.Slice, g.SealedBytes(), spot.Slice, proof.Head.Pieces[spot.Row]))}
 		}
 	}
 	return answer, nil

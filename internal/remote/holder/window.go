@@ -23,22 +23,37 @@ type Window struct {
 	link meter
 	free chan struct{}
 
-	mu   sync.Mutex
-	size int
+	mu    sync.Mutex
+	size  int
+	began time.Time // of its first call
 }
 
 // A meter counts what arrives, as [transport.Link] does.
 type meter interface{ Received() int64 }
 
 // NewWindow returns one for the calls over link.
-func NewWindow(link meter) *Window {
-	w := &Window{link: link, free: make(chan struct{}, transport.MaxFlows())}
+func NewWindow(link meter) *Window { return NewWindowOf(link, transport.MaxFlows()) }
+
+// NewWindowOf is [NewWindow] for at most so many calls at a time.
+func NewWindowOf(link meter, most int) *Window {
+	w := &Window{link: link, free: make(chan struct{}, most)}
 	w.grow(leastWindow)
 	return w
 }
 
+// Age returns the time since the window was first used. This counts as a use.
+func (w *Window) Age() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.began.IsZero() {
+		w.began = time.Now()
+	}
+	return time.Since(w.began)
+}
+
 // Do waits for a place, and makes calls that may stand still for patience. ask reports whether it got an answer.
 func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, ask func(context.Context) bool) {
+	w.Age()
 	select {
 	case <-w.free:
 	case <-ctx.Done():

@@ -25,6 +25,11 @@ func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
 	defer cancel()
 	auditor := holder.Auditor{Client: k.Client, Network: k.Node.Network, Delivery: d.admitted}
 	answer, err := auditor.Ask(call, p.Peer, holder.NewNonce(), p.Audit...)
+	if self, _ := k.Follower.Roster().Get(k.Node.Key.ID()); err == nil && len(p.Audit) > 0 && d.admitted.Holders.Allows(&self) { // else it is given no piece
+		fetch, cancel := context.WithTimeout(ctx, p.Timeout)
+		defer cancel()
+		err = auditor.Fetch(fetch, p.Peer, answer)
+	}
 	if ctx.Err() != nil || k.ended(d, err) {
 		return
 	}

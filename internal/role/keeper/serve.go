@@ -155,8 +155,8 @@ func (k *Keeper) remind(_ context.Context, from identity.ID, request wire.Remind
 		a, err := k.admitted(id, grant)
 		if wire.Unknown.Has(err) {
 			reply.Unknown = append(reply.Unknown, id)
-		} else if err == nil && !k.reportsOn(a) {
-			reply.Unsure = append(reply.Unsure, id)
+		} else if err == nil {
+			k.takeOnUploaded(a)
 		}
 	}
 	for _, id := range request.Deliveries {
@@ -168,15 +168,10 @@ func (k *Keeper) remind(_ context.Context, from identity.ID, request wire.Remind
 	return reply, nil
 }
 
-// reportsOn takes on a delivery that is handed off, and reports whether [Keeper.Backlog] speaks for it.
-func (k *Keeper) reportsOn(a *statement.Admitted) (reports bool) {
+func (k *Keeper) takeOnUploaded(a *statement.Admitted) {
 	if d := k.takeOn(a); d != nil {
-		k.locked(func(now time.Time) {
-			d.NoteUploaded()
-			reports = d.Reports(now) && (d.loss.heardAll || !d.SeemsLost(now))
-		})
+		k.locked(func(time.Time) { d.NoteUploaded() })
 	}
-	return reports
 }
 
 // relayed takes the true ones of records that did not come from their authors.
@@ -204,7 +199,7 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 		return reply, err
 	}
 	if !k.mayLook(ctx, a, from, request.Ticket) {
-		return reply, wire.Forbidden.Refuse("only the sender, its recipients and relays look up holders")
+		return reply, wire.Forbidden.Refuse("only the sender, its recipients and nodes look up holders")
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -228,7 +223,7 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 }
 
 func (k *Keeper) mayLook(ctx context.Context, a *statement.Admitted, from identity.ID, ticket identity.Signature) bool {
-	if from == a.Sender {
+	if from == a.Sender || k.Node.Network.Newest().IsRecordNode(from) {
 		return true
 	}
 	if ticket != (identity.Signature{}) {

@@ -3,7 +3,6 @@ package recordnode
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,81 +20,54 @@ import (
 const (
 	maxReminding  = 16 // keepers at once
 	remindTimeout = 10 * time.Second
-	rechecks      = 10 // of the unreported deliveries, between two reminders of all
 )
 
 // remindKeepers tells the first keepers of each handed-off delivery that it exists.
 // Keepers learn of deliveries from holders, so one with no holder left would
-// otherwise be reported by nobody. A keeper remembers for four times as long.
-//
-// It also counts the deliveries that no keeper reports on, and asks about those more often.
+// otherwise be reported by none. A keeper remembers for four times as long.
 func (n *node) remindKeepers(ctx context.Context) {
-	period := repair.NewPolicy(n.net.Timers).Linger / 4
-	var unreported []delivery.ID
-	for last := time.Now(); wait.Sleep(ctx, period/rechecks) == nil; {
-		relays, ids := n.registry.Roster(), slices.DeleteFunc(unreported, func(id delivery.ID) bool { return !n.live.has(id) })
-		if time.Since(last) >= period || len(relays.Relays()) == 0 {
-			ids, last = n.live.handedOff(), time.Now()
+	for wait.Sleep(ctx, repair.NewPolicy(n.net.Timers).Linger/4) == nil {
+		relays, kept := n.registry.Roster(), map[network.Peer][]delivery.ID{}
+		for _, id := range n.live.handedOff() {
+			for _, first := range relays.Ranked(id, repair.Reporters, func(roster.Relay) bool { return true }) {
+				kept[first.Peer()] = append(kept[first.Peer()], id)
+			}
 		}
-		unreported = n.remindAll(ctx, relays, ids)
-		n.registry.SetUnreported(len(unreported))
+		var group errgroup.Group
+		group.SetLimit(maxReminding)
+		for keeper, ids := range kept {
+			group.Go(func() error {
+				if err := n.remind(ctx, keeper, ids); err != nil {
+					n.log.Debug("could not remind a keeper", "keeper", keeper.ID.Short(), "err", err)
+				}
+				return nil
+			})
+		}
+		_ = group.Wait() // nothing fails
 	}
 }
 
-// remindAll returns those of ids on which no keeper reports.
-func (n *node) remindAll(ctx context.Context, relays *roster.Roster, ids []delivery.ID) (unreported []delivery.ID) {
-	kept := map[network.Peer][]delivery.ID{}
-	for _, id := range ids {
-		for _, first := range relays.Ranked(id, repair.Reporters, func(roster.Relay) bool { return true }) {
-			kept[first.Peer()] = append(kept[first.Peer()], id)
-		}
-	}
-	var mu sync.Mutex
-	reported := map[delivery.ID]bool{}
-	var group errgroup.Group
-	group.SetLimit(maxReminding)
-	for keeper, ids := range kept {
-		group.Go(func() error {
-			sure, err := n.remind(ctx, keeper, ids)
-			if err != nil {
-				n.log.Debug("could not remind a keeper", "keeper", keeper.ID.Short(), "err", err)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			for _, id := range sure {
-				reported[id] = true
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // nothing fails
-	return slices.DeleteFunc(ids, func(id delivery.ID) bool { return reported[id] })
-}
-
-// remind returns those of ids on which keeper reports, also with an error.
-func (n *node) remind(ctx context.Context, keeper network.Peer, ids []delivery.ID) (reported []delivery.ID, _ error) {
+func (n *node) remind(ctx context.Context, keeper network.Peer, ids []delivery.ID) error {
 	ctx, cancel := transport.WhileMoving(ctx, remindTimeout)
 	defer cancel()
 	for batch := range slices.Chunk(ids, wire.MaxReminders) {
 		reply, err := transport.Do(ctx, n.client, keeper, wire.Remind, wire.RemindRequest{Deliveries: batch})
 		if err != nil {
-			return reported, err
+			return err
 		}
 		var news wire.RemindRequest
 		for _, id := range batch {
 			if slices.Contains(reply.Unknown, id) {
 				news.Grants = append(news.Grants, n.liveGrant(id)...)
-			} else if !slices.Contains(reply.Unsure, id) {
-				reported = append(reported, id)
 			}
 		}
 		if len(news.Grants) > 0 {
 			if _, err := transport.Do(ctx, n.client, keeper, wire.Remind, news); err != nil {
-				return reported, err
+				return err
 			}
 		}
 	}
-	return reported, nil
+	return nil
 }
 
 // liveGrant returns a delivery's grant, or none if it has been released meanwhile.

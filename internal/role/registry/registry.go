@@ -51,16 +51,15 @@ type Members interface {
 
 // A Service keeps one record node's view. It is safe for concurrent use.
 type Service struct {
-	config     Config
-	timers     network.Timers
-	dialer     *transport.Client // apart from config.Client, so that each dial-back is a new connection
-	users      *rate.Limiter     // on the entries of whole views sent to callers that are no relays
-	changed    wait.Signal       // the ledger has news
-	claims     []savedClaim      // as format 1 left them
-	metrics    metrics
-	churn      admission.Churn // churnLoop's
-	life       atomic.Int64
-	unreported atomic.Int64
+	config  Config
+	timers  network.Timers
+	dialer  *transport.Client // apart from config.Client, so that each dial-back is a new connection
+	users   *rate.Limiter     // on the entries of whole views sent to callers that are no relays
+	changed wait.Signal       // the ledger has news
+	claims  []savedClaim      // as format 1 left them
+	metrics metrics
+	churn   admission.Churn // churnLoop's
+	life    atomic.Int64
 
 	mu         sync.Mutex
 	ledger     *roster.Ledger
@@ -72,7 +71,8 @@ type Service struct {
 	news       chan struct{} // closed at the next such wake
 	snapshot   *roster.Roster
 	snapshotV  uint64
-	backlog    wire.Backlog
+	backlog    wire.Backlog // the keepers' word
+	verdicts   Verdicts
 	warmUp     time.Duration // left until every live relay has had time to check in
 	suspicion  bool          // most relays are silent at once
 	clockOff   bool
@@ -188,11 +188,41 @@ func (s *Service) NoteRelease(id delivery.ID) {
 	s.changed.Raise()
 }
 
-// SetUnreported says on how many deliveries in custody no keeper reports. The backlog is silent on those.
-func (s *Service) SetUnreported(deliveries int) { s.unreported.Store(int64(deliveries)) }
+// Verdicts counts the deliveries in custody that the node itself has found in trouble.
+type Verdicts struct{ Endangered, Lost, LostLots, Unknown int }
+
+// SetVerdicts gives the figures that the operator sees.
+func (s *Service) SetVerdicts(v Verdicts) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.verdicts = v
+}
+
+// KeepersWarn reports whether some relay calls a delivery endangered or lost.
+func (s *Service) KeepersWarn() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.backlog.EndangeredDeliveries+s.backlog.Worst().LostDeliveries > 0
+}
+
+// Settled reports whether the view has every relay that is up, as far as the node can tell.
+func (s *Service) Settled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.settled()
+}
 
 // pace needs s.mu, as do the other small methods below.
 func (s *Service) pace() roster.Pace { return roster.PaceFor(s.timers, len(s.members)) }
+
+func (s *Service) settled() bool { return s.warmUp <= 0 && !s.suspicion }
+
+// shownBacklog takes only the short lots from the keepers.
+func (s *Service) shownBacklog() wire.Backlog {
+	b, v := s.backlog, s.verdicts
+	b.EndangeredDeliveries, b.LostDeliveries, b.Lost, b.SecondLostDeliveries, b.SecondLost = v.Endangered, v.Lost, v.LostLots, 0, 0
+	return b
+}
 
 func (s *Service) setBacklog(m *member, backlog wire.Backlog) {
 	s.backlog = s.backlog.Plus(backlog, 1).Plus(m.backlog, -1)

@@ -86,8 +86,8 @@ func (s *Service) answer(from identity.ID, request wire.WatchRequest, source net
 // compose needs s.mu.
 func (s *Service) compose(readers readership) edition {
 	reply := wire.WatchReply{
-		At: s.ledger.Cursor(), Settled: s.warmUp <= 0 && !s.suspicion, CheckIn: readers.checkIn,
-		Interval: s.pace().CheckIn, Backlog: s.backlog.Worst(), Unknown: int(s.unreported.Load()), Time: time.Now().Unix(),
+		At: s.ledger.Cursor(), Settled: s.settled(), CheckIn: readers.checkIn,
+		Interval: s.pace().CheckIn, Backlog: s.shownBacklog(), Unknown: s.verdicts.Unknown, Time: time.Now().Unix(),
 	}
 	reply.Delta, reply.Released = s.ledger.Since(readers.from)
 	if !readers.relay {

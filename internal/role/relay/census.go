@@ -31,18 +31,23 @@ func (r *relay) findStripe(ctx context.Context, a *statement.Admitted, stripe in
 }
 
 // ask returns a peer's own word on what it holds. That is nothing if it is silent,
-// fails the audit, or could count for no lot.
+// fails the audit, serves nothing, or could count for no lot.
 func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, patience time.Duration, audit ...int) placement.Holding {
 	listed, ok := r.follower.Roster().Get(peer.ID)
 	if !ok || !listed.Counts() || peer.ID == r.node.Key.ID() {
 		return placement.Holding{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	call, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	auditor := holder.Auditor{Client: r.peers, Network: r.net, Delivery: a}
-	answer, err := auditor.Ask(ctx, listed.Peer(), holder.NewNonce(), audit...)
+	answer, err := auditor.Ask(call, listed.Peer(), holder.NewNonce(), audit...)
 	r.refused(a.ID, err)
 	if err != nil || len(answer.Failed) > 0 {
+		return placement.Holding{}
+	}
+	call, cancel = context.WithTimeout(ctx, patience)
+	defer cancel()
+	if r.allows(a, r.node.Key.ID()) && auditor.Fetch(call, listed.Peer(), answer) != nil {
 		return placement.Holding{}
 	}
 	return answer.Holding(listed)

@@ -31,21 +31,16 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if err != nil {
 		return reply, err
 	}
-	isRelay, err := r.mayRead(ctx, a, from, &request.Ticket)
-	if err != nil {
+	var payer share.Account
+	if payer, reply.Unread, err = r.admitAsker(ctx, shelf, a, from, request); err != nil {
 		return reply, err
-	}
-	if !isRelay {
-		if err := r.vouch(ctx, shelf, a); err != nil {
-			return reply, err
-		}
 	}
 	r.announcer.Probed(a.ID, from)
 	// Filling is read first, so that a lot which is signed meanwhile is in one of the two.
 	reply.Filling = indexes(shelf.Filling())
 	var record custody.Record
 	for range 2 { // a lot that is healed between its proof and the record would fail the audit
-		if reply.Proofs, err = r.prove(ctx, r.reader(a, from, isRelay), shelf, a, request.Spots); err != nil {
+		if reply.Proofs, err = r.prove(ctx, payer, shelf, a, request.Spots); err != nil {
 			return reply, err
 		}
 		if record, err = shelf.Record(); err != nil {
@@ -76,12 +71,31 @@ func provesAll(record custody.Record, spots []custody.Spot, proofs []custody.Pro
 
 var errServesNoUser = wire.Unavailable.Refuse("the relay serves this delivery only to other relays just now")
 
-// vouch fails unless a user could fetch from the relay. It has the disk read, since most users ask for no proof.
-func (r *relay) vouch(ctx context.Context, shelf *lotstore.Shelf, a *statement.Admitted) error {
+// admitAsker returns who pays for a request's audits. It fails for a user, and for a record node, unless a user could fetch
+// from the relay. For a user it has the disk read, since most ask for no proof, and reports whether it would read on.
+func (r *relay) admitAsker(ctx context.Context, shelf *lotstore.Shelf, a *statement.Admitted, from identity.ID, request wire.CustodyRequest) (payer share.Account, unread bool, err error) {
+	if r.net.Newest().IsRecordNode(from) {
+		return r.volunteer(from), false, r.servesUsers(a)
+	}
+	isRelay, err := r.mayRead(ctx, a, from, &request.Ticket)
+	if payer = r.reader(a, from, isRelay); err != nil || isRelay {
+		return payer, false, err
+	}
+	if err := r.servesUsers(a); err != nil {
+		return payer, false, err
+	}
+	err = r.withPiece(ctx, payer, a, func(sealed []byte) (err error) {
+		unread, err = shelf.SpotCheck(ctx, r.net.Timers.Probe/2, request.ReadOn, sealed)
+		return err
+	})
+	return payer, unread, err
+}
+
+func (r *relay) servesUsers(a *statement.Admitted) error {
 	if self, _ := r.follower.Roster().Get(r.node.Key.ID()); !a.Holders.IsZero() && self.OutboundOnly() || r.drain.active() && r.standing.Load().ForLimit {
 		return errServesNoUser
 	}
-	return r.withPiece(ctx, share.Sender(a.Sender), a, func(sealed []byte) error { return shelf.SpotCheck(ctx, r.net.Timers.Probe/2, sealed) })
+	return nil
 }
 
 func indexes(lots []*lotstore.Lot) delivery.LotSet {

@@ -10,9 +10,11 @@ import (
 	"syscall"
 	"testing"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/lotkit"
+	"baton/internal/remote/holder"
 	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
 )
@@ -123,6 +125,27 @@ func TestAUsersQuestionFindsDamageInAnyRow(t *testing.T) {
 		if check(t, err); answer.Lots.Len() > 0 || len(answer.Remnants) != 1 {
 			t.Errorf("with row %d damaged it signs for %d lots, and has the remnants %v", row, answer.Lots.Len(), answer.Remnants)
 		}
+	}
+}
+
+func TestAUserWhoWaitsHasEveryPieceChecked(t *testing.T) {
+	t.Parallel()
+	const lots, rows, pieceBytes = 3, 16, 256 << 10
+	a := newRig(t, 1).add(nil)
+	p := a.rig.parcel(lots-1, 1, rows, pieceBytes, 1)
+	for lot := range lots {
+		p.store(lot, a)
+	}
+	data, err := os.ReadFile(a.lotFile(p, 1))
+	check(t, err)
+	data[len(data)-pieceBytes]++
+	check(t, os.WriteFile(a.lotFile(p, 1), data, 0o600))
+	answer, err := p.ask(a)
+	for err == nil && answer.Unread {
+		answer, err = holder.Auditor{Client: p.client, Network: a.rig.Network, Delivery: p.Admitted}.ReadOn(t.Context(), a.Peer, holder.NewNonce())
+	}
+	if check(t, err); !answer.Lots.Equal(delivery.Lots(0, 2)) {
+		t.Errorf("with a piece of lot 1 damaged it signs for %v", answer.Lots)
 	}
 }
 

@@ -19,10 +19,11 @@ import (
 )
 
 // idle holds its lots truly. As a keeper it takes every record, promises to
-// watch for a year, knows of no holder, and orders no repair.
+// watch for a year, knows of no holder, orders no repair, and reports no loss.
 func idle(l *liar) {
 	invent(l, wire.Announce, swallow)
 	invent(l, wire.Publish, func(identity.ID, wire.PublishRequest) wire.None { return wire.None{} })
+	invent(l, wire.Remind, func(identity.ID, wire.RemindRequest) wire.RemindReply { return wire.RemindReply{} })
 	invent(l, wire.Lookup, func(identity.ID, wire.LookupRequest) wire.LookupReply { return wire.LookupReply{Uploaded: true} })
 }
 

@@ -1,0 +1,69 @@
+package census
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+	"baton/internal/core/placement"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/wire"
+	"baton/internal/lab/kit/lotkit"
+	"baton/internal/remote/holder"
+	"baton/internal/remote/lookup"
+)
+
+// The holder signs for every lot, and gives up each that it is asked to prove, but for the second.
+func TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas(t *testing.T) {
+	world := lotkit.NewWorld(1, 1)
+	d, key := world.NewDelivery(lotkit.Shape(64, 6, 1, 4096), 1), world.NewKey()
+	var mu sync.Mutex
+	var claimed delivery.LotSet
+	for lot := range d.Geometry.Lots() {
+		claimed = claimed.Union(delivery.Lots(lot))
+	}
+	audits, kept := 0, -1
+	mux := http.NewServeMux()
+	transport.Handle(mux, wire.Custody, func(_ context.Context, _ identity.ID, request wire.CustodyRequest) (reply wire.CustodyReply, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		reply.Proofs = make([]custody.Proof, len(request.Spots))
+		for i, spot := range request.Spots {
+			if audits++; audits == 2 {
+				kept = spot.Lot
+			}
+			if spot.Lot != kept {
+				claimed = claimed.Without(delivery.Lots(spot.Lot))
+				continue
+			}
+			reply.Proofs[i].Head = d.Head(spot.Lot)
+			reply.Proofs[i].Slice, _, err = merkle.ProveSlice(d.Pieces[spot.Lot][spot.Row], spot.Slice)
+		}
+		reply.Record = signed.Sign(key, world.Network.ID, custody.Record{Delivery: d.ID, Lots: claimed, Nonce: request.Nonce})
+		return reply, err
+	})
+	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	server := transport.Server{Key: key, Link: &transport.Link{}, Handler: mux, MaxConns: 8, Log: slog.New(slog.DiscardHandler)}
+	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
+
+	client, relay := transport.NewClient(d.Key, &transport.Link{}), roster.Relay{ID: key.ID(), Addr: listener.Addr().String()}
+	defer client.Close()
+	c := New(Config{Finder: lookup.Finder{Client: client, Network: world.Network, Delivery: d.Admitted}, Terms: placement.TermsOf(d.Admitted), Window: holder.NewWindow(client.Link())})
+	answer, err := c.audit(t.Context(), relay.Peer(), delivery.LotSet{})
+	if err != nil || answer.Lots.Len() != 1 {
+		t.Errorf("it has one lot, and counts for %d: %v", answer.Lots.Len(), err)
+	}
+}

@@ -1,0 +1,95 @@
+package holder
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/engine/frame"
+)
+
+// An excerpt is a slice of a piece, with its true bytes if they are known.
+type excerpt struct {
+	custody.Spot
+	data []byte
+}
+
+// Fetch takes a kilobyte of one of answer's lots from peer, in the way of a download or a repair, since an audit shows only
+// that it has them. After an audit that passed, the bytes must be the proof's. Any error is of class [fault.Later], and
+// says nothing of what the relay holds. There is none for a relay that has no lot to its credit.
+func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) error {
+	if answer.Lots.Len() == 0 || len(answer.Failed) > 0 {
+		return nil
+	}
+	g, known := a.Delivery.Geometry, answer.proved
+	if known.data == nil {
+		known.Spot = custody.RandomSpot(g, answer.Lots.At(rand.N(answer.Lots.Len())), rand.New(unguessable{}))
+	}
+	want := frame.Range{Piece: frame.Piece{Lot: frame.Lot{Delivery: a.Delivery.ID, Index: known.Lot}, Row: known.Row}, Offset: known.Slice * merkle.SliceBytes}
+	want.Length = min(merkle.ChunkBytes, g.SealedBytes()-want.Offset)
+	got, err := a.fetch(ctx, peer, want)
+	if err == nil && known.data != nil && !bytes.HasPrefix(known.data, got) {
+		err = errors.New("the bytes are false")
+	}
+	if err != nil {
+		return fault.Later.Errorf("relay %s does not serve what it holds: %s", peer.ID.Short(), cmp.Or(context.Cause(ctx), err).Error())
+	}
+	return nil
+}
+
+func (a Auditor) fetch(ctx context.Context, peer network.Peer, want frame.Range) ([]byte, error) {
+	stream, err := a.Client.Dial(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
+	request := frame.Append(nil, frame.Ours())
+	if a.Ticket != (identity.Signature{}) {
+		request = frame.Append(request, frame.Ticket{Delivery: a.Delivery.ID, Signature: a.Ticket})
+	}
+	// A busy relay holds repair back, but soon gives a turn to any other asker that has had none.
+	if err := stream.Write(frame.Append(request, frame.Want{Range: want, Priority: wire.Handoff})); err != nil {
+		return nil, err
+	}
+	return readRange(stream, want)
+}
+
+func readRange(stream *transport.Stream, want frame.Range) (got []byte, _ error) {
+	var decoder frame.Decoder
+	var in []byte
+	for buffer := make([]byte, 2*want.Length); len(got) < want.Length; {
+		if len(in) == 0 {
+			n, err := stream.Read(buffer)
+			if in = buffer[:n]; n == 0 && err != nil {
+				return nil, err
+			}
+		}
+		next, data, err := decoder.Next(&in)
+		switch f := next.(type) {
+		case nil, frame.Hello, frame.Vouch, frame.Ping:
+		case frame.Data:
+			if f.Range.Piece != want.Piece || f.Range.Offset != want.Offset+len(got) || f.Range.End() > want.End() {
+				err = errors.New("it sends other bytes")
+			}
+			got = append(got, data...)
+		case frame.Lack:
+			err = cmp.Or(f.Refusal, wire.Unavailable.Refuse("it gives no reason"))
+		default:
+			err = errors.New("it gives no answer to the question")
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return got, nil
+}

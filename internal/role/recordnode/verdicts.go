@@ -1,0 +1,126 @@
+package recordnode
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/placement"
+	"baton/internal/core/repair"
+	"baton/internal/remote/census"
+	"baton/internal/remote/holder"
+	"baton/internal/remote/lookup"
+	"baton/internal/role/registry"
+	"baton/internal/system/wait"
+)
+
+const (
+	maxJudging    = 8  // deliveries at once
+	maxCensusAsks = 64 // calls at once, and idle connections
+	// censusTrip stands for the round trip to any relay.
+	censusTrip = 300 * time.Millisecond
+	// rechecks is how many passes may come in one period, while something is wrong.
+	rechecks = 10
+)
+
+// A judge gives the operator the verdicts that the senders get, so that no relay's word hides a loss or invents one.
+type judge struct {
+	*node
+	client *transport.Client
+
+	mu       sync.Mutex
+	troubles map[delivery.ID]trouble
+}
+
+// A trouble is a verdict that is worse than short.
+type trouble struct {
+	verdict  placement.Verdict
+	lostLots int
+	passing  bool // it is unknown for the first time, as whenever a holder has just died
+}
+
+// judgeDeliveries passes over all that are handed off once in a period, and sooner while it or the keepers see trouble.
+func (n *node) judgeDeliveries(ctx context.Context) {
+	j := &judge{node: n, client: transport.NewClient(n.key, n.client.Link()), troubles: map[delivery.ID]trouble{}}
+	j.client.KeepIdle(maxCensusAsks)
+	defer j.client.Close()
+	for _, id := range n.live.handedOff() {
+		j.troubles[id] = trouble{verdict: custody.Unknown}
+	}
+	j.publish()
+	period := repair.NewPolicy(n.net.Timers).Linger / 5
+	var began, rested time.Time
+	for wait.Sleep(ctx, period/rechecks) == nil {
+		if troubled := j.publish() || n.registry.KeepersWarn(); time.Since(began) >= period || troubled && time.Now().After(rested) {
+			began = time.Now()
+			j.pass(ctx)
+			rested = time.Now().Add(4 * time.Since(began))
+		}
+	}
+}
+
+func (j *judge) pass(ctx context.Context) {
+	window := holder.NewWindowOf(j.client.Link(), maxCensusAsks)
+	var group errgroup.Group
+	group.SetLimit(maxJudging)
+	for _, id := range j.live.handedOff() {
+		group.Go(func() error {
+			if report, ok := j.sample(ctx, id, window); ok {
+				j.note(id, report)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // nothing fails
+}
+
+// sample reports false if the delivery has ended, or the node does.
+func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Window) (census.Report, bool) {
+	b, err := j.store.ballot(id)
+	if err != nil || b.Set.Len() == 0 || ctx.Err() != nil {
+		return census.Report{}, false
+	}
+	rec := b.Set.Record()
+	report := census.New(census.Config{
+		Finder: lookup.Finder{Client: j.client, Network: j.net, Delivery: rec.Admitted}, Terms: rec.Placement(),
+		Settled: j.registry.Settled(), Roster: j.registry.Roster(), RoundTrip: censusTrip, Window: window, Routine: true,
+	}).Sample(ctx)
+	return report, ctx.Err() == nil && j.live.has(id)
+}
+
+func (j *judge) note(id delivery.ID, report census.Report) {
+	j.mu.Lock()
+	if _, before := j.troubles[id]; report.Verdict == placement.Safe || report.Verdict == placement.Short {
+		delete(j.troubles, id)
+	} else {
+		j.troubles[id] = trouble{report.Verdict, report.Health.Lost, report.Verdict == custody.Unknown && !before}
+	}
+	j.mu.Unlock()
+	j.publish()
+}
+
+// publish tells the registry of the troubles of the deliveries that are live, and reports whether there are any.
+func (j *judge) publish() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	var sum registry.Verdicts
+	for id, t := range j.troubles {
+		switch {
+		case !j.live.has(id):
+			delete(j.troubles, id)
+		case t.verdict == placement.Lost:
+			sum.Lost, sum.LostLots = sum.Lost+1, sum.LostLots+t.lostLots
+		case t.verdict == placement.Endangered:
+			sum.Endangered++
+		case !t.passing:
+			sum.Unknown++
+		}
+	}
+	j.registry.SetVerdicts(sum)
+	return len(j.troubles) > 0
+}
