@@ -194,6 +194,9 @@ func networkRestoreCommand() *cobra.Command {
 		}
 		operator, err := authority.Open(*dir)
 		if err == nil {
+			err = operator.MarkRestored()
+		}
+		if err == nil {
 			err = operator.Refresh(cmd.Context())
 		}
 		if err != nil {

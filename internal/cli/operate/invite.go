@@ -79,7 +79,9 @@ vouch that all who get the invite are different people.`,
 			return fault.Usage.Errorf("--expires must be above zero")
 		}
 		terms.Expires = time.Now().Add(time.Duration(term)).Unix()
-		operator.SkipTaken(cmd.Context())
+		if err := operator.SkipTaken(cmd.Context()); err != nil {
+			return err
+		}
 		token, note, err := operator.Invite(terms, name)
 		if err != nil {
 			return err

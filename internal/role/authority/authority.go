@@ -64,7 +64,7 @@ func Init(dir string, n *network.Network) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a, a.markComplete()
+	return a, a.markOriginal()
 }
 
 func create(dir, file string, key *identity.Key, n *network.Network) error {

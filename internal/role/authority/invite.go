@@ -90,20 +90,24 @@ func (a *Authority) nextSeat(counts func(Issued) bool) (int, error) {
 	return next, err
 }
 
-// SkipTaken has an invite key's next invite begin after the seats that are taken, if the
-// network can be reached. A folder from a backup has no note of the latest.
-func (a *Authority) SkipTaken(ctx context.Context) {
-	inviter, _ := a.Network.Inviter(a.Key.ID())
+// SkipTaken has an invite key's next invite begin after the seats that are taken or closed, if the network can be
+// reached. A folder from a backup has no note of the latest. It fails only if the network has withdrawn the key.
+func (a *Authority) SkipTaken(ctx context.Context) error {
+	inviter, named := a.Network.Inviter(a.Key.ID())
+	if !named {
+		return nil
+	}
 	client := transport.NewClient(a.Key, new(transport.Link))
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
+	records := quorum.New(a.Network, a.Key, client)
 	first, _ := a.nextSeat(func(Issued) bool { return true }) // Invite reports the error
-	for ; first < inviter.Count; first += wire.SeatWindow {
+	for a.taken = first; first < inviter.Count; first += wire.SeatWindow {
 		count := min(wire.SeatWindow, inviter.Count-first)
-		free, err := quorum.New(a.Network, a.Key, client).FreeSeats(ctx, inviter.Serial, first, count)
+		free, err := records.FreeSeats(ctx, inviter.Serial, first, count)
 		if err != nil {
-			return
+			break
 		}
 		for seat := first; seat < first+count; seat++ {
 			if !slices.Contains(free, seat) {
@@ -111,6 +115,15 @@ func (a *Authority) SkipTaken(ctx context.Context) {
 			}
 		}
 	}
+	for ; a.taken < inviter.Count; a.taken++ {
+		closed, err := records.JoinedBy(ctx, []network.Serial{inviter.Serial.Seat(network.Whole(a.taken))})
+		if errors.Is(err, quorum.ErrRefused) && (inviter.Expires == 0 || time.Now().Unix() < inviter.Expires) {
+			return fault.Usage.Errorf("the invite key %q can't invite: %w", inviter.Name, err)
+		} else if err != nil || len(closed) == 0 {
+			break
+		}
+	}
+	return nil
 }
 
 // delegate puts terms within an inviter's limits, or says which they pass. It returns name as the inviter gives it.

@@ -1,9 +1,12 @@
 package authority
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
+	"io/fs"
 	"maps"
 	"math"
 	"os"
@@ -45,20 +48,17 @@ func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 		return 0, err
 	}
 	a.whole = true
-	if changed, err = a.mendNotes(true); err != nil {
-		return changed, err
-	}
-	return changed, a.markComplete()
+	return a.mendNotes(true)
 }
 
-// Consult is [Authority.RecoverNotes] for the invites that pick returns. In a folder that has a note of
-// every invite, it asks only for those, so that the cost does not follow the network's age.
+// Consult is [Authority.RecoverNotes] for the invites that pick returns. The original folder has a note of
+// every invite, and asks only for those, so that the cost does not follow the network's age.
 func (a *Authority) Consult(ctx context.Context, pick func() ([]Issued, error)) error {
 	a.roll, a.read, a.whole = nil, map[network.Serial]bool{}, false
 	for {
 		notes, err := pick()
 		unread := a.unread(notes...)
-		if _, missing := os.Stat(a.completePath()); err != nil || missing != nil || len(unread) > mostAsked {
+		if err != nil || !a.isOriginal() || len(unread) > mostAsked {
 			_, err := a.RecoverNotes(ctx)
 			return err
 		}
@@ -81,14 +81,35 @@ func (a *Authority) Consult(ctx context.Context, pick func() ([]Issued, error)) 
 	}
 }
 
-// completePath names a file that says that the folder has a note of every invite that is spent. No backup has it.
-func (a *Authority) completePath() string { return filepath.Join(a.Dir, invitesDir, "complete") }
+// originPath names a file with the place in which the folder was made. No backup has it.
+func (a *Authority) originPath() string { return filepath.Join(a.Dir, invitesDir, "origin") }
 
-func (a *Authority) markComplete() error {
-	if err := disk.MkdirAll(filepath.Dir(a.completePath()), 0o700); err != nil {
+func (a *Authority) place() []byte {
+	path, _ := filepath.Abs(a.Dir)
+	path, _ = filepath.EvalSymlinks(path) // an empty one matches no origin
+	return []byte(path)
+}
+
+func (a *Authority) markOriginal() error {
+	if err := disk.MkdirAll(filepath.Dir(a.originPath()), 0o700); err != nil {
 		return fault.Local.Wrap(err)
 	}
-	return fault.Local.Wrap(disk.WriteFile(a.completePath(), nil, 0o600))
+	return fault.Local.Wrap(disk.WriteFile(a.originPath(), a.place(), 0o600))
+}
+
+// isOriginal reports whether the folder is the one that the network was made in. Any other
+// may lack the note of an invite that is spent only later.
+func (a *Authority) isOriginal() bool {
+	origin, _ := disk.ReadFile(a.originPath())
+	return len(origin) > 0 && bytes.Equal(origin, a.place())
+}
+
+// MarkRestored notes that the folder may be an old copy.
+func (a *Authority) MarkRestored() error {
+	if err := os.Remove(a.originPath()); !errors.Is(err, fs.ErrNotExist) {
+		return fault.Local.Wrap(err)
+	}
+	return nil
 }
 
 // unread returns the invites and seats of some notes, of which the roll knows nothing yet.
