@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/lotkit"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
@@ -256,6 +257,24 @@ func TestAScrubFindsDamageAndTheLotIsHealed(t *testing.T) {
 	flipLastPiece(t, a.lotFile(p, 0))
 	eventually(t, "it is found and healed", func() bool { s := a.status(); return s.Lost == 1 && s.Lots == 1 })
 	check(t, p.read(a, 0))
+}
+
+func TestAScrubKeepsItsPaceWhileTheStoreIsInUse(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	r := newRig(t, 60)
+	r.Network.Timers.Scrub, r.Network.Timers.Audit = 24*time.Second, time.Hour
+	a := r.add(nil)
+	idle, popular := r.parcel(1, 1, 200, 8192, 1), r.parcel(1, 1, 3, 8192, 1) // an audit is unlikely to hit the row
+	idle.store(0, a)
+	idle.store(1, a) // or a rebuild would read the first
+	popular.store(0, a)
+	flipLastPiece(t, a.lotFile(idle, 0))
+	flipLastPiece(t, a.lotFile(idle, 1))
+	eventually(t, "the damage is found", func() bool {
+		check(t, popular.read(a, 0))
+		return a.status().Lost == 2
+	})
 }
 
 func TestAMendCopiesOnlyWhatIsShort(t *testing.T) {

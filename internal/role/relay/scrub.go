@@ -15,8 +15,6 @@ const (
 	scrubBytes = 8 * (1<<20 + buffer.PageBytes)
 	// A scrub takes longer than its timer rather than read faster than this.
 	fastestScrub = 64 << 20
-	// While the store is in use a scrub goes so many times slower, and still ends within a week.
-	busyScrub = 6
 )
 
 // scrub rereads every signed lot once in Timers.Scrub, at an even pace. The
@@ -33,23 +31,24 @@ func (r *relay) scrub(ctx context.Context) error {
 			}
 		}
 		rand.Shuffle(len(lots), func(i, j int) { lots[i], lots[j] = lots[j], lots[i] })
+		lastRead := time.Now()
 		for _, lot := range lots {
-			r.scrubLot(ctx, lot, total)
+			r.scrubLot(ctx, lot, total, &lastRead)
 		}
 	}
 	return nil
 }
 
-// scrubLot ends early only if ctx does, or once the store has withdrawn the lot. total is the bytes of the whole pass.
-func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot, total int64) {
+// scrubLot ends early only if ctx does, or once the store has withdrawn the lot. total is the bytes
+// of the whole pass, and lastRead when its last read began.
+func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot, total int64, lastRead *time.Time) {
 	g := lot.Admitted().Geometry
 	for row, all := 0, g.LotRows(lot.Index()); row < all && lot.IsSigned(); {
 		bytes := min(lot.Bytes()*int64(all-row)/int64(all), scrubBytes)
-		idle, busy := scrubPauses(r.net.Timers.Scrub, bytes, total)
-		uses := r.store.Uses()
-		if wait.Sleep(ctx, idle) != nil || r.store.Uses() != uses && wait.Sleep(ctx, busy-idle) != nil {
+		if wait.Sleep(ctx, scrubShare(r.net.Timers.Scrub, bytes, total)-time.Since(*lastRead)) != nil {
 			return
 		}
+		*lastRead = time.Now()
 		pages, err := r.pool.Get(ctx, int(bytes))
 		if err != nil {
 			return
@@ -65,9 +64,8 @@ func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot, total int64) {
 	}
 }
 
-// scrubPauses returns how long to wait before reading some bytes of a pass, if the store is idle and if it is in use.
-func scrubPauses(period time.Duration, bytes, total int64) (idle, busy time.Duration) {
+// scrubShare returns the part of a pass's period that some of its bytes get, with the time to read them.
+func scrubShare(period time.Duration, bytes, total int64) time.Duration {
 	even := time.Duration(float64(period) * float64(bytes) / float64(total))
-	idle = max(even, time.Duration(bytes)*time.Second/fastestScrub)
-	return idle, max(idle, busyScrub*even)
+	return max(even, time.Duration(bytes)*time.Second/fastestScrub)
 }
