@@ -38,7 +38,7 @@ restarted at any time.`,
 	flags.StringArrayVar(&options.From, "from", nil, "the trusted senders, `WHO`: contacts, ids or @groups")
 	flags.StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
 	flags.Var((*units.Duration)(&options.Every), "every", "look for deliveries this often")
-	flags.BoolVar(&options.Once, "once", false, "receive what is there now and exit, with 0 only if all arrived and no hook failed")
+	flags.BoolVar(&options.Once, "once", false, "receive what is there now and exit, with 0 only if all arrived that was not taken back, and no hook failed")
 	flags.BoolVar(&options.HashList, "mhl", false, "write an ASC MHL hash list beside each delivery's folder")
 	addHookFlags(cmd, &options.Hooks)
 	addLimitFlag(cmd, &options.Limit)
