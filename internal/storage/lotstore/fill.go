@@ -38,7 +38,6 @@ func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error
 	if err := check(info.hash); err != nil {
 		return err
 	}
-	l.shelf.store.uses.Add(1)
 	pages := sealed[:cap(sealed)]
 	clear(pages[len(sealed):])
 	l.edits.RLock()

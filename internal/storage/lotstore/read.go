@@ -42,9 +42,6 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	first := offset / BlockBytes
 	start := first * BlockBytes
 	end := min((offset+length+BlockBytes-1)/BlockBytes*BlockBytes, start+len(scratch), g.SealedBytes())
-	if length > BlockBytes { // a keeper's audit takes one, and must not slow the scrub
-		l.shelf.store.uses.Add(1)
-	}
 	err = l.serve(l.readMode(end-start, g.SealedBytes()), row, scratch[:buffer.RoundUp(end-start)], l.slot(g, row)+int64(start))
 	if err == nil && !bytes.HasPrefix(sums[first*crc32.Size:], appendSums(nil, scratch[:end-start])) {
 		err = fmt.Errorf("%w: row %d fails its checksum", ErrDamaged, row)

@@ -16,7 +16,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/core/codec"
@@ -57,7 +56,6 @@ type Store struct {
 	Config
 	workers sync.WaitGroup
 	renames renames
-	uses    atomic.Int64
 	ahead   ahead
 
 	mu      sync.Mutex // guards the store, its shelves and their lots; never held over I/O
@@ -140,9 +138,6 @@ func (s *Store) Usage() Usage {
 	defer s.mu.Unlock()
 	return s.usage
 }
-
-// Uses counts the pieces written and the ranges served. It stands still while the store is idle.
-func (s *Store) Uses() int64 { return s.uses.Load() }
 
 // Deliveries returns the deliveries that the store has or lately had lots of.
 func (s *Store) Deliveries() []delivery.ID {
