@@ -66,7 +66,7 @@ func TestNoChangeOfEpochBreaksAPromise(t *testing.T) {
 			if found.promisedLater == 0 || found.releasedLater == 0 {
 				t.Error("the second epoch never reaches one side of the race")
 			}
-			if found.unsafe(c.lapses) || !(c.hasty && c.claims) && found.frozen > 0 {
+			if found.unsafe(c.lapses) || (!c.hasty || !c.claims) && found.frozen > 0 {
 				t.Error("a rule is broken")
 			}
 		})

@@ -26,6 +26,7 @@ type node struct {
 	next       *record.Set // if not nil, what it holds once it has given a view
 	clock      time.Time
 	down       bool
+	refused    int // calls, while it was down
 	unwritable bool
 	ending     bool // it votes for nothing
 	late       bool // it stores, and says that this came after its vote to release
@@ -81,6 +82,7 @@ func serve[Request, Reply any](mux *http.ServeMux, n *node, call wire.Call[Reque
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if n.down {
+			n.refused++
 			return none, wire.Unavailable.Refuse("down")
 		}
 		return answer(request)
@@ -124,6 +126,7 @@ func (n *nodes) routes(i int) http.Handler {
 		}
 		return reply, nil
 	})
+	serve(mux, own, wire.RecordReleases, func(wire.ReleasesRequest) (wire.ReleasesReply, error) { return wire.ReleasesReply{}, nil })
 	return mux
 }
 

@@ -151,6 +151,10 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	t := tally{net: c.net, delivery: r.delivery}
 	var answered []int
 	var patience <-chan time.Time
+	looking, stopLooking := context.WithCancel(ctx)
+	defer stopLooking()
+	returns := make(chan struct{}, len(nodes))
+	var took time.Duration // until the last outcome
 	silence := time.After(chain.Patience)
 	seek := func() { // an honest node that answers would know of a later epoch
 		if t.good+len(t.refusals) <= c.net.Faulty {
@@ -170,16 +174,18 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 			}
 			if t.count(nodes[o.node], o.err); o.err == nil {
 				answered = append(answered, o.node)
+			} else {
+				go c.awaitReturn(looking, nodes[o.node], o.err, returns)
 			}
+			took = time.Since(start)
 			if t.good == need {
 				c.answered.Store(&answered)
-				c.took.Store(int64(time.Since(start)))
+				c.took.Store(int64(took))
 				c.gaveUp.Store(0)
 				return nil
 			}
-			if patience == nil && t.settling() {
-				patience = time.After(max(c.patience(t.hopeless()), time.Since(start)))
-			}
+		case <-returns:
+			t.back++
 		case <-silence:
 			seek()
 		case <-c.net.Retired():
@@ -189,6 +195,9 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 			return t.failure(r.what)
 		case <-ctx.Done():
 			return fault.Later.Errorf("%s: %d of the %d record nodes needed had answered: %w", r.what, t.good, need, context.Cause(ctx))
+		}
+		if patience == nil && t.settling() {
+			patience = time.After(max(c.patience(t.hopeless()), took))
 		}
 	}
 	return t.failure(r.what)

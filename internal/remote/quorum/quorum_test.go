@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/remote/quorum"
+	"baton/internal/system/wait"
 )
 
 // Each node has stamped the receipt at a time of its own, or has yet to. Each read leaves out another node.
@@ -123,4 +124,21 @@ func TestNodesThatKnowNoSuchCallAreToldToUpgrade(t *testing.T) {
 	if !fault.Later.Has(err) || !strings.Contains(err.Error(), "older baton") || !strings.Contains(fault.Hint(err), "upgrade the nodes") {
 		t.Fatalf("%v; hint: %s", err, fault.Hint(err))
 	}
+}
+
+func TestARoundDoesNotWaitForAFrozenNodeOnceAnotherIsBack(t *testing.T) {
+	n := start(t)
+	n.all[0].mu.Lock()
+	defer n.all[0].mu.Unlock()
+	n.change(1, func(own *node) { own.down = true })
+	go func() {
+		for back := false; !back && wait.Sleep(t.Context(), 10*time.Millisecond) == nil; {
+			n.change(1, func(own *node) { back = own.refused > 0; own.down = !back })
+		}
+	}()
+	if _, err := n.client.Read(t.Context(), n.ID); !fault.Later.Has(err) || !strings.Contains(err.Error(), "no answer yet") {
+		t.Errorf("the round should end while the frozen node's call is open, and gives %v", err)
+	}
+	_, err := n.client.Read(t.Context(), n.ID)
+	check(t, err)
 }

@@ -28,15 +28,7 @@ type shares struct {
 // collectShares waits for the nodes beyond a quorum as long as asking again would take.
 func collectShares(net *network.Network, first map[identity.ID]*pending[wire.ViewReply], have named, began time.Time) shares {
 	return shares{first, sync.OnceValue(func() named {
-		ended := make(chan error, len(first))
-		for _, call := range first {
-			go func() { <-call.done; ended <- call.err }()
-		}
-		for left, good := len(first), 0; left > 0 && good < net.Quorum(); left-- {
-			if <-ended == nil {
-				good++
-			}
-		}
+		awaitQuorum(net, first, began)
 		waiting, cancel := context.WithTimeout(context.Background(), time.Since(began)/ColdCallTrips)
 		defer cancel()
 		given := named{}
@@ -48,6 +40,29 @@ func collectShares(net *network.Network, first map[identity.ID]*pending[wire.Vie
 		}
 		return given
 	})}
+}
+
+// awaitQuorum returns once a quorum of calls has succeeded, or all have ended. It gives up on the last ones a while
+// after a quorum has ended, since the round can do nothing about them until it has the others' views.
+func awaitQuorum(net *network.Network, calls map[identity.ID]*pending[wire.ViewReply], began time.Time) {
+	ended := make(chan error, len(calls))
+	for _, call := range calls {
+		go func() { <-call.done; ended <- call.err }()
+	}
+	var patience <-chan time.Time
+	for heard, good := 0, 0; heard < len(calls) && good < net.Quorum(); heard++ {
+		if heard == net.Quorum() {
+			patience = time.After(max(grace, time.Since(began)))
+		}
+		select {
+		case err := <-ended:
+			if err == nil {
+				good++
+			}
+		case <-patience:
+			return
+		}
+	}
 }
 
 // view returns a node's view with all its entries. It asks the node for those that no other gave.

@@ -22,6 +22,7 @@ type tally struct {
 	net      *network.Network
 	delivery delivery.ID
 	good     int
+	back     int // of those that failed, how many serve again, so that the next try can do without a silent one
 	heard    []identity.ID
 	errs     []error
 	refusals []*wire.Refusal // those that are more than passing trouble
@@ -47,7 +48,7 @@ func (t *tally) spare() int { return len(t.net.Records) - t.net.Quorum() }
 // settling reports whether the nodes that are still silent are worth only a short wait.
 // Those that could decide a split vote get their whole time, since the caller may give up.
 func (t *tally) settling() bool {
-	return t.hopeless() || t.good+len(t.refusals) >= t.net.Quorum() && !t.split()
+	return t.hopeless() || t.good+t.back >= t.net.Quorum() || t.good+len(t.refusals) >= t.net.Quorum() && !t.split()
 }
 
 // split reports whether a quorum has answered, and only nodes that can never agree keep it from being one.

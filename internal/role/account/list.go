@@ -87,6 +87,9 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 				if err == nil {
 					read[i] = knowing(viewer.Status(found), found, catalog)
 					a.Progress.Phase(readingRecords, 0) // progress for --timeout, but no more time for a plain query
+					if len(ids) > wire.MaxViews {       // unless it can't be expected to end in that time
+						a.Progress.Advance(0)
+					}
 				}
 				return err
 			})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
@@ -24,6 +25,7 @@ import (
 	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // withPast gives every node the same finished deliveries. Bob is named in the first 20.
@@ -172,6 +174,22 @@ func TestAListingWhoseTimeIsUpAsksNoMore(t *testing.T) {
 			t.Errorf("the second has %d deliveries", len(all))
 		}
 	})
+}
+
+func TestALongListingGoesOnWhileItsRecordsCome(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	n, tracker := startNet(t, netOptions{timers: noGossip}), progress.New(nil)
+	n.withPast(wire.MaxViews + 1)
+	n.start(0, 1, 2, 3)
+	alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, tracker)
+	defer alice.Close()
+	must(alice.Sent(t.Context()))(t)
+	ctx, cancel := tracker.Deadline(t.Context(), 0, time.Hour)
+	defer cancel()
+	if wait.Sleep(ctx, 100*time.Millisecond) != nil {
+		t.Error("no record has given the query more time")
+	}
 }
 
 func TestAReleaseKeepsEveryEntry(t *testing.T) {

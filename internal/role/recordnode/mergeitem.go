@@ -115,7 +115,7 @@ func (n *node) mergePages(ctx context.Context, net *network.Network, peer networ
 		} else if len(reply.Items) != 1 {
 			return errNoProgress
 		}
-		since := n.releasedSince(ctx, net, peer, request.Keys, reply.Items, []bool{false})
+		since := n.releasedSince(ctx, net, peer, request.Keys, reply.Items, nil)
 		write, err := n.checkItem(peer, request.Keys[0], reply.Items[0], adopt, false, since[0])
 		if errors.Is(err, errBadItem) && request.From == (record.Place{}) {
 			n.noteBad(peer, request.Keys[0], err)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -82,7 +83,7 @@ func (w *walk) read(number uint64) ([]byte, error) {
 			return nil, badPage(number, "goes on beyond its end, or into another")
 		}
 	}
-	page = append(page, make([]byte, further*w.size)...)
+	page = slices.Concat(page, make([]byte, further*w.size))
 	_, err := w.file.ReadAt(page[w.size:], int64((number+1)*w.size))
 	return page, err
 }
@@ -141,7 +142,7 @@ func (w *walk) trees(reaches extent) error {
 }
 
 // tree returns how many levels it has below a page. All of a tree's leaves are on one level.
-func (w *walk) tree(number uint64, low, high byte, reaches, inBuckets extent) (levels int, err error) {
+func (w *walk) tree(number uint64, low, high byte, reaches, inBuckets extent) (levels int, err error) { //nolint:unparam // it uses its own result
 	page, err := w.read(number)
 	if err != nil {
 		return 0, err

@@ -48,7 +48,7 @@ func (n *node) releasedSince(ctx context.Context, net *network.Network, source n
 	horizon, since := n.horizon(net), make([]epoch.Number, len(items))
 	var doubted []int
 	for i, item := range items {
-		if n.store.taken() >= horizon || vouched[i] || item == nil {
+		if n.store.taken() >= horizon || i < len(vouched) && vouched[i] || item == nil {
 			continue
 		}
 		if slices.ContainsFunc(item.Entries, func(e record.Entry) bool {
