@@ -119,7 +119,7 @@ func (s *Set) UndatedAmong(statements []digest.Hash, node identity.ID) (undated 
 	now, seen := s.net.Newest().Epoch, map[digest.Hash]bool{}
 	for _, hash := range statements {
 		it := s.outline.get(hash, hash)
-		takes := it != nil && it.takesStamps() || s.receipts.group(hash) != nil
+		takes := it != nil && (it.takesStamps() || it.kind() == kindLinkClaim && !s.stampedBy(hash).IsZero()) || s.receipts.group(hash) != nil
 		if takes && !seen[hash] && s.dateOf(hash).IsZero() && s.stamps.get(hash, slotOf(kindStamp, node, stamped{hash, now}.part())) == nil {
 			undated, seen[hash] = append(undated, hash), true
 		}
@@ -138,6 +138,20 @@ func stampedIn(items []*item) (hashes []digest.Hash) {
 
 // Dated reports whether every statement that takes stamps has enough.
 func (s *Set) Dated() bool { return len(s.Undated(identity.ID{})) == 0 }
+
+// ToDate returns the statements whose stamps a reader asks for: those that are [Set.Undated], and the
+// claims that have some and too few. A proof does without the latter, as earlier versions' do.
+func (s *Set) ToDate() []digest.Hash {
+	hashes := s.Undated(identity.ID{})
+	for link, owners := range s.frame().owners {
+		for _, owner := range owners {
+			if slot := slotOf(kindLinkClaim, link, owner[:]); len(s.stamps.group(slot)) > 0 && s.dateOf(slot).IsZero() {
+				hashes = append(hashes, slot)
+			}
+		}
+	}
+	return hashes
+}
 
 // Stamps returns each epoch's earliest stamps on statements, as many as date each.
 func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
@@ -230,7 +244,7 @@ func (s *Set) date(r *Record) {
 	}
 	r.HandedOff = roundUp(handedOff)
 	if r.ExpiresAt = later(r.HandedOff, r.Expires); amended.After(handedOff) {
-		r.ExpiresAt = later(amended, r.Expires)
+		r.ExpiresAt = later(roundUp(amended), r.Expires)
 	}
 	if r.allSigned() && !r.Cancelled {
 		if r.KeptUntil = later(lastSigned.Truncate(resolution), r.Keep); !r.ExpiresAt.IsZero() && r.ExpiresAt.Before(r.KeptUntil) {
@@ -239,19 +253,23 @@ func (s *Set) date(r *Record) {
 	}
 }
 
-// claimDate returns when a link got its owner, or zero unless an honest node had that
-// owner's receipt before. Nobody can ask for such stamps later, so f+1 of them must do.
+// claimDate returns when a link got its owner, or zero unless an honest node had that owner's receipt before.
 func (s *Set) claimDate(link *Recipient) time.Time {
 	if link.Link == "" {
 		return time.Time{}
 	}
-	stamps := s.stampsOn(slotOf(kindLinkClaim, link.ID, link.Owner[:]))
-	for in := s.admitted.Epoch; in <= s.net.Newest().Epoch; in++ {
-		if on, faulty := stamps[in], s.size(in).Faulty; len(on) > faulty {
-			return time.UnixMilli(on[faulty].time).UTC()
+	return s.stampedBy(slotOf(kindLinkClaim, link.ID, link.Owner[:]))
+}
+
+// stampedBy returns by when an honest node has stamped a claim, or zero. With f+1 stamps that may be
+// a liar's time, so the other nodes then add theirs if a reader asks.
+func (s *Set) stampedBy(claim digest.Hash) (first time.Time) {
+	for in, stamps := range s.stampsOn(claim) {
+		if faulty := s.size(in).Faulty; len(stamps) > faulty && (first.IsZero() || stamps[faulty].time < first.UnixMilli()) {
+			first = time.UnixMilli(stamps[faulty].time).UTC()
 		}
 	}
-	return time.Time{}
+	return first
 }
 
 func roundUp(at time.Time) time.Time { return at.Add(resolution - 1).Truncate(resolution) }

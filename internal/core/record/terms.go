@@ -66,7 +66,7 @@ func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
 		if len(open) > 0 { // its term has not begun
 			return Never
 		}
-		start = max(b.Handoff+resolution, b.Amended)
+		start = max(b.Handoff, b.Amended) + resolution
 	}
 	return after(start, slices.Max(terms))
 }

@@ -23,9 +23,9 @@ func TestWhenAnAmendedDeliveryIsDue(t *testing.T) {
 	longer, shorter, keep := s.amend(9, new(30*hour), nil), s.amend(9, new(hour), nil), s.amend(9, nil, new(7*hour))
 	checkDue(t, map[string]dueCase{
 		"from the handoff, rounded up": {handedOff, 11*hour + time.Second, statement.Expired},
-		"from the amendment":           {handedOff.Merge(s.after(shorter), 5*hour), 6 * hour, statement.Expired},
+		"from the amendment":           {handedOff.Merge(s.after(shorter), 5*hour), 6*hour + time.Second, statement.Expired},
 		"amended during the upload":    {s.ballot(s.Set(shorter), 0).Merge(s.after(), 4*hour), 5*hour + time.Second, statement.Expired},
-		"two under one number":         {handedOff.Merge(s.after(longer), 2*hour).Merge(s.after(keep), 4*hour), 32 * hour, statement.Expired},
+		"two under one number":         {handedOff.Merge(s.after(longer), 2*hour).Merge(s.after(keep), 4*hour), 32*hour + time.Second, statement.Expired},
 		"the other of the two":         {delivered.Merge(s.after(longer, keep), 4*hour), 10 * hour, statement.Delivered},
 		"an open term":                 {vote(t, handedOff, shorter, 2*hour), 2*hour + abandon, statement.Expired},
 		"an open grace":                {vote(t, delivered, keep, 4*hour), 10 * hour, statement.Delivered},
@@ -33,7 +33,7 @@ func TestWhenAnAmendedDeliveryIsDue(t *testing.T) {
 		"a cancel in the grace":        {delivered.Merge(s.after(s.Cancel()), 4*hour), 0, statement.Delivered},
 		"a second certificate":         {handedOff.Merge(s.after(s.Certify(s.RollCall(s.relays))), 4*hour), 11*hour + time.Second, statement.Expired},
 		"an open recipient":            {vote(t, delivered, s.Name(s.carol), 4*hour), 11*hour + time.Second, statement.Expired},
-		"an outdated open term":        {vote(t, handedOff, longer, 2*hour).Merge(s.after(s.amend(10, new(5*hour), nil)), 2*hour), 7 * hour, statement.Expired},
+		"an outdated open term":        {vote(t, handedOff, longer, 2*hour).Merge(s.after(s.amend(10, new(5*hour), nil)), 2*hour), 7*hour + time.Second, statement.Expired},
 		"no expiry":                    {handedOff.Merge(s.after(s.amend(9, new(time.Duration(0)), nil)), 2*hour), record.Never, ""},
 		"the longest expiry":           {handedOff.Merge(s.after(s.amend(9, new(record.Never), nil)), 2*hour), record.Never, ""},
 		"everyone revoked":             {handedOff.Merge(s.after(s.Revoke(s.bob)), 2*hour), 11*hour + time.Second, statement.Expired},

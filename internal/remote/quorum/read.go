@@ -138,10 +138,8 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 	if !reading.Union().Readable(v.reader()) {
 		return nil, notFound(q.checked.ID())
 	}
-	if !reading.Union().Dated() {
-		if err := v.spread(ctx, reading); err != nil {
-			return nil, err
-		}
+	if err := v.date(ctx, reading); err != nil {
+		return nil, err
 	}
 	if len(c.whole(reading)) < c.net.Quorum() { // also for the stamps that have just come
 		if err := v.spread(ctx, reading); err != nil {
@@ -165,12 +163,20 @@ func (c *Client) readWhole(ctx context.Context, last lastRead, nonce custody.Non
 	if err != nil || !reading.Union().Readable(v.reader()) {
 		return reading, err
 	}
-	if !reading.Union().Dated() {
-		if err := v.spread(ctx, reading); err != nil {
-			return reading, err
-		}
+	if err := v.date(ctx, reading); err != nil {
+		return reading, err
 	}
 	return reading, c.writeBack(ctx, reading)
+}
+
+// date gets the stamps that reading lacks. Those on a claim may first show that the others are due.
+func (v *views) date(ctx context.Context, reading *record.Reading) error {
+	for round := 0; round < 2 && len(reading.Union().ToDate()) > 0; round++ {
+		if err := v.spread(ctx, reading); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // whole returns the nodes whose views held all that was read.

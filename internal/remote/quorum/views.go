@@ -111,7 +111,7 @@ func (v *views) gatherOnce(ctx context.Context) (*record.Reading, error) {
 // them, so a node that turns out to lack none counts at once, however late its
 // view: one stale or lying node among a healthy quorum costs no round trip.
 func (v *views) spread(ctx context.Context, reading *record.Reading) error {
-	id, undated := reading.Union().ID(), reading.Union().Undated(identity.ID{})
+	id, undated := reading.Union().ID(), reading.Union().ToDate()
 	union := reading.Union()
 	return gather(ctx, v.client, round[wire.WriteReply]{
 		what: "write back the record", delivery: id,

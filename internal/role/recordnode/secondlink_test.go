@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 )
@@ -31,5 +32,25 @@ func TestASecondLinkIsDatedByItsClaim(t *testing.T) {
 	}
 	if until := n.read(d).KeptUntil; until.Before(claimedAt.Add(time.Hour)) {
 		t.Errorf("it is kept until %s, after a claim at %s", until, claimedAt)
+	}
+}
+
+// One node learns of a receipt before the claim that came first, and so stamps that claim. A liar does too.
+func TestALiarDoesNotDateAClaim(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	link, d := guest("link"), n.plant(keep, 0, 1, 2, 3, 4)
+	claim := d.Claim(link, n.bob, 1, true)
+	n.writeTo(d, d.Entries(d.NameAs(link, statement.Recipients{Link: "South"})), 0, 1, 2, 3, 4)
+	n.writeTo(d, d.Entries(claim), 1, 2, 3, 4)
+	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
+	n.stop(4)
+	linkID, bobID := link.ID(), n.bob.ID()
+	slot := digest.Sum("slot", []byte(claim.Kind), linkID[:], bobID[:])
+	lie := d.Sign(n.Nodes[4], statement.Stamp{Delivery: d.ID, For: slot, Time: time.Now().AddDate(1, 0, 0).UnixMilli()})
+	n.writeTo(d, d.Entries(claim, lie), 0)
+	first := must(n.as(n.alice).Read(t.Context(), d.ID))(t).Recipients[1].Time
+	if later := n.read(d).Recipients[1].Time; first.After(time.Now().Add(time.Second)) || later.After(first) {
+		t.Errorf("the link is dated %s, and then %s", first, later)
 	}
 }

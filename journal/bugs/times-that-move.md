@@ -1,0 +1,14 @@
+# A liar could date a link, and an expiry went back and forth
+- Rows: none
+- Scripts: expiry-moves-later
+- Tests: TestALiarDoesNotDateAClaim
+- State: mended
+- Cost: a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim
+
+**The link** was a lead of a model that read the code, and repeated on real nodes with one stamp forged. A node stamps a claim only if it had the owner's receipt before, and the time was the (f+1)th earliest of f+1 stamps or more.
+With one node that had learned the two in the wrong order, that was the liar's time, a year ahead.
+
+Nodes that hold f+1 stamps on a claim now add their own when a reader asks, so the time lies between honest ones. Stamping every claim was not taken: old claims would be dated today. Old proofs verify as they are.
+A liar that holds its stamp back can still move such a line once, from the receipt's time to no later than the next read.
+
+**The expiry** was found by a model that tested the record. A read keeps only a time's second steady, and `expires` showed its milliseconds. It is now rounded up like the others, and the nodes wait for that second.

@@ -1,0 +1,6 @@
+# Leads about the record that did not repeat
+
+| Lead | What was found |
+|---|---|
+| A team whose signer is revoked and whose last member is withdrawn never expires | On the real programs it expires after the three days. The fix in [the wait for withdrawn recipients](bugs/wait-for-withdrawn-recipients.md) covers it, and `TestTheWaitForWithdrawnRecipients` has the case. |
+| A revoked member sees a former teammate's later receipt | It does, and the receipt is true. The promise is that a recipient learns of nobody outside its team, and the slice has only those who shared a term with it. A set does not show whether the receipt or the revocation came first. So hiding it means hiding every teammate at a revocation, and a later read would then return less. |
