@@ -17,7 +17,7 @@ These options were weighed by argument; only the last was built.
 
 One race is left: someone who watches the process list can spend a clicked link before the browser
 does. A second use of a key therefore ends the first one's session, and the command says "paste".
-That shortens the window and does not close it.
+That shortens the window and does not close it. On Linux the socket's owner is now [checked as well](bugs/other-user-takes-the-page.md).
 
 ## Choosing files
 

@@ -5,7 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync"
 )
@@ -24,9 +26,9 @@ func hashed(text string) secret { return sha256.Sum256([]byte(text)) }
 // A gate admits the browsers that were given a link.
 //
 // A link's key works once, and buys a session. A terminal that opens a link puts
-// it in the process list, so a second use of a key ends the session that it
-// bought: one of the two users was not the owner. No cookie is set, because a
-// browser sends cookies to every port of a host.
+// it in the process list, so it is taken from no other user. Where the system can't
+// tell, a second use of a key ends the session that it bought: one of the two was
+// not the owner. No cookie is set, because a browser sends cookies to every port of a host.
 type gate struct {
 	host     string
 	announce func(url string)
@@ -69,6 +71,18 @@ func (g *gate) signIn(_ context.Context, given signIn) (session, error) {
 	g.spent[key], g.sessions[hashed(token)] = hashed(token), true
 	g.renew()
 	return session{token}, nil
+}
+
+// ownerOnly passes on the requests that no other user of this computer has made.
+func (g *gate) ownerOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, err := netip.ParseAddrPort(r.RemoteAddr)
+		if err != nil || !fromOwner(caller, netip.MustParseAddrPort(g.host)) {
+			refuse(w, fmt.Errorf("%w: it runs as another user than `baton ui`", errSignedOut))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // signedIn passes on the requests that bear a session's token.

@@ -55,8 +55,26 @@ func (s *sendJob) noteContacts(contacts map[string]baton.ID) {
 	for _, id := range s.houses().people() {
 		people[*id] = true
 	}
-	s.Called = maps.Clone(contacts)
-	maps.DeleteFunc(s.Called, func(_ string, id baton.ID) bool { return !people[id.String()] })
+	s.Called = map[string]baton.ID{}
+	for name, id := range contacts {
+		if people[id.String()] {
+			s.Called[name] = id
+		}
+	}
+}
+
+// recallContacts is noteContacts for a job of an earlier version, from the names that its row shows.
+func (s *sendJob) recallContacts(shown []string) {
+	s.Called = map[string]baton.ID{}
+	known := min(len(shown), len(s.To))
+	for i, id := range s.To[:known] {
+		s.Called[shown[i]] = id
+	}
+	others := s.houses()
+	others.People = others.People[known:]
+	for _, id := range others.people() {
+		s.Unnamed = append(s.Unnamed, *id)
+	}
 }
 
 // rekeyed returns, by their old ids, the names of s's people that stand for other ids now.
@@ -76,6 +94,11 @@ func (s *sendJob) checkContacts(client *baton.Client) error {
 	if names := slices.Sorted(maps.Values(s.rekeyed(contacts))); len(names) > 0 {
 		return fault.WithHint(fault.Usage.Errorf("your contact %s stands for another id than when this send began", printable.Text(strings.Join(names, ", "))),
 			"Choose Edit, and send it to the new id. The old one is then revoked.")
+	}
+	ids := textOf(slices.Collect(maps.Values(contacts)))
+	if i := slices.IndexFunc(s.Unnamed, func(id string) bool { return !slices.Contains(ids, id) }); i >= 0 && err == nil {
+		return fault.WithHint(fault.Usage.Errorf("this send names %s, which is none of your contacts now, and may be the old id of one", s.Unnamed[i]),
+			"Choose Edit, check the recipients, and send it.")
 	}
 	return err
 }

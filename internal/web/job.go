@@ -29,7 +29,9 @@ type sendJob struct {
 	Teams   []team     `json:"teams,omitempty"`
 	ToLinks []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
 	// Called has the contacts that stood for its people when the form was sent.
-	Called map[string]baton.ID `json:"called,omitempty"`
+	Called map[string]baton.ID `json:"called,omitzero"`
+	// Unnamed has its people whose names an earlier version did not keep.
+	Unnamed []string `json:"unnamed,omitempty"`
 
 	Holders baton.Holders `json:"holders,omitzero"`
 	Copies  int           `json:"copies"`

@@ -24,7 +24,7 @@ func (j job) work() job {
 	if j.Send != nil {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), identity.Compare)
-		send.Symlinks, send.Again, send.Edits, send.Called = baton.RefuseSymlinks, false, "", nil
+		send.Symlinks, send.Again, send.Edits, send.Called, send.Unnamed = baton.RefuseSymlinks, false, "", nil, nil
 		j.Send = &send
 	}
 	if j.Receive != nil {

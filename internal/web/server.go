@@ -106,7 +106,7 @@ func (s *server) routes() http.Handler {
 	api.Handle("/api/", s.taken(joined))
 
 	site := http.NewServeMux()
-	site.Handle("POST /api/session", http.MaxBytesHandler(change(s.gate.signIn), maxSignInBytes))
+	site.Handle("POST /api/session", s.gate.ownerOnly(http.MaxBytesHandler(change(s.gate.signIn), maxSignInBytes)))
 	site.Handle("/api/", s.gate.signedIn(api))
 	site.HandleFunc("/", serveFile)
 	return s.gate.guard(site)

@@ -56,6 +56,9 @@ func openTransfers(user *seat) (*transfers, error) {
 		if t.State.active() {
 			t.State = stopped
 		}
+		if send := t.Job.Send; send != nil && send.Called == nil {
+			send.recallContacts(t.To)
+		}
 		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version kept none, so Resume asks again
 			t.Problem.Remedy = ""
 		}

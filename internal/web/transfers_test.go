@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 )
 
 func TestTransfersTakeTurnsAndOutliveTheProgram(t *testing.T) {
@@ -104,4 +105,45 @@ func TestStopOutranksANewLimitThatIsUnderWay(t *testing.T) {
 			t.Errorf("it is %s, and the error is %v", ts.list[0].State, err)
 		}
 	})
+}
+
+func TestARowThatKeptNoNamesAsksIfAContactHasANewKey(t *testing.T) {
+	client := newHome(t)
+	user := &seat{dir: client.Identity().Home, user: client}
+	old, next, pasted := identity.NewKey().ID(), identity.NewKey().ID(), identity.NewKey().ID()
+	ts, err := openTransfers(user)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ts.close()
+	rows := fmt.Sprintf(`[
+		{"number": 1, "sending": true, "state": "stopped", "to": ["bob"], "job": {"send": {"to": ["%[1]s"]}}},
+		{"number": 2, "sending": true, "state": "stopped", "to": ["Lab"], "job": {"send": {"teams": [{"name": "Lab", "members": ["%[1]s"]}]}}},
+		{"number": 3, "sending": true, "state": "stopped", "to": ["%[3]s…"], "job": {"send": {"to": ["%[2]s"]}}}]`, old, pasted, pasted.Short())
+	_, err = client.AddContact("bob", old.String())
+	if err := errors.Join(err, os.WriteFile(ts.file.path, []byte(rows), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	want := func(asks ...bool) {
+		t.Helper()
+		ts, err := openTransfers(user)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer ts.close()
+		for i, row := range ts.list {
+			if err := row.Job.Send.checkContacts(client); (err != nil) != asks[i] {
+				t.Errorf("row %d gives %v", row.Number, err)
+			}
+		}
+		if err := ts.save(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want(false, false, false)
+	_, removing := client.RemoveContact("bob")
+	if _, err := client.AddContact("bob", next.String()); err != nil || removing != nil {
+		t.Fatal(err, removing)
+	}
+	want(true, true, false)
 }

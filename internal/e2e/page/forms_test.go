@@ -2,6 +2,7 @@ package page
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -82,6 +83,24 @@ func TestResumeAsksIfAContactHasANewKey(t *testing.T) {
 	u.see("It is safe to go offline")
 	sent := u.only()
 	ct.Check(t, errors.Join(ct.Want("the old key", sent.Of(u.bob), "revoked"), ct.Want("the new key", sent.Of(carol), "waiting")))
+}
+
+func TestAddGoesByTheContactsAsTheyAreNow(t *testing.T) {
+	u := newUpload(t)
+	dave := u.network.User("dave")
+	u.begin("")
+	u.see("It is safe to go offline")
+	u.click(filepath.Base(u.source))
+	u.click("Add")
+	u.click("carol")
+	for _, change := range [][]string{{"remove", "carol"}, {"remove", "dave"}, {"add", "carol", dave.ID}} {
+		ct.Check(t, u.alice.Run(t.Context(), append([]string{"contact"}, change...)...).Err())
+	}
+	u.click("Add")
+	u.seeIn("dialog .problem", "carol", "another id")
+	u.confirm("Add")
+	sent := u.only()
+	ct.Check(t, errors.Join(ct.Want("the old key", sent.Of(u.network.User("carol")), ""), ct.Want("the new key", sent.Of(dave), "waiting")))
 }
 
 func TestANewDeliveryIsNoEditThatWasLeft(t *testing.T) {

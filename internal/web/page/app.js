@@ -59,7 +59,7 @@ function drawSignedOut() {
   removeEventListener("hashchange", route);
   fill(side);
   fill(main, h(".gate", h("img", { src: "icon.svg", alt: "" }), h("h1", "Sign in from the terminal"),
-    h("p", "Paste the last link that ", h("code", "baton ui"), " printed. Each link works once."),
+    h("p", "Paste the last link that ", h("code", "baton ui"), " printed. Each link works once, in a browser or an ssh tunnel of the same user."),
     h("p.dim", "If a link was refused that you had not used, someone else may have used it, and has now been signed out.")));
 }
 

@@ -1,5 +1,5 @@
 // The dialogs in which a sender changes a delivery.
-import { get, post } from "./api.js";
+import { events, get, post, setMe } from "./api.js";
 import { h, notice, toast } from "./dom.js";
 import { called } from "./format.js";
 import { ask } from "./forms.js";
@@ -34,10 +34,10 @@ export function changes(id, show) {
   return {
     add(d) {
       const houses = housePicker({}, new Set(d.recipients.filter((r) => r.standing !== "revoked" && !r.team).map((r) => r.id)));
-      ask({
+      const dialog = ask({
         title: "Add recipients", spec: ".wide", verb: "Add", content: houses.el,
-        submit(_, signal) {
-          const to = houses.chosen(), taken = to.teams.map((team) => team.name).filter((name) => d.recipients.some((r) => r.team && r.name === name));
+        async submit(_, signal) {
+          const to = await houses.chosen(signal), taken = to.teams.map((team) => team.name).filter((name) => d.recipients.some((r) => r.team && r.name === name));
           if (taken.length === 0) return add(to, signal);
           ask({
             title: "Join a team of this delivery?", verb: "Add them to it", submit: (_, signal) => add(to, signal),
@@ -45,6 +45,9 @@ export function changes(id, show) {
           });
         },
       });
+      events.addEventListener("me", houses.refresh);
+      dialog.addEventListener("close", () => events.removeEventListener("me", houses.refresh));
+      get("me").then(setMe, () => {}); // a command may have changed the contacts
     },
     revoke: (d, r) => ask({
       title: `Revoke this ${r.link ? "link" : r.team ? "team" : "recipient"}?`, verb: "Revoke", tone: ".danger",

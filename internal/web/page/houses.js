@@ -1,5 +1,5 @@
 // Picks who gets a delivery: contacts, teams and links.
-import { me } from "./api.js";
+import { get, me, setMe } from "./api.js";
 import { button, fill, h, icon } from "./dom.js";
 import { lines, shortID, some } from "./format.js";
 import { ask, field, group, input, textarea } from "./forms.js";
@@ -39,21 +39,29 @@ function teamPicker(initial) {
   };
 }
 
-// housePicker's chosen() returns { people, teams, links }.
+// housePicker's chosen() resolves to { people, teams, links }. It fails if a name that was shown has since been given another id.
 export function housePicker(initial = {}, leaveOut) {
   const people = peoplePicker({ ticked: initial.people ?? [], leaveOut }), teams = teamPicker(initial.teams ?? []);
   const links = textarea("links", initial.links?.join("\n"), { rows: 3, placeholder: "One name a line, such as North Post" });
+  let shown = me.contacts;
+  function refresh() {
+    shown = me.contacts;
+    people.refresh();
+    teams.refresh();
+  }
   return {
     el: h(".columns.broad", group("Contacts", people.el), h(".stack",
       field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), teams.el)),
-    refresh() {
-      people.refresh();
-      teams.refresh();
-    },
-    chosen() {
+    refresh,
+    async chosen(signal) {
       const who = { people: people.chosen(), teams: teams.chosen(), links: lines(links.value) };
       if (Object.values(who).flat().length === 0) throw new Error("Choose at least one recipient.");
-      return who;
+      const before = shown, ids = new Set([...who.people, ...who.teams.flatMap((team) => team.members)]);
+      setMe(await get("me", signal)); // a command may have changed the contacts
+      const rekeyed = Object.keys(before).filter((name) => ids.has(before[name]) && Object.hasOwn(me.contacts, name) && me.contacts[name] !== before[name]);
+      if (rekeyed.length === 0) return who;
+      refresh();
+      throw new Error(`Your contact ${rekeyed.join(", ")} has just been given another id. Check the recipients, and try again.`);
     },
   };
 }

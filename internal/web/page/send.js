@@ -53,7 +53,7 @@ function newDraft(from = {}, replaces = 0) {
   const clear = button("", "Start over", () => el.replaceWith(newDraft(from, replaces).el));
   const el = form(".page", content, [scale.tally, clear, h("button.primary", icon("up"), "Send")], async (values) => {
     await post("send", {
-      ...contents(), ...termsOf(values), to: houses.chosen(), holders: { regions: regions.chosen(), volunteers: volunteers.chosen() },
+      ...contents(), ...termsOf(values), to: await houses.chosen(), holders: { regions: regions.chosen(), volunteers: volunteers.chosen() },
       title: values.title, note: values.note, copies: Number(values.copies), limit: values.limit, again: Boolean(values.again), replaces,
     });
     drafts.delete(replaces);

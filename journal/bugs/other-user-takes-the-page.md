@@ -1,0 +1,15 @@
+# Another local user could be first to use the page's address
+- Rows: K8
+- Scripts: other-user-takes-the-page
+- Tests: its scripts
+- State: partly: mended on Linux; macOS still relies on a pasted address, since nothing that asks it for a socket's owner could be tested
+- Cost: a browser or tunnel of another user, other than root or whoever logged in or called `sudo`, can't sign in
+
+The model that built the page [knew of it](../web-page.md#signing-in). A terminal puts a clicked address on a command line, and whoever read it there and signed in first could read and write files as the user.
+
+**Cause.** The key alone bought a session.
+
+**Fix.** A sign-in is taken only from a socket that the kernel lists as the owner's. Both tables are read, since an IPv6 socket can call an IPv4 address. A socket that is closed shows as root's, and one that is not found is refused, except under WSL.
+Windows shows a command line only to its user and to administrators.
+
+**Rejected.** A code to type in, apart from the address, would serve every system. But it changes the sign-in for everybody, and the address in `--json` would still have the key.
