@@ -34,7 +34,14 @@ func (h *Home) Contacts() (Contacts, error) { return loadMap[Contacts](h.path(co
 // EditContacts applies edit, and stores the result unless edit fails. Edits by
 // several commands at once take turns, so none is lost.
 func (h *Home) EditContacts(edit func(Contacts) error) error {
-	return editMap(h.Disk, h.path(contactsFile), edit)
+	return editMap(h.Disk, h.path(contactsFile), func(all Contacts) error {
+		before := maps.Clone(all)
+		if err := edit(all); err != nil {
+			return err
+		}
+		maps.DeleteFunc(before, func(name string, id identity.ID) bool { return all[name] == id || all.NameOf(id) != "" })
+		return h.nameMembers(before)
+	})
 }
 
 func loadMap[M ~map[string]V, V any](path string) (M, error) {

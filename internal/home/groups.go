@@ -27,6 +27,25 @@ func (h *Home) EditGroups(edit func(Groups) error) error {
 	return editMap(h.Disk, h.path(groupsFile), edit)
 }
 
+// nameMembers gives the names of contacts that are about to be removed to the members that a group has by their ids.
+func (h *Home) nameMembers(removed Contacts) error {
+	if len(removed) == 0 {
+		return nil
+	}
+	return h.EditGroups(func(groups Groups) error {
+		for group, members := range groups {
+			for i, member := range members {
+				if id, err := identity.ParseID(member); err == nil {
+					members[i] = cmp.Or(removed.NameOf(id), member)
+				}
+			}
+			slices.Sort(members)
+			groups[group] = slices.Compact(members)
+		}
+		return nil
+	})
+}
+
 // Names returns the groups' names in order.
 func (g Groups) Names() []string { return slices.Sorted(maps.Keys(g)) }
 

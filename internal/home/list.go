@@ -124,6 +124,8 @@ func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name s
 	switch hasHeader := header.cells != nil; {
 	case hasHeader && len(ids) > 1 && len(header.cells) > 1:
 		return nil, "", errors.New("it has more than one id")
+	case hasHeader && len(ids) > 0 && !r.hasIDInPlace(header):
+		return nil, "", fmt.Errorf("its id does not stand under %q, and may be someone else's", header.cell(header.column(idHeadings...)))
 	case hasHeader && len(ids) > 0:
 		return ids, name, nil
 	case len(ids) > 0:
@@ -146,6 +148,15 @@ func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name s
 		ids = append(ids, found...)
 	}
 	return ids, "", nil
+}
+
+// hasIDInPlace reports whether r has an id under the heading for ids or beside its name, if a table has such a heading.
+func (r row) hasIDInPlace(header row) bool {
+	column := header.column(idHeadings...)
+	return column < 0 || len(header.cells) == 1 || len(r.cells) == 1 || slices.ContainsFunc(append(header.nameColumns(), column), func(at int) bool {
+		ids, _, _ := cutIDs(r.cell(at))
+		return len(ids) > 0
+	})
 }
 
 // nameColumns returns where a table has its names: under the headings for them,

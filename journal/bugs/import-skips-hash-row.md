@@ -1,6 +1,6 @@
 # A list's row that began with # was dropped in silence
 - Rows: B10
-- Scripts: import-skips-hash-row
+- Scripts: import-skips-hash-row, list-takes-id-from-another-column
 - Tests: TestLists
 - State: mended
 - Cost: none
@@ -8,3 +8,5 @@
 A model that tested files found it. A spreadsheet's row for "#N/A" had a valid id, and `contact import` and `send --to-file` left it out and exited 0.
 
 Any line that began with `#` and a letter was a comment. Taking such a line as a row could send to someone who was commented out, so one that has cells or an id is now refused, with its number.
+
+Another tester found that a row whose id was "pending" took the supervisor's id from its notes. Under a header with a column for ids, an id anywhere else but beside the name is now refused.
