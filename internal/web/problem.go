@@ -59,7 +59,7 @@ func problemOf(err error) *problem {
 	}
 	switch {
 	case errors.Is(err, baton.ErrDiffers):
-		p.Hint = "That one stays as it is. To send this one too, tick Make a new delivery under Edit."
+		p.Hint = "That one stays as it is. Under Edit, match it to go on with it, or tick Make a new delivery to send this one too."
 	case errors.Is(err, errLeftover):
 		p.Remedy = abandon
 	}

@@ -57,7 +57,9 @@ func openTransfers(user *seat) (*transfers, error) {
 			t.State = stopped
 		}
 		if send := t.Job.Send; send != nil && send.Called == nil {
-			send.recallContacts(t.To)
+			if send.recallContacts(t.To); send.Edits == t.Delivery { // an edit kept its upload whatever the title, so Resume asks rather than cancel that
+				send.Edits = ""
+			}
 		}
 		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version kept none, so Resume asks again
 			t.Problem.Remedy = ""
