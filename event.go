@@ -110,6 +110,8 @@ func newEvent(e watch.Event) Event {
 	}
 	if e.About != nil && e.About.Team != nil && e.Kind != EventRevoked {
 		shown.Text += ", by " + e.About.ID.String()
+	} else if e.OfMember() {
+		shown.Text += ", only its signer " + e.About.ID.String()
 	}
 	if s.Delivery == (DeliveryID{}) {
 		shown.Text = fmt.Sprintf("%s: the watch", e.Kind)

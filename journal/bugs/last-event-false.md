@@ -1,7 +1,7 @@
 # A hook's last event was false
 - Rows: B12
-- Scripts: reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once, repeat-has-the-last-word, taken-received-is-repeated-for-ever, ended-names-a-stray-file
-- Tests: TestWhatIsSoAgainIsToldAgain
+- Scripts: team-stays-signed-for-hooks, reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once, repeat-has-the-last-word, taken-received-is-repeated-for-ever, ended-names-a-stray-file
+- Tests: TestATeamsSignatureIsToldAndTakenBack, TestWhatIsSoAgainIsToldAgain
 - State: mended
 - Cost: after a repeat, a hook gets the events that undid it once more
 
@@ -19,3 +19,6 @@ Those later ones are now kept, and follow it again once it is taken. To repeat a
 
 A model that tested these fixes found two faults in them. `received` followed a repeat of `arrived`, which it does not undo, and a hook that had moved the package failed on it for ever.
 Each event now names what it undoes, and a failure on an event that was taken before ends its repeat. And `ended` took any file in the delivery's folder for the package; it now goes by the package's name.
+
+Teams had two more faults. When a team's signer was revoked and the others were not, its last event stayed `signed`; a model that tested hooks found that. That signer now gets a `revoked`.
+And a second member's signature counted as a new house's, so `delivered` was told again.

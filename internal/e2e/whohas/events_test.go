@@ -44,6 +44,15 @@ func (p *play) noteEvents() {
 	for _, event := range p.newest().events() {
 		p.couldSay[p.newest().id+event] = true
 	}
+	d := p.newest()
+	for _, line := range d.lines() { // a hook hears of a revoked signer only if it has heard of the signature
+		signed := func(s *seat) bool { return d.standing(s) == "complete" }
+		for _, s := range line {
+			if got := d.downloads[s.holder]; !s.good() && got != nil && got.state == "complete" && anyGood(line) && !slices.ContainsFunc(line, signed) {
+				p.couldSay[fmt.Sprint(d.id, "revoked ", s.house, " ", s.holder)] = true
+			}
+		}
+	}
 }
 
 // heard returns the events that the hook has had of the newest delivery, but those of its custody.
@@ -51,15 +60,15 @@ func (p *play) heard() (events []string) {
 	log, _ := os.ReadFile(filepath.Join(p.dir, "hook.log")) // there is none before the first
 	for line := range strings.Lines(string(log)) {
 		var e struct {
-			Event, Delivery string
-			Recipient       *recipient
+			Event, Delivery, Text string
+			Recipient             *recipient
 		}
 		switch {
 		case json.Unmarshal([]byte(line), &e) != nil || e.Delivery != p.newest().id: // a stop can cut a line short
 		case slices.Contains([]string{"safe", "short", "endangered", "unknown"}, e.Event):
 		case e.Recipient == nil:
 			events = append(events, e.Event)
-		case e.Event == "revoked":
+		case e.Event == "revoked" && !strings.Contains(e.Text, "only its signer"):
 			events = append(events, "revoked "+revokedName(houseOf(*e.Recipient), p.personWith(e.Recipient.ID)))
 		default:
 			events = append(events, fmt.Sprint(e.Event, " ", houseOf(*e.Recipient), " ", p.personWith(e.Recipient.ID)))

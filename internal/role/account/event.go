@@ -69,21 +69,43 @@ func (v Viewer) Events(s Status, h History) (events []Event) {
 	})
 	add(!s.HandedOff.IsZero() && (relied || !s.held() || stirred), Event{Kind: HandedOff, Status: s}, nil)
 	for line := range s.Recipients {
-		v.eventsOf(s, line, add)
+		v.eventsOf(s, line, h, add)
 	}
 	last, turns := s.lastVerdict(h)
 	add(s.Custody != "" && s.Custody != last, s.verdictEvent(s.Custody, turns), nil)
 	if end := EventKind(s.Standing); slices.Contains(ends, end) {
-		add(true, Event{Kind: end, Status: s}, func(t Told) bool { return t.Kind == Signed || t.Kind == Revoked || slices.Contains(ends, t.Kind) })
+		add(true, Event{Kind: end, Status: s}, func(t Told) bool {
+			return t.Kind == Signed && !s.signedSecond(t, h) || t.Kind == Revoked || slices.Contains(ends, t.Kind)
+		})
 	}
 	return events
 }
+
+// signedSecond reports whether h had told of a teammate's signature before that of t.
+func (s Status) signedSecond(t Told, h History) bool {
+	return slices.ContainsFunc(s.Recipients, func(house Recipient) bool {
+		first := slices.IndexFunc(h, func(id string) bool { return parseID(id).Kind == Signed && parseID(id).isAbout(house.Team, "") })
+		return t.isAbout(house.Team, "") && parseID(h[first]).about != t.about
+	})
+}
+
+// isAbout reports whether t is about one of people, as the owner of a link or, if that is "", in person.
+func (t Told) isAbout(people []Recipient, link string) bool {
+	ofLink, _, _ := strings.Cut(t.turn, "t")
+	return ofLink == link && slices.ContainsFunc(people, func(r Recipient) bool { return r.ID.String() == t.about })
+}
+
+// ofMember is the turn of a revocation that leaves the rest of a team.
+const ofMember = "team"
+
+// OfMember reports whether e is such a revocation.
+func (e Event) OfMember() bool { return e.Turn == ofMember }
 
 // ends are the events that are called as a delivery's standing.
 var ends = []EventKind{Delivered, Cancelled, Expired}
 
 // eventsOf passes on those of one line of s. A team has them for each member.
-func (v Viewer) eventsOf(s Status, line int, add func(bool, Event, func(Told) bool)) {
+func (v Viewer) eventsOf(s Status, line int, h History, add func(bool, Event, func(Told) bool)) {
 	house, link := s.Recipients[line], ""
 	if house.Link { // one key may own several
 		link = strconv.Itoa(line)
@@ -103,10 +125,12 @@ func (v Viewer) eventsOf(s Status, line int, add func(bool, Event, func(Told) bo
 		people = house.Team
 	}
 	undoneBy := func(kinds ...EventKind) func(Told) bool {
-		return func(t Told) bool {
-			ofLink, _, _ := strings.Cut(t.turn, "t")
-			return slices.Contains(kinds, t.Kind) && ofLink == link && slices.ContainsFunc(people, func(r Recipient) bool { return r.ID.String() == t.about })
-		}
+		return func(t Told) bool { return slices.Contains(kinds, t.Kind) && t.isAbout(people, link) }
+	}
+	for _, r := range house.Team { // whose signature was told, and the team is awaited again
+		e := event(Revoked, r)
+		e.Turn = ofMember
+		add(r.Standing == record.Revoked && house.Standing != record.Revoked && house.Standing != record.Complete && signedLast(h, house, r), e, undoneBy(Signed))
 	}
 	for _, r := range people {
 		add(r.Collected, event(Collected, r), nil)
@@ -114,6 +138,19 @@ func (v Viewer) eventsOf(s Status, line int, add func(bool, Event, func(Told) bo
 		add(r.Standing == record.Complete, event(Signed, r), undoneBy(Revoked))
 	}
 	add(house.Standing == record.Revoked, event(Revoked, house), undoneBy(Signed, RecipientFailed))
+}
+
+// signedLast reports whether h has told of a member's signature since any revocation of that member, or of the whole team.
+func signedLast(h History, team, member Recipient) bool {
+	for _, id := range slices.Backward(h) {
+		t := parseID(id)
+		if own := t.isAbout([]Recipient{member}, ""); own && t.Kind == Signed {
+			return true
+		} else if t.Kind == Revoked && (own || t.turn != ofMember && t.isAbout(team.Team, "")) {
+			return false
+		}
+	}
+	return false
 }
 
 // verdictEvent returns the change to v that follows so many others.
