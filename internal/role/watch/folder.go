@@ -65,20 +65,20 @@ func (f *Folder) use(ctx context.Context, work func() (string, error)) (string, 
 
 // enter returns the place of a delivery that is to be fetched. It does not make the
 // folder again, which could fill the disk under a lost mount.
-func (f *Folder) enter(ctx context.Context, s account.Status) (string, error) {
+func (f *Folder) enter(ctx context.Context, s account.Status, label string) (string, error) {
 	return f.use(ctx, func() (string, error) {
 		if err := f.hold(); err != nil {
 			return "", err
 		}
-		return f.placeOf(s)
+		return f.placeOf(s, label)
 	})
 }
 
 // placeOf gives each delivery a place of its own, so that no sender chooses a
 // name in the folder, and two packages of one name never meet. One that is begun stays,
 // though a late stamp may move the date of the handoff.
-func (f *Folder) placeOf(s account.Status) (string, error) {
-	suffix := "_" + s.Delivery.Short()
+func (f *Folder) placeOf(s account.Status, label string) (string, error) {
+	suffix := "_" + label
 	entries, err := os.ReadDir(f.dir)
 	for _, entry := range entries {
 		if date, same := strings.CutSuffix(entry.Name(), suffix); same && len(date) == len(time.DateOnly) {
@@ -90,9 +90,9 @@ func (f *Folder) placeOf(s account.Status) (string, error) {
 
 // find returns a delivery's package, which is called name, or "" if it does not have its final name here. It first calls
 // tidy with the delivery's place, unless that is nil, and then removes the place if it is empty.
-func (f *Folder) find(ctx context.Context, s account.Status, name string, tidy func(place string) error) (string, error) {
+func (f *Folder) find(ctx context.Context, s account.Status, label, name string, tidy func(place string) error) (string, error) {
 	return f.use(ctx, func() (string, error) {
-		place, err := f.placeOf(s)
+		place, err := f.placeOf(s, label)
 		if err != nil {
 			return "", err
 		}

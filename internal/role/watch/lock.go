@@ -6,14 +6,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gofrs/flock"
-
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/system/disk"
 )
 
-// lockName is the lock's file in a folder that can't be locked itself.
+// lockName is the lock's file on a share, where a lock on the folder itself would not reach other machines.
 const lockName = ".baton-watch"
 
 // A lock keeps other watches off a folder, from whichever home. Each would run its hooks on the same files.
@@ -22,16 +20,18 @@ type lock struct {
 	warn func(string)
 
 	locked os.FileInfo
+	shared bool // the lock's file was there, so a watch on another machine can't have it
 	unlock func()
 }
 
-// hold takes the lock, or takes it anew if the folder has been replaced. It fails if another watch has it.
+// hold takes the lock, or takes it anew if the folder has been replaced or has got a lock's file. It fails if another watch has it.
 func (l *lock) hold() error {
 	info, err := os.Stat(l.dir)
+	_, unshared := os.Lstat(filepath.Join(l.dir, lockName))
 	if err != nil {
 		l.release()
 		return fault.Local.Wrap(err)
-	} else if l.locked != nil && os.SameFile(l.locked, info) {
+	} else if l.locked != nil && os.SameFile(l.locked, info) && (l.shared || unshared != nil) {
 		return nil
 	}
 	l.release()
@@ -41,7 +41,7 @@ func (l *lock) hold() error {
 	} else if err != nil {
 		l.warn(fmt.Sprintf("%s can't be locked, so a second watch on it would go unnoticed: %s", printable.Text(l.dir), err))
 	}
-	l.locked, l.unlock = info, unlock
+	l.locked, l.shared, l.unlock = info, unshared == nil || !isLocal(l.dir), unlock
 	return nil
 }
 
@@ -51,18 +51,4 @@ func (l *lock) release() {
 		l.unlock()
 	}
 	l.locked, l.unlock = nil, nil
-}
-
-// lockFolder leaves no file where it can do without, since other programs take what they find there.
-func lockFolder(dir string) (unlock func(), _ error) {
-	if !locksFolders(dir) {
-		return disk.Lock(filepath.Join(dir, lockName), "baton watch")
-	}
-	held := flock.New(dir, flock.SetFlag(os.O_RDONLY))
-	if locked, err := held.TryLock(); err != nil {
-		return nil, err
-	} else if !locked {
-		return nil, &disk.LockedError{}
-	}
-	return func() { _ = held.Unlock() }, nil
 }

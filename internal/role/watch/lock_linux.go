@@ -1,15 +1,50 @@
 package watch
 
-import "golang.org/x/sys/unix"
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
 
-// locksFolders reports whether a lock on dir itself keeps everyone out. On a share, it would not reach other machines.
-func locksFolders(dir string) bool {
+	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
+
+	"baton/internal/system/disk"
+)
+
+// lockFolder leaves no file on a local disk, since other programs take what they find there. If that is served
+// to others and one has made the file, it is locked too, in both ways in which their locks may arrive.
+func lockFolder(dir string) (unlock func(), _ error) {
+	path := filepath.Join(dir, lockName)
+	if !isLocal(dir) {
+		return disk.Lock(path, "baton watch")
+	}
+	folder := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	locked, err := folder.TryLock()
+	file, _ := os.OpenFile(path, os.O_RDWR, 0) // without it, the folder's lock must do
+	if locked && file != nil {
+		locked = !errors.Is(errors.Join(
+			unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB),
+			unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}),
+		), unix.EAGAIN)
+	}
+	unlock = func() { _, _ = file.Close(), folder.Close() }
+	if !locked {
+		unlock()
+		return nil, cmp.Or[error](err, &disk.LockedError{})
+	}
+	return unlock, nil
+}
+
+// isLocal reports whether dir is known not to be on a share, where one kind of lock may stand for the other.
+func isLocal(dir string) bool {
+	const zfsMagic = 0x2fc12fc1
 	var volume unix.Statfs_t
 	if unix.Statfs(dir, &volume) != nil {
 		return false
 	}
 	switch uint32(volume.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, zfsMagic:
 		return true
 	}
 	return false

@@ -29,6 +29,7 @@ func (w *watch) look(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.ids = slices.Clone(catalog.IDs)
 	catalog.IDs = slices.DeleteFunc(catalog.IDs, func(id delivery.ID) bool {
 		e := w.entries[id]
 		if e != nil && !slices.Contains(trusted, e.status.From) && (e.status.Mine == "" || w.told(e.status, Untrusted) && !w.told(e.status, Arrived)) {
@@ -88,7 +89,7 @@ func (w *watch) mayBeHere(ctx context.Context, s account.Status) bool {
 	if _, news := w.news(s, Event{}, Ended); s.MyStanding != record.Complete || !news {
 		return false
 	}
-	path, err := w.Folder.find(ctx, s, w.Name(s.Delivery), nil)
+	path, err := w.Folder.find(ctx, s, w.label(s.Delivery), w.Name(s.Delivery), nil)
 	return path != "" || err != nil // the fetch says what is wrong
 }
 
@@ -124,7 +125,7 @@ func (w *watch) end(ctx context.Context, e *entry) error {
 
 // remains returns the package of a delivery that has ended, if it had got its final name by then.
 func (w *watch) remains(ctx context.Context, s account.Status) string {
-	path, err := w.Folder.find(ctx, s, w.Name(s.Delivery), func(place string) (err error) {
+	path, err := w.Folder.find(ctx, s, w.label(s.Delivery), w.Name(s.Delivery), func(place string) (err error) {
 		if over(s) {
 			err = w.Discard(s.Delivery, place)
 		}
@@ -137,6 +138,16 @@ func (w *watch) remains(ctx context.Context, s account.Status) string {
 		w.Account.Progress.Warn(fmt.Sprintf("delivery %s may have left files: %s", s.Delivery.Short(), err))
 	}
 	return path
+}
+
+// label returns what stands for a delivery in the name of its folder. A sender can make short ids alike.
+func (w *watch) label(id delivery.ID) string {
+	if slices.ContainsFunc(w.ids, func(other delivery.ID) bool {
+		return other != id && other.Short() == id.Short() && w.History(other).Has(Arrived)
+	}) {
+		return id.String()
+	}
+	return id.Short()
 }
 
 // undoneBy has the kinds after which an event is told again, if it is so again.

@@ -88,6 +88,7 @@ type outcome struct {
 type watch struct {
 	Config
 	entries  map[delivery.ID]*entry
+	ids      []delivery.ID // all of the user's, at the last look
 	fetching *entry
 	past     past
 	trouble  trouble
@@ -126,9 +127,9 @@ func Run(ctx context.Context, config Config) error {
 		}
 		if w.fetching == nil && ctx.Err() == nil {
 			if due := w.due(); len(due) > 0 {
-				next, status := due[0], due[0].status
+				next, status, label := due[0], due[0].status, w.label(due[0].status.Delivery)
 				w.fetching = next
-				go func() { outcomes <- w.fetch(ctx, next, status) }()
+				go func() { outcomes <- w.fetch(ctx, next, status, label) }()
 			}
 		}
 	}
@@ -137,7 +138,7 @@ func Run(ctx context.Context, config Config) error {
 func (w *watch) once(ctx context.Context) error {
 	failures := []error{w.lookPatiently(ctx)}
 	for _, e := range w.due() {
-		done := w.fetch(ctx, e, e.status)
+		done := w.fetch(ctx, e, e.status, w.label(e.status.Delivery))
 		if w.conclude(ctx, done); done.err != nil && !errors.Is(done.err, errDistrusted) {
 			failures = append(failures, fmt.Errorf("delivery %s: %w", e.status.Delivery.Short(), done.err))
 		}
@@ -194,7 +195,7 @@ func (w *watch) checkTrust(s account.Status) error {
 	return err
 }
 
-func (w *watch) fetch(ctx context.Context, e *entry, s account.Status) outcome {
+func (w *watch) fetch(ctx context.Context, e *entry, s account.Status, label string) outcome {
 	if err := w.checkTrust(s); err != nil {
 		return outcome{entry: e, err: err}
 	}
@@ -207,7 +208,7 @@ func (w *watch) fetch(ctx context.Context, e *entry, s account.Status) outcome {
 			}
 		}
 	}()
-	place, err := w.Folder.enter(ctx, s)
+	place, err := w.Folder.enter(ctx, s, label)
 	if err != nil {
 		return outcome{entry: e, err: err}
 	}
