@@ -97,7 +97,7 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 			user.Progress.Warn(err.Error())
 		}
 	}
-	outbox, err := notify.Open(ctx, dir, "baton watch", user.Progress, setback, hooks...)
+	outbox, err := notify.OpenAsHeir(ctx, dir, "baton watch", w.owner(), user.Progress, setback, hooks...)
 	if err != nil {
 		return err
 	}
@@ -107,9 +107,6 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 		return err
 	}
 	defer folder.Close()
-	if err := outbox.Inherit(w.owner()); err != nil {
-		user.Progress.Warn("events of a watch on another folder may be left: " + err.Error())
-	}
 	if w.Started != nil {
 		w.Started(w.Out)
 	}

@@ -1,7 +1,7 @@
 # A hook never got an event
 - Rows: B11
 - Scripts: event-deleted-on-read-error, watch-new-out-drops-events, full-disk-silences-hooks, added-again-missed-in-silence, upgraded-watch-misses-expired, webhook-secret-in-warning
-- Tests: TestAPostThatAKillCutShortIsFinished, TestAnOldEventOutlastsALongAbsenceOfItsHook, TestABadRedirectShowsNoSecret
+- Tests: TestInheritedEventsTakeTheirPlaceByAge, TestAPostThatAKillCutShortIsFinished, TestAnOldEventOutlastsALongAbsenceOfItsHook, TestABadRedirectShowsNoSecret
 - State: mended
 - Cost: a watch reads one small file for each event that it has ever told, at its start; a hook that always fails on an event gets it for ever
 
@@ -18,3 +18,4 @@ Models that tested hooks, guards and upgrades found these.
 
 The first fix left "unblocked" before "blocked": a command that could not be started counted as failed, so later events passed it. It now counts as away.
 A redirect with a malformed address put the webhook's secret into a warning (a lead); the webhook now uses no `http.Client`, whose errors quote addresses.
+Events that were taken over went behind the outbox's own, also if they were older (a lead). They are now taken over before any is told, and the queue that has waited longer goes first.

@@ -1,9 +1,9 @@
 # Hooks were killed at work, or outlived their watch
 - Rows: C9, D5
-- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch, unread-stderr-stalls-hooks
+- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch, unread-stderr-stalls-hooks, hook-child-outlives-a-piped-watch
 - Tests: its scripts
-- State: partly: a hook that prints is held up while nobody reads standard error
-- Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`
+- State: mended, but on Windows, where a hook that prints is still held up while nobody reads standard error
+- Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell
 
 Models that tested hooks found these.
 
@@ -12,6 +12,6 @@ Models that tested hooks found these.
   It inherits a lock on its event's file, so after a kill of baton the next run waits for it.
 - A hook wrote straight to baton's standard error, and died when that was closed. It now gets no output if the reader has gone.
   A first fix gave it a pipe that baton read. A model that tested it found that work which a hook had left running then died with baton.
-  A reader that leaves in the middle of a call can still end that call, whose event is then repeated.
-
-**Open.** Giving a hook the real standard error, so that work which it leaves running outlives the watch, brought back what commit da7122e had: a stalled reader blocks a hook that prints. A tester showed that; a pipe cures one and breaks the other.
+- Giving it the real standard error again brought back what commit da7122e had: a stalled reader blocked a hook that prints.
+  Where standard error is a pipe or a socket, the hook now has baton's pipe, and baton drops what it can't pass on within a second.
+  A shell stands by, and reads that pipe from the moment that baton ends or is killed, so work that was left running goes on, with its output.

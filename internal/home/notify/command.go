@@ -24,7 +24,7 @@ const (
 
 type command struct {
 	path   string
-	output io.Writer
+	output *spout
 }
 
 // Command returns a hook that runs program with no arguments and no shell. It
@@ -34,7 +34,7 @@ func Command(program string, output io.Writer) (Hook, error) {
 	if err != nil {
 		return nil, fault.WithHint(fault.Usage.Wrap(err), "name one program or script, such as ./ingest.sh: it gets no arguments, and no shell reads the name")
 	}
-	return command{path, output}, nil
+	return command{path, newSpout(output)}, nil
 }
 
 func (command) Kind() string { return "command" }
@@ -45,7 +45,7 @@ func (c command) Tell(ctx context.Context, m Message) error {
 	for _, variable := range m.Env {
 		cmd.Env = append(cmd.Env, string(variable))
 	}
-	flush, err := c.passOutput(cmd)
+	flush, err := c.output.attach(cmd)
 	if err != nil {
 		return fault.Later.Wrap(err)
 	}
@@ -64,35 +64,4 @@ func (c command) Tell(ctx context.Context, m Message) error {
 func lacksMeans(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOMEM || errno == syscall.EAGAIN
-}
-
-// passOutput gives cmd an output that it does not die of. A file is passed as it is, so that what cmd leaves
-// running outlives this process, unless its reader has gone. Any other gets a pipe that is read to its end.
-func (c command) passOutput(cmd *exec.Cmd) (flush func(), _ error) {
-	file, isFile := c.output.(*os.File)
-	if isFile && !readerIsGone(file) {
-		cmd.Stdout, cmd.Stderr = file, file
-	}
-	if isFile || c.output == nil {
-		return func() {}, nil
-	}
-	from, to, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	cmd.Stdout, cmd.Stderr = to, to
-	passed := make(chan struct{})
-	go func() {
-		defer close(passed)
-		defer from.Close()
-		_, _ = io.Copy(struct{ io.Writer }{c.output}, struct{ io.Reader }{from})
-		_, _ = io.Copy(io.Discard, from)
-	}()
-	return func() {
-		_ = to.Close()
-		select {
-		case <-passed:
-		case <-time.After(outputLag):
-		}
-	}, nil
 }

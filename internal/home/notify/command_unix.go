@@ -65,3 +65,29 @@ func readerIsGone(file *os.File) bool {
 	_, err := unix.Poll(state, 0)
 	return err == nil && state[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
 }
+
+// needsPipe reports whether a write to file waits for another program.
+func needsPipe(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+}
+
+// standBy starts a process that goes on reading a pipe once this one has ended, so that no writer gets SIGPIPE.
+// It passes the text on to a file, which may be nil. dismiss ends it, after the pipe's end.
+func standBy(pipe, to *os.File) (dismiss func()) {
+	cue, alive, err := os.Pipe()
+	if err != nil {
+		return func() {}
+	}
+	defer cue.Close()
+	cmd := exec.Command("/bin/sh", "-c", "read -r _ <&3; cat; exec cat >/dev/null") //nolint:noctx // it is to outlive this process
+	cmd.Stdin, cmd.ExtraFiles, cmd.SysProcAttr = pipe, []*os.File{cue}, &syscall.SysProcAttr{Setpgid: true}
+	if to != nil {
+		cmd.Stdout = to
+	}
+	_ = cmd.Start() // without it, only work that outlives this process suffers
+	return func() {
+		_ = alive.Close()
+		_ = cmd.Wait()
+	}
+}

@@ -83,6 +83,12 @@ type Outbox struct {
 // hooks of what it holds. A hook that fails or hangs holds up no other. Their
 // trouble goes to tracker, and to setback unless that is nil. The caller closes the outbox.
 func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
+	return OpenAsHeir(ctx, dir, what, "", tracker, setback, hooks...)
+}
+
+// OpenAsHeir is [Open] for an outbox that first takes over the messages that wait in the closed ones beside it, if those were
+// last used for the same owner, which stands for the hooks. It warns of those that it leaves. With no owner it takes none.
+func OpenAsHeir(ctx context.Context, dir, what, owner string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
 	unlock, err := disk.Lock(filepath.Join(dir, lockName), what)
 	if err != nil {
 		return nil, err
@@ -91,6 +97,11 @@ func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, setb
 	if err := o.load(hooks); err != nil {
 		unlock()
 		return nil, fault.Local.Wrap(err)
+	}
+	if owner != "" {
+		if err := o.inheritAll(owner); err != nil {
+			tracker.Warn("events of a watch on another folder may be left: " + err.Error())
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var tellers sync.WaitGroup

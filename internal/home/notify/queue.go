@@ -66,6 +66,7 @@ func numbersIn(dir string) (numbers []int64, _ error) {
 			numbers = append(numbers, number)
 		}
 	}
+	slices.Sort(numbers) // those that were put first are negative
 	return numbers, err
 }
 
@@ -91,6 +92,14 @@ func (q *queue) load(l *letter) error {
 func (q *queue) add(l *letter) {
 	l.file, q.letters = "", append(q.letters, l)
 	q.wake.Raise()
+}
+
+// addFirst gives l a number that no posted message has, and puts it before all others.
+func (q *queue) addFirst(l *letter) {
+	if l.file, l.number = "", -1; len(q.letters) > 0 {
+		l.number = min(q.letters[0].number-1, -1)
+	}
+	q.letters = slices.Insert(q.letters, 0, l)
 }
 
 // store gives l its file, unless it has one.

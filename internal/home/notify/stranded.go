@@ -42,9 +42,7 @@ func (o *Outbox) warnOfStranded() error {
 	return err
 }
 
-// Inherit takes over the messages that wait in the closed outboxes beside o, if they were last
-// used for the same owner, which stands for the hooks. It warns of those that it leaves.
-func (o *Outbox) Inherit(owner string) error {
+func (o *Outbox) inheritAll(owner string) error {
 	if err := o.own(owner); err != nil {
 		o.tracker.Warn(err.Error())
 	}
@@ -87,15 +85,22 @@ func (o *Outbox) inherit(q *queue, dir, owner string) error {
 	if err != nil {
 		return err
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, l := range slices.Clone(from.letters) {
+	letters, ahead := slices.Clone(from.letters), len(q.letters) == 0 || from.waitsSince().Before(q.waitsSince())
+	if ahead { // the newest first, so that a kill leaves the rest ahead of them too
+		slices.Reverse(letters)
+	}
+	for _, l := range letters {
 		if err := from.load(l); err != nil {
 			return err
 		}
-		o.last++
-		moved := &letter{posting: posting{Message: l.Message, Taken: l.Taken, number: o.last}}
-		q.add(moved)
+		moved := &letter{posting: posting{Message: l.Message, Taken: l.Taken}}
+		if ahead {
+			q.addFirst(moved)
+		} else {
+			o.last++
+			moved.number = o.last
+			q.add(moved)
+		}
 		if err := q.store(moved); err != nil {
 			return err
 		}
@@ -104,4 +109,14 @@ func (o *Outbox) inherit(q *queue, dir, owner string) error {
 		}
 	}
 	return nil
+}
+
+// waitsSince returns when the first letter was stored, or the zero time.
+func (q *queue) waitsSince() time.Time {
+	if len(q.letters) > 0 {
+		if info, err := os.Stat(q.letters[0].file); err == nil {
+			return info.ModTime()
+		}
+	}
+	return time.Time{}
 }
