@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/network"
 	"baton/internal/files/dest"
 	"baton/internal/files/mhl"
@@ -92,12 +93,17 @@ func receive(ctx context.Context, user *account.Account, id DeliveryID, o Receiv
 	options := user.Receiving(id)
 	options.Out, options.Only, options.Entries = o.Out, o.Only, o.Entries
 	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
-	var got recipient.Result
-	top := func(name string) string { return filepath.Join(o.Out, name) }
-	err := withHashList(ctx, user, id, o, top, func() (_ *recipient.Sums, err error) {
-		got, err = user.Receive(ctx, options)
-		return got.Sums, err
-	})
+	list := newHashList(id)
+	if o.HashList != "" { // a preview would wait for holders with no hold on the release
+		options.Vet = func(files *listing.Listing, only listing.Selection) error {
+			list.Listing, list.Only = files, only
+			return list.CheckPlace(o.HashList, filepath.Join(o.Out, files.Name))
+		}
+	}
+	got, err := user.Receive(ctx, options)
+	if err == nil && o.HashList != "" {
+		err = saveHashList(ctx, user, list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
+	}
 	return Receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
 }
 
@@ -139,33 +145,33 @@ func (c *Client) Check(ctx context.Context, delivery, path, hashList string) (De
 			if err := resolve(&path, &hashList); err != nil {
 				return id, err
 			}
-			return id, withHashList(ctx, user, id, ReceiveOptions{HashList: hashList}, func(string) string { return path }, func() (*recipient.Sums, error) {
-				return recipient.Check(ctx, user.Receiving(id), path)
-			})
+			return id, check(ctx, user, id, path, hashList)
 		})
 	})
 }
 
-// withHashList runs work, which verifies the package at top(name), and then writes
-// the hash list if o asks for one. What would stop that is found before work.
-func withHashList(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions, top func(name string) string, work func() (*recipient.Sums, error)) error {
-	if o.HashList == "" {
-		_, err := work()
+// check finds what would stop the hash list before it reads the files.
+func check(ctx context.Context, user *account.Account, id DeliveryID, path, hashList string) error {
+	if hashList == "" {
+		_, err := recipient.Check(ctx, user.Receiving(id), path)
 		return err
 	}
-	list, err := previewHashList(ctx, user, id, o)
+	list, err := previewHashList(ctx, user, id, ReceiveOptions{})
 	if err != nil {
 		return err
 	}
-	path := top(list.Listing.Name)
-	if err := list.CheckPlace(o.HashList, path); err != nil {
+	if err := list.CheckPlace(hashList, path); err != nil {
 		return err
 	}
-	sums, err := work()
+	sums, err := recipient.Check(ctx, user.Receiving(id), path)
 	if err != nil {
 		return err
 	}
-	return saveHashList(ctx, user, list, o.HashList, path, sums)
+	return saveHashList(ctx, user, list, hashList, path, sums)
+}
+
+func newHashList(id DeliveryID) mhl.List {
+	return mhl.List{Version: Version(), Comment: "baton delivery " + id.String()}
 }
 
 // saveHashList writes the list of the package at path to file, unless its bytes are no longer those behind sums.
@@ -181,7 +187,7 @@ func saveHashList(ctx context.Context, user *account.Account, list mhl.List, fil
 
 // previewHashList returns the list of the files that o chooses.
 func previewHashList(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions) (list mhl.List, err error) {
-	list.Version, list.Comment = Version(), "baton delivery "+id.String()
+	list = newHashList(id)
 	if list.Listing, err = recipient.Preview(ctx, user.Receiving(id)); err == nil {
 		list.Only, err = list.Listing.Select(o.Only, o.Entries...)
 	}

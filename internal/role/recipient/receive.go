@@ -45,11 +45,18 @@ func (s *session) loadAndReceive(ctx context.Context) (Result, error) {
 	result, err := s.receive(ctx)
 	if err != nil && (s.confirmed(ctx) != nil || ctx.Err() != nil) {
 		return Result{}, context.Cause(ctx)
+	} else if veto, ok := errors.AsType[vetoError](err); ok {
+		return Result{}, veto.error
 	} else if err != nil {
 		return Result{}, s.nameLeftovers(s.explain(ctx, err))
 	}
 	return result, nil
 }
+
+// A vetoError is from [Options.Vet]. It is about the command, and so no failure of the delivery.
+type vetoError struct{ error }
+
+func (e vetoError) Unwrap() error { return e.error }
 
 // A reception is the errand of [Receive]. It either fills the destination, or
 // compares what is there already, and may then fill it after all.
@@ -155,6 +162,11 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	p := r.pkg
 	if p.only, err = p.listing.Select(r.Only, r.Entries...); err != nil {
 		return plan, err
+	}
+	if r.Vet != nil {
+		if err := r.Vet(p.listing, p.only); err != nil {
+			return plan, vetoError{err}
+		}
 	}
 	places := placesOf(r.Home, r.Delivery)
 	if err := places.CheckMounted(r.Out); err != nil {

@@ -9,6 +9,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/listing"
 	"baton/internal/core/record"
 	"baton/internal/files/dest"
 	"baton/internal/home"
@@ -36,6 +37,8 @@ type Options struct {
 	Only    []string     // patterns of the wanted entries
 	Glimpse *Glimpse     // if not nil, the record and the holders to begin with
 	Entries []int        // more wanted entries, by index in the listing; with neither, all are wanted
+	// Vet, if not nil, may refuse the wanted entries before anything is written or collected.
+	Vet func(*listing.Listing, listing.Selection) error
 
 	unasked bool // the user has asked for a part only, so trouble with the other files is no failure
 }
