@@ -67,19 +67,12 @@ func (c *checker) refutes(d *delivery, r read, verdict string) string {
 	if i < 0 || d.ruined || !c.censuses[i].end.Before(d.releasable()) {
 		return ""
 	}
-	// An audit is a spot check, so here a copy counts even if it has a flipped bit.
 	c.Counts["verdicts of "+r.Verb+": safe, and checked on the disks"]++
 	now := c.censuses[i]
 	losers := c.losers(since, now.end)
 	for lot := range d.shape().lots {
-		holders := map[string]bool{}
-		for _, disk := range now.Disks {
-			if disk.Lots[d.id][lot] != 0 || slices.Contains(losers, disk.Node) {
-				holders[volunteer(disk)] = true
-			}
-		}
-		if len(holders) < d.Copies {
-			return "the disks had too few copies of a lot at " + clock(now.start)
+		if now.copies(d, lot, losers, "")+len(losers) < d.Copies {
+			return "the disks had too few sound copies of a lot at " + clock(now.start)
 		}
 	}
 	return ""
