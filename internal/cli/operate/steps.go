@@ -146,6 +146,7 @@ func (r rollCall) steps() []string {
 		stopped, unreached = r.silent(r.outside(r.next.Records))
 		add(stopped, "start the new node %s with `baton record run --network` and the draft's file; if it runs, a firewall turns calls to its port away")
 		add(unreached, unanswered)
+		add(r.those(r.outside(r.next.Records), at(wire.Retired)), "start the new node %s again, with `baton record run --network` and the draft's file")
 		add(r.those(r.outside(r.next.Records), at(wire.Copying)), "wait while %s copies the record from the nodes that have approved")
 	}
 	serving := r.those(nodes, func(s wire.NodeState) bool { return s.Stage == wire.Serving && s.Epoch == r.net.Epoch })

@@ -92,7 +92,7 @@ func stageText(stage wire.Stage) string {
 		wire.Prepared: "it is being added, and waits for the change to be approved",
 		wire.Starting: "the record node is catching up with the others",
 		wire.Closed:   "the record nodes are changing to their next epoch",
-		wire.Retired:  "it has been removed from the network",
+		wire.Retired:  "it has been removed from the network, or is new and was started without the draft that adds it",
 	}[stage], "it does not serve")
 }
 
