@@ -305,3 +305,11 @@ func TestAFewFilesOfAHugePackageNeedLittleMemory(t *testing.T) {
 		t.Errorf("%d bytes of buffers", r.user.PeakMemory)
 	}
 }
+
+func TestAVeryLowLimitIsNotTakenForAStall(t *testing.T) {
+	r := newRig(t, planned(t, 400e3), 8, near)
+	r.user.SetLink(world.Link{Up: 100 * mbit, Down: 100 * mbit, Limit: 1500})
+	if end := r.fetch(time.Hour); end.err != nil || r.searches[download.Everyone] > 0 {
+		t.Errorf("got %v after %v searches", end.err, r.searches)
+	}
+}

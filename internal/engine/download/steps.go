@@ -108,7 +108,17 @@ type pulse struct {
 }
 
 // stalled reports whether pieces have long been needed, and only trickle.
-func (m *Machine) stalled() bool { return m.now.Sub(m.pulse.beatAt) >= tuning.LongWait }
+func (m *Machine) stalled() bool { return m.now.Sub(m.pulse.beatAt) >= m.trickleTime() }
+
+// trickleTime returns how long [tuning.TrickleBytes] may take. Under a very low limit the flows complete
+// their records of TLS seldom and all at once, and the calls of a search would take what is left of it.
+func (m *Machine) trickleTime() time.Duration {
+	const records = 16
+	if m.config.Limit == 0 {
+		return tuning.LongWait
+	}
+	return max(tuning.LongWait, time.Duration(records*tuning.TrickleBytes/m.config.Limit*float64(time.Second)))
+}
 
 func (m *Machine) report() {
 	p := &m.pulse
@@ -119,7 +129,7 @@ func (m *Machine) report() {
 	case useful >= p.mark+tuning.TrickleBytes:
 		p.mark, p.markedAt, p.beatAt = useful, m.now, m.now
 		m.out.Add(Report{})
-	case m.now.Sub(p.markedAt) >= tuning.LongWait:
+	case m.now.Sub(p.markedAt) >= m.trickleTime():
 		p.mark, p.markedAt = max(p.mark, useful), m.now
 	}
 }
