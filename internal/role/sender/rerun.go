@@ -84,7 +84,7 @@ func (s *send) resumeBefore(ctx context.Context) (Result, error) {
 func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles bool) error {
 	a := s.attempt
 	switch {
-	case a.HandedOff && s.Again:
+	case s.Again && (a.HandedOff || s.outlived(known)):
 		return errStartAnew
 	case known == nil: // no relay has signed for anything, and format 1 is no longer admitted
 		if a.HandedOff || a.terms().Format == statement.Format1 || !sameFiles || s.retitled || s.tookOver || !s.offersTheSame() {
@@ -114,6 +114,12 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 		return s.startAnew(ctx, known, why)
 	}
 	return err
+}
+
+// outlived reports whether known was handed off by a run that ended before it said so, and can't be
+// the new delivery that [Options.Again] asks for: that run did not ask for one, or the data is gone.
+func (s *send) outlived(known *record.Record) bool {
+	return known != nil && known.Certificate != nil && known.ID != s.Resume && (!s.attempt.Again || checkLive(known) != nil)
 }
 
 // compare returns errChanged unless the source gives the attempt's bytes.
