@@ -152,3 +152,19 @@ func TestAListingThatIsGoneIsReportedAsLost(t *testing.T) {
 		})
 	}
 }
+
+// A download that has stood still must yet ask the holders of a row's other pieces, or it never learns that they are bad too.
+func TestALossIsReportedThoughItsHoldersWereSlowAtFirst(t *testing.T) {
+	for seed := range uint64(60) {
+		r := newRigIn(t, world.New(seed, world.Regions(near)), shape(4096, 2, 3, 1, 1), 6)
+		for _, m := range r.relays {
+			if m.damaged = true; r.Rand.IntN(2) == 0 {
+				r.After(0, m.Freeze)
+				r.After(time.Duration(1+r.Rand.IntN(14000))*time.Millisecond, m.Thaw)
+			}
+		}
+		if end := r.fetch(70 * time.Second); !fault.Integrity.Has(end.err) {
+			t.Fatalf("seed %d: %v: %s", seed, end.err, r.waiting)
+		}
+	}
+}

@@ -270,6 +270,7 @@ type relay struct {
 	garble      func(lot, row int) bool
 	crawl       func(lot, row int) bool // a byte a second
 	mute        bool                    // not even that
+	damaged     bool                    // it gives hashes, and admits that each piece is bad
 	refusal     wire.Code
 	hashes      func(lot int) []digest.Hash // nil from it is no answer
 	hiddenBelow download.Reach
@@ -324,6 +325,8 @@ func (m *relay) answer(conn machine.Conn, got frame.Frame, out *machine.Effects)
 		switch {
 		case m.refusal != "":
 			reply(frame.Lack{Range: f.Range, Refusal: m.refusal.Refuse("not now")})
+		case m.damaged:
+			reply(frame.Lack{Range: f.Range, Refusal: wire.Conflict.Refuse("damaged")})
 		case m.crawl != nil && m.crawl(f.Range.Lot.Index, f.Range.Row):
 			if !m.mute {
 				m.crawling = append(m.crawling, crawl{conn, f.Range})

@@ -53,6 +53,7 @@ type lot struct {
 
 	stuck      delivery.RowSet
 	stuckAt    time.Time
+	pulledAt   time.Time       // since when some row has been pulled
 	refusedAt  time.Time       // by a holder that may yet give it
 	sought     bool            // the keepers were asked for other holders
 	blocked    delivery.RowSet // stuck, and their row can't rebuild them
@@ -164,6 +165,9 @@ func (m *Machine) need(l *lot, rows delivery.RowSet) {
 // pull hands rows to the scheduler, unless they are on their way.
 func (m *Machine) pull(l *lot, rows delivery.RowSet) {
 	rows = rows.Without(l.pulled).Without(l.inHand)
+	if l.pulled.Len() == 0 {
+		l.pulledAt = m.now
+	}
 	l.pulled = l.pulled.Union(rows)
 	var batch sched.Pull
 	var batched delivery.RowSet
