@@ -9,8 +9,9 @@ const (
 	DownloadBytes = 352 << 20
 
 	// A piece for each holder may be under way, since slow ones fill a link only together. The least
-	// keeps what a kill loses under 64 MiB, and the most keeps a recipient within 256 MB.
-	LeastOpenPieces = 55
+	// keeps a disk and all cores busy, and leaves a third of the 64 MiB that a kill may cost to the
+	// ranges that busy cores make late. The most keeps a recipient within 256 MB.
+	LeastOpenPieces = NearBytes >> 20
 	MostOpenPieces  = 160
 	// A long, fast path needs more: what the link is seen to carry in OpenTrips round trips. That
 	// is twice the flows' windows, since an open piece is half asked for on average.
