@@ -157,10 +157,21 @@ func TestAListingThatIsGoneIsReportedAsLost(t *testing.T) {
 func TestALossIsReportedThoughItsHoldersWereSlowAtFirst(t *testing.T) {
 	for seed := range uint64(60) {
 		r := newRigIn(t, world.New(seed, world.Regions(near)), shape(4096, 2, 3, 1, 1), 6)
+		for lot := range r.holders {
+			r.holders[lot] = nil
+			for _, i := range r.Rand.Perm(len(r.relays))[:5] {
+				r.holders[lot] = append(r.holders[lot], r.relays[i])
+			}
+		}
 		for _, m := range r.relays {
-			if m.damaged = true; r.Rand.IntN(2) == 0 {
-				r.After(0, m.Freeze)
-				r.After(time.Duration(1+r.Rand.IntN(14000))*time.Millisecond, m.Thaw)
+			m.damaged, m.refusal = true, []wire.Code{"", "", wire.Unknown, wire.Conflict, wire.Busy}[r.Rand.IntN(5)]
+			if m.refusal == wire.Busy {
+				r.After(time.Duration(r.Rand.IntN(8000))*time.Millisecond, func() { m.refusal = "" })
+			}
+			if r.Rand.IntN(2) == 0 {
+				at := time.Duration(r.Rand.IntN(100)) * time.Millisecond
+				r.After(at, m.Freeze)
+				r.After(at+time.Duration(r.Rand.IntN(14000))*time.Millisecond, m.Thaw)
 			}
 		}
 		if end := r.fetch(70 * time.Second); !fault.Integrity.Has(end.err) {
