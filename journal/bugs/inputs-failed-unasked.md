@@ -10,4 +10,4 @@
 **Cause.** After 10 s without progress every pulled piece counted as stuck, also one that a rebuild had asked for in that very step. The request was called off before its answer, so its holders never showed their damage, and the row kept its hope.
 A row that could be rebuilt was exposed to the same.
 
-**Fix.** A lot is late in a standstill only once it has been pulled for 2 s.
+**Fix.** A lot is late in a standstill only once it has been pulled for 2 s, or a holder has put it off. Without the second part, `TestAnOverloadAloneIsNoLoss` fetched a parity piece in vain.

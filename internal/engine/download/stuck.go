@@ -67,7 +67,8 @@ func (m *Machine) isLate(l *lot) bool {
 	}
 	rate := m.sched.Totals().Rate
 	if m.stalled() || rate == 0 {
-		return m.stalled() && m.now.Sub(l.pulledAt) > tuning.Patience // or a mend's inputs would fail unasked
+		tried := m.now.Sub(l.pulledAt) > tuning.Patience || l.refusedAt.After(l.pulledAt) // or a mend's inputs would fail unasked
+		return m.stalled() && tried
 	}
 	fetching := time.Duration(float64(l.pulled.Len()*m.g.SealedBytes()) / rate * float64(time.Second))
 	// Without the patience, a flow in slow start passes for a slow holder.
