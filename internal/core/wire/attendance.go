@@ -4,6 +4,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 )
 
 // MaxAbsences is how many relays an answer to [Attendance] names.
@@ -11,6 +12,9 @@ const MaxAbsences = 16
 
 // Attendance returns the relays that last left a record node's view, and may come back. It is for members only.
 var Attendance = Call[None, Absences]{"/v2/roster/attendance", 64, MaxAbsences * 1024}
+
+// AttendanceWithin is [Attendance] for the relays that a filter allows.
+var AttendanceWithin = Call[roster.Filter, Absences]{"/v2/roster/attendance-within", 4 << 10, MaxAbsences * 1024}
 
 // Absences are the relays that are away. All times are Unix milliseconds.
 type Absences struct {
@@ -27,6 +31,11 @@ type Absence struct {
 
 	Region    string `cbor:"5,keyasint,omitempty"`
 	Volunteer string `cbor:"6,keyasint,omitempty"`
+}
+
+// Within reports whether f allowed the relay when it left.
+func (a *Absence) Within(f roster.Filter) bool {
+	return f.Allows(&roster.Relay{Addr: a.Addr, Region: a.Region, Volunteer: a.Volunteer})
 }
 
 // UnmarshalCBOR also decodes the pair that record nodes have saved with earlier views.

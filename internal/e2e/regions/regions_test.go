@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 )
@@ -112,6 +113,27 @@ func TestASendWaitsForAnAllowedRelayThatHasLeft(t *testing.T) {
 	ct.Fails(t, send("3s"), 75, "no progress for 3s", "only 2 volunteers")
 	ct.Check(t, away.Restart(t.Context()))
 	ct.Check(t, send(patience.String()).Err())
+}
+
+func TestASendWaitsForAnAllowedRelayThatLeftBeforeManyOthers(t *testing.T) {
+	t.Parallel()
+	const others = wire.MaxAbsences + 1
+	c := ct.Start(t, cluster.Options{Relays: 3 * others, TimeScale: 20})
+	path, _ := ct.Package(t, 0, 1e5, 1)
+	allowed := filepath.Join(t.TempDir(), "volunteers")
+	ct.Check(t, os.WriteFile(allowed, []byte("volunteer-0\nvolunteer-1\nvolunteer-2"), 0o600))
+	up := len(c.Relays())
+	for _, leavers := range [][]*cluster.Node{c.Relays()[:1], c.Relays()[3:][:others]} {
+		for _, relay := range leavers {
+			ct.Check(t, relay.Kill())
+		}
+		up -= len(leavers)
+		ct.Eventually(t, patience, func() error {
+			status := c.Operator().Run(t.Context(), "network", "status", "--dir", c.Dir, "--json").Stdout
+			return ct.Want("they are dropped", strings.Contains(status, fmt.Sprintf(`"relays_up":%d,`, up)), true)
+		})
+	}
+	ct.Fails(t, c.User("alice").Run(t.Context(), "send", path, "--to", "bob", "--volunteers", allowed, "--timeout", "10s"), 75, "no progress for 10s")
 }
 
 func TestASendThatItsRelaysCannotKeepIsRefusedAtOnce(t *testing.T) {

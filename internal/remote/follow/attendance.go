@@ -3,10 +3,12 @@ package follow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
 )
@@ -14,11 +16,21 @@ import (
 // AskAbsences returns the relays that are away, as far as that is the word of an honest record node.
 // It takes a quorum, since a node on an old disk knows of none until it has asked the others.
 func AskAbsences(ctx context.Context, net *network.Network, client *transport.Client) (all wire.Absences, ok bool) {
+	return AskAbsencesWithin(ctx, net, client, roster.Filter{})
+}
+
+// AskAbsencesWithin is [AskAbsences] for a caller that cares only for some relays. It may name others too.
+func AskAbsencesWithin(ctx context.Context, net *network.Network, client *transport.Client, allowed roster.Filter) (all wire.Absences, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	net = net.Newest()
 	var lists []wire.Absences
 	for list, err := range wait.Each(net.Records, func(node network.Peer) (wire.Absences, error) {
+		if !allowed.IsZero() {
+			if list, err := transport.Do(ctx, client, node, wire.AttendanceWithin, allowed); !errors.Is(err, transport.ErrOlder) {
+				return list, err
+			}
+		}
 		return transport.Do(ctx, client, node, wire.Attendance, wire.None{})
 	}) {
 		if err == nil && len(list.Latest) <= wire.MaxAbsences {

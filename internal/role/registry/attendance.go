@@ -31,7 +31,12 @@ func (s *Service) noteDeparture(relay roster.Relay, drained bool) {
 }
 
 // attendance serves [wire.Attendance].
-func (s *Service) attendance(_ context.Context, from identity.ID, _ wire.None) (wire.Absences, error) {
+func (s *Service) attendance(ctx context.Context, from identity.ID, _ wire.None) (wire.Absences, error) {
+	return s.attendanceWithin(ctx, from, roster.Filter{})
+}
+
+// attendanceWithin serves [wire.AttendanceWithin].
+func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed roster.Filter) (wire.Absences, error) {
 	if err := s.config.Members.Insider(from); err != nil {
 		return wire.Absences{}, err
 	}
@@ -39,7 +44,7 @@ func (s *Service) attendance(_ context.Context, from identity.ID, _ wire.None) (
 	defer s.mu.Unlock()
 	away := s.departures
 	away.Latest = slices.DeleteFunc(slices.Clone(away.Latest), func(left wire.Absence) bool {
-		return s.members[left.Relay] != nil || s.config.Members.Withdrawn(left.Serial)
+		return s.members[left.Relay] != nil || s.config.Members.Withdrawn(left.Serial) || !left.Within(allowed)
 	})
 	away.Cut(wire.MaxAbsences)
 	return away, nil

@@ -131,6 +131,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 	})
 	transport.Handle(mux, wire.Clock, follow.TellTime)
 	transport.Handle(mux, wire.Attendance, s.attendance)
+	transport.Handle(mux, wire.AttendanceWithin, s.attendanceWithin)
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))

@@ -28,6 +28,8 @@ func resultOf(a *statement.Admitted, root digest.Hash) Result {
 func (s *send) handOff(ctx context.Context, known *record.Record) (result Result, err error) {
 	s.memo = s.beginMemo()
 	defer func() { s.memo.end(err == nil) }()
+	ctx, stop := s.whileWorthWaiting(ctx)
+	defer stop()
 	for result, err = s.upload(ctx, known); errors.Is(err, errWidened); result, err = s.upload(ctx, known) {
 		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
 			return Result{}, err

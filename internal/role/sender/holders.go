@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"baton/internal/core/admission"
 	"baton/internal/core/delivery"
@@ -15,7 +16,9 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/engine/tuning"
 	"baton/internal/remote/follow"
+	"baton/internal/system/wait"
 )
 
 // checkHolders refuses, with no wait, a package that the allowed relays could not keep if they were
@@ -24,12 +27,8 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	if s.Holders.IsZero() {
 		return nil
 	}
-	relays, err := s.freshRoster(ctx)
+	relays, err := s.checkWorthWaiting(ctx, admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders})
 	if err != nil {
-		return err
-	}
-	err = admission.CheckWorthWaiting(admission.Offer{Geometry: g, Copies: s.Copies, Holders: s.Holders}, relays, placement.MeanLife)
-	if err != nil && !s.allowedMayBeAway(ctx) {
 		return err
 	}
 	unknown := s.Holders.Sorted()
@@ -43,12 +42,42 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	return nil
 }
 
-// allowedMayBeAway reports whether the roster may lack a relay that the send allows.
-func (s *send) allowedMayBeAway(ctx context.Context) bool {
-	absences, known := follow.AskAbsences(ctx, s.Home.Network, s.Client)
-	return !known || slices.ContainsFunc(absences.Latest, func(left wire.Absence) bool {
-		return s.Holders.Allows(&roster.Relay{Addr: left.Addr, Region: left.Region, Volunteer: left.Volunteer})
+// checkWorthWaiting returns a fresh roster, or why no wait would get a restricted offer admitted.
+func (s *send) checkWorthWaiting(ctx context.Context, offer admission.Offer) (*roster.Roster, error) {
+	relays, err := s.freshRoster(ctx)
+	if err != nil || admission.CheckWorthWaiting(offer, relays, placement.MeanLife) == nil {
+		return relays, err
+	}
+	absences, known := follow.AskAbsencesWithin(ctx, s.Home.Network, s.Client, offer.Holders)
+	if !known || slices.ContainsFunc(absences.Latest, func(left wire.Absence) bool { return left.Within(offer.Holders) }) {
+		return relays, nil
+	}
+	if relays, err = s.freshRoster(ctx); err != nil { // one may have come back between the two questions
+		return nil, err
+	}
+	return relays, admission.CheckWorthWaiting(offer, relays, placement.MeanLife)
+}
+
+// whileWorthWaiting returns a context that ends if relays which the attempt needs drain for good before it is
+// on record. From then on `widen` can help it.
+func (s *send) whileWorthWaiting(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	id, terms := s.attempt.id(), s.attempt.terms()
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for !terms.Holders.IsZero() && wait.Sleep(ctx, tuning.Standstill) == nil {
+			if known, err := s.readOf(ctx, id); known != nil || err != nil {
+				return
+			}
+			if _, err := s.checkWorthWaiting(ctx, admission.Offer{Geometry: terms.Geometry, Copies: terms.Copies, Holders: terms.Holders}); err != nil {
+				cancel(err)
+			}
+		}
 	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+	}
 }
 
 // errWidened ends a run of the upload's machine, so that the next can use more relays.
