@@ -14,7 +14,12 @@ const MaxAbsences = 16
 var Attendance = Call[None, Absences]{"/v2/roster/attendance", 64, MaxAbsences * 1024}
 
 // AttendanceWithin is [Attendance] for the relays that a filter allows.
-var AttendanceWithin = Call[roster.Filter, Absences]{"/v2/roster/attendance-within", 4 << 10, MaxAbsences * 1024}
+var AttendanceWithin = Call[Allowed, Absences]{"/v2/roster/attendance-within", 4 << 10, MaxAbsences * 1024}
+
+// Allowed is a [roster.Filter] as a request.
+type Allowed struct {
+	Regions, Volunteers codec.List[string]
+}
 
 // Absences are the relays that are away. All times are Unix milliseconds.
 type Absences struct {

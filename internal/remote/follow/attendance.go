@@ -27,7 +27,7 @@ func AskAbsencesWithin(ctx context.Context, net *network.Network, client *transp
 	var lists []wire.Absences
 	for list, err := range wait.Each(net.Records, func(node network.Peer) (wire.Absences, error) {
 		if !allowed.IsZero() {
-			if list, err := transport.Do(ctx, client, node, wire.AttendanceWithin, allowed); !errors.Is(err, transport.ErrOlder) {
+			if list, err := transport.Do(ctx, client, node, wire.AttendanceWithin, wire.Allowed{Regions: allowed.Regions, Volunteers: allowed.Volunteers}); !errors.Is(err, transport.ErrOlder) {
 				return list, err
 			}
 		}

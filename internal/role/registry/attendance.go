@@ -32,11 +32,11 @@ func (s *Service) noteDeparture(relay roster.Relay, drained bool) {
 
 // attendance serves [wire.Attendance].
 func (s *Service) attendance(ctx context.Context, from identity.ID, _ wire.None) (wire.Absences, error) {
-	return s.attendanceWithin(ctx, from, roster.Filter{})
+	return s.attendanceWithin(ctx, from, wire.Allowed{})
 }
 
 // attendanceWithin serves [wire.AttendanceWithin].
-func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed roster.Filter) (wire.Absences, error) {
+func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed wire.Allowed) (wire.Absences, error) {
 	if err := s.config.Members.Insider(from); err != nil {
 		return wire.Absences{}, err
 	}
@@ -44,7 +44,7 @@ func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed 
 	defer s.mu.Unlock()
 	away := s.departures
 	away.Latest = slices.DeleteFunc(slices.Clone(away.Latest), func(left wire.Absence) bool {
-		return s.members[left.Relay] != nil || s.config.Members.Withdrawn(left.Serial) || !left.Within(allowed)
+		return s.members[left.Relay] != nil || s.config.Members.Withdrawn(left.Serial) || !left.Within(roster.Filter{Regions: allowed.Regions, Volunteers: allowed.Volunteers})
 	})
 	away.Cut(wire.MaxAbsences)
 	return away, nil
