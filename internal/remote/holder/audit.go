@@ -40,6 +40,8 @@ type Answer struct {
 	Remnants  []custody.Remnant
 	// Failed has the audited lots that the relay signed for and could not prove.
 	Failed []int
+	// StripeRoots is the sender's statement on the stripe of the first lot that it proved, if any.
+	StripeRoots signed.Message
 	// Unread says that [Auditor.ReadOn] would have the relay read more of its lots.
 	Unread bool
 
@@ -111,6 +113,7 @@ func (a Auditor) ask(ctx context.Context, peer network.Peer, request wire.Custod
 			answer.Failed = append(answer.Failed, spot.Lot)
 		case answer.proved.data == nil:
 			proof := reply.Proofs[i]
+			answer.StripeRoots = proof.Head.Roots
 			answer.proved = excerpt{spot, bytes.Clone(merkle.OpenSlice(proof.Slice, g.SealedBytes(), spot.Slice, proof.Head.Pieces[spot.Row]))}
 		}
 	}

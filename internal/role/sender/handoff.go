@@ -36,7 +36,7 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 		}
 	}
 	switch {
-	case errors.Is(err, errChanged) && s.unsure:
+	case errors.Is(err, errChanged) && s.unsure, errors.Is(err, errOtherRoots):
 		if known, err = s.read(ctx); err != nil {
 			return Result{}, err
 		}

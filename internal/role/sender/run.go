@@ -190,7 +190,7 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		r.memo.keepLock(r.encoder)
 		return upload.SourceChecked{}, nil
 	case upload.Verify:
-		return r.verify(j)
+		return r.verify(ctx, j)
 	case upload.CheckRelease:
 		err = r.checkReleased(j.Refusal)
 	case upload.Remember:
@@ -237,13 +237,16 @@ func (r *run) roots() []digest.Hash {
 func (r *run) root() digest.Hash { return merkle.Root(r.encoder.id, r.roots()) }
 
 // verify fails only if the journal does. A false receipt is told in its event.
-func (r *run) verify(job upload.Verify) (machine.Event, error) {
+func (r *run) verify(ctx context.Context, job upload.Verify) (machine.Event, error) {
 	g, proofs := r.encoder.g, job.Receipt.Proofs
 	held, err := custody.Open(job.Receipt.Record, r.Home.Network.ID, r.encoder.id, g.Lots())
 	if err != nil || job.Receipt.Record.Author.ID() != job.Relay || held.Nonce != job.Roll.Nonce {
 		return upload.Verified{Relay: job.Relay, Err: errStale}, nil //nolint:nilerr // the relay's fault, not the job's
 	}
 	shown := held.Lots.Len() == 0 || held.Binds(r.roots())
+	if !shown && r.known != nil && r.signedOtherRoots(ctx, job.Relay, held.Lots) {
+		return nil, errOtherRoots
+	}
 	for i, spot := range job.Roll.Spots {
 		hashes, err := r.journal.row(g, g.FirstRow(g.Stripe(spot.Lot))+spot.Row)
 		if err != nil {

@@ -3,11 +3,13 @@ package sender
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
@@ -77,4 +79,23 @@ func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity
 	}
 	err := errors.Join(group.Wait(), context.Cause(ctx))
 	return slices.DeleteFunc(found, func(f upload.Finding) bool { return f.Relay == identity.ID{} }), err
+}
+
+// errOtherRoots is errChanged for rows that the journal has lost since their sync.
+var errOtherRoots = errors.New("relays hold other bytes of the source, which an earlier run has signed")
+
+// signedOtherRoots reports whether a relay whose receipt misses the roots can show the sender's own signature
+// on others. It tries one lot, so a later roll call may find what this one misses.
+func (r *run) signedOtherRoots(ctx context.Context, id identity.ID, lots delivery.LotSet) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	relays, err := r.fetchRoster(ctx)
+	if err != nil {
+		return false
+	}
+	relay, _ := relays.Get(id)
+	answer, _ := holder.Auditor(r.surveyor()).Ask(ctx, relay.Peer(), holder.NewNonce(), lots.At(rand.N(lots.Len()))) // it has no roots after an error
+	earlier, err := r.admitted.OpenRoots(answer.StripeRoots)
+	g := r.encoder.g
+	return err == nil && !slices.Equal(earlier.Roots, r.roots()[g.Lot(earlier.Stripe, 0):][:g.Width()])
 }
