@@ -175,7 +175,10 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Wait: r.Progress.Wait, Proceed: r.lookout.glance}
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
-	if done(); err != nil {
+	done()
+	if way, is := errors.AsType[*dest.InTheWay](err); is && r.released() && (way.Blocked || len(way.Entries) > 0) {
+		return plan, ended(r.record) // nothing could take their place
+	} else if err != nil {
 		return plan, err
 	}
 	p.files, p.sums = r.dest, newSums(p)
