@@ -1,8 +1,8 @@
 # Small offers starved a large or a restricted one
 - Rows: C7, K2
-- Scripts: small-offers-starve-large, restricted-offer-starves, restricted-wait-closes-admission
-- Tests: TestRoomForManyEvenSharesIsHeldForOneAtATime, TestRoomIsHeldOnTheRelaysOfARestrictedOffer, TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes
-- State: partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed
+- Scripts: small-offers-starve-large, restricted-offer-starves, restricted-wait-closes-admission, shared-hours-admit-nothing
+- Tests: TestRoomForManyEvenSharesIsHeldForOneAtATime, TestRoomIsHeldOnTheRelaysOfARestrictedOffer, TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes, TestOffersForAnyRelayDoNotStarveARestrictedOne, TestSmallOffersPassOneOfNearlyTheWholeNetworkAndDoNotDelayIt, TestAnOfferThatWaitsForTheVolunteersHoursIsToldSo. What is open: TestRoomForManyEvenSharesIsHeldForOneAtATime
+- State: partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space
 - Cost: one user can gather its whole quota on a full network, and delay new offers for a day while it does
 
 A model that tested admission found that an offer which was first in line waited while 201 later ones passed it.
@@ -15,4 +15,12 @@ Holding up all offers would let one to three volunteers stop a network.
 
 A restricted send also gave up at once if its relays were handing their lots on before a rest. It now waits.
 
-**Wrong guess.** Room on a restricted offer's relays was first held against unrestricted offers too. A tester showed that one waiting send then closed a network that was a seventh full. It is now held only against restricted ones.
+**Wrong guess.** Room on a restricted offer's relays was first held against unrestricted offers too. A tester showed that one waiting send then closed a network that was a seventh full. It is now held against unrestricted ones only once the network is half full.
+
+**One offer of nearly the whole network** was a lead, and repeated in the gate: beside any live delivery it never fitted, and kept every other offer out for a day. Small offers now pass it up to half of the twentieth that it must leave anyway, so they don't delay it.
+Letting them pass every held offer was the first try, and failed the test that room is held at all.
+
+**Hours.** A tester gave all volunteers the same `--hours`. A send was told that the network can keep 0 B, and to send less. The rule is meant, since repair needs k volunteers at every hour. The refusal now names the hour.
+
+**Why the rest stays.** Whoever has room held may keep it for good, and the nodes can't tell a second huge package from a second hostile one. So either several users can empty a full network of all others, or the second waits its turn.
+Likewise an unrestricted offer's bytes land on every relay. To hold over half of some relays' space, the whole network must stay over half empty, on one user's word. Both wait with a true reason, which the brief allows under overload.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
@@ -27,6 +28,7 @@ const (
 type Capacity struct {
 	Usable int64 // the sum of the relays' usable capacities, as they declare them
 	Limit  int64 // of Usable, what may be promised
+	Hour   int   // in which that is least, in UTC
 }
 
 // Measure returns r's capacity for lots of lotBytes, with copies of each, in the hour
@@ -46,9 +48,9 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 		}
 	}
 	byVolunteer := map[string]int64{}
-	hour := leanestHour(believed(sizes), aways)
+	c.Hour = leanestHour(believed(sizes), aways)
 	for i, size := range sizes {
-		if !aways[i].Has(hour) {
+		if !aways[i].Has(c.Hour) {
 			byVolunteer[volunteers[i]] += size
 		}
 	}
@@ -62,6 +64,22 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 	}
 	c.Limit = fillable(space, len(sizes))
 	return c
+}
+
+// checkHours is for an offer that r is too small for. It says so if that is for the hours which volunteers keep.
+func checkHours(o Offer, r *roster.Roster, life time.Duration) error {
+	always := slices.Clone(r.Relays())
+	for i := range always {
+		always[i].Away = 0
+	}
+	need, lean := Stored(o.Geometry, o.Copies), Measure(r, o.Copies, o.Geometry.LotBytes(0), life)
+	if limit := Measure(roster.New(always), o.Copies, o.Geometry.LotBytes(0), life).Limit; limit <= lean.Limit || need > limit {
+		return nil
+	}
+	return fault.WithHint(
+		fault.Later.Errorf("too few of the volunteers work at every hour: %d copies of the package need %s, and those who work at %02d:00 UTC can keep %s",
+			o.Copies, size(need), lean.Hour, size(lean.Limit)),
+		"it needs more volunteers who work at that hour, or fewer --copies")
 }
 
 // fillable returns the part of some volunteers' space that may be promised. A twentieth is for copies

@@ -61,6 +61,8 @@ type entry struct {
 	charge  charge
 	stage   stage
 	holders roster.Filter
+	limit   int64       // when it was decided, or 0 if that was before a restart
+	passed  delivery.ID // the offer for which room was held then, if it went ahead of that
 }
 
 type account struct {
@@ -97,6 +99,9 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	need, limit := Stored(o.Geometry, o.Copies), g.limitFor(o, r)
 	if most := limit - limit/leftPart; need > most {
+		if err := checkHours(o, r, g.life()); err != nil {
+			return err
+		}
 		return fault.WithHint(
 			fault.Later.Errorf("the network is too small: %d copies of the package need %s, and its relays can keep %s for one user",
 				o.Copies, size(need), size(most)),
@@ -108,8 +113,12 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	g.serve(now)
 	me := own.stand(o, need, allowed, now)
 	ahead, first, held := g.head(me, limit, now)
-	if err = cmp.Or(g.checkRestricted(me, r), g.checkRoom(own, need, held, limit)); err == nil && held > 0 {
-		err = g.checkHeldOn(first, me, r)
+	passes := held > limit/2 && g.passers(first.id)+need <= limit/leftPart/2
+	if passes {
+		held = 0
+	}
+	if err = cmp.Or(g.checkRestricted(me, r), g.checkRoom(own, me, held, limit)); err == nil && held > 0 {
+		err = g.checkHeldOn(first, me, r, limit)
 	}
 	if err != nil {
 		if senders := g.senders(); !own.earns(me, limit/int64(senders), g.mostGathered(limit, senders)) {
@@ -126,15 +135,21 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 		g.noteTurn(now)
 	}
 	g.Enter(o, now)
+	e := g.offers[o.ID]
+	if e.limit = limit; passes {
+		e.passed = first.id
+	}
+	g.offers[o.ID] = e
 	return nil
 }
 
-// checkRoom reports whether own may take need, beside what is held for an earlier offer.
-func (g *Gate) checkRoom(own *account, need, held, limit int64) error {
+// checkRoom reports whether own may take room for me, beside what is held for an earlier offer.
+func (g *Gate) checkRoom(own *account, me waiter, held, limit int64) error {
+	need := me.stored
 	switch room := max(0, limit-g.taken(own, limit)); {
 	case need > room:
 		return fault.Later.Errorf("the network is full: the package needs %s on relays and there is room for %s", size(need), size(room))
-	case need+toLeave(own, need, limit, g.senders()) > room:
+	case need+toLeave(own, need, limit, g.senders())-g.passers(me.id) > room:
 		return fault.Later.Errorf("the network is full: its last %s are kept for other users, since you would have %s on relays",
 			size(room), size(own.live.stored+need))
 	case need+held > room:
@@ -149,14 +164,17 @@ func (g *Gate) checkRoom(own *account, need, held, limit int64) error {
 // up to half of the limit: on an emptier network the lack is not of room or uplink,
 // and a few members could be most of those who say so.
 func (g *Gate) Brake(o Offer, r *roster.Roster) error {
-	var promises int64
-	for _, a := range g.accounts {
-		promises += a.bytes[promised]
-	}
-	if promises <= g.limitFor(o, r)/2 {
+	if g.promises() <= g.limitFor(o, r)/2 {
 		return nil
 	}
 	return fault.Later.Errorf("the network is busy with repair: most of its keepers find many lots short of copies")
+}
+
+func (g *Gate) promises() (bytes int64) {
+	for _, a := range g.accounts {
+		bytes += a.bytes[promised]
+	}
+	return bytes
 }
 
 // A shape is all of an offer that the limit depends on.
@@ -216,15 +234,17 @@ func (g *Gate) taken(own *account, limit int64) (bytes int64) {
 }
 
 // Finish reports whether an admitted offer, whose lots are all signed for, may be
-// handed off. It may, unless its invite has run out of credit and the room has
-// gone to others. It then waits for room before all new offers.
+// handed off. It may, unless the room has gone to others, because its invite ran out
+// of credit or other nodes admitted those. It then waits for room before all new offers.
 func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	if err := g.Decide(o, r, now); err != nil {
 		return err
 	}
 	g.reckon(now)
 	e := g.offers[o.ID]
-	if e.stage == promised || e.stage == uploading && e.account.uploads.good() {
+	// Each node admits by itself, and a quorum is not all of them. So a burst can be granted more than the limit.
+	overbooked := e.limit > 0 && g.promises()+e.charge.stored > max(e.limit, g.limitFor(o, r))
+	if e.stage == promised || e.stage == uploading && e.account.uploads.good() && !overbooked {
 		return nil
 	}
 	g.move(o, finished, now)
@@ -235,7 +255,7 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 		}
 	}
 	if e.charge.stored > room {
-		return fault.Later.Errorf("the network is full: the upload took so long that its room went to others; it needs %s and there is room for %s",
+		return fault.Later.Errorf("the network is full: the room for this upload has gone to others; it needs %s and there is room for %s",
 			size(e.charge.stored), size(room))
 	}
 	g.move(o, promised, now)
@@ -291,8 +311,9 @@ func (g *Gate) Stored() (bytes int64) {
 }
 
 func (g *Gate) move(o Offer, to stage, now time.Time) {
+	was := g.offers[o.ID]
 	g.Yield(o.ID, now)
-	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders}
+	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, was.limit, was.passed}
 	g.offers[o.ID] = e
 	g.count(e, 1, now)
 }

@@ -81,6 +81,17 @@ func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, first wai
 	return ahead, first, held
 }
 
+// passers returns what the offers take that have gone ahead of one for which most of the network is held. They may have half
+// of what it must leave to others anyway, and it leaves that much less. So its wait does not close an empty network.
+func (g *Gate) passers(of delivery.ID) (bytes int64) {
+	for _, e := range g.offers {
+		if e.passed == of && of != (delivery.ID{}) {
+			bytes += e.charge.stored
+		}
+	}
+	return bytes
+}
+
 // MostHeld returns what an invite may always come to have on relays through room that is held for it.
 func MostHeld(limit int64, senders int) int64 { return min(limit, limit/int64(senders)*mostShares) }
 

@@ -26,6 +26,9 @@ func checkHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, e
 	}
 	limit = Measure(allowed, o.Copies, o.Geometry.LotBytes(0), life).Limit
 	if need := Stored(o.Geometry, o.Copies); need > limit {
+		if err := checkHours(o, allowed, life); err != nil {
+			return 0, err
+		}
 		return 0, fault.WithHint(fault.Later.Errorf("%d copies of the package need %s, and the %s can keep %s", o.Copies, size(need), o.Holders, size(limit)),
 			"allow more, or send less at a time")
 	}
@@ -68,9 +71,9 @@ func (g *Gate) checkRestricted(w waiter, r *roster.Roster) error {
 const leastOverlap = 0.25
 
 // checkHeldOn reports whether me leaves room for first on the relays that first allows.
-// An offer that may use any relay never waits for that, or one user could close an empty network.
-func (g *Gate) checkHeldOn(first, me waiter, r *roster.Roster) error {
-	if first.holders.IsZero() || me.holders.IsZero() {
+// An offer that may use any relay waits for that only beyond half of the limit, or one user could close an empty network.
+func (g *Gate) checkHeldOn(first, me waiter, r *roster.Roster, limit int64) error {
+	if first.holders.IsZero() || me.holders.IsZero() && g.Stored()+me.stored <= limit/2 {
 		return nil
 	}
 	if part := overlap(me.holders, first.holders, r); part >= leastOverlap && int64(part*float64(me.stored))+first.stored > g.roomFor(first, r) {

@@ -179,3 +179,71 @@ func TestManySlowUploadsKeepTheirRoom(t *testing.T) {
 	}
 	want(offer(1, 500e6), 2*day, false)
 }
+
+// It never fits, and would otherwise keep every other offer out for a day.
+func TestSmallOffersPassOneOfNearlyTheWholeNetworkAndDoNotDelayIt(t *testing.T) {
+	old, huge := offer(3, 100e6), offer(1, 1.8e9)
+	gate := gateWith(old)
+	want := asking(t, gate)
+	want(huge, 0, false)
+	want(huge, time.Minute, false)
+	passed := 0
+	for gate.Decide(offer(10+passed, 5e6), eight(), start.Add(time.Minute)) == nil {
+		passed++
+	}
+	if passed == 0 || passed > 10 {
+		t.Errorf("%d small offers have passed it", passed)
+	}
+	gate.Drop(old.ID, start.Add(time.Minute))
+	want(huge, time.Minute, true)
+	want(offer(99, 5e6), time.Minute, true)
+}
+
+func TestOffersForAnyRelayDoNotStarveARestrictedOne(t *testing.T) {
+	gate, restricted := gateWith(), offer(1, 350e6)
+	restricted.Holders.Volunteers = []string{"0", "1", "2", "3"}
+	for n := range 14 {
+		gate.HandedOff(offer(10+n, 90e6), start)
+	}
+	for minute := range 14 {
+		now := start.Add(time.Duration(minute) * time.Minute)
+		if gate.Decide(restricted, eight(), now) == nil {
+			if minute == 0 {
+				t.Error("it never waited")
+			}
+			return
+		}
+		gate.Drop(offer(10+minute, 1).ID, now)
+		next := offer(100+minute, 90e6)
+		_ = gate.Decide(next, eight(), now) // it may have to wait
+	}
+	t.Error("it still waits after all earlier deliveries have ended")
+}
+
+// Each of five nodes hears of another offer last, and so each offer has four votes.
+func TestABurstIsNotHandedOffBeyondTheLimit(t *testing.T) {
+	var gates []*admission.Gate
+	var offers []admission.Offer
+	for n := range 5 {
+		gates, offers = append(gates, gateWith()), append(offers, offer(1+n, 420e6))
+	}
+	for node, gate := range gates {
+		for i := range 5 {
+			asking(t, gate)(offers[(node+1+i)%5], 0, i < 4)
+		}
+	}
+	for i, o := range offers {
+		votes := 0
+		for _, gate := range gates {
+			if gate.Finish(o, eight(), start) == nil {
+				votes++
+			}
+		}
+		if (votes >= 4) != (i < 4) {
+			t.Fatalf("handoff %d has %d votes", i+1, votes)
+		}
+		for _, gate := range gates {
+			gate.HandedOff(o, start)
+		}
+	}
+}

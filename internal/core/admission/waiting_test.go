@@ -2,6 +2,7 @@ package admission_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"baton/internal/core/admission"
@@ -37,6 +38,20 @@ func TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes(t *testing.T) 
 		}
 		if err := admission.CheckWorthWaiting(offer, roster.New(relays), placement.MeanLife); (err == nil) != c.waits {
 			t.Errorf("with %s that are about to rest: %v", name, err)
+		}
+	}
+}
+
+func TestAnOfferThatWaitsForTheVolunteersHoursIsToldSo(t *testing.T) {
+	list := relays(1e9, 1e9, 1e9, 1e9, 1e9)
+	for i := range 3 {
+		list[i].Away = roster.HourSet(0).With(7)
+	}
+	restricted := offer(2, 1000)
+	restricted.Holders.Volunteers = []string{"2", "3", "4"}
+	for _, o := range []admission.Offer{offer(1, 1000), restricted} {
+		if err := gateWith().Decide(o, roster.New(list), start); err == nil || !strings.Contains(err.Error(), "07:00 UTC") {
+			t.Errorf("on %s it is told: %v", o.Holders, err)
 		}
 	}
 }
