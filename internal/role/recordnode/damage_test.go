@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
+	"baton/internal/core/wire"
 )
 
 // stopsForDamage starts a node on image, and expects it to end by itself.
@@ -100,4 +101,42 @@ func TestDamageWhileTheNodeRunsStopsIt(t *testing.T) {
 	if err := <-ended; !errors.Is(err, errDamaged) {
 		t.Errorf("it ends with %v", err)
 	}
+}
+
+func TestRowsThatRepeatSignedOnesAreRebuiltAfterAnEarlierVersion(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	n.joinEverywhere(n.bob)
+	d := n.plant(keep, 0)
+	withdrawal := n.Sign(n.Key, record.Withdrawal{Serial: n.carol.Serial})
+	must(call(n, n.Key, 0, wire.RecordStanding, record.Standing{Serial: n.carol.Serial, Withdrawal: &withdrawal}))(t)
+	n.stop(0, 1, 2, 3, 4)
+	bob := n.bob.ID()
+	lost := map[string][]byte{"parties": join(bob[:], d.ID[:]), "members": join(bob[:], n.bob.Serial[:]), "withdrawn": n.carol.Serial[:]}
+	db := must(bolt.Open(n.file(0), 0o600, nil))(t)
+	check(t, db.Update(func(tx *bolt.Tx) error {
+		for name, key := range lost {
+			check(t, tx.Bucket([]byte(name)).Delete(key))
+		}
+		return errors.Join(tx.Bucket(rootsBucket).Put(d.ID[:], bob[:]), tx.Bucket(claimsBucket).Put(n.bob.Serial[:], d.ID[:]))
+	}))
+	check(t, db.Close())
+
+	s := must(openStore(n.file(0), n.Net, n.Nodes[0].ID(), present))(t)
+	defer s.close()
+	s.committed = func([]change) {}
+	defer background(t, func(ctx context.Context) { _ = s.run(ctx) })()
+	defer background(t, (&node{store: s, net: n.Net, log: quiet}).keepSound)()
+	eventually(t, "the survey is over", func() bool { return s.surveyed() == renewed })
+	check(t, s.inspect(func(tx *bolt.Tx) error {
+		for name, key := range lost {
+			if get(tx, []byte(name), key) == nil {
+				t.Errorf("the row of %s is still lost", name)
+			}
+		}
+		if !bytes.Equal(get(tx, rootsBucket, d.ID[:]), d.Root[:]) || !bytes.Equal(get(tx, claimsBucket, n.bob.Serial[:]), bob[:]) || !s.isWithdrawn(n.carol.Serial) {
+			t.Error("the root, the claim or the withdrawal is still wrong")
+		}
+		return nil
+	}))
 }

@@ -43,9 +43,14 @@ func (s *store) surveyed() survey { return survey(s.survey.Load()) }
 func (n *node) keepSound(ctx context.Context) {
 	s := n.store
 	steps := [renewed]func(context.Context) error{
-		foreign:  func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.indexPledges(ctx)) },
-		indexed:  s.sumRows,
-		summed:   s.verifyRows,
+		foreign: func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.indexPledges(ctx)) },
+		indexed: s.sumRows,
+		summed: func(ctx context.Context) error {
+			if err := s.verifyRows(ctx); err != nil {
+				return err
+			}
+			return s.rebuildRows(ctx)
+		},
 		verified: func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.renewVersions(ctx)) },
 	}
 	for ctx.Err() == nil && s.surveyed() < renewed {
