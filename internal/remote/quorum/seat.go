@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
+	"baton/internal/system/wait"
 )
 
 // Take spends a token on the client's identity. Of a shared invite it finds a free
@@ -22,6 +24,30 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 	if !invite.Shared() {
 		return token.Claim(id), c.Join(ctx, token.Claim(id))
 	}
+	passedOver := false
+	member, err := c.takeSeat(ctx, token, func(member network.Membership, index int) bool {
+		allowed := c.usherAllows(ctx, member, index)
+		passedOver = passedOver || !allowed
+		return allowed
+	})
+	// An usher may lie. If it did not, whoever it let in has the seat by then.
+	if errors.Is(err, errNoSeat) && passedOver {
+		if err := wait.Sleep(ctx, chain.Patience); err != nil {
+			return member, fault.Later.Wrap(err)
+		}
+		member, err = c.takeSeat(ctx, token, func(network.Membership, int) bool { return true })
+	}
+	if errors.Is(err, errNoSeat) {
+		err = fmt.Errorf("%w: all %d places of the invite are taken or withdrawn; ask for a new one", ErrRefused, invite.Seats)
+	}
+	return member, err
+}
+
+var errNoSeat = errors.New("no seat is free")
+
+// takeSeat tries each free seat that is allowed.
+func (c *Client) takeSeat(ctx context.Context, token network.Token, allowed func(network.Membership, int) bool) (network.Membership, error) {
+	id, invite := c.key.ID(), token.Terms()
 	windows := (invite.Seats + wire.SeatWindow - 1) / wire.SeatWindow
 	for i := range windows {
 		from := (i + int(id[0])) % windows * wire.SeatWindow
@@ -31,7 +57,7 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 		}
 		for _, index := range free {
 			member := token.ClaimSeat(id, index-invite.First)
-			if !c.usherAllows(ctx, member, index) {
+			if !allowed(member, index) {
 				continue
 			}
 			if err := c.Join(ctx, member); !errors.Is(err, errSpent) {
@@ -39,7 +65,7 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 			}
 		}
 	}
-	return network.Membership{}, fmt.Errorf("%w: all %d places of the invite are taken or withdrawn; ask for a new one", ErrRefused, invite.Seats)
+	return network.Membership{}, errNoSeat
 }
 
 // errSpent is [ErrRefused] for a seat that is someone else's.

@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -10,21 +11,34 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
+	"baton/internal/lab/kit/recordtest"
 )
 
 func TestLargeRequestsThatNeverArriveKeepNoOthersOut(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
+	t.Run("one member", func(t *testing.T) { largeRequestsNeverArrive(t, 1) })
+	t.Run("enough to spend the budget", func(t *testing.T) { largeRequestsNeverArrive(t, largeRequestsBytes/record.MaxProofBytes) })
+}
+
+func largeRequestsNeverArrive(t *testing.T, members int) {
 	n := startNet(t, netOptions{})
-	d := n.handOff(keep, n.bob)
+	var hoarders []*recordtest.Member
+	for i := range members {
+		hoarders = append(hoarders, n.User(fmt.Sprint("hoarder ", i), 0))
+	}
+	d := n.plant(keep, 0)
+	for _, m := range append(hoarders, n.alice) {
+		n.joinEverywhere(m)
+	}
 	var silent sync.WaitGroup
 	defer silent.Wait()
-	for range largeRequestsBytes / record.MaxProofBytes {
+	for i := range largeRequestsBytes / record.MaxProofBytes {
 		body, feed := io.Pipe()
 		defer feed.Close()
 		req := must(transport.NewRequest(t.Context(), http.MethodPost, n.Net.Records[0], wire.RecordWrite.Path, body))(t)
 		req.ContentLength = record.MaxProofBytes
-		client := n.transport(n.bob.Key)
+		client := n.transport(hoarders[i%members].Key)
 		silent.Go(func() { _, _ = client.Send(req) }) //nolint:bodyclose // it is cut short
 		// More than the sockets hold, so the node has taken the request up, or refused it.
 		_, _ = feed.Write(make([]byte, record.MaxProofBytes/2))

@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	bolt "go.etcd.io/bbolt"
@@ -43,6 +44,21 @@ func (n *node) checkGrant(from identity.ID, own, verified *record.Set) error {
 		return err
 	}
 	return refusalOf(admission.CheckRecordToAdd(onRecord))
+}
+
+// checkLateNews refuses progress and failures that come after the release, once the invite has no room on record.
+// No room was set aside for them, and they change nothing. A receipt still counts.
+func (n *node) checkLateNews(from identity.ID, own, verified *record.Set) error {
+	if verified == own || own.Summary().Release == nil || n.now().IsRecordNode(from) {
+		return nil
+	}
+	for _, e := range verified.Since(own) {
+		if kind := e.Statement.Kind; kind == (statement.Progress{}).Kind() || kind == (statement.Failed{}).Kind() {
+			onRecord, err := n.recordBytes(inviteOf(own.Admitted().Offer).Serial)
+			return cmp.Or(err, refusalOf(admission.CheckRecordToAdd(onRecord)))
+		}
+	}
+	return nil
 }
 
 // storedBytes returns the size of a set and of the attachments that the store has for it.

@@ -153,3 +153,27 @@ func TestARecipientCannotRunUpTheSendersCharge(t *testing.T) {
 		t.Errorf("the charge grew by %d bytes more than the record", after-before)
 	}
 }
+
+func TestAFullRecordTakesOnlyReceiptsAfterTheRelease(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	d := n.handOff(keep, n.bob)
+	check(t, n.propose(d, d.Cancel()))
+	n.awaitRelease(d, record.Cancelled)
+	eventually(t, "the node has the release", func() bool { return n.own(0, d.ID).Release != nil })
+	write := func(m signed.Message) error {
+		return second(call(n, n.bob.Key, 0, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: d.Entries(m)}))
+	}
+	check(t, write(d.Progress(n.bob, 1, 1)))
+	n.stop(0)
+	db := must(bolt.Open(n.file(0), 0o600, nil))(t)
+	check(t, db.Update(func(tx *bolt.Tx) error {
+		return tx.Bucket(metaBucket).Put(keptKey(n.alice.Serial), binary.AppendVarint(nil, admission.RecordBytes+1))
+	}))
+	check(t, db.Close())
+	n.start(0)
+	if err := write(d.Progress(n.bob, 2, 2)); !wire.Full.Has(err) {
+		t.Errorf("more progress: %v", err)
+	}
+	check(t, write(d.Complete(n.bob)))
+}

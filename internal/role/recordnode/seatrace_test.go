@@ -1,13 +1,20 @@
 package recordnode
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
 	"baton/internal/lab/kit/recordtest"
+	"baton/internal/remote/quorum"
 )
 
 // The node that is down is the one to be asked first for each invite's first seat.
@@ -26,4 +33,20 @@ func TestARaceSpoilsNoSeatWhileANodeIsDown(t *testing.T) {
 		}
 		check(t, group.Wait())
 	}
+}
+
+func TestALyingUsherKeepsNoSeatEmpty(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	n.impersonate(0, func(mux *http.ServeMux) {
+		transport.Handle(mux, wire.RecordJoin, func(context.Context, identity.ID, record.Member) (wire.Votes, error) {
+			return wire.Votes{}, &wire.Refusal{Code: wire.Conflict, Reason: "it is taken", Spent: true}
+		})
+	})
+	terms := network.Invite{Role: network.User, Serial: network.Serial{9}, Issuer: n.Key.ID(), Seats: len(n.nodes)}
+	token := network.NewToken(n.Net, n.Key, terms, recordtest.Key("bearer"))
+	for seat := range terms.Seats {
+		must(n.as(guest(fmt.Sprint("user ", seat))).Take(t.Context(), token))(t)
+	}
+	wantError(t, "one more", second(n.as(guest("late")).Take(t.Context(), token)), quorum.ErrRefused)
 }

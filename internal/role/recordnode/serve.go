@@ -84,7 +84,8 @@ func handle[Request, Reply any](n *node, mux *http.ServeMux, call wire.Call[Requ
 func (n *node) limited(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if size := r.ContentLength; size > smallRequestBytes && size <= record.MaxProofBytes { // larger ones are refused unread
-			release, err := n.reserve(r.Context(), transport.Caller(r), size)
+			evict := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) }
+			release, err := n.reserve(r.Context(), &portion{transport.Caller(r), size, evict})
 			if err != nil {
 				transport.Refuse(w, err)
 				return
@@ -95,17 +96,20 @@ func (n *node) limited(next http.Handler) http.Handler {
 	})
 }
 
-func (n *node) reserve(ctx context.Context, from identity.ID, size int64) (release func(), err error) {
-	known, err := n.store.knows(from)
+func (n *node) reserve(ctx context.Context, p *portion) (release func(), err error) {
+	known, err := n.store.knows(p.from)
 	if err != nil {
 		return nil, err
 	}
-	if !known && !n.now().IsRecordNode(from) {
+	if !known && !n.now().IsRecordNode(p.from) {
 		return nil, wire.Unknown.Refuse("only members may send large requests")
+	}
+	if !n.now().IsRecordNode(p.from) && !n.store.hasJoined(p.from) { // a sender can name any number of keys, so all those have one share
+		p.from = identity.ID{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, largeRequestWait)
 	defer cancel()
-	if release, err = n.large.take(ctx, from, size); err != nil {
+	if release, err = n.large.take(ctx, p); err != nil {
 		return nil, wire.Busy.Refuse("the record node is busy with large requests")
 	}
 	return release, nil

@@ -25,7 +25,8 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	}
 	b, verified, err := n.verify(id, request.Entries)
 	if err == nil {
-		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkAuthors(from, b.Set, verified), n.checkGrant(from, b.Set, verified))
+		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkAuthors(from, b.Set, verified), n.checkGrant(from, b.Set, verified),
+			n.checkLateNews(from, b.Set, verified))
 	}
 	if err != nil {
 		return wire.WriteReply{}, err

@@ -1,0 +1,28 @@
+# A few members could use up what all share
+- Rows: K9, X13
+- Scripts: recipient-spends-a-relays-month
+- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestALyingUsherKeepsNoSeatEmpty. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
+- State: partly: late receipts can pass an invite's limit on record, a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted
+- Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer
+
+Listed by a model that read the journal. Each mended part was first repeated on real nodes in its test.
+
+**A record node's memory for large requests.** Four members who declared 32 MiB each and never sent it kept all others out. A request that has waited 2 s now ends one of whoever holds most.
+Keys that have not joined have one share together, since one sender can name a thousand.
+
+**The record.** Room was set aside for recipients only while a delivery was live, so a sender's own keys could add 7 MB to each ended one. Beyond the invite's limit such a record now takes no more progress or failures.
+A receipt must still count, so the limit can be passed by receipts, which by their sizes take up to about twice what the namings were charged. That was not measured.
+
+**Seats.** A lying node said "taken" of the fifth of a shared invite's seats for which it is asked first. Whoever finds no other seat now waits a moment, and tries those that a quorum shows as free.
+
+## Open
+
+**A relay's month.** Fifteen downloads of one package had a capped relay rest, and the script shows it. Its limit holds, and it hands its lots on first. No fix was built.
+A cap on each key's downloads would refuse an honest recipient who tries again, and a sender can name more keys. Bytes that a stranger sends to the port have cost the volunteer before any rule sees them.
+
+**More space than was admitted.** A relay sees only its own share, and an honest upload puts that much on each relay that it picks. The test pins the factor. No fix was built: the one that [would work](../relay-shares.md#copies-beyond-the-offer) changes how every sender picks its relays. Trimming takes such copies back when their room is wanted.
+
+## Beyond the promise
+
+Twenty senders who really upload can fill a network, and no rule tells them from twenty studios; each has its quota. Thousands of connections are a flood, against which nothing is promised.
+Three middle relays of different volunteers that collude are as many as a lot has copies, and the relay replaces them. Only those who hold one invite's secret can race for it.
