@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/role/recipient"
@@ -58,7 +59,7 @@ type Holder struct {
 // Custody asks a delivery's holders what they hold. Short copies are no error.
 func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) {
 	report, err := recipient.Custody(ctx, a.Receiving(id))
-	if err != nil {
+	if late := report.Lots > 0 && fault.Later.Has(err); err != nil && !late { // those that the time has cut off are silent
 		return Custody{}, err
 	}
 	return custodyOf(id, report), nil
