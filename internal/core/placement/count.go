@@ -32,7 +32,8 @@ type Count struct {
 	Anywhere int // those, and the ones that don't count but mean to stay
 	Sure     int // sources that are no strays
 	Sources  int // to copy it from
-	// Unreached says that some copies count, and all of those are on outbound-only relays.
+	// Unreached says that some copies count, and all that mean to stay are on outbound-only relays.
+	// A stray will do for that, since a lot's window may have no open port.
 	Unreached bool
 }
 
@@ -94,7 +95,7 @@ func (t *Tallies) Set(lot int, copies []Copy) {
 		n.Anywhere, n.Sure, n.Sources = n.Anywhere+adds.count(anywhere), n.Sure+adds.count(sure), n.Sources+adds.count(source)
 	}
 	n.Copies = len(counted)
-	n.Unreached = len(counted) > 0 && !slices.ContainsFunc(copies, func(c Copy) bool { return c.State <= t.upTo && !c.Stray && !c.OutboundOnly })
+	n.Unreached = len(counted) > 0 && !slices.ContainsFunc(copies, func(c Copy) bool { return c.State <= t.upTo && !c.OutboundOnly })
 	t.load(t.counted[lot], counted, -1)
 	t.load(counted, t.counted[lot], 1)
 	t.counts[lot], t.counted[lot] = n, append(t.counted[lot][:0], counted...)

@@ -122,8 +122,7 @@ func (c *Counter) count(holdings []Holding, first, lots int) []Count {
 }
 
 // Lacks reports whether another copy of lot on relay is of use, if others give
-// the lot count n. A stray one is only while there are too few of any kind.
+// the lot count n. A stray one is only while there are too few of any kind, or none is reachable.
 func (c *Counter) Lacks(lot int, n Count, relay *roster.Relay) bool {
-	wanted := n.Copies < c.Copies || n.Unreached && !relay.OutboundOnly()
-	return wanted && (n.Anywhere < c.Copies || !c.Stray(lot, relay, delivery.LotSet{}))
+	return n.Unreached && !relay.OutboundOnly() || n.Copies < c.Copies && (n.Anywhere < c.Copies || !c.Stray(lot, relay, delivery.LotSet{}))
 }

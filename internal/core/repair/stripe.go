@@ -96,6 +96,9 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 			want = copies
 		}
 		gap.Homeless = min(gap.Missing, want-expected[column].Anywhere)
+		if expected[column].Unreached {
+			gap.Homeless = max(gap.Homeless, 1)
+		}
 		gap.Patient = !gap.Endangered && held.Copies == copies-1 && v.states[column][placement.Away]
 		if gap.Missing > 0 && (held.Sources > 0 || a.Lost == 0) {
 			a.Gaps = append(a.Gaps, gap)
