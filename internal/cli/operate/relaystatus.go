@@ -105,9 +105,16 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	}
 	line("Carried", "%s to recipients and %s to other relays, in all", units.Size(s.ToRecipients), units.Size(s.ToRelays))
 	if s.Draining {
-		line("Drain", "%d lots still lack other holders", s.DrainLeft)
+		line("Drain", "%s", drainText(s))
 	}
 	return text.String()
+}
+
+func drainText(s relay.Status) string {
+	if s.PortNeeded {
+		return "too few other volunteers have an open port for the copies that senders have asked for"
+	}
+	return fmt.Sprintf("%d lots still lack other holders", s.DrainLeft)
 }
 
 // roomText says how much more a working relay takes, if that is clearly less than its space leaves.
@@ -187,8 +194,8 @@ func drain(ctx context.Context, node *nodedir.Node, tracker *progress.Tracker) (
 			}
 			if last = now; now.Resting != "" {
 				tracker.Wait("the relay is resting: " + now.Resting)
-			} else if now.DrainLeft > 0 {
-				tracker.Wait(fmt.Sprintf("%d lots still lack other holders", now.DrainLeft))
+			} else if now.DrainLeft > 0 || now.PortNeeded {
+				tracker.Wait(drainText(now))
 			}
 		}))
 	})

@@ -38,6 +38,8 @@ type RelayStatus struct {
 	Draining  bool `json:"draining"`
 	DrainLeft int  `json:"drain_left"` // lots that lack enough other holders
 	Drained   bool `json:"drained"`
+	// PortNeeded says that the drain waits for another volunteer to open a port.
+	PortNeeded bool `json:"port_needed,omitempty"`
 
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`

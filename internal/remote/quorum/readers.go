@@ -37,3 +37,21 @@ func (c *Client) Readers(ctx context.Context, ids []delivery.ID) (map[delivery.I
 	}
 	return readers, nil
 }
+
+// MostCopies returns the most copies that a delivery in custody has asked for, by the word of at least one honest node.
+func (c *Client) MostCopies(ctx context.Context) (int, error) {
+	c = c.now()
+	var answers []int
+	err := gather(ctx, c, round[wire.ReadersReply]{
+		what: "ask for how many copies senders have asked", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{Owners: true}),
+		take: func(_ network.Peer, reply wire.ReadersReply) error {
+			answers = append(answers, reply.MostCopies)
+			return nil
+		},
+	})
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(answers)
+	return answers[len(answers)-1-c.net.Faulty], nil
+}

@@ -18,6 +18,9 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 	if len(request.Deliveries) > wire.MaxReadersIDs {
 		return reply, wire.Malformed.Refuse(fmt.Sprintf("at most %d deliveries are asked about at once", wire.MaxReadersIDs))
 	}
+	if len(request.Deliveries) == 0 {
+		reply.MostCopies = n.live.mostCopies()
+	}
 	for _, id := range request.Deliveries {
 		readers := n.live.readers(id)
 		if readers.Closed && !request.Owners {
@@ -30,6 +33,17 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 		reply.Readers = append(reply.Readers, readers)
 	}
 	return reply, nil
+}
+
+func (l *liveTable) mostCopies() (most int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, row := range l.rows {
+		if row.HandedOff {
+			most = max(most, row.Offer.Copies)
+		}
+	}
+	return most
 }
 
 func (l *liveTable) readers(id delivery.ID) record.Readers {

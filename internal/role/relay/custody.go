@@ -92,7 +92,7 @@ func (r *relay) admitAsker(ctx context.Context, shelf *lotstore.Shelf, a *statem
 }
 
 func (r *relay) servesUsers(a *statement.Admitted) error {
-	if self, _ := r.follower.Roster().Get(r.node.Key.ID()); !a.Holders.IsZero() && self.OutboundOnly() || r.drain.active() && r.standing.Load().ForLimit {
+	if self, _ := r.follower.Roster().Get(r.node.Key.ID()); !a.Holders.IsZero() && self.OutboundOnly() || r.drain.onlyRelays.Load() {
 		return errServesNoUser
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/repair"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/engine/hold"
 	"baton/internal/storage/lotstore"
@@ -46,10 +47,22 @@ type drain struct {
 	ordered  atomic.Bool // by the operator, for good
 	left     atomic.Int64
 	finished atomic.Bool
+
+	portNeeded atomic.Bool // see [wire.RelayStatus]
+	onlyRelays atomic.Bool // see [relay.reserveLimit]
+
+	// These are [relay.awaitDrain]'s.
+	began, advanced time.Time
+	unproved        map[holderOf]time.Time // since when a holder has failed to prove a lot to this relay
+}
+
+type holderOf struct {
+	delivery delivery.ID
+	relay    identity.ID
 }
 
 func newDrain() *drain {
-	d := &drain{begun: make(chan struct{})}
+	d := &drain{begun: make(chan struct{}), unproved: map[holderOf]time.Time{}}
 	d.begin = sync.OnceFunc(func() { close(d.begun) })
 	return d
 }
@@ -98,7 +111,20 @@ func (r *relay) beginDrain() {
 	usage := r.store.Usage()
 	r.drain.left.Store(int64(usage.Signed + usage.Damaged))
 	r.drain.begin()
-	r.host.Post(hold.Drain{OnlyRelays: r.standing.Load().ForLimit})
+	r.reserveLimit(r.standing.Load().ForLimit)
+}
+
+// mayHandOn reports whether the drain has lately advanced, and some relay answers that could take lots.
+func (r *relay) mayHandOn(ctx context.Context, policy repair.Policy) bool {
+	silent := r.silence(ctx)
+	return time.Since(r.drain.advanced) < roster.KeeperCount*policy.Turn &&
+		slices.ContainsFunc(r.follower.Roster().Relays(), func(other roster.Relay) bool { return other.Counts() && other.Free > 0 && !silent(other.ID) })
+}
+
+// reserveLimit says whether the relay refuses users, to keep the rest of its monthly limit for handing on.
+func (r *relay) reserveLimit(reserve bool) {
+	r.drain.onlyRelays.Store(reserve)
+	r.host.Post(hold.Drain{OnlyRelays: reserve})
 }
 
 // resumeDrain goes on with the drain of an earlier start, if there was one.
@@ -131,14 +157,18 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		return nil
 	}
 	r.log.Info("draining")
-	began := time.Now()
+	d, policy := r.drain, repair.NewPolicy(r.net.Timers)
+	d.began, d.advanced = time.Now(), time.Now()
 	for interval := leastDrainInterval; wait.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
 		left := 0
 		for _, id := range r.store.Deliveries() {
-			left += r.stillNeeded(ctx, id, time.Since(began) > repair.NewPolicy(r.net.Timers).Refill)
+			left += r.stillNeeded(ctx, id, policy)
 		}
-		r.drain.left.Store(int64(left))
-		if left == 0 {
+		if d.left.Swap(int64(left)) > int64(left) {
+			d.advanced = time.Now()
+		}
+		r.reserveLimit(r.standing.Load().ForLimit && r.mayHandOn(ctx, policy))
+		if d.portNeeded.Store(left == 0 && d.ordered.Load() && r.portIsNeeded(ctx)); left == 0 && !d.portNeeded.Load() {
 			if r.drain.finished.Store(true); r.drain.ordered.Load() { // one that only rests keeps its lots, and comes back
 				r.follower.SayDrained()
 			}
@@ -149,10 +179,25 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 	return nil
 }
 
+// portIsNeeded reports whether some delivery, of which the relay may hold nothing, would have too few open ports without its own.
+func (r *relay) portIsNeeded(ctx context.Context) bool {
+	relays := r.follower.Roster()
+	if self, listed := relays.Get(r.node.Key.ID()); r.node.Relay.OutboundOnly || listed && (self.OutboundOnly() || self.OutOfReach) {
+		return false
+	}
+	call, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	copies, err := r.records.MostCopies(call)
+	if err != nil { // where open ports are few, each is a keeper of every delivery
+		copies = r.keeper.MostCopies()
+	}
+	return placement.CheckAnsweringPorts(copies, relays, r.silence(ctx)) != nil
+}
+
 // stillNeeded returns how many of the relay's lots of a delivery lack k other
 // copies that count. Damaged ones count too, as their sound rows may be the last.
-// With anywhere, any k copies will do: keepers make no others where a window is full.
-func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) (left int) {
+// After a while any k copies will do: keepers make no others where a window is full.
+func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.Policy) (left int) {
 	shelf, a, err := r.shelf(id)
 	if wire.Released.Has(err) || errors.Is(err, lotstore.ErrAbsent) {
 		return 0
@@ -167,30 +212,62 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, anywhere bool) 
 	relays := r.follower.Roster()
 	found, err := r.finder(a).Find(ctx, relays)
 	r.refused(id, err)
-	holdings := make([]placement.Holding, len(found.All()))
+	holdings, unproved := make([]placement.Holding, len(found.All())), make([]bool, len(found.All()))
 	var group errgroup.Group
 	group.SetLimit(maxDrainAsks)
 	for i, other := range found.All() {
-		if shared := firstShared(other.Record.Lots, mine); shared >= 0 {
+		listed, ok := relays.Get(other.ID)
+		if !ok || other.ID == r.node.Key.ID() {
+			continue
+		}
+		holdings[i] = placement.Holding{Relay: listed, Lots: other.Record.Lots, Placed: other.Record.Lots}
+		if shared := firstShared(other.Record.Lots, mine); shared >= 0 { // else it bears only on where others' shares are needed
 			group.Go(func() error {
-				if h := r.ask(ctx, a, other.Peer, askTimeout, shared); h.Lots.Has(shared) { // else it has proved nothing
+				h := r.ask(ctx, a, other.Peer, r.drain.patience(), shared)
+				if unproved[i] = !h.Lots.Has(shared); !unproved[i] {
 					holdings[i] = h
 				}
 				return nil
 			})
-		} else if listed, ok := relays.Get(other.ID); ok { // it bears only on where others' shares are needed
-			holdings[i] = placement.Holding{Relay: listed, Lots: other.Record.Lots, Placed: other.Record.Lots}
 		}
 	}
 	_ = group.Wait() // nothing fails
+	// Keepers make no further copy while they count a holder that only this relay can't reach. So their
+	// word does for it, once they have stood by it for as long as it takes them to audit it.
+	vouched := map[identity.ID]bool{}
+	for i, other := range found.All() {
+		unprovedFor := r.drain.note(holderOf{id, other.ID}, unproved[i] && other.Current && other.Agreed && r.follower.Fresh())
+		if vouched[other.ID] = unprovedFor > policy.Audit+policy.Proof; unproved[i] && !vouched[other.ID] {
+			holdings[i] = placement.Holding{}
+		}
+	}
+	silent, anywhere := r.silence(ctx), time.Since(r.drain.began) > policy.Refill
 	counter := placement.NewCounter(r.doubtTerms(a), relays)
-	counts := counter.Exposed(counter.Count(holdings), r.silence(ctx))
+	counts := counter.Exposed(counter.Count(holdings), func(id identity.ID) bool { return !vouched[id] && silent(id) })
 	for lot := range mine.All() {
 		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++
 		}
 	}
 	return left
+}
+
+// patience grows with the drain's age, since its audits may be sharing a slow link.
+func (d *drain) patience() time.Duration {
+	const share, most = 8, time.Minute
+	return min(askTimeout+time.Since(d.began)/share, most)
+}
+
+// note returns for how long a holder has now been unproved.
+func (d *drain) note(h holderOf, unproved bool) time.Duration {
+	if !unproved {
+		delete(d.unproved, h)
+		return 0
+	}
+	if d.unproved[h].IsZero() {
+		d.unproved[h] = time.Now()
+	}
+	return time.Since(d.unproved[h])
 }
 
 // silence returns a test of whether a relay will be no way to a piece. It calls each that it is asked about, once.
