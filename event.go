@@ -156,7 +156,8 @@ func (e Event) topic() (topic string, undoes []string) {
 }
 
 // Hooks say who is told of events. An event is on disk until each hook has had it, so a hook
-// gets its events in order and at least once, also across runs. A slow one holds up nothing else.
+// gets its events at least once, also across runs, and in order, but for those that pass one on which it has failed.
+// A slow one holds up nothing else.
 type Hooks struct {
 	// Func is called again soon if it returns [ErrLater]. After any other error later events
 	// go ahead, and that one is repeated each hour and in the next run. Calls overlap only if one takes over an hour.

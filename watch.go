@@ -57,7 +57,8 @@ type WatchOptions struct {
 
 // Watch receives and signs for every delivery from trusted senders, one at a time, and never
 // overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends, or [ErrLater] if that
-// was for an [Observer]'s timeout, and the next watch on Out goes on from there. With Once it fails unless all arrived and no hook failed.
+// was for an [Observer]'s timeout, and the next watch on Out goes on from there. With Once it fails unless all arrived that
+// the sender did not take back, and no hook failed.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
 	w := &watcher{WatchOptions: o, client: c}
 	hooks, err := o.list()

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/record"
 	"baton/internal/role/account"
 	"baton/internal/system/wait"
 )
@@ -121,6 +122,7 @@ func Run(ctx context.Context, config Config) error {
 		case <-looks.C:
 			w.note(ctx, w.look(ctx))
 			looks.Reset(w.Every)
+		case <-w.nextTry():
 		case done := <-outcomes:
 			w.fetching = nil
 			w.conclude(ctx, done)
@@ -133,6 +135,17 @@ func Run(ctx context.Context, config Config) error {
 			}
 		}
 	}
+}
+
+// nextTry ends the shortest of the pauses, which may be before the next look.
+func (w *watch) nextTry() <-chan time.Time {
+	pause := longestPause
+	for _, e := range w.entries {
+		if w.fetching == nil && e.wanted {
+			pause = min(pause, time.Until(e.notUntil))
+		}
+	}
+	return time.After(pause)
 }
 
 func (w *watch) once(ctx context.Context) error {
@@ -237,6 +250,9 @@ func (w *watch) conclude(ctx context.Context, done outcome) {
 	}
 	done.failures++
 	pause := min(min(w.Every, longestPause)<<min(done.failures, 20), longestPause)
+	if fault.Later.Has(done.err) { // each try holds off the release for a while, as a receive that waits would
+		pause = min(pause, record.Patience(w.Account.Home.Network)/3)
+	}
 	done.notUntil = time.Now().Add(pause)
 	if w.told(done.status, Failed) && !w.Once {
 		w.Account.Progress.Warn(fmt.Sprintf("delivery %s is tried again in %s: %s", done.status.Delivery.Short(), pause, done.err))

@@ -1,0 +1,29 @@
+package watch
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/record"
+	"baton/internal/home"
+	"baton/internal/lab/kit/recordtest"
+	"baton/internal/role/account"
+)
+
+func TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, e := recordtest.NewWorld(1).Net, &entry{wanted: true, failures: 20}
+		w := &watch{entries: map[delivery.ID]*entry{{}: e}, Config: Config{
+			Account: &account.Account{Home: &home.Home{Network: network}}, Every: time.Hour,
+			History: func(delivery.ID) account.History { return nil }, Tell: func(Event) error { return nil },
+		}}
+		began := time.Now()
+		w.conclude(t.Context(), outcome{entry: e, err: fault.Later.Errorf("no holder answers")})
+		if <-w.nextTry(); len(w.due()) != 1 || time.Since(began) > record.Patience(network)/2 {
+			t.Errorf("after %s, %d are due", time.Since(began), len(w.due()))
+		}
+	})
+}
