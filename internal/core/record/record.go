@@ -71,6 +71,7 @@ type Record struct {
 	shared    []digest.Hash // the attachments that are for every party
 	answer    *Answer
 	signers   map[identity.ID][]int // for which recipients each key signs
+	revoked   map[int][]identity.ID // the keys of the revocations at each Seq
 	census    census
 	timedOut  bool // see [ending]
 	lastTerms int  // see [Set.lastTerms]
@@ -225,6 +226,10 @@ func (r *Record) foldLast(it *item) {
 			r.Certificate = &b
 		}
 	case statement.Revoke:
+		if r.revoked == nil {
+			r.revoked = map[int][]identity.ID{}
+		}
+		r.revoked[b.Seq] = append(r.revoked[b.Seq], b.Revoked...)
 		for _, id := range b.Revoked {
 			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq {
 				r.Recipients[at].revoke(Claimed(b.Time))
@@ -232,6 +237,26 @@ func (r *Record) foldLast(it *item) {
 			}
 		}
 	}
+}
+
+// RevokedAlone reports whether a revocation of the line of key holds that was of nobody else. It needs the whole record.
+func (r *Record) RevokedAlone(key identity.ID) bool {
+	line, named := r.Line(key)
+	for seq, keys := range r.revoked {
+		if named && line.namedAt <= seq && slices.Contains(keys, key) && r.OnePerson(keys) {
+			return true
+		}
+	}
+	return false
+}
+
+// OnePerson reports whether some keys are all one person's own, or those of links that it owns.
+func (r *Record) OnePerson(keys []identity.ID) bool {
+	person := func(key identity.ID) identity.ID {
+		line, _ := r.Line(key)
+		return cmp.Or(line.Owner, key)
+	}
+	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key identity.ID) bool { return person(key) != person(keys[0]) })
 }
 
 func (r *Recipient) revoke(at time.Time) {

@@ -24,6 +24,7 @@ type seat struct {
 	secret    string // the link
 	claimed   time.Time
 	revokedAt int   // counts the revocations from 1; 0 while it is good
+	alone     bool  // a revocation that holds was of nobody else
 	terms     []int // of its team, in which it was named. One ends when all its members are revoked
 }
 
@@ -277,6 +278,8 @@ func (m *model) add(h house) int {
 			if s = had[0]; s.good() || len(h.people()) > 1 && d.revokedAlone(s) {
 				continue
 			}
+		} else if links := d.seatsOf(who); len(h.people()) > 1 && len(links) > 0 && !anyGood(links) {
+			continue
 		}
 		if named = append(named, s); m.withdrawn[who] {
 			return exitUsage
@@ -291,16 +294,16 @@ func (m *model) add(h house) int {
 	}
 	for _, s := range named {
 		s.terms = append(s.terms, term)
-		if s.revokedAt, d.settled = 0, m.now; !slices.Contains(d.seats, s) {
+		if s.revokedAt, s.alone, d.settled = 0, false, m.now; !slices.Contains(d.seats, s) {
 			d.seats = append(d.seats, s)
 		}
 	}
 	return exitDone
 }
 
-// revokedAlone reports whether the team of s has gone on without it.
+// revokedAlone reports whether s was singled out, or its team has gone on without it.
 func (d *delivery) revokedAlone(s *seat) bool {
-	return slices.ContainsFunc(d.seats, func(other *seat) bool {
+	return s.alone || slices.ContainsFunc(d.seats, func(other *seat) bool {
 		return other.house == s.house && (other.good() || other.revokedAt > s.revokedAt)
 	})
 }
@@ -322,9 +325,13 @@ func (m *model) revoke(name, who string) int {
 		return exitFailed
 	}
 	d.revocations++
+	alone := !slices.ContainsFunc(meant, func(s *seat) bool { return s != meant[0] && (s.holder == "" || s.holder != meant[0].holder) })
 	for _, s := range meant {
 		if s.good() {
 			s.revokedAt, d.settled = d.revocations, m.now
+		}
+		if alone && !s.alone && !d.released {
+			s.alone, d.settled = true, m.now
 		}
 	}
 	return exitDone

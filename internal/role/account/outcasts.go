@@ -57,7 +57,7 @@ func (a *Account) crowds(who Who) (crowds [][]identity.ID, _ error) {
 }
 
 // welcome returns those of crowd who are not revoked in known. If all whom it names are revoked, it also returns
-// those who were revoked last, unless that is one alone beside newcomers.
+// those who were revoked last, unless that is one beside newcomers. One who was revoked alone needs a crowd of one.
 func welcome(known *record.Record, crowd []identity.ID) []identity.ID {
 	var newcomers, latest []identity.ID
 	last := 0
@@ -79,5 +79,8 @@ func welcome(known *record.Record, crowd []identity.ID) []identity.ID {
 	if last != math.MaxInt && len(latest) == 1 && len(newcomers) > 0 {
 		return newcomers
 	}
-	return append(latest, newcomers...)
+	return append(slices.DeleteFunc(latest, func(person identity.ID) bool {
+		line, _ := known.Recipient(person)
+		return len(crowd) > 1 && known.RevokedAlone(line.ID)
+	}), newcomers...)
 }

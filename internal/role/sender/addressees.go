@@ -186,9 +186,14 @@ func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out 
 		lines := slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Team != team.Name })
 		outcast := map[identity.ID]bool{}
 		for _, line := range lines {
-			outcast[line.ID] = line.Revoked && slices.ContainsFunc(lines, func(other record.Recipient) bool { return !other.Revoked || other.RevokedAt > line.RevokedAt })
+			outcast[line.ID] = known.RevokedAlone(line.ID) ||
+				line.Revoked && slices.ContainsFunc(lines, func(other record.Recipient) bool { return !other.Revoked || other.RevokedAt > line.RevokedAt })
 		}
 		for _, id := range team.Members {
+			if _, own := known.Line(id); !own { // it may have had a link
+				line, _ := known.Recipient(id)
+				outcast[id] = line.Revoked
+			}
 			if outcast[id] && len(team.Members) > 1 {
 				out = append(out, person{id, team.Name})
 			} else {

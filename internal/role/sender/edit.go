@@ -236,7 +236,7 @@ func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, key
 			ids = append(ids, key.Card().ID())
 		}
 	}
-	_ = e.revoke(ctx, known.Admitted, at(refused.Seq), ids)
+	_ = e.revoke(ctx, known.Record, at(refused.Seq), ids)
 	return to.fits(known.Record)
 }
 
@@ -274,12 +274,15 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 			}
 		}
 	}
+	if live {
+		active = append(active, restated(known.Record, to, active)...)
+	}
 	slices.SortFunc(active, identity.Compare)
 	if active = slices.Compact(active); len(active) > 0 {
 		if !live {
 			return fmt.Errorf("delivery %s is %s: nobody can fetch it any more, and its record is final", id.Short(), known.State)
 		}
-		if err := e.revoke(ctx, known.Admitted, known.open.NextSeq, active); err != nil {
+		if err := e.revoke(ctx, known.Record, known.open.NextSeq, active); err != nil {
 			return err
 		}
 		if known.Record, err = e.own(ctx, id); err != nil { // a key may have been collected meanwhile
@@ -298,14 +301,35 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 	return nil
 }
 
-func (e Editor) revoke(ctx context.Context, a *statement.Admitted, next ranking, to []identity.ID) error {
-	parties := make([]string, len(to))
+// restated returns those of to who are revoked already, and are revoked again beside active,
+// so that the record shows whether someone was meant alone.
+func restated(known *record.Record, to, active []identity.ID) (keys []identity.ID) {
+	alone := known.OnePerson(to)
+	for _, who := range to {
+		for _, line := range known.Lines(who) {
+			if alone && line.Revoked && !known.RevokedAlone(line.ID) {
+				keys = append(keys, line.ID)
+			} else if !alone && known.OnePerson(active) && !known.OnePerson([]identity.ID{active[0], line.ID}) {
+				return []identity.ID{line.ID}
+			}
+		}
+	}
+	return keys
+}
+
+// revoke keeps the date of one who is revoked already.
+func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, to []identity.ID) error {
+	a, parties := known.Admitted, make([]string, len(to))
 	for i, who := range to {
 		parties[i] = who.String()
 	}
 	revocations, _ := signOnce(e.Home, a.ID, statement.Revoke{}.Kind(), parties, next, func(p *proposal) error {
 		for revoked := range apart(a, to) {
-			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: time.Now().UnixMilli(), Revoked: revoked}))
+			at := time.Now()
+			if line, _ := known.Line(revoked[0]); line.State == record.Revoked && len(revoked) == 1 {
+				at = line.Time
+			}
+			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: at.UnixMilli(), Revoked: revoked}))
 		}
 		return nil
 	})
