@@ -1,6 +1,6 @@
 # A rerun compared with a request that was saved too late, or not found
 - Rows: A19, B10
-- Scripts: edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, rerun-through-last-link-regrants, more-regions-cancel-widened-upload
+- Scripts: interrupted-rerun-forgets-expire, send-prints-a-revoked-link, edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, rerun-through-last-link-regrants, more-regions-cancel-widened-upload
 - Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
 - State: mended
 - Cost: optional fields in a send's journal; a first send reads the attempt of every journal in the home
@@ -17,6 +17,8 @@ Models that tested the connectors, files and reruns found it. Someone who was ed
 | `Edits` left an upload behind if the command had its own | It cancels that |
 | Everyone revoked counted only after the handoff | It counts before too, unless someone else was added |
 | Times were compared with the first run's | The entries at the handoff are noted |
+| Once a rerun had begun to change a term, the first command set its own again, also over a later `expire` | The journal notes which terms were asked for and which the record may have. If it has another, those commands leave it |
+| The links that a send printed came from the record before its upload, so one might be revoked | It reads the record again |
 | Regions were compared with the widened list | Covering the last request is enough |
 
 Keying the journal by the real path was the obvious fix for links. It would lose the journal when a stable link is pointed at a drive's new mount point, so the real path is only a second way to find it.

@@ -32,7 +32,7 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	otherHolders := s.Holders.Key() != last.Holders.Key()
 	// A resumed send follows what its delivery was given since. A new one has only its form's terms.
 	fresh := !edited && s.Resume != known.ID
-	amended := fresh && !hasTerms(known, &known.Admitted.Expires, &known.Admitted.Keep) && !hasTerms(known, &s.Expires, &s.Keep)
+	amended := s.Exact && s.Resume != known.ID && !hasTerms(known, &s.Expires, &s.Keep)
 	switch {
 	case s.retitled:
 		why = "has another title or note"
@@ -43,6 +43,9 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	case !edited && known.Certificate != nil && (otherHolders || s.Expires != last.Expires || s.Keep != last.Keep || amended):
 		why = "has other terms"
 	default:
+		if amended { // so that the edit sets the form's
+			last.Expires, last.Keep, last.Expiring, last.Keeping = known.Expires, known.Keep, termHistory{}, termHistory{}
+		}
 		return nil
 	}
 	if edited || s.Again {

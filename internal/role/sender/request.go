@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/statement"
 	"baton/internal/engine/tuning"
 	"baton/internal/system/wait"
 )
@@ -29,6 +30,34 @@ type request struct {
 	Unsure Addressees `cbor:",omitzero"`
 	// Adding are those among them whom no run has revoked.
 	Adding Addressees `cbor:",omitzero"`
+	// These have the history of a term that a rerun has changed.
+	Expiring, Keeping termHistory `cbor:",omitzero"`
+}
+
+// A termHistory is what the runs of a send have done about a term.
+type termHistory struct {
+	Asked    []time.Duration
+	Possible []time.Duration // what the record has, unless it was edited since
+}
+
+// begin returns h with a run that changes the term from last to want, while the record has recorded.
+func (h termHistory) begin(last, want, recorded time.Duration) termHistory {
+	if last != unsure {
+		h = termHistory{Asked: including(h.Asked, last)}
+	}
+	return termHistory{including(h.Asked, want), including(including(h.Possible, recorded), want)}
+}
+
+func including(terms []time.Duration, term time.Duration) []time.Duration {
+	return slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(terms), term))))
+}
+
+// settle returns the term to compare want with. If the user has edited it since, none of the commands from before changes it.
+func (h termHistory) settle(last, want, recorded time.Duration) time.Duration {
+	if slices.Contains(h.Asked, want) && !slices.Contains(h.Possible, recorded) {
+		return want
+	}
+	return last
 }
 
 // unsure stands for a term that an interrupted run was changing.
@@ -119,7 +148,11 @@ func covers(names, others []string) bool {
 
 // follow edits known to be what the command asks for, and returns it as it then stands.
 func (s *send) follow(ctx context.Context, known *record.Record) (_ *record.Record, err error) {
-	if !s.lastRequest().isLike(s.request()) || known.Holders.Widened(s.Holders).Key() != known.Holders.Key() {
+	last := s.lastRequest()
+	if known.Admitted.Format != statement.Format1 { // whose record has other numbers than were asked for
+		last.Expires, last.Keep = last.Expiring.settle(last.Expires, s.Expires, known.Expires), last.Keeping.settle(last.Keep, s.Keep, known.Keep)
+	}
+	if !last.isLike(s.request()) || known.Holders.Widened(s.Holders).Key() != known.Holders.Key() {
 		if err := s.edit(ctx, known); err != nil {
 			return nil, err
 		}
@@ -138,14 +171,17 @@ func (s *send) edit(ctx context.Context, known *record.Record) error {
 	e, id, last, want := s.editor(), known.ID, s.lastRequest(), s.request()
 	added, dropped := want.To.without(last.To), last.everyone().without(want.To)
 	expires, keep := changed(last.Expires, want.Expires), changed(last.Keep, want.Keep)
+	want.Expiring, want.Keeping = last.Expiring, last.Keeping
 	begun := *want
 	begun.To, begun.Unsure = want.To.without(added), added.with(dropped)
 	begun.Adding = added.without(added.revokedIn(known)).without(last.Unsure.without(last.Adding))
 	if expires != nil {
-		begun.Expires = unsure
+		begun.Expires, begun.Expiring = unsure, last.Expiring.begin(last.Expires, want.Expires, known.Expires)
+		want.Expiring = termHistory{begun.Expiring.Asked, []time.Duration{want.Expires}}
 	}
 	if keep != nil {
-		begun.Keep = unsure
+		begun.Keep, begun.Keeping = unsure, last.Keeping.begin(last.Keep, want.Keep, known.Keep)
+		want.Keeping = termHistory{begun.Keeping.Asked, []time.Duration{want.Keep}}
 	}
 	note := func(r request) error {
 		s.attempt.Request = &r

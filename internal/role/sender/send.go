@@ -198,7 +198,7 @@ func sendWith(ctx context.Context, opts Options) (Result, error) {
 	}
 	result, err := s.run(ctx)
 	if err == nil {
-		result.Links, result.Retitled = links(s.Home, result.Delivery, s.earlier, s.namedLinks()), s.retitled
+		result.Links, result.Retitled = s.goodLinks(ctx, result.Delivery), s.retitled
 	}
 	switch {
 	case errors.Is(err, errStartAnew) || s.attempt == nil:
@@ -223,10 +223,19 @@ func (s *send) finish() error {
 	return s.journal.finish(s.attempt)
 }
 
-// namedLinks returns the names of the command's links that are not revoked.
-func (s *send) namedLinks() []string {
-	to := Addressees{Links: s.ToLinks}
-	return to.without(to.revokedIn(s.earlier)).Links
+// goodLinks returns those of the command's links that are not revoked. After an upload it asks the record again.
+func (s *send) goodLinks(ctx context.Context, id delivery.ID) []Link {
+	to, known := Addressees{Links: s.ToLinks}, s.earlier
+	if !to.empty() && s.memo != nil {
+		ctx, cancel := context.WithTimeout(ctx, tuning.ReceiptLife)
+		defer cancel()
+		if now, err := s.readOf(ctx, id); now != nil {
+			known = now
+		} else if err != nil {
+			s.Progress.Warn("the record nodes do not say whether a link was revoked during the upload; `baton add` shows the good one")
+		}
+	}
+	return links(s.Home, id, known, to.without(to.revokedIn(known)).Links)
 }
 
 func (o *Options) addressees() Addressees { return Addressees{o.To, o.Teams, o.ToLinks} }
