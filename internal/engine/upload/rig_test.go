@@ -60,6 +60,7 @@ type appointment struct {
 type fake struct {
 	roster.Relay
 	down, hoards, pullsNothing bool
+	proofTime                  time.Duration
 
 	rows     map[int]delivery.RowSet
 	rooted   map[int]bool // by stripe
@@ -301,6 +302,10 @@ func (r *rig) answerRoll(f *fake) {
 		}
 	}
 	f.roll, f.signedAt = nil, r.now
+	if home := f.home; f.proofTime > 0 {
+		r.after(f.proofTime, func() { r.say(home, frame.Receipt{}) })
+		return
+	}
 	r.say(f.home, frame.Receipt{Draining: f.Draining})
 }
 

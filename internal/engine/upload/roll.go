@@ -177,8 +177,11 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 	case f.Draining:
 		m.dismissAll(r, errors.New("it is leaving"))
 	case m.tooSlow(r, roll):
-		if r.needed() {
+		if r.debt.stuck = r.debt.late && r.tardy > 0; m.needed(r) {
 			r.tardy++
+		}
+		if r.debt.late {
+			m.rest(r, len(r.copies), errors.New("its proofs are slow"))
 		}
 		m.touchRelay(r)
 	default:
@@ -204,10 +207,12 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	return slow
 }
 
-// needed reports whether some lot of r's has too few holders whose answers are in time.
-func (r *relay) needed() bool {
+// needed reports whether some lot of r's has too few holders whose answers are in time. After r's
+// first slow answer that is not enough: no other relay must be left to take the lot.
+func (m *Machine) needed(r *relay) bool {
 	return slices.ContainsFunc(r.copies, func(h *holding) bool {
-		return h.lot.count(func(other *holding) bool { return other.present() && !other.relay.debt.late }) < h.lot.wanted
+		prompt := h.lot.count(func(other *holding) bool { return other.present() && !other.relay.debt.late })
+		return prompt < h.lot.wanted && (r.tardy == 0 || m.shortage != nil && m.unplaced[h.lot])
 	})
 }
 

@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -69,6 +70,22 @@ func TestAHolderThatDisownsOneAuditedLotMustProveMore(t *testing.T) {
 	for _, h := range holder.copies {
 		if roll.Lots.Has(h.lot.name.Index) && !slices.ContainsFunc(holder.roll.Spots, func(s custody.Spot) bool { return s.Lot == h.lot.name.Index }) {
 			t.Errorf("it need not prove lot %d", h.lot.name.Index)
+		}
+	}
+}
+
+func TestASlowHolderCountsOnlyIfNoOtherRelayCanTakeItsLots(t *testing.T) {
+	for relays, counts := range map[int]bool{3: true, 4: false} {
+		r := newRig(t, relays, 1, 0, time.Second)
+		r.fakes[0].proofTime = 3 * time.Second
+		for !r.m.rolling {
+			r.run(trip)
+		}
+		for _, other := range r.m.relays {
+			r.m.rest(other, 0, errors.New("it was busy for a moment"))
+		}
+		if r.ends(time.Minute); slices.ContainsFunc(r.m.byID[r.fakes[0].ID].copies, r.m.counts) != counts {
+			t.Errorf("among %d relays its copies count: %v", relays, !counts)
 		}
 	}
 }
