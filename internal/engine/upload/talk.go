@@ -170,7 +170,8 @@ func (m *Machine) have(h *holding, f frame.Have) {
 		h.taken = delivery.RowSet{}
 	}
 	d := &h.debt
-	if d.paid += rows.Without(h.rows).Len(); d.owed > 0 && (state > h.state || d.oldest >= 0 && rows.Has(d.oldest)) {
+	rises := state > h.state && (d.oldest == owesAnswer || state == whole) // to answer again on a new connection ends no wait
+	if d.paid += rows.Without(h.rows).Len(); d.owed > 0 && (rises || d.oldest >= 0 && rows.Has(d.oldest)) {
 		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // on a slow link they come in bursts
 		m.waits.add(d.age(m.now), m.now.Add(tuning.Stall+min(row, 2*tuning.LongestQueue)))
 	}

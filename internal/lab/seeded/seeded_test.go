@@ -66,6 +66,18 @@ func TestABurstOfDialsMakesNoReceiptCountLonger(t *testing.T) {
 	}
 }
 
+// In these seeds many holders that never sign are told all again, and their answers passed for the ends of long waits.
+func TestAnswersOnNewConnectionsMakeNoJam(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	unsigned := sendScenarios[slices.IndexFunc(sendScenarios, func(s Scenario) bool { return s.Name == "send-half-unsigned" })]
+	for _, seed := range []uint64{222, 314, 353} {
+		if result := unsigned.Run(seed, nil); result.Broken != nil {
+			t.Errorf("batonlab seeded send-half-unsigned --seed %d: %v", seed, result.Broken)
+		}
+	}
+}
+
 // In these seeds all the holders of some lots that answer the roll call are outbound-only.
 func TestASendGivesEveryLotAReachableHolder(t *testing.T) {
 	long.Only(t)
