@@ -153,6 +153,9 @@ func (s *send) startAnew(ctx context.Context, known *record.Record, why string) 
 	} else if checkLive(known) == nil {
 		next += ", and leaving that until you run `baton cancel " + known.ID.Short() + "`"
 	}
+	if added := s.added(known); !added.empty() {
+		next += "; the new one is not for " + s.describe(added) + " until you run `baton add` again"
+	}
 	s.Progress.Warn(fmt.Sprintf("the earlier delivery %s %s; %s", known.ID.Short(), why, next))
 	switch {
 	case cancels:
@@ -161,6 +164,20 @@ func (s *send) startAnew(ctx context.Context, known *record.Record, why string) 
 		return errOccupied
 	}
 	return errStartAnew
+}
+
+// added returns those whom known is for, though neither this command nor the last has named them.
+func (s *send) added(known *record.Record) (added Addressees) {
+	for _, line := range known.Recipients {
+		switch {
+		case line.Revoked:
+		case line.Link != "":
+			added.Links = append(added.Links, line.Link)
+		default:
+			added.add(person{line.ID, line.Team})
+		}
+	}
+	return added.without(s.addressees()).without(s.lastRequest().everyone())
 }
 
 // dropEditedOut revokes those whom an edit no longer names, in a delivery that is handed off and can't be changed to suit it.
