@@ -47,6 +47,12 @@ func TestEditsLeaveTheRecipientsThatTheLastOneNames(t *testing.T) {
 			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery})
 			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrUsage), true))
 		},
+		"a resume of other paths": func(r resend) {
+			sent, _ := r.send()
+			other, _ := ct.Package(r.T, 0, 1e3, 2)
+			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{other}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery})
+			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrUsage), true))
+		},
 		"a resume with more copies": func(r resend) {
 			sent, _ := r.send()
 			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery, Copies: 4})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -29,4 +30,25 @@ func (s *send) checkResumedSource(ctx context.Context, id delivery.ID) error {
 		return other
 	}
 	return err
+}
+
+// checkResumedPaths refuses to report a delivery of other paths as the handoff of these.
+func (s *send) checkResumedPaths(id delivery.ID) error {
+	if s.Edits == id || s.attempt != nil && s.attempt.id() == id {
+		return nil
+	}
+	paths := s.Parts
+	if len(paths) == 0 {
+		paths = []string{s.Path}
+	}
+	for _, path := range paths {
+		if _, err := os.Stat(path); err != nil {
+			return nil //nolint:nilerr // nothing shows where it leads
+		}
+	}
+	_, a, _ := s.findJournal(id) // without it, the record is all that is known
+	if a == nil || a.RealKey == "" || a.RealKey == s.realKey() || a.Request == nil || !a.Request.isFor(s.addressees()) {
+		return nil
+	}
+	return fault.WithHint(fault.Usage.Errorf("delivery %s, which was to be resumed, is of other paths", id.Short()), "send without resuming it")
 }

@@ -345,6 +345,9 @@ func (s *send) conclude(ctx context.Context) (Result, error) {
 
 func (s *send) attempts(ctx context.Context) (Result, error) {
 	if s.Resume != (delivery.ID{}) {
+		if err := s.checkResumedPaths(s.Resume); err != nil {
+			return Result{}, err
+		}
 		if result, finished, err := s.finishedElsewhere(ctx); finished || err != nil {
 			s.unread = true
 			return result, err
