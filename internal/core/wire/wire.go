@@ -48,6 +48,7 @@ type Refusal struct {
 	Spent      bool                    `cbor:",omitempty"` // of a conflict: the invite or seat is someone else's
 	Turn       fault.Turn              `cbor:",omitzero"`  // of an offer that stands in line
 	Ending     bool                    `cbor:",omitempty"` // of a conflict: the node has voted to release the data
+	Starting   bool                    `cbor:",omitempty"` // of an unavailable record node: it serves nothing until it has caught up
 	Unlisted   codec.List[identity.ID] `cbor:",omitempty"` // of a short roll call: some holders that the node does not count
 }
 

@@ -83,7 +83,7 @@ func serve[Request, Reply any](mux *http.ServeMux, n *node, call wire.Call[Reque
 		defer n.mu.Unlock()
 		if n.down {
 			n.refused++
-			return none, wire.Unavailable.Refuse("down")
+			return none, &wire.Refusal{Code: wire.Unavailable, Reason: "down", Starting: true}
 		}
 		return answer(request)
 	})

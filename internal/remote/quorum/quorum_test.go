@@ -142,3 +142,11 @@ func TestARoundDoesNotWaitForAFrozenNodeOnceAnotherIsBack(t *testing.T) {
 	_, err := n.client.Read(t.Context(), n.ID)
 	check(t, err)
 }
+
+func TestANodeThatCannotWriteCutsOffNoSlowOne(t *testing.T) {
+	n := start(t)
+	n.change(1, func(own *node) { own.unwritable = true })
+	n.all[0].mu.Lock()
+	time.AfterFunc(5*time.Second, n.all[0].mu.Unlock) // longer than a round waits once a node is back
+	check(t, n.client.Write(t.Context(), n.ID, append([]signed.Message{n.Offer}, n.Entries(n.Offer)[0].Votes...)...))
+}

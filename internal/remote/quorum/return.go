@@ -3,9 +3,10 @@ package quorum
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"time"
 
-	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
@@ -14,9 +15,19 @@ import (
 // returnEvery is how often a round that waits for silent nodes looks whether one that was away is back.
 const returnEvery = time.Second
 
-// awaitReturn signals on back if failure says that a node may be down or starting, and it serves before ctx ends.
+// away reports whether a call has failed because its node is down or starting. One that
+// fails it for another reason, such as a full disk, would seem to be back and fail the next too.
+func away(failure error) bool {
+	if refusal, refused := errors.AsType[*wire.Refusal](failure); refused {
+		return refusal.Starting
+	}
+	_, cut := errors.AsType[net.Error](failure)
+	return cut || errors.Is(failure, io.EOF) || errors.Is(failure, io.ErrUnexpectedEOF)
+}
+
+// awaitReturn signals on back if failure says that a node is away, and it serves before ctx ends.
 func (c *Client) awaitReturn(ctx context.Context, node network.Peer, failure error, back chan<- struct{}) {
-	if refusal, refused := errors.AsType[*wire.Refusal](failure); !fault.Later.Has(failure) || refused && refusal.Code != wire.Unavailable {
+	if !away(failure) {
 		return
 	}
 	for wait.Sleep(ctx, returnEvery) == nil {

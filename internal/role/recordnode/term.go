@@ -21,7 +21,7 @@ import (
 const startingWait = time.Second
 
 var (
-	errCatchingUp = wire.Unavailable.Refuse("the record node is catching up with the others")
+	errCatchingUp = &wire.Refusal{Code: wire.Unavailable, Reason: "the record node is catching up with the others", Starting: true}
 	errClosed     = wire.Unavailable.Refuse("the record nodes are changing to their next epoch")
 	errMoved      = wire.Moved.Refuse("the network has a later epoch")
 )
