@@ -1,8 +1,8 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
-- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites
+- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner
 - Tests: its scripts, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`
-- State: mended
+- State: partly: the original folder does not learn of members whom a copy of it has invited
 - Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first
 
 **Found** by models that tested the operator's tools. `withdraw` exited 0 and ended nobody, too few, or another invite's member, and `invites` was false after a restore and empty for the spare.
@@ -21,3 +21,5 @@ A shared invite is now closed by one statement, the withdrawal of its listed ser
 
 **A third.** A folder that had once read the whole roll called itself complete for good, but an invite from after its backup can be spent a month later. A tester showed `withdraw dana` exit 0 while her second key went on. Only the folder that the network was made in, at the same path, now asks by serial. Any other reads the whole roll each time, and so does one from da7122e.
 The same tester had a restored invite key sign into a range that it had closed, and a withdrawn one sign at all. `invite` now asks for both.
+
+**Still open.** The next tester turned it round: a restored copy invites, while the original is still in use. Reading the whole roll there is right, and was the first fix, but fails `TestLimitsAndAge`. Left to try: an index by name, or a count of members, on the record nodes.
