@@ -12,7 +12,12 @@ import (
 	"strconv"
 	"strings"
 
+	"baton/internal/core/codec"
+	"baton/internal/core/custody"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/lab/rig/history"
+	"baton/internal/system/buffer"
 )
 
 // The methods of this file need the node down and its machine locked, unless they say otherwise.
@@ -74,17 +79,42 @@ func (m *machine) lotFiles() (files []lotFile) {
 	return files
 }
 
-// pieces returns what follows the header in a lot file's bytes, or nil if the header is not whole.
-func pieces(file []byte) []byte {
+// split returns the header in a lot file's bytes and what follows it, or nothing if the header is not whole.
+func split(file []byte) (header, body []byte) {
 	const lengthAt, checksumAt, preamble = 12, 16, 20
 	if len(file) < preamble || !bytes.HasPrefix(file, []byte("batonlot")) {
-		return nil
+		return nil, nil
 	}
 	end := min(preamble+int64(binary.BigEndian.Uint32(file[lengthAt:])), int64(len(file)))
 	if crc32.Checksum(file[preamble:end], crc32.MakeTable(crc32.Castagnoli)) != binary.BigEndian.Uint32(file[checksumAt:]) {
-		return nil
+		return nil, nil
 	}
-	return bytes.TrimLeft(file[end:], "\x00")
+	return file[preamble:end], bytes.TrimLeft(file[end:], "\x00")
+}
+
+type lotHeader struct {
+	_     struct{} `cbor:",toarray"`
+	Grant statement.Grant
+	Lot   int
+	Head  custody.Head
+	Sums  []byte
+}
+
+// sumOfPieces leaves out a lot file's padding, in which a flipped bit harms nothing. It is 0 for a file with no header or no pieces.
+func sumOfPieces(file []byte) (sum uint32) {
+	encoded, body := split(file)
+	header, badHeader := codec.Decode[lotHeader](encoded)
+	offer, badOffer := signed.Decode[statement.Offer](header.Grant.Offer)
+	if badHeader != nil || badOffer != nil || len(body) == 0 {
+		return 0
+	}
+	sealed := offer.Geometry.SealedBytes()
+	slot := buffer.RoundUp(sealed)
+	first := len(file) - offer.Geometry.LotRows(header.Lot)*slot
+	for at := first; first > 0 && at < len(file); at += slot {
+		sum = crc32.Update(sum, crc32.IEEETable, file[at:at+sealed])
+	}
+	return sum
 }
 
 // damage rewrites the lot files of delivery, or all if that is "".
@@ -114,7 +144,7 @@ func flipSomeBits(random *rand.Rand) func([]byte) {
 }
 
 func spoilEveryPiece(file []byte) {
-	body := pieces(file)
+	_, body := split(file)
 	for i := 0; i < len(body); i += 1000 {
 		body[i]++
 	}
@@ -133,7 +163,7 @@ func (m *machine) count() (history.Disk, error) {
 			if counted.Lots[file.delivery] == nil {
 				counted.Lots[file.delivery] = map[int]uint32{}
 			}
-			counted.Lots[file.delivery][file.lot] = crc32.ChecksumIEEE(pieces(data))
+			counted.Lots[file.delivery][file.lot] = sumOfPieces(data)
 		}
 	}
 	return counted, nil
