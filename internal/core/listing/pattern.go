@@ -9,15 +9,19 @@ import (
 	"baton/internal/core/printable"
 )
 
-// A Pattern picks entries, in the syntax of [path.Match], where ! negates a class too.
+// A Pattern picks entries, in a shell's syntax.
 // Without a slash it is matched against names at any depth. With one it is matched against
 // whole paths, with or without the package's name in front. A name or path always
 // matches itself, whatever characters it holds.
 type Pattern struct {
-	glob     string
+	steps    []step
+	whole    string // all of them, for [path.Match]
 	anchored bool
 	inner    bool
 }
+
+// A step is a part of a pattern between slashes, as it was typed and for [path.Match].
+type step struct{ name, glob string }
 
 // ParsePattern returns an error of class [fault.Usage] for an empty pattern.
 func ParsePattern(text string) (Pattern, error) {
@@ -26,7 +30,11 @@ func ParsePattern(text string) (Pattern, error) {
 	if glob == "." || glob == "" {
 		return Pattern{}, fault.Usage.Errorf("the pattern \"%s\" names no file", printable.Text(text))
 	}
-	return Pattern{glob: glob, anchored: strings.Contains(text, "/")}, nil
+	p := Pattern{whole: respell(glob), anchored: strings.Contains(text, "/")}
+	for name := range strings.SplitSeq(glob, "/") {
+		p.steps = append(p.steps, step{name, respell(name)})
+	}
+	return p, nil
 }
 
 // Inner returns p for a path that is known to begin below the package's name.
@@ -46,39 +54,18 @@ func (p Pattern) Matches(entryPath string) bool {
 
 // matches takes each step of a path as a pattern or as a name, so that one with brackets can lead to a pattern.
 func (p Pattern) matches(text string) bool {
-	if match(p.glob, text) { // its brackets may hold a slash
-		return true
-	}
-	for glob := p.glob; ; {
-		step, moreSteps, goesOn := strings.Cut(glob, "/")
-		name, moreNames, deeper := strings.Cut(text, "/")
-		if matched := (match(step, name) || step == name) && goesOn == deeper; !matched || !goesOn {
-			return matched
-		}
-		glob, text = moreSteps, moreNames
-	}
+	matched, _ := path.Match(p.whole, text) // its brackets may hold a slash
+	return matched || matchSteps(p.steps, text)
 }
 
-// match is false for a malformed pattern, which can still be a name.
-func match(glob, text string) bool {
-	if strings.Contains(glob, "[!") {
-		spelt, inClass := []byte(glob), false
-		for i := 0; i+1 < len(spelt); i++ {
-			switch c := spelt[i]; {
-			case c == '\\':
-				i++
-			case c == ']':
-				inClass = false
-			case c == '[' && !inClass:
-				if inClass = true; spelt[i+1] == '!' {
-					spelt[i+1] = '^'
-				}
-			}
-		}
-		glob = string(spelt)
+func matchSteps(steps []step, text string) bool {
+	first, goesOn := steps[0], len(steps) > 1
+	name, moreNames, deeper := strings.Cut(text, "/")
+	if first.name == "**" && goesOn { // any number of folders
+		return matchSteps(steps[1:], text) || deeper && matchSteps(steps, moreNames)
 	}
-	matched, _ := path.Match(glob, text)
-	return matched
+	matched, _ := path.Match(first.glob, name) // a malformed pattern can still be a name
+	return (matched || first.name == name) && goesOn == deeper && (!goesOn || matchSteps(steps[1:], moreNames))
 }
 
 // IsPartial reports whether a receive keeps unfinished data under such a name.

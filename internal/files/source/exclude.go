@@ -70,7 +70,7 @@ func asStored(folder, path string) string {
 }
 
 // paths returns the patterns that are paths on this computer: the full ones, and those with the relative ones.
-// A full one that names something from the package's top means only that.
+// One that names something from the package's top means only that.
 func (w walker) paths(texts []string) (full, all []listing.Pattern) {
 	for _, text := range texts {
 		isFull := filepath.IsAbs(text)
@@ -82,7 +82,7 @@ func (w walker) paths(texts []string) (full, all []listing.Pattern) {
 			_, err := os.Lstat(filepath.Join(p.path, inner))
 			return within && err == nil
 		})
-		if isFull && inPackage || !strings.Contains(filepath.ToSlash(text), "/") {
+		if inPackage && (isFull || !w.gathered() && filepath.IsLocal(text)) || !strings.Contains(filepath.ToSlash(text), "/") {
 			continue
 		}
 		typed, _ := filepath.Abs(text)

@@ -121,11 +121,11 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	if w.gathered() {
 		return w, nil
 	}
-	// A folder's name is no entry of the package, and a pattern may mean one like it below.
+	// A folder's mere name is no entry of the package, and a pattern may mean one like it below.
 	top := w.parts[0]
 	if why := w.skipsPart(top); why != "" {
 		return w, fault.Usage.Errorf("%s is never sent: %s", printable.Text(path), why)
-	} else if !top.mode.IsDir() && (w.excludes("", top.name) || top.excluded) {
+	} else if top.excluded || !top.mode.IsDir() && w.excludes("", top.name) {
 		return w, fault.Usage.Errorf("%s is excluded, so there is nothing to send", printable.Text(path))
 	}
 	return w, nil

@@ -69,7 +69,13 @@ func TestAPatternMeansWhatItWouldToTheShell(t *testing.T) {
 	}{
 		{"film/day1", "*/day1/fees.txt", "1y", nil},
 		{"film/day1", "*/*/private/", "1x", nil},
+		{".", "**/private/fees", "1x2", nil},
+		{"film/day1", "**/fees*", "1", nil},
 		{"film/day1", "[!A]*", "1", nil},
+		{"film/day1", "fees[-_.]txt", "1y", nil},
+		{"film/day1", "[]a-f-]*", "1", nil},
+		{"film/day1", "[[:upper:]_].*", "xy", nil},
+		{"film/day1", "[![:upper:]]*", "1", nil},
 		{"film/day1", "[x[!]*", "1xy", nil},
 		{"rushes", "*/*1/*.txt", "12y", named},
 		{"rushes", "?ilm/day1/private/*", "12x", named},
