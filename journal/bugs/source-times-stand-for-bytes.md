@@ -1,7 +1,7 @@
 # A source changed with no change of its times, and two versions were mixed
 - Rows: A6
 - Scripts: no-ctime-mixes-versions, long-write-mixes-versions, mapped-write-on-overlay-mixes-versions, cached-reread-mixes-versions
-- Tests: TestTimesTellNothingWhileAFileHasAWriter
+- Tests: TestAWriteThatIsUnderWayIsWaitedOut, TestTimesTellNothingWhileAFileHasAWriter
 - State: mended
 - Cost: a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic
 
@@ -12,4 +12,5 @@ Otherwise the source is read again before the seal, and its stamp is zero, so th
 At first that second read could come from the kernel's cache, as a model that tested the fix showed on a share. The scan and the check now drop each such file from it.
 
 Only a file's owner gets a lease. Distrusting every other file would double the reading for most studios' sources, so there a change time that is over an hour old is trusted: one call writes at most 2 GB.
-A write that stands still through both reads, or for that hour, stays unseen. No reader can tell it from a finished file.
+A write can stand still for longer, as on a hung share that it copies from. On Linux it holds the file's lock meanwhile, so the scan makes a call that needs that lock, and waits. That was tested on ext4.
+What stays unseen is a direct write that stands still for over an hour, and on a share a write that does so through both reads. No reader can tell either from a finished file.

@@ -29,7 +29,7 @@ func (s *Source) settle(file *os.File, m fingerprint) bool {
 	if written, known := hasWriter(file); known {
 		return !written
 	}
-	return age > longestWrite && s.volumes.cleanMappedPages(file)
+	return age > longestWrite && awaitWrite(file) && s.volumes.cleanMappedPages(file)
 }
 
 // uncache reports whether file lies where others can write unseen. What is read of it next then

@@ -27,3 +27,5 @@ func (*volumes) cleanMappedPages(file *os.File) bool {
 	_ = syscall.Fsync(int(file.Fd())) // a volume that refuses is read-only
 	return true
 }
+
+func awaitWrite(*os.File) bool { return true }

@@ -57,3 +57,10 @@ func hasWriter(file *os.File) (written, known bool) {
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
 	return false, true
 }
+
+// awaitWrite returns once a write through the cache that is under way has ended, however long that stands still.
+// Such a call holds the file's lock, which a search for data needs too. XFS takes it for every read instead.
+func awaitWrite(file *os.File) bool {
+	_, err := unix.Seek(int(file.Fd()), 0, unix.SEEK_DATA)
+	return err == nil || errors.Is(err, unix.ENXIO) // it is all a hole
+}

@@ -16,3 +16,5 @@ func (*volumes) cleanMappedPages(*os.File) bool { return false }
 func dropPages(file *os.File) error { return disk.Uncache(file) }
 
 func hasWriter(*os.File) (written, known bool) { return false, false }
+
+func awaitWrite(*os.File) bool { return true }
