@@ -25,6 +25,8 @@ const overwrite, addBeside = "overwrite", "beside"
 // abandon is the remedy for partial data that keeps its row in the list.
 const abandon = "abandon"
 
+const differsHint = "That one stays as it is. Under Edit, match it to go on with it, or tick Make a new delivery to send this one too."
+
 // An outage is a query that got no answer in time.
 type outage struct{ error }
 
@@ -59,7 +61,7 @@ func problemOf(err error) *problem {
 	}
 	switch {
 	case errors.Is(err, baton.ErrDiffers):
-		p.Hint = "That one stays as it is. Under Edit, match it to go on with it, or tick Make a new delivery to send this one too."
+		p.Hint = differsHint
 	case errors.Is(err, errLeftover):
 		p.Remedy = abandon
 	}

@@ -168,7 +168,9 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 			return nil, err
 		}
 		if old != nil && old.State.idle() && old.Sending && row.Sending {
-			j.Send.Edits = cmp.Or(old.Delivery, old.Job.Send.Edits)
+			if j.Send.Edits = old.Job.Send.Edits; !j.Send.Again || old.Problem == nil || old.Problem.Hint != differsHint { // or its delivery is the one that stays
+				j.Send.Edits = cmp.Or(old.Delivery, j.Send.Edits)
+			}
 		}
 		t, err := ts.entry(j, row)
 		if err != nil {
