@@ -43,12 +43,19 @@ func (a *addressees) parse() baton.Who {
 	return who
 }
 
+// longestArgument fits the command line of every system. Windows's cmd has the shortest.
+const longestArgument = 7500
+
 func linksText(links []baton.Link) string {
 	if len(links) == 0 {
 		return ""
 	}
 	var text strings.Builder
-	text.WriteString("\n\nPass each link on privately: whoever uses it first gets the delivery.\nThe recipient runs `baton receive LINK --out FOLDER`, and needs nothing else.")
+	how := "runs `baton receive LINK --out FOLDER`"
+	if len(links[0].Secret) > longestArgument { // a link carries every change of the network
+		how = "saves it in a FILE, runs `baton receive - --out FOLDER < FILE`"
+	}
+	fmt.Fprintf(&text, "\n\nPass each link on privately: whoever uses it first gets the delivery.\nThe recipient %s, and needs nothing else.", how)
 	for _, link := range links {
 		fmt.Fprintf(&text, "\n\n%s\n%s", printable.Text(link.Name), link.Secret)
 	}

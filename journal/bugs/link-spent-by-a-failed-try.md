@@ -11,3 +11,7 @@ Found by a model that tested the known limits. A receive by link onto a read-onl
 
 **Fix.** A destination that can't be written is found before the claim. Room and conflicts can't be judged without the file list, and looking at a link before its use would be a new feature.
 So that error now says that the link belongs to this home, where another try works.
+
+**Why the rest is open.** No code was tried. Record nodes give the file list's key only to a link's owner, so that nobody reads the names and the title without showing in `status`.
+A look before the claim would end that. A link that carried the package's name would show it to whoever sees the link, could not be read by earlier programs, and would not tell a conflict from files that are equal.
+To give a claim back is a new statement, against the rule that one home alone can ever have had the list. The link still works in the same home with another `--out`, and the sender can replace it.
