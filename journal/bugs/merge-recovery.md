@@ -1,7 +1,7 @@
 # The rerun of an interrupted merge moved the user's files
 - Rows: A3
 - Scripts: merge-hides-users-files, power-cut-after-merge, sealed-partial-unchecked, whole-receive-deletes-hidden-own-files
-- Tests: TestOnlyAMergeOfAnEarlierReleaseIsNotDiscardedUnseen, TestAnInterruptedMergeMovesNothingOfTheUsers, TestWhatAnInterruptedMergeLeftIsCheckedAgain, TestFilesThatAnEarlierReleaseHidAreNotDeleted, TestPartialDataThatCannotBeExaminedIsKept, TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice
+- Tests: TestANameThatTheDiskFailedToStoreIsGivenAgain, TestOnlyAMergeOfAnEarlierReleaseIsNotDiscardedUnseen, TestAnInterruptedMergeMovesNothingOfTheUsers, TestWhatAnInterruptedMergeLeftIsCheckedAgain, TestFilesThatAnEarlierReleaseHidAreNotDeleted, TestPartialDataThatCannotBeExaminedIsKept, TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice
 - State: mended
 - Cost: the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again
 
@@ -18,6 +18,7 @@ and a folder with an earlier release's empty `sealed` is left for the user to lo
 
 Taking back also cured a rename whose sync had failed, which a second sync does not write. Now the rename is made again only after the package is verified,
 and only for what holds nothing else. Beside a folder that has gained other files, a name is made and removed. That rewrites a folder of one block,
-and may miss in a larger one: it takes a failed write of that folder, no journal, a new file of the user's before the rerun, and then a power cut.
+and may miss in a larger one. So a run whose sync fails leaves a mark, and in a larger folder the rerun then signs nothing until the user's files are out of the package.
+The trick is left for a run that was killed before it learnt of a failure, or could not write the mark.
 
 The same code took any failed `Lstat` of a mark for "not there", and then discarded the partial data. That was found by reading. Only "does not exist" counts now.

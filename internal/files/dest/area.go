@@ -24,9 +24,10 @@ const (
 	ownerName    = "owner" // apart from the lock, which Windows lets nobody else read
 	stateName    = "state"
 	treeName     = "tree"
-	movingFolder = "moving" // holds an entry of the tree for an instant
-	readyMark    = "ready"  // the tree passed its checks and may hold content
-	sealedMark   = "sealed" // a merge has begun, so what the tree lacks was moved to its final name
+	movingFolder = "moving"   // holds an entry of the tree for an instant
+	readyMark    = "ready"    // the tree passed its checks and may hold content
+	sealedMark   = "sealed"   // a merge has begun, so what the tree lacks was moved to its final name
+	unsyncedMark = "unsynced" // the sync of such moves has failed
 )
 
 // markText tells a mark from the empty ones of the releases up to da7122e.
@@ -132,7 +133,7 @@ func (a *area) enter() error {
 		return err
 	}
 	for name, kind := range map[string]fs.FileMode{
-		lockName: 0, ownerName: 0, stateName: 0, readyMark: 0, sealedMark: 0, treeName: fs.ModeDir, movingFolder: fs.ModeDir,
+		lockName: 0, ownerName: 0, stateName: 0, readyMark: 0, sealedMark: 0, unsyncedMark: 0, treeName: fs.ModeDir, movingFolder: fs.ModeDir,
 	} {
 		if info, err := a.own.Lstat(name); err == nil && info.Mode().Type() != kind {
 			return errNotOurs
@@ -203,7 +204,7 @@ func (a *area) clear(names ...string) error {
 
 // reset leaves an empty tree folder and no marks.
 func (a *area) reset() error {
-	if err := a.clear(readyMark, sealedMark, stateName, treeName, movingFolder); err != nil {
+	if err := a.clear(readyMark, sealedMark, unsyncedMark, stateName, treeName, movingFolder); err != nil {
 		return err
 	}
 	return tree.Failure("create", a.path(treeName), a.own.Mkdir(treeName, 0o700))

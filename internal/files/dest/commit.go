@@ -164,10 +164,10 @@ func (d *Dest) commitExisting(ctx context.Context, check Check) error {
 			return err
 		}
 		if err := d.sync(ctx, d.final.tree, false); err != nil {
-			return err
+			return d.noteUnsynced(ctx, err)
 		}
 	}
-	return d.syncMoves(d.moved)
+	return d.noteUnsynced(ctx, d.syncMoves(d.moved))
 }
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {

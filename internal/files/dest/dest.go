@@ -56,6 +56,7 @@ type Dest struct {
 	moved   []int         // the entries that an earlier run gave their final names, and never saw synced
 
 	resumed, committed bool
+	published          bool // all that is wanted has been given its final name
 	timesTell          bool // see [volume]
 	pins               pins
 	finalLock          *flock.Flock // nil until the commit

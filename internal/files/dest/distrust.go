@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
 	"baton/internal/files/tree"
 	system "baton/internal/system/disk"
 )
@@ -69,11 +71,24 @@ func (s *stage) rewriteName(i int) error {
 	return nil
 }
 
+// noteUnsynced returns the outcome of a sync after some moves, and marks a failure. The mark need
+// not be durable: it matters only for as long as the cache holds names that the disk lacks.
+func (d *Dest) noteUnsynced(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() == nil {
+		_ = d.area.own.WriteFile(unsyncedMark, []byte(markText), 0o600) // without it, the rerun is as after a kill
+	}
+	return err
+}
+
 // rewriteMoved does the same for the moves of an earlier run, once the package is verified.
 // A folder that has gained other files stays where it is. A name is made and removed
-// beside it instead, which has a folder of one block written.
+// beside it instead, which has a folder of one block written. For a larger one that is not enough, if a sync is known to have failed.
 func (d *Dest) rewriteMoved(ctx context.Context) error {
 	extra, err := d.final.extra(ctx, func(int) bool { return true }, d.only)
+	if err != nil {
+		return err
+	}
+	unsynced, err := d.area.has(unsyncedMark)
 	if err != nil {
 		return err
 	}
@@ -84,6 +99,10 @@ func (d *Dest) rewriteMoved(ctx context.Context) error {
 		name, outside := filepath.FromSlash(d.listing.Path(i)), d.area.inner(movingName(i))
 		inside := d.final.tree.Path(i) + string(filepath.Separator)
 		if at, _ := slices.BinarySearch(extra, inside); at < len(extra) && strings.HasPrefix(extra[at], inside) {
+			if unsynced && !isSmallFolder(filepath.Dir(d.final.tree.Path(i))) {
+				return fault.WithHint(fault.Local.Errorf("the disk has failed to store the name of %s, which can't be given again while it holds %s", printable.Text(d.final.tree.Path(i)), printable.Text(extra[at])),
+					"move the files that are not in the package out of it, and run the same command again")
+			}
 			beside := filepath.Join(filepath.Dir(name), d.area.name+".sync")
 			err = cmp.Or(d.area.dir.WriteFile(beside, nil, 0o600), d.area.dir.Remove(beside))
 		} else if err = d.volume.replace(d.area.dir, name, outside); err == nil {
@@ -94,4 +113,16 @@ func (d *Dest) rewriteMoved(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isSmallFolder reports whether a folder's names are sure to lie in one block.
+func isSmallFolder(path string) bool {
+	const commonBlock, leastBlock, entryBytes = 4096, 512, 32
+	info, statErr := os.Stat(path)
+	entries, err := os.ReadDir(path)
+	bytes := 0
+	for _, entry := range entries {
+		bytes += entryBytes + 2*len(entry.Name())
+	}
+	return statErr == nil && err == nil && info.Size() <= commonBlock && bytes <= leastBlock
 }

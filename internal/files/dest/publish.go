@@ -89,12 +89,20 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 		moved = append(moved, i)
 	}
 	d.followFinal()
-	if plan[0] == alike { // some of the files are not the ones that were synced
+	if d.published = true; plan[0] == alike { // some of the files are not the ones that were synced
 		if err := d.sync(ctx, d.final.tree, false); err != nil {
-			return err
+			return d.noteUnsynced(ctx, err)
 		}
 	}
-	return d.syncMoves(moved)
+	return d.noteUnsynced(ctx, d.syncMoves(moved))
+}
+
+// Published returns the package's path once [Dest.Commit] has given it that, whatever has failed since, or else "".
+func (d *Dest) Published() string {
+	if !d.published {
+		return ""
+	}
+	return d.final.tree.Path(0)
 }
 
 // followFinal keeps hold of the package, which a program that waits for it may move on at once.
@@ -127,7 +135,7 @@ func (d *Dest) syncMoves(moved []int) error {
 			return tree.Failure("sync", d.area.path(folder), err)
 		}
 	}
-	return d.area.clear(readyMark, sealedMark)
+	return d.area.clear(readyMark, sealedMark, unsyncedMark)
 }
 
 func (d *Dest) move(i int, found finding) error {

@@ -237,6 +237,28 @@ func TestAnInterruptedMergeMovesNothingOfTheUsers(t *testing.T) {
 	expect(t, out, want)
 }
 
+func TestANameThatTheDiskFailedToStoreIsGivenAgain(t *testing.T) {
+	p, out, renames := pack(t, sample), t.TempDir(), 0
+	failing := spy{before: func(call, _ string) error {
+		if call == "rename" {
+			renames++
+		} else if call == "syncFolder" && renames > 0 {
+			return syscall.EIO
+		}
+		return nil
+	}}
+	_, err := p.receive(t.Context(), out, Options{}, failing)
+	refused(t, err, "input/output error")
+	beside := strings.Repeat("a name that fills a block ", 9) + "up"
+	treetest.Write(t, out, files{"film/notes": "mine", beside: ""})
+	_, err = p.receive(t.Context(), out, Options{Consent: Consent{AddBeside: true}}, disk{})
+	refused(t, err, "film/notes", "failed to store")
+	must(t, os.Remove(filepath.Join(out, "film/notes")))
+	p.mustReceive(t, out, Options{}, disk{})
+	must(t, os.Remove(filepath.Join(out, beside)))
+	expect(t, out, p.files)
+}
+
 func TestWhatAnInterruptedMergeLeftIsCheckedAgain(t *testing.T) {
 	p := pack(t, sample)
 	out := treetest.Write(t, stopMerge(t, p), files{areaOf(t, p) + "/tree/film/s/d": "XX"})

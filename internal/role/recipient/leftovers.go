@@ -30,6 +30,9 @@ func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memo.K
 
 // nameLeftovers adds them to an error that no rerun is likely to cure.
 func (s *session) nameLeftovers(cause error) error {
+	if fault.NotFound.Has(cause) && s.published != "" { // they are the user's by now
+		cause = fmt.Errorf("%w\nthe files had their final name by then, and stay at %s with no receipt", cause, printable.Text(s.published))
+	}
 	if fault.NotFound.Has(cause) || fault.Integrity.Has(cause) {
 		for _, line := range Leftovers(s.Home, s.Delivery) {
 			cause = fmt.Errorf("%w\n%s", cause, line)

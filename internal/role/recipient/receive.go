@@ -118,6 +118,7 @@ func (r *reception) close() {
 		r.filling.ledger.close()
 	}
 	if r.dest != nil {
+		r.published = r.dest.Published()
 		_ = r.dest.Close() // it gives no error
 	}
 	r.marks.close()

@@ -35,8 +35,9 @@ type session struct {
 	me       record.Recipient
 	geometry geometry.Geometry
 
-	marked   bool          // some progress of its own is on record
-	lotRoots []digest.Hash // set by newTransfer
+	marked    bool          // some progress of its own is on record
+	lotRoots  []digest.Hash // set by newTransfer
+	published string        // where a reception has given the files their final names
 
 	stirs atomic.Int64                     // counts the progress that no meter shows
 	seen  atomic.Pointer[record.Recipient] // see lastSeen
