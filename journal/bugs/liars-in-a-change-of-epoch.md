@@ -1,9 +1,9 @@
 # Liars in a change of epoch could freeze deliveries, or hide a release
 - Rows: K5
-- Scripts: none
-- Tests: TestNoChangeOfEpochBreaksAPromise, TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum, TestALiarBringsNoRetiredKeysReleaseIntoALaterEpoch, TestAThiefCannotHandInARetiredReleaseInParts. What is open: TestModelFindsTheLimit (in core/epoch and in core/record), TestALiarAndRetiredKeysStillMoveATime
+- Scripts: half-upgraded-calls-expired-safe
+- Tests: TestNoChangeOfEpochBreaksAPromise, TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum, TestALiarBringsNoRetiredKeysReleaseIntoALaterEpoch, TestAThiefCannotHandInARetiredReleaseInParts, TestANodeJoinsMoreVotesToReleaseThanLiarsHave. What is open: TestModelFindsTheLimit (in core/epoch and in core/record), TestALiarAndRetiredKeysStillMoveATime
 - State: partly: what is left takes more than f faulty nodes in one epoch, and is listed below
-- Cost: a signature for each node and release. No release while two or three nodes of five are upgraded. A change waits 3 s for a dead node if a release is half voted
+- Cost: a signature for each node and release. While two or three nodes of five are upgraded, a release waits for a merge, and for any node that is down. A change waits 3 s for a dead node if a release is half voted
 
 **Found by** the models that built the release votes and the epochs. The cases need a record node that lies about its votes, so they are shown on real nodes in Go tests and in the model, not by scripts.
 
@@ -14,6 +14,9 @@ A freeze took one liar and two honest nodes that were 3 s late. And the argument
 
 **The freeze.** A leader always asked q nodes whether a release was due before it asked for votes. Those answers are now signed, and make a sounding. A node votes only if it is shown one, keeps it, and hands it over with its vote.
 A report binds only with a sounding, or if f+1 nodes make it or have signed it. In the model the liars' word alone now freezes nothing, however few closers answer.
+
+**That fix caused a bug.** With two or three nodes of five upgraded there was no sounding, and so no release. I had noted that as a cost. A tester showed that a repeated send then called an expired delivery safe, and the next upgrade deleted it.
+A node now also votes once it holds f+1 others' votes, which prove as much and reach it by a merge. Voting for any leader that brings no sounding was not taken: a liar would be that leader.
 
 **A liar and an old disk.** Allowing for f+1 nodes that deny their vote would have let one liar freeze every delivery whenever a dead node is replaced. With a sounding it can't, so the rule now allows for that.
 The model had 6,667 broken states there and has none, and it still finds them with the old rule planted.

@@ -65,11 +65,11 @@ func (s Size) MayBeInherited(pledged, asked int) bool { return pledged >= asked-
 type Ending struct {
 	Pledged, Asked int  // of the nodes, as for [Size.MayHaveQuorum]
 	Shown          bool // signatures that liars can't make show that its release was due
-	Fresh          bool // those are a sounding of the epoch that hands over, or a later one
+	Fresh          bool // those are of the epoch that hands over, or a later one
 }
 
-// MayBeReleased reports whether the next epoch must honour the votes to release. No liar can make up a
-// fresh sounding, so beside one it can allow for a node that has forgotten its vote, too.
+// MayBeReleased reports whether the next epoch must honour the votes to release. No liar can make up
+// fresh signatures, so beside those it can allow for a node that has forgotten its vote, too.
 func (s Size) MayBeReleased(e Ending) bool {
 	if e.Fresh {
 		return s.mayReach(s.Faulty+1, e.Pledged, e.Asked)

@@ -108,16 +108,18 @@ func (s *Set) straddles(views []map[digest.Hash]bool) bool {
 // release, or has taken over from an epoch that may have released the delivery.
 func (b Ballot) Ending() bool { return b.Inherited || b.Set.releaseOf(b.Node) != nil }
 
-// ReleaseVoters returns the most nodes of one epoch that have voted to release.
-func (s *Set) ReleaseVoters() (most int) {
+// Seconded reports whether more nodes of one epoch, from since on, have voted to release than may lie.
+// That shows as well as a sounding that the release was due.
+func (s *Set) Seconded(since statement.Epoch) bool {
 	voters := map[statement.Epoch]int{}
 	for _, it := range s.frame().common {
-		if it.kind() == kindRelease {
-			voters[it.epoch]++
-			most = max(most, voters[it.epoch])
+		if it.kind() == kindRelease && it.epoch >= since {
+			if voters[it.epoch]++; voters[it.epoch] > s.size(it.epoch).Faulty {
+				return true
+			}
 		}
 	}
-	return most
+	return false
 }
 
 // Forges reports whether news would end the delivery by the votes of an epoch before

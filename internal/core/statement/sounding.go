@@ -17,7 +17,7 @@ type Due struct {
 // Kind implements [signed.Body].
 func (Due) Kind() signed.Kind { return "due" }
 
-// A Sounding is a quorum's [Due]. No honest node votes to release without one, and no liar
+// A Sounding is a quorum's [Due]. No honest node is first to vote to release without one, and no liar
 // can make one up. So it shows the next epoch that a vote may have been given.
 type Sounding []signed.Message
 

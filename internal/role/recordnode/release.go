@@ -29,7 +29,7 @@ const (
 
 var (
 	errNotDue     = wire.Busy.Refuse("the release is not due here")
-	errNotSounded = wire.Forbidden.Refuse("a vote to release needs a quorum's word that it is due; upgrade the record node that asks")
+	errNotSounded = wire.Forbidden.Refuse("a vote to release needs a quorum's word that it is due")
 )
 
 // A timer is when the node next looks at a delivery's release.
@@ -160,7 +160,9 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 	if b.ReleaseVote() == nil {
 		sounding, err := request.Sounding.Check(n.net)
 		if err != nil || sounding.Says() != due {
-			return wire.Votes{}, errNotSounded
+			if sounding = nil; !b.Set.Seconded(due.Epoch) {
+				return wire.Votes{}, errNotSounded
+			}
 		}
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {

@@ -236,7 +236,8 @@ func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, sp
 				sounding := soundings[id]
 				b.Inherited = ending[id] > 0 && releases(epoch.Ending{
 					Pledged: ending[id], Asked: len(pledges),
-					Shown: sounding != nil || b.Set.ReleaseVoters() > before.Faulty, Fresh: sounding != nil && sounding.Says().Epoch >= before.Epoch,
+					Shown: sounding != nil || b.Set.Seconded(epoch.First),
+					Fresh: sounding != nil && sounding.Says().Epoch >= before.Epoch || b.Set.Seconded(before.Epoch),
 				})
 				if b.Inherited && sounding != nil {
 					b.Sounding = sounding

@@ -83,6 +83,20 @@ func TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum(t *testing.T) {
 	}
 }
 
+// A node of an earlier version signs no sounding, and brings none.
+func TestANodeJoinsMoreVotesToReleaseThanLiarsHave(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	d := n.plant(statement.Offer{}, 0)
+	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0)
+	for voters := 1; voters <= 2; voters++ {
+		n.writeTo(d, d.Entries(d.Sign(n.Nodes[voters], statement.ReleaseVote{Delivery: d.ID, Reason: statement.Delivered})), 0)
+		if _, err := call(n, n.Nodes[1], 0, wire.RecordRelease, wire.ReleaseRequest{Delivery: d.ID, Vote: true}); (err == nil) != (voters > n.Net.Faulty) {
+			t.Errorf("after %d votes: %v", voters, err)
+		}
+	}
+}
+
 // forgedRelease has a quorum of an epoch's keys release d.
 func forgedRelease(former *recordtest.World, d *recordtest.Delivery) (forged statement.Release) {
 	for _, key := range former.Nodes[:4] {
