@@ -1,6 +1,6 @@
 # After an upgrade, a rerun took unchanged files for another package
 - Rows: none (new with the fix for A2)
-- Scripts: upgraded-rerun-skips-more-and-regrants, rerun-with-fewer-files-regrants
+- Scripts: upgraded-rerun-skips-more-and-regrants, rerun-with-fewer-files-regrants, changed-junk-regrants-after-upgrade
 - Tests: its scripts
 - State: mended
 - Cost: a half-done upload that holds a secret key, a partial download, a nested `$RECYCLE.BIN` or an excluded path is still cancelled and begun anew, since those must not travel
@@ -12,3 +12,5 @@ So the same command saw a changed source. It cancelled a half-done upload, or ma
 |---|---|
 | The scan's rules had changed under a journal | While the attempt's own listing has named junk, its scans take that too. A new attempt does not |
 | Any other size made "another package" | It takes a file that is new or has another size. Fewer of the same files are refused, whatever left them out |
+
+A model that tried this fix let that `Thumbs.db` grow, which made another package again. Junk no longer counts for that.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/listing"
@@ -68,7 +69,7 @@ func (s *send) leaveOutJunk(ctx context.Context) error {
 	return s.scan(ctx, nil)
 }
 
-// isOtherPackage reports whether the last scan has another size than the attempt, and not just for lack of some files.
+// isOtherPackage reports whether the last scan has another size than the attempt, and not just for its junk or for lack of some files.
 func (s *send) isOtherPackage() (bool, error) {
 	now := s.source.Listing()
 	if now.ContentBytes() == s.attempt.terms().Geometry.ContentBytes {
@@ -83,7 +84,7 @@ func (s *send) isOtherPackage() (bool, error) {
 		sizes[then.Path(i)] = e.Size
 	}
 	for i, e := range now.Entries {
-		if e.Size > 0 && sizes[now.Path(i)] != e.Size {
+		if path := now.Path(i); e.Size > 0 && sizes[path] != e.Size && !slices.ContainsFunc(strings.Split(path, "/")[1:], listing.IsJunk) {
 			return true, nil
 		}
 	}
