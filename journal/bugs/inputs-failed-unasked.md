@@ -1,7 +1,7 @@
 # A receive of a ruined delivery waited for a holder that it never asked
 - Rows: C1
 - Scripts: none
-- Tests: TestALossIsReportedThoughItsHoldersWereSlowAtFirst
+- Tests: TestALossIsReportedThoughItsHoldersWereSlowAtFirst, TestAWaitForTheRestOfARowSaysThatARelayIsAway
 - State: mended
 - Cost: in a download that stands still, a silent input of a rebuild is given up after 2 s, not at once
 
@@ -11,3 +11,5 @@
 A row that could be rebuilt was exposed to the same.
 
 **Fix.** A lot is late in a standstill only once it has been pulled for 2 s, or a holder has put it off. Without the second part, `TestAnOverloadAloneIsNoLoss` fetched a parity piece in vain.
+
+The seed then timed out once more, and rightly: a relay had left, and another piece of the row might have moved there. But the error named no such relay, since it did that only for the blocked piece. Now it does for both.

@@ -142,18 +142,23 @@ func (m *Machine) loss(l *lot, row int) error {
 
 // whyWait names a blocked piece and, if only its row can still give it, one that is out of reach there.
 func (m *Machine) whyWait(l *lot, row int) string {
-	why := fmt.Sprintf("no holder gives %s right now: %s", m.name(l, row), l.account(row))
-	if m.mayHaveMoved(l, row) {
-		why += "; a relay that is silent or away may have it" + m.search.awaited()
-	}
+	why := fmt.Sprintf("no holder gives %s right now: %s", m.name(l, row), m.whereElse(l, row))
 	away := slices.IndexFunc(l.stripe.lots, func(other *lot) bool {
 		return m.supplyOf(other, row, nil) == unusable && m.outlook(other, row) != hopeless
 	})
 	if away >= 0 && m.outlook(l, row) == hopeless {
 		other := l.stripe.lots[away]
-		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", m.name(other, row), other.account(row))
+		why += fmt.Sprintf("; it may yet be rebuilt with %s: %s", m.name(other, row), m.whereElse(other, row))
 	}
 	return m.verdict(l, row) + why
+}
+
+// whereElse is a piece's account, with the relays that may have it unheard.
+func (m *Machine) whereElse(l *lot, row int) string {
+	if m.mayHaveMoved(l, row) {
+		return l.account(row) + "; a relay that is silent or away may have it" + m.search.awaited()
+	}
+	return l.account(row)
 }
 
 // verdict returns the words of `status` for a row that the relays which answer can't give, or none.

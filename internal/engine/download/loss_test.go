@@ -179,3 +179,19 @@ func TestALossIsReportedThoughItsHoldersWereSlowAtFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForTheRestOfARowSaysThatARelayIsAway(t *testing.T) {
+	r := newRig(t, shape(4096, 2, 3, 1, 1), 4, near)
+	r.unheard = true
+	for _, m := range r.relays {
+		m.damaged = true
+	}
+	r.relays[3].refusal = wire.Unknown
+	for lot := range r.holders {
+		r.holders[lot] = r.relays[min(lot, 1):][:3]
+	}
+	if end := r.fetch(time.Minute); !errors.Is(end.err, world.ErrTimeUp) {
+		t.Fatalf("got %v", end.err)
+	}
+	mustSay(t, r.waiting, "it may yet be rebuilt with", "a relay that is silent or away may have it")
+}
