@@ -13,22 +13,22 @@ import (
 // LotsFolder is the folder in a relay's store that holds the lot files.
 const LotsFolder = "lots"
 
-// lotsDiskPath names a file which says that the lots have been on another disk than the store's marker.
+// lotsDiskPath names a file which says that the lots have a marker of their own, since they have been on another disk than the store's.
 func (n *Node) lotsDiskPath() string { return filepath.Join(n.StoreDir, "lots-apart") }
 
-func (n *Node) lotsLieApart() (bool, error) {
-	_, lots, lotsErr := disk.Locate(filepath.Join(n.StoreDir, LotsFolder))
-	_, store, storeErr := disk.Locate(n.StoreDir)
-	err := errors.Join(lotsErr, storeErr)
-	return err == nil && lots != store, err
-}
+func (n *Node) lotsMarkerPath() string { return filepath.Join(n.StoreDir, LotsFolder, MarkerFile) }
 
 // NoteLotsDisk has [Node.CheckStore] fail from now on without the lots' own disk, if they have one.
 func (n *Node) NoteLotsDisk() error {
 	if _, err := os.Stat(n.lotsDiskPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if apart, err := n.lotsLieApart(); !apart {
+	_, lots, lotsErr := disk.Locate(filepath.Join(n.StoreDir, LotsFolder))
+	_, store, storeErr := disk.Locate(n.StoreDir)
+	if err := errors.Join(lotsErr, storeErr, n.CheckStore()); err != nil || lots == store {
+		return err
+	}
+	if err := disk.WriteFile(n.lotsMarkerPath(), []byte(n.marker()), 0o600); err != nil {
 		return err
 	}
 	return disk.WriteFile(n.lotsDiskPath(), nil, 0o600)
@@ -38,8 +38,9 @@ func (n *Node) checkLotsDisk() error {
 	if _, err := os.Stat(n.lotsDiskPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if apart, err := n.lotsLieApart(); apart || err != nil {
-		return fault.Local.Wrap(err)
+	_, err := os.Stat(n.lotsMarkerPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return fault.WithHint(fault.Local.Errorf("%w: %s has no marker, so its disk may not be mounted", ErrNoStore, filepath.Dir(n.lotsMarkerPath())), n.mountHint())
 	}
-	return fault.WithHint(fault.Local.Errorf("%w: %s had a disk of its own, which is not mounted", ErrNoStore, filepath.Join(n.StoreDir, LotsFolder)), n.mountHint())
+	return fault.Local.Wrap(err)
 }
