@@ -1,7 +1,7 @@
 # A burst of dials was taken for a router, and receipts a minute old counted
 - Rows: K3
 - Scripts: none
-- Tests: TestABurstOfDialsMakesNoReceiptCountLonger, TestReceiptsThatOutlastTheHoldersTurnsDoNotOutlastASleep
+- Tests: TestABurstOfDialsMakesNoReceiptCountLonger, TestTheRollCallsDialsCallNoSoundRelayDown, TestReceiptsThatOutlastTheHoldersTurnsDoNotOutlastASleep
 - State: mended
 - Cost: where holders take turns, a roll call is made again after 10 s of sleep or of waiting for the record nodes
 
@@ -11,6 +11,8 @@ The roll call dials 400 holders at once, and the burst loses packets. Most were 
 Receipts may be older where holders take turns, which is right only if they must.
 
 A router is now believed only if at least half as many connections stand as did within the last 10 s. No seed of 40 breaks the promise.
+
+The burst itself still had up to 214 of 1,000 sound relays called down, and their lots copied again, in 3 of 12 seeds. The roll call now dials 128 at a time, and none of the 12 has over 20.
 
 ## Where holders must take turns
 

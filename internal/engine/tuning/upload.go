@@ -44,6 +44,8 @@ const (
 	ReceiptLife = 10 * time.Second
 	// LongestLife bounds it where holders must take turns to answer.
 	LongestLife = 2 * time.Minute
+	// RollDials is how many holders the roll call dials at a time. Several hundred handshakes overflow a link's queue.
+	RollDials = 128
 	// SpotChecks is how many of its lots each holder must prove a slice of.
 	SpotChecks = 2
 	// Rest is how long a relay that refused lots gets none, and a roster is used.

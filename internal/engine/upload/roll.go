@@ -93,12 +93,27 @@ func (m *Machine) callRoll() {
 		m.rolling = true
 		m.out.Add(Greet{Roster: m.roster})
 	}
+	dials := m.dialling()
 	for _, r := range m.relays {
-		if m.wantsReceipt(r) || r.roll != nil && !r.rollSent || r.warm && !m.needs(r) {
+		asks := m.wantsReceipt(r)
+		if asks && !r.warm && !r.inLine {
+			asks, dials = dials < tuning.RollDials, dials+1
+		}
+		if asks || r.roll != nil && !r.rollSent || r.warm && !m.needs(r) {
 			m.touchRelay(r)
 		}
 		m.chargeReceipt(r)
 	}
+}
+
+// dialling returns how many relays are being called, and have not been heard yet.
+func (m *Machine) dialling() (n int) {
+	for _, r := range m.relays {
+		if r.warm && r.downAt.IsZero() && m.sched.Peer(r.ID).Heard.IsZero() {
+			n++
+		}
+	}
+	return n
 }
 
 func (m *Machine) wantsReceipt(r *relay) bool {

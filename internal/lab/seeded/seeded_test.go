@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"baton/internal/lab/kit/long"
@@ -74,6 +75,19 @@ func TestAnswersOnNewConnectionsMakeNoJam(t *testing.T) {
 	for _, seed := range []uint64{222, 314, 353} {
 		if result := unsigned.Run(seed, nil); result.Broken != nil {
 			t.Errorf("batonlab seeded send-half-unsigned --seed %d: %v", seed, result.Broken)
+		}
+	}
+}
+
+func TestTheRollCallsDialsCallNoSoundRelayDown(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	scattered := sendScenarios[slices.IndexFunc(sendScenarios, func(s Scenario) bool { return s.Name == "send-scattered" })]
+	for _, seed := range []uint64{6, 7, 12} {
+		var trace strings.Builder
+		result := scattered.Run(seed, func(net *Network) error { return net.Follow(&trace, "send0") })
+		if down := strings.Count(trace.String(), "it does not answer"); result.Broken != nil || down > 20 {
+			t.Errorf("batonlab seeded send-scattered --seed %d: %d of 1,000 sound relays are called down: %v", seed, down, result.Broken)
 		}
 	}
 }
