@@ -17,7 +17,7 @@ A receipt must still count, so the limit can be passed by receipts, which by the
 
 ## Open
 
-**A relay's month.** Fifteen downloads of one package had a capped relay rest, and the script shows it. Its limit holds, and it hands its lots on first. No fix was built.
+**A relay's month.** Fifteen downloads of one package had a capped relay rest, and the script shows it. Its limit holds, and it hands its lots on first. No fix was built. A ration for each key would pass the script and close nothing: the limit counts bytes received, which anyone can send and no relay can refuse. It would also give a last holder a reason to turn a recipient away.
 A cap on each key's downloads would refuse an honest recipient who tries again, and a sender can name more keys. Bytes that a stranger sends to the port have cost the volunteer before any rule sees them.
 
 **More space than was admitted.** A relay sees only its own share, and an honest upload puts that much on each relay that it picks. The test pins the factor. No fix was built: the one that [would work](../relay-shares.md#copies-beyond-the-offer) changes how every sender picks its relays. Trimming takes such copies back when their room is wanted.

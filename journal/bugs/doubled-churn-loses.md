@@ -1,0 +1,27 @@
+# In simulation, doubled churn on a full network loses deliveries
+- Rows: K6
+- Scripts: doubled-churn-loses
+- Tests: its scripts
+- State: open: it takes twice the churn that the network is built for, or lots 32 times too large; one attempt failed
+- Cost: none
+
+Earlier pages called this a close call, and put it down to coarse lots. A model ran it again at commit 0cd4c06, one seed each, and it is worse than they say.
+
+| After `batonlab sim --history 30d --doubles-at 2h --for 26h --seed 1002 --outages=false` | Load after the doubling, of what the relays can bear | Lost | Worst stripe |
+|---|---|---|---|
+| `--deliveries 380 --coarse 16 --tick 4m` | 133% | 86, from hour 18; the same at da7122e | 8 |
+| `--deliveries 380 --coarse 4 --tick 1m` | 133% | 0 | 3 |
+| `--relays 200 --deliveries 38 --largest 0 --coarse 4 --tick 1m` | about 150% | 8 | 7 |
+| the same with `--stand-in` | | 9 | 8 |
+| the same with true lots, `--coarse 1 --tick 20s` | about 150% | 6, from hour 20 | 7 |
+| the same with `--deliveries 20 --coarse 4 --tick 1m` | 104% | 0 | 3 |
+| 38 deliveries, `--coarse 4 --tick 1m`, and no doubling | 89% | 0 | 1 |
+
+So true lots do not prevent it among 200 relays. Repair falls behind for hours, lots lose their last copy, and each of those costs 64 times as much to make again.
+
+**The attempt.** Keepers wait for a rebuild no longer than for a copy, so the guess was that they order it several times over. With four times the patience the first row lost 83, and the third 9. It was dropped, since it also lets a staller hold a rebuild up for longer.
+
+**Why it stays.** The network is built for 5% churn an hour, and admission promises what repair can keep at the churn that it has measured. Nothing takes a promise back. To bear a doubling with no warning, it would have to admit about 30% less at all times.
+
+**Long attacks.** `blockade --coarse 32 --tick 4m` lost 50 deliveries in its week, and none without the attackers. At that size a staller is believed for over four hours, and with true lots for 13 minutes. Earlier runs at `--coarse 8` lost none; they were not repeated.
+With `--relays 200 --deliveries 30 --colluders 2 --largest 0`, lots 32, 8 and 2 times too large all lost nothing, and no stripe lacked more than 2 lots. No run has had true lots among 2,000 relays.
