@@ -168,9 +168,7 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 			return nil, err
 		}
 		if old != nil && old.State.idle() && old.Sending && row.Sending {
-			if j.Send.Edits = old.Job.Send.Edits; !j.Send.Again || old.Problem == nil || old.Problem.Hint != differsHint { // or its delivery is the one that stays
-				j.Send.Edits = cmp.Or(old.Delivery, j.Send.Edits)
-			}
+			j.Send.Edits = old.editedBy(j)
 		}
 		t, err := ts.entry(j, row)
 		if err != nil {
@@ -186,6 +184,14 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 		return t, nil
 	})
 	return added, err
+}
+
+// editedBy returns the delivery that j takes over with t's row.
+func (t *transfer) editedBy(j job) string {
+	if j.Send.Again && t.Problem != nil && t.Problem.Hint == differsHint { // t's own is the one that stays
+		return t.Job.Send.Edits
+	}
+	return cmp.Or(t.Delivery, t.Job.Send.Edits)
 }
 
 // edited returns the transfer that a form takes the place of, if any. It must still be at rest,
@@ -209,6 +215,9 @@ func (ts *transfers) edited(number int) (*transfer, error) {
 func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
+		if t.Sending && t.State != running { // its upload would be left with no row
+			j.Send.Edits = cmp.Or(j.Send.Edits, t.editedBy(j))
+		}
 		if t.change(j); t.Sending && t.State != running {
 			t.Delivery, t.To = "", row.To // the user asks anew, whatever became of it
 		}

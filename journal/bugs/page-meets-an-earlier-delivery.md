@@ -1,6 +1,6 @@
 # A new delivery on the page met an earlier one
 - Rows: P5, P6
-- Scripts: page-hint-cancels-what-stays, page-new-delivery-keeps-other-changes, upgraded-page-resume-cancels-upload, page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
+- Scripts: send-beside-forgets-its-revocations, orphaned-upload-holds-the-quota, page-hint-cancels-what-stays, page-new-delivery-keeps-other-changes, upgraded-page-resume-cancels-upload, page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
 - Tests: TestAnExactSendEndsNothingButItsOwn
 - State: mended
 - Cost: a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads
@@ -18,3 +18,6 @@
 | Resume cancelled the upload of a row that had been retitled under commit da7122e | it was taken for a new edit | it is refused until the title matches. To go on would give the first title to whoever the row is now for. A tester showed that "Make a new delivery" on that row then cancelled it after all; that is now no edit |
 
 Moving the stopped upload's journal aside would have kept the newest send under the usual key. But it needs a rename of a folder that another run may lock, and the new journal needs none.
+
+**That fix caused two bugs**, which a model that tested it found. A delivery in the next journal was not found once the first upload had ended, so a repeat went to someone who was revoked.
+A send now begins with the newest of those journals, and moves to the one that has its listing. And the same form, after a new render, took over a stopped row and left its upload to hold the quota. That is an edit of the row again.

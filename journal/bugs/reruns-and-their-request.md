@@ -1,6 +1,6 @@
 # A rerun compared with a request that was saved too late, or not found
 - Rows: A19, B10
-- Scripts: interrupted-rerun-forgets-expire, send-prints-a-revoked-link, edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, rerun-through-last-link-regrants, more-regions-cancel-widened-upload
+- Scripts: rerun-after-other-exclusion-regrants, interrupted-rerun-forgets-expire, send-prints-a-revoked-link, edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, rerun-through-last-link-regrants, more-regions-cancel-widened-upload
 - Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
 - State: mended
 - Cost: optional fields in a send's journal; a first send reads the attempt of every journal in the home
@@ -19,6 +19,7 @@ Models that tested the connectors, files and reruns found it. Someone who was ed
 | Times were compared with the first run's | The entries at the handoff are noted |
 | Once a rerun had begun to change a term, the first command set its own again, also over a later `expire` | The journal notes which terms were asked for and which the record may have. If it has another, those commands leave it |
 | The links that a send printed came from the record before its upload, so one might be revoked | It reads the record again |
+| A delivery was forgotten once another package of the same paths was handed off, and with it whom it had revoked | The journal keeps the last delivery of each size, and a package of that size is refused if someone is revoked there |
 | Regions were compared with the widened list | Covering the last request is enough |
 
 Keying the journal by the real path was the obvious fix for links. It would lose the journal when a stable link is pointed at a drive's new mount point, so the real path is only a second way to find it.

@@ -91,6 +91,16 @@ func TestAnExactSendEndsNothingButItsOwn(t *testing.T) {
 			ct.Check(r, ct.Want("the first", ct.Must(try(r, baton.SendOptions{Resume: first}, "bob"))(r), first))
 			ct.Check(r, ct.Want("the second", ct.Must(try(r, baton.SendOptions{Resume: second, Title: "other", Again: true}, "bob"))(r), second))
 		},
+		"a delivery beside an upload is found again": func(r resend) {
+			first := r.interrupted("--to", "carol")
+			other := baton.SendOptions{Title: "other", Again: true}
+			second := ct.Must(try(r, other, "bob", "carol"))(r)
+			r.edit("revoke", second, "--to", "carol")
+			ct.Check(r, ct.Want("the first", ct.Must(try(r, baton.SendOptions{}, "bob", "carol"))(r), first))
+			r.edit("cancel", first)
+			again, _ := r.send("--to", "carol", "--title", "other")
+			ct.Check(r, ct.Want("the second", again.Delivery, second))
+		},
 		"other bytes under the same names": func(r resend) {
 			first := r.interrupted()
 			ct.Check(r, os.WriteFile(r.path, make([]byte, ct.Must(os.Stat(r.path))(r).Size()), 0o600))

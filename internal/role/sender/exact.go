@@ -31,8 +31,8 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	last := s.lastRequest()
 	otherHolders := s.Holders.Key() != last.Holders.Key()
 	// A resumed send follows what its delivery was given since. A new one has only its form's terms.
-	fresh := !edited && s.Resume != known.ID
-	amended := s.Exact && s.Resume != known.ID && !hasTerms(known, &s.Expires, &s.Keep)
+	fresh := s.Exact && s.Resume != known.ID
+	amended := fresh && !hasTerms(known, &s.Expires, &s.Keep)
 	switch {
 	case s.retitled:
 		why = "has another title or note"
@@ -40,6 +40,7 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 		why = fmt.Sprintf("has %d copies for life", known.Admitted.Copies)
 	case (otherHolders || fresh) && known.Holders.Widened(s.Holders).Key() != s.Holders.Key():
 		why = fmt.Sprintf("may be held on any %s, and that can only be added to", known.Holders)
+		edited = edited && otherHolders // an edit that leaves the regions as they were is not to cancel it
 	case !edited && known.Certificate != nil && (otherHolders || s.Expires != last.Expires || s.Keep != last.Keep || amended):
 		why = "has other terms"
 	default:

@@ -195,12 +195,18 @@ func (s *send) checkRevoked(known *record.Record) error {
 	if s.Again || revoked.empty() {
 		return nil
 	}
-	err := fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short())
+	err := s.errRevoked(revoked, known)
 	if other, unread := s.isOtherPackage(); unread != nil {
 		return unread
 	} else if other && s.attempt.HandedOff {
 		s.Progress.Warn(err.Error() + "; this is another package, and they get it")
 		return nil
 	}
-	return fault.WithHint(err, "leave them out, or add --again to send to them after all")
+	return fault.WithHint(err, revokedHint)
+}
+
+const revokedHint = "leave them out, or add --again to send to them after all"
+
+func (s *send) errRevoked(revoked Addressees, known *record.Record) error {
+	return fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short())
 }

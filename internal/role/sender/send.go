@@ -86,6 +86,7 @@ type Options struct {
 	key         string // of its journal
 	namedJunk   bool   // see [send.hasNamedJunk]
 	tookOver    bool   // the journal was another command's, and the recipients are still to be edited
+	moved       bool   // to the journal of an [elsewhereError]
 	leaves      bool   // the upload of Edits is of no use, and is still to be cancelled
 }
 
@@ -164,12 +165,16 @@ func sendAnyVersion(ctx context.Context, opts Options) (Result, error) {
 			return result, err
 		}
 	}
-	for ; ; opts.key = keyBeside(opts.key) {
+	for {
 		var result Result
 		if err = opts.takeOver(ctx); err == nil {
 			result, err = sendWith(ctx, opts)
 		}
-		if !errors.Is(err, errOccupied) {
+		if elsewhere, is := errors.AsType[elsewhereError](err); is {
+			opts.key, opts.moved = elsewhere.key, true
+		} else if errors.Is(err, errOccupied) {
+			opts.key = keyBeside(opts.key)
+		} else {
 			return result, err
 		}
 	}
@@ -357,6 +362,9 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 	if err := s.firstScan(ctx); err != nil {
 		return Result{}, err
 	}
+	if err := s.checkOthers(ctx); err != nil {
+		return Result{}, err
+	}
 	if s.attempt != nil {
 		result, err := s.resume(ctx)
 		if errors.Is(err, errStartAnew) {
@@ -372,6 +380,9 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 		if err := s.dropEditedOut(ctx); err != nil {
+			return Result{}, err
+		}
+		if err := s.keepFormer(); err != nil {
 			return Result{}, err
 		}
 	}

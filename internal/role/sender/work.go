@@ -34,9 +34,6 @@ func (o *Options) workKey() string {
 	return digest.Sum("send 3", what, to).String()[:32]
 }
 
-// keyBeside names the journal of a send that finds the one at key occupied.
-func keyBeside(key string) string { return digest.Sum("send beside", []byte(key)).String()[:32] }
-
 // realKey is the workKey of the same send, with no link on the way to its paths.
 func (o *Options) realKey() string {
 	resolve := func(path string) string {
@@ -107,6 +104,9 @@ func (o *Options) locate() (found []Options, _ error) {
 	named := cmp.Or(o.Resume, o.Edits)
 	if own != nil && own.id() == named {
 		return nil, nil
+	}
+	if beside, _ := o.journalsBeside(); len(beside) > 0 && err == nil { // an error stops the run that needs that journal
+		o.key = beside[len(beside)-1].key
 	}
 	settled := own != nil || err != nil || len(found) > 0 // whoever opens it reports the error
 	if settled && named == (delivery.ID{}) {

@@ -1,0 +1,125 @@
+package sender
+
+// The same paths may go to the same people as several packages. Uploads that are all unfinished then have
+// journals beside each other, and a journal remembers the deliveries that it has had.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/system/disk"
+)
+
+// keyBeside names the journal of a send that finds the one at key occupied.
+func keyBeside(key string) string { return digest.Sum("send beside", []byte(key)).String()[:32] }
+
+// A keyed is a journal's attempt.
+type keyed struct {
+	key string
+	*attempt
+}
+
+// journalsBeside returns the command's own journal and those beside it, the newest last.
+func (o *Options) journalsBeside() (all []keyed, _ error) {
+	for key, first := o.workKey(), true; ; key, first = keyBeside(key), false {
+		a, err := readAttempt(o.Home.WorkPath(workKind, key))
+		if a != nil {
+			all = append(all, keyed{key, a})
+		} else if err != nil || !first {
+			slices.SortStableFunc(all, func(a, b keyed) int { return cmp.Compare(a.terms().Time, b.terms().Time) })
+			return all, err
+		}
+	}
+}
+
+// An elsewhereError names the journal whose attempt has just what a scan has found.
+type elsewhereError struct{ key string }
+
+func (elsewhereError) Error() string { return "another journal has these files" }
+
+// A former is a delivery that a journal has had, and the size of its package.
+type former struct {
+	ID    delivery.ID
+	Bytes int64
+}
+
+// mostFormer bounds what a journal remembers.
+const mostFormer = 64
+
+func (a *attempt) former() former { return former{a.id(), a.terms().Geometry.ContentBytes} }
+
+func formerFile(dir string) string { return filepath.Join(dir, "former") }
+
+func readFormer(dir string) ([]former, error) {
+	data, err := disk.ReadFile(formerFile(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var all []former
+	if err == nil {
+		all, err = codec.Decode[[]former](data)
+	}
+	if err != nil {
+		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", formerFile(dir), err), "delete that file, and look whom you have revoked in earlier deliveries of these paths")
+	}
+	return all, nil
+}
+
+// keepFormer notes the last delivery of the journal before a new attempt replaces it, in place of any of its size.
+func (s *send) keepFormer() error {
+	last := s.attempt.lastHandedOff()
+	if last == nil {
+		return nil
+	}
+	all, err := readFormer(s.journal.dir)
+	if err != nil {
+		return err
+	}
+	all = append(slices.DeleteFunc(all, func(f former) bool { return f.Bytes == last.former().Bytes }), last.former())
+	return fault.Local.Wrap(s.journal.disk.WriteFile(formerFile(s.journal.dir), codec.Encode(all[max(len(all)-mostFormer, 0):]), 0o600))
+}
+
+// checkOthers looks whether the last scan is that of a delivery which the journal's attempt is not. It returns an
+// [elsewhereError] if another journal has that, and refuses to give a package of its size to those who were revoked there.
+func (s *send) checkOthers(ctx context.Context) error {
+	scanned, bytes := listingHash(s.listing), s.source.Listing().ContentBytes()
+	if s.earlierKind != "" || s.attempt != nil && s.attempt.Listing == scanned {
+		return nil
+	}
+	journals, err := s.journalsBeside()
+	if err != nil {
+		return err
+	}
+	others, err := readFormer(s.journal.dir)
+	for _, j := range journals {
+		if j.key != s.key && j.Listing == scanned && !s.moved && s.Resume == (delivery.ID{}) && s.Edits == (delivery.ID{}) {
+			return elsewhereError{j.key}
+		} else if j.key != s.key && j.HandedOff {
+			others = append(others, j.former())
+		}
+	}
+	sameSize := func(a *attempt) bool { return a != nil && a.former().Bytes == bytes }
+	if err != nil || s.Again || s.tookOver || sameSize(s.attempt.lastHandedOff()) { // whose record decides
+		return err
+	}
+	for _, other := range others {
+		if other.Bytes != bytes {
+			continue
+		}
+		known, err := s.readOf(ctx, other.ID)
+		if revoked := s.addressees().revokedIn(known); err != nil {
+			return err
+		} else if !revoked.empty() {
+			return fault.WithHint(s.errRevoked(revoked, known), revokedHint)
+		}
+	}
+	return nil
+}
