@@ -22,7 +22,7 @@ func TestANewExpiryCountsFromNow(t *testing.T) {
 
 	asked := time.Now()
 	changed := expire("--expires", "1h")
-	if changed.Expires.Before(asked.Add(time.Hour)) || changed.Expires.After(time.Now().Add(time.Hour)) {
+	if changed.Expires.Before(asked.Add(time.Hour)) || changed.Expires.After(time.Now().Add(time.Hour+time.Second).Truncate(time.Second)) || changed.Expires.Nanosecond() != 0 {
 		t.Errorf("asked at %s for one more hour, it expires at %s", asked, changed.Expires)
 	}
 	ct.Check(t, ct.Want("the expiry after a change of --keep", expire("--keep", "1m").Expires, changed.Expires))

@@ -64,7 +64,7 @@ func TestNoUsersClockShortensATerm(t *testing.T) {
 	for _, offset := range []time.Duration{14 * time.Hour, -14 * time.Hour, 0} {
 		ct.Check(t, users.Set(offset))
 		asked := time.Now()
-		if printed := s.status(s.alice, "expire", id, "--expires", "1h").Expires; printed.Before(asked.Add(time.Hour)) || printed.After(time.Now().Add(time.Hour)) {
+		if printed := s.status(s.alice, "expire", id, "--expires", "1h").Expires; printed.Before(asked.Add(time.Hour)) || printed.After(time.Now().Add(time.Hour+time.Second).Truncate(time.Second)) {
 			t.Errorf("with a clock %s off, one hour from %s is %s", offset, asked, printed)
 		}
 	}

@@ -29,17 +29,18 @@ func joinCompany(dir string) company {
 	return c
 }
 
-// mark differs for a copy of the home, on this machine or another, and stays for a resumed receive.
+// mark differs for a copy of the home, on this machine or another, and stays for a resumed receive until the next boot.
 // The lock is never written, so its time is that of the home's first receive.
 func (c company) mark(key *identity.Key) statement.HomeMark {
-	var made int64
+	var made string
 	if info, err := os.Stat(c.lock.Path()); err == nil {
-		made = info.ModTime().UnixNano()
+		made = fmt.Sprint(info.ModTime().UnixNano(), uncopied(info))
 	}
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // only this tells a cloned disk from its original
 	host, _ := os.Hostname()
 	path, _ := filepath.Abs(c.lock.Path())
 	secret := key.Seed()
-	sum := digest.Sum("home's mark", secret[:], fmt.Appendf(nil, "%q %q %d", host, path, made))
+	sum := digest.Sum("home's mark", secret[:], fmt.Appendf(nil, "%q %q %q %q", host, boot, path, made))
 	return statement.HomeMark(sum[:])
 }
 
