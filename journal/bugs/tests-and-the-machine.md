@@ -19,3 +19,6 @@ The two that only clean up now detach, and the one that goes on afterwards tries
 **A disk that another namespace held.** `TestTheScrubFindsABadSectorWhateverItsError` failed once on a busy machine, and then in 5 of 6 runs beside the bugs' scripts, always after it had passed: its FUSE device could not be unmounted for two minutes.
 A mount namespace that is made during a test gets a copy of the test's disk, which keeps the loop device open. Removing the mount point ends every such copy, so each disk's end now does that. The test then passed 45 of 45 runs.
 The first guess was a sound lot that fails with its bad neighbour, in one merged request. No run showed that.
+
+**A copy too many.** `TestDamagedLotsHealEachOther` waited for exactly the lots that each relay began with. On busy cores a keeper had the last damaged lot rebuilt on the other relay first, which is right, in a third of the runs that shared one core.
+The test now waits until no lot is damaged, and has each proved by the relay that had it.

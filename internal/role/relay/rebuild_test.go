@@ -68,8 +68,12 @@ func TestDamagedLotsHealEachOther(t *testing.T) {
 	}
 	a.start()
 	b.start()
-	eventually(t, "all are healed", func() bool { return a.status().Lots == 2 && b.status().Lots == 1 })
+	// Once two are, a keeper may also have the third rebuilt on the other relay.
+	eventually(t, "all are healed", func() bool { return a.status().Damaged == 0 && b.status().Damaged == 0 })
 	for lot, n := range holders {
+		if answer, err := p.ask(n, lot); err != nil || !answer.Lots.Has(lot) || len(answer.Failed) > 0 {
+			t.Errorf("lot %d is not proved by the relay that had it: %v", lot, err)
+		}
 		check(t, p.read(n, lot))
 	}
 }
