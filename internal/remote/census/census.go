@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/custody"
@@ -51,6 +52,7 @@ type Census struct {
 	nonce   custody.Nonce
 	timeout time.Duration
 	calls   sync.WaitGroup
+	refused atomic.Int64 // holders that forbid the asker the question
 	// vouched has the lots of the holders on which the keepers agree. They audit those, so no proof is asked for.
 	vouched map[identity.ID]delivery.LotSet
 
@@ -133,7 +135,8 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 	c.asked[relay.ID] = true
 	c.calls.Go(func() {
 		var answer holder.Answer
-		heard := c.call(ctx, func(ctx context.Context) (err error) {
+		var err error
+		heard := c.call(ctx, func(ctx context.Context) error {
 			if answer, err = c.audit(ctx, relay, claimed); wire.Unknown.Has(err) { // only that says that the relay holds nothing
 				return nil
 			}
@@ -141,6 +144,8 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 		})
 		if heard {
 			c.note(relay.ID, c.readOn(ctx, relay, answer))
+		} else if wire.Forbidden.Has(err) {
+			c.refused.Add(1)
 		}
 	})
 }

@@ -19,6 +19,8 @@ type Report struct {
 	Health    placement.Health
 	Verdict   placement.Verdict // by [custody.Judge]
 	Silent    int               // relays on the roster that are said to hold lots, and gave no answer
+	// Refused says that the verdict is unknown, and that holders which forbid the question are enough to explain it.
+	Refused bool
 
 	seemsLost bool // by the copies that were shown
 }
@@ -52,7 +54,8 @@ func (c *Census) Report() Report {
 		}
 	}
 	report := c.reportOf(evidence)
-	report.Silent = silent
+	refused := int(c.refused.Load())
+	report.Silent, report.Refused = silent, report.Verdict == custody.Unknown && refused > 0 && (!report.seemsLost || refused >= report.Wanted)
 	return report
 }
 

@@ -42,6 +42,7 @@ type trouble struct {
 	verdict  placement.Verdict
 	lostLots int
 	passing  bool // it is unknown for the first time, as whenever a holder has just died
+	refused  bool // see [census.Report.Refused]
 }
 
 // judgeDeliveries passes over all that are handed off once in a period, and sooner while it or the keepers see trouble.
@@ -98,13 +99,13 @@ func (j *judge) note(id delivery.ID, report census.Report) {
 	if _, before := j.troubles[id]; report.Verdict == placement.Safe || report.Verdict == placement.Short {
 		delete(j.troubles, id)
 	} else {
-		j.troubles[id] = trouble{report.Verdict, report.Health.Lost, report.Verdict == custody.Unknown && !before}
+		j.troubles[id] = trouble{report.Verdict, report.Health.Lost, report.Verdict == custody.Unknown && !before, report.Refused}
 	}
 	j.mu.Unlock()
 	j.publish()
 }
 
-// publish tells the registry of the troubles of the deliveries that are live, and reports whether there are any.
+// publish tells the registry of the troubles of the deliveries that are live, and reports whether any is worth another look.
 func (j *judge) publish() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -113,6 +114,8 @@ func (j *judge) publish() bool {
 		switch {
 		case !j.live.has(id):
 			delete(j.troubles, id)
+		case t.refused:
+			sum.Refused++
 		case t.verdict == placement.Lost:
 			sum.Lost, sum.LostLots = sum.Lost+1, sum.LostLots+t.lostLots
 		case t.verdict == placement.Endangered:
@@ -122,5 +125,5 @@ func (j *judge) publish() bool {
 		}
 	}
 	j.registry.SetVerdicts(sum)
-	return len(j.troubles) > 0
+	return len(j.troubles) > sum.Refused
 }

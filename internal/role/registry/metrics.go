@@ -49,9 +49,9 @@ func (s *Service) Collectors() []prometheus.Collector {
 		gauge("life_seconds", "How long admission takes a relay to stay, by the churn that this node has seen.", func() int64 { return int64(s.Life().Seconds()) }),
 		gauge("backlog_lots", "Lots that keepers report short of copies.", func() int64 { return int64(s.backlog.Lots) }),
 		gauge("endangered_lots", "Lots that keepers report close to loss.", func() int64 { return int64(s.backlog.Endangered) }),
-		gauge("lost_lots", "Lots that can be neither copied nor rebuilt just now.", func() int64 { return int64(s.verdicts.LostLots) }),
-		gauge("endangered_deliveries", "Deliveries with an endangered lot and no lost one.", func() int64 { return int64(s.verdicts.Endangered) }),
+		gauge("lost_lots", "Lots that can be neither copied nor rebuilt just now.", func() int64 { return int64(s.shownBacklog().Lost) }),
+		gauge("endangered_deliveries", "Deliveries with an endangered lot and no lost one.", func() int64 { return int64(s.shownBacklog().EndangeredDeliveries) }),
 		gauge("unknown_deliveries", "Deliveries in custody that may be lost, since holders are silent.", func() int64 { return int64(s.verdicts.Unknown) }),
-		gauge("lost_deliveries", "Deliveries with a lost lot.", func() int64 { return int64(s.verdicts.Lost) }),
+		gauge("lost_deliveries", "Deliveries with a lost lot.", func() int64 { return int64(s.shownBacklog().LostDeliveries) }),
 	}
 }
