@@ -112,21 +112,27 @@ func (o *Options) locate() (found []Options, _ error) {
 	if settled && named == (delivery.ID{}) {
 		return found, nil
 	}
+	return o.search(found, settled, as), nil
+}
+
+// search is the rest of locate, among all of the home's journals. If it is settled which one the command has, it looks only for that of Resume or Edits.
+func (o *Options) search(found []Options, settled bool, as func(kind, key string) Options) []Options {
+	named := cmp.Or(o.Resume, o.Edits)
 	all, _ := o.journals() // one that can't be read is most likely of other files, and must not stop every send
 	keys, direct := slices.SortedFunc(maps.Keys(all), func(a, b string) int { return cmp.Compare(all[b].terms().Time, all[a].terms().Time) }), o.realKey()
 	for key, a := range all { // it may be beside another
 		if a.id() == named && a.RealKey == direct && !slices.ContainsFunc(found, func(then Options) bool { return then.key == key }) {
 			o.key = key
-			return nil, nil
+			return nil
 		}
 	}
 	if settled {
-		return found, nil
+		return found
 	}
 	for _, key := range keys {
 		if key == direct || all[key].RealKey == direct {
 			o.key = key
-			return nil, nil
+			return nil
 		}
 	}
 	for _, key := range keys {
@@ -136,7 +142,7 @@ func (o *Options) locate() (found []Options, _ error) {
 			}
 		}
 	}
-	return found, nil
+	return found
 }
 
 // journals returns the attempts in the home by their keys, and an error if that may not be all.
