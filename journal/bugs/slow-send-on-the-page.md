@@ -1,7 +1,7 @@
 # A slow send was slow to stop, and a resumed one misnamed its work
 - Rows: P12
-- Scripts: slow-send-stops-late
-- Tests: TestASlowSendGoesOnAtAnotherSpeed, TestStopOutranksANewLimitThatIsUnderWay
+- Scripts: slow-send-stops-late, resumed-send-shows-100-percent
+- Tests: TestAHolderThatAResumeHasFoundIsNoProgressUntilItAnswers, TestASlowSendGoesOnAtAnotherSpeed, TestStopOutranksANewLimitThatIsUnderWay
 - State: mended
 - Cost: none
 
@@ -14,3 +14,5 @@ A resumed send that had read all of its source had no lot in work while it asked
 The upload now ends only once every stripe has been opened.
 
 The new browser test then found that Stop was lost while a run was ending for a new limit: a context keeps its first cause. The row now keeps the user's last word.
+
+Another tester saw a resumed small send stand at 100%. A holder that a resume finds is taken to have every row until it answers, and the bar never goes back. It now counts a holder once that has answered.

@@ -40,6 +40,7 @@ type lot struct {
 	leftOut       delivery.RowSet // of parity, which a relay builds or may yet build
 
 	counted, best int  // rows that are out, and the most that its copies ever had
+	shown         int  // the counted rows that a holder has answered for
 	slow          bool // its puts would end late
 	rescued       bool
 

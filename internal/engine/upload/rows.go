@@ -270,13 +270,17 @@ func (m *Machine) offer(h *holding, rows delivery.RowSet) {
 
 // tally counts l's part in the upload's progress.
 func (m *Machine) tally(l *lot) {
-	var anywhere delivery.RowSet
+	var anywhere, surely delivery.RowSet
 	held := 0
 	for _, h := range l.copies {
 		if h.present() {
 			anywhere, held = anywhere.Union(h.has()), held+h.has().Len()+int(h.state)
 		}
+		if h.present() && (h.answered || h.state != reserved) { // until then, one that a resume has found is taken to have all
+			surely = surely.Union(h.has())
+		}
 	}
+	m.shown, l.shown = m.shown+int64(surely.Len()-l.shown)*int64(m.g.SealedBytes()), surely.Len()
 	m.sent += int64(anywhere.Len()-l.counted) * int64(m.g.SealedBytes())
 	if l.counted = anywhere.Len(); held > l.best {
 		l.best, m.advanced = held, true

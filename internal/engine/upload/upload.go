@@ -93,6 +93,7 @@ type Machine struct {
 // progress is what the user is told.
 type progress struct {
 	sent, mostKept int64
+	shown          int64 // the part of sent that holders have answered for
 	advanced       bool
 }
 
@@ -322,6 +323,6 @@ func (m *Machine) report() {
 	if m.advanced {
 		m.advancedAt = m.now
 	}
-	m.out.Add(Report{Phase: phase, Sent: m.sent, Advanced: m.advanced, Waiting: m.waiting()})
+	m.out.Add(Report{Phase: phase, Sent: m.shown, Advanced: m.advanced, Waiting: m.waiting()})
 	m.advanced = false
 }
