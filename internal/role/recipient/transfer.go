@@ -62,7 +62,6 @@ type transfer struct {
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
 func (s *session) newTransfer(ctx context.Context) (*transfer, error) {
 	s.finder.aim(s.record, s.me.Ticket)
-	s.finder.lookup.Client = s.relays.Fleeting() // idle connections to all that were asked could fill the router
 	p, err := s.newPackage()
 	if err != nil {
 		return nil, err
