@@ -80,6 +80,10 @@ func (p *Placer) SetRoster(r *roster.Roster) {
 	p.roster, p.norm = r, nil
 }
 
+// Settle says that a relay has stored all that was picked for it. Its entry may never show
+// that, since a lot that replaces a damaged one takes no more room.
+func (p *Placer) Settle(id identity.ID) { delete(p.pending, id) }
+
 // Prefer starts an upload's pool with those of some relays that are on the roster.
 func (p *Placer) Prefer(ids []identity.ID) {
 	for _, id := range ids {

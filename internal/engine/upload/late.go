@@ -154,6 +154,9 @@ func (m *Machine) judgeRelay(r *relay) {
 		r.behind = false
 		return
 	}
+	if m.shortage != nil && len(r.unsigned()) == 0 {
+		m.placer.Settle(r.ID) // if it is full after all, it refuses
+	}
 	fresh := m.fresh(r.copies[len(r.copies)-1].lot)
 	r.behind = r.left > fresh
 	m.judgeSilence(r, fresh)
