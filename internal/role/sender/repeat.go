@@ -30,7 +30,7 @@ func (s *send) finishedElsewhere(ctx context.Context) (_ Result, finished bool, 
 		return Result{}, false, ErrCancelled
 	case s.mayBeCancelled(known.ID):
 		return Result{}, false, mayBeCancelled(known.ID)
-	case known.Certificate == nil || known.State == record.Expired:
+	case known.Certificate == nil || known.State == record.Expired || s.inOvertime(ctx, known):
 		return Result{}, false, nil
 	}
 	s.Again = false // it has made its delivery
