@@ -6,26 +6,25 @@ The scripts that a page names are in `scripts/bugs`.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | partly: if one key receives in two homes, the receipt from one can end the other's overtime | A release can come 30 minutes after a download stops, however short the term. Using a link takes one more round trip. |
-| P5, P6 | [A new delivery on the page met an earlier one](page-meets-an-earlier-delivery.md) | partly: a stopped upload can still be cancelled without a question; no fix for that was tried yet | none |
-| B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: a few damaged pieces of a delivery over about 500 MB, and a holder that shows audited slices and serves nothing, are still found only by the scrub or a download; two lying keepers can hide a loss from the operator, though not from users | a verdict asks up to 12 holders, each of which reads up to 8 MiB; one silent relay makes a loss `unknown` |
+| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | partly: the original folder does not learn of members whom a copy of it has invited | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
+| B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K1, K2, K6, K8 to K11 | [Known bugs that have no script, and no attempt yet](not-yet-tried.md) | open: not tried yet | none |
-| K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | partly: the queries of K2 are another matter, and a relay that is not among the last 16 to leave is not waited for | two optional fields in the list of absent relays |
-| K5 | [Liars in a change of epoch can freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | open: each case takes more than f faulty nodes, and the votes can't tell it from one that must end otherwise | none |
-| K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | open: no fix is possible for a node's own notes, and users got right answers | none |
-| K8 | [A proof with files gives its key to whoever can guess 32 ranges](proof-opens-for-other-files.md) | open: no fix was tried yet | none |
-| C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | partly: the send says why and waits, but only after it has uploaded for a second or so | none |
-| C4 | [A download that fills its router can't reach the record](full-router.md) | open: no fix was tried yet | none |
-| C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a second package of over five even shares, and a restricted one under unrestricted load, can still be passed | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
-| C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | partly: a hook that prints is held up while nobody reads standard error | a hook can't read from the terminal, and one that hangs is not ended by `--timeout` |
-| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a store of over 256 MiB is not walked at the start, so a cycle there still hangs a call | one more pass over a cached file of up to 256 MiB at the start |
+| K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is listed below | a signature for each node and release. While two or three nodes of five are upgraded, a release waits for a merge, and for any node that is down. A change waits 3 s for a dead node if a release is half voted |
+| K6 | [In simulation, doubled churn on a full network loses deliveries](doubled-churn-loses.md) | open: it takes twice the churn that the network is built for, or lots 32 times too large; one attempt failed | none |
+| K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
+| K8 | [Another local user could be first to use the page's address](other-user-takes-the-page.md) | partly: mended on Linux; macOS still relies on a pasted address, since nothing that asks it for a socket's owner could be tested | a browser or tunnel of another user, other than root or whoever logged in or called `sudo`, can't sign in |
+| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: late receipts can pass an invite's limit on record, a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer |
+| K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | open: the first lies in signed bytes, and the second in a program that is released | none |
+| K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
+| C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
-| new | [An invite could not be used after many changes of the network](invites-and-epochs.md) | partly: an unused invite can't join once every record node that it names has gone | none |
-| none (a test that fails now and then) | [On busy cores a killed receive can fetch over 64 MiB twice](kill-repeats-over-64-mib.md) | open: it was not repeated, and no change was tried | none |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
-| T4 | [Tests failed on a busy unmount and a taken port](tests-and-the-machine.md) | mended: by inference, since neither failure was seen again | none |
+| T4 | [Tests failed on a busy unmount and a taken port](tests-and-the-machine.md) | mended: the first unmounts and the port by inference, since neither failure was seen again | none |
+| T5 | [The page began no download while the holders gave no title](page-receive-needs-title.md) | mended | none |
+| T6 | [A receive asked for room for data that was deleted](in-the-way-after-the-release.md) | mended | none |
+| T6, K2 | [A long list called its older deliveries unknown](long-list-shares-one-deadline.md) | mended | `inbox` and `sent` of over 16 live deliveries can take longer than 15 s, while verdicts keep coming |
 | A1 | [A package could pose as another's partial data](package-named-as-partial.md) | mended | a package called `.baton-*.partial` can't be received, and root can't resume another user's download |
 | A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | mended | one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
 | A3 | [The rerun of an interrupted merge moved the user's files](merge-recovery.md) | mended | the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again |
@@ -36,12 +35,15 @@ The scripts that a page names are in `scripts/bugs`.
 | A7 | [A watch wrote under a drive that was not mounted](watch-under-absent-drive.md) | mended | none |
 | A8, B4 | [A drain ended, or was forgotten, while the relay was needed](drain-ends-too-soon.md) | mended | a relay that can read no header of a delivery is `unknown` to its askers, and can't finish a drain, until a keeper gives it the grant |
 | A9 | [Scattered damage that parity could bear was never healed](damaged-lots-named-nowhere.md) | mended | a damaged lot is read once more; a relay that can't heal from what the keepers know asks every relay, at most once a round for each delivery |
-| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays |
+| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody |
+| A11, A12 | [`receive --mhl` waited for holders with no hold on the release](hash-list-wait-gets-no-overtime.md) | mended | none |
+| A11 | [The last holder refused the recipient, to keep its limit for a handing on that could not happen](last-holder-saves-its-limit.md) | mended | recipients can use up the reserve of a relay whose drain has stood still for 24 minutes |
 | A11 | [A relay with a monthly limit served nothing once its disk took no writes](limit-stops-serving.md) | mended | a restart forgets the traffic since the disk failed, so restarts on a failed disk can pass the limit; a stalled disk holds traffic up once, for 3 s |
+| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. |
 | A12 (the recipient's side) | [A receive that checked or copied what was there signed no progress](progress-in-every-phase.md) | mended | one more statement for a receive of over half a second, and one for each ten minutes of work on its own disk |
 | A13 | [After a withdrawal the data was deleted too early](wait-for-withdrawn-recipients.md) | mended | A delivery with a revoked, withdrawn recipient who never signed is kept three days, also with a shorter `--keep`. |
 | A14 | [A revocation exited 0, and the data was deleted on the revoked receipt](revocation-was-no-promise.md) | mended | A `revoke` that is killed between its two round trips delays a `delivered` release by 72 hours. |
-| A15 | [An interrupted or simultaneous edit undid one that had exited 0](interrupted-edit-undoes-later-one.md) | mended | optional fields in a read and in a node's notes, so record nodes upgrade first; an edit's reads also carry the edits that are open |
+| A15 | [An interrupted or simultaneous edit undid one that had exited 0](interrupted-edit-undoes-later-one.md) | mended | optional fields in a read and in a node's notes, so record nodes upgrade first; an edit's reads also carry the edits that are open. After an interrupted `cancel` a delivery takes no more promises |
 | A16 | [A send took an error for absence, or an end for a failure](send-takes-errors-for-absence.md) | mended | a rerun with fewer copies waits 30 s for silent relays before it gives up its upload |
 | A16 | [A send cancelled its own finished upload after short votes](short-votes-cancel-the-upload.md) | mended | three optional fields on the wire, so record nodes upgrade first; one more round trip for the certificate of a resumed send |
 | A17, C2, K3 | [A send exited 0, or said "safe", with fewer than k copies](send-exits-0-short.md) | mended | a rerun that finds a copy missing reads the whole source, and waits while no relay can take the copy |
@@ -51,12 +53,12 @@ The scripts that a page names are in `scripts/bugs`.
 | A20 | [A revoked recipient got the key, though `revoke` said that it had none](key-given-beside-a-revocation.md) | mended | Collecting the key takes one more round trip between record nodes. |
 | A20 | [A restarted relay served a revoked recipient](relay-forgot-whom-it-bars.md) | mended | A relay keeps one more small file, `readers.cbor`. |
 | A21 | [A withdrawn key joined again](withdrawn-key-joined-again.md) | mended | A withdrawn user or relay needs a new key. |
-| A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended; the second script shows the cost, and is expected to fail | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it needs this version, and so do the relays that serve it. |
-| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | `withdraw` and `invites` make a quorum call for each invite or seat, 256 at most; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
+| A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it is served only by relays of its own version. |
 | A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them |
-| A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder, and is lost too, takes a second `restore` |
+| A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder or on a disk of its own, and is lost too, takes a second `restore` |
 | P1, P2, P3, P5, P6 | [The page sent what its form did not show](page-sends-what-it-does-not-show.md) | mended | an edit of the title, the note, the copies or a lifted region uploads everything again |
-| P4 | [Adding a group brought back a revoked person](group-brings-back-revoked.md) | mended | one more read of the record when a group or a list is added |
+| P4 | [Adding a group brought back a revoked person](group-brings-back-revoked.md) | mended | one more read of the record when a group or a list is added; to revoke by name one who was revoked with others is an edit, which begins `--keep` anew |
+| P5, P6 | [A new delivery on the page met an earlier one](page-meets-an-earlier-delivery.md) | mended | a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads |
 | P7 | [Closing a dialog did not call off its work](page-close-signs.md) | mended | none |
 | P8, T3 | [A row of the page deleted another's partial data, or left its own with no row](page-partial-data.md) | mended | none |
 | P9 | [A sender could use up its own link](sender-spends-own-link.md) | mended | none |
@@ -81,15 +83,27 @@ The scripts that a page names are in `scripts/bugs`.
 | B16, D10 | [The network on one machine killed a stranger, did not restart, and outlived the demo](dev-network.md) | mended; outside Linux `dev down` still takes the lock's word | none |
 | B17 | [A change of a relay's settings was lost, or cut off its commands](settings-of-a-node.md) | mended | none |
 | B18 | [Alerts, doctor and the health page passed a broken node](health-that-hides-trouble.md) | mended | none |
-| K3 | [A burst of dials was taken for a router, and receipts a minute old counted](burst-of-dials-ages-receipts.md) | mended | none |
+| K1 | [Two withholding relays stopped a send for a minute at a time](jam-excused-a-standstill.md) | mended | in a true jam, a sender that gains nothing for 10 s feeds or replaces holders of up to eight lots |
+| K1 | [Among relays that never sign, a send took its own patience for a jam](redials-passed-for-a-jam.md) | mended | none |
+| K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | mended | a call a second to a node that is down, while a round waits for a silent one |
+| K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | mended | two optional fields in the list of absent relays, and one more call, without which older record nodes still answer |
+| K3 | [A burst of dials was taken for a router, and receipts a minute old counted](burst-of-dials-ages-receipts.md) | mended | where holders take turns, a roll call is made again after 10 s of sleep or of waiting for the record nodes |
+| K6 (admission) | [A burst of offers was promised more room than the limit](burst-passes-the-limit.md) | mended, but for handoffs within one round trip of each other | a handoff can wait for room after its upload, if a burst was granted too much |
 | K8 | [An empty record node kept a former key's forged terms for a member](empty-node-kept-forged-terms.md) | mended | A node that catches up fetches each member of a former key once from every peer. |
+| K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
+| K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | mended | none |
+| C1 | [A receive of a ruined delivery waited for a holder that it never asked](inputs-failed-unasked.md) | mended | in a download that stands still, a silent input of a rebuild is given up after 2 s, not at once |
 | C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
 | C2 | [On a slow link a sound holder was now and then called silent](crowded-holder-called-silent.md) | mended | a holder that is silent while the link is busy takes twice the wait |
+| C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | mended | the first piece waits until the quickest third or so of the holders have shaken hands |
 | C4 | [With few connections or open files a transfer stalled](few-connections.md) | mended | a receive keeps at most 512 connections; a roll call that takes over 4 s to hand in hangs up on its holders |
+| C4 | [A download that filled its router could not reach the record](full-router.md) | mended | while the record nodes don't answer, a download has 16 connections fewer, and at least 6; each search for holders or for a new epoch shakes hands anew |
 | C5 | [After the relays restarted, a small send crawled](spent-flow-blocks-dials.md) | mended | none |
 | C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
 | C9 | [A frozen disk counted as progress](frozen-disk-counted-as-progress.md) | mended | none |
+| C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | mended, but on Windows, where a hook that prints is still held up while nobody reads standard error | a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell |
 | C9 | [A timeout ended a scan that advanced](timeout-ends-healthy-scan.md) | mended | none |
+| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | mended | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
 | C11 | [A new record node never served](new-record-node-never-serves.md) | mended | one more row in a new node's store |
 | C12 | [Nodes that ran with an earlier release did not start](nodes-of-earlier-releases.md) | mended | none |
 | D2 | [A part was fetched again, or left hidden data behind](parts-fetched-again.md) | mended | with `--only`, 64 bytes of notes and two more hashes for each piece that also holds unwanted files |
@@ -98,18 +112,38 @@ The scripts that a page names are in `scripts/bugs`.
 | D6 | [Exit codes, classes of errors and JSON fields were not as documented](answers-not-as-documented.md) | mended | a script that took exit code 1 of `status --wait` for an end must take 3 |
 | D7 | [A protected guest could not join, and a pasted link was refused](guest-and-pasted-link.md) | mended | none |
 | D9 | [Errors and doctor named no cause, or a false one](errors-name-no-cause.md) | mended | none |
+| none (found in this round) | [`send --again` reported an old delivery](again-sent-nothing.md) | mended | one optional field in a send's journal |
+| new | [Changing one limit of an invite key reset the others](allowing-again-resets-limits.md) | mended | `--add-inviter` alone no longer renews a term that still runs |
+| new | [A send could not replace damaged lots](damaged-lots-use-up-the-share.md) | mended | until a replacement is signed for, a relay holds both files, beyond the delivery's share |
 | none (a lead, and a tester's find) | [Record nodes that could not write took a download for silent](deaf-nodes-counted-silence.md) | mended | Every term runs late by the time that the nodes could not write, were changing epoch, or had no quorum. |
+| new | [A drain never ended on a slow link, or with one holder out of its reach](drain-never-ends.md) | mended | a drain takes the keepers' word for a holder that it can't audit, after 15 minutes |
 | none | [A group kept another name than the one given](group-keeps-another-name.md) | mended | none |
 | none | [A slow webhook, and a second function, never took their events](hooks-that-hear-nothing.md) | mended | a `Wait` whose function is renamed, or that spans the upgrade, tells its events again, under the same ids |
+| new | [An invite could not be used after many changes of the network](invites-and-epochs.md) | mended | none |
+| none (a test that failed now and then) | [On busy cores a killed receive could fetch over 64 MiB twice](kill-repeats-over-64-mib.md) | mended | a download from under 55 near holders has fewer pieces open, down to 40; its speed was not measured |
 | none (a tester's find) | [A new record node that was down during the change never joined](late-node-asked-only-the-old-ones.md) | mended | none |
+| none | [A long link came with a command that could not be run](link-too-long-for-an-argument.md) | mended | none |
 | none | [A lock that could not be looked at passed for free](lock-error-means-free.md) | mended | none |
 | none | [A path within the limit could not be sent](long-path-not-sent.md) | mended | none |
 | none | [A lost middle relay held a send up for half a minute](lost-middle-stalls-send.md) | mended | a few more pings to outbound-only peers |
+| none (a lead) | [A send whose journal had lost rows blamed every relay](lost-rows-and-a-changed-source.md) | mended | none |
+| none (a lead) | [Under `--limit 32kbit` a receive took itself for stalled](low-limit-taken-for-a-stall.md) | mended | under a limit below 26 kB/s, holders that only trickle are noticed later: after 65 s at 32 kbit/s |
+| none (a lead) | [A receive that ran out of descriptors put `failed` on record](passing-shortage-recorded.md) | mended | none |
 | none | [`key protect` left the plain key behind a symbolic link](protect-leaves-plain-key.md) | mended | none |
 | none (a lead) | [A node that learned a release before the certificate dropped the keys for good](release-before-certificate.md) | mended | none |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
+| none (a lead) | [A send that began anew did not say who was left out](restart-drops-the-added.md) | mended | none |
+| none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | mended | none |
 | none | [A resumed send wrote a hash list of files that it had not sent](resumed-hash-list-of-other-files.md) | mended | none |
 | none | [A record node could crash as it started](search-before-first-term.md) | mended | none |
 | none | [A secret key that was given as a file was echoed](secret-key-echoed.md) | mended | none |
+| none (a test that failed now and then) | [A holder that trickled its proofs was not timed](slow-proof-untimed.md) | mended | a slow receipt that comes before the news of its lots' signing is asked for again |
+| none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | mended | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
 | leads | [A twin deleted partial lots, and a healed lot failed its audit](twin-and-audit.md) | mended | a relay removes left-over files only once it is listed |
+| none | [Two watches, or two deliveries, met in one folder](watches-meet-in-a-folder.md) | mended | none |
+| none (new with the fix for A2) | [After an upgrade, a rerun took unchanged files for another package](upgrade-skips-more.md) | mended | a half-done upload that holds a secret key, a partial download, a nested `$RECYCLE.BIN` or an excluded path is still cancelled and begun anew, since those must not travel |
+| new (G7) | [A release deleted a lot file of an unknown version](unknown-lot-version-deleted.md) | mended | such a file keeps its space until a program that knows it runs, also if a flipped bit has made the version |
+| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | mended | one more `stat` for each look at the store; a volunteer who empties such a disk must run `relay restore` |
 | none (made by the mend of A15) | [Adding a link's owner to a team exited 1, though it took effect](links-owner-added-to-a-team.md) | mended | none |
+| X16 | [A relay in use scrubbed its store weekly, not daily](scrub-took-a-week.md) | mended | a full store in use is read six times as fast: by reasoning, 30% of a spinning disk's time for 4 TB in place of 5%, and 7% for 1 TB |
+| none (new with the fix for A17) | [A send crashed just after its handoff](dismissed-holder-panics.md) | mended | none |
