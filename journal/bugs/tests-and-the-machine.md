@@ -22,3 +22,5 @@ The first guess was a sound lot that fails with its bad neighbour, in one merged
 
 **A copy too many.** `TestDamagedLotsHealEachOther` waited for exactly the lots that each relay began with. On busy cores a keeper had the last damaged lot rebuilt on the other relay first, which is right, in a third of the runs that shared one core.
 The test now waits until no lot is damaged, and has each proved by the relay that had it.
+
+**A cluster that is wholly down.** `TestDevDownStopsItsOwnNodesOnlyAndUpResumes` once found a port taken at its second `dev up`. With no node alive nothing kept the block, so I infer that another test's cluster took it. A test now holds its blocks' first ports to its end.

@@ -29,6 +29,13 @@ func loopback(port int) string {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)).String()
 }
 
+// GuardOf returns the address that keeps other clusters out of the block of a node's address, while somebody listens there.
+func GuardOf(addr string) (guard string, ok bool) {
+	at, err := netip.ParseAddrPort(addr)
+	port := int(at.Port())
+	return loopback(port - (port-firstPort)%blockPorts), err == nil && port > firstPort && port <= lastPort
+}
+
 // reserve returns a pool with n addresses, none in a block with one of nodes.
 func reserve(ctx context.Context, n int, nodes []Node) (*portPool, error) {
 	pool := new(portPool)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	_ "baton/internal/cli" // so that a change to baton outdates cached test results
+	"baton/internal/cli/dev"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/sample"
@@ -159,6 +161,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	c := Must(cluster.Start(ctx, options))(t)
+	keepPorts(t, c)
 	t.Cleanup(func() {
 		if t.Failed() {
 			showWarnings(t, c) // before the stop causes more
@@ -169,6 +172,18 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 		reportPanics(t, c)
 	})
 	return c
+}
+
+// keepPorts keeps other tests' clusters off c's ports, also while all its nodes are down.
+func keepPorts(t testing.TB, c *cluster.Cluster) {
+	t.Helper()
+	for _, node := range c.Nodes() {
+		if addr, ok := dev.GuardOf(node.Addr); ok {
+			if guard, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr); err == nil { // or a neighbour's is held
+				t.Cleanup(func() { _ = guard.Close() })
+			}
+		}
+	}
 }
 
 // Check ends the test if err is not nil.
