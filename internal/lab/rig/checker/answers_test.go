@@ -44,6 +44,8 @@ func TestARuinedDeliveryTimesOutOnlyForAHolderThatIsGone(t *testing.T) {
 		want    []Rule
 	}{
 		"it names the holder":    {"a:1", history.Command{Code: exitLater, Stderr: named}, nil},
+		"it names it last":       {"a:1", history.Command{Code: exitLater, Stderr: "baton: no progress for 1m: such as x at a:1\n"}, nil},
+		"it names another last":  {"a:1", history.Command{Code: exitLater, Stderr: "baton: no progress for 1m: such as x at a:12\n"}, []Rule{ExitCode}},
 		"it names another":       {"a:12", history.Command{Code: exitLater, Stderr: named}, []Rule{ExitCode}},
 		"nobody is gone":         {"", history.Command{Code: exitLater, Stderr: named}, []Rule{ExitCode}},
 		"the error names nobody": {"a:1", history.Command{Code: exitLater, Stderr: "x at a:1 (busy)\nbaton: no progress for 1m"}, []Rule{ExitCode}},

@@ -115,7 +115,9 @@ func (c *checker) allowed(cmd command) bool {
 // error a holder that has gone for good. It can't tell that from a pause, so it may time out.
 func (d *delivery) awaitsGone(receive command) bool {
 	_, failure, _ := strings.Cut(receive.Stderr, "baton: no progress for ")
-	return receive.Tree == "" && slices.ContainsFunc(d.gone, func(addr string) bool { return strings.Contains(failure, " at "+addr+" ") })
+	return receive.Tree == "" && slices.ContainsFunc(d.gone, func(addr string) bool {
+		return strings.Contains(failure, " at "+addr+" ") || strings.Contains(failure, " at "+addr+"\n")
+	})
 }
 
 // splitsVote reports whether an edit says that it met the release in a split vote, and can have: the
