@@ -139,4 +139,5 @@ Each lists what a second reading found, and what it left.
 - [fresh-look-record](fresh-look-record.md): the record and admission.
 - [fresh-look-volunteers](fresh-look-volunteers.md): surplus, limits, invite keys and restrictions.
 - [leads-hooks-and-files](leads-hooks-and-files.md): suspected faults of hooks, reports and hash lists that led to no change.
+- [leads-custody](leads-custody.md): suspected faults of custody that were not mended.
 - [leads-record](leads-record.md): suspected faults of the record that did not repeat.

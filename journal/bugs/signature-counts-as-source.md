@@ -1,6 +1,6 @@
 # Verdicts took a signature for a source, and silence for a loss
 - Rows: B1, B2, K4
-- Scripts: status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, few-damaged-pieces-called-safe, one-damaged-lot-called-safe, late-custody-gives-no-verdict, old-relays-blind-the-operator, damage-on-slow-disks-called-safe
+- Scripts: status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, few-damaged-pieces-called-safe, one-damaged-lot-called-safe, late-custody-gives-no-verdict, old-relays-blind-the-operator, restart-calls-all-unknown, damage-on-slow-disks-called-safe
 - Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAUserWhoWaitsHasEveryPieceChecked, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore
 - State: partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either
 - Cost: a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`
@@ -32,7 +32,7 @@ Each of these was shown on real processes, but for the last.
 
 A model that ran faults also saw `custody` exit 75 when its time ended among silent holders, which the longer look made likelier. It now gives the verdict that it has.
 
-A tester showed that the record nodes' census broke the upgrade: old relays refuse it, so every delivery was `unknown`. Where refusals explain that, the keepers' figures now stand in. It takes k refusing holders to explain a loss, so k liars who pose as old, with the first two keepers among them, can still hide one.
+A tester showed that the record nodes' census broke the upgrade: old relays refuse it, so every delivery was `unknown`. Where refusals explain that, the keepers' figures now stand in, as they do until a node that has restarted has looked. It takes k refusing holders to explain a loss, so k liars who pose as old, with the first two keepers among them, can still hide one.
 
 Asking all eight keepers for their verdicts would have been cheaper, but eight liars would still hide a loss, and a small network has only three.
 A user asks everyone once a delivery is endangered. By arithmetic, churn keeps some lot of most 8 TB deliveries so, and a record node would make 600,000 calls a pass. So among many relays it does that only for a loss.

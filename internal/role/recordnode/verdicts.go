@@ -42,7 +42,7 @@ type trouble struct {
 	verdict  placement.Verdict
 	lostLots int
 	passing  bool // it is unknown for the first time, as whenever a holder has just died
-	refused  bool // see [census.Report.Refused]
+	unjudged bool // it has not been looked at since the start, or see [census.Report.Refused]
 }
 
 // judgeDeliveries passes over all that are handed off once in a period, and sooner while it or the keepers see trouble.
@@ -51,7 +51,7 @@ func (n *node) judgeDeliveries(ctx context.Context) {
 	j.client.KeepIdle(maxCensusAsks)
 	defer j.client.Close()
 	for _, id := range n.live.handedOff() {
-		j.troubles[id] = trouble{verdict: custody.Unknown}
+		j.troubles[id] = trouble{unjudged: true}
 	}
 	j.publish()
 	period := repair.NewPolicy(n.net.Timers).Linger / 5
@@ -96,10 +96,10 @@ func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Windo
 
 func (j *judge) note(id delivery.ID, report census.Report) {
 	j.mu.Lock()
-	if _, before := j.troubles[id]; report.Verdict == placement.Safe || report.Verdict == placement.Short {
+	if last, before := j.troubles[id]; report.Verdict == placement.Safe || report.Verdict == placement.Short {
 		delete(j.troubles, id)
 	} else {
-		j.troubles[id] = trouble{report.Verdict, report.Health.Lost, report.Verdict == custody.Unknown && !before, report.Refused}
+		j.troubles[id] = trouble{report.Verdict, report.Health.Lost, report.Verdict == custody.Unknown && (!before || last.unjudged), report.Refused}
 	}
 	j.mu.Unlock()
 	j.publish()
@@ -114,8 +114,8 @@ func (j *judge) publish() bool {
 		switch {
 		case !j.live.has(id):
 			delete(j.troubles, id)
-		case t.refused:
-			sum.Refused++
+		case t.unjudged:
+			sum.Unjudged++
 		case t.verdict == placement.Lost:
 			sum.Lost, sum.LostLots = sum.Lost+1, sum.LostLots+t.lostLots
 		case t.verdict == placement.Endangered:
@@ -125,5 +125,5 @@ func (j *judge) publish() bool {
 		}
 	}
 	j.registry.SetVerdicts(sum)
-	return len(j.troubles) > sum.Refused
+	return len(j.troubles) > sum.Unjudged
 }

@@ -192,8 +192,8 @@ func (s *Service) NoteRelease(id delivery.ID) {
 // Verdicts counts the deliveries in custody that the node itself has found in trouble.
 type Verdicts struct {
 	Endangered, Lost, LostLots, Unknown int
-	// Refused are those that it can't judge, since their holders are not upgraded and answer no record node.
-	Refused int
+	// Unjudged are left to the keepers' word: the node has just started, or their holders are not upgraded and refuse it.
+	Unjudged int
 }
 
 // SetVerdicts gives the figures that the operator sees.
@@ -225,7 +225,7 @@ func (s *Service) settled() bool { return s.warmUp <= 0 && !s.suspicion }
 // shownBacklog takes only the short lots from the keepers, unless some delivery is left to their word.
 func (s *Service) shownBacklog() wire.Backlog {
 	b, v := s.backlog.Worst(), s.verdicts
-	if v.Refused > 0 {
+	if v.Unjudged > 0 {
 		v.Endangered, v.Lost, v.LostLots = max(v.Endangered, b.EndangeredDeliveries), max(v.Lost, b.LostDeliveries), max(v.LostLots, b.Lost)
 	}
 	b.EndangeredDeliveries, b.LostDeliveries, b.Lost, b.SecondLostDeliveries, b.SecondLost = v.Endangered, v.Lost, v.LostLots, 0, 0
