@@ -1,6 +1,6 @@
 # A new delivery on the page met an earlier one
 - Rows: P5, P6
-- Scripts: send-beside-forgets-its-revocations, orphaned-upload-holds-the-quota, page-hint-cancels-what-stays, page-new-delivery-keeps-other-changes, upgraded-page-resume-cancels-upload, page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
+- Scripts: page-edit-undoes-expire, send-beside-forgets-its-revocations, orphaned-upload-holds-the-quota, page-hint-cancels-what-stays, page-new-delivery-keeps-other-changes, upgraded-page-resume-cancels-upload, page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
 - Tests: TestAnExactSendEndsNothingButItsOwn
 - State: mended
 - Cost: a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads
@@ -9,7 +9,7 @@
 
 | It showed as | Cause | Fix |
 |---|---|---|
-| A form with no deadline said "Done" of a delivery that had been given one | it was compared with the last request, and not with the record | it is refused as having other terms. A stopped upload, or one that is edited, gets the form's |
+| A form with no deadline said "Done" of a delivery that had been given one | it was compared with the last request, and not with the record | it is refused as having other terms. A stopped upload, or one that is edited, gets the form's if they are longer. At first it got them always, and a tester showed that an Edit for the speed then undid an `expire` |
 | A new delivery with another title or other exclusions cancelled a stopped upload | a home had one journal for the same paths and people | an exact send cancels only the upload of `Resume` or `Edits`. It otherwise takes the next journal (`keyBeside`), and a resume finds that by its delivery |
 | A refused edit cancelled its upload | `takeOver` gave it up before the other delivery was checked | `leave` does so afterwards |
 | An edit of a delivery that was handed off cancelled another row's upload | it needed that one's journal | it takes the next |

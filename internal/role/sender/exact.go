@@ -44,8 +44,12 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	case !edited && known.Certificate != nil && (otherHolders || s.Expires != last.Expires || s.Keep != last.Keep || amended):
 		why = "has other terms"
 	default:
-		if amended { // so that the edit sets the form's
-			last.Expires, last.Keep, last.Expiring, last.Keeping = known.Expires, known.Keep, termHistory{}, termHistory{}
+		// The data goes no sooner than the form shows. A longer term stays, since the form may have been filled before that was given.
+		if fresh && known.Expires != 0 && (s.Expires == 0 || s.Expires > known.Expires) {
+			last.Expires, last.Expiring = known.Expires, termHistory{}
+		}
+		if fresh && s.Keep > known.Keep {
+			last.Keep, last.Keeping = known.Keep, termHistory{}
 		}
 		return nil
 	}
