@@ -1,6 +1,6 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
-- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, window-without-open-port
+- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, window-without-open-port
 - Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount
 - State: mended
 - Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody
@@ -16,7 +16,7 @@ in the network. Admission and the handoff now ask for that, and verdicts and dra
 Capping the count that repair uses would have had keepers order copies without end, so it keeps the plain one. A larger share for the few reachable volunteers would have helped colluders.
 
 The first fix counted the roster's open ports, and a model that tested it showed that one which had just died still counted. A send now leaves out those that it has found down, and a verdict those that it has not heard.
-A drain still ended on the roster's word, and now calls open ports until k have answered. A send never calls one that has no room, so it takes the roster's word for that one, for up to a minute.
+A drain still ended on the roster's word, and now calls open ports until k have answered. A send never called one that had no room, and now does so before its certificate if its holders have too few. One that is resumed after its certificate still takes the roster's word, for up to a minute.
 
 A model that tested drains found two more. An open port that held nothing drained at once, and took deliveries below k. It now asks the record nodes for the most copies that a delivery in custody has, and waits while fewer other ports answer.
 If they are down it goes by the deliveries that it keeps, which a restart forgets.

@@ -58,7 +58,8 @@ type (
 	// Certify puts the root and a roll call on record: a vote and a write.
 	Certify struct {
 		machine.Work
-		Call custody.RollCall
+		Call   custody.RollCall
+		Roster *roster.Roster
 	}
 	// Certified ends [Certify].
 	Certified struct {

@@ -323,7 +323,7 @@ func (m *Machine) handOff() {
 	}
 	if !m.certified {
 		m.certifying = true
-		m.out.Add(Certify{Call: call})
+		m.out.Add(Certify{Call: call, Roster: m.roster})
 	}
 	m.publishing, m.published, m.handedInAt = true, copies, m.now
 	m.out.Add(Publish{Call: call, Roster: m.roster})

@@ -55,6 +55,10 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 		r.greet(ctx, j.Roster)
 		return nil, nil //nolint:nilnil // it has no event
 	case upload.Certify:
+		if short := r.checkPorts(ctx, j.Call, j.Roster); short != nil {
+			r.Progress.Wait(short.Error())
+			return upload.Certified{Short: true}, nil
+		}
 		return r.certify(ctx, j.Call)
 	case upload.Publish:
 		return upload.Published{}, r.publish(ctx, j.Call, j.Roster)
