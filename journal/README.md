@@ -122,6 +122,7 @@ These are gone, but their lessons shaped the present one.
 - [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
 - [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
 - [fault-testing](fault-testing.md): a history checker under overlapping faults, and what each check found.
+- [faults-after-the-fixes](faults-after-the-fixes.md): 60 new seeds and the three searches, and a second look at the checker's excuses.
 - [who-has-what](who-has-what.md): random stories against a model of the manual, and what they found.
 - [lying-nodes](lying-nodes.md): lies are played by a front before an honest node.
 - [simulator](simulator.md): weeks of churn on the daemons' own rules.
