@@ -1,6 +1,6 @@
 # Alerts, doctor and the health page passed a broken node
 - Rows: B18
-- Scripts: no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting
+- Scripts: capped-relay-read-only-has-no-alert, no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting
 - Tests: its scripts
 - State: mended
 - Cost: none
@@ -12,3 +12,5 @@
 - `/healthz` said "starting" before it asked, and `network status` preferred "catching up" to the node's account of its disk. `record run --network` also wrote the file that it had, and so exited on a full disk.
 
 `doctor-passes-broken-store` now runs the relay as the folder's owner, and needs it to have trouble: run by root it has none since [another fix](nodes-of-earlier-releases.md).
+
+**Later.** Under a monthly limit, a read-only disk fails the count of traffic first. The relay then takes no lots, so its store never notices, and `disk_ok` stayed 1. A tester of the alerts found that. The metric now covers the relay's folder too.

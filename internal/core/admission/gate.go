@@ -243,7 +243,7 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	g.reckon(now)
 	e := g.offers[o.ID]
 	// Each node admits by itself, and a quorum is not all of them. So a burst can be granted more than the limit.
-	overbooked := e.limit > 0 && g.promises()+e.charge.stored > max(e.limit, g.limitFor(o, r))
+	overbooked := e.limit > 0 && g.promises()+e.charge.stored > max(g.greatestLimit(), g.limitFor(o, r))
 	if e.stage == promised || e.stage == uploading && e.account.uploads.good() && !overbooked {
 		return nil
 	}
@@ -260,6 +260,15 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	g.move(o, promised, now)
 	return nil
+}
+
+// greatestLimit returns the most under which any live offer was admitted. Each shape has its own limit,
+// and what is promised counts all shapes.
+func (g *Gate) greatestLimit() (most int64) {
+	for _, e := range g.offers {
+		most = max(most, e.limit)
+	}
+	return most
 }
 
 // Enter counts an offer that was admitted earlier.

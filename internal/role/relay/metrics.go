@@ -109,7 +109,7 @@ func (r *relay) collectors() []prometheus.Collector {
 		gauge("month_bytes", "Traffic that counts against the monthly limit.", func() int64 { tally, _ := r.meter.read(); return tally.Month() }),
 		total("spliced_bytes_total", "Bytes passed on as a middle relay.", r.reach.Board.SplicedBytes),
 		flag("outbound_only", "1 while it is called through middle relays.", func() bool { return r.reach.Status().Kind == wire.OutboundOnly }),
-		flag("disk_ok", "1 while the store takes lots.", func() bool { return r.store.Trouble() == nil }),
+		flag("disk_ok", "1 while the store takes lots.", func() bool { return r.store.Trouble() == nil && r.folderTrouble() == "" }),
 		flag("reachable", "1 while the record nodes list the relay.", func() bool { return r.follower.Reachability() == nil }),
 		flag("draining", "1 during a drain.", r.drain.active),
 	)
