@@ -8,7 +8,7 @@ The scripts that a page names are in `scripts/bugs`.
 |---|---|---|---|
 | A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | partly: the original folder does not learn of members whom a copy of it has invited | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
-| K1, K2, K6, K8 to K11 | [Known bugs that have no script, and no attempt yet](not-yet-tried.md) | open: not tried yet | none |
+| K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: in three of 60 fault runs, on a machine at load 200 to 450, queries still gave up or took 16 s; no script shows that | a call a second to a node that is down, while a round waits for a silent one |
 | K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is listed below | a signature for each node and release. While two or three nodes of five are upgraded, a release waits for a merge, and for any node that is down. A change waits 3 s for a dead node if a release is half voted |
 | K6 | [In simulation, doubled churn on a full network loses deliveries](doubled-churn-loses.md) | open: it takes twice the churn that the network is built for, or lots 32 times too large; one attempt failed | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
@@ -85,19 +85,18 @@ The scripts that a page names are in `scripts/bugs`.
 | B18 | [Alerts, doctor and the health page passed a broken node](health-that-hides-trouble.md) | mended | none |
 | K1 | [Two withholding relays stopped a send for a minute at a time](jam-excused-a-standstill.md) | mended | in a true jam, a sender that gains nothing for 10 s feeds or replaces holders of up to eight lots |
 | K1 | [Among relays that never sign, a send took its own patience for a jam](redials-passed-for-a-jam.md) | mended | none |
-| K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | mended | a call a second to a node that is down, while a round waits for a silent one |
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | mended | two optional fields in the list of absent relays, and one more call, without which older record nodes still answer |
 | K3 | [A burst of dials was taken for a router, and receipts a minute old counted](burst-of-dials-ages-receipts.md) | mended | where holders take turns, a roll call is made again after 10 s of sleep or of waiting for the record nodes |
 | K6 (admission) | [A burst of offers was promised more room than the limit](burst-passes-the-limit.md) | mended, but for handoffs within one round trip of each other | a handoff can wait for room after its upload, if a burst was granted too much |
 | K8 | [An empty record node kept a former key's forged terms for a member](empty-node-kept-forged-terms.md) | mended | A node that catches up fetches each member of a former key once from every peer. |
-| K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
+| K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended, but for a sender's home from before the upgrade | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | mended | none |
 | C1 | [A receive of a ruined delivery waited for a holder that it never asked](inputs-failed-unasked.md) | mended | in a download that stands still, a silent input of a rebuild is given up after 2 s, not at once |
 | C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
 | C2 | [On a slow link a sound holder was now and then called silent](crowded-holder-called-silent.md) | mended | a holder that is silent while the link is busy takes twice the wait |
 | C3 | [A send behind a firewall uploaded everything, and then waited with a false reason](too-few-within-reach.md) | mended | the first piece waits until the quickest third or so of the holders have shaken hands |
 | C4 | [With few connections or open files a transfer stalled](few-connections.md) | mended | a receive keeps at most 512 connections; a roll call that takes over 4 s to hand in hangs up on its holders |
-| C4 | [A download that filled its router could not reach the record](full-router.md) | mended | while the record nodes don't answer, a download has 16 connections fewer, and at least 6; each search for holders or for a new epoch shakes hands anew |
+| C4 | [A download that filled its router could not reach the record](full-router.md) | mended | while the record nodes don't answer, a download has 16 connections fewer, and at least 6; each audit by `custody`, and each search for holders or for a new epoch shakes hands anew |
 | C5 | [After the relays restarted, a small send crawled](spent-flow-blocks-dials.md) | mended | none |
 | C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
 | C9 | [A frozen disk counted as progress](frozen-disk-counted-as-progress.md) | mended | none |
@@ -131,6 +130,8 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a lead) | [A receive that ran out of descriptors put `failed` on record](passing-shortage-recorded.md) | mended | none |
 | none | [`key protect` left the plain key behind a symbolic link](protect-leaves-plain-key.md) | mended | none |
 | none (a lead) | [A node that learned a release before the certificate dropped the keys for good](release-before-certificate.md) | mended | none |
+| none (found in this round) | [A repeated send stopped after replacing some damaged lots](replaced-lots-stay-charged.md) | mended | while a send is short of relays, one that has just filled up may be asked once a second until the roster shows that |
+| none (found in this round) | [A repeated send said "safe" of a delivery past its expiry](rerun-safe-in-overtime.md) | mended | a rerun of a delivery that expires asks the record nodes for the time |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
 | none (a lead) | [A send that began anew did not say who was left out](restart-drops-the-added.md) | mended | none |
 | none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | mended | none |

@@ -2,7 +2,7 @@
 - Rows: K2, X9
 - Scripts: query-gives-up-beside-a-quorum, full-node-cuts-off-a-slow-one
 - Tests: TestARoundDoesNotWaitForAFrozenNodeOnceAnotherIsBack, TestALongListingGoesOnWhileItsRecordsCome, TestANodeThatCannotWriteCutsOffNoSlowOne
-- State: mended
+- State: partly: in three of 60 fault runs, on a machine at load 200 to 450, queries still gave up or took 16 s; no script shows that
 - Cost: a call a second to a node that is down, while a round waits for a silent one
 
 Listed by a model that read the journal and the fault runs.
