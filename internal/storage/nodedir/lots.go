@@ -38,9 +38,9 @@ func (n *Node) checkLotsDisk() error {
 	if _, err := os.Stat(n.lotsDiskPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	_, err := os.Stat(n.lotsMarkerPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return fault.WithHint(fault.Local.Errorf("%w: %s has no marker, so its disk may not be mounted", ErrNoStore, filepath.Dir(n.lotsMarkerPath())), n.mountHint())
+	found, err := disk.ReadFile(n.lotsMarkerPath())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && string(found) != n.marker() {
+		return fault.WithHint(fault.Local.Errorf("%w: %s has no marker of this relay's, so its disk may not be mounted", ErrNoStore, filepath.Dir(n.lotsMarkerPath())), n.mountHint())
 	}
 	return fault.Local.Wrap(err)
 }
