@@ -1,8 +1,8 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
-- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, window-without-open-port
+- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, two-ports-drain-at-once, window-without-open-port
 - Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount
-- State: mended
+- State: partly: two open ports that drain while the record nodes are down count each other; no fix was tried yet
 - Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody
 
 Found by models that tested custody and the documented limits.
@@ -22,3 +22,5 @@ A model that tested drains found two more. An open port that held nothing draine
 If they are down it goes by the deliveries that it keeps, which a restart forgets.
 
 And a lot stayed short for good if its window had no open port, since only a copy that counts could be its reachable one. Any copy will now do for that, and keepers order one anywhere. Drawing the windows by ports would have let a relay choose its lots by closing its own.
+
+A tester then had two open ports drain with three record nodes down. The roster could not show that, each answered the other, and both ended. That is open.
