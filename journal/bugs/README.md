@@ -18,6 +18,7 @@ The scripts that a page names are in `scripts/bugs`.
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
+| new | [After a send in between, a revoked recipient gets fewer of the same files](fewer-files-after-another-send.md) | open: no fix was tried yet | none |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
@@ -35,7 +36,7 @@ The scripts that a page names are in `scripts/bugs`.
 | A7 | [A watch wrote under a drive that was not mounted](watch-under-absent-drive.md) | mended | none |
 | A8, B4 | [A drain ended, or was forgotten, while the relay was needed](drain-ends-too-soon.md) | mended | a relay that can read no header of a delivery is `unknown` to its askers, and can't finish a drain, until a keeper gives it the grant |
 | A9 | [Scattered damage that parity could bear was never healed](damaged-lots-named-nowhere.md) | mended | a damaged lot is read once more; a relay that can't heal from what the keepers know asks every relay, at most once a round for each delivery |
-| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody |
+| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum |
 | A11, A12 | [`receive --mhl` waited for holders with no hold on the release](hash-list-wait-gets-no-overtime.md) | mended | none |
 | A11 | [The last holder refused the recipient, to keep its limit for a handing on that could not happen](last-holder-saves-its-limit.md) | mended | recipients can use up the reserve of a relay whose drain has stood still for 24 minutes |
 | A11 | [A relay with a monthly limit served nothing once its disk took no writes](limit-stops-serving.md) | mended | a restart forgets the traffic since the disk failed, so restarts on a failed disk can pass the limit; a stalled disk holds traffic up once, for 3 s |

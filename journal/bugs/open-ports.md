@@ -1,9 +1,9 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
-- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, two-ports-drain-at-once, window-without-open-port
+- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, two-ports-drain-at-once, restarted-drain-ends-in-an-outage, window-without-open-port
 - Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount
-- State: partly: two open ports that drain while the record nodes are down count each other; no fix was tried yet
-- Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody
+- State: mended
+- Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum
 
 Found by models that tested custody and the documented limits.
 
@@ -19,8 +19,9 @@ The first fix counted the roster's open ports, and a model that tested it showed
 A drain still ended on the roster's word, and now calls open ports until k have answered. A send never called one that had no room, and now does so before its certificate if its holders have too few. One that is resumed after its certificate still takes the roster's word, for up to a minute.
 
 A model that tested drains found two more. An open port that held nothing drained at once, and took deliveries below k. It now asks the record nodes for the most copies that a delivery in custody has, and waits while fewer other ports answer.
-If they are down it goes by the deliveries that it keeps, which a restart forgets.
+If they were down, it first went by the deliveries that it kept.
 
 And a lot stayed short for good if its window had no open port, since only a copy that counts could be its reachable one. Any copy will now do for that, and keepers order one anywhere. Drawing the windows by ports would have let a relay choose its lots by closing its own.
 
-A tester then had two open ports drain with three record nodes down. The roster could not show that, each answered the other, and both ended. That is open.
+A tester then had two open ports drain with three record nodes down. The roster could not show that, each answered the other, and both ended. So did a restarted drain in a short outage, since it kept no deliveries any more. That fallback is gone: an open port's drain waits for the record nodes.
+Not tried: by reading, a relay that is drained while it rests skips the check of ports.

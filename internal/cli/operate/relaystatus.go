@@ -112,7 +112,7 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 
 func drainText(s relay.Status) string {
 	if s.PortNeeded {
-		return "too few other volunteers have an open port for the copies that senders have asked for"
+		return "too few other volunteers have an open port for the copies that senders have asked for, or the record nodes can't be asked about that"
 	}
 	return fmt.Sprintf("%d lots still lack other holders", s.DrainLeft)
 }

@@ -140,6 +140,9 @@ func belowMatch(top, text string) string {
 		steps := strings.Split(pattern, "/")
 		for _, path := range []string{filepath.ToSlash(typed), resolveStart(top), filepath.ToSlash(target)} {
 			depth := min(strings.Count(path, "/")+1, len(steps))
+			if at := slices.Index(steps[:depth], "**"); at > 1 { // it stands for the rest of the way, and goes on inside
+				depth, path = at, strings.Join(strings.Split(path, "/")[:at], "/")
+			}
 			if start, err := parse(strings.Join(steps[:depth], "/")); err == nil && depth < len(steps) && start.Matches(norm.NFC.String(path)) {
 				return strings.Join(steps[depth:], "/")
 			}

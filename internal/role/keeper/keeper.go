@@ -290,16 +290,6 @@ func (k *Keeper) Deliveries() []delivery.ID {
 	return slices.Collect(maps.Keys(k.duties))
 }
 
-// MostCopies returns the most that one of those has asked for.
-func (k *Keeper) MostCopies() (most int) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	for _, d := range k.duties {
-		most = max(most, d.admitted.Copies)
-	}
-	return most
-}
-
 // Forget ends the duty for a delivery that was released.
 func (k *Keeper) Forget(id delivery.ID) {
 	k.mu.Lock()

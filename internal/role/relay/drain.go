@@ -188,10 +188,8 @@ func (r *relay) portIsNeeded(ctx context.Context) bool {
 	call, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	copies, err := r.records.MostCopies(call)
-	if err != nil { // where open ports are few, each is a keeper of every delivery
-		copies = r.keeper.MostCopies()
-	}
-	return placement.CheckAnsweringPorts(copies, relays, r.silence(ctx)) != nil
+	// Without the record nodes it can't know what is asked for, or who else drains.
+	return err != nil || placement.CheckAnsweringPorts(copies, relays, r.silence(ctx)) != nil
 }
 
 // stillNeeded returns how many of the relay's lots of a delivery lack k other
