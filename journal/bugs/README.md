@@ -16,6 +16,7 @@ The scripts that a page names are in `scripts/bugs`.
 | K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: late receipts can pass an invite's limit on record, a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer |
 | K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | open: the first lies in signed bytes, and the second in a program that is released | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
+| K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
 | new | [After a send in between, a revoked recipient gets fewer of the same files](fewer-files-after-another-send.md) | open: no fix was tried yet | none |
@@ -91,7 +92,6 @@ The scripts that a page names are in `scripts/bugs`.
 | K6 (admission) | [A burst of offers was promised more room than the limit](burst-passes-the-limit.md) | mended, but for handoffs within one round trip of each other | a handoff can wait for room after its upload, if a burst was granted too much |
 | K8 | [An empty record node kept a former key's forged terms for a member](empty-node-kept-forged-terms.md) | mended | A node that catches up fetches each member of a former key once from every peer. |
 | K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended, but for a sender's home from before the upgrade | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
-| K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | mended | none |
 | C1 | [A receive of a ruined delivery waited for a holder that it never asked](inputs-failed-unasked.md) | mended | in a download that stands still, a silent input of a rebuild is given up after 2 s, not at once |
 | C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
 | C2 | [On a slow link a sound holder was now and then called silent](crowded-holder-called-silent.md) | mended | a holder that is silent while the link is busy takes twice the wait |

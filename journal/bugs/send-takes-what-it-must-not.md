@@ -1,6 +1,6 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Scripts: globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
@@ -24,4 +24,4 @@ It is now a path from the working folder too. That reading may not be meant, so 
 And `[!A]` meant "! or A", so exactly the wrong files went. `**/` stood for one folder, and now for any number.
 A model that tested those fixes showed that both were too narrow. `[-_]` and `[[:digit:]]` matched nothing, so a class is now read as a shell reads it. And a folder that was the only path was sent whatever covered it.
 
-A later tester put `**` above the source, as in `"$PWD/**/*.key"`. It was spent on one folder of the way there, and excluded nothing. It now goes on inside the package.
+A later tester put `**` above the source, as in `"$PWD/**/*.key"`. It was spent on one folder of the way there, and excluded nothing. It now goes on inside the package. That alone lost `"$PWD/**/film/contracts"`, where it ends above the source. The same tester found that and wrote the fix: both readings count.

@@ -2,7 +2,7 @@
 - Rows: K11
 - Scripts: none
 - Tests: none
-- State: mended
+- State: partly: judged by reading only; whether the total jam ends, and why two processes died, is not known
 - Cost: none
 
 A model judged these by reading, against [the promises](../../docs/promises.md). None was run again, and nothing here was changed but where a link says so.

@@ -28,6 +28,11 @@ func exclusions(texts []string, top, inPackage string) (patterns []listing.Patte
 		if inner, err := parse(inPackage + asStored(top, rest)); err == nil && rest != "" {
 			patterns = append(patterns, inner)
 		}
+		for _, rest := range pastGlobstar(top, text) {
+			if inner, err := parse(inPackage + asStored(top, rest)); err == nil {
+				patterns = append(patterns, inner)
+			}
+		}
 		if stored := asStored(top, text); stored != text && inPackage == "./" {
 			inner, _ := parse(inPackage + stored)
 			patterns = append(patterns, inner)
@@ -174,4 +179,23 @@ func below(top, path string) string {
 		}
 	}
 	return ""
+}
+
+// pastGlobstar returns what follows each start of text that has a ** and matches top.
+func pastGlobstar(top, text string) (rests []string) {
+	if strings.IndexAny(text, "*?[") <= 0 {
+		return nil
+	}
+	full, _ := filepath.Abs(text)
+	typed, _ := filepath.Abs(top)
+	for _, pattern := range []string{filepath.ToSlash(full), resolveStart(text)} {
+		steps := strings.Split(pattern, "/")
+		for end := slices.Index(steps, "**") + 2; end > 1 && end < len(steps); end++ {
+			start, err := parse(strings.Join(steps[:end], "/"))
+			if err == nil && (start.Matches(norm.NFC.String(filepath.ToSlash(typed))) || start.Matches(norm.NFC.String(resolveStart(top)))) {
+				rests = append(rests, strings.Join(steps[end:], "/"))
+			}
+		}
+	}
+	return rests
 }

@@ -164,3 +164,16 @@ func (f *Follower) Reachability() error {
 	}
 	return nil
 }
+
+// Refused reports whether more record nodes than may lie refuse to list the relay, as after its withdrawal.
+func (f *Follower) Refused() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	nodes := 0
+	for _, l := range f.links {
+		if refused(l.checkInErr) {
+			nodes++
+		}
+	}
+	return nodes > f.views.net.Faulty
+}

@@ -182,7 +182,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 // portIsNeeded reports whether some delivery, of which the relay may hold nothing, would have too few open ports without its own.
 func (r *relay) portIsNeeded(ctx context.Context) bool {
 	relays := r.follower.Roster()
-	if self, listed := relays.Get(r.node.Key.ID()); r.node.Relay.OutboundOnly || listed && (self.OutboundOnly() || self.OutOfReach) {
+	if self, listed := relays.Get(r.node.Key.ID()); r.node.Relay.OutboundOnly || r.follower.Refused() || listed && (self.OutboundOnly() || self.OutOfReach) {
 		return false
 	}
 	call, cancel := context.WithTimeout(ctx, askTimeout)
