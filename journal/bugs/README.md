@@ -6,6 +6,7 @@ The scripts that a page names are in `scripts/bugs`.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
+| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | partly: a pattern with two `**`, one of them above the source, can miss files | one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
 | A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | partly: the original folder does not learn of members whom a copy of it has invited | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: in three of 60 fault runs, on a machine at load 200 to 450, queries still gave up or took 16 s; no script shows that | a call a second to a node that is down, while a round waits for a silent one |
@@ -28,7 +29,6 @@ The scripts that a page names are in `scripts/bugs`.
 | T6 | [A receive asked for room for data that was deleted](in-the-way-after-the-release.md) | mended | none |
 | T6, K2 | [A long list called its older deliveries unknown](long-list-shares-one-deadline.md) | mended | `inbox` and `sent` of over 16 live deliveries can take longer than 15 s, while verdicts keep coming |
 | A1 | [A package could pose as another's partial data](package-named-as-partial.md) | mended | a package called `.baton-*.partial` can't be received, and root can't resume another user's download |
-| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | mended | one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
 | A3 | [The rerun of an interrupted merge moved the user's files](merge-recovery.md) | mended | the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again |
 | A4, A5, K7 (a forgotten write on a share), D4 (read-only files) | [A recipient signed for bytes that another program had changed](times-stood-in-for-bytes.md) | mended | every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s |
 | A6 | [A source changed with no change of its times, and two versions were mixed](source-times-stand-for-bytes.md) | mended | a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic |

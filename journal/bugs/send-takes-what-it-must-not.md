@@ -1,8 +1,8 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Scripts: second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
-- State: mended
+- State: partly: a pattern with two `**`, one of them above the source, can miss files
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
 
 Models that tested files, connectors and the sender's filters found it. A recipient got the sender's secret key through `--follow-links`, another delivery's plaintext from a partial folder,
@@ -25,3 +25,5 @@ And `[!A]` meant "! or A", so exactly the wrong files went. `**/` stood for one 
 A model that tested those fixes showed that both were too narrow. `[-_]` and `[[:digit:]]` matched nothing, so a class is now read as a shell reads it. And a folder that was the only path was sent whatever covered it.
 
 A later tester put `**` above the source, as in `"$PWD/**/*.key"`. It was spent on one folder of the way there, and excluded nothing. It now goes on inside the package. That alone lost `"$PWD/**/film/contracts"`, where it ends above the source. The same tester found that and wrote the fix: both readings count.
+
+Still open: `'**/shows/**/*.key'` leaves out only the keys at the top. A tester's trial patch left 2 of 1,854 patterns wrong, where 12 are now.

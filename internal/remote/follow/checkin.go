@@ -171,7 +171,7 @@ func (f *Follower) Refused() bool {
 	defer f.mu.Unlock()
 	nodes := 0
 	for _, l := range f.links {
-		if refused(l.checkInErr) {
+		if wire.Forbidden.Has(l.checkInErr) {
 			nodes++
 		}
 	}
