@@ -32,7 +32,7 @@ func newDesk(t *testing.T) desk {
 
 // try runs a line, in which NET stands for the cluster's folder.
 func (d desk) try(line string) cluster.Result {
-	return d.user.Run(d.t.Context(), strings.Fields(strings.ReplaceAll(line, "NET", d.Dir))...)
+	return d.user.Run(d.t.Context(), strings.Fields(strings.ReplaceAll(line, " NET", " "+d.Dir))...) // an invite may hold those letters too
 }
 
 func (d desk) must(line string) string {
