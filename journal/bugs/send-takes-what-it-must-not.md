@@ -2,7 +2,7 @@
 - Rows: A2
 - Scripts: second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
-- State: partly: a pattern with two `**`, one of them above the source, can miss files
+- State: mended
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
 
 Models that tested files, connectors and the sender's filters found it. A recipient got the sender's secret key through `--follow-links`, another delivery's plaintext from a partial folder,
@@ -26,4 +26,5 @@ A model that tested those fixes showed that both were too narrow. `[-_]` and `[[
 
 A later tester put `**` above the source, as in `"$PWD/**/*.key"`. It was spent on one folder of the way there, and excluded nothing. It now goes on inside the package. That alone lost `"$PWD/**/film/contracts"`, where it ends above the source. The same tester found that and wrote the fix: both readings count.
 
-Still open: `'**/shows/**/*.key'` leaves out only the keys at the top. A tester's trial patch left 2 of 1,854 patterns wrong, where 12 are now.
+`'**/shows/**/*.key'` then left out only the keys at the top. A third special case would have left 2 of a tester's 1,854 patterns wrong, where 12 were. So the two earlier ones were deleted:
+`remainders` walks the pattern down the path to the source, and returns all that can be left of it. All 1,854 now agree with the tester's own matcher.

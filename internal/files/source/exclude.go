@@ -1,7 +1,6 @@
 package source
 
 import (
-	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,11 +23,7 @@ func exclusions(texts []string, top, inPackage string) (patterns []listing.Patte
 			return nil, err
 		}
 		patterns = append(patterns, pattern)
-		rest := cmp.Or(below(top, filepath.ToSlash(text)), belowMatch(top, text))
-		if inner, err := parse(inPackage + asStored(top, rest)); err == nil && rest != "" {
-			patterns = append(patterns, inner)
-		}
-		for _, rest := range pastGlobstar(top, text) {
+		for _, rest := range inside(top, text) {
 			if inner, err := parse(inPackage + asStored(top, rest)); err == nil {
 				patterns = append(patterns, inner)
 			}
@@ -133,37 +128,55 @@ func resolveStart(text string) string {
 	return filepath.ToSlash(text)
 }
 
-// belowMatch is [below] for a start with wildcards. A pattern that begins with one is left to [fromHere].
-func belowMatch(top, text string) string {
+// inside returns the patterns that text, as a path, stands for below top. One that begins with a wildcard is left to [fromHere].
+func inside(top, text string) (rests []string) {
+	if rest := below(top, filepath.ToSlash(text)); rest != "" {
+		rests = append(rests, rest)
+	}
 	if strings.IndexAny(text, "*?[") <= 0 || !strings.Contains(filepath.ToSlash(text), "/") {
-		return ""
+		return rests
 	}
 	full, _ := filepath.Abs(text)
 	typed, _ := filepath.Abs(top)
 	target, _ := disk.RealPath(top) // the scan reports an error
 	for _, pattern := range []string{filepath.ToSlash(full), resolveStart(text)} {
-		steps := strings.Split(pattern, "/")
 		for _, path := range []string{filepath.ToSlash(typed), resolveStart(top), filepath.ToSlash(target)} {
-			depth := min(strings.Count(path, "/")+1, len(steps))
-			if at := slices.Index(steps[:depth], "**"); at > 1 { // it stands for the rest of the way, and goes on inside
-				depth, path = at, strings.Join(strings.Split(path, "/")[:at], "/")
-			}
-			if start, err := parse(strings.Join(steps[:depth], "/")); err == nil && depth < len(steps) && start.Matches(norm.NFC.String(path)) {
-				return strings.Join(steps[depth:], "/")
-			}
+			rests = append(rests, remainders(strings.Split(pattern, "/"), strings.Split(path, "/"))...)
 		}
 	}
-	return ""
+	slices.Sort(rests)
+	return slices.Compact(rests)
+}
+
+// remainders returns what is left of a pattern's steps, for each way in which its start matches all the names.
+func remainders(steps, names []string) []string {
+	switch {
+	case len(steps) == 0:
+		return nil
+	case len(names) == 0:
+		return []string{strings.Join(steps, "/")}
+	case steps[0] == "**":
+		return append(remainders(steps[1:], names), remainders(steps, names[1:])...)
+	case steps[0] == names[0] || stepMatches(steps[0], names[0]):
+		return remainders(steps[1:], names[1:])
+	}
+	return nil
+}
+
+func stepMatches(step, name string) bool {
+	pattern, err := parse(step)
+	return err == nil && pattern.Matches(norm.NFC.String(name))
 }
 
 // throughParent returns the patterns that reach one of several paths, which arrives
 // as name, from the folder that holds it. They pick nothing in the other paths.
 func throughParent(texts []string, part, name string) (patterns []listing.Pattern) {
 	for _, text := range texts {
-		first, rest, _ := strings.Cut(cmp.Or(below(filepath.Dir(part), filepath.ToSlash(text)), belowMatch(filepath.Dir(part), text)), "/")
-		if step, err := parse(first); err == nil && step.Matches(norm.NFC.String(name)) {
-			if inner, err := parse("./" + listing.Literal(name) + "/" + rest); err == nil {
-				patterns = append(patterns, inner)
+		for _, fromParent := range inside(filepath.Dir(part), text) {
+			if first, rest, _ := strings.Cut(fromParent, "/"); stepMatches(first, name) {
+				if inner, err := parse("./" + listing.Literal(name) + "/" + rest); err == nil {
+					patterns = append(patterns, inner)
+				}
 			}
 		}
 	}
@@ -179,23 +192,4 @@ func below(top, path string) string {
 		}
 	}
 	return ""
-}
-
-// pastGlobstar returns what follows each start of text that has a ** and matches top.
-func pastGlobstar(top, text string) (rests []string) {
-	if strings.IndexAny(text, "*?[") <= 0 {
-		return nil
-	}
-	full, _ := filepath.Abs(text)
-	typed, _ := filepath.Abs(top)
-	for _, pattern := range []string{filepath.ToSlash(full), resolveStart(text)} {
-		steps := strings.Split(pattern, "/")
-		for end := slices.Index(steps, "**") + 2; end > 1 && end < len(steps); end++ {
-			start, err := parse(strings.Join(steps[:end], "/"))
-			if err == nil && (start.Matches(norm.NFC.String(filepath.ToSlash(typed))) || start.Matches(norm.NFC.String(resolveStart(top)))) {
-				rests = append(rests, strings.Join(steps[end:], "/"))
-			}
-		}
-	}
-	return rests
 }
