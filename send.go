@@ -168,6 +168,7 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 		return sender.Result{}, err
 	}
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
+	options.Groups = account.HasGroups(o.To)
 	if o.HashList == "" {
 		return user.Send(ctx, options)
 	}

@@ -30,6 +30,15 @@ type Team struct {
 	Members []string // as the People of [Who]
 }
 
+// HasGroups reports whether who has groups or lists, and so may stand for other people at another time.
+func HasGroups(who Who) bool {
+	named := who.People
+	for _, team := range who.Teams {
+		named = slices.Concat(named, team.Members)
+	}
+	return len(who.Lists) > 0 || slices.ContainsFunc(home.Words(named), func(word string) bool { return strings.HasPrefix(word, home.GroupMark) })
+}
+
 // Address returns whom who stands for.
 func (a *Account) Address(who Who) (to sender.Addressees, err error) {
 	if to.To, err = a.Home.People(who.People, who.Lists...); err != nil {

@@ -88,7 +88,7 @@ func (s *send) keepFormer() error {
 }
 
 // checkOthers looks whether the last scan is that of a delivery which the journal's attempt is not. It returns an
-// [elsewhereError] if another journal has that, and refuses to give a package of its size to those who were revoked there.
+// [elsewhereError] if another journal has that, and refuses to give a package that [send.repeats] it to those who were revoked there.
 func (s *send) checkOthers(ctx context.Context) error {
 	scanned, bytes := listingHash(s.listing), s.source.Listing().ContentBytes()
 	if s.earlierKind != "" || s.attempt != nil && s.attempt.Listing == scanned {
@@ -106,19 +106,62 @@ func (s *send) checkOthers(ctx context.Context) error {
 			others = append(others, j.former())
 		}
 	}
-	sameSize := func(a *attempt) bool { return a != nil && a.former().Bytes == bytes }
-	if err != nil || s.Again || s.tookOver || sameSize(s.attempt.lastHandedOff()) { // whose record decides
+	if err != nil || s.Again || s.tookOver {
 		return err
 	}
+	repeatsLast := false // whose record then decides, unless an earlier one is more like the scan
+	if last := s.attempt.lastHandedOff(); last != nil {
+		if repeatsLast, err = s.repeats(last.former()); err != nil || last.former().Bytes == bytes {
+			return err
+		}
+	}
 	for _, other := range others {
-		if other.Bytes != bytes {
+		if repeatsLast && other.Bytes != bytes {
+			continue
+		} else if _, err := s.checkFormer(ctx, other, s.addressees()); err != nil {
+			return err
+		}
+	}
+	if repeatsLast || !s.Groups || s.Edits != (delivery.ID{}) {
+		return nil
+	}
+	return s.checkOtherMembers(ctx)
+}
+
+// checkFormer reports whether the last scan repeats a delivery, and refuses if some of to are revoked in that.
+func (s *send) checkFormer(ctx context.Context, f former, to Addressees) (repeats bool, _ error) {
+	if repeats, err := s.repeats(f); !repeats {
+		return false, err
+	}
+	known, err := s.readOf(ctx, f.ID)
+	if revoked := to.revokedIn(known); err == nil && !revoked.empty() {
+		err = fault.WithHint(s.errRevoked(revoked, known), revokedHint)
+	}
+	return true, err
+}
+
+// checkOtherMembers is checkFormer for the journals that the command may have had while its groups had other members.
+// For each recipient, the newest delivery decides.
+func (s *send) checkOtherMembers(ctx context.Context) error {
+	all, _ := s.journals() // one that can't be read is most likely of other files, and must not stop every send
+	var earlier []*attempt
+	for key, a := range all {
+		if a.Request == nil || a.Request.isFor(s.addressees()) {
 			continue
 		}
-		known, err := s.readOf(ctx, other.ID)
-		if revoked := s.addressees().revokedIn(known); err != nil {
+		then := s.Options
+		then.To, then.Teams, then.ToLinks = a.Request.To.To, a.Request.To.Teams, a.Request.To.Links
+		if key == then.workKey() || a.RealKey == then.realKey() {
+			earlier = append(earlier, a)
+		}
+	}
+	slices.SortFunc(earlier, func(a, b *attempt) int { return cmp.Compare(b.terms().Time, a.terms().Time) })
+	undecided := s.addressees()
+	for _, a := range earlier {
+		if repeats, err := s.checkFormer(ctx, a.former(), undecided); err != nil {
 			return err
-		} else if !revoked.empty() {
-			return fault.WithHint(s.errRevoked(revoked, known), revokedHint)
+		} else if repeats {
+			undecided = undecided.without(a.Request.To)
 		}
 	}
 	return nil

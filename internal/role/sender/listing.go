@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/listing"
 	"baton/internal/home/memo"
@@ -39,15 +40,21 @@ func (s *send) entriesHash() digest.Hash {
 
 // keptListing returns the attempt's listing, or nil if the home has lost it.
 func (s *send) keptListing() (encoded []byte, _ *listing.Listing, _ error) {
-	kept, err := memo.Open(s.Home, s.attempt.id())
-	if err == nil {
-		encoded, err = kept.ReadListing()
-	}
+	encoded, err := s.readListing(s.attempt.id())
 	if err != nil || listingHash(encoded) != s.attempt.Listing {
 		return nil, nil, err
 	}
 	then, err := listing.Decode(encoded)
 	return encoded, then, err
+}
+
+// readListing returns nil if the home does not have the delivery's listing.
+func (s *send) readListing(id delivery.ID) ([]byte, error) {
+	kept, err := memo.Open(s.Home, id)
+	if err != nil {
+		return nil, err
+	}
+	return kept.ReadListing()
 }
 
 // hasNamedJunk reports whether an earlier release has put junk in the attempt, since it was among the
@@ -71,22 +78,37 @@ func (s *send) leaveOutJunk(ctx context.Context) error {
 
 // isOtherPackage reports whether the last scan has another size than the attempt, and not just for its junk or for lack of some files.
 func (s *send) isOtherPackage() (bool, error) {
-	now := s.source.Listing()
-	if now.ContentBytes() == s.attempt.terms().Geometry.ContentBytes {
+	if s.source.Listing().ContentBytes() == s.attempt.terms().Geometry.ContentBytes {
 		return false, nil
 	}
 	_, then, err := s.keptListing()
-	if then == nil {
-		return err == nil, err
+	return err == nil && (then == nil || !hasOnlyFilesOf(s.source.Listing(), then)), err
+}
+
+// repeats reports whether the last scan has the size of a delivery's package, or only some of its files.
+func (s *send) repeats(f former) (bool, error) {
+	now := s.source.Listing()
+	if now.ContentBytes() >= f.Bytes {
+		return now.ContentBytes() == f.Bytes, nil
 	}
+	encoded, err := s.readListing(f.ID)
+	if encoded == nil {
+		return false, err
+	}
+	then, err := listing.Decode(encoded)
+	return err == nil && hasOnlyFilesOf(now, then), err
+}
+
+// hasOnlyFilesOf goes by paths and sizes, and overlooks junk and empty files.
+func hasOnlyFilesOf(now, then *listing.Listing) bool {
 	sizes := map[string]int64{}
 	for i, e := range then.Entries {
 		sizes[then.Path(i)] = e.Size
 	}
 	for i, e := range now.Entries {
 		if path := now.Path(i); e.Size > 0 && sizes[path] != e.Size && !slices.ContainsFunc(strings.Split(path, "/")[1:], listing.IsJunk) {
-			return true, nil
+			return false
 		}
 	}
-	return false, nil
+	return true
 }

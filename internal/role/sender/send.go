@@ -58,6 +58,8 @@ type Options struct {
 	Holders     roster.Filter // where it may be held, for life
 	Expires     time.Duration // from the handoff; 0 is never
 	Keep        time.Duration // after the last recipient signs
+	// Groups says that the recipients come from groups or lists, so the same command may have had others before.
+	Groups bool
 	// KeepByDefault says that the user left Keep to the program.
 	KeepByDefault bool
 	// Again makes a new delivery, though an earlier one is still in custody.
