@@ -1,7 +1,7 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
 - Scripts: second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
-- Tests: TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
+- Tests: TestANamedClassHasTheLettersOfEveryLanguage, TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
 
@@ -28,3 +28,5 @@ A later tester put `**` above the source, as in `"$PWD/**/*.key"`. It was spent 
 
 `'**/shows/**/*.key'` then left out only the keys at the top. A third special case would have left 2 of a tester's 1,854 patterns wrong, where 12 were. So the two earlier ones were deleted:
 `remainders` walks the pattern down the path to the source, and returns all that can be left of it. All 1,854 now agree with the tester's own matcher.
+
+By reading, a model saw that `[[:upper:]]*` knew only ASCII, and so sent `École`. The named classes now come from Unicode's tables.

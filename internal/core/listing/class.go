@@ -1,8 +1,11 @@
 package listing
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
+	"sync"
+	"unicode"
 )
 
 // shellClass matches an escaped character, or a class as a shell reads it: any negation, and then its members, of which the first may be a ].
@@ -11,9 +14,30 @@ var shellClass = regexp.MustCompile(`(?s)\\.|\[([!^]?)((?:\]|\[:[a-z]+:\]|\\.|[^
 // classMember matches a named class, or a character and any end of its range.
 var classMember = regexp.MustCompile(`(?s)\[:[a-z]+:\]|\\?(.)(?:-\\?(.))?`)
 
-var namedClasses = map[string]string{
-	"[:digit:]": "0-9", "[:xdigit:]": "0-9a-fA-F", "[:lower:]": "a-z", "[:upper:]": "A-Z", "[:alpha:]": "a-zA-Z", "[:alnum:]": "0-9a-zA-Z",
-	"[:blank:]": " \t", "[:space:]": " \t-\r", "[:punct:]": "!-/:-@[-`{-~", "[:cntrl:]": "\x00-\x1f\x7f", "[:graph:]": "!-~", "[:print:]": " -~",
+// namedClasses give the members that a shell in a UTF-8 locale takes them for.
+var namedClasses = map[string]func() string{
+	"[:digit:]": ranges(func(r rune) bool { return '0' <= r && r <= '9' }), "[:xdigit:]": ranges(func(r rune) bool { return unicode.Is(unicode.ASCII_Hex_Digit, r) }),
+	"[:lower:]": ranges(unicode.IsLower), "[:upper:]": ranges(unicode.IsUpper), "[:alpha:]": ranges(unicode.IsLetter),
+	"[:alnum:]": ranges(func(r rune) bool { return unicode.In(r, unicode.Letter, unicode.Digit) }),
+	"[:blank:]": ranges(func(r rune) bool { return r == '\t' || unicode.Is(unicode.Zs, r) }), "[:space:]": ranges(unicode.IsSpace),
+	"[:punct:]": ranges(func(r rune) bool { return unicode.In(r, unicode.Punct, unicode.Symbol) }), "[:cntrl:]": ranges(unicode.IsControl),
+	"[:graph:]": ranges(func(r rune) bool { return r != ' ' && unicode.IsPrint(r) }), "[:print:]": ranges(unicode.IsGraphic),
+}
+
+// ranges spells out a class for [path.Match], once that is needed.
+func ranges(has func(rune) bool) func() string {
+	return sync.OnceValue(func() string {
+		var class strings.Builder
+		for r := rune(0); r <= unicode.MaxRune; r++ {
+			if first := r; has(r) {
+				for has(r + 1) {
+					r++
+				}
+				fmt.Fprintf(&class, `\%c-\%c`, first, r)
+			}
+		}
+		return class.String()
+	})
 }
 
 // respell returns a shell's pattern in the syntax of [path.Match], whose classes are stricter.
@@ -30,7 +54,9 @@ func respell(glob string) string {
 		for _, member := range classMember.FindAllStringSubmatch(parts[2], -1) {
 			switch first, last := member[1], member[2]; {
 			case first == "":
-				class.WriteString(namedClasses[member[0]])
+				if members, known := namedClasses[member[0]]; known {
+					class.WriteString(members())
+				}
 			case last == "":
 				class.WriteString(`\` + first)
 			default:
