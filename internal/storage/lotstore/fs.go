@@ -81,9 +81,12 @@ func (d dir) Free() (int64, error) {
 }
 
 func (d dir) List() ([]string, error) {
+	if err := d.present(); err != nil { // a bare mount point would pass for an empty store
+		return nil, err
+	}
 	f, err := os.Open(d.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, d.present()
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}

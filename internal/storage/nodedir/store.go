@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,15 +28,32 @@ func (n *Node) markerPath() string { return filepath.Join(n.StoreDir, MarkerFile
 func (n *Node) marker() string { return fmt.Sprintf(markerForm, 1, n.Key.ID()) }
 
 func (n *Node) mark() error {
+	if err := cmp.Or(checkLink(n.StoreDir), checkLink(n.lotsPath())); err != nil {
+		return err
+	}
 	if err := disk.MkdirAll(n.StoreDir, 0o700); err != nil {
 		return err
 	}
-	if n.checkLotsDisk() != nil {
+	if err := n.checkLotsDisk(); errors.Is(err, errOthersLots) {
+		return err
+	} else if err != nil {
 		if err := os.Remove(n.lotsDiskPath()); err != nil {
 			return err
 		}
 	}
 	return disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600)
+}
+
+// checkLink fails if path is a link to nothing, as one into an unmounted disk is.
+func checkLink(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if target, err := os.Readlink(path); err == nil {
+		return fault.WithHint(fault.Local.Errorf("%w: %s is a link to %s, which is not there, so its disk may not be mounted", ErrNoStore, path, target),
+			"mount the disk; if its data is gone for good, make that folder or delete the link, and then run `restore`")
+	}
+	return nil
 }
 
 // HasOwnStore reports whether the store is inside the node's folder.
