@@ -252,11 +252,19 @@ func TestAScrubFindsDamageAndTheLotIsHealed(t *testing.T) {
 	r := newRig(t, 60)
 	r.Network.Timers.Scrub, r.Network.Timers.Audit = time.Second, time.Hour
 	a, b := r.add(nil), r.add(nil)
-	p := r.parcel(1, 1, 3, 8192, 2)
-	p.store(0, a, b)
-	flipLastPiece(t, a.lotFile(p, 0))
-	eventually(t, "it is found and healed", func() bool { s := a.status(); return s.Lost == 1 && s.Lots == 1 })
-	check(t, p.read(a, 0))
+	// An audit reads one row of a lot, and the few that keepers make meanwhile can't hit the last of each.
+	parcels := []*parcel{r.parcel(1, 1, 100, 8192, 2), r.parcel(1, 1, 100, 8192, 2), r.parcel(1, 1, 100, 8192, 2)}
+	for _, p := range parcels {
+		p.store(0, a, b)
+		p.store(1, a, b) // or a rebuild would read the first
+	}
+	for _, p := range parcels {
+		flipLastPiece(t, a.lotFile(p, 0))
+	}
+	eventually(t, "it is found and healed", func() bool { s := a.status(); return s.Lost == len(parcels) && s.Lots == 2*len(parcels) })
+	for _, p := range parcels {
+		check(t, p.read(a, 0))
+	}
 }
 
 func TestAScrubKeepsItsPaceWhileTheStoreIsInUse(t *testing.T) {

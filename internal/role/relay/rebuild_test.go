@@ -76,4 +76,7 @@ func TestDamagedLotsHealEachOther(t *testing.T) {
 		}
 		check(t, p.read(n, lot))
 	}
+	if onA, onB := a.status().Lots, b.status().Lots; onA < 2 || onB < 1 || onA+onB > len(holders)+1 {
+		t.Errorf("the relays hold %d and %d lots", onA, onB)
+	}
 }

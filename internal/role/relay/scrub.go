@@ -2,70 +2,136 @@ package relay
 
 import (
 	"context"
-	"math/rand/v2"
+	"encoding/binary"
+	"hash/fnv"
+	"path/filepath"
+	"strconv"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/storage/lotstore"
 	"baton/internal/system/buffer"
+	"baton/internal/system/disk"
 	"baton/internal/system/wait"
 )
 
 const (
 	// scrubBytes are read at a time, which takes a spinning disk five times as long as a seek.
 	scrubBytes = 8 * (1<<20 + buffer.PageBytes)
-	// A scrub takes longer than its timer rather than read faster than this.
-	fastestScrub = 64 << 20
+	// A scrub that is behind reads catchUpBytes a second, or catchUpFactor times its even pace if that is more.
+	catchUpBytes, catchUpFactor = 64 << 20, 4
+	// The clock is cut into turns, and each lot is read in the same one of every scrubTurns.
+	// They take a little less than Timers.Scrub, since a lot may come anywhere in its turn.
+	scrubTurns = 95
 )
 
-// scrub rereads every signed lot once in Timers.Scrub, at an even pace. The
-// order is random, so a relay that restarts often still covers all.
+// scrubFile, in the node's folder, has the first turn that is not done, so that the scrub makes up for a stop or a rest.
+const scrubFile = "scrub-turn"
+
+// scrub rereads every signed lot once in Timers.Scrub.
 func (r *relay) scrub(ctx context.Context) error {
-	for wait.Sleep(ctx, max(r.net.Timers.Probe, idleInterval)) == nil {
-		var lots []*lotstore.Lot
-		var total int64
-		for _, id := range r.store.Deliveries() {
-			if shelf, _, err := r.shelf(id); err == nil {
-				for _, lot := range shelf.Signed() {
-					lots, total = append(lots, lot), total+lot.Bytes()
-				}
-			}
+	length := max(r.net.Timers.Scrub/(scrubTurns+1), time.Millisecond)
+	present := func() int64 { return time.Now().UnixNano() / int64(length) }
+	next := r.firstScrubTurn(present())
+	for wait.Sleep(ctx, max(min(r.net.Timers.Probe, length), idleInterval)) == nil {
+		last := present()
+		if next = dueTurn(next, last); next > last {
+			continue
 		}
-		rand.Shuffle(len(lots), func(i, j int) { lots[i], lots[j] = lots[j], lots[i] })
-		lastRead := time.Now()
-		for _, lot := range lots {
-			r.scrubLot(ctx, lot, total, &lastRead)
+		lots, total := r.lotsByTurn()
+		fastest := fastestScrub(r.net.Timers.Scrub, total)
+		for last = min(last, next+scrubTurns-1); next <= last; next++ {
+			due := lots[next%scrubTurns]
+			if r.scrubTurn(ctx, due, time.Unix(0, (next+1)*int64(length)), fastest); ctx.Err() != nil {
+				break
+			} else if len(due) > 0 { // else an idle disk can sleep
+				r.noteScrubTurn(next + 1)
+			}
 		}
 	}
 	return nil
 }
 
-// scrubLot ends early only if ctx does, or once the store has withdrawn the lot. total is the bytes
-// of the whole pass, and lastRead when its last read began.
-func (r *relay) scrubLot(ctx context.Context, lot *lotstore.Lot, total int64, lastRead *time.Time) {
-	g := lot.Admitted().Geometry
-	for row, all := 0, g.LotRows(lot.Index()); row < all && lot.IsSigned(); {
-		bytes := min(lot.Bytes()*int64(all-row)/int64(all), scrubBytes)
-		if wait.Sleep(ctx, scrubShare(r.net.Timers.Scrub, bytes, total)-time.Since(*lastRead)) != nil {
-			return
-		}
-		*lastRead = time.Now()
-		pages, err := r.pool.Get(ctx, int(bytes))
-		if err != nil {
-			return
-		}
-		rows, err := lot.Scrub(row, pages)
-		r.pool.Put(pages)
-		if err == nil {
-			row += rows
-			r.metrics.scrubbedBytes.Add(float64(rows * g.SealedBytes()))
-		} else if lot.IsSigned() && wait.Sleep(ctx, idleInterval) != nil {
-			return
-		}
+// dueTurn returns the turn to do next. It leaves out whole rounds if more than one is overdue, and follows a clock that was put back.
+func dueTurn(next, present int64) int64 {
+	if behind := present - next; behind >= 2*scrubTurns {
+		return next + (behind/scrubTurns-1)*scrubTurns
+	} else if behind < -1 {
+		return present
+	}
+	return next
+}
+
+func (r *relay) firstScrubTurn(present int64) int64 {
+	text, _ := disk.ReadFile(filepath.Join(r.node.Dir, scrubFile))
+	if turn, err := strconv.ParseUint(string(text), 10, 62); err == nil {
+		return int64(turn)
+	}
+	r.noteScrubTurn(present)
+	return present
+}
+
+func (r *relay) noteScrubTurn(turn int64) {
+	if err := disk.WriteFile(filepath.Join(r.node.Dir, scrubFile), strconv.AppendInt(nil, turn, 10), 0o600); err != nil {
+		r.log.Debug("could not note how far the scrub has come", "err", err)
 	}
 }
 
-// scrubShare returns the part of a pass's period that some of its bytes get, with the time to read them.
-func scrubShare(period time.Duration, bytes, total int64) time.Duration {
-	even := time.Duration(float64(period) * float64(bytes) / float64(total))
-	return max(even, time.Duration(bytes)*time.Second/fastestScrub)
+// lotsByTurn also returns the bytes of all.
+func (r *relay) lotsByTurn() (lots [scrubTurns][]*lotstore.Lot, total int64) {
+	for _, id := range r.store.Deliveries() {
+		if shelf, _, err := r.shelf(id); err == nil {
+			for _, lot := range shelf.Signed() {
+				turn := r.turnOf(id, lot.Index())
+				lots[turn], total = append(lots[turn], lot), total+lot.Bytes()
+			}
+		}
+	}
+	return lots, total
+}
+
+// turnOf differs between a lot's holders.
+func (r *relay) turnOf(id delivery.ID, lot int) uint64 {
+	self, hash := r.node.Key.ID(), fnv.New64a()
+	_, _ = hash.Write(append(append(binary.BigEndian.AppendUint32(nil, uint32(lot)), id[:]...), self[:]...)) // it never fails
+	return hash.Sum64() % scrubTurns
+}
+
+// fastestScrub returns the bytes a second at which a store of total bytes may be read.
+func fastestScrub(period time.Duration, total int64) float64 {
+	return max(catchUpBytes, catchUpFactor*float64(total)/period.Seconds())
+}
+
+// scrubTurn reads lots at an even pace until end, and no faster than fastest. It leaves out
+// only those that the store withdraws meanwhile, unless ctx ends.
+func (r *relay) scrubTurn(ctx context.Context, lots []*lotstore.Lot, end time.Time, fastest float64) {
+	var left int64
+	for _, lot := range lots {
+		left += lot.Bytes()
+	}
+	for _, lot := range lots {
+		g := lot.Admitted().Geometry
+		for row, all := 0, g.LotRows(lot.Index()); row < all && lot.IsSigned(); {
+			began, unread := time.Now(), lot.Bytes()*int64(all-row)/int64(all)
+			bytes := min(unread, scrubBytes)
+			pages, err := r.pool.Get(ctx, int(bytes))
+			if err != nil {
+				return
+			}
+			rows, err := lot.Scrub(row, pages)
+			r.pool.Put(pages)
+			span := min(end.Sub(began), r.net.Timers.Scrub/scrubTurns) // the clock may have been put back
+			pause := time.Duration(float64(bytes) * max(float64(span)/float64(left-lot.Bytes()+unread), float64(time.Second)/fastest))
+			if err == nil {
+				row += rows
+				r.metrics.scrubbedBytes.Add(float64(rows * g.SealedBytes()))
+			} else if lot.IsSigned() {
+				began, pause = time.Now(), idleInterval
+			}
+			if wait.Sleep(ctx, pause-time.Since(began)) != nil {
+				return
+			}
+		}
+		left -= lot.Bytes()
+	}
 }
