@@ -2,6 +2,8 @@ package sender
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -10,10 +12,14 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/system/wait"
 )
 
 // portTimeout allows a handshake with some loss, and leaves the receipts young.
 const portTimeout = 4 * time.Second
+
+// portsAtOnce is few enough for a small router.
+const portsAtOnce = 16
 
 // checkPorts fails unless the delivery's open ports answer. Where its holders have too few, it calls others, which the upload never has.
 func (r *run) checkPorts(ctx context.Context, call custody.RollCall, relays *roster.Roster) error {
@@ -24,15 +30,31 @@ func (r *run) checkPorts(ctx context.Context, call custody.RollCall, relays *ros
 	if placement.CheckAnsweringPorts(r.admitted.Copies, relays, func(id identity.ID) bool { return !signed[id] }) == nil {
 		return nil
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	client := r.Client.Fleeting()
-	return placement.CheckAnsweringPorts(r.admitted.Copies, relays, func(id identity.ID) bool {
-		if signed[id] {
-			return false
-		}
+	answered := callPorts(r.admitted.Copies, relays, signed, func(relay roster.Relay) error {
 		ctx, cancel := context.WithTimeout(ctx, portTimeout)
 		defer cancel()
-		relay, _ := relays.Get(id)
 		_, err := transport.Do(ctx, client, relay.Peer(), wire.Clock, wire.None{})
-		return err != nil
+		return err
 	})
+	return placement.CheckAnsweringPorts(r.admitted.Copies, relays, func(id identity.ID) bool { return !answered[id] })
+}
+
+// callPorts returns the relays that have answered, those of signed among them. It calls open ports side by side until they are enough.
+func callPorts(copies int, relays *roster.Roster, signed map[identity.ID]bool, call func(roster.Relay) error) map[identity.ID]bool {
+	answered := maps.Clone(signed)
+	enough := func() bool {
+		return placement.CheckAnsweringPorts(copies, relays, func(id identity.ID) bool { return !answered[id] }) == nil
+	}
+	others := slices.DeleteFunc(slices.Clone(relays.Relays()), func(relay roster.Relay) bool { return signed[relay.ID] || !relay.Reachable() })
+	for batch := range slices.Chunk(others, portsAtOnce) {
+		for id, err := range wait.Each(batch, func(relay roster.Relay) (identity.ID, error) { return relay.ID, call(relay) }) {
+			if answered[id] = err == nil; enough() {
+				return answered
+			}
+		}
+	}
+	return answered
 }
