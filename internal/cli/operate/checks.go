@@ -140,6 +140,9 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 	if status.Resting != "" {
 		return finding{check, passed, "it is resting: " + status.Resting, ""}
 	}
+	if status.Refused {
+		return finding{"invite", problem, status.Unreachable, "ask the network's operator; with a new invite, run `baton relay init` on another folder"}
+	}
 	if why := status.Unreachable; why != "" {
 		return finding{check, problem, why, hint}
 	}

@@ -30,6 +30,7 @@ type RelayStatus struct {
 
 	Trouble     string `json:"trouble,omitempty"`     // why its disk takes no lots
 	Unreachable string `json:"unreachable,omitempty"` // why it is not on the roster
+	Refused     bool   `json:"refused,omitempty"`     // that is for its invite, and not for the way to it
 
 	Hours   string `json:"hours,omitempty"`   // in which it works, with their time zone
 	Resting string `json:"resting,omitempty"` // why it is off the network, and until when

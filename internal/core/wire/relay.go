@@ -15,6 +15,8 @@ import (
 var (
 	// Custody is a probe and an audit.
 	Custody = Call[CustodyRequest, CustodyReply]{"/v2/custody", 4 << 10, 1 << 20}
+	// PassCustody has a relay make that call for another, which can't reach the holder.
+	PassCustody = Call[PassRequest, CustodyReply]{"/v2/pass-custody", 4 << 10, 1 << 20}
 	// Mend is a keeper's request to become a holder of lots that are short.
 	Mend = Call[MendRequest, MendReply]{"/v2/mend", 1 << 20, 1 << 20}
 )
@@ -41,6 +43,19 @@ type CustodyRequest struct {
 	Nonce    custody.Nonce
 	Spots    codec.List[custody.Spot] `cbor:",omitempty"`
 	ReadOn   bool                     `cbor:",omitempty"` // a user will wait while the relay checks more of its lots
+}
+
+// A PassRequest is an audit of one spot, and the relay on the roster that it is for.
+type PassRequest struct {
+	Holder   identity.ID
+	Delivery delivery.ID
+	Nonce    custody.Nonce
+	Spot     custody.Spot
+}
+
+// Custody returns the request that the holder gets.
+func (p PassRequest) Custody() CustodyRequest {
+	return CustodyRequest{Delivery: p.Delivery, Nonce: p.Nonce, Spots: []custody.Spot{p.Spot}}
 }
 
 // A CustodyReply is signed after the spots were read, so it leaves out a lot

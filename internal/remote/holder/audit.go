@@ -86,12 +86,27 @@ func (a Auditor) ReadOn(ctx context.Context, peer network.Peer, nonce custody.No
 	return a.ask(ctx, peer, wire.CustodyRequest{Delivery: a.Delivery.ID, Ticket: a.Ticket, Nonce: nonce, ReadOn: true})
 }
 
+// AskThrough is [Auditor.Ask] for one lot by way of another relay, which can forge nothing. It is for relays.
+func (a Auditor) AskThrough(ctx context.Context, via, peer network.Peer, lot int) (Answer, error) {
+	spot := custody.RandomSpot(a.Delivery.Geometry, lot, mathrand.New(unguessable{}))
+	request := wire.PassRequest{Holder: peer.ID, Delivery: a.Delivery.ID, Nonce: NewNonce(), Spot: spot}
+	reply, err := transport.Do(ctx, a.Client, via, wire.PassCustody, request)
+	if err != nil {
+		return Answer{}, err
+	}
+	return a.open(peer, request.Custody(), reply)
+}
+
 func (a Auditor) ask(ctx context.Context, peer network.Peer, request wire.CustodyRequest) (Answer, error) {
-	g := a.Delivery.Geometry
 	reply, err := transport.Do(ctx, a.Client, peer, wire.Custody, request)
 	if err != nil {
 		return Answer{}, err
 	}
+	return a.open(peer, request, reply)
+}
+
+func (a Auditor) open(peer network.Peer, request wire.CustodyRequest, reply wire.CustodyReply) (Answer, error) {
+	g := a.Delivery.Geometry
 	record, err := custody.Open(reply.Record, a.Network.ID, a.Delivery.ID, g.Lots())
 	if err == nil && (reply.Record.Author.ID() != peer.ID || record.Nonce != request.Nonce || !reply.Filling.Below(g.Lots())) {
 		err = fault.Integrity.Errorf("its custody record is not a fresh one of its own")

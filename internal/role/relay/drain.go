@@ -169,14 +169,26 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		}
 		r.reserveLimit(r.standing.Load().ForLimit && r.mayHandOn(ctx, policy))
 		if d.portNeeded.Store(left == 0 && d.ordered.Load() && r.portIsNeeded(ctx)); left == 0 && !d.portNeeded.Load() {
-			if r.drain.finished.Store(true); r.drain.ordered.Load() { // one that only rests keeps its lots, and comes back
-				r.follower.SayDrained()
+			if d.ordered.Load() { // one that only rests keeps its lots, and comes back
+				r.sayDrained(ctx)
 			}
+			d.finished.Store(true)
 			_ = wait.Sleep(ctx, drainLinger)
 			return ErrDrained
 		}
 	}
 	return nil
+}
+
+// sayDrained gives a relay that has only just started the time to check in.
+func (r *relay) sayDrained(ctx context.Context) {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	r.follower.SayDrained()
+	for ctx.Err() == nil && r.follower.Reachability() != nil && !r.follower.Refused() {
+		_ = wait.Sleep(ctx, leastDrainInterval)
+	}
 }
 
 // portIsNeeded reports whether some delivery, of which the relay may hold nothing, would have too few open ports without its own.
@@ -211,6 +223,7 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 	found, err := r.finder(a).Find(ctx, relays)
 	r.refused(id, err)
 	holdings, unproved := make([]placement.Holding, len(found.All())), make([]bool, len(found.All()))
+	detoured := make([]bool, len(found.All()))
 	var group errgroup.Group
 	group.SetLimit(maxDrainAsks)
 	for i, other := range found.All() {
@@ -222,6 +235,9 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 		if shared := firstShared(other.Record.Lots, mine); shared >= 0 { // else it bears only on where others' shares are needed
 			group.Go(func() error {
 				h := r.ask(ctx, a, other.Peer, r.drain.patience(), shared)
+				if !h.Lots.Has(shared) && other.Current && other.Agreed {
+					h, detoured[i] = r.askAround(ctx, a, other.Peer, shared), true
+				}
 				if unproved[i] = !h.Lots.Has(shared); !unproved[i] {
 					holdings[i] = h
 				}
@@ -230,13 +246,15 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 		}
 	}
 	_ = group.Wait() // nothing fails
-	// Keepers make no further copy while they count a holder that only this relay can't reach. So their
+	// Keepers make no further copy while they count a holder that gives this relay no proof. So their
 	// word does for it, once they have stood by it for as long as it takes them to audit it.
 	vouched := map[identity.ID]bool{}
 	for i, other := range found.All() {
 		unprovedFor := r.drain.note(holderOf{id, other.ID}, unproved[i] && other.Current && other.Agreed && r.follower.Fresh())
 		if vouched[other.ID] = unprovedFor > policy.Audit+policy.Proof; unproved[i] && !vouched[other.ID] {
 			holdings[i] = placement.Holding{}
+		} else if detoured[i] {
+			vouched[other.ID] = true
 		}
 	}
 	silent, anywhere := r.silence(ctx), time.Since(r.drain.began) > policy.Refill

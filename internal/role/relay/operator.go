@@ -57,7 +57,7 @@ func (r *relay) status() Status {
 		status.Trouble = strings.TrimSuffix(err.Error()+"; "+status.Trouble, "; ")
 	}
 	if err := r.follower.Reachability(); err != nil {
-		status.Unreachable = err.Error()
+		status.Unreachable, status.Refused = err.Error(), r.follower.Refused()
 	}
 	return status
 }

@@ -105,6 +105,7 @@ type relay struct {
 	keeper    *keeper.Keeper
 
 	audits     *gate
+	passed     *gate // of the audits that it makes for others
 	tickets    *cache.Map[ticketKey, struct{}]
 	placed     *cache.Map[delivery.ID, time.Time]
 	placements *placements
@@ -161,7 +162,7 @@ func open(s *shifts) (*relay, error) {
 	config, node := s.Config, s.Node
 	r := &relay{
 		shifts: s, node: node, net: node.Network, log: config.Log, pool: buffer.NewPool(poolBytes),
-		audits:  newGate(auditBytes),
+		audits: newGate(auditBytes), passed: newGate(maxPassed),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxUploads), releases: newReleases(),
 		fetched: make(chan []byte, 1), damaged: wait.NewSignal(), drain: newDrain(), widenings: newWidenings(), placements: newPlacements(), metrics: newMetrics(),
 	}
@@ -208,6 +209,7 @@ func lotCapacity(capacity int64) int64 {
 func (r *relay) routes() http.Handler {
 	mux := http.NewServeMux()
 	transport.Handle(mux, wire.Custody, r.serveCustody)
+	transport.Handle(mux, wire.PassCustody, r.servePassCustody)
 	transport.Handle(mux, wire.Mend, r.serveMend)
 	transport.Handle(mux, wire.Widenings, r.serveWidenings)
 	transport.Handle(mux, wire.Status, r.serveStatus)

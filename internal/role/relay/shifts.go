@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,10 @@ import (
 // judgeInterval is how often a relay with a limit or hours looks at them.
 const judgeInterval = time.Second
 
+// A resting relay that holds nothing and is told to drain works for visitTime, since only
+// the network can say whether its port is needed. It tries again once in Timers.Announce.
+const visitTime = 30 * time.Second
+
 var errShiftOver = errors.New("the shift is over")
 
 // shifts is a relay over all the times that it works and rests.
@@ -32,6 +37,8 @@ type shifts struct {
 	// to pay for, and still stays away until left.Until.
 	left allowance.Standing
 	last Status // at the end of that shift
+	// visited is when a rest was last broken off for a drain.
+	visited time.Time
 
 	drainUnsaved atomic.Bool
 }
@@ -60,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	for err = s.takeSeat(ctx); err == nil && ctx.Err() == nil; {
 		// The first shift may end before it uses the network, and only show what the relay holds.
 		if err = s.work(ctx); err == nil && ctx.Err() == nil {
-			if _, resting := s.resting(); resting {
+			if s.whyAway() != "" {
 				err = s.rest(ctx)
 			}
 		}
@@ -84,6 +91,9 @@ func (s *shifts) work(ctx context.Context) error {
 
 // judge takes up what the terms now ask. A relay that has begun to leave goes on with that.
 func (r *relay) judge() error {
+	if time.Since(r.visited) < visitTime && r.drain.ordered.Load() {
+		return nil
+	}
 	was := r.standing.Load()
 	standing, now := r.meter.judge(r.store.Usage().Bytes)
 	switch {
@@ -128,10 +138,19 @@ func (s *shifts) resting() (allowance.Standing, bool) {
 	return standing, standing.State == allowance.Resting
 }
 
+// whyAway says why no shift can begin, or nothing if one can.
+func (s *shifts) whyAway() string {
+	if standing, resting := s.resting(); resting {
+		return s.explain(standing)
+	} else if err := s.Node.CheckStore(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
 // rest answers only the relay's operator, until it may work again.
 func (s *shifts) rest(ctx context.Context) error {
-	standing, _ := s.resting()
-	s.Log.Info("resting", "why", s.explain(standing))
+	s.Log.Info("resting", "why", s.whyAway())
 	listener, err := transport.Listen(ctx, s.Node.Local().Addr)
 	if err != nil {
 		return fmt.Errorf("listen for the operator: %w", err)
@@ -145,12 +164,11 @@ func (s *shifts) rest(ctx context.Context) error {
 	defer cancel()
 	watching.Go(func() {
 		defer cancel()
-		for resting := true; resting && wait.Sleep(ctx, judgeInterval) == nil; {
-			if s.drainedAtRest() {
-				_ = wait.Sleep(ctx, drainLinger)
+		for wait.Sleep(ctx, judgeInterval) == nil && s.whyAway() != "" {
+			if s.mayVisit() {
+				s.visited = time.Now()
 				return
 			}
-			_, resting = s.resting()
 		}
 	})
 	mux := http.NewServeMux()
@@ -162,27 +180,27 @@ func (s *shifts) rest(ctx context.Context) error {
 		return s.serveRestingStatus(ctx, from, none)
 	})
 	server := transport.Server{Key: s.Node.Key, Link: new(transport.Link), Handler: mux, Streams: func(*transport.Stream) {}, MaxConns: addressConns, Log: s.Log}
-	if err := server.Serve(ctx, localListener{listener}); err != nil || !s.drainedAtRest() {
-		return err
-	}
-	return ErrDrained
+	return server.Serve(ctx, localListener{listener})
 }
 
-// drainedAtRest reports whether a resting relay is told to drain, and has nothing to hand on.
-func (s *shifts) drainedAtRest() bool {
-	return s.last.Lots+s.last.Damaged+s.last.Filling == 0 && s.last.Trouble == "" && toldToDrain(s.Node)
+// mayVisit reports whether a resting relay is told to drain, has nothing to hand on, and has not lately tried.
+func (s *shifts) mayVisit() bool {
+	return s.last.Lots+s.last.Damaged+s.last.Filling == 0 && time.Since(s.visited) > visitTime+s.Node.Network.Timers.Announce &&
+		toldToDrain(s.Node) && s.Node.CheckStore() == nil
 }
 
 func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {
 	if from != s.Node.Key.ID() {
 		return Status{}, errNotOperator
 	}
-	standing, _ := s.resting()
 	status := Status{ID: s.last.ID, Capacity: s.last.Capacity, Used: s.last.Used, Deliveries: s.last.Deliveries, Lots: s.last.Lots}
-	if status.Resting, status.Draining = s.explain(standing), toldToDrain(s.Node); status.Draining {
-		status.DrainLeft, status.Drained = status.Lots, s.drainedAtRest() // it can't ask who else has them
+	if status.Resting, status.Draining = cmp.Or(s.whyAway(), "it is about to work again"), toldToDrain(s.Node); status.Draining {
+		status.DrainLeft, status.PortNeeded = status.Lots, s.last.PortNeeded // it can't ask who else has them
 	}
 	status.Trouble = s.folderTrouble()
+	if err := s.Node.CheckStore(); err != nil {
+		status.Trouble = err.Error()
+	}
 	s.addTraffic(&status)
 	return status, nil
 }

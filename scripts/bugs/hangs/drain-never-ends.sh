@@ -2,7 +2,7 @@
 # True timers. A drain never ends, and says that lots "still lack other holders", though others have signed for them all and `custody` says `safe`
 # (O3, U5; operators.md: "the relay exits once others have signed for all its lots"). Right: it ends.
 #   WAY=slow (default): plain use. The relay has `--download-limit 500kbit`. Its 16 audits at a time share the link, and all miss their 3 s.
-#   WAY=cut: it can't reach one other holder, which all others reach. The keepers count that copy, so nobody makes another. --time-scale 20 shortens the 15 minutes of doubt.
+#   WAY=cut: it can't reach one other holder, which all others reach. The keepers count that copy, so nobody makes another.
 # CONTROL=1 leaves the limit or the cut out. Needs jq and nft.
 B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
 trap 'exec 2>/dev/null; kill -9 $(jobs -rp; jobs -sp); $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
@@ -12,8 +12,8 @@ node() { jq -r ".nodes[]|select(.name==\"$1\").$2" $N/cluster.json; }
 stop() { for n; do p=$(node $n pid); kill -9 $p; while [ -e /proc/$p/exe ]; do sleep .1; done; done; sleep .5; }
 start() { for n; do $B ${n%-*} run --dir $N/$n >>$N/$n/node.log 2>&1 & disown; done; }
 lots() { find $N/$1 -name '*.lot' | wc -l; }
-relays=24 scale=1; [ "$WAY" != cut ] || relays=5 scale=20
-$B dev up --dir $N --relays $relays --time-scale $scale >/dev/null || exit 2; sleep 5
+relays=24; [ "$WAY" != cut ] || relays=5
+$B dev up --dir $N --relays $relays >/dev/null || exit 2; sleep 5
 head -c 70000000 /dev/urandom > f
 id=$(ask alice send f --to bob | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 leaver=$(for ((i = 0; i < relays; i++)); do echo $(lots relay-$i) relay-$i; done | sort -n | tail -1 | cut -d' ' -f2); echo "$leaver has $(lots $leaver) lots"
