@@ -107,6 +107,15 @@ func receive(ctx context.Context, user *account.Account, id DeliveryID, o Receiv
 	return Receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
 }
 
+// Hold is for a program that queues its receives. Until ctx ends, a delivery that waits for its turn gets the
+// time beyond its terms that a download gets, and shows as being received. What is wrong is left for [Client.Receive] to say.
+func (c *Client) Hold(ctx context.Context, id DeliveryID) {
+	if user, err := c.query(nil); err == nil {
+		defer user.Close()
+		recipient.Hold(ctx, user.Receiving(id))
+	}
+}
+
 // UseLink makes the user the owner of a link, with no download. Its delivery is then in the inbox.
 // It fails with [ErrNotFound] if another home was first, or the sender has revoked it.
 func (c *Client) UseLink(ctx context.Context, link string) (DeliveryID, error) {

@@ -113,7 +113,7 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	}
 	err = watch.Run(ctx, watch.Config{
 		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, "past.1"), Every: w.Every, Patience: w.patience(), Once: w.Once,
-		Trusted: w.trusted, Fetch: w.fetch, Discard: w.client.DiscardPartial,
+		Trusted: w.trusted, Fetch: w.fetch, Hold: w.client.Hold, Discard: w.client.DiscardPartial,
 		Name:    func(id DeliveryID) string { return keptListing(user, id).Name },
 		Tell:    func(e watch.Event) error { return w.tell(outbox, e) },
 		History: func(id DeliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) },

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/home"
 	"baton/internal/system/disk"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -32,6 +33,7 @@ type transfers struct {
 	file  transferFile
 	slots int
 	work  func(context.Context, job) (outcome, error)
+	hold  func(context.Context, baton.DeliveryID) // a receive that waits for a slot
 
 	saving  sync.Mutex // taken before mu
 	mu      sync.Mutex
@@ -48,6 +50,7 @@ func openTransfers(user *seat) (*transfers, error) {
 	}
 	ts := &transfers{user: user, file: file, slots: MaxRunning, list: list, version: 1, changed: make(chan struct{})}
 	ts.work = func(ctx context.Context, j job) (outcome, error) { return j.run(ctx, user.client()) }
+	ts.hold = func(ctx context.Context, id baton.DeliveryID) { user.client().Hold(ctx, id) }
 	if transport.MaxFlows() < fewFlows {
 		ts.slots = 1
 	}
@@ -79,18 +82,30 @@ func (ts *transfers) close() { ts.file.unlock() }
 func (ts *transfers) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	held := wait.Crew[baton.DeliveryID]{Work: ts.hold}
+	defer held.Set(ctx)
 	for ctx.Err() == nil {
 		ts.mu.Lock()
 		for t := ts.next(); t != nil; t = ts.next() {
 			workers.Go(ts.start(ctx, t))
 		}
-		changed := ts.changed
+		changed, waiting := ts.changed, ts.queuedReceives()
 		ts.mu.Unlock()
+		held.Set(ctx, waiting...)
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (ts *transfers) queuedReceives() (ids []baton.DeliveryID) {
+	for _, t := range ts.list {
+		if t.State == queued && t.Job.Receive != nil {
+			ids = append(ids, t.Job.Receive.Delivery)
+		}
+	}
+	return ids
 }
 
 func (ts *transfers) next() (first *transfer) {

@@ -24,5 +24,5 @@ A model judged these by reading, against [the promises](../../docs/promises.md).
 
 One fix of [the work that failed CI](../refused-work.md) is left out: it let a large reply excuse no stall before it. The time that is excused is at most that of the reply's bytes, which the promise on queries allows, and the fix would turn late answers into errors.
 
-A model that tested the commands saw, under load, four receives that began seconds before the end of `--keep` lose the data before their first progress. That was not run again.
+A model that tested the commands saw, under load, four receives that began seconds before the end of `--keep` lose the data before their first progress. That is [mended](no-overtime-before-the-first-byte.md).
 The data had stayed for its whole term, and a download holds off the release only from its first progress on record.

@@ -58,7 +58,9 @@ func (r *reception) handOver(ctx context.Context, signing bool) {
 	switch others := r.company.leave(); {
 	case r.released():
 	case others && signing:
-		_ = r.Progress.Retry(ctx, func() error { return r.signStep(ctx, statement.ProgressSteps, r.subset(delivery.LotSet{}), 0) }) // a refusal is no reason not to sign
+		_ = r.Progress.Retry(ctx, func() error {
+			return r.signStep(ctx, statement.ProgressSteps, r.subset(r.company, delivery.LotSet{}), 0)
+		}) // a refusal is no reason not to sign
 	case !others && r.me.Again:
 		brief, cancel := context.WithTimeout(ctx, farewellTimeout)
 		defer cancel()
@@ -76,5 +78,5 @@ func (r *reception) showHome(ctx context.Context) error {
 	if r.marked || max(r.me.NextSeq, r.lastSeen().NextSeq) <= 1 {
 		return nil
 	}
-	return r.signStep(ctx, min(r.me.Step, statement.ProgressSteps-1), r.subset(delivery.LotSet{}), 0)
+	return r.signStep(ctx, min(r.me.Step, statement.ProgressSteps-1), r.subset(r.company, delivery.LotSet{}), 0)
 }

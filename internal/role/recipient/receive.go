@@ -79,7 +79,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if s.me.Revoked {
 		return Result{}, revoked(s.record)
 	}
-	t, err := s.newTransfer(ctx)
+	t, err := s.rootlessTransfer()
 	if err != nil {
 		return Result{}, err
 	}
@@ -91,6 +91,9 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	defer r.close()
 	if !r.released() {
 		r.reporter.spawn(r.report)
+	}
+	if err := s.loadLotRoots(ctx); err != nil {
+		return Result{}, err
 	}
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
 		return Result{}, err

@@ -36,6 +36,7 @@ func (r *reception) report(ctx context.Context) {
 	if r.confirmed(ctx) != nil {
 		return
 	}
+	r.holdAtOnce(ctx)
 	var signedAt time.Time
 	var signedBytes int64
 	var endedAt int
@@ -51,7 +52,7 @@ func (r *reception) report(ctx context.Context) {
 		if line := r.lastSeen(); line.State == record.Complete && !line.Again && line.NextSeq != endedAt {
 			signedAt, endedAt = time.Time{}, line.NextSeq // another command has ended the key's hold
 		}
-		// A run that is refused at once signs no progress.
+		// A run that is refused at once signs no progress, unless the release is near.
 		due := (now != signedFor || r.waiting.Load()) && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)
 		if t != nil {
 			last, bytes = max(last, t.ledger.step()), t.meter.verifiedBytes()

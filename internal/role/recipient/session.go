@@ -36,20 +36,26 @@ type session struct {
 	geometry geometry.Geometry
 
 	marked    bool          // some progress of its own is on record
-	lotRoots  []digest.Hash // set by newTransfer
+	stepped   bool          // it has signed a step, which outdates an earlier failure
+	lotRoots  []digest.Hash // set by loadLotRoots
 	published string        // where a reception has given the files their final names
 
 	stirs atomic.Int64                     // counts the progress that no meter shows
 	seen  atomic.Pointer[record.Recipient] // see lastSeen
 }
 
-// newSession starts fetching the roster. The caller must close the session.
-func newSession(ctx context.Context, opts Options) *session {
+// plainSession returns one that calls only record nodes, and runs no tasks.
+func plainSession(opts Options) *session {
 	if opts.Records == nil {
 		opts.Records = quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)
 	}
-	s := &session{Options: opts, tasks: newTasks(ctx), named: opts.Home.Key, relays: opts.Client}
-	s.clock = &follow.Clock{Network: opts.Home.Network, Client: opts.Client}
+	return &session{Options: opts, named: opts.Home.Key, relays: opts.Client, clock: &follow.Clock{Network: opts.Home.Network, Client: opts.Client}}
+}
+
+// newSession starts fetching the roster. The caller must close the session.
+func newSession(ctx context.Context, opts Options) *session {
+	s := plainSession(opts)
+	s.tasks = newTasks(ctx)
 	if opts.Glimpse != nil {
 		s.Record = opts.Glimpse.Record
 	}
@@ -191,12 +197,12 @@ func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, err
 	return progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.Records.Attachment(ctx, s.Delivery, hash) })
 }
 
-func (s *session) readLotRoots(ctx context.Context) ([]digest.Hash, error) {
+func (s *session) loadLotRoots(ctx context.Context) error {
 	joined, err := s.attachment(ctx, s.record.Seal.LotRoots)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		s.lotRoots, err = record.OpenLotRoots(s.record.Admitted, s.record.Seal.Root, joined)
 	}
-	return record.OpenLotRoots(s.record.Admitted, s.record.Seal.Root, joined)
+	return err
 }
 
 func (s *session) unwrap(ctx context.Context, attachment, commitment digest.Hash) (crypt.Key, error) {

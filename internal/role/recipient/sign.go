@@ -49,11 +49,11 @@ func (r *reception) signProgress(ctx context.Context, step int, verified deliver
 	if r.me.State == record.Complete || r.lastSeen().State == record.Complete {
 		step = statement.ProgressSteps
 	}
-	return r.signStep(ctx, step, r.subset(verified), ago)
+	return r.signStep(ctx, step, r.subset(r.company, verified), ago)
 }
 
-func (r *reception) subset(lots delivery.LotSet) digest.Hash {
-	return r.company.mark(r.Home.Key).On(merkle.Subset(r.Delivery, lots, func(lot int) digest.Hash { return r.lotRoots[lot] }))
+func (s *session) subset(c company, lots delivery.LotSet) digest.Hash {
+	return c.mark(s.Home.Key).On(merkle.Subset(s.Delivery, lots, func(lot int) digest.Hash { return s.lotRoots[lot] }))
 }
 
 // lastSeen returns the user's line as it was last read in a download. Another command may have changed it.
@@ -64,14 +64,22 @@ func (s *session) lastSeen() record.Recipient {
 	return record.Recipient{}
 }
 
-// signStep dates the step by when the work last advanced, which was so long ago.
 func (s *session) signStep(ctx context.Context, step int, verified digest.Hash, ago time.Duration) error {
+	s.stepped = true
+	return s.putProgress(ctx, s.progress(ctx, step, verified, ago))
+}
+
+// progress dates the step by when the work last advanced, which was so long ago.
+func (s *session) progress(ctx context.Context, step int, verified digest.Hash, ago time.Duration) signed.Message {
 	s.me.Again = step == statement.ProgressSteps
-	body := statement.Progress{
+	return sign(s, statement.Progress{
 		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
 		Verified: verified,
-	}
-	err := s.Records.Write(ctx, s.Delivery, sign(s, body))
+	})
+}
+
+func (s *session) putProgress(ctx context.Context, statements ...signed.Message) error {
+	err := s.Records.Write(ctx, s.Delivery, statements...)
 	s.marked = s.marked || err == nil
 	return err
 }
@@ -132,7 +140,7 @@ func (s *session) explain(ctx context.Context, cause error) error {
 		}
 	}
 	before, _ := s.record.Recipient(s.Home.Key.ID())
-	onRecord := before.State == record.Failed && before.NextSeq == s.me.NextSeq // progress since would outdate it
+	onRecord := before.State == record.Failed && !s.stepped
 	if failed && s.me.State != record.Complete && !onRecord {
 		body := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli()}
 		if err := s.Records.Write(ctx, s.Delivery, sign(s, body)); err != nil {

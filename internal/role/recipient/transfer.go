@@ -61,12 +61,18 @@ type transfer struct {
 
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
 func (s *session) newTransfer(ctx context.Context) (*transfer, error) {
+	t, err := s.rootlessTransfer()
+	if err == nil {
+		err = s.loadLotRoots(ctx)
+	}
+	return t, err
+}
+
+// rootlessTransfer leaves the lot roots to the caller, and so waits for no call.
+func (s *session) rootlessTransfer() (*transfer, error) {
 	s.finder.aim(s.record, s.me.Ticket)
 	p, err := s.newPackage()
 	if err != nil {
-		return nil, err
-	}
-	if s.lotRoots, err = s.readLotRoots(ctx); err != nil {
 		return nil, err
 	}
 	t := &transfer{session: s, pkg: p}

@@ -61,6 +61,8 @@ type Config struct {
 	// Fetch receives a delivery into dir, or gives up when it stalls. It is called
 	// for one delivery at a time.
 	Fetch func(ctx context.Context, id delivery.ID, dir string) (Fetched, error)
+	// Hold keeps a delivery that waits for its turn from being released, until ctx ends.
+	Hold func(ctx context.Context, id delivery.ID)
 	// Name returns that of a delivery's package, or "" if Fetch has never got that far.
 	Name func(delivery.ID) string
 	// Discard deletes the partial data that Fetch has left in dir.
@@ -91,6 +93,7 @@ type watch struct {
 	entries  map[delivery.ID]*entry
 	ids      []delivery.ID // all of the user's, at the last look
 	fetching *entry
+	queue    wait.Crew[delivery.ID] // holds those that wait for it
 	past     past
 	trouble  trouble
 	spells   int // of trouble, whose end has been told
@@ -99,7 +102,8 @@ type watch struct {
 // Run watches until ctx ends, and then returns nil, unless that was for a timeout. No outage and no delivery
 // ends it. With Once it returns the failures of all deliveries.
 func Run(ctx context.Context, config Config) error {
-	w := &watch{Config: config, entries: map[delivery.ID]*entry{}}
+	w := &watch{Config: config, entries: map[delivery.ID]*entry{}, queue: wait.Crew[delivery.ID]{Work: config.Hold}}
+	defer w.queue.Set(ctx)
 	var err error
 	if w.past, err = readPast(w.PastFile); err != nil {
 		return err
@@ -127,22 +131,35 @@ func Run(ctx context.Context, config Config) error {
 			w.fetching = nil
 			w.conclude(ctx, done)
 		}
-		if w.fetching == nil && ctx.Err() == nil {
-			if due := w.due(); len(due) > 0 {
-				next, status, label := due[0], due[0].status, w.label(due[0].status.Delivery)
-				w.fetching = next
-				go func() { outcomes <- w.fetch(ctx, next, status, label) }()
-			}
+		due := w.due()
+		if w.fetching != nil || len(due) == 0 || ctx.Err() != nil {
+			w.line(ctx, due)
+			continue
+		}
+		next, status, label := due[0], due[0].status, w.label(due[0].status.Delivery)
+		w.fetching = next
+		w.line(ctx, due)
+		go func() { outcomes <- w.fetch(ctx, next, status, label) }()
+	}
+}
+
+// line gives those of due that must wait the overtime of a download.
+func (w *watch) line(ctx context.Context, due []*entry) {
+	var waiting []delivery.ID
+	for _, e := range due {
+		if e != w.fetching {
+			waiting = append(waiting, e.status.Delivery)
 		}
 	}
+	w.queue.Set(ctx, waiting...)
 }
 
 // nextTry ends the shortest of the pauses, which may be before the next look.
 func (w *watch) nextTry() <-chan time.Time {
 	pause := longestPause
 	for _, e := range w.entries {
-		if w.fetching == nil && e.wanted {
-			pause = min(pause, time.Until(e.notUntil))
+		if left := time.Until(e.notUntil); e.wanted && (w.fetching == nil || left > 0) {
+			pause = min(pause, left)
 		}
 	}
 	return time.After(pause)
@@ -150,7 +167,9 @@ func (w *watch) nextTry() <-chan time.Time {
 
 func (w *watch) once(ctx context.Context) error {
 	failures := []error{w.lookPatiently(ctx)}
-	for _, e := range w.due() {
+	due := w.due()
+	for i, e := range due {
+		w.line(ctx, due[i+1:])
 		done := w.fetch(ctx, e, e.status, w.label(e.status.Delivery))
 		if w.conclude(ctx, done); done.err != nil && !errors.Is(done.err, errDistrusted) {
 			failures = append(failures, fmt.Errorf("delivery %s: %w", e.status.Delivery.Short(), done.err))
