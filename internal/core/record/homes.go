@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/statement"
 )
@@ -20,11 +21,13 @@ func (s *Set) elsewhere(it *item) bool {
 	})
 }
 
+// home gives all the programs that set no mark one home. A step that verifies nothing is no download's, and has none.
 func (it *item) home() (mark statement.HomeMark, ok bool) {
-	if progress, is := it.body.(statement.Progress); is {
-		return progress.Home()
+	progress, is := it.body.(statement.Progress)
+	if own, marked := progress.Home(); marked {
+		mark = own
 	}
-	return mark, false
+	return mark, is && progress.Verified != digest.Hash{}
 }
 
 // progressed returns b once it has learned of some progress at now. before is its set without that.

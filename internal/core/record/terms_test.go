@@ -192,6 +192,9 @@ func TestOneHomeEndsNoOtherHomesDownload(t *testing.T) {
 	from := func(home byte, seq, step int) signed.Message {
 		return s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: seq, Step: step, Verified: statement.HomeMark{home}.On(s.Root)})
 	}
+	unmarked := func(seq, step int) signed.Message {
+		return s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: seq, Step: step, Verified: s.Root})
+	}
 	slow := s.ballot(s.after(from(1, 5, 7)), now-1)
 	then := func(b record.Ballot, statements ...signed.Message) record.Ballot {
 		return b.Merge(s.after(statements...), now)
@@ -210,6 +213,9 @@ func TestOneHomeEndsNoOtherHomesDownload(t *testing.T) {
 		"its number was too low":   {then(hear(slow, from(2, 4, 7)), signs), now + patience, statement.Delivered},
 		"too low, in the same one": {hear(again, from(1, 4, statement.ProgressSteps)), now + patience, statement.Delivered},
 		"the other's ends":         {then(then(again, from(2, 6, statement.ProgressSteps)), s.Progress(s.bob, 7, 19)), now + patience, statement.Delivered},
+		"an old program signs":     {then(slow, unmarked(6, 19), signs), now + patience, statement.Delivered},
+		"an old one is under way":  {then(s.ballot(s.after(unmarked(5, 7)), now-1), from(1, 6, 19), signs), now + patience, statement.Delivered},
+		"an old one alone":         {then(s.ballot(s.after(unmarked(5, 7)), now-1), unmarked(6, 19), signs), now, statement.Delivered},
 		"a new node learns of all": {s.ballot(s.after(from(1, 5, 7), from(2, 6, 19), signs), now), now + patience, statement.Delivered},
 	})
 }
