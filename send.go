@@ -58,6 +58,7 @@ type SendOptions struct {
 	Edits string
 	// Exact fails with [ErrDiffers] where the call would go on with a delivery that keeps another title, note or number
 	// of copies, or would change the terms of one that is handed off. That of Edits is exempt, and Again makes a new one.
+	// That of Resume keeps its title, note and copies, with a warning.
 	// It cancels no unfinished upload but that of Resume or Edits: a new delivery is made beside it.
 	Exact bool
 	Log   *slog.Logger // gets, at debug level, which relays fall out and why

@@ -39,6 +39,8 @@ type sendJob struct {
 	Keep    time.Duration `json:"keep"`
 	Again   bool          `json:"again,omitempty"`
 	Edits   string        `json:"edits,omitempty"` // the delivery of the row that was edited into this one
+	// Inherited says that an earlier version has gone on with an upload that may have another title, note or number of copies.
+	Inherited bool `json:"inherited,omitempty"`
 }
 
 type receiveJob struct {

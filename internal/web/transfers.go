@@ -60,8 +60,8 @@ func openTransfers(user *seat) (*transfers, error) {
 			t.State = stopped
 		}
 		if send := t.Job.Send; send != nil && send.Called == nil {
-			if send.recallContacts(t.To); send.Edits == t.Delivery { // an edit kept its upload whatever the title, so Resume asks rather than cancel that
-				send.Edits = ""
+			if send.recallContacts(t.To); send.Edits == t.Delivery { // an edit kept its upload whatever the title, and Resume must not cancel that
+				send.Edits, send.Inherited = "", true
 			}
 		}
 		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version kept none, so Resume asks again
@@ -230,6 +230,10 @@ func (ts *transfers) edited(number int) (*transfer, error) {
 func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
+		if t.Sending && t.Job.Send.Inherited && !j.Send.Again && t.State != running { // as an edit, it could cancel the upload
+			t.Job.Limit = j.Limit
+			return t, nil
+		}
 		if t.Sending && t.State != running { // its upload would be left with no row
 			j.Send.Edits = cmp.Or(j.Send.Edits, t.editedBy(j))
 		}

@@ -1,6 +1,6 @@
 # A new delivery on the page met an earlier one
 - Rows: P5, P6
-- Scripts: page-edit-undoes-expire, send-beside-forgets-its-revocations, orphaned-upload-holds-the-quota, page-hint-cancels-what-stays, page-new-delivery-keeps-other-changes, upgraded-page-resume-cancels-upload, page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
+- Scripts: page-edit-undoes-expire, send-beside-forgets-its-revocations, orphaned-upload-holds-the-quota, page-hint-cancels-what-stays, page-new-delivery-keeps-other-changes, upgraded-page-resume-cancels-upload, upgraded-page-form-cancels-upload, page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
 - Tests: TestAnExactSendEndsNothingButItsOwn
 - State: mended
 - Cost: a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads
@@ -15,7 +15,7 @@
 | An edit of a delivery that was handed off cancelled another row's upload | it needed that one's journal | it takes the next |
 | A form for one region said "Done" of a delivery that had been widened | as the first | it is refused |
 | An edit with another title left an unticked person in the delivery that was handed off | a new one was begun, and the old one left as it was | `dropEditedOut` revokes them first |
-| Resume cancelled the upload of a row that had been retitled under commit da7122e | it was taken for a new edit | it is refused until the title matches. To go on would give the first title to whoever the row is now for. A tester showed that "Make a new delivery" on that row then cancelled it after all; that is now no edit |
+| Resume cancelled the upload of a row that had been retitled under commit da7122e | it was taken for a new edit | it goes on as it did there, with a warning that the first title stays, and so does the same form. A first fix refused it until the title matched, and its script was loosened to accept that; the tester's script is back |
 
 Moving the stopped upload's journal aside would have kept the newest send under the usual key. But it needs a rename of a folder that another run may lock, and the new journal needs none.
 

@@ -33,10 +33,11 @@ func (s *send) checkExact(ctx context.Context, known *record.Record) error {
 	// A resumed send follows what its delivery was given since. A new one has only its form's terms.
 	fresh := s.Exact && s.Resume != known.ID
 	amended := fresh && !hasTerms(known, &s.Expires, &s.Keep)
+	asksAnew := fresh || edited // an earlier version let a try go on with another title, and it keeps its upload
 	switch {
-	case s.retitled:
+	case asksAnew && s.retitled:
 		why = "has another title or note"
-	case s.Copies < known.Admitted.Copies:
+	case asksAnew && s.Copies < known.Admitted.Copies:
 		why = fmt.Sprintf("has %d copies for life", known.Admitted.Copies)
 	case (otherHolders || fresh) && known.Holders.Widened(s.Holders).Key() != s.Holders.Key():
 		why = fmt.Sprintf("may be held on any %s, and that can only be added to", known.Holders)

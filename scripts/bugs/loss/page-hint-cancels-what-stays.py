@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# As upgraded-page-resume-cancels-upload. Resume is now refused with: "That one stays as it is. Under Edit, match it to go on with it, or tick Make a new delivery to send this one too."
-# The user takes the second advice, and the half-done upload that was to stay is cancelled. Right: it stays, as it does where the refused row is a new form (CONTROL=1).
+# As upgraded-page-resume-cancels-upload. A new form with a third title is refused with: "That one stays as it is. Under Edit, match it to go on with it, or tick Make a new delivery to send this one too."
+# The user takes the second advice, and the half-done upload that was to stay is cancelled. Right: it stays, as it does where the old row was not retitled (CONTROL=1).
 import json, os, shutil, subprocess as sp, sys, tempfile, time, urllib.request, atexit
 NEW, B, W, CONTROL = os.environ['BATON'], os.environ['BATON_DA7122E'], tempfile.mkdtemp(), os.environ.get('CONTROL') == '1'
 def bad(why): print('setup failed:', why); sys.exit(2)
@@ -39,9 +39,8 @@ if not CONTROL:
     if edited['state'] != 'stopped' or edited['delivery'] != first['delivery']: bad(edited)
 p.ui.terminate(); p.ui.wait(); cli('alice', 'dev', 'down', '--dir', W + '/net'); B = NEW
 if cli('alice', 'dev', 'up', '--dir', W + '/net').returncode: bad('the upgrade')
-p = Page('alice'); form.update(title='Reel One', limit='')
-if CONTROL: number = p.api('send', form)['number']
-else: p.api(f'transfers/{number}/resume', {})
+p = Page('alice'); form.update(title='Reel Two', limit='')
+number = p.api('send', form)['number']
 row = p.over(number)
 if row['state'] != 'failed' or 'stays as it is' not in row['problem'].get('hint', ''): bad(row)
 print(row['problem']['hint']); row = p.over(p.api('send', dict(form, again=True, replaces=number))['number'])

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # No faults. On da7122e's page a send is stopped, and its title is edited, which keeps the upload there. It goes on, and is stopped for the upgrade.
 # On the new page, Resume on that row cancels the half-done upload with no question, and sends everything again (G1: half-done sends open as they are; U23).
-# Right: it asks, since the upload has another title than the row shows, and goes on with the same delivery once they match. With only another term it just resumes (CONTROL=1).
+# Right: it resumes the same delivery, as it does if the edit changed only the term (CONTROL=1).
 import json, os, shutil, subprocess as sp, sys, tempfile, time, urllib.request, atexit
 NEW, B, W, CONTROL = os.environ['BATON'], os.environ['BATON_DA7122E'], tempfile.mkdtemp(), os.environ.get('CONTROL') == '1'
 def bad(why): print('setup failed:', why); sys.exit(2)
@@ -41,7 +41,6 @@ if edited['state'] != 'stopped' or edited['delivery'] != first['delivery']: bad(
 p.ui.terminate(); p.ui.wait(); cli('alice', 'dev', 'down', '--dir', W + '/net'); B = NEW
 if cli('alice', 'dev', 'up', '--dir', W + '/net').returncode: bad('the upgrade')
 p = Page('alice'); p.api(f'transfers/{number}/limit', {'limit': ''}); p.api(f'transfers/{number}/resume', {}); row = p.over(number)
-if not CONTROL and row['state'] == 'failed' and 'another title' in row['problem']['error']: row = p.over(p.api('send', dict(form, limit='', replaces=number))['number'])
 standing = p.api('deliveries/' + first['delivery'])['standing']
 print(f'Resume is {row["state"]}, with the warnings {row.get("warnings")}; the upload is {standing}')
 sys.exit(0 if row['state'] == 'done' and row['delivery'] == first['delivery'] else 1)
