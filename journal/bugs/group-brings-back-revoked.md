@@ -1,6 +1,6 @@
 # Adding a group brought back a revoked person
 - Rows: P4
-- Scripts: grown-group-stays-revoked, group-brings-back-one-revoked-alone
+- Scripts: grown-group-stays-revoked, group-brings-back-one-revoked-alone, add-to-an-ended-delivery
 - Tests: TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone
 - State: mended
 - Cost: one more read of the record when a group or a list is added; to revoke by name one who was revoked with others is an edit, which begins `--keep` anew
@@ -15,3 +15,5 @@ A model that tested the fix found that such a group stayed out once it had gaine
 
 Another found three more ways back: a revocation by name after one of the whole group wrote nothing, the last of several single revocations passed for the group's, and a team overlooked a link that its member had lost.
 The record now shows who was meant alone. Such a revocation is written though the person is revoked already, and a group's revocation with one member left names a second. Both keep the earlier date.
+
+A group of which everybody stayed out never reached the check that the delivery is live, so `add` exited 0 on a cancelled one. A tester read that, and it repeated. The check is now made all the same.

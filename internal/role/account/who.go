@@ -62,8 +62,10 @@ func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Li
 	if err == nil {
 		to.To, err = a.withoutOutcasts(ctx, id, who)
 	}
-	if err != nil || len(to.To)+len(to.Teams)+len(to.Links) == 0 && len(home.Words(who.People))+len(who.Lists) > 0 { // all stay out, as it has said
+	if err != nil {
 		return nil, err
+	} else if len(to.To)+len(to.Teams)+len(to.Links) == 0 && len(home.Words(who.People))+len(who.Lists) > 0 { // all stay out, as it has said
+		return nil, a.Editor().CheckOpen(ctx, id)
 	}
 	return a.Editor().Add(ctx, id, to)
 }

@@ -80,8 +80,14 @@ func (e Editor) live(ctx context.Context, id delivery.ID) (basis, error) {
 	return known, err
 }
 
+// CheckOpen returns why a delivery can take no more recipients, or nil.
+func (e Editor) CheckOpen(ctx context.Context, id delivery.ID) error {
+	_, err := e.live(ctx, id)
+	return err
+}
+
 // halfCancelled says why a delivery takes no more promises, though it is live.
-const halfCancelled = "may yet be ended by a cancel that was interrupted"
+const halfCancelled = "may yet be ended by a cancel that is still running, or was interrupted"
 
 func mayBeCancelled(id delivery.ID) error {
 	return fault.WithHint(fmt.Errorf("delivery %s %s", id.Short(), halfCancelled),
