@@ -54,9 +54,13 @@ func (b Book) parseList(text string) (people []Listed, err error) {
 	header, rows := b.cutHeader(rows)
 	rows = slices.DeleteFunc(rows, func(r row) bool { return slices.Equal(r.cells, header.cells) }) // two exports, joined
 	names, owners := nameColumns(header, rows), owners{}
+	unheaded := unheadedIDs(header, rows)
 	var faults []error
 	for _, r := range rows {
 		ids, name, err := b.readRow(header, names, r)
+		if err == nil {
+			err = r.checkUnheaded(header, unheaded, name)
+		}
 		if err == nil {
 			err = owners.claim(r.line, name, ids)
 		}
@@ -157,6 +161,33 @@ func (r row) hasIDInPlace(header row) bool {
 		ids, _, _ := cutIDs(r.cell(at))
 		return len(ids) > 0
 	})
+}
+
+// unheadedIDs returns the columns that have ids, but for the names', in a table with no heading for ids.
+func unheadedIDs(header row, rows []row) (columns []int) {
+	if len(header.cells) < 2 || header.column(idHeadings...) >= 0 {
+		return nil
+	}
+	for _, r := range rows {
+		for at, cell := range r.cells {
+			if ids, _, _ := cutIDs(cell); len(ids) > 0 && len(r.cells) > 1 && !slices.Contains(columns, at) && !slices.Contains(header.nameColumns(), at) {
+				columns = append(columns, at)
+			}
+		}
+	}
+	return columns
+}
+
+// checkUnheaded refuses an id in one of those columns, unless that is the only one, and is plainly for the row's own id.
+func (r row) checkUnheaded(header row, columns []int, name string) error {
+	for _, at := range columns {
+		ids, rest, _ := cutIDs(r.cell(at))
+		inNotes := row{cells: []string{header.cell(at)}}.column(noteHeadings...) >= 0
+		if len(ids) > 0 && len(r.cells) > 1 && (len(columns) > 1 || inNotes || rest != "" && !strings.EqualFold(rest, name)) {
+			return fmt.Errorf(`its id stands under %q, and may be someone else's: no column is headed "id"`, header.cell(at))
+		}
+	}
+	return nil
 }
 
 // nameColumns returns where a table has its names: under the headings for them,

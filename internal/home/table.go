@@ -105,6 +105,9 @@ var (
 		"nom", "nombre", "nome", "naam", "namn", "navn", "nimi", "名前", "氏名", "姓名", "이름", "имя"}
 )
 
+// noteHeadings are those of a column whose ids may be anybody's.
+var noteHeadings = []string{"note", "notes", "comment", "comments", "remark", "remarks"}
+
 // column returns the index of the cell with the first of headings that r has, or -1.
 func (r row) column(headings ...string) int {
 	for _, heading := range headings {

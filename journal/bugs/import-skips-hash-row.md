@@ -10,3 +10,5 @@ A model that tested files found it. A spreadsheet's row for "#N/A" had a valid i
 Any line that began with `#` and a letter was a comment. Taking such a line as a row could send to someone who was commented out, so one that has cells or an id is now refused, with its number.
 
 Another tester found that a row whose id was "pending" took the supervisor's id from its notes. Under a header with a column for ids, an id anywhere else but beside the name is now refused.
+That left tables whose ids have a heading that baton does not know. Their ids must now stand in one column, with no other text, and not under a heading for notes.
+A table whose only ids are other people's, alone in a column with an unknown heading, can't be told from a right one.
