@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
@@ -15,7 +17,11 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
+	"baton/internal/system/wait"
 )
+
+// A relay that says it is busy is asked again so often, at the pace that relays ask for.
+const busyTries, busyPause = 2, 500 * time.Millisecond
 
 // An excerpt is a slice of a piece, with its true bytes if they are known.
 type excerpt struct {
@@ -25,7 +31,7 @@ type excerpt struct {
 
 // Fetch takes a kilobyte of one of answer's lots from peer, in the way of a download or a repair, since an audit shows only
 // that it has them. After an audit that passed, the bytes must be the proof's. Any error is of class [fault.Later], and
-// says nothing of what the relay holds. There is none for a relay that has no lot to its credit.
+// says nothing of what the relay holds; of its refusals only [wire.Busy] shows. There is none for a relay that has no lot to its credit.
 func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) error {
 	if answer.Lots.Len() == 0 || len(answer.Failed) > 0 {
 		return nil
@@ -37,7 +43,12 @@ func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) er
 	want := frame.Range{Piece: frame.Piece{Lot: frame.Lot{Delivery: a.Delivery.ID, Index: known.Lot}, Row: known.Row}, Offset: known.Slice * merkle.SliceBytes}
 	want.Length = min(merkle.ChunkBytes, g.SealedBytes()-want.Offset)
 	got, err := a.fetch(ctx, peer, want)
-	if err == nil && known.data != nil && !bytes.HasPrefix(known.data, got) {
+	for try := 0; try < busyTries && wire.Busy.Has(err) && wait.Sleep(ctx, busyPause) == nil; try++ {
+		got, err = a.fetch(ctx, peer, want)
+	}
+	if wire.Busy.Has(err) {
+		return fmt.Errorf("relay %s: %w", peer.ID.Short(), err)
+	} else if err == nil && known.data != nil && !bytes.HasPrefix(known.data, got) {
 		err = errors.New("the bytes are false")
 	}
 	if err != nil {
