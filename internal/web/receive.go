@@ -70,7 +70,7 @@ func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, e
 	if err := dest.CheckWritable(string(j.Path)); err != nil {
 		return transferView{}, fault.WithHint(err, "The link is still unused. Choose another folder.")
 	}
-	j.Receive.Delivery, err = query(ctx, func(ctx context.Context) (baton.DeliveryID, error) { return s.claim(ctx, f.Link) })
+	j.Receive.Delivery, err = observed(ctx, nil, func(ctx context.Context) (baton.DeliveryID, error) { return s.claim(ctx, f.Link) })
 	if err != nil {
 		return transferView{}, err
 	}

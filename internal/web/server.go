@@ -18,6 +18,7 @@ import (
 
 	"baton"
 	"baton/internal/core/fault"
+	"baton/internal/system/progress"
 )
 
 //go:embed page
@@ -132,21 +133,30 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(data) //nolint:gosec // it is a file of the program's own
 }
 
-// patience is how long a query goes on without progress.
-const patience = 11 * time.Second
+// patience is how long a call goes on without progress.
+const patience = progress.QueryTime
 
-// query runs work, and ends it once it stalls.
+// query runs work for as long as a command's query may take.
 func query[T any](ctx context.Context, work func(context.Context) (T, error)) (T, error) {
-	return observed(ctx, nil, work)
+	return observed(ctx, nil, func(ctx context.Context) (T, error) {
+		ctx, cancel := progress.From(ctx).Query(ctx)
+		defer cancel()
+		result, err := work(ctx)
+		return result, asOutage(ctx, err)
+	})
 }
 
-// observed is [query] with a taker for the warnings.
+// observed runs work, and ends it once it stalls. warn may be nil.
 func observed[T any](ctx context.Context, warn func(string), work func(context.Context) (T, error)) (T, error) {
 	ctx, stop := baton.Observe(ctx, baton.Observer{Timeout: patience, Warning: warn})
 	defer stop()
 	result, err := work(ctx)
+	return result, asOutage(ctx, err)
+}
+
+func asOutage(ctx context.Context, err error) error {
 	if ctx.Err() != nil && errors.Is(err, baton.ErrLater) {
-		err = outage{err}
+		return outage{err}
 	}
-	return result, err
+	return err
 }

@@ -20,11 +20,8 @@ const (
 	// Patient is for work that waits out any passing trouble.
 	Patient time.Duration = 0
 	// Query is for all of a query, and keeps it within the promised 15 s.
-	Query = 11 * time.Second
+	Query = progress.QueryTime
 )
-
-// queryGap lets a long list go on past [Query] while its items keep coming.
-const queryGap = 3 * time.Second
 
 // AddTimeoutFlag gives root and all its commands the flag --timeout.
 func AddTimeoutFlag(root *cobra.Command) {
@@ -60,7 +57,7 @@ func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.
 
 func limit(cmd *cobra.Command, tracker *progress.Tracker, patience time.Duration) (context.Context, context.CancelFunc) {
 	if flag := cmd.Flag(timeoutFlag); patience == Query && (flag == nil || !flag.Changed) {
-		return tracker.Deadline(cmd.Context(), Query, queryGap)
+		return tracker.Query(cmd.Context())
 	}
 	return tracker.Limit(cmd.Context(), Patience(cmd, patience))
 }

@@ -140,6 +140,18 @@ func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (conte
 	})
 }
 
+const (
+	// QueryTime keeps a query within the promised 15 s.
+	QueryTime = 11 * time.Second
+	// queryGap lets a long list go on past that while its items keep coming.
+	queryGap = 3 * time.Second
+)
+
+// Query is the [Tracker.Deadline] of a user's query.
+func (t *Tracker) Query(ctx context.Context) (context.Context, context.CancelFunc) {
+	return t.Deadline(ctx, QueryTime, queryGap)
+}
+
 // endWhen returns a context that ends when no time is left. It calls left under the lock.
 func (t *Tracker) endWhen(ctx context.Context, why string, left func() time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -74,10 +74,10 @@ func TestOnlyAnOutageGivesAQueryTheRelaysTimeBesides(t *testing.T) {
 		}
 	}
 	wantCaught(t, map[string]plant{
-		"the page's verdict after an outage": {takes(20, history.Verdict, history.ByPage, "record-0", "record-1"), nil},
-		"and far later":                      {takes(25, history.Verdict, history.ByPage, "record-0", "record-1"), []Rule{Hang}},
-		"beside a quorum":                    {takes(20, history.Verdict, history.ByPage, "record-0"), []Rule{Hang}},
-		"the page's status asks no relay":    {takes(20, history.Status, history.ByPage, "record-0", "record-1"), []Rule{Hang}},
-		"a command has one deadline":         {takes(20, history.Custody, history.ByCommand, "record-0", "record-1"), []Rule{Hang}},
+		"a program's verdict after an outage": {takes(20, history.Verdict, history.ByPackage, "record-0", "record-1"), nil},
+		"and far later":                       {takes(25, history.Verdict, history.ByPackage, "record-0", "record-1"), []Rule{Hang}},
+		"beside a quorum":                     {takes(20, history.Verdict, history.ByPackage, "record-0"), []Rule{Hang}},
+		"the page has one deadline":           {takes(20, history.Verdict, history.ByPage, "record-0", "record-1"), []Rule{Hang}},
+		"a command has one deadline":          {takes(20, history.Custody, history.ByCommand, "record-0", "record-1"), []Rule{Hang}},
 	})
 }

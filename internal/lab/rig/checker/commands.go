@@ -29,11 +29,11 @@ func (c command) isQuery() bool {
 // relaysPatience is how long a verdict waits for relays that are silent.
 const relaysPatience = 9 * time.Second
 
-// limit returns how long a query may take. The page and a program ask the relays in a step of
-// its own, which follows whatever time the record nodes have taken to come back.
+// limit returns how long a query may take. A program has its own timeout for each step, and asks the relays in one
+// that follows whatever time the record nodes have taken to come back.
 func (c *checker) limit(query command) time.Duration {
-	asksRelays := query.Verb == history.Custody || query.Verb == history.Verdict || query.Verb == history.Status && query.Way == history.ByPackage
-	if query.Way != history.ByCommand && asksRelays && c.hindered(query) {
+	asksRelays := query.Verb == history.Custody || query.Verb == history.Verdict || query.Verb == history.Status
+	if query.Way == history.ByPackage && asksRelays && c.hindered(query) {
 		return queryLimit + relaysPatience
 	}
 	return queryLimit
