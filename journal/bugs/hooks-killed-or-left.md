@@ -1,9 +1,9 @@
 # Hooks were killed at work, or outlived their watch
 - Rows: C9, D5
 - Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch, unread-stderr-stalls-hooks, hook-child-outlives-a-piped-watch
-- Tests: its scripts
-- State: mended, but on Windows, where a hook that prints is still held up while nobody reads standard error
-- Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell
+- Tests: TestASpooledCommandWaitsForNoReader
+- State: mended
+- Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell, or on Windows a temporary file, in which the output of work that is left running stays unread
 
 Models that tested hooks found these.
 
@@ -15,3 +15,5 @@ Models that tested hooks found these.
 - Giving it the real standard error again brought back what commit da7122e had: a stalled reader blocked a hook that prints.
   Where standard error is a pipe or a socket, the hook now has baton's pipe, and baton drops what it can't pass on within a second.
   A shell stands by, and reads that pipe from the moment that baton ends or is killed, so work that was left running goes on, with its output.
+- Windows has no such shell, so there a hook kept the real standard error, and waited for its reader. Baton's pipe would have failed the writes of work that outlives baton.
+  The hook now writes to a temporary file, which baton passes on. That code is the same on every system and is tested on Linux; it has not run on Windows.

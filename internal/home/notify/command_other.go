@@ -20,7 +20,7 @@ func runWhole(ctx context.Context, cmd *exec.Cmd, _ string) error {
 // readerIsGone is false, since no signal ends a program that writes to a closed pipe here.
 func readerIsGone(*os.File) bool { return false }
 
-// needsPipe is false, since nothing could read a pipe here for work that outlives this process.
-func needsPipe(*os.File) bool { return false }
+// canStandBy is false, since nothing could read a pipe here for work that outlives this process.
+const canStandBy = false
 
 func standBy(_, _ *os.File) (dismiss func()) { return func() {} }

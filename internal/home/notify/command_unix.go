@@ -66,11 +66,7 @@ func readerIsGone(file *os.File) bool {
 	return err == nil && state[0].Revents&(unix.POLLERR|unix.POLLHUP) != 0
 }
 
-// needsPipe reports whether a write to file waits for another program.
-func needsPipe(file *os.File) bool {
-	info, err := file.Stat()
-	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
-}
+const canStandBy = true
 
 // standBy starts a process that goes on reading a pipe once this one has ended, so that no writer gets SIGPIPE.
 // It passes the text on to a file, which may be nil. dismiss ends it, after the pipe's end.

@@ -11,15 +11,16 @@ import (
 
 // A spout takes the output of commands, which must neither die of it nor be held up by it.
 type spout struct {
-	to   io.Writer // or nil
-	file *os.File  // the same, if it is one
+	to     io.Writer // or nil
+	file   *os.File  // the same, if it is one
+	spools bool      // it gives commands a file in place of a pipe
 
 	mu      sync.Mutex
 	written chan struct{} // closed once the last write has returned
 }
 
 func newSpout(to io.Writer) *spout {
-	s := &spout{to: to, written: make(chan struct{})}
+	s := &spout{to: to, spools: !canStandBy, written: make(chan struct{})}
 	s.file, _ = to.(*os.File)
 	close(s.written)
 	return s
@@ -53,8 +54,14 @@ func awaitOutput(passed <-chan struct{}) {
 	}
 }
 
+// needsPipe reports whether a write to file waits for another program.
+func needsPipe(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+}
+
 // attach gives cmd its output. Where that may have a reader to wait for, it is a pipe that is read to its end,
-// also if what cmd leaves running outlives this process.
+// also if what cmd leaves running outlives this process, or else a spool.
 func (s *spout) attach(cmd *exec.Cmd) (flush func(), _ error) {
 	if s.to == nil || s.file != nil && readerIsGone(s.file) {
 		return func() {}, nil
@@ -62,6 +69,9 @@ func (s *spout) attach(cmd *exec.Cmd) (flush func(), _ error) {
 	if s.file != nil && !needsPipe(s.file) {
 		cmd.Stdout, cmd.Stderr = s.file, s.file
 		return func() {}, nil
+	}
+	if s.spools {
+		return s.spool(cmd), nil
 	}
 	from, to, err := os.Pipe()
 	if err != nil {
