@@ -15,3 +15,6 @@ So that error now says that the link belongs to this home, where another try wor
 **Why the rest is open.** No code was tried. Record nodes give the file list's key only to a link's owner, so that nobody reads the names and the title without showing in `status`.
 A look before the claim would end that. A link that carried the package's name would show it to whoever sees the link, could not be read by earlier programs, and would not tell a conflict from files that are equal.
 To give a claim back is a new statement, against the rule that one home alone can ever have had the list. The link still works in the same home with another `--out`, and the sender can replace it.
+
+**No fix keeps the other promises.** Whether a folder is in the way depends on the package's names, sizes and bytes: equal files are no conflict. Any check that can answer before the claim, for a folder of the caller's choice, answers guesses about those to one who never shows in `status`.
+A check that knows none of them must refuse every folder that is not empty, such as Downloads. The size alone could go into the link, but the released programs decode a link strictly, and would refuse every new one.
