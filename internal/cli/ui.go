@@ -36,10 +36,19 @@ It needs no invite: if you were given a link to a delivery, paste that into the 
 			fitRuntime(web.MaxRunning, receiveThreads)
 			printer := output.Unattended(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
+			var door web.Door
+			defer door.Close()
 			return web.Run(cmd.Context(), web.Config{Home: dir, Client: client, Port: int(port), Link: func(url string) {
 				printer.Notef("%s", lead)
 				lead = "A browser has signed in. For another one, use this link:"
-				_ = printer.Result("link", pageLink{url}, url) // a closed output must not end the transfers
+				shown := url
+				if !printer.JSON {
+					var err error
+					if shown, err = door.Show(url); err != nil {
+						printer.Warn("do not click the link, or another user of this computer could be first to use it: " + err.Error())
+					}
+				}
+				_ = printer.Result("link", pageLink{url}, shown) // a closed output must not end the transfers
 			}})
 		},
 	}

@@ -10,13 +10,21 @@ import (
 	"strings"
 )
 
+const socketTable = "/proc/net/tcp"
+
+// linksAreSafe reports whether a link is of no use to another user who reads it on a command line.
+func linksAreSafe() bool {
+	_, err := os.ReadFile(socketTable)
+	return err == nil
+}
+
 // fromOwner reports whether the connection from caller to the page was made by whoever runs baton. Root counts,
 // since it can read the home anyway, and so does the user who has logged in or called sudo, whose terminal has the link.
 func fromOwner(caller, page netip.AddrPort) bool {
 	login, _ := os.ReadFile("/proc/self/loginuid")
 	owners := []string{"0", strconv.Itoa(os.Geteuid()), string(login), os.Getenv("SUDO_UID")}
 	for range 3 { // a table that changes while it is read can skip a line
-		sockets, err := os.ReadFile("/proc/net/tcp")
+		sockets, err := os.ReadFile(socketTable)
 		if err != nil {
 			return true // the system does not say
 		}
