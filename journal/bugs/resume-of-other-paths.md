@@ -1,6 +1,6 @@
 # A Go caller's resume of other paths was told "safe"
 - Rows: none (a lead)
-- Scripts: none
+- Scripts: resume-of-other-paths-after-add
 - Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
 - State: mended
 - Cost: none
@@ -8,3 +8,5 @@
 **Seen** by a model that tested the commands. `Send` with `Resume` needs no source once the delivery is handed off, so it reported that delivery as safe whatever paths it was given.
 
 If the home still has that delivery's journal, paths that lead elsewhere are now refused, as other recipients are. `Edits` is the way to change them.
+
+A tester showed that the check was skipped once `add` had changed the recipients. The paths are now compared whomever the journal is for.

@@ -146,12 +146,7 @@ func (s *send) checkOtherMembers(ctx context.Context) error {
 	all, _ := s.journals() // one that can't be read is most likely of other files, and must not stop every send
 	var earlier []*attempt
 	for key, a := range all {
-		if a.Request == nil || a.Request.isFor(s.addressees()) {
-			continue
-		}
-		then := s.Options
-		then.To, then.Teams, then.ToLinks = a.Request.To.To, a.Request.To.Teams, a.Request.To.Links
-		if key == then.workKey() || a.RealKey == then.realKey() {
+		if a.Request != nil && !a.Request.isFor(s.addressees()) && s.hasPathsOf(key, a) {
 			earlier = append(earlier, a)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -46,8 +47,8 @@ func (s *send) checkResumedPaths(id delivery.ID) error {
 			return nil //nolint:nilerr // nothing shows where it leads
 		}
 	}
-	_, a, _ := s.findJournal(id) // without it, the record is all that is known
-	if a == nil || a.RealKey == "" || a.RealKey == s.realKey() || a.Request == nil || !a.Request.isFor(s.addressees()) {
+	dir, a, _ := s.findJournal(id) // without it, the record is all that is known
+	if a == nil || a.RealKey == "" || a.Request == nil || s.hasPathsOf(filepath.Base(dir), a) {
 		return nil
 	}
 	return fault.WithHint(fault.Usage.Errorf("delivery %s, which was to be resumed, is of other paths", id.Short()), "send without resuming it")

@@ -56,6 +56,13 @@ func (o *Options) realKey() string {
 	return direct.workKey()
 }
 
+// hasPathsOf reports whether the journal at key, whose attempt has a request, is of the command's paths, whomever it is for.
+func (o *Options) hasPathsOf(key string, a *attempt) bool {
+	then := *o
+	then.To, then.Teams, then.ToLinks = a.Request.To.To, a.Request.To.Teams, a.Request.To.Links
+	return a.RealKey == o.realKey() || a.RealKey == then.realKey() || key == then.workKey()
+}
+
 // earlierWorkKey is workKey for an earlier version, which counted the terms too.
 func (o *Options) earlierWorkKey(kind string, terms statement.Offer) string {
 	what, to := o.pathsAndPeople()
