@@ -1,6 +1,6 @@
 # A send left out a drive that belongs inside its source
 - Rows: A7
-- Scripts: inner-drive-missing
+- Scripts: inner-drive-missing, followed-link-to-absent-drive
 - Tests: its scripts
 - State: mended
 - Cost: one note in the home for each mount point inside a source
@@ -9,3 +9,5 @@ A model that tested files found it. With the media drive unmounted, a send of th
 
 The check looked only at and above the named path. Now each scan's folders are compared with the known mount points and `/etc/fstab`, also behind followed links, and the mount points that it finds are noted.
 An excluded folder is not in the scan, so it needs no drive.
+
+"Also behind followed links" was not so, as a later tester showed: the scan gave the link's path, and the notes have the drive's. It now gives the real path, and notes the drives around a link's target too.

@@ -1,9 +1,9 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
-- Tests: TestANamedClassHasTheLettersOfEveryLanguage, TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
+- Scripts: exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Tests: TestAPathIsLeftOutByWhateverWayItIsTyped, TestANamedClassHasTheLettersOfEveryLanguage, TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
-- Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
+- Cost: a folder that a wildcard in the middle of a pattern stands in is listed twice; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
 
 Models that tested files, connectors and the sender's filters found it. A recipient got the sender's secret key through `--follow-links`, another delivery's plaintext from a partial folder,
 `$RECYCLE.BIN` from `send drive/*`, and a file that `--exclude` named. A full path with `*` also left out files that it did not name.
@@ -30,3 +30,12 @@ A later tester put `**` above the source, as in `"$PWD/**/*.key"`. It was spent 
 `remainders` walks the pattern down the path to the source, and returns all that can be left of it. All 1,854 now agree with the tester's own matcher.
 
 By reading, a model saw that `[[:upper:]]*` knew only ASCII, and so sent `École`. The named classes now come from Unicode's tables.
+
+## The cause under all of those
+
+Within half an hour the next tester, a model, had three more: a path from a working folder inside the source, a relative path behind a followed link or through an inner one, and another case behind a wildcard on exFAT.
+Each earlier fix had translated one more kind of path into a pattern of the package, so each kind that nobody had thought of was missed.
+
+The translations are deleted. A pattern is now a list of steps (`files/source/route.go`), which the walk follows from folder to folder. It starts them at the package's top, and at the root along each path that the source or a followed link has.
+A link that a pattern leads through adds its target as one more start. A step differs in case from a name only if that folder's drive tells the two apart.
+That tester's random patterns now leak only where one ends at a link to the source, which is meant: `--exclude latest` must not drop `v3`.

@@ -14,20 +14,25 @@ func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error
 	if err != nil {
 		return nil, err
 	}
-	for i := 1; i < len(earlier.Entries) && len(opts.Exclude) > 0; i++ {
-		e := earlier.Entries[i]
-		if folder := earlier.Path(int(e.Parent)); s.walker.excludes(folder, e.Name) || s.walker.excludesAsPath(folder, e.Name) {
-			return nil, errChanged
-		}
-	}
 	s.listing.Entries, s.layout = earlier.Entries, earlier.Layout()
-	for i := 1; i < len(earlier.Entries) && s.walker.gathered(); i++ {
-		if e := earlier.Entries[i]; e.Parent == 0 {
-			at := slices.IndexFunc(s.walker.parts, func(p part) bool { return p.name == e.Name })
-			if at < 0 || s.walker.parts[at].excluded {
+	atFolder := map[int32]routes{0: s.walker.parts[0].routes}
+	for i := 1; i < len(earlier.Entries); i++ {
+		var at routes
+		e := earlier.Entries[i]
+		if e.Parent == 0 && s.walker.gathered() {
+			named := slices.IndexFunc(s.walker.parts, func(p part) bool { return p.name == e.Name })
+			if named < 0 {
 				return nil, errChanged
 			}
-			s.tree.Graft(i, s.walker.parts[at].path)
+			s.tree.Graft(i, s.walker.parts[named].path)
+			at = s.walker.parts[named].routes
+		} else if len(opts.Exclude) > 0 {
+			at = atFolder[e.Parent].through(s.tree.Path(int(e.Parent)), e.Name)
+		}
+		if at.pick() || len(opts.Exclude) > 0 && s.walker.excludes(earlier.Path(int(e.Parent)), e.Name) {
+			return nil, errChanged
+		} else if e.Kind == listing.Folder {
+			atFolder[int32(i)] = at
 		}
 	}
 	return s, nil

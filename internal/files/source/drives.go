@@ -16,11 +16,11 @@ func (s *Source) MountPoints() []string { return s.mounts }
 
 func (s *Source) findMountPoints() {
 	note := func(folder string) {
-		if disk.IsMountPoint(folder) {
+		if !slices.Contains(s.mounts, folder) && disk.IsMountPoint(folder) {
 			s.mounts = append(s.mounts, folder)
 		}
 	}
-	for _, top := range s.walker.tops() {
+	for _, top := range s.tops() {
 		for folder := filepath.Dir(top); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
 			note(folder)
 		}
@@ -31,11 +31,21 @@ func (s *Source) findMountPoints() {
 	}
 }
 
+// tops returns the real paths that the user named, and those of the folders that followed links lead to.
+func (s *Source) tops() (paths []string) {
+	for i, e := range s.listing.Entries {
+		if path := s.tree.Grafted(i); path != "" && (e.Kind == listing.Folder || i == 0 || e.Parent == 0 && s.walker.gathered()) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
 // Folders returns the real paths of the folders that the scan has listed.
 func (s *Source) Folders() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for i, e := range s.listing.Entries {
-			if e.Kind == listing.Folder && (i > 0 || !s.walker.gathered()) && !yield(s.tree.Path(i)) {
+			if e.Kind == listing.Folder && (i > 0 || !s.walker.gathered()) && !yield(s.tree.RealPath(i)) {
 				return
 			}
 		}
@@ -46,7 +56,7 @@ func (s *Source) Folders() iter.Seq[string] {
 // source and has no drive now, or "".
 func (s *Source) Unmounted(earlier []string) string {
 	for _, folder := range earlier {
-		bears := slices.ContainsFunc(s.walker.tops(), func(top string) bool { return within(folder, top) || within(top, folder) })
+		bears := slices.ContainsFunc(s.tops(), func(top string) bool { return within(folder, top) || within(top, folder) })
 		if bears && !slices.Contains(s.mounts, folder) && !disk.IsMountPoint(folder) {
 			return folder
 		}

@@ -21,11 +21,11 @@ type part struct {
 	path, name string // its real path, and the name that it arrives under
 	given      string // the full path by which it was named
 	mode       os.FileMode
-	excluded   bool // a pattern picks it, or a folder that holds it, by its path on this computer
+	routes     routes // of --exclude
 }
 
 // gather returns the walker of a folder called name that holds the paths.
-func gather(name string, paths []string, opts Options) (walker, error) {
+func gather(name string, paths []string) (walker, error) {
 	w := walker{name: name}
 	if err := (&listing.Listing{Name: name, Entries: []listing.Entry{{Kind: listing.Folder}}}).Validate(); err != nil {
 		return w, fault.Usage.Errorf("%.80q can't be a folder's name: %w", name, err)
@@ -38,12 +38,7 @@ func gather(name string, paths []string, opts Options) (walker, error) {
 		if slices.ContainsFunc(w.parts, func(other part) bool { return other.name == p.name }) {
 			return w, fault.WithHint(fault.Usage.Errorf("two of the paths are called %s", printable.Text(p.name)), "send the folder above one of them")
 		}
-		w.exclude = append(w.exclude, throughParent(opts.Exclude, path, p.name)...)
-		patterns, err := exclusions(opts.Exclude, path, "./"+listing.Literal(p.name)+"/")
-		if err != nil {
-			return w, err
-		}
-		w.parts, w.exclude = append(w.parts, p), append(w.exclude, patterns...)
+		w.parts = append(w.parts, p)
 	}
 	slices.SortFunc(w.parts, func(a, b part) int { return cmp.Compare(a.name, b.name) })
 	return w, nil
@@ -54,19 +49,11 @@ func (w walker) gathered() bool { return w.top == "" }
 
 func (w walker) eachPart(visit func(part) error) (err error) {
 	for _, p := range w.parts {
-		if err == nil && !w.excludes(w.name, p.name) {
+		if err == nil && !w.excludes(w.name, p.name) && !p.routes.surelyPick() {
 			err = visit(p)
 		}
 	}
 	return err
-}
-
-// tops returns the real paths that the user named.
-func (w walker) tops() (paths []string) {
-	for _, p := range w.parts {
-		paths = append(paths, p.path)
-	}
-	return paths
 }
 
 // findPart follows a link at path, since the user named it.

@@ -95,23 +95,14 @@ func locate(path string, opts Options) (*Source, error) {
 }
 
 func newWalker(path string, opts Options) (w walker, err error) {
-	if w, err = findParts(path, opts); err != nil {
+	if w, err = findParts(path, opts.Parts); err != nil {
 		return w, err
-	}
-	if paths := fromHere(opts.Exclude); paths != nil {
-		outer, err := findParts(path, Options{Parts: opts.Parts, Exclude: paths})
-		if err != nil {
-			return w, err
-		}
-		w.asPath = outer.exclude
-	}
-	var paths []listing.Pattern
-	w.onDisk, paths = w.paths(opts.Exclude)
-	for i, p := range w.parts {
-		w.parts[i].excluded = picks(paths, p.given) || picks(paths, p.path)
 	}
 	if w.advance = opts.Advance; w.advance == nil {
 		w.advance = func() {}
+	}
+	if err := w.readExclusions(opts.Exclude); err != nil {
+		return w, err
 	}
 	if w.links, w.namedJunk = opts.Links, opts.NamedJunk; opts.Home != "" {
 		if w.home, err = os.Stat(opts.Home); err != nil {
@@ -125,18 +116,15 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	top := w.parts[0]
 	if why := w.skipsPart(top); why != "" {
 		return w, fault.Usage.Errorf("%s is never sent: %s", printable.Text(path), why)
-	} else if top.excluded || !top.mode.IsDir() && w.excludes("", top.name) {
+	} else if top.routes.pick() || !top.mode.IsDir() && w.excludes("", top.name) {
 		return w, fault.Usage.Errorf("%s is excluded, so there is nothing to send", printable.Text(path))
 	}
 	return w, nil
 }
 
-func findParts(path string, opts Options) (w walker, err error) {
-	if len(opts.Parts) > 0 {
-		return gather(path, opts.Parts, opts)
-	}
-	if w.exclude, err = exclusions(opts.Exclude, path, "./"); err != nil {
-		return w, err
+func findParts(path string, parts []string) (w walker, err error) {
+	if len(parts) > 0 {
+		return gather(path, parts)
 	}
 	top, err := findPart(path)
 	w.top, w.name, w.parts = top.path, top.name, []part{top}

@@ -97,3 +97,24 @@ func TestAPatternMeansWhatItWouldToTheShell(t *testing.T) {
 		t.Errorf("a send of only what is excluded gives %v", err)
 	}
 }
+
+func TestAPathIsLeftOutByWhateverWayItIsTyped(t *testing.T) {
+	dir := film(t, treetest.Files{"cut.mov": "1", "v3/fee.pdf": "x", "v3/notes": "2"})
+	must(t, os.Symlink("v3", filepath.Join(dir, "latest")))
+	for _, c := range []struct{ from, path, pattern, want string }{
+		{"v3", "..", "./fee.pdf", "12"},
+		{"v3", dir, "../v3/fee.pdf", "12"},
+		{"..", "film", "film/latest/fee.pdf", "12"},
+		{"..", "film", "latest/fee.pdf", "12"},
+		{"..", "film", dir + "/l*/fee.pdf", "12"},
+		{"..", "film", "film/latest", "1x2"},
+	} {
+		t.Chdir(filepath.Join(dir, c.from))
+		s, err := source.Scan(t.Context(), c.path, source.Options{Exclude: []string{c.pattern}})
+		must(t, err)
+		if got, err := contents(s); got != c.want {
+			t.Errorf("from %s, %s without %s is %q, %v", c.from, c.path, c.pattern, got, err)
+		}
+		must(t, s.Close())
+	}
+}

@@ -24,8 +24,7 @@ type walker struct {
 	top, name string // top is "" if the parts are gathered
 	parts     []part
 	exclude   []listing.Pattern
-	onDisk    []listing.Pattern // those that are full paths, and so also reach behind a followed link
-	asPath    []listing.Pattern // what those that begin with a wildcard pick as paths from the working folder, which may not be meant
+	onDisk    routes // from the root, for where a followed link leads
 	links     Links
 	namedJunk bool
 	home      fs.FileInfo // or nil
@@ -46,29 +45,40 @@ type spot struct {
 	entryPath string   // its path in the package
 	depth     int      // below the top, or the last link that was followed
 	left      []string // the folders of the links that were followed to it
+	routes    routes
 }
 
-func (in spot) enter(name, followed string) spot {
+func (in spot) enter(name, followed string, at routes) spot {
 	if followed != "" {
-		return spot{followed, in.entryPath + "/" + name, 0, append(slices.Clip(in.left), in.folder)}
+		return spot{followed, in.entryPath + "/" + name, 0, append(slices.Clip(in.left), in.folder), at}
 	}
-	return spot{filepath.Join(in.folder, name), in.entryPath + "/" + name, in.depth + 1, in.left}
+	return spot{filepath.Join(in.folder, name), in.entryPath + "/" + name, in.depth + 1, in.left, at}
 }
 
 func (w walker) walk(ctx context.Context, v visitor) error {
 	var last int32
 	var descend func(in spot) error
-	take := func(in spot, e listing.Entry, followed string) error {
+	take := func(in spot, e listing.Entry, followed string, at routes) error {
 		last++
 		w.advance()
 		if err := v.entry(e, followed); err != nil || e.Kind != listing.Folder {
 			return err
 		}
-		return descend(in.enter(e.Name, followed))
+		return descend(in.enter(e.Name, followed, at))
 	}
 	visit := func(in spot, parent int32, name string, mode fs.FileMode) error {
 		path := filepath.Join(in.folder, name)
+		at := in.routes.through(in.folder, name)
+		if at.surelyPick() || w.excludes(in.entryPath, name) {
+			return nil
+		}
 		followed, mode, why, err := w.resolve(in, name, mode)
+		if followed != "" {
+			at = at.with(w.onDisk.along(followed).doubted()...)
+		}
+		if why == "" && at.pick() {
+			why = isExcluded
+		}
 		if why != "" {
 			v.skip(path, why)
 			return nil
@@ -80,7 +90,7 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		if err != nil {
 			return v.problem(path, err)
 		}
-		return take(in, listing.Entry{Name: name, Parent: parent, Kind: kind}, followed)
+		return take(in, listing.Entry{Name: name, Parent: parent, Kind: kind}, followed, at)
 	}
 	descend = func(in spot) error {
 		children, err := w.readFolder(ctx, in.folder)
@@ -91,28 +101,24 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		}
 		parent := last
 		for _, child := range children {
-			name := child.Name()
-			if w.excludes(in.entryPath, name) {
-				continue
-			}
-			if err := visit(in, parent, name, child.Type()); err != nil {
+			if err := visit(in, parent, child.Name(), child.Type()); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
 	if !w.gathered() {
-		return descend(spot{folder: w.top, entryPath: w.name})
+		return descend(spot{folder: w.top, entryPath: w.name, routes: w.parts[0].routes})
 	}
 	return w.eachPart(func(p part) error {
 		if why := w.skipsPart(p); why != "" {
 			v.skip(p.path, why)
 			return nil
-		} else if p.excluded {
+		} else if p.routes.pick() {
 			v.skip(p.given, isExcluded)
 			return nil
 		}
-		return take(spot{entryPath: w.name}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path)
+		return take(spot{entryPath: w.name}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path, p.routes)
 	})
 }
 
@@ -122,9 +128,6 @@ func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string
 		if followed, mode, err = in.follow(name); followed != "" {
 			why = w.skipsTarget(followed, mode)
 		}
-	}
-	if why == "" && (w.excludesAsPath(in.entryPath, name) || picks(w.onDisk, followed) || len(in.left) > 0 && picks(w.onDisk, filepath.Join(in.folder, name))) {
-		why = isExcluded
 	}
 	return followed, mode, why, err
 }
@@ -159,14 +162,6 @@ func openFolder(path string) (*os.File, error) {
 		folder, err = os.OpenInRoot(above, path[len(above)+1:]+slash)
 	}
 	return folder, err
-}
-
-func (w walker) excludes(folderPath, name string) bool {
-	return len(w.exclude) > 0 && matchesAny(w.exclude, folderPath+"/"+name)
-}
-
-func (w walker) excludesAsPath(folderPath, name string) bool {
-	return len(w.asPath) > 0 && matchesAny(w.asPath, folderPath+"/"+name)
 }
 
 func special(mode fs.FileMode) error {

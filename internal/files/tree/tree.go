@@ -76,15 +76,26 @@ func (t *Tree) Graft(i int, path string) { t.grafts[i] = path }
 // Grafted returns the path that entry i was given, or "".
 func (t *Tree) Grafted(i int) string { return t.grafts[i] }
 
-func (t *Tree) openFolder(i int32) (*os.Root, error) {
-	var inner string
+// belowGraft returns the path of the nearest graft at or above entry i, and the way from there.
+func (t *Tree) belowGraft(i int32) (graft, inner string) {
 	for ; t.grafts[int(i)] == "" && i != 0; i = t.listing.Entries[i].Parent {
 		inner = filepath.Join(t.listing.Entries[i].Name, inner)
 	}
+	return t.grafts[int(i)], inner
+}
+
+// RealPath is [Tree.Path] from the nearest graft, and so through no followed link.
+func (t *Tree) RealPath(i int) string {
+	graft, inner := t.belowGraft(int32(i))
+	return filepath.Join(graft, inner)
+}
+
+func (t *Tree) openFolder(i int32) (*os.Root, error) {
+	graft, inner := t.belowGraft(i)
 	if t.root != nil {
 		return t.root.OpenRoot(filepath.Join(t.top, inner))
 	}
-	top, err := os.OpenRoot(t.grafts[int(i)])
+	top, err := os.OpenRoot(graft)
 	if err != nil || inner == "" {
 		return top, err
 	}
