@@ -159,11 +159,13 @@ one. `Exchange.Continues` marks those that ask for nothing new. The hooks see a 
 | | `boast` | says that it has signed before any piece arrives |
 | | `replay` | has no piece, and answers every roll call with one old receipt |
 | | `deny` | passes every audit, and is always too busy to give a piece |
+| | `nibble` | the same, but serves the kilobyte with which an audit ends |
 | | `strand`, `meddle` | as a middle relay, passes nothing on; or passes handshakes and small calls, and stalls or garbles the rest |
 | | `feign` | takes every order, carries none out, and says for ever that it is fetching the first stripe |
 | a builder | `shirk` | takes orders to build parity, and does nothing |
 | | `spoil` | flips a bit in the parity that it builds |
 | a keeper | `idle` | takes every record, knows no holder, orders no repair |
+| | `antique` | the same, and refuses the record nodes' questions as an old relay does |
 | | `mislead` | orders needless copies; answers with old and forged records, idle menders or a forged release |
 | | `pad` | gives the other keepers a valid grant, padded with 1 MiB of junk |
 | a record node | `stale` | signs for writes that it drops; shows records as before the seal, and a frozen roster |

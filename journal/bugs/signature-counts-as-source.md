@@ -1,6 +1,6 @@
 # Verdicts took a signature for a source, and silence for a loss
 - Rows: B1, B2, K4
-- Scripts: status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, few-damaged-pieces-called-safe, one-damaged-lot-called-safe, late-custody-gives-no-verdict, old-relays-blind-the-operator, restart-calls-all-unknown, damage-on-slow-disks-called-safe
+- Scripts: liar-serves-only-audits, liars-pose-as-old-relays, status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, few-damaged-pieces-called-safe, one-damaged-lot-called-safe, late-custody-gives-no-verdict, old-relays-blind-the-operator, restart-calls-all-unknown, damage-on-slow-disks-called-safe
 - Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAUserWhoWaitsHasEveryPieceChecked, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore
 - State: partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either
 - Cost: a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`

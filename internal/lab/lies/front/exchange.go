@@ -40,6 +40,18 @@ func (x *Exchange) PieceAsked() (lot, row int, ok bool) {
 	return 0, 0, false
 }
 
+// BytesAsked returns how much of a piece the caller waits for.
+func (x *Exchange) BytesAsked() (bytes int) {
+	if r, ok := x.request.(*fetch); ok {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, want := range r.wants {
+			bytes += want.Range.Length
+		}
+	}
+	return bytes
+}
+
 // Refuse answers with a refusal.
 func (x *Exchange) Refuse(err error) { x.request.refuse(err) }
 

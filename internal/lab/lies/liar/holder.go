@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/core/merkle"
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/lies/front"
@@ -25,6 +26,17 @@ func (l *liar) refusePieces(refusal *wire.Refusal) {
 
 // deny signs and passes every audit, and gives no piece to anyone.
 func deny(l *liar) { l.refusePieces(wire.Busy.Refuse("ask again soon")) }
+
+// nibble is deny, but serves the kilobyte with which an audit ends.
+func nibble(l *liar) {
+	l.front.OnPieceServed(func(x *front.Exchange) {
+		if x.BytesAsked() > merkle.ChunkBytes {
+			x.Refuse(wire.Busy.Refuse("ask again soon"))
+		} else {
+			x.Pass()
+		}
+	})
+}
 
 // discard signs fresh receipts for lots of which it can show nothing.
 func discard(l *liar) {

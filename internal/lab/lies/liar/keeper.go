@@ -27,6 +27,17 @@ func idle(l *liar) {
 	invent(l, wire.Lookup, func(identity.ID, wire.LookupRequest) wire.LookupReply { return wire.LookupReply{Uploaded: true} })
 }
 
+// antique is idle, and refuses the record nodes' questions as a relay does that is not upgraded.
+func antique(l *liar) {
+	idle(l)
+	l.front.OnProbe(func(from identity.ID, probe front.Probe, truth func(front.Probe) (front.ProbeAnswer, error)) (front.ProbeAnswer, error) {
+		if l.Network.Newest().IsRecordNode(from) {
+			return front.ProbeAnswer{}, wire.Forbidden.Refuse("only the sender, its recipients and relays on the roster may ask")
+		}
+		return truth(probe)
+	})
+}
+
 func swallow(_ identity.ID, request wire.AnnounceRequest) wire.AnnounceReply {
 	const year = 365 * 24 * time.Hour
 	return wire.AnnounceReply{Results: slices.Repeat([]wire.AnnounceResult{{Watch: year}}, len(request.Announcements))}
