@@ -1,11 +1,26 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes
+- Scripts: lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk
 - Tests: its scripts
 - State: mended
-- Cost: one more `stat` for each look at the store; a volunteer who empties such a disk must run `relay restore`
+- Cost: four more calls to the system for each look at the store; a volunteer who empties such a disk, or puts back a copy from before the store had its disk, must run `relay restore`
 
 A model that read the storage code left this as a lead. With a drive mounted on `store/lots`, the store's marker is on another disk. Without the drive the relay started empty, and a drain said "safe to delete its folder" with the only copy on that drive.
 
 A running relay now puts a marker on that disk too, and notes beside the first that it must be there. It also measures the free space there, and not beside the marker.
 The first fix only asked whether `lots/` was on another disk than the store. A tester linked it to a bare mount point on a third, which passed. The second did not read the marker, so another relay's drive passed.
+
+## Other ways to the same end
+
+The first three were leads from reading, and a model that tested the operator's steps found the rest. All were shown on real processes.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Without its drive at the end of a rest, a relay ran empty, or exited | Only the start of the process looked at the markers | Each shift does, and the relay rests until they are there |
+| `restore` took another relay's drive, and that relay then refused it | A foreign marker counted as none | It is refused, also by a relay that never had such a drive |
+| A link to nothing at `lots` passed for an empty folder, and at `store` gave "file exists" | Absent and dangling look alike | The link is named, and counts as a missing disk |
+| `restore --from` marked a new store before the lots' drive was back | The backup noted only a store that lies apart | It notes such lots too |
+| The folder beneath a new disk passed for the store | Every store that was ever marked stayed valid | The relay notes its store's mount point, in the store and in `identity/` |
+| `doctor` measured the store's disk | | It measures that of the lots |
+
+Record nodes note no mount point. One that starts on an earlier store catches up from its peers, as after a restore.

@@ -1,9 +1,9 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
-- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, two-ports-drain-at-once, unreachable-port-ends-its-drain, withdrawn-relays-drain-never-ends, restarted-drain-ends-in-an-outage, window-without-open-port
-- Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount
+- Scripts: one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, two-ports-drain-at-once, unreachable-port-ends-its-drain, withdrawn-relays-drain-never-ends, restarted-drain-ends-in-an-outage, default-port-ends-its-drain, resting-open-port-drains, resting-port-ends-its-drain, relay-drained-at-rest-is-awaited, window-without-open-port
+- Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount, TestSilentPortsAreCalledSideBySide
 - State: mended
-- Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum
+- Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, and waits if its monthly limit is wholly spent
 
 Found by models that tested custody and the documented limits.
 
@@ -24,4 +24,8 @@ If they were down, it first went by the deliveries that it kept.
 And a lot stayed short for good if its window had no open port, since only a copy that counts could be its reachable one. Any copy will now do for that, and keepers order one anywhere. Drawing the windows by ports would have let a relay choose its lots by closing its own.
 
 A tester then had two open ports drain with three record nodes down. The roster could not show that, each answered the other, and both ended. So did a restarted drain in a short outage, since it kept no deliveries any more. That fallback is gone: an open port's drain waits for the record nodes. That at first held up a withdrawn relay for good, since they refuse it, which the next tester found. Taking any refusal for a withdrawal then ended the drain of a port that was only out of reach for a moment; a third tester found that and wrote the fix.
-Not tried: by reading, a relay that is drained while it rests skips the check of ports.
+A fourth showed that this missed a relay with the default address, which falls back to middle relays. The roster no longer excuses any port: only `--outbound-only` and a withdrawal do.
+
+An empty relay that was drained while it rested had a rule of its own, which asked nobody. So a needed port left, and the record nodes counted the relay as away for good, which held up the receive of a lost delivery. That rule is gone: such a relay comes back for a moment, and drains like any other.
+
+A send called silent ports one after another, 4 s each, while its receipts aged. It now calls 16 at a time.

@@ -157,7 +157,7 @@ func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 	if err := node.CheckStore(); err != nil {
 		return failed("disk", err)
 	}
-	if err := disk.CheckInodes(node.StoreDir); err != nil {
+	if err := disk.CheckInodes(node.DataDir()); err != nil {
 		return finding{"disk", problem, err.Error(), "delete other small files there, or use another disk"}
 	}
 	need := int64(leastFreeBytes)
@@ -168,7 +168,7 @@ func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 			need = node.Relay.Capacity - status.Used
 		}
 	}
-	return checkDisk(node.StoreDir, need)
+	return checkDisk(node.DataDir(), need)
 }
 
 // checkDisk writes and syncs a small file in dir, which should have need bytes free.

@@ -166,6 +166,9 @@ marker is written again.`,
 			restored, text := false, "The store in %s is in place, so nothing was changed."
 			if from != "" && (apart || node.StoreLiesApart()) && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
 				text = "The key and the settings are back, but the store in %s has no marker. Mount its disk; if its data is gone too, run `restore` again without --from."
+				if f.role == nodedir.Relay {
+					text += " If only its folder lots had a disk of its own, put that back first, and then do the same."
+				}
 			} else if restored, err = node.Restore(); err != nil {
 				return err
 			} else if restored {

@@ -193,15 +193,14 @@ func (r *relay) sayDrained(ctx context.Context) {
 
 // portIsNeeded reports whether some delivery, of which the relay may hold nothing, would have too few open ports without its own.
 func (r *relay) portIsNeeded(ctx context.Context) bool {
-	relays := r.follower.Roster()
-	if self, listed := relays.Get(r.node.Key.ID()); r.node.Relay.OutboundOnly || r.follower.Refused() || listed && (self.OutboundOnly() || self.OutOfReach) {
+	if r.node.Relay.OutboundOnly || r.follower.Refused() { // any other port may be shut only for now
 		return false
 	}
 	call, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	copies, err := r.records.MostCopies(call)
 	// Without the record nodes it can't know what is asked for, or who else drains.
-	return err != nil || placement.CheckAnsweringPorts(copies, relays, r.silence(ctx)) != nil
+	return err != nil || placement.CheckAnsweringPorts(copies, r.follower.Roster(), r.silence(ctx)) != nil
 }
 
 // stillNeeded returns how many of the relay's lots of a delivery lack k other

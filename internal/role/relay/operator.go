@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
@@ -20,6 +23,8 @@ import (
 const operatorTimeout = 10 * time.Second
 
 var errNotOperator = wire.Forbidden.Refuse("only the relay's operator may ask")
+
+var errDrainCancelled = fault.Other.Errorf("the drain was cancelled")
 
 // Status is a relay's account of itself.
 type Status = wire.RelayStatus
@@ -52,7 +57,7 @@ func (r *relay) status() Status {
 	status.Trouble = r.folderTrouble()
 	if err := r.store.Trouble(); err != nil {
 		if disk.Full(err) {
-			err = cmp.Or(disk.CheckInodes(r.node.StoreDir), err)
+			err = cmp.Or(disk.CheckInodes(r.node.DataDir()), err)
 		}
 		status.Trouble = strings.TrimSuffix(err.Error()+"; "+status.Trouble, "; ")
 	}
@@ -78,10 +83,15 @@ func QueryStatus(ctx context.Context, node *nodedir.Node) (Status, error) {
 // Drain has the relay hand its lots on, and returns once it may be switched off.
 // see, if not nil, gets each status meanwhile. If ctx ends, the drain goes on.
 func Drain(ctx context.Context, node *nodedir.Node, see func(Status)) error {
-	for {
-		status, err := operate(ctx, node, wire.Drain)
-		if err != nil {
+	for call, saved := wire.Drain, false; ; {
+		status, err := operate(ctx, node, call)
+		if saved && !status.Drained && !toldToDrain(node) {
+			return errDrainCancelled
+		} else if err != nil {
 			return err
+		}
+		if _, err := os.Stat(filepath.Join(node.Dir, drainFile)); err == nil { // to order it again would undo a cancel
+			call, saved = wire.Status, true
 		}
 		if see != nil {
 			see(status)

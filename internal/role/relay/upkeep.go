@@ -21,8 +21,8 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	var before error
 	for {
 		began := time.Now()
-		if err := r.node.NoteLotsDisk(); err != nil {
-			r.log.Debug("could not note whether the lots have a disk of their own", "err", err)
+		if err := r.node.NoteDisks(); err != nil {
+			r.log.Debug("could not note which disks the store is on", "err", err)
 		}
 		r.store.Probe()
 		trouble, interval := r.store.Trouble(), min(probeInterval, max(r.net.Timers.CheckIn, idleInterval))

@@ -22,14 +22,21 @@ func (n *Node) lotsPath() string { return filepath.Join(n.StoreDir, LotsFolder) 
 
 func (n *Node) lotsMarkerPath() string { return filepath.Join(n.lotsPath(), MarkerFile) }
 
-// NoteLotsDisk has [Node.CheckStore] fail from now on without the lots' own disk, if they have one.
-func (n *Node) NoteLotsDisk() error {
+// DataDir returns a folder on the disk that has most of the node's data.
+func (n *Node) DataDir() string {
+	_, lots, lotsErr := disk.Locate(n.lotsPath())
+	_, store, storeErr := disk.Locate(n.StoreDir)
+	if lotsErr != nil || storeErr != nil || lots == store {
+		return n.StoreDir
+	}
+	return n.lotsPath()
+}
+
+func (n *Node) noteLotsDisk() error {
 	if _, err := os.Stat(n.lotsDiskPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_, lots, lotsErr := disk.Locate(n.lotsPath())
-	_, store, storeErr := disk.Locate(n.StoreDir)
-	if err := errors.Join(lotsErr, storeErr, n.CheckStore()); err != nil || lots == store {
+	if err := n.CheckStore(); err != nil || n.DataDir() == n.StoreDir {
 		return err
 	}
 	if err := disk.WriteFile(n.lotsMarkerPath(), []byte(n.marker()), 0o600); err != nil {

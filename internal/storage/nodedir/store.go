@@ -41,6 +41,9 @@ func (n *Node) mark() error {
 			return err
 		}
 	}
+	if err := n.forgetMount(); err != nil {
+		return err
+	}
 	return disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600)
 }
 
@@ -62,12 +65,12 @@ func (n *Node) HasOwnStore() bool {
 	return err == nil && filepath.IsLocal(inside)
 }
 
-// StoreLiesApart reports whether the store is, or may be, on another disk than the node's folder.
+// StoreLiesApart reports whether the store or its lots are, or may be, on another disk than the node's folder.
 func (n *Node) StoreLiesApart() bool {
 	if !n.HasOwnStore() {
 		return true
 	}
-	for path := filepath.Clean(n.StoreDir); len(path) > len(filepath.Clean(n.Dir)); path = filepath.Dir(path) {
+	for path := n.lotsPath(); len(path) > len(filepath.Clean(n.Dir)); path = filepath.Dir(path) {
 		if info, err := os.Lstat(path); err == nil && info.Mode()&fs.ModeSymlink != 0 || disk.IsMountPoint(path) || disk.Awaited()(path) {
 			return true
 		}
@@ -85,7 +88,7 @@ func (n *Node) CheckStore() error {
 	case err != nil:
 		return fault.Local.Errorf("read the store's marker: %w", err)
 	case string(found) == n.marker():
-		return n.checkLotsDisk()
+		return cmp.Or(n.checkMount(), n.checkLotsDisk())
 	case isMarker(string(found)):
 		return fault.WithHint(fault.Local.Errorf("%s is not this node's store: its marker says %.120q", n.StoreDir, found),
 			"mount the right disk, or move this folder aside and restore the node")

@@ -1,0 +1,62 @@
+package nodedir
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"baton/internal/core/fault"
+	"baton/internal/system/disk"
+)
+
+// mountFile names the mount point of a store that is on another disk than the node's folder. It is
+// in both, since the folder beneath a mount point may have been this node's store once, and have its marker.
+const mountFile = "store-mount"
+
+func (n *Node) notedMountPath() string { return identityPath(n.Dir, mountFile) }
+
+// NoteDisks has [Node.CheckStore] fail from now on without the disks that the store and the lots are on.
+func (n *Node) NoteDisks() error { return errors.Join(n.noteMount(), n.noteLotsDisk()) }
+
+func (n *Node) noteMount() error {
+	_, own, ownErr := disk.Locate(n.Dir)
+	_, mount, err := disk.Locate(n.StoreDir)
+	noted, _ := disk.ReadFile(n.notedMountPath())
+	if mount == own {
+		mount = ""
+	}
+	if err := errors.Join(ownErr, err, n.CheckStore()); err != nil || mount == string(noted) {
+		return err
+	}
+	// In this order, no crash leaves the two at odds.
+	if err := n.forgetMount(); err != nil || mount == "" {
+		return err
+	}
+	if err := disk.WriteFile(filepath.Join(n.StoreDir, mountFile), []byte(mount), 0o644); err != nil {
+		return err
+	}
+	return disk.WriteFile(n.notedMountPath(), []byte(mount), 0o644)
+}
+
+func (n *Node) forgetMount() error {
+	if err := os.Remove(n.notedMountPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(n.notedMountPath()))
+}
+
+func (n *Node) checkMount() error {
+	noted, _ := disk.ReadFile(n.notedMountPath())
+	if len(noted) == 0 {
+		return nil
+	}
+	found, err := disk.ReadFile(filepath.Join(n.StoreDir, mountFile))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found, noted) {
+		return fault.WithHint(fault.Local.Errorf("%w: %s is an earlier store than the one on %s, so that disk may not be mounted", ErrNoStore, n.StoreDir, noted), n.mountHint())
+	}
+	return nil
+}
