@@ -9,6 +9,7 @@ Listed by a model that read the journal. Each mended part was first repeated on 
 
 **A record node's memory for large requests.** Four members who declared 32 MiB each and never sent it kept all others out. A request that has waited 2 s now ends one of whoever holds most.
 Keys that have not joined have one share together, since one sender can name a thousand.
+That let one such key keep the others out, and the test had been changed to use only members. Its first case is back, and within that share too whoever holds most gives way.
 
 **The record.** Room was set aside for recipients only while a delivery was live, so a sender's own keys could add 7 MB to each ended one. Beyond the invite's limit such a record now takes no more progress or failures.
 A receipt must still count, so the limit can be passed by receipts, which by their sizes take up to about twice what the namings were charged. That was not measured.

@@ -14,8 +14,8 @@ import (
 // evictAfter is how long a request waits for room before it takes that of a caller who has more.
 const evictAfter = 2 * time.Second
 
-// A budget bounds the bytes that all callers hold, and those of each. Once it is spent, whoever holds
-// most gives way. So a few who declare requests and never send them keep nobody else out.
+// A budget bounds the bytes that all callers hold, and those of each share. Once either is spent, whoever holds
+// most of it gives way. So a few who declare requests and never send them keep nobody else out.
 type budget struct {
 	all, each int64
 
@@ -27,6 +27,7 @@ type budget struct {
 // A portion is one request's.
 type portion struct {
 	from  identity.ID
+	share identity.ID // from, or zero for the one that several keys have
 	size  int64
 	evict func() // ends the request
 }
@@ -56,25 +57,34 @@ func (b *budget) try(p *portion, evicts bool) (freed <-chan struct{}, taken bool
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for {
-		var all int64
+		rivals, holder := b.held, func(p *portion) identity.ID { return p.share }
+		sharers := slices.DeleteFunc(slices.Clone(b.held), func(other *portion) bool { return other.share != p.share })
+		if sizeOf(sharers)+p.size > b.each {
+			rivals, holder = sharers, func(p *portion) identity.ID { return p.from }
+		} else if sizeOf(b.held)+p.size <= b.all {
+			b.held = append(b.held, p)
+			return nil, true
+		}
 		var heaviest *portion
 		has := map[identity.ID]int64{}
-		for _, other := range b.held {
-			all, has[other.from] = all+other.size, has[other.from]+other.size
-			if heaviest == nil || has[other.from] >= has[heaviest.from] {
+		for _, other := range rivals {
+			if has[holder(other)] += other.size; heaviest == nil || has[holder(other)] >= has[holder(heaviest)] {
 				heaviest = other
 			}
 		}
-		switch own := has[p.from] + p.size; {
-		case own <= b.each && all+p.size <= b.all:
-			b.held = append(b.held, p)
-			return nil, true
-		case own > b.each || !evicts || has[heaviest.from] <= own:
+		if !evicts || heaviest == nil || has[holder(heaviest)] <= has[holder(p)]+p.size {
 			return b.freed, false
 		}
 		heaviest.evict()
 		b.drop(heaviest)
 	}
+}
+
+func sizeOf(portions []*portion) (bytes int64) {
+	for _, p := range portions {
+		bytes += p.size
+	}
+	return bytes
 }
 
 func (b *budget) release(p *portion) {

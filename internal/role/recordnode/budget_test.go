@@ -17,19 +17,28 @@ import (
 func TestLargeRequestsThatNeverArriveKeepNoOthersOut(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	t.Run("one member", func(t *testing.T) { largeRequestsNeverArrive(t, 1) })
-	t.Run("enough to spend the budget", func(t *testing.T) { largeRequestsNeverArrive(t, largeRequestsBytes/record.MaxProofBytes) })
+	const enough = largeRequestsBytes / record.MaxProofBytes
+	t.Run("one member", func(t *testing.T) { largeRequestsNeverArrive(t, 1, true) })
+	t.Run("enough to spend the budget", func(t *testing.T) { largeRequestsNeverArrive(t, enough, true) })
+	t.Run("one key that never joined", func(t *testing.T) { largeRequestsNeverArrive(t, 1, false) })
+	t.Run("as many keys that never joined", func(t *testing.T) { largeRequestsNeverArrive(t, enough, false) })
 }
 
-func largeRequestsNeverArrive(t *testing.T, members int) {
+// largeRequestsNeverArrive has the hoarders and the other caller all members, or all only parties to a delivery.
+func largeRequestsNeverArrive(t *testing.T, members int, joined bool) {
 	n := startNet(t, netOptions{})
 	var hoarders []*recordtest.Member
 	for i := range members {
 		hoarders = append(hoarders, n.User(fmt.Sprint("hoarder ", i), 0))
 	}
-	d := n.plant(keep, 0)
+	d := n.offer(n.alice, 1, keep)
+	for _, m := range hoarders {
+		n.writeTo(d, d.Entries(d.Offer, d.Name(m)), 0)
+	}
 	for _, m := range append(hoarders, n.alice) {
-		n.joinEverywhere(m)
+		if joined {
+			n.joinEverywhere(m)
+		}
 	}
 	var silent sync.WaitGroup
 	defer silent.Wait()

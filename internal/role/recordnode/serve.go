@@ -85,7 +85,7 @@ func (n *node) limited(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if size := r.ContentLength; size > smallRequestBytes && size <= record.MaxProofBytes { // larger ones are refused unread
 			evict := func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) }
-			release, err := n.reserve(r.Context(), &portion{transport.Caller(r), size, evict})
+			release, err := n.reserve(r.Context(), &portion{from: transport.Caller(r), size: size, evict: evict})
 			if err != nil {
 				transport.Refuse(w, err)
 				return
@@ -104,8 +104,8 @@ func (n *node) reserve(ctx context.Context, p *portion) (release func(), err err
 	if !known && !n.now().IsRecordNode(p.from) {
 		return nil, wire.Unknown.Refuse("only members may send large requests")
 	}
-	if !n.now().IsRecordNode(p.from) && !n.store.hasJoined(p.from) { // a sender can name any number of keys, so all those have one share
-		p.from = identity.ID{}
+	if n.now().IsRecordNode(p.from) || n.store.hasJoined(p.from) { // a sender can name any number of other keys, so all those have one share
+		p.share = p.from
 	}
 	ctx, cancel := context.WithTimeout(ctx, largeRequestWait)
 	defer cancel()
