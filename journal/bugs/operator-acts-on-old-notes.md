@@ -1,9 +1,9 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
-- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner
+- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner, root-misses-members-of-others, allowed-again-cannot-withdraw, withdrawn-key-allowed-again
 - Tests: its scripts, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`
-- State: partly: the original folder does not learn of members whom a copy of it has invited
-- Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first
+- State: mended
+- Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first
 
 **Found** by models that tested the operator's tools. `withdraw` exited 0 and ended nobody, too few, or another invite's member, and `invites` was false after a restore and empty for the spare.
 
@@ -22,4 +22,12 @@ A shared invite is now closed by one statement, the withdrawal of its listed ser
 **A third.** A folder that had once read the whole roll called itself complete for good, but an invite from after its backup can be spent a month later. A tester showed `withdraw dana` exit 0 while her second key went on. Only the folder that the network was made in, at the same path, now asks by serial. Any other reads the whole roll each time, and so does one from da7122e.
 The same tester had a restored invite key sign into a range that it had closed, and a withdrawn one sign at all. `invite` now asks for both.
 
-**Still open.** The next tester turned it round: a restored copy invites, while the original is still in use. Reading the whole roll there is right, and was the first fix, but fails `TestLimitsAndAge`. Left to try: an index by name, or a count of members, on the record nodes.
+**The original folder.** The next tester turned it round: a restored copy invites, while the original is still in use. Reading the whole roll there is right, and was the first fix, but fails `TestLimitsAndAge`.
+A count of members or a cursor would fail it too, since the test's past is signed outside the folder and would then be read.
+Record nodes now index members by two labels. One is the name, which `withdraw` asks for, so it is right whatever the folder has missed. The other is for invites by an invite key or a copy, whose serials end in a mark, and `invites` asks for those.
+A folder that is put back by hand at the same path of the same host passes for the original. Its `invites` lacks later members until `restore` is run.
+
+**Invite keys.** Three leads of a tester repeated.
+The root key's folder skipped an invite key's members, so once the key was removed nobody could name them. They now get notes like any others.
+A key that was removed and allowed again has a new serial, and the nodes checked its withdrawals only against that. A good key now answers for every serial that it has had.
+`--add-inviter` of a withdrawn key kept the dead serial and said that the key may invite. It is now refused.

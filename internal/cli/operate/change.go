@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -61,7 +62,7 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 		if err != nil {
 			return err
 		}
-		draft, err := c.sign(operator)
+		draft, err := c.sign(cmd.Context(), operator)
 		if err != nil {
 			return err
 		}
@@ -76,7 +77,7 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 	return cmd
 }
 
-func (c change) sign(operator *authority.Authority) (none signed.Message, err error) {
+func (c change) sign(ctx context.Context, operator *authority.Authority) (none signed.Message, err error) {
 	n := operator.Network
 	if operator.Delegate {
 		return none, operator.CheckRoot()
@@ -91,6 +92,11 @@ func (c change) sign(operator *authority.Authority) (none signed.Message, err er
 	}
 	if draft.Inviters, err = c.inviters.apply(draft.Inviters); err != nil {
 		return none, err
+	}
+	if c.inviters.add != "" { // it comes last
+		if err := operator.CheckAllowable(ctx, draft.Inviters[len(draft.Inviters)-1]); err != nil {
+			return none, err
+		}
 	}
 	if c.faulty >= 0 {
 		draft.Faulty = c.faulty
@@ -270,10 +276,14 @@ or before ` + "`join`" + ` with an invite of that age. A node must be started ag
 		if err != nil {
 			return err
 		}
+		text := fmt.Sprintf("The network is known up to epoch %d.", n.Epoch)
+		if *dir == "" {
+			text = fmt.Sprintf("Your own commands now know the network up to epoch %d. No node was changed: for one, give its folder with --dir.", n.Epoch)
+		}
 		return output.For(cmd).Result("network", struct {
 			ID    identity.ID  `json:"id"`
 			Epoch epoch.Number `json:"epoch"`
-		}{n.ID, n.Epoch}, fmt.Sprintf("The network is known up to epoch %d.", n.Epoch))
+		}{n.ID, n.Epoch}, text)
 	}
 	return cmd
 }

@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/admission"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/core/wire"
 	"baton/internal/role/authority"
 	"baton/internal/system/progress"
 )
@@ -103,7 +104,7 @@ func invitesCommand() *cobra.Command {
 			return err
 		}
 		_, err = program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (struct{}, error) {
-			return struct{}{}, operator.Consult(ctx, operator.Invites)
+			return struct{}{}, operator.Consult(ctx, []wire.Label{wire.Elsewhere}, operator.Invites)
 		})
 		if cmd.Context().Err() != nil {
 			return err

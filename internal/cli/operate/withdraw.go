@@ -58,7 +58,7 @@ What it has handed off goes on, and its unfinished uploads are released.`,
 
 // withdraw ends the invite that which names. The record says what that is, since the folder may be an old one.
 func withdraw(ctx context.Context, operator *authority.Authority, which string, unused bool) (authority.Issued, error) {
-	err := operator.Consult(ctx, func() ([]authority.Issued, error) {
+	err := operator.Consult(ctx, authority.LabelsOf(which), func() ([]authority.Issued, error) {
 		note, _, err := operator.Find(which)
 		if err == nil && !note.Known() {
 			err = fs.ErrNotExist

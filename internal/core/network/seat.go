@@ -19,6 +19,18 @@ func (s Serial) Seat(index int) Serial {
 	return Serial(hash[:len(s)])
 }
 
+// copyMark ends the serials that a copy of the network's folder gives.
+const copyMark = "copy"
+
+// FromCopy returns s as a copy of the network's folder gives it.
+func (s Serial) FromCopy() Serial {
+	copy(s[len(s)-len(copyMark):], copyMark)
+	return s
+}
+
+// SignedElsewhere reports whether i, as it was signed, is by an invite key or a copy of the network's folder.
+func (i Invite) SignedElsewhere() bool { return i.Inviter != "" || i.Serial == i.Serial.FromCopy() }
+
 // Whole returns the index whose serial stands for a whole shared invite with that first seat.
 // No member has it, and its withdrawal ends all the seats that are free.
 func Whole(first int) int { return -1 - first }

@@ -13,6 +13,18 @@ var RecordMembers = Call[MemberPart, codec.List[Joined]]{"/v2/record/members", 1
 // RecordMembersOf is [RecordMembers] for up to [MaxSerials] invites.
 var RecordMembersOf = Call[codec.List[network.Serial], codec.List[Joined]]{"/v2/record/members-of", 32 * MaxSerials, 16 << 20}
 
+// RecordMembersWith is [RecordMembers] for those who have a label.
+var RecordMembersWith = Call[Label, codec.List[Joined]]{"/v2/record/members-with", 64, 16 << 20}
+
+// A Label is what some members have in common, by which an issuer finds those of whom it has no note.
+type Label digest.Hash
+
+// Elsewhere labels the members whose invites were not signed in the folder that the network was made in.
+var Elsewhere = Label(digest.Sum("signed elsewhere"))
+
+// Named returns the label of the members whose invites have a name.
+func Named(name string) Label { return Label(digest.Sum("named", []byte(name))) }
+
 // MaxSerials bounds the invites of one [RecordMembersOf].
 const MaxSerials = 256
 

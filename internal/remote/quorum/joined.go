@@ -22,6 +22,11 @@ func (c *Client) JoinedBy(ctx context.Context, serials []network.Serial) ([]wire
 	return joined(ctx, c, wire.RecordMembersOf, serials)
 }
 
+// JoinedWith is [Client.Joined] for the members who have a label.
+func (c *Client) JoinedWith(ctx context.Context, label wire.Label) ([]wire.Joined, error) {
+	return joined(ctx, c, wire.RecordMembersWith, label)
+}
+
 // joined believes what more nodes say than may lie, which they do of every join that is done.
 func joined[Request any](ctx context.Context, c *Client, call wire.Call[Request, codec.List[wire.Joined]], request Request) (members []wire.Joined, err error) {
 	c = c.now()

@@ -205,12 +205,15 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 	if err != nil {
 		return Issued{}, network.Serial{}, err
 	}
-	if inviter, ok := a.Network.Inviter(a.Key.ID()); ok && !a.roll[which].Spent() && !slices.ContainsFunc(notes, func(n Issued) bool { return len(which) >= leastPrefix && strings.HasPrefix(n.Serial, which) }) {
+	named := func(which string) []Issued {
+		return slices.DeleteFunc(a.withParts(slices.Clone(notes), which), func(n Issued) bool {
+			return (which == "" || n.Name != which) && (len(which) < leastPrefix || !strings.HasPrefix(n.Serial, which))
+		})
+	}
+	if inviter, ok := a.Network.Inviter(a.Key.ID()); ok && !a.roll[which].Spent() && len(named(which)) == 0 {
 		which = inviter.Scope(which)
 	}
-	notes = slices.DeleteFunc(a.withParts(notes, which), func(n Issued) bool {
-		return (which == "" || n.Name != which) && (len(which) < leastPrefix || !strings.HasPrefix(n.Serial, which))
-	})
+	notes = named(which)
 	found := Issued{Format: inviteFormat, Serial: which}
 	if len(notes) == 1 && notes[0].Known() {
 		found = notes[0]

@@ -31,7 +31,9 @@ func InitInviter(dir string, n *network.Network) (identity.ID, error) {
 // new serial, or an inviter's next seats. An inviter's limits are the defaults.
 func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Issued, error) {
 	terms.Issuer = a.Key.ID()
-	rand.Read(terms.Serial[:])
+	if rand.Read(terms.Serial[:]); !a.isOriginal() {
+		terms.Serial = terms.Serial.FromCopy()
+	}
 	err := a.CheckRoot()
 	inviter, named := a.Network.Inviter(terms.Issuer)
 	if named || terms.Apart {
@@ -124,6 +126,22 @@ func (a *Authority) SkipTaken(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// CheckAllowable refuses an invite key that is withdrawn, which no epoch brings back. Offline it goes by the notes.
+func (a *Authority) CheckAllowable(ctx context.Context, inviter network.Inviter) error {
+	client := transport.NewClient(a.Key, new(transport.Link))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	onRecord, _ := quorum.New(a.Network, a.Key, client).JoinedBy(ctx, []network.Serial{inviter.Serial})
+	notes, err := a.Invites()
+	noted := func(n Issued) bool { return parseSerial(n.Serial) == inviter.Serial && (n.Withdrawn || n.Closed) }
+	if len(onRecord) > 0 || slices.ContainsFunc(notes, noted) {
+		return fault.WithHint(fault.Usage.Errorf("the invite key %q is withdrawn, and that is final", inviter.Name),
+			"have its holder make a new one with `baton network inviter`, and give that with --add-inviter beside --remove-inviter for this one")
+	}
+	return err
 }
 
 // delegate puts terms within an inviter's limits, or says which they pass. It returns name as the inviter gives it.

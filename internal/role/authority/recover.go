@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -51,10 +52,15 @@ func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 	return a.mendNotes(true)
 }
 
-// Consult is [Authority.RecoverNotes] for the invites that pick returns. The original folder has a note of
-// every invite, and asks only for those, so that the cost does not follow the network's age.
-func (a *Authority) Consult(ctx context.Context, pick func() ([]Issued, error)) error {
+// Consult is [Authority.RecoverNotes] for the members with some labels, and the invites that pick then returns.
+// The original folder asks only for those, so that the cost does not follow the network's age.
+func (a *Authority) Consult(ctx context.Context, labels []wire.Label, pick func() ([]Issued, error)) error {
 	a.roll, a.read, a.whole = nil, map[network.Serial]bool{}, false
+	if a.isOriginal() {
+		if err := a.noteLabelled(ctx, labels); err != nil {
+			return err
+		}
+	}
 	for {
 		notes, err := pick()
 		unread := a.unread(notes...)
@@ -81,13 +87,38 @@ func (a *Authority) Consult(ctx context.Context, pick func() ([]Issued, error)) 
 	}
 }
 
+// noteLabelled adds the notes that are missing of the members with some labels.
+func (a *Authority) noteLabelled(ctx context.Context, labels []wire.Label) error {
+	var readings []reading
+	for _, label := range labels {
+		readings = append(readings, func(ctx context.Context, records *quorum.Client) ([]wire.Joined, error) {
+			return records.JoinedWith(ctx, label)
+		})
+	}
+	if err := a.readRoll(ctx, readings); err != nil {
+		return err
+	}
+	_, err := a.mendNotes(true)
+	return err
+}
+
+// LabelsOf returns those of the members whom [Authority.Find] may find by a name.
+func LabelsOf(which string) []wire.Label {
+	labels := []wire.Label{wire.Named(which)}
+	if at := strings.LastIndex(which, "#"); at >= 0 { // a seat of a group
+		labels = append(labels, wire.Named(which[:at]))
+	}
+	return labels
+}
+
 // originPath names a file with the place in which the folder was made. No backup has it.
 func (a *Authority) originPath() string { return filepath.Join(a.Dir, invitesDir, "origin") }
 
 func (a *Authority) place() []byte {
 	path, _ := filepath.Abs(a.Dir)
 	path, _ = filepath.EvalSymlinks(path) // an empty one matches no origin
-	return []byte(path)
+	host, _ := os.Hostname()
+	return []byte(host + ":" + path)
 }
 
 func (a *Authority) markOriginal() error {
@@ -191,10 +222,9 @@ func (a *Authority) recovered(notes []Issued, add bool) (all []Issued) {
 	for _, note := range notes {
 		bySerial[note.Serial] = note
 	}
-	keys := a.inviteKeys()
 	for serial, j := range a.roll {
 		spent := inviteOf(j)
-		if !j.Spent() || slices.ContainsFunc(keys, func(key Issued) bool { return key.Serial == spent.Family }) {
+		if !j.Spent() {
 			continue
 		}
 		if seat, ok := bySerial[serial]; ok && spent.Count > 1 && seat.Name == spent.Name {
@@ -205,6 +235,9 @@ func (a *Authority) recovered(notes []Issued, add bool) (all []Issued) {
 		if !ok && !add || ok && known.Role != "" && known.admitted(j) {
 			continue
 		} else if ok && known.Role != "" { // a restored invite key has given the seat twice
+			if j.Seats > 1 && slices.ContainsFunc(slices.Collect(maps.Values(bySerial)), func(n Issued) bool { return n.Seats == spent.Seats && n.admitted(j) }) {
+				continue // both invites have members, and a note each
+			}
 			var other network.Serial
 			rand.Read(other[:])
 			known.Serial = hex.EncodeToString(other[:])
@@ -212,7 +245,7 @@ func (a *Authority) recovered(notes []Issued, add bool) (all []Issued) {
 		}
 		bySerial[spent.Serial] = spent
 	}
-	for _, key := range keys {
+	for _, key := range a.inviteKeys() {
 		if _, noted := bySerial[key.Serial]; !noted && a.roll[key.Serial].Withdrawn {
 			bySerial[key.Serial] = key
 		}

@@ -107,12 +107,15 @@ func TestRowsThatRepeatSignedOnesAreRebuiltAfterAnEarlierVersion(t *testing.T) {
 	t.Parallel()
 	n := startNet(t, netOptions{})
 	n.joinEverywhere(n.bob)
-	d := n.plant(keep, 0)
+	d, relay := n.plant(keep, 0), n.relays[0]
+	eventually(t, "the node knows the relay", func() bool { return n.standingAt(0, relay.Serial).Member != nil })
 	withdrawal := n.Sign(n.Key, record.Withdrawal{Serial: n.carol.Serial})
 	must(call(n, n.Key, 0, wire.RecordStanding, record.Standing{Serial: n.carol.Serial, Withdrawal: &withdrawal}))(t)
 	n.stop(0, 1, 2, 3, 4)
-	bob := n.bob.ID()
-	lost := map[string][]byte{"parties": join(bob[:], d.ID[:]), "members": join(bob[:], n.bob.Serial[:]), "withdrawn": n.carol.Serial[:]}
+	bob, label := n.bob.ID(), wire.Named(relay.Name)
+	lost := map[string][]byte{
+		"parties": join(bob[:], d.ID[:]), "members": join(bob[:], n.bob.Serial[:]), "withdrawn": n.carol.Serial[:], "labels": join(label[:], relay.Serial[:]),
+	}
 	db := must(bolt.Open(n.file(0), 0o600, nil))(t)
 	check(t, db.Update(func(tx *bolt.Tx) error {
 		for name, key := range lost {
@@ -127,7 +130,7 @@ func TestRowsThatRepeatSignedOnesAreRebuiltAfterAnEarlierVersion(t *testing.T) {
 	s.committed = func([]change) {}
 	defer background(t, func(ctx context.Context) { _ = s.run(ctx) })()
 	defer background(t, (&node{store: s, net: n.Net, log: quiet}).keepSound)()
-	eventually(t, "the survey is over", func() bool { return s.surveyed() == renewed })
+	eventually(t, "the survey is over", func() bool { return s.surveyed() == labelled })
 	check(t, s.inspect(func(tx *bolt.Tx) error {
 		for name, key := range lost {
 			if get(tx, []byte(name), key) == nil {

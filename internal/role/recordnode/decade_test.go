@@ -120,7 +120,7 @@ func (p *past) write(t testing.TB, deliveries int) {
 		db := must(bolt.Open(file, 0o600, nil))(t)
 		check(t, db.Update(func(tx *bolt.Tx) error {
 			t := newTxn(&store{net: p.Net, self: p.Nodes[i+1].ID(), clock: s.clock})
-			t.tx, t.surveyed = tx, renewed
+			t.tx, t.surveyed = tx, labelled
 			return t.flush()
 		}))
 		check(t, db.Close())

@@ -42,9 +42,13 @@ func (k keyring) MayInvite(invite network.Invite) bool {
 	return k.net.MayInvite(invite) && k.net.MayPlace(invite) && !k.store.isWithdrawn(invite.Serial)
 }
 
-// MayWithdraw implements [record.Authority].
+// MayWithdraw implements [record.Authority]. An invite key that is good answers for every seat that it has had,
+// also from before it was removed and allowed again.
 func (k keyring) MayWithdraw(m signed.Message, serial network.Serial) bool {
-	return record.MayWithdraw(k.net, m, serial) && k.has(m.Author.ID())
+	author := m.Author.ID()
+	return k.has(author) && k.net.Ever(func(n *network.Network) bool {
+		return (author == n.Root()) == (author == k.net.Root()) && record.MayWithdraw(n, m, serial)
+	})
 }
 
 // nobody is the authority while a node is catching up, and can't tell which keys are still good.

@@ -28,6 +28,7 @@ const (
 	summed          // the checksums are right
 	verified        // and are not of rows that were damaged before
 	renewed         // the versions, and what follows from withdrawals, are by today's rules
+	labelled        // the members are found by their labels
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *store) surveyed() survey { return survey(s.survey.Load()) }
 // keepSound surveys the store if need be, and then scrubs it until ctx ends. Damage stops the node.
 func (n *node) keepSound(ctx context.Context) {
 	s := n.store
-	steps := [renewed]func(context.Context) error{
+	steps := [labelled]func(context.Context) error{
 		foreign: func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.indexPledges(ctx)) },
 		indexed: s.sumRows,
 		summed: func(ctx context.Context) error {
@@ -52,8 +53,9 @@ func (n *node) keepSound(ctx context.Context) {
 			return s.rebuildRows(ctx)
 		},
 		verified: func(ctx context.Context) error { return cmp.Or(n.reviewWithdrawn(ctx), s.renewVersions(ctx)) },
+		renewed:  s.labelMembers,
 	}
-	for ctx.Err() == nil && s.surveyed() < renewed {
+	for ctx.Err() == nil && s.surveyed() < labelled {
 		done := s.surveyed()
 		err := steps[done](ctx)
 		if err == nil {

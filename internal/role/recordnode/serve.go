@@ -41,6 +41,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordJoin, whenReady(n, n.join))
 	handle(n, mux, wire.RecordMembers, whenReady(n, n.joined))
 	handle(n, mux, wire.RecordMembersOf, whenReady(n, n.joinedBy))
+	handle(n, mux, wire.RecordMembersWith, whenReady(n, n.joinedWith))
 	handle(n, mux, wire.RecordSeats, whenReady(n, n.seats))
 	handle(n, mux, wire.RecordWidenings, whenReady(n, n.widenings))
 	handle(n, mux, wire.RecordRelayInvite, whenReady(n, n.relayInvite))

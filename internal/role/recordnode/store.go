@@ -145,7 +145,7 @@ func (s *store) create() error {
 			}
 		}
 		t := newTxn(s)
-		t.tx, t.now, t.surveyed = tx, 0, renewed
+		t.tx, t.now, t.surveyed = tx, 0, labelled
 		t.setTaken(blank)
 		return t.flush()
 	})

@@ -147,6 +147,9 @@ func (t *txn) stand(news record.News) error {
 		t.put(membersBucket, join(member[:], s.Serial[:]), marked)
 		t.listClaim(s.Serial[:])
 	}
+	for _, row := range labelRows(s) {
+		t.put(labelsBucket, row, marked)
+	}
 	if s.Withdrawal != nil {
 		t.put(withdrawnBucket, s.Serial[:], marked)
 		t.withdrawn[s.Serial] = true

@@ -1,0 +1,68 @@
+package recordnode
+
+import (
+	"context"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+// labelsBucket has the serials of the members with each label. Its first write makes it.
+var labelsBucket = []byte("labels")
+
+// labelRows returns the keys of a standing's rows.
+func labelRows(s record.Standing) (keys [][]byte) {
+	if s.Member == nil {
+		return nil
+	}
+	if name := joinedOf(s).Name; name != "" {
+		label := wire.Named(name)
+		keys = append(keys, join(label[:], s.Serial[:]))
+	}
+	if s.Member.Membership.Signed().SignedElsewhere() {
+		keys = append(keys, join(wire.Elsewhere[:], s.Serial[:]))
+	}
+	return keys
+}
+
+// labelMembers labels those whom another program has stored.
+func (s *store) labelMembers(ctx context.Context) error {
+	var writes []func(*txn) error
+	err := s.eachRow(ctx, standingsBucket, func(tx *bolt.Tx, _, value []byte) error {
+		standing, err := record.DecodeStanding(value)
+		if err != nil {
+			return damaged("a standing", err)
+		}
+		for _, key := range labelRows(standing) {
+			if get(tx, labelsBucket, key) == nil {
+				writes = append(writes, func(t *txn) error { t.put(labelsBucket, key, marked); return nil })
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.updateAll(ctx, writes)
+}
+
+func (n *node) joinedWith(ctx context.Context, from identity.ID, label wire.Label) (codec.List[wire.Joined], error) {
+	if n.store.surveyed() < labelled {
+		return nil, wire.Unavailable.Refuse("the record node is still indexing its members")
+	}
+	serials, err := query(n.store, func(tx *bolt.Tx) (serials []network.Serial, _ error) {
+		for serial := range scan(tx.Bucket(labelsBucket), label[:], nil) {
+			serials = append(serials, network.Serial(serial))
+		}
+		return serials, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return n.joinedBy(ctx, from, serials)
+}
