@@ -1,9 +1,9 @@
 # Liars in a change of epoch could freeze deliveries, or hide a release
 - Rows: K5
-- Scripts: half-upgraded-calls-expired-safe
-- Tests: TestNoChangeOfEpochBreaksAPromise, TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum, TestALiarBringsNoRetiredKeysReleaseIntoALaterEpoch, TestAThiefCannotHandInARetiredReleaseInParts, TestANodeJoinsMoreVotesToReleaseThanLiarsHave. What is open: TestModelFindsTheLimit (in core/epoch and in core/record), TestALiarAndRetiredKeysStillMoveATime
+- Scripts: half-upgraded-calls-expired-safe, last-old-node-holds-up-releases
+- Tests: TestNoChangeOfEpochBreaksAPromise, TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum, TestALiarBringsNoRetiredKeysReleaseIntoALaterEpoch, TestAThiefCannotHandInARetiredReleaseInParts, TestANodeJoinsMoreVotesToReleaseThanLiarsHave, TestAVoteToReleaseCountsInASounding. What is open: TestModelFindsTheLimit (in core/epoch and in core/record), TestALiarAndRetiredKeysStillMoveATime
 - State: partly: what is left takes more than f faulty nodes in one epoch, and is listed below
-- Cost: a signature for each node and release. While two or three nodes of five are upgraded, a release waits for a merge, and for any node that is down. A change waits 3 s for a dead node if a release is half voted
+- Cost: a signature for each node and release. While the nodes are of two versions, a release can wait for a merge. A change waits 3 s for a dead node if a release is half voted
 
 **Found by** the models that built the release votes and the epochs. The cases need a record node that lies about its votes, so they are shown on real nodes in Go tests and in the model, not by scripts.
 
@@ -17,6 +17,9 @@ A report binds only with a sounding, or if f+1 nodes make it or have signed it. 
 
 **That fix caused a bug.** With two or three nodes of five upgraded there was no sounding, and so no release. I had noted that as a cost. A tester showed that a repeated send then called an expired delivery safe, and the next upgrade deleted it.
 A node now also votes once it holds f+1 others' votes, which prove as much and reach it by a merge. Voting for any leader that brings no sounding was not taken: a liar would be that leader.
+
+**Nor was that whole.** With three new nodes and one old one up, there was neither a sounding nor a second vote. I took that for a cost of time, and wrote a script to show it. The script showed the same deletion after "safe", to a sender who had not upgraded yet.
+The old node does vote for its own leader, and then answers with that vote. A vote now counts in a sounding. The rules are as they were, since a node that has voted always said that the release is due.
 
 **A liar and an old disk.** Allowing for f+1 nodes that deny their vote would have let one liar freeze every delivery whenever a dead node is replaced. With a sounding it can't, so the rule now allows for that.
 The model had 6,667 broken states there and has none, and it still finds them with the old rule planted.

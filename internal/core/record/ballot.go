@@ -175,6 +175,18 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 	return b
 }
 
+// AdoptHomes returns b once a peer has said, at the node's start, that a key has received in several homes.
+// The set no longer shows that, nor when the last of them advanced.
+func (b Ballot) AdoptHomes(now time.Duration) Ballot {
+	if !b.ManyHomes {
+		b.ManyHomes, b.Fetched = true, now
+	}
+	return b
+}
+
+// ToAdopt reports whether b has something for [Ballot.Adopt] or [Ballot.AdoptHomes].
+func (b Ballot) ToAdopt() bool { return len(b.Open) > 0 || b.ManyHomes }
+
 func (b Ballot) proposed(m signed.Message) (*item, error) {
 	if _, votable := budgets[m.Kind]; !votable {
 		return nil, fault.Integrity.Errorf("a %.32q message is not put to the vote", m.Kind)

@@ -17,7 +17,16 @@ type Due struct {
 // Kind implements [signed.Body].
 func (Due) Kind() signed.Kind { return "due" }
 
-// A Sounding is a quorum's [Due]. No honest node is first to vote to release without one, and no liar
+// DueIn returns what m claims is due. A vote to release says that too.
+func DueIn(m signed.Message) Due {
+	if vote, err := signed.Decode[ReleaseVote](m); err == nil {
+		return Due{Delivery: vote.Delivery, Epoch: vote.Epoch}
+	}
+	due, _ := signed.Decode[Due](m) // zero names no delivery
+	return due
+}
+
+// A Sounding is a quorum's word that a release is [Due]. No honest node is first to vote to release without one, and no liar
 // can make one up. So it shows the next epoch that a vote may have been given.
 type Sounding []signed.Message
 
@@ -27,7 +36,12 @@ func (s *Sounding) UnmarshalCBOR(data []byte) error {
 }
 
 // Says returns what s claims.
-func (s Sounding) Says() Due { return firstOf[Due](s) }
+func (s Sounding) Says() Due {
+	if len(s) == 0 {
+		return Due{}
+	}
+	return DueIn(s[0])
+}
 
 // Check returns no more of s than shows that a quorum of its epoch has signed what it claims.
 func (s Sounding) Check(net *network.Network) (Sounding, error) {
@@ -36,5 +50,5 @@ func (s Sounding) Check(net *network.Network) (Sounding, error) {
 	if err != nil {
 		return nil, err
 	}
-	return quorumOf(voters, s, func(signed Due) bool { return signed == due })
+	return quorumBy(voters, s, func(m signed.Message) bool { return due != Due{} && DueIn(m) == due })
 }

@@ -76,11 +76,19 @@ func firstOf[T signed.Body](votes []signed.Message) (first T) {
 
 // quorumOf returns the votes in which distinct record nodes signed a T that
 // counts, if they are a quorum.
-func quorumOf[T signed.Body](net *network.Network, votes []signed.Message, counts func(T) bool) (counted []signed.Message, _ error) {
+func quorumOf[T signed.Body](net *network.Network, votes []signed.Message, counts func(T) bool) ([]signed.Message, error) {
+	return quorumBy(net, votes, func(m signed.Message) bool {
+		vote, err := signed.Decode[T](m)
+		return err == nil && counts(vote)
+	})
+}
+
+// quorumBy is [quorumOf] for messages of any kind.
+func quorumBy(net *network.Network, votes []signed.Message, counts func(signed.Message) bool) (counted []signed.Message, _ error) {
 	voters := map[identity.ID]bool{}
 	for _, m := range votes[:min(len(votes), len(net.Records))] {
 		voter := m.Author.ID()
-		if vote, err := signed.Open[T](m, net.ID); err == nil && counts(vote) && net.IsRecordNode(voter) && !voters[voter] {
+		if counts(m) && net.IsRecordNode(voter) && !voters[voter] && m.Verify(net.ID) == nil {
 			voters[voter], counted = true, append(counted, m)
 		}
 	}

@@ -24,6 +24,6 @@ type ReadersRequest struct {
 // A ReadersReply has one answer for each delivery, in order.
 type ReadersReply struct {
 	Readers codec.List[record.Readers]
-	// MostCopies, in the answer about no delivery, is the most that any one in custody has asked for.
-	MostCopies int `cbor:",omitempty"`
+	// MostCopies, in the answer about no delivery, is the most that any one in custody has asked for. An earlier release gives none.
+	MostCopies *int `cbor:",omitempty"`
 }

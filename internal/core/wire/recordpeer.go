@@ -109,7 +109,9 @@ type Item struct {
 	Standing []byte                     `cbor:",omitempty"` // an encoded record.Standing
 	// Attachments may be some of the delivery's.
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
-	// Next is where a delivery's entries go on, if this is not their last page. Only that has Open.
+	// ManyHomes is the node's note of that name.
+	ManyHomes bool `cbor:",omitempty"`
+	// Next is where a delivery's entries go on, if this is not their last page. Only that has Open and ManyHomes.
 	Next *record.Place `cbor:",omitempty"`
 }
 

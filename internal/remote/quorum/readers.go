@@ -45,7 +45,10 @@ func (c *Client) MostCopies(ctx context.Context) (int, error) {
 	err := gather(ctx, c, round[wire.ReadersReply]{
 		what: "ask for how many copies senders have asked", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{Owners: true}),
 		take: func(_ network.Peer, reply wire.ReadersReply) error {
-			answers = append(answers, reply.MostCopies)
+			if reply.MostCopies == nil {
+				return errors.New("it does not say; upgrade it")
+			}
+			answers = append(answers, *reply.MostCopies)
 			return nil
 		},
 	})

@@ -25,7 +25,7 @@ type liveRow struct {
 	HandedOff   bool
 	RecordBytes int64
 	Wake        time.Duration // record.Ballot.Wake
-	Open        bool          // it has open proposals
+	Open        bool          // a starting node must adopt some of its notes
 	Unpledged   bool          // it is known not to be record.Ballot.Ending
 	Readers     *record.Readers
 	Expected    int // recipients
@@ -44,14 +44,14 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 func newLiveRow(tx *bolt.Tx, b record.Ballot, r *record.Record) *liveRow {
 	return &liveRow{
 		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx))),
-		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(), Expected: expected(r),
+		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: b.ToAdopt(), Unpledged: !b.Ending(), Expected: expected(r),
 	}
 }
 
 // next returns the row of b, which has the outline and the attachments of before.
 func (row liveRow) next(before, b record.Ballot) *liveRow {
 	row.RecordBytes += int64(b.Set.Bytes() - before.Set.Bytes() + len(codec.Encode(b.Notes)) - len(codec.Encode(before.Notes)))
-	row.Wake, row.Open, row.Unpledged = b.Wake(), len(b.Open) > 0, !b.Ending()
+	row.Wake, row.Open, row.Unpledged = b.Wake(), b.ToAdopt(), !b.Ending()
 	return &row
 }
 
@@ -166,7 +166,7 @@ func (l *liveTable) recordBytes(invite network.Serial) int64 {
 	return l.records[invite]
 }
 
-// open returns the deliveries that have open proposals.
+// open returns the deliveries of whose notes a starting node must adopt some.
 func (l *liveTable) open() (keys []digest.Hash) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -139,7 +139,7 @@ func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, ad
 	case item.Standing != nil:
 		return n.checkStanding(peer, key, item.Standing)
 	case !adopt:
-		item.Open = nil
+		item.Open, item.ManyHomes = nil, false
 	}
 	return n.checkDelivery(delivery.ID(key), item, vouched, since)
 }
@@ -184,7 +184,7 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 	}
 	if err != nil {
 		return nil, bad(err)
-	} else if b.Set.Merge(verified) == b.Set && len(item.Open) == 0 || n.checkForged(b, verified) != nil {
+	} else if b.Set.Merge(verified) == b.Set && len(item.Open) == 0 && (!item.ManyHomes || b.ManyHomes) || n.checkForged(b, verified) != nil {
 		return nil, nil
 	}
 	attachments := map[digest.Hash][]byte{}
@@ -208,6 +208,9 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 				for _, p := range b.Open { // those who voted for them may be leaving
 					t.want(id, record.Attachments(p.Statement))
 				}
+			}
+			if item.ManyHomes {
+				b = b.AdoptHomes(t.now)
 			}
 			return b, nil
 		})

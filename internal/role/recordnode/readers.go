@@ -19,7 +19,7 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 		return reply, wire.Malformed.Refuse(fmt.Sprintf("at most %d deliveries are asked about at once", wire.MaxReadersIDs))
 	}
 	if len(request.Deliveries) == 0 {
-		reply.MostCopies = n.live.mostCopies()
+		reply.MostCopies = new(n.live.mostCopies())
 	}
 	for _, id := range request.Deliveries {
 		readers := n.live.readers(id)

@@ -1,12 +1,16 @@
 package recordnode
 
 import (
+	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -149,4 +153,33 @@ func TestAHolderPutsAnUnconfirmedGrantOnRecord(t *testing.T) {
 		}
 		check(t, relay.Confirm(ctx, grant))
 	}
+}
+
+// A node of commit da7122e signs nothing but its vote.
+func TestAVoteToReleaseCountsInASounding(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: noGossip})
+	d := n.plant(keep, 0, 1, 2)
+	n.stop(3)
+	n.impersonate(4, func(mux *http.ServeMux) {
+		transport.Handle(mux, wire.RecordRelease, func(context.Context, identity.ID, wire.ReleaseRequest) (wire.Votes, error) {
+			return wire.Votes{Votes: []signed.Message{n.Sign(n.Nodes[4], statement.ReleaseVote{Delivery: d.ID, Reason: statement.Cancelled})}}, nil
+		})
+	})
+	n.writeTo(d, d.Entries(d.Cancel()), 0, 1, 2)
+	eventually(t, "the delivery is released", func() bool { return n.own(0, d.ID).Release != nil })
+}
+
+func TestNewNodesLearnThatAKeyHasReceivedInTwoHomes(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.plant(statement.Offer{}, 0, 1, 2, 3, 4)
+	from := func(home byte, seq, step int) signed.Message {
+		return d.Sign(n.bob.Key, statement.Progress{Delivery: d.ID, Seq: seq, Step: step, Verified: statement.HomeMark{home}.On(d.Root)})
+	}
+	for _, m := range []signed.Message{from(1, 1, 7), from(2, 2, 7), d.Complete(n.bob)} { // the second replaces the first
+		n.writeTo(d, d.Entries(m), 0, 1, 2, 3, 4)
+	}
+	n.replaceAll()
+	n.kept(d, 0, 1, 2, 3, 4)
 }
