@@ -203,18 +203,23 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 					t.attach(id, hash, data)
 				}
 			}
-			if b = n.learn(b, verified, t.now); len(item.Open) > 0 {
-				b = b.Adopt(item.Open, t.now)
-				for _, p := range b.Open { // those who voted for them may be leaving
-					t.want(id, record.Attachments(p.Statement))
-				}
-			}
-			if item.ManyHomes {
-				b = b.AdoptHomes(t.now)
-			}
-			return b, nil
+			return t.adopt(n.learn(b, verified, t.now), item), nil
 		})
 	}, nil
+}
+
+// adopt returns b with what a peer's item has of its notes.
+func (t *txn) adopt(b record.Ballot, item *wire.Item) record.Ballot {
+	if len(item.Open) > 0 {
+		b = b.Adopt(item.Open, t.now)
+		for _, p := range b.Open { // those who voted for them may be leaving
+			t.want(b.Set.ID(), record.Attachments(p.Statement))
+		}
+	}
+	if item.ManyHomes {
+		b = b.AdoptHomes(t.now)
+	}
+	return b
 }
 
 func (n *node) noteUnreadable(key digest.Hash) {
