@@ -3,6 +3,7 @@ package listing
 import (
 	"slices"
 	"sort"
+	"strings"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -18,7 +19,7 @@ type Selection struct {
 
 // Select picks the entries that match any of the patterns (see [Pattern]),
 // everything inside them, and the folders that lead to them. No patterns pick
-// everything. A pattern that matches nothing is an error of class
+// everything. The package itself matches only if nothing in it does. A pattern that matches nothing is an error of class
 // [fault.Usage]. Entries, given by index, are picked as if they matched.
 func (l *Listing) Select(patterns []string, entries ...int) (Selection, error) {
 	if len(patterns) == 0 && len(entries) == 0 {
@@ -61,12 +62,15 @@ func (l *Listing) match(texts []string) ([]byte, error) {
 		if patterns[j], err = ParsePattern(text); err != nil {
 			return nil, err
 		}
+		if strings.HasPrefix(text, "./") && len(l.Entries) > 1 {
+			patterns[j] = patterns[j].Inner()
+		}
 	}
 	picked, used := make([]byte, len(l.Entries)), make([]bool, len(patterns))
-	for i := range l.Entries {
+	for i := range slices.Backward(l.Entries) {
 		path := l.Path(i)
 		for j, p := range patterns {
-			if p.Matches(path) {
+			if (i > 0 || !used[j]) && p.Matches(path) { // files are often named after their package
 				picked[i], used[j] = 1, true
 			}
 		}
