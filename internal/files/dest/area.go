@@ -157,6 +157,22 @@ func (a *area) lockIsInPlace() bool {
 	return err == nil && os.SameFile(held, named)
 }
 
+// checkInPlace fails if the folder's path has come to lead elsewhere. The package would be moved into one folder, and looked for in another.
+func (a *area) checkInPlace() error {
+	held, err := a.since.Stat()
+	if err != nil {
+		return tree.Failure("examine", a.dirPath, err)
+	}
+	named, err := os.Stat(a.dirPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return tree.Failure("examine", a.dirPath, err)
+	} else if err == nil && os.SameFile(held, named) {
+		return nil
+	}
+	err = fault.Local.Errorf("%s is no longer the folder in which the download began: that was moved or replaced, or a drive was mounted on it", printable.Text(a.dirPath))
+	return fault.WithHint(err, "the partial data is in that folder, as "+a.name+"; receive into it to go on, or into another to start again")
+}
+
 func (a *area) busy() error {
 	owner, _ := a.own.ReadFile(ownerName)
 	if len(owner) == 0 {

@@ -80,13 +80,16 @@ func (d *Dest) commitStage(ctx context.Context, check Check) error {
 
 // settle syncs the stage and reads it back, until that finds it right and it stays untouched. It returns the plan for its move.
 func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err error) {
+	if err := d.area.checkInPlace(); err != nil { // before hours of reading, and again after them
+		return nil, err
+	}
 	for reads := 0; ; reads++ {
 		fresh, err := d.stage.finish(ctx)
 		switch {
 		case err != nil:
 			return nil, err
 		case reads > 0 && !slices.Contains(fresh, true):
-			return plan, nil
+			return plan, d.area.checkInPlace()
 		case reads == maxReads:
 			return nil, d.refuseRestless(fresh)
 		case reads == maxReads-1: // the change times never rest, so a read under the final name must decide
@@ -172,8 +175,8 @@ func (d *Dest) commitExisting(ctx context.Context, check Check) error {
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 	defer t.Release()
-	if d.wantsSyncAll() {
-		if err := d.volume.syncAll(d.area.since); err != nil || d.volume.syncAllReports(d.area.dirPath) {
+	if instead := d.wantsSyncAll(); instead || d.hasLinksToSync() {
+		if err := d.volume.syncAll(d.area.since); err != nil || instead && d.volume.syncAllReports(d.area.dirPath) {
 			return tree.Failure("sync", d.final.tree.Path(0), err)
 		}
 	}
@@ -199,6 +202,16 @@ func (d *Dest) wantsSyncAll() bool {
 	entries, cachedBytes := d.wanted()
 	return d.volume.isLocal(d.area.dirPath) &&
 		(d.pins.missed.Load() || entries > fewEntries && d.volume.unwrittenBytes()-cachedBytes < entries*entrySyncBytes)
+}
+
+// hasLinksToSync is for a local disk. No call syncs one link, and without a journal its folder's does not.
+func (d *Dest) hasLinksToSync() bool {
+	for i := range d.listing.Entries {
+		if d.listing.Entries[i].Kind == listing.Link && d.only.Has(i) {
+			return d.volume.isLocal(d.area.dirPath)
+		}
+	}
+	return false
 }
 
 // wanted counts the wanted entries, and their bytes that no sweep takes from the page cache.
