@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -81,13 +82,13 @@ func (b Book) parseList(text string) (people []Listed, err error) {
 	return people, nil
 }
 
-// cutHeader returns the last header above the first person, and the rows below it.
+// cutHeader returns the best header above the first person, and the rows below it.
 func (b Book) cutHeader(rows []row) (header row, below []row) {
 	below = rows
 	for i, r := range rows {
 		if slices.ContainsFunc(r.cells, b.namesSomeone) {
 			break
-		} else if r.isHeader() {
+		} else if r.isHeader() && r.outranks(header) {
 			header, below = r, rows[i+1:]
 		}
 	}
@@ -250,6 +251,9 @@ func firstName(cells []string) string {
 
 func isName(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLetter) }
 
+// cutID matches what is left of an id whose end is cut off, and no word of a language.
+var cutID = regexp.MustCompile(`^id[a-z]*[2-7][a-z2-7]*$`)
+
 // cutIDs returns the ids in a cell such as "Bob <id…>", and the text around
 // them. A word that is as long as an id must be one, unless it is a hash in hex.
 func cutIDs(cell string) (ids []identity.ID, rest string, err error) {
@@ -258,7 +262,7 @@ func cutIDs(cell string) (ids []identity.ID, rest string, err error) {
 	}
 	rest = cell
 	for _, word := range words(cell) {
-		if len(word) < shortestID || strings.Trim(word, "0123456789abcdef") == "" || strings.ContainsFunc(word, isBeyondASCII) {
+		if len(word) < shortestID && (len(word) < shortestID/2 || !cutID.MatchString(word)) || strings.Trim(word, "0123456789abcdef") == "" || strings.ContainsFunc(word, isBeyondASCII) {
 			continue
 		}
 		id, err := identity.ParseID(word)

@@ -128,6 +128,15 @@ func (r row) cell(column int) string {
 
 func (r row) isHeader() bool { return r.column(idHeadings...) >= 0 || r.column(nameHeadings...) >= 0 }
 
+// outranks reports whether r is the header, and above only a title. Or else r is a person's row that has a word such as "contact".
+func (r row) outranks(above row) bool {
+	both := func(r row) bool { return r.column(idHeadings...) >= 0 && len(r.nameColumns()) > 0 }
+	filled := func(r row) int {
+		return len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
+	}
+	return both(r) || !both(above) && filled(r) > filled(above)
+}
+
 // nameColumns returns the columns that the header r has for a name, or for its parts.
 func (r row) nameColumns() []int {
 	if whole := r.column(nameHeadings...); whole >= 0 {

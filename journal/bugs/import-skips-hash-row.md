@@ -1,6 +1,6 @@
 # A list's row that began with # was dropped in silence
 - Rows: B10
-- Scripts: import-skips-hash-row, list-takes-id-from-another-column
+- Scripts: import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
 - Tests: TestLists
 - State: mended
 - Cost: none
@@ -12,3 +12,6 @@ Any line that began with `#` and a letter was a comment. Taking such a line as a
 Another tester found that a row whose id was "pending" took the supervisor's id from its notes. Under a header with a column for ids, an id anywhere else but beside the name is now refused.
 That left tables whose ids have a heading that baton does not know. Their ids must now stand in one column, with no other text, and not under a heading for notes.
 A table whose only ids are other people's, alone in a column with an unknown heading, can't be told from a right one.
+
+A third found that a first row with no id and a cell such as "contact" was taken for the header, as the last row above the first person that had any heading. A row now replaces a header only if it has headings for both ids and names, or more cells than one that lacks either.
+An id that was cut to under 40 characters passed for a name beside a whole one. From 20 on, it is now refused if it has a digit.
