@@ -36,7 +36,13 @@ func (j job) work() job {
 	return j
 }
 
-func sameHouses(a, b job) bool {
+func samePathsAndHouses(a, b job) bool {
 	only := func(s *sendJob) job { return job{Send: &sendJob{To: s.To, Teams: s.Teams, ToLinks: s.ToLinks}} }
-	return sameWork(only(a.Send), only(b.Send))
+	return slices.Equal(a.paths(), b.paths()) && sameWork(only(a.Send), only(b.Send))
+}
+
+// takesAllOf reports whether s sends all that other would send of the same paths, under the same name.
+func (s *sendJob) takesAllOf(other *sendJob) bool {
+	onlyHere := func(pattern string) bool { return !slices.Contains(other.Exclude, pattern) }
+	return s.Name == other.Name && !slices.ContainsFunc(s.Exclude, onlyHere) && (s.Symlinks == other.Symlinks || other.Symlinks == baton.RefuseSymlinks)
 }

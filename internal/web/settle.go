@@ -44,7 +44,7 @@ func (t *transfer) covers(other *transfer) bool {
 	case other.Delivery != "":
 		return t.Delivery == other.Delivery
 	}
-	return t.State == done && slices.Equal(mine.paths(), theirs.paths()) && sameHouses(mine, theirs)
+	return t.State == done && samePathsAndHouses(mine, theirs) && mine.Send.takesAllOf(theirs.Send)
 }
 
 // settle brings the rows that are at rest up to date with these records, and with the disk.

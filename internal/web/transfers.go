@@ -114,7 +114,7 @@ func (ts *transfers) next() (first *transfer) {
 		if t.State == running {
 			free--
 		}
-		if t.State == queued {
+		if t.State == queued && !slices.ContainsFunc(ts.list, t.waitsFor) {
 			first = t
 		}
 	}
@@ -122,6 +122,11 @@ func (ts *transfers) next() (first *transfer) {
 		return nil
 	}
 	return first
+}
+
+// waitsFor reports whether other is a running send that has the journal which t would need.
+func (t *transfer) waitsFor(other *transfer) bool {
+	return other.State == running && t.Job.Send != nil && other.Job.Send != nil && samePathsAndHouses(t.Job, other.Job)
 }
 
 // start marks t as running, and returns its work.
@@ -230,8 +235,12 @@ func (ts *transfers) edited(number int) (*transfer, error) {
 func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
-		if t.Sending && t.Job.Send.Inherited && !j.Send.Again && t.State != running { // as an edit, it could cancel the upload
-			t.Job.Limit = j.Limit
+		switch sameLinks := !t.Sending || t.Job.Send.Symlinks == j.Send.Symlinks; {
+		case t.State == running && !sameLinks:
+			return nil, fault.WithHint(fault.Usage.Errorf("the same send is running with another choice for shortcuts"), "Stop it under Transfers, and then send this form.")
+		case t.Sending && t.Job.Send.Inherited && sameLinks && !j.Send.Again && cmp.Or(j.Send.Edits, t.Delivery) == t.Delivery:
+			j.Send.Edits, j.Send.Inherited = "", true // as an edit, it could cancel the upload
+			t.change(j)
 			return t, nil
 		}
 		if t.Sending && t.State != running { // its upload would be left with no row
