@@ -364,7 +364,7 @@ func (m *Machine) dismissAll(r *relay, why error) {
 
 // reconsider tells the placer whether r may get lots.
 func (m *Machine) reconsider(r *relay) {
-	exclude := r.barred || !r.downAt.IsZero() || !r.refused.IsZero() || r.behind && m.shortage == nil
+	exclude := r.barred || r.uncounted || !r.downAt.IsZero() || !r.refused.IsZero() || r.behind && m.shortage == nil
 	if exclude == r.excluded {
 		return
 	}
@@ -392,6 +392,9 @@ func (m *Machine) reviewRelays() {
 	}
 	if m.now.Sub(m.rosterAt) >= rest {
 		m.fetchRoster()
+	}
+	if m.shortage != nil {
+		m.retryUncounted()
 	}
 	for _, r := range m.relays {
 		if !r.refused.IsZero() && m.now.Sub(r.refused) >= rest {

@@ -41,8 +41,9 @@ type rig struct {
 	linkAt time.Time
 	// spread is how long a row takes from one holder to another.
 	spread time.Duration
-	// unlisted are the relays that a record node does not count.
-	unlisted []identity.ID
+	// unlisted has, for some record nodes, the relays that each does not count. A quorum can do without spare nodes.
+	unlisted [][]identity.ID
+	spare    int
 
 	finished       bool
 	put, reserved  int // pieces, and copies
@@ -199,13 +200,29 @@ func (r *rig) do(job machine.Job) {
 	case Verify:
 		r.tell(Verified{Relay: j.Relay, Lots: r.signed(r.fakes[j.Relay[0]-1])})
 	case Certify:
-		short := slices.ContainsFunc(r.unlisted, func(id identity.ID) bool { return len(r.m.byID[id].copies) > 0 })
-		r.tell(Certified{Short: short, Unlisted: r.unlisted})
+		r.tell(r.vote())
 	case Publish:
 		r.tell(Published{})
 	case Survey:
 		r.tell(Surveyed{})
 	}
+}
+
+// vote ends at the first refusal too many, as a real one does. The nodes take turns to answer first.
+func (r *rig) vote() Certified {
+	var named []identity.ID
+	refusals := 0
+	for _, missed := range r.unlisted {
+		holders := slices.DeleteFunc(slices.Clone(missed), func(id identity.ID) bool { return r.m.byID[id] == nil || len(r.m.byID[id].copies) == 0 })
+		if len(holders) == 0 {
+			continue
+		}
+		if named, refusals = append(named, holders...), refusals+1; refusals > r.spare {
+			r.unlisted = append(r.unlisted[1:], r.unlisted[0])
+			return Certified{Short: true, Unlisted: named}
+		}
+	}
+	return Certified{}
 }
 
 func (r *rig) say(conn machine.Conn, f frame.Frame) {

@@ -27,7 +27,8 @@ type calling struct {
 	short *lot // the one that last kept the roll call from being clean
 
 	certifying, certified bool
-	uncredited            bool // the record nodes want other holders, and a new roster will show which
+	uncredited            bool      // the record nodes want other holders, and a new roster will show which
+	retriedAt             time.Time // when an uncounted relay last got another chance
 	publishing            bool
 	handedInAt            time.Time
 	published             []*holding // the copies in the last roll call that went to the keepers
@@ -43,6 +44,7 @@ type rollEntry struct {
 	audited    bool
 	evaded     bool // it has disowned a lot when asked to prove it
 	doubted    bool // a record node did not count it in the last roll call
+	uncounted  bool // it was replaced for that, and gets no lots while others can take them
 	debt       debt
 	answerTime time.Duration // of its last receipt
 	tardy      int           // audits that it answered too late to count
@@ -361,9 +363,19 @@ func (m *Machine) recorded(e Certified) {
 	for _, r := range m.relays {
 		again := r.doubted
 		if r.doubted = slices.Contains(e.Unlisted, r.ID); again && r.doubted && m.canSpare(r) {
-			r.doubted = false
+			r.doubted, r.uncounted = false, true
 			m.dismissAll(r, errors.New("a record node that is needed does not list it"))
 		}
+	}
+}
+
+// retryUncounted gives one relay that a record node missed another chance. A quorum can do without
+// some nodes, but not without all that miss one. It is drawn, so that no useless order repeats.
+func (m *Machine) retryUncounted() {
+	out := slices.DeleteFunc(slices.Clone(m.relays), func(r *relay) bool { return !r.uncounted })
+	if len(out) > 0 && m.now.Sub(m.retriedAt) >= tuning.ShortRest {
+		r := out[m.config.Rand.IntN(len(out))]
+		r.uncounted, r.refused, m.retriedAt = false, time.Time{}, m.now
 	}
 }
 

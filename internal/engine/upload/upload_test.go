@@ -2,11 +2,13 @@ package upload
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
 	"baton/internal/engine/tuning"
 )
 
@@ -99,9 +101,26 @@ func TestAHolderThatDrainsIsUsedAgainOnceItHasStopped(t *testing.T) {
 func TestAHolderThatARecordNodeDoesNotCountIsReplaced(t *testing.T) {
 	r := newRig(t, 8, 1, 0, 5*time.Second)
 	r.run(time.Second)
-	r.unlisted = append(r.unlisted, r.m.relays[0].ID)
+	r.unlisted = [][]identity.ID{{r.m.relays[0].ID}}
 	r.ends(15 * time.Second)
 	r.wantBeyond(0, r.g.Lots())
+}
+
+func TestHoldersThatDifferentRecordNodesMissDoNotTakeEachOthersPlace(t *testing.T) {
+	for _, c := range []struct{ relays, missed, nodes int }{{4, 2, 2}, {5, 3, 3}, {5, 4, 2}, {7, 5, 5}, {12, 5, 5}, {30, 10, 5}} {
+		t.Run(fmt.Sprintf("%d of %d by %d nodes", c.missed, c.relays, c.nodes), func(t *testing.T) {
+			r := newRig(t, c.relays, 4, 0, 5*time.Second)
+			r.unlisted, r.spare = make([][]identity.ID, c.nodes), 1
+			for i, f := range r.fakes[:c.missed] {
+				r.unlisted[i%c.nodes] = append(r.unlisted[i%c.nodes], f.ID)
+			}
+			r.ends(time.Minute)
+			t.Log(r.now.Sub(time.Unix(1e9, 0)))
+			if pieces, _ := r.beyond(); pieces > 0 {
+				t.Errorf("%d pieces were put again", pieces)
+			}
+		})
+	}
 }
 
 func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
