@@ -91,7 +91,7 @@ Only the runs from 4b10b19 on test flipped bits truly.
 
 ## Two faults that were blamed on the lab
 
-- **Seed 62103.** The page's client repeated a send as a new form after `expire`, which is refused. It can't resume instead, since a row that is done has no Resume. It now repeats the form at the drawn time, then changes the terms, and repeats the send once more by the command. The checker is unchanged.
+- **Seed 62103.** The page's client repeated a send as a new form after `expire`, which is refused. Commit 6bd3696 made the lab change the terms only after that repeat, which took the race out of the workload. The race is back. The checker allows that one refusal only if an `expire` of that delivery had begun, and requires it if one had exited 0 before the form was posted.
 - **Seed 63001.** The rule `silent` was right, and [the page was wrong](bugs/page-receive-needs-title.md).
 
 ## The checker's excuses

@@ -70,6 +70,36 @@ func TestEditsAreInEffect(t *testing.T) {
 	})
 }
 
+// An expire runs from second 12 to 17, and a send is repeated before, beside or after it.
+func TestThePageRefusesAFormOnlyAndAlwaysOnceTheTermsHaveChanged(t *testing.T) {
+	const refusal = "delivery d has the same files for the same people, but has other terms"
+	repeat := func(second int, way, problem string, keepShown float64) func(story) {
+		return func(s story) {
+			s.run("expire", 12, history.Command{Verb: history.Expire, User: "ana", Keep: time.Hour, Results: []history.Result{{Delivery: "d"}}})
+			for _, read := range []string{"halfway", "during", "late", "proof", "verify"} {
+				s.result(read).KeepSeconds = keepShown
+			}
+			send := history.Command{Verb: history.Send, Way: way, User: "ana", Code: 1, Stderr: problem}
+			if problem == "" {
+				send.Code, send.Results = 0, s["send"].Command.Results
+			}
+			s.run("repeat", second, send)
+		}
+	}
+	wantCaught(t, map[string]plant{
+		"taken before":             {repeat(6, history.ByPage, "", 3600), nil},
+		"refused before":           {repeat(6, history.ByPage, refusal, 3600), []Rule{ExitCode}},
+		"taken beside":             {repeat(14, history.ByPage, "", 3600), nil},
+		"refused beside":           {repeat(14, history.ByPage, refusal, 3600), nil},
+		"taken, and undoing it":    {repeat(14, history.ByPage, "", 0), []Rule{Edit}},
+		"taken after":              {repeat(18, history.ByPage, "", 3600), []Rule{Repeat}},
+		"refused after":            {repeat(18, history.ByPage, refusal, 3600), nil},
+		"failed for another cause": {repeat(18, history.ByPage, "no such file", 3600), []Rule{ExitCode}},
+		"the command goes on":      {repeat(18, history.ByCommand, "", 3600), nil},
+		"the command is refused":   {repeat(18, history.ByCommand, refusal, 3600), []Rule{ExitCode}},
+	})
+}
+
 func TestAnEditMayGiveUpOnlyInASplitVote(t *testing.T) {
 	widen := func(second int, why, struck string) func(story) {
 		return func(s story) {

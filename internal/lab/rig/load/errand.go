@@ -51,7 +51,7 @@ func (r *Run) NewErrand(o Order) (*Errand, error) {
 	}
 	r.jobs = []*job{j}
 	r.guests = r.guestHomes()
-	return &Errand{run: r, job: j, call: r.sendCall(j, o.Way)}, r.writeSource(j)
+	return &Errand{run: r, job: j, call: r.sendCall(j)}, r.writeSource(j)
 }
 
 // Send starts the send, or resumes one that was stopped.
@@ -72,7 +72,7 @@ func (e *Errand) Send(ctx context.Context) {
 
 // Repeat starts the same send anew, as one does who is not sure that it has ended.
 func (e *Errand) Repeat(ctx context.Context) {
-	e.call = e.run.sendCall(e.job, e.job.send.way)
+	e.call = e.run.sendCall(e.job)
 	e.Send(ctx)
 }
 

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"baton/internal/core/record"
@@ -38,7 +37,7 @@ func (r *Run) send(ctx context.Context, j *job) {
 	if r.Overloaded {
 		giveUp = r.Start.Add(r.Over)
 	}
-	done := r.insist(ctx, r.sendCall(j, j.send.way), j.send.kills, giveUp)
+	done := r.insist(ctx, r.sendCall(j), j.send.kills, giveUp)
 	if !j.repeated {
 		r.fail(os.RemoveAll(r.source(j)))
 	}
@@ -63,8 +62,9 @@ func (r *Run) send(ctx context.Context, j *job) {
 			}
 		})
 	}
-	if j.amended && !j.repeatsForm() {
-		r.work.Go(func() { r.amendBoth(ctx, d) })
+	if j.amended {
+		r.work.Go(func() { r.amend(ctx, d, "--keep", forever+time.Hour, 0) })
+		r.work.Go(func() { r.amend(ctx, d, "--expires", 0, 2*forever) })
 	}
 	r.startVariety(ctx, d)
 	if j.edit != "" && wait.Sleep(ctx, j.editAfter) == nil {
@@ -86,7 +86,7 @@ func (r *Run) writeSource(j *job) error {
 }
 
 // sendCall returns a send of j. Each run of it goes on where the last one stopped.
-func (r *Run) sendCall(j *job, way string) client.Call {
+func (r *Run) sendCall(j *job) client.Call {
 	c := r.call(j.from, history.Send, r.source(j), "--title", MarkInTitle, "--verbose",
 		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
 	c.Job, c.Args = j.bytes, slices.Concat(c.Args, j.toFlags(), j.limitFlags(), r.restriction(j).Flags)
@@ -98,7 +98,7 @@ func (r *Run) sendCall(j *job, way string) client.Call {
 		lab.Binary = r.Lab
 		c.As = &lab
 	}
-	return r.sendBy(way, j, c)
+	return r.sendBy(j.send.way, j, c)
 }
 
 func (j *job) limitFlags() []string {
@@ -118,14 +118,6 @@ func (r *Run) edit(ctx context.Context, d *delivery) {
 		r.learn(ctx, j, d.id, j.target)
 	}
 	r.look(ctx, d, j.from)
-}
-
-// amendBoth lengthens both of d's terms, by two commands at once.
-func (r *Run) amendBoth(ctx context.Context, d *delivery) {
-	var edits sync.WaitGroup
-	edits.Go(func() { r.amend(ctx, d, "--keep", forever+time.Hour, 0) })
-	r.amend(ctx, d, "--expires", 0, 2*forever)
-	edits.Wait()
 }
 
 // amend lengthens one of d's terms, and leaves the other at 0.

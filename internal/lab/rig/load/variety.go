@@ -70,22 +70,10 @@ func (r *Run) startVariety(ctx context.Context, d *delivery) {
 			r.widen(ctx, d)
 		}
 		if j.repeated {
-			r.repeat(ctx, j, j.send.way)
-			if j.amended && j.repeatsForm() {
-				r.amendBoth(ctx, d)
-				r.repeat(ctx, j, history.ByCommand)
+			for _, sent := range r.persist(ctx, r.sendCall(j)).Results {
+				r.learn(ctx, j, sent.Delivery, j.to...)
 			}
 			r.fail(os.RemoveAll(r.source(j)))
 		}
 	})
-}
-
-// repeatsForm reports whether j is repeated on the page, which refuses a form whose terms the delivery
-// has left. So its terms change after that repeat, and the command, in the same home, repeats it once more.
-func (j *job) repeatsForm() bool { return j.repeated && j.send.way == history.ByPage }
-
-func (r *Run) repeat(ctx context.Context, j *job, way string) {
-	for _, sent := range r.persist(ctx, r.sendCall(j, way)).Results {
-		r.learn(ctx, j, sent.Delivery, j.to...)
-	}
 }
