@@ -16,6 +16,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Holders of {{ $value }} deliveries are silent, so they may be lost. See whether the relays are up and answer."
+      - alert: BatonDeliveriesEndangered
+        expr: quantile(0.5, baton_roster_endangered_deliveries) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failure would make {{ $value }} deliveries unreadable. Add relays, also with an open port."
       - alert: BatonLotsEndangered
         expr: quantile(0.5, baton_roster_endangered_lots) > 0
         for: 10m

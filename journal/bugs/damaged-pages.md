@@ -1,8 +1,8 @@
 # A damaged page hung or crashed a record node
 - Rows: C10
-- Scripts: damaged-db-hangs-or-crashes, damaged-free-list-hangs
+- Scripts: damaged-db-hangs-or-crashes, damaged-free-list-hangs, damaged-node-never-exits, running-damage-fills-memory
 - Tests: TestALargeStoreHasItsPagesWalked
-- State: mended
+- State: partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by
 - Cost: one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages
 
 **Found** by a model that read other projects' reports on bbolt. That library checks no bound: it follows a cycle of pages for ever, and allocates what a damaged count says. Its own check runs in a goroutine where a fault is fatal.
@@ -13,3 +13,9 @@
 So the start reads the branches and skips that level, and the scrub walks each part's leaves before it reads their rows. Until its first pass has come by, a write that meets a damaged leaf can still use much memory before it fails.
 
 **The first fix was not whole.** A tester flipped 548 bytes at random, and two still hung the start: one in the list of free pages, and one in a small bucket that lies inside its parent's page. The walk now has both, and runs before bbolt reads that list.
+
+**A running node never exited.** A tester zeroed the first two pages. bbolt panicked with a lock held, the node took that for damage, and then waited for the lock in order to close the file.
+It now tries for 10 s to end in order, and then exits all the same.
+
+**Open.** The same tester damaged a page's count of further pages, and a branch, while the node ran. The next commit then fills the memory, or a read overflows the stack. The next start names the damage, and no wrong answer was seen.
+No fix was built. bbolt does not tell which pages a read or a commit will use, so the node would have to walk to every key itself first, and a goroutine that allocates without end can't be stopped.

@@ -1,6 +1,6 @@
 # Alerts, doctor and the health page passed a broken node
 - Rows: B18
-- Scripts: capped-relay-read-only-has-no-alert, no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting
+- Scripts: capped-relay-read-only-has-no-alert, no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting, two-cut-off-nodes-raise-no-alert, endangered-verdict-has-no-alert
 - Tests: its scripts
 - State: mended
 - Cost: none
@@ -14,3 +14,6 @@
 `doctor-passes-broken-store` now runs the relay as the folder's owner, and needs it to have trouble: run by root it has none since [another fix](nodes-of-earlier-releases.md).
 
 **Later.** Under a monthly limit, a read-only disk fails the count of traffic first. The relay then takes no lots, so its store never notices, and `disk_ok` stayed 1. A tester of the alerts found that. The metric now covers the relay's folder too.
+
+**Two more from a tester.** Two record nodes that were cut off together called each other, and so both counted as reached. A node is now ready only if those that call it make a majority with it. A quorum was not taken, since two dead nodes would then put the blame on all five.
+And no rule read the record nodes' count of endangered deliveries, only the keepers' of lots, who don't count open ports. `BatonDeliveriesEndangered` does.

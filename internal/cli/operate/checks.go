@@ -63,7 +63,7 @@ func checkRecords(n *network.Network, survey follow.Survey, way <-chan error) fi
 
 // absenceHint goes by how a call to a record node failed, while up others answer.
 func absenceHint(trouble error, up int) string {
-	const moved = "the network may have moved to other record nodes: get its present file from the operator, and run `baton network update FILE`"
+	const moved = "the network may have moved to other record nodes: get its present file from the operator, and run `baton network update FILE`, for a node with its --dir"
 	switch {
 	case errors.Is(trouble, transport.ErrWrongKey):
 		return moved

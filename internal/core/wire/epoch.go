@@ -17,6 +17,8 @@ import (
 var (
 	// Epochs asks for the first few epochs after one. Record nodes and relays answer anyone.
 	Epochs = Call[epoch.Number, Chain]{"/v2/epochs", 16, (MaxLinks + 1) * network.MaxLinkBytes}
+	// RecordEpoch gives a record node up to one epoch, which may come from anyone, and asks which is its newest.
+	RecordEpoch = Call[Chain, epoch.Number]{"/v2/record/epoch", network.MaxLinkBytes + 1<<10, 16}
 	// RecordState asks what a record node is doing. It is for members.
 	RecordState = Call[None, NodeState]{"/v2/record/state", 16, 2 * network.MaxLinkBytes}
 	// MergePledges asks what the next epoch must honour. To know that epoch is to have left the last.

@@ -59,6 +59,20 @@ func Ask(ctx context.Context, client *transport.Client, net *network.Network, pe
 	}
 }
 
+// Tell gives a record node the epochs that it lacks. It may know no address at which to ask for them.
+func Tell(ctx context.Context, client *transport.Client, net *network.Network, node network.Peer) error {
+	has, err := transport.Do(ctx, client, node, wire.RecordEpoch, wire.Chain{})
+	if err != nil {
+		return err
+	}
+	for _, link := range net.Links(has) {
+		if _, err := transport.Do(ctx, client, node, wire.RecordEpoch, wire.Chain{Links: []network.Link{link}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Serve answers [wire.Epochs] on mux.
 func Serve(mux *http.ServeMux, net *network.Network) {
 	transport.Handle(mux, wire.Epochs, func(_ context.Context, _ identity.ID, after epoch.Number) (wire.Chain, error) {

@@ -129,7 +129,8 @@ func (s *store) transact(change func(*bolt.Tx) error) error {
 		})
 	})
 	if errors.Is(err, errDamaged) {
-		s.broken = storeFailure(s.db.Path(), err)
+		s.fail(err)
+		s.broken = s.damage()
 		return s.broken
 	} else if err == nil || changeErr != nil {
 		return err

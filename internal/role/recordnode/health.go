@@ -21,11 +21,10 @@ const (
 	recheckEvery = time.Second
 )
 
-// health is how a store's commits go, and whether others reach it. It is safe for concurrent use.
+// health is how a store's commits go. It is safe for concurrent use.
 type health struct {
 	began   atomic.Pointer[time.Time] // of the commit under way
 	failure atomic.Pointer[error]     // of a commit, until the store has passed a trial
-	merged  atomic.Pointer[time.Time] // when another record node last began a merge from it
 }
 
 // commit notes the start of a commit, and returns what notes its end.

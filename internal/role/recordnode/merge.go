@@ -40,6 +40,7 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 	for pause := firstCall; t.net.IsRecordNode(peer.ID) || !t.isReady(); pause = min(2*pause, tick) {
 		skipped := n.badItems.Load()
 		m, err := n.mergeAll(ctx, t, peer)
+		n.tellIfBehind(ctx, t, peer, err)
 		n.metrics.noteMerge(err)
 		n.silent.note(peer.ID, fault.Later.Has(err))
 		notUpYet := pause < tick && fault.Later.Has(err) || wire.Forbidden.Has(err) && n.stage(t) != wire.Serving
@@ -62,6 +63,15 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 		if wait.Sleep(ctx, next) != nil {
 			return
 		}
+	}
+}
+
+// tellIfBehind gives the epochs to a peer that has refused a merge as one does that lacks them.
+func (n *node) tellIfBehind(ctx context.Context, t *term, peer network.Peer, err error) {
+	if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Starting && t.net.IsRecordNode(peer.ID) {
+		ctx, cancel := transport.WhileMoving(ctx, sumsTimeout)
+		defer cancel()
+		_ = chain.Tell(ctx, n.client, t.net, peer) // the merge's error is reported
 	}
 }
 

@@ -3,12 +3,13 @@ package recordnode
 import (
 	"context"
 
+	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
 )
 
-func (n *node) serveSums(_ context.Context, _ identity.ID, request wire.SumsRequest) (reply wire.SumsReply, _ error) {
-	n.noteCalled()
+func (n *node) serveSums(_ context.Context, from identity.ID, request wire.SumsRequest) (reply wire.SumsReply, _ error) {
+	n.callers.note(from)
 	if request.Starting { // before the sums, so that a proposal which closes now is in one or the other
 		reply.Open = n.live.open()
 	}
@@ -18,6 +19,12 @@ func (n *node) serveSums(_ context.Context, _ identity.ID, request wire.SumsRequ
 		}
 	}
 	return reply, nil
+}
+
+// takeEpoch is for a node that is too far behind to know its peers.
+func (n *node) takeEpoch(_ context.Context, _ identity.ID, told wire.Chain) (epoch.Number, error) {
+	err := n.net.Follow(told.Links...)
+	return n.now().Epoch, err
 }
 
 func (n *node) serveIndex(_ context.Context, _ identity.ID, request wire.IndexRequest) (wire.IndexReply, error) {

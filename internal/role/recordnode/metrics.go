@@ -2,14 +2,17 @@ package recordnode
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/wire"
 )
 
-// A node from which no other has merged for so many rounds, and this much longer, is out of reach.
+// A peer that has not merged from a node for so many rounds, and this much longer, does not reach it.
 const (
 	missedMerges = 4
 	leastSilence = 15 * time.Second
@@ -36,15 +39,16 @@ func newMetrics(n *node) *metrics {
 		commits:  prometheus.NewCounter(counter("commits_total", "Synced commits of the store.")),
 		releases: prometheus.NewCounter(counter("releases_total", "Live deliveries that were released.")),
 	}
-	n.noteCalled()
+	began := time.Now()
 	m.collectors = []prometheus.Collector{
 		m.calls, m.merges, m.commits, m.releases,
 		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(f figures) float64 { return float64(f.deliveries) }),
 		gauge("promised_bytes", "Space that live deliveries take on relays.", func(f figures) float64 { return float64(f.stored) }),
 		gauge("waiting_offers", "Offers that wait for room.", func(f figures) float64 { return float64(f.waiting) }),
 		gauge("quorum", "Record nodes that make a quorum.", func(figures) float64 { return float64(n.now().Quorum()) }),
-		gauge("ready", "1 while the node has caught up, can vote and write, and is reached by another.", func(figures) float64 {
-			reached := time.Since(*n.store.health.merged.Load()) < missedMerges*n.net.Timers.Gossip+leastSilence
+		gauge("ready", "1 while the node has caught up, can vote and write, and is reached by enough others to make a majority.", func(figures) float64 {
+			since, records := time.Now().Add(-missedMerges*n.net.Timers.Gossip-leastSilence), n.now().Records
+			reached := began.After(since) || 1+n.callers.since(since, records) > len(records)/2
 			if n.stage(n.term.Load()) == wire.Serving && n.trouble() == nil && reached {
 				return 1
 			}
@@ -62,7 +66,32 @@ func (m *metrics) noteCall(name string, err error) {
 	m.calls.WithLabelValues(name, outcome).Inc()
 }
 
-func (n *node) noteCalled() { n.store.health.merged.Store(new(time.Now())) }
+// callers has when each peer last began a merge from the node. The zero value is ready.
+type callers struct {
+	mu   sync.Mutex
+	last map[identity.ID]time.Time
+}
+
+func (c *callers) note(peer identity.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.last == nil {
+		c.last = map[identity.ID]time.Time{}
+	}
+	c.last[peer] = time.Now()
+}
+
+// since returns how many of peers have called after a time.
+func (c *callers) since(at time.Time, peers []network.Peer) (called int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, peer := range peers {
+		if c.last[peer.ID].After(at) {
+			called++
+		}
+	}
+	return called
+}
 
 func (m *metrics) noteMerge(err error) { m.merges.WithLabelValues(outcomeOf(err)).Inc() }
 

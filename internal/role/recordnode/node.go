@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ const (
 	// otherFiles are for dial-backs, calls to peers and the store. Were callers to
 	// take them all, no relay could join and the node could not merge.
 	otherFiles = registry.MaxDialBacks + 256
+	// damageGrace is for how long a node that has found damage tries to end in order.
+	damageGrace = 10 * time.Second
 )
 
 // A Config is what a record node needs.
@@ -68,6 +71,7 @@ type node struct {
 	relays     *recentRelays
 	fetching   fetching
 	silent     silence
+	callers    callers
 	hearsay    hearsay
 	unreadable *rate.Limiter // of warnings
 	badItems   atomic.Int64  // that peers have shown
@@ -76,7 +80,7 @@ type node struct {
 }
 
 // Run serves as a record node until ctx ends, and then returns nil.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
 	dir := config.Node
 	if dir.Network == nil {
 		return errors.New("this record node has no network")
@@ -93,11 +97,27 @@ func Run(ctx context.Context, config Config) (err error) {
 	dir.Network.Hold(chain.Holder{Save: dir.KeepEpoch, Relays: n.successors})
 	n.beginTerm(ctx)
 	n.quorum = quorum.New(n.net, n.key, n.client)
+	var err error
 	if n.store, err = openStore(filepath.Join(dir.StoreDir, StoreFile), n.net, n.key.ID(), dir.CheckStore); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.store.close()) }()
-	n.registry = registry.New(registry.Config{Node: dir, Client: n.client, Log: n.log, Members: n})
+	ended := make(chan error, 1)
+	go func() { ended <- errors.Join(n.start(ctx, config), n.store.close()) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-n.store.damaged.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(damageGrace): // bbolt may have kept a lock, for which all else now waits
+		return n.store.damage()
+	}
+}
+
+func (n *node) start(ctx context.Context, config Config) (err error) {
+	n.registry = registry.New(registry.Config{Node: n.dir, Client: n.client, Log: n.log, Members: n})
 	n.relays = &recentRelays{clock: n.store.clock, net: n.net, roster: n.registry.Roster}
 	if n.live, err = newLiveTable(n.store); err != nil {
 		return err

@@ -83,14 +83,20 @@ func (n *node) keepSound(ctx context.Context) {
 
 // inspect is [query] for a long read, which holds up no commit.
 func (s *store) inspect(read func(*bolt.Tx) error) error {
-	s.syncing.RLock()
-	tx, err := s.db.Begin(false)
-	s.syncing.RUnlock()
-	if err != nil {
-		return err
+	begin := func() (*bolt.Tx, error) {
+		s.syncing.RLock()
+		defer s.syncing.RUnlock()
+		return s.db.Begin(false)
 	}
-	defer func() { _ = tx.Rollback() }() // it only ends the read
-	if err = guard(func() error { return read(tx) }); errors.Is(err, errDamaged) {
+	err := guard(func() error {
+		tx, err := begin()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = tx.Rollback() }() // it only ends the read
+		return read(tx)
+	})
+	if errors.Is(err, errDamaged) {
 		s.fail(err)
 	}
 	return err

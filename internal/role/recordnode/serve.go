@@ -51,6 +51,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordWithdrawn, unlessWithdrawn(n, n.withdrawn))
 	handle(n, mux, wire.RecordRelease, forPeers(n, whenReady(n, n.voteRelease)))
 	handle(n, mux, wire.RecordState, n.state)
+	handle(n, mux, wire.RecordEpoch, n.takeEpoch)
 	handle(n, mux, wire.MergePledges, forPeers(n, n.pledges))
 	handle(n, mux, wire.MergeMorePledges, forPeers(n, n.morePledges))
 	handle(n, mux, wire.MergeSums, forPeers(n, n.serveSums))

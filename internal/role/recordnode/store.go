@@ -82,7 +82,9 @@ type store struct {
 	committed func([]change) // set before run
 	writes    chan write
 	stopped   chan struct{}
-	damage    chan error // that a read has come upon
+	path      string
+	damaged   context.Context //nolint:containedctx // it ends with the first damage that is found
+	fail      context.CancelCauseFunc
 
 	takenEpoch  atomic.Int64
 	health      health
@@ -111,9 +113,10 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 		return nil, storeFailure(path, err)
 	}
 	s := &store{
-		db: db, net: net, clock: newClock(0), self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), damage: make(chan error, 1),
+		db: db, net: net, clock: newClock(0), self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), path: path,
 		cache: map[delivery.ID]record.Ballot{}, withdrawn: map[network.Serial]bool{},
 	}
+	s.damaged, s.fail = context.WithCancelCause(context.Background())
 	err = guard(func() error {
 		if err := checkDatabase(db); err != nil {
 			return err
@@ -190,13 +193,8 @@ func (s *store) load(tx *bolt.Tx) error {
 	return nil
 }
 
-// fail ends [store.run].
-func (s *store) fail(damage error) {
-	select {
-	case s.damage <- damage:
-	default:
-	}
-}
+// damage returns what has ended s.damaged.
+func (s *store) damage() error { return storeFailure(s.path, context.Cause(s.damaged)) }
 
 func (s *store) close() error {
 	if errors.Is(s.broken, errDamaged) { // bbolt may have kept its lock
@@ -250,8 +248,8 @@ func (s *store) run(ctx context.Context) error {
 		case <-ctx.Done():
 			s.commit(nil)
 			return nil
-		case err := <-s.damage:
-			return storeFailure(s.db.Path(), err)
+		case <-s.damaged.Done():
+			return s.damage()
 		case first := <-s.writes:
 			batch := []write{first}
 			for len(batch) < maxBatch && len(s.writes) > 0 {
