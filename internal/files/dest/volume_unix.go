@@ -13,12 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"baton/internal/files/tree"
+	system "baton/internal/system/disk"
 )
 
 func (disk) space(dir string) (space, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(dir, &stat)
-	block := int64(stat.Bsize) //nolint:unconvert // its type differs between systems
+	block := system.BlockBytes(&stat)
 	// Some shares claim more than 63 bits can hold.
 	capped := func(n uint64, unit int64) int64 { return int64(min(n, 1<<62/uint64(max(unit, 1)))) * unit }
 	return space{

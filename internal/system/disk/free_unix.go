@@ -12,7 +12,7 @@ import (
 func Free(path string) (int64, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(path, &stat)
-	return int64(stat.Bavail) * int64(stat.Bsize), err //nolint:unconvert // the types differ by system
+	return int64(stat.Bavail) * BlockBytes(&stat), err
 }
 
 // CheckInodes returns [ErrNoInodes] if the volume of path is known to take no more files.
