@@ -3,6 +3,7 @@ package recipient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"baton/internal/core/fault"
@@ -181,7 +182,10 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	done()
 	if way, is := errors.AsType[*dest.InTheWay](err); is && r.released() && (way.Blocked || len(way.Entries) > 0) {
-		return plan, ended(r.record) // nothing could take their place
+		if err = ended(r.record); r.me.State == record.Complete { // nothing could take their place, but they may be damage to what was received
+			err = fmt.Errorf("%w\n%s", err, way.Error())
+		}
+		return plan, err
 	} else if err != nil {
 		return plan, err
 	}
