@@ -22,6 +22,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
 	"baton/internal/role/authority"
+	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/wait"
 )
@@ -123,6 +124,9 @@ func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node
 					return operate.RecordReady(ctx, client, node.Peer())
 				}
 				boots[i], err = transport.Do(ctx, client, node.Peer(), wire.DialBack, wire.None{})
+				if err != nil && isResting(ctx, node) {
+					return nil
+				}
 				return err
 			})
 		})
@@ -137,8 +141,20 @@ func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node
 		} else if err != nil {
 			return err
 		}
-		return allListed(survey, nodes, boots, func(at network.Peer, relay Node) bool { return isRefused(ctx, client, at, relay) })
+		return allListed(survey, nodes, boots, func(at network.Peer, relay Node) bool {
+			return isResting(ctx, relay) || isRefused(ctx, client, at, relay)
+		})
 	})
+}
+
+// isResting reports whether a relay is off the network for its hours or its monthly limit.
+func isResting(ctx context.Context, node Node) bool {
+	opened, err := nodedir.Inspect(node.Dir)
+	if err != nil {
+		return false
+	}
+	status, err := relay.QueryStatus(ctx, opened)
+	return err == nil && status.Resting != ""
 }
 
 // isRefused reports whether a record node will never list a relay, as after the withdrawal of its invite.
@@ -162,7 +178,7 @@ func noQuorumToJoin(n *network.Network, survey follow.Survey, nodes []Node) bool
 }
 
 // allListed reports a relay among nodes that a record node does not list under
-// its present boot, unless it is refused for good. A record node may be silent unless it is among nodes.
+// its present boot, unless it rests or is refused for good. A record node may be silent unless it is among nodes.
 func allListed(survey follow.Survey, nodes []Node, boots []roster.Boot, refused func(network.Peer, Node) bool) error {
 	for _, answer := range survey.Nodes {
 		if answer.Err != nil {
