@@ -29,6 +29,7 @@ func (s *Source) findMountPoints() {
 		note(folder)
 		s.walker.advance()
 	}
+	s.mounting = mounting(s.mounts)
 }
 
 // tops returns the real paths that the user named, and those of the folders that followed links lead to.
@@ -39,6 +40,18 @@ func (s *Source) tops() (paths []string) {
 		}
 	}
 	return paths
+}
+
+// Around returns the folders above the source, as far as they are on its own drives.
+func (s *Source) Around() (folders []string) {
+	for _, folder := range s.tops() {
+		for !slices.Contains(s.mounts, folder) && filepath.Dir(folder) != filepath.Dir(filepath.Dir(folder)) {
+			folder = filepath.Dir(folder)
+			folders = append(folders, folder)
+		}
+	}
+	slices.Sort(folders)
+	return slices.Compact(folders)
 }
 
 // Folders returns the real paths of the folders that the scan has listed.

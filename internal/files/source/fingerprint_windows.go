@@ -3,6 +3,8 @@ package source
 import (
 	"io/fs"
 	"syscall"
+
+	"baton/internal/core/digest"
 )
 
 // fingerprintOf uses the creation time, which shows a replaced file. Package os
@@ -11,3 +13,6 @@ func fingerprintOf(info fs.FileInfo) fingerprint {
 	data, _ := info.Sys().(*syscall.Win32FileAttributeData)
 	return fingerprint{changeTime: data.CreationTime.Nanoseconds()}
 }
+
+// mounting is of no use where times never tell.
+func mounting([]string) digest.Hash { return digest.Hash{} }

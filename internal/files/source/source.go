@@ -25,6 +25,7 @@ type Source struct {
 	fingerprints []fingerprint // by entry
 	wasRead      []atomic.Bool // to its end, since the scan or the last check
 	mounts       []string
+	mounting     digest.Hash // see [mounting]
 	sideData     tree.Problems
 
 	volumes   volumes
@@ -80,12 +81,12 @@ func (s *Source) sameFile(i int, info fs.FileInfo) bool {
 }
 
 // Stamp hashes each file's size, modification time, change time and inode as
-// they were during the scan. It is zero unless [Source.TimesTell].
+// they were during the scan, and the [mounting] of their drives. It is zero unless [Source.TimesTell].
 func (s *Source) Stamp() digest.Hash {
-	var stamp digest.Hash
 	if !s.TimesTell() {
-		return stamp
+		return digest.Hash{}
 	}
+	stamp := s.mounting
 	const chunkBytes = 64 << 10
 	chunk := make([]byte, 0, chunkBytes)
 	for i, m := range s.fingerprints {

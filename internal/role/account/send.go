@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"baton/internal/core/delivery"
@@ -63,15 +64,15 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 	return sender.Send(ctx, options)
 }
 
-// checkFolders calls absent for each folder of a source that lacks its drive, and notes the drives that are there.
+// checkFolders calls absent for each folder in or around a source that lacks its drive, and notes the drives that are there.
 func checkFolders(drives home.Places, found *source.Source, absent func(folder, note string) error) error {
 	notes, err := drives.Mounts()
 	if err != nil {
 		return err
 	}
-	awaited := disk.Awaited()
-	for folder := range found.Folders() {
-		if note, noted := notes[folder]; noted && !disk.HasDrive(folder) || awaited(folder) {
+	awaited, due := disk.Awaited(), disk.Due()
+	for _, folder := range slices.AppendSeq(found.Around(), found.Folders()) {
+		if note, noted := notes[folder]; noted && !disk.HasDrive(folder) || awaited(folder) || due(folder) {
 			if err := absent(folder, note); err != nil {
 				return err
 			}
