@@ -1,7 +1,7 @@
 # A few members could use up what all share
 - Rows: K9, X13
 - Scripts: recipient-spends-a-relays-month
-- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestALyingUsherKeepsNoSeatEmpty. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
+- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
 - State: partly: late receipts can pass an invite's limit on record, a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted
 - Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer
 
@@ -15,6 +15,7 @@ That let one such key keep the others out, and the test had been changed to use 
 A receipt must still count, so the limit can be passed by receipts, which by their sizes take up to about twice what the namings were charged. That was not measured.
 
 **Seats.** A lying node said "taken" of the fifth of a shared invite's seats for which it is asked first. Whoever finds no other seat now waits a moment, and tries those that a quorum shows as free.
+At first they then asked all nodes at once, and split the vote: 7 of 60 seats were spoiled where four raced for two. They now ask the next node first.
 
 ## Open
 

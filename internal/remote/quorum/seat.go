@@ -24,18 +24,22 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 	if !invite.Shared() {
 		return token.Claim(id), c.Join(ctx, token.Claim(id))
 	}
-	passedOver := false
-	member, err := c.takeSeat(ctx, token, func(member network.Membership, index int) bool {
-		allowed := c.usherAllows(ctx, member, index)
-		passedOver = passedOver || !allowed
-		return allowed
-	})
+	turns, passedOver := map[int]int{}, false // for each seat, that of the usher to ask next
+	allowed := func(member network.Membership, index int) bool {
+		refuser, refused := c.askUsher(ctx, member, index, turns[index])
+		if refused {
+			turns[index], passedOver = refuser+1, true
+		}
+		return !refused
+	}
+	member, err := c.takeSeat(ctx, token, allowed)
 	// An usher may lie. If it did not, whoever it let in has the seat by then.
-	if errors.Is(err, errNoSeat) && passedOver {
+	for liars := 0; liars < c.net.Faulty && errors.Is(err, errNoSeat) && passedOver; liars++ {
 		if err := wait.Sleep(ctx, chain.Patience); err != nil {
 			return member, fault.Later.Wrap(err)
 		}
-		member, err = c.takeSeat(ctx, token, func(network.Membership, int) bool { return true })
+		passedOver = false
+		member, err = c.takeSeat(ctx, token, allowed)
 	}
 	if errors.Is(err, errNoSeat) {
 		err = fmt.Errorf("%w: all %d places of the invite are taken or withdrawn; ask for a new one", ErrRefused, invite.Seats)
@@ -71,22 +75,22 @@ func (c *Client) takeSeat(ctx context.Context, token network.Token, allowed func
 // errSpent is [ErrRefused] for a seat that is someone else's.
 var errSpent = fmt.Errorf("%w", ErrRefused)
 
-// usherAllows asks one node for a seat before the others. So two who want the same
+// askUsher asks one node for a seat before the others. So two who want the same
 // one don't split the vote, which would spoil it for both. If that node does not
-// answer, all turn to the same next one.
-func (c *Client) usherAllows(ctx context.Context, member network.Membership, index int) bool {
+// answer, all turn to the same next one. It begins at a turn, and returns that of a node which refuses.
+func (c *Client) askUsher(ctx context.Context, member network.Membership, index, first int) (turn int, taken bool) {
 	nodes := c.net.Records
-	for turn := range len(nodes) - c.net.Quorum() + 1 {
+	for turn = first; turn <= first+len(nodes)-c.net.Quorum(); turn++ {
 		quick, cancel := context.WithTimeout(ctx, chain.Patience)
 		_, err := do(quick, c, nodes[(index+turn)%len(nodes)], wire.RecordJoin, record.Member{Membership: member, Public: c.key.Public()})
 		cancel()
 		if refusal, refused := errors.AsType[*wire.Refusal](err); refused && refusal.Spent {
-			return false
+			return turn, true
 		} else if err == nil {
 			break
 		}
 	}
-	return true
+	return turn, false
 }
 
 // FreeSeats returns which of up to [wire.SeatWindow] seats no honest node is known to

@@ -35,18 +35,36 @@ func TestARaceSpoilsNoSeatWhileANodeIsDown(t *testing.T) {
 	}
 }
 
-func TestALyingUsherKeepsNoSeatEmpty(t *testing.T) {
-	t.Parallel()
-	n := startNet(t, netOptions{})
-	n.impersonate(0, func(mux *http.ServeMux) {
+// lieAsUsher has a node call every seat taken.
+func (n *testNet) lieAsUsher(i int) {
+	n.impersonate(i, func(mux *http.ServeMux) {
 		transport.Handle(mux, wire.RecordJoin, func(context.Context, identity.ID, record.Member) (wire.Votes, error) {
 			return wire.Votes{}, &wire.Refusal{Code: wire.Conflict, Reason: "it is taken", Spent: true}
 		})
 	})
+}
+
+func TestALyingUsherKeepsNoSeatEmpty(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{})
+	n.lieAsUsher(0)
 	terms := network.Invite{Role: network.User, Serial: network.Serial{9}, Issuer: n.Key.ID(), Seats: len(n.nodes)}
 	token := network.NewToken(n.Net, n.Key, terms, recordtest.Key("bearer"))
 	for seat := range terms.Seats {
 		must(n.as(guest(fmt.Sprint("user ", seat))).Take(t.Context(), token))(t)
 	}
 	wantError(t, "one more", second(n.as(guest("late")).Take(t.Context(), token)), quorum.ErrRefused)
+}
+
+// Two whom the liar has turned away come back for the last seat, and need the votes of all the other nodes.
+func TestARaceSpoilsNoSeatThatAnUsherLiesAbout(t *testing.T) {
+	t.Parallel()
+	n, ctx := startNet(t, netOptions{}), t.Context()
+	n.lieAsUsher(0)
+	terms := network.Invite{Role: network.User, Serial: network.Serial{9}, Issuer: n.Key.ID(), Seats: 2}
+	token, early, first, late := network.NewToken(n.Net, n.Key, terms, recordtest.Key("bearer")), guest("early"), guest("first"), guest("late")
+	check(t, n.as(early).Join(ctx, token.ClaimSeat(early.ID(), 1)))
+	must(call(n, first.Key, 1, wire.RecordJoin, record.Member{Membership: token.ClaimSeat(first.ID(), 0), Public: first.Key.Public()}))(t)
+	wantError(t, "the later one", second(n.as(late).Take(ctx, token)), quorum.ErrRefused)
+	must(n.as(first).Take(ctx, token))(t)
 }
