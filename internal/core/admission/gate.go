@@ -38,9 +38,9 @@ type Gate struct {
 	accounts map[network.Serial]*account
 	life     func() time.Duration
 	measured *roster.Roster
-	limits   map[shape]int64 // on that roster
-	quick    int64           // its [quickSpace]
-	uplink   float64         // its [totalUplink]
+	limits   map[shapeAt]int64 // on that roster
+	quick    int64             // its [quickSpace]
+	uplink   float64           // its [totalUplink]
 	demands  map[delivery.ID]demand
 	servedAt time.Time   // up to when the debts are paid off
 	turns    []time.Time // of the last admissions from the line, since it formed
@@ -61,6 +61,7 @@ type entry struct {
 	charge  charge
 	stage   stage
 	holders roster.Filter
+	shape   shape
 	limit   int64       // when it was decided, or 0 if that was before a restart
 	passed  delivery.ID // the offer for which room was held then, if it went ahead of that
 }
@@ -181,17 +182,28 @@ func (g *Gate) promises() (bytes int64) {
 type shape struct {
 	copies   int
 	lotBytes int64 // rounded up
-	life     time.Duration
+}
+
+func shapeOf(o Offer) shape {
+	return shape{o.Copies, 1 << bits.Len64(uint64(o.Geometry.LotBytes(0)-1))}
+}
+
+// A shapeAt is a shape while relays stay for so long.
+type shapeAt struct {
+	shape
+	life time.Duration
 }
 
 // mostShapes bounds the limits that are remembered, since senders choose the shapes.
 const mostShapes = 64
 
-func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 {
+func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 { return g.limitOf(shapeOf(o), r) }
+
+func (g *Gate) limitOf(of shape, r *roster.Roster) int64 {
 	if g.measured != r || len(g.limits) >= mostShapes {
-		g.measured, g.limits, g.quick, g.uplink = r, map[shape]int64{}, quickSpace(r), totalUplink(r)
+		g.measured, g.limits, g.quick, g.uplink = r, map[shapeAt]int64{}, quickSpace(r), totalUplink(r)
 	}
-	s := shape{o.Copies, 1 << bits.Len64(uint64(o.Geometry.LotBytes(0)-1)), g.life()}
+	s := shapeAt{of, g.life()}
 	if _, known := g.limits[s]; !known {
 		g.limits[s] = Measure(r, s.copies, s.lotBytes, s.life).Limit
 	}
@@ -242,9 +254,7 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	g.reckon(now)
 	e := g.offers[o.ID]
-	// Each node admits by itself, and a quorum is not all of them. So a burst can be granted more than the limit.
-	overbooked := e.limit > 0 && g.promises()+e.charge.stored > max(g.greatestLimit(), g.limitFor(o, r))
-	if e.stage == promised || e.stage == uploading && e.account.uploads.good() && !overbooked {
+	if e.stage == promised || e.stage == uploading && e.account.uploads.good() && !g.overbooked(e, r) {
 		return nil
 	}
 	g.move(o, finished, now)
@@ -262,13 +272,36 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	return nil
 }
 
-// greatestLimit returns the most under which any live offer was admitted. Each shape has its own limit,
-// and what is promised counts all shapes.
-func (g *Gate) greatestLimit() (most int64) {
-	for _, e := range g.offers {
-		most = max(most, e.limit)
+// overbooked reports whether e's handoff would pass a limit. Each node admits by itself, and a quorum is not all
+// of them, so a burst can be granted more. Each shape has its own limit, under which it is admitted beside all others.
+// So the promises whose limit is at most one of them fit the greatest under which any such offer was admitted.
+func (g *Gate) overbooked(e entry, r *roster.Roster) bool {
+	own := g.limitOf(e.shape, r)
+	if e.limit == 0 || g.promises()+e.charge.stored <= max(e.limit, own) {
+		return false
 	}
-	return most
+	stored, admitted := map[shape]int64{}, map[shape]int64{}
+	for _, other := range g.offers {
+		if admitted[other.shape] = max(admitted[other.shape], other.limit); other.stage == promised {
+			stored[other.shape] += other.charge.stored
+		}
+	}
+	limits := map[shape]int64{}
+	for s := range admitted {
+		limits[s] = g.limitOf(s, r)
+	}
+	for _, limit := range limits {
+		bytes, bound := e.charge.stored, limit
+		for s := range limits {
+			if limits[s] <= limit {
+				bytes, bound = bytes+stored[s], max(bound, admitted[s])
+			}
+		}
+		if limit >= own && bytes > bound {
+			return true
+		}
+	}
+	return false
 }
 
 // Enter counts an offer that was admitted earlier.
@@ -322,7 +355,7 @@ func (g *Gate) Stored() (bytes int64) {
 func (g *Gate) move(o Offer, to stage, now time.Time) {
 	was := g.offers[o.ID]
 	g.Yield(o.ID, now)
-	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, was.limit, was.passed}
+	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, shapeOf(o), was.limit, was.passed}
 	g.offers[o.ID] = e
 	g.count(e, 1, now)
 }

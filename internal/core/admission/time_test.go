@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/core/admission"
 	"baton/internal/core/fault"
+	"baton/internal/core/roster"
 )
 
 const day = 24 * time.Hour
@@ -232,10 +233,15 @@ func TestABurstIsNotHandedOffBeyondTheLimit(t *testing.T) {
 			asking(t, gate)(offers[(node+1+i)%5], 0, i < 4)
 		}
 	}
+	handOffAllButTheLast(t, gates, offers, eight())
+}
+
+func handOffAllButTheLast(t *testing.T, gates []*admission.Gate, offers []admission.Offer, r *roster.Roster) {
+	t.Helper()
 	for i, o := range offers {
 		votes := 0
 		for _, gate := range gates {
-			if gate.Finish(o, eight(), start) == nil {
+			if gate.Finish(o, r, start) == nil {
 				votes++
 			}
 		}
@@ -246,4 +252,28 @@ func TestABurstIsNotHandedOffBeyondTheLimit(t *testing.T) {
 			gate.HandedOff(o, start)
 		}
 	}
+}
+
+// Two copies fit on two large volunteers, and so have a far greater limit than three.
+func TestAnOfferOfAnotherShapeLetsNoBurstPassItsLimit(t *testing.T) {
+	uneven := roster.New(relays(9e9, 9e9, 9e9, 1e9, 1e9, 1e9))
+	tiny := offer(9, 1)
+	tiny.Copies = 2
+	limit := admission.Measure(uneven, 3, 1, day).Limit
+	var gates []*admission.Gate
+	var offers []admission.Offer
+	for n := range 5 {
+		gates, offers = append(gates, gateWith()), append(offers, offer(1+n, limit/15))
+	}
+	for node, gate := range gates {
+		if err := gate.Decide(tiny, uneven, start); err != nil {
+			t.Fatal(err)
+		}
+		for i := range 5 {
+			if err := gate.Decide(offers[(node+1+i)%5], uneven, start); (err == nil) != (i < 4) {
+				t.Fatalf("offer %d: %v", i+1, err)
+			}
+		}
+	}
+	handOffAllButTheLast(t, gates, offers, uneven)
 }
