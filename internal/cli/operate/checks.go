@@ -131,6 +131,9 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 		if self.Err != nil {
 			return finding{check, problem, self.Err.Error(), hint}
 		}
+		if state, _ := recordState(ctx, node); state.Unreached { // any failure has shown above
+			return finding{check, problem, "it answers this machine at " + self.Peer.Addr + ", but the other record nodes' calls don't arrive", hint}
+		}
 		return finding{check, passed, fmt.Sprintf("it answers at %s, and %d relays have checked in", self.Peer.Addr, len(self.View)), ""}
 	}
 	status, err := queryRelay(ctx, node)

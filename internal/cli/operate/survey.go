@@ -75,9 +75,11 @@ func (e troubleError) Error() string { return string(e) }
 // serves returns nil if a record node says that it can vote and write.
 func serves(ctx context.Context, client *transport.Client, peer network.Peer) error {
 	state, err := transport.Do(ctx, client, peer, wire.RecordState, wire.None{})
+	return cmp.Or(err, checkState(peer, state))
+}
+
+func checkState(peer network.Peer, state wire.NodeState) error {
 	switch {
-	case err != nil:
-		return err
 	case state.Trouble != "":
 		return transport.Blame(peer, troubleError(printable.Text(wire.Shown(state.Trouble))))
 	case state.Stage == wire.Serving:
@@ -98,11 +100,16 @@ func stageText(stage wire.Stage) string {
 
 // recordHealth asks the record node that runs from node's folder on this machine.
 func recordHealth(ctx context.Context, node *nodedir.Node) error {
+	state, err := recordState(ctx, node)
+	return cmp.Or(err, checkState(node.Local(), state))
+}
+
+func recordState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	client := transport.NewLocalClient(node.Key)
 	defer client.Close()
-	return serves(ctx, client, node.Local())
+	return transport.Do(ctx, client, node.Local(), wire.RecordState, wire.None{})
 }
 
 // surveyNetwork asks every record node, as key. One that keeps the roster but can't

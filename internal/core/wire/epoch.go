@@ -64,6 +64,8 @@ type NodeState struct {
 	Draft   *signed.Message `cbor:",omitempty"` // that its operator has approved
 	Closing *signed.Message `cbor:",omitempty"`
 	Trouble string          `cbor:",omitempty"` // why it could store no vote or statement
+	// Unreached says that its peers answer it, and their own calls don't arrive.
+	Unreached bool `cbor:",omitempty"`
 }
 
 // Pledges are the votes that a node has given or inherited, of which it knows no outcome.

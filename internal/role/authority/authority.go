@@ -210,6 +210,9 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 			return (which == "" || n.Name != which) && (len(which) < leastPrefix || !strings.HasPrefix(n.Serial, which))
 		})
 	}
+	if len(which) >= leastPrefix && len(named(which)) == 0 { // a seat has no note of its own
+		which = a.roll.complete(which)
+	}
 	if inviter, ok := a.Network.Inviter(a.Key.ID()); ok && !a.roll[which].Spent() && len(named(which)) == 0 {
 		which = inviter.Scope(which)
 	}

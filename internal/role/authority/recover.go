@@ -166,7 +166,7 @@ func (a *Authority) readRoll(ctx context.Context, readings []reading) error {
 	if a.roll == nil {
 		a.roll = roll{}
 	}
-	asker := a.Key
+	asker, asked := a.Key, a.Network
 	client := transport.NewClient(asker, new(transport.Link))
 	defer client.Close()
 	records := quorum.New(a.Network, asker, client)
@@ -189,7 +189,7 @@ func (a *Authority) readRoll(ctx context.Context, readings []reading) error {
 		})
 	}
 	err := group.Wait()
-	if a.choose() == nil && a.Key != asker { // otherwise the record nodes have said why a key won't do
+	if a.choose() == nil && (a.Key != asker || err != nil && a.Network != asked) { // otherwise the record nodes have said why a key won't do
 		return a.readRoll(ctx, readings)
 	}
 	return err
@@ -315,6 +315,15 @@ func (r roll) mark(n Issued) Issued {
 
 // OpenSeats returns the numbers of the seats that a withdrawal of n has yet to end, as of [Authority.Consult].
 func (a *Authority) OpenSeats(n Issued) []int { return a.roll.open(n) }
+
+// complete returns the one serial of the roll that begins with start, or else start.
+func (r roll) complete(start string) string {
+	found := slices.DeleteFunc(slices.Collect(maps.Keys(r)), func(serial string) bool { return !strings.HasPrefix(serial, start) })
+	if len(found) != 1 {
+		return start
+	}
+	return found[0]
+}
 
 // unnoted returns the invite or the seat with a whole serial, if the record has a member of it.
 func (r roll) unnoted(serial string) (Issued, bool) {

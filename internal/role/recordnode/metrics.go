@@ -39,7 +39,6 @@ func newMetrics(n *node) *metrics {
 		commits:  prometheus.NewCounter(counter("commits_total", "Synced commits of the store.")),
 		releases: prometheus.NewCounter(counter("releases_total", "Live deliveries that were released.")),
 	}
-	began := time.Now()
 	m.collectors = []prometheus.Collector{
 		m.calls, m.merges, m.commits, m.releases,
 		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(f figures) float64 { return float64(f.deliveries) }),
@@ -47,9 +46,7 @@ func newMetrics(n *node) *metrics {
 		gauge("waiting_offers", "Offers that wait for room.", func(f figures) float64 { return float64(f.waiting) }),
 		gauge("quorum", "Record nodes that make a quorum.", func(figures) float64 { return float64(n.now().Quorum()) }),
 		gauge("ready", "1 while the node has caught up, can vote and write, and is reached by enough others to make a majority.", func(figures) float64 {
-			since, records := time.Now().Add(-missedMerges*n.net.Timers.Gossip-leastSilence), n.now().Records
-			reached := began.After(since) || 1+n.callers.since(since, records) > len(records)/2
-			if n.stage(n.term.Load()) == wire.Serving && n.trouble() == nil && reached {
+			if n.stage(n.term.Load()) == wire.Serving && n.trouble() == nil && n.reached() {
 				return 1
 			}
 			return 0
@@ -64,6 +61,12 @@ func (m *metrics) noteCall(name string, err error) {
 		outcome = string(refusal.Code) // the node's own, so one of a fixed few
 	}
 	m.calls.WithLabelValues(name, outcome).Inc()
+}
+
+// reached reports whether the node and those that merge from it are a majority, or its term has only just begun.
+func (n *node) reached() bool {
+	t, since := n.term.Load(), time.Now().Add(-missedMerges*n.net.Timers.Gossip-leastSilence)
+	return t.began.After(since) || 1+n.callers.since(since, t.net.Records) > len(t.net.Records)/2
 }
 
 // callers has when each peer last began a merge from the node. The zero value is ready.

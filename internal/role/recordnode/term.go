@@ -152,6 +152,7 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 		return wire.NodeState{}, err
 	}
 	state := wire.NodeState{Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load()}
+	state.Unreached = state.Stage == wire.Serving && !n.reached() && !n.cutOff(t)
 	if err := n.trouble(); err != nil {
 		state.Trouble = err.Error()
 	}
