@@ -1,6 +1,6 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Scripts: exact-exclude-misses-a-followed-link, exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestAPathIsLeftOutByWhateverWayItIsTyped, TestANamedClassHasTheLettersOfEveryLanguage, TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
 - Cost: a folder that a wildcard in the middle of a pattern stands in is listed twice; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
@@ -39,3 +39,4 @@ Each earlier fix had translated one more kind of path into a pattern of the pack
 The translations are deleted. A pattern is now a list of steps (`files/source/route.go`), which the walk follows from folder to folder. It starts them at the package's top, and at the root along each path that the source or a followed link has.
 A link that a pattern leads through adds its target as one more start. A step differs in case from a name only if that folder's drive tells the two apart.
 That tester's random patterns now leak only where one ends at a link to the source, which is meant: `--exclude latest` must not drop `v3`.
+A model that tried this found one hole. A pattern that names an entry of the package was not followed as a path, even from the package's own top, where both are the same. So a followed link to that file still sent it.

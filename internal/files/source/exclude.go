@@ -52,7 +52,7 @@ func (w *walker) readExclusions(texts []string) error {
 			}
 			w.parts[i].routes = p.routes.with(inner...).with(below(p.path, slashed)...)
 		}
-		onlyInside := w.namesAnEntry(text)
+		onlyInside := w.namesAnotherEntry(text)
 		for i, p := range w.parts {
 			w.parts[i].routes = p.routes.with(p.reachedBy(onDisk, text, onlyInside)...)
 		}
@@ -135,9 +135,11 @@ func (p part) reachedBy(onDisk routes, text string, onlyInside bool) (at routes)
 	return at
 }
 
-// namesAnEntry reports whether a pattern names something from the package's top. As a path it then reaches nothing around the parts.
-func (w walker) namesAnEntry(text string) bool {
-	return (filepath.IsAbs(text) || !w.gathered() && filepath.IsLocal(text)) && slices.ContainsFunc(w.parts, func(p part) bool {
+// namesAnotherEntry reports whether a pattern names something from the package's top, which is not where it
+// begins as a path. As a path it then reaches nothing around the parts.
+func (w walker) namesAnotherEntry(text string) bool {
+	here, _ := disk.RealPath(".")
+	return (filepath.IsAbs(text) || !w.gathered() && filepath.IsLocal(text) && here != w.top) && slices.ContainsFunc(w.parts, func(p part) bool {
 		inner, within := text, true
 		if w.gathered() {
 			inner, within = strings.CutPrefix(text+"/", "/"+p.name+"/")
