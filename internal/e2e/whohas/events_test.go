@@ -44,15 +44,22 @@ func (p *play) noteEvents() {
 	for _, event := range p.newest().events() {
 		p.couldSay[p.newest().id+event] = true
 	}
-	d := p.newest()
-	for _, line := range d.lines() { // a hook hears of a revoked signer only if it has heard of the signature
+	for _, signer := range p.newest().revokedSigners() {
+		p.couldSay[p.newest().id+"revoked"+signer] = true
+	}
+}
+
+// revokedSigners returns the members whose signatures no longer count for a team that is awaited again.
+func (d *delivery) revokedSigners() (signers []string) {
+	for _, line := range d.lines() {
 		signed := func(s *seat) bool { return d.standing(s) == "complete" }
 		for _, s := range line {
 			if got := d.downloads[s.holder]; !s.good() && got != nil && got.state == "complete" && anyGood(line) && !slices.ContainsFunc(line, signed) {
-				p.couldSay[fmt.Sprint(d.id, "revoked ", s.house, " ", s.holder)] = true
+				signers = append(signers, fmt.Sprint(" ", s.house, " ", s.holder))
 			}
 		}
 	}
+	return signers
 }
 
 // heard returns the events that the hook has had of the newest delivery, but those of its custody.
@@ -82,7 +89,15 @@ func (p *play) viewEvents() string {
 	d := p.newest()
 	untold := func() []string {
 		heard := p.heard()
-		return slices.DeleteFunc(d.events(), func(event string) bool { return slices.Contains(heard, event) })
+		due := d.events()
+		for _, signer := range d.revokedSigners() { // a hook must hear of one whose signature it has heard of, unless the team's revocation took that back
+			at := slices.Index(heard, "signed"+signer)
+			team := signer[:strings.LastIndex(signer, " ")]
+			if at >= 0 && !slices.Contains(heard[at:], "revoked"+team) {
+				due = append(due, "revoked"+signer)
+			}
+		}
+		return slices.DeleteFunc(due, func(event string) bool { return slices.Contains(heard, event) })
 	}
 	code, ends := map[string]int{"delivered": exitDone, "cancelled": exitNotYours, "expired": exitNotYours}[d.state()]
 	if p.eventsWrong || !ends && len(untold()) == 0 {
@@ -100,8 +115,10 @@ func (p *play) viewEvents() string {
 	_ = waiter.Signal(os.Interrupt) // it may have ended
 	ran := waiter.Wait()
 	p.eventsWrong = true
-	for _, event := range p.heard() {
-		if !p.couldSay[d.id+event] {
+	heard := p.heard()
+	for i, event := range heard {
+		signer, _ := strings.CutPrefix(event, "revoked")
+		if !p.couldSay[d.id+event] || p.couldSay[d.id+"signed"+signer] && !slices.Contains(heard[:i], "signed"+signer) {
 			return "untrue: " + event
 		}
 	}
