@@ -2,7 +2,7 @@
 - Rows: K6
 - Scripts: doubled-churn-loses
 - Tests: its scripts
-- State: open: it takes twice the churn that the network is built for, or lots 32 times too large; one attempt failed
+- State: open: it takes twice the churn that the network is built for, or lots 32 times too large; two attempts failed
 - Cost: none
 
 Earlier pages called this a close call, and put it down to coarse lots. A model ran it again at commit 0cd4c06, one seed each, and it is worse than they say.
@@ -19,7 +19,27 @@ Earlier pages called this a close call, and put it down to coarse lots. A model 
 
 So true lots do not prevent it among 200 relays. Repair falls behind for hours, lots lose their last copy, and each of those costs 64 times as much to make again.
 
-**The attempt.** Keepers wait for a rebuild no longer than for a copy, so the guess was that they order it several times over. With four times the patience the first row lost 83, and the third 9. It was dropped, since it also lets a staller hold a rebuild up for longer.
+**The first attempt.** Keepers wait for a rebuild no longer than for a copy, so the guess was that they order it several times over. With four times the patience the first row lost 83, and the third 9. It was dropped, since it also lets a staller hold a rebuild up for longer.
+
+**The second attempt** began with a count, every two hours of the third row, of what each lot with one holder was waiting for.
+Repair is ordered by danger, and admission added nothing to the load from hour 8 to hour 17, as far as the log shows. Recipients took 5 of the 36 Gbit/s that moved. But the room is on the newest relays and the slow ones, whose downlinks ran at 70 to 95%, while the fast ones' ran at under half.
+So a third or more of the lots fall to two copies. A run of departures then leaves thousands with one, their orders wait in the menders' queues, and rebuilds come to take 43% of all repair.
+
+These changes to the product's rules were run alone and together, on that row's one seed. Unchanged, it loses 8.
+
+| | Change | Lost |
+|---|---|---|
+| A | A last copy stays urgent though a routine copy is on its way | 9 |
+| B | Rebuilds go to relays that are nearly full, whose downlinks are idle | 7 |
+| D, E | A mender counts only urgent orders as ahead of an urgent one; and starts those at once | 6 |
+| A, D, E, F | and keepers give any number of urgent orders | 10 |
+| G; with E | A mender with a full link counts every keeper's queue | 6; 6 |
+| P; with G, E | Keepers have four times as many orders under way | 9; 7 |
+| P, B, R; with A, D | and copies leave a hundredth of each disk to rebuilds | 8; 12 |
+| P, B, R, L | and no rebuild is put off | 9 |
+| P, B, R, G, E, V | and a mender that was late is not avoided | 9 |
+
+None comes near zero, and one seed can't tell 6 from 8, so none was kept. Not tried: rebuilding all of a stripe's missing lots from one reading, and moving lots off full, fast relays.
 
 **Why it stays.** The network is built for 5% churn an hour, and admission promises what repair can keep at the churn that it has measured. Nothing takes a promise back. To bear a doubling with no warning, it would have to admit about 30% less at all times.
 

@@ -1,9 +1,9 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
 - Scripts: lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk
-- Tests: its scripts
+- Tests: TestAnOldCopyOfTheStorePassesOnlyOnItsDisk
 - State: mended
-- Cost: four more calls to the system for each look at the store; a volunteer who empties such a disk, or puts back a copy from before the store had its disk, must run `relay restore`
+- Cost: four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore`
 
 A model that read the storage code left this as a lead. With a drive mounted on `store/lots`, the store's marker is on another disk. Without the drive the relay started empty, and a drain said "safe to delete its folder" with the only copy on that drive.
 
@@ -22,5 +22,7 @@ The first three were leads from reading, and a model that tested the operator's 
 | `restore --from` marked a new store before the lots' drive was back | The backup noted only a store that lies apart | It notes such lots too |
 | The folder beneath a new disk passed for the store | Every store that was ever marked stayed valid | The relay notes its store's mount point, in the store and in `identity/` |
 | `doctor` measured the store's disk | | It measures that of the lots |
+
+The first check of the mount point refused an old copy of the store on the right disk, which a fault run found. A store on the noted mount now passes.
 
 Record nodes note no mount point. One that starts on an earlier store catches up from its peers, as after a restore.

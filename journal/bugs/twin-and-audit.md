@@ -1,6 +1,6 @@
 # A twin deleted partial lots, and a healed lot failed its audit
 - Rows: leads
-- Scripts: twin-deletes-partial-lots, drain-not-saved
+- Scripts: twin-deletes-partial-lots, drain-not-saved, resting-original-gives-way-to-its-copy
 - Tests: TestALotThatIsHealedDuringAnAuditPassesIt
 - State: mended
 - Cost: a relay removes left-over files only once it is listed
@@ -13,3 +13,5 @@ A lock in the store would have kept its disk from being unmounted.
 A relay read an audit's proofs, and then signed its record. A lot that was healed in between was claimed and not proved, and the keeper distrusted the relay for an hour. The relay now proves once more.
 
 `relay drain` did not pass on that its order could not be saved. It now warns of any trouble in the relay's status.
+
+A model that tested the operator's steps showed that a relay with hours gave way to a copy that was started during its rest. Twins compared the starts of their shifts, and now compare those of their processes.

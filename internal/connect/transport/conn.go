@@ -55,6 +55,7 @@ type socket struct {
 	peeked   []byte // what the next read returns
 	hurried  bool   // a read must not wait
 	readLead lead
+	tab      tab
 
 	mu        sync.Mutex
 	writeLead lead

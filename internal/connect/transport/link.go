@@ -14,6 +14,8 @@ import (
 type Link struct {
 	// Toll, if not nil, is told the bytes before each write and after each read. Its error fails that.
 	Toll func(bytes int) error
+	// Refund, if not nil, takes back one call of Toll; see [Waive].
+	Refund func(bytes int)
 
 	up, down       throttle
 	sent, received atomic.Int64
@@ -109,7 +111,7 @@ func (l *Link) write(s *socket, p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		turn := l.up.turn(p[written:])
 		l.up.take(len(turn), len(p) <= expressBytes, &s.writeLead, s.closed)
-		if err := l.pay(len(turn)); err != nil {
+		if err := l.pay(s, len(turn)); err != nil {
 			return written, err
 		}
 		var n int
@@ -125,12 +127,5 @@ func (l *Link) read(s *socket, p []byte) (int, error) {
 	n, err := s.Conn.Read(turn)
 	l.received.Add(int64(n))
 	l.down.take(n, n <= expressBytes && n < len(turn), &s.readLead, s.closed)
-	return n, cmp.Or(err, l.pay(n))
-}
-
-func (l *Link) pay(bytes int) error {
-	if l.Toll == nil || bytes == 0 {
-		return nil
-	}
-	return l.Toll(bytes)
+	return n, cmp.Or(err, l.pay(s, n))
 }

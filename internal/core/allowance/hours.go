@@ -70,12 +70,25 @@ func (h Hours) length() time.Duration { return day - (h.from-h.to+day)%day }
 // next returns the stretch that now is in, or else the coming one, in now's time zone.
 func (h Hours) next(now time.Time) (opens, closes time.Time) {
 	at := func(days int, d time.Duration) time.Time {
-		return time.Date(now.Year(), now.Month(), now.Day()+days, 0, 0, int(d.Seconds()), 0, now.Location())
+		return onTheWall(time.Date(now.Year(), now.Month(), now.Day()+days, 0, 0, int(d.Seconds()), 0, time.UTC), now.Location())
 	}
 	for days := -1; !closes.After(now); days++ {
 		opens, closes = at(days, h.from), at(days, h.from+h.length())
 	}
 	return opens, closes
+}
+
+// onTheWall returns when a zone's clocks show what wall does in UTC, or skip it for summer time.
+func onTheWall(wall time.Time, zone *time.Location) time.Time {
+	t := time.Date(wall.Year(), wall.Month(), wall.Day(), wall.Hour(), wall.Minute(), wall.Second(), 0, zone)
+	_, offset := t.Zone()
+	switch start, end := t.ZoneBounds(); t.Add(time.Duration(offset) * time.Second).Compare(wall) {
+	case -1:
+		return end
+	case 1:
+		return start
+	}
+	return t
 }
 
 // In describes h in the time zone of now. It is "" for all day.

@@ -30,10 +30,12 @@ type Config struct {
 	Node   *nodedir.Node
 	Client *transport.Client
 	Boot   roster.Boot
-	Away   roster.HourSet
-	Log    *slog.Logger
-	Report func() Report // called about once a second, so it must be cheap
-	Notice func(Notice)  // called from several goroutines; it must not block
+	// Started is when the process did, which may have had several boots.
+	Started time.Time
+	Away    roster.HourSet
+	Log     *slog.Logger
+	Report  func() Report // called about once a second, so it must be cheap
+	Notice  func(Notice)  // called from several goroutines; it must not block
 }
 
 // A Report is what a relay tells the record nodes beside its settings.
@@ -61,7 +63,6 @@ type Follower struct {
 	current atomic.Pointer[roster.Roster]
 	fresh   atomic.Bool
 	seeker  chain.Seeker
-	started time.Time
 	twin    chan error // why the relay must stop
 
 	remerge, resave, report, refresh, join wait.Signal
@@ -83,7 +84,7 @@ type Follower struct {
 // New returns a follower that starts from the roster in the node's store.
 func New(config Config) *Follower {
 	f := &Follower{
-		config: config, ways: newWays(), started: time.Now(), twin: make(chan error, 1), left: map[identity.ID]time.Time{},
+		config: config, ways: newWays(), twin: make(chan error, 1), left: map[identity.ID]time.Time{},
 		remerge: wait.NewSignal(), resave: wait.NewSignal(), report: wait.NewSignal(), refresh: wait.NewSignal(), join: wait.NewSignal(),
 		locate:  [network.Families]wait.Signal{wait.NewSignal(), wait.NewSignal()},
 		changed: make(chan struct{}), refreshed: make(chan struct{}),

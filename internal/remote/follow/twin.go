@@ -48,7 +48,7 @@ func (f *Follower) serveTwin(_ context.Context, from identity.ID, other wire.Pro
 }
 
 func (f *Follower) process() wire.Process {
-	return wire.Process{Boot: f.config.Boot, Started: f.started.UnixMilli()}
+	return wire.Process{Boot: f.config.Boot, Started: f.config.Started.UnixMilli()}
 }
 
 // meet stops the later of two processes. Both compare the same two numbers, so exactly one

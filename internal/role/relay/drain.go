@@ -20,8 +20,10 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/repair"
 	"baton/internal/core/roster"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/hold"
+	"baton/internal/remote/lookup"
 	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
@@ -233,10 +235,8 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 		holdings[i] = placement.Holding{Relay: listed, Lots: other.Record.Lots, Placed: other.Record.Lots}
 		if shared := firstShared(other.Record.Lots, mine); shared >= 0 { // else it bears only on where others' shares are needed
 			group.Go(func() error {
-				h := r.ask(ctx, a, other.Peer, r.drain.patience(), shared)
-				if !h.Lots.Has(shared) && other.Current && other.Agreed {
-					h, detoured[i] = r.askAround(ctx, a, other.Peer, shared), true
-				}
+				var h placement.Holding
+				h, detoured[i] = r.askAnyWay(ctx, a, other, shared)
 				if unproved[i] = !h.Lots.Has(shared); !unproved[i] {
 					holdings[i] = h
 				}
@@ -265,6 +265,14 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 		}
 	}
 	return left
+}
+
+// askAnyWay audits a holder directly, or else through a keeper if they all count it.
+func (r *relay) askAnyWay(ctx context.Context, a *statement.Admitted, other lookup.Holder, lot int) (h placement.Holding, detoured bool) {
+	if h = r.ask(ctx, a, other.Peer, r.drain.patience(), lot); h.Lots.Has(lot) || !other.Current || !other.Agreed {
+		return h, false
+	}
+	return r.askAround(ctx, a, other.Peer, lot), true
 }
 
 // patience grows with the drain's age, since its audits may be sharing a slow link.

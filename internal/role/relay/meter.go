@@ -89,6 +89,7 @@ func (m *meter) path() string { return filepath.Join(m.node.Dir, TrafficFile) }
 // link returns a link whose traffic stops once the month's has reached ceiling.
 func (m *meter) link(ceiling int64) *transport.Link {
 	link := transport.NewLink(m.node.Relay.UploadLimit, m.node.Relay.DownloadLimit)
+	link.Refund = func(bytes int) { m.cost.Add(-allowance.Cost(bytes)) }
 	link.Toll = func(bytes int) error {
 		cost := allowance.Cost(bytes)
 		if total := m.cost.Add(cost); m.terms.MonthlyLimit > 0 && total > m.leased.Load() {

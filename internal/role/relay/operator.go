@@ -29,10 +29,11 @@ var errDrainCancelled = fault.Other.Errorf("the drain was cancelled")
 // Status is a relay's account of itself.
 type Status = wire.RelayStatus
 
-func (r *relay) serveStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {
+func (r *relay) serveStatus(ctx context.Context, from identity.ID, _ wire.None) (Status, error) {
 	if from != r.node.Key.ID() {
 		return Status{}, r.refusal(errNotOperator)
 	}
+	transport.Waive(ctx) // or a drain that waits would use the monthly limit up
 	status := r.status()
 	if err := r.node.CheckStore(); err != nil {
 		status.Trouble, status.Free = err.Error(), 0

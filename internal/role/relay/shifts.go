@@ -228,7 +228,7 @@ type localListener struct{ net.Listener }
 func (l localListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
-		if err != nil || conn.RemoteAddr().(*net.TCPAddr).IP.Equal(conn.LocalAddr().(*net.TCPAddr).IP) {
+		if err != nil || transport.IsLocal(conn) {
 			return conn, err
 		}
 		_ = conn.Close()

@@ -86,3 +86,17 @@ func TestARelayThatCannotWriteItsTrafficDownSaysSoAndServes(t *testing.T) {
 	check(t, os.Remove(a.trafficFile()))
 	a.await("it works", func(s relay.Status) bool { return isWorking(s) && s.Free > 0 })
 }
+
+func TestTheOperatorsCallsCostNoneOfTheMonth(t *testing.T) {
+	t.Parallel()
+	a := newRig(t, 1).add(nil, capped)
+	before := a.status()
+	for range 200 {
+		a.status()
+	}
+	after := a.status()
+	moved := after.SentBytes + after.ReceivedBytes - before.SentBytes - before.ReceivedBytes
+	if cost := after.MonthBytes - before.MonthBytes; cost > moved/4 || cost < -moved/100 {
+		t.Errorf("calls of %d bytes cost %d", moved, cost)
+	}
+}

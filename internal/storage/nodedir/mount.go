@@ -27,7 +27,8 @@ func (n *Node) noteMount() error {
 	if mount == own {
 		mount = ""
 	}
-	if err := errors.Join(ownErr, err, n.CheckStore()); err != nil || mount == string(noted) {
+	found, _ := disk.ReadFile(filepath.Join(n.StoreDir, mountFile))
+	if err := errors.Join(ownErr, err, n.CheckStore()); err != nil || mount == string(noted) && (mount == "" || mount == string(found)) {
 		return err
 	}
 	// In this order, no crash leaves the two at odds.
@@ -55,7 +56,10 @@ func (n *Node) checkMount() error {
 		return nil
 	}
 	found, err := disk.ReadFile(filepath.Join(n.StoreDir, mountFile))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(found, noted) {
+	if bytes.Equal(found, noted) || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if _, mount, err := disk.Locate(n.StoreDir); err != nil || mount != string(noted) { // else the disk is there, with an old copy of the store
 		return fault.WithHint(fault.Local.Errorf("%w: %s is an earlier store than the one on %s, so that disk may not be mounted", ErrNoStore, n.StoreDir, noted), n.mountHint())
 	}
 	return nil
