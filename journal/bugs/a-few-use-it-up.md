@@ -1,9 +1,9 @@
 # A few members could use up what all share
 - Rows: K9, X13
 - Scripts: recipient-spends-a-relays-month
-- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
-- State: partly: late receipts can pass an invite's limit on record, a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted
-- Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer
+- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
+- State: partly: a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted
+- Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient who never signs costs its sender's invite 3.5 KiB of its 1 GiB
 
 Listed by a model that read the journal. Each mended part was first repeated on real nodes in its test.
 
@@ -12,7 +12,7 @@ Keys that have not joined have one share together, since one sender can name a t
 That let one such key keep the others out, and the test had been changed to use only members. Its first case is back, and within that share too whoever holds most gives way.
 
 **The record.** Room was set aside for recipients only while a delivery was live, so a sender's own keys could add 7 MB to each ended one. Beyond the invite's limit such a record now takes no more progress or failures.
-A receipt must still count, so the limit can be passed by receipts, which by their sizes take up to about twice what the namings were charged. That was not measured.
+A receipt must still count, and took 1.9 kB with its `collected` and its stamps. That room now stays set aside at the release. Deliveries that ended before the upgrade have none, and their receipts are free.
 
 **Seats.** A lying node said "taken" of the fifth of a shared invite's seats for which it is asked first. Whoever finds no other seat now waits a moment, and tries those that a quorum shows as free.
 At first they then asked all nodes at once, and split the vote: 7 of 60 seats were spoiled where four raced for two. They now ask the next node first.

@@ -47,7 +47,7 @@ func (n *node) checkGrant(from identity.ID, own, verified *record.Set) error {
 }
 
 // checkLateNews refuses progress and failures that come after the release, once the invite has no room on record.
-// No room was set aside for them, and they change nothing. A receipt still counts.
+// No room was set aside for them, and they change nothing. A receipt still counts: see [setAside].
 func (n *node) checkLateNews(from identity.ID, own, verified *record.Set) error {
 	if verified == own || own.Summary().Release == nil || n.now().IsRecordNode(from) {
 		return nil
@@ -94,13 +94,27 @@ func (t *txn) end(before, b record.Ballot, r *record.Record) {
 	}
 	size := storedBytes(t.tx, b.Set) + int64(len(codec.Encode(b.Notes)))
 	kept := func(size int64) int64 { return admission.Kept(size, r.Admitted.Geometry, r.Certificate != nil) }
-	charge := kept(size)
+	charge := kept(size + setAside(r))
 	if before.Set.Summary().Release != nil {
-		charge -= kept(size - int64(b.Set.Bytes()-before.Set.Bytes()))
+		charge -= kept(size - int64(b.Set.Bytes()-before.Set.Bytes()) + setAside(before.Set.Record()))
 	}
 	if invite := inviteOf(r.Admitted.Offer).Serial; charge != 0 {
 		t.put(metaBucket, keptKey(invite), binary.AppendVarint(nil, keptIn(t.tx, invite)+charge))
 	}
+}
+
+// setAside returns the room that an ended delivery keeps for what its recipients may still sign, and no node refuses.
+func setAside(r *record.Record) (bytes int64) {
+	const collectedBytes, stampedReceiptBytes = 512, 3 << 10
+	for _, recipient := range r.Recipients {
+		if !recipient.Collected {
+			bytes += collectedBytes
+		}
+		if recipient.State != record.Complete {
+			bytes += stampedReceiptBytes
+		}
+	}
+	return bytes
 }
 
 // untrim undoes the end of a delivery whose certificate the node has learned only after its release.

@@ -177,3 +177,30 @@ func TestAFullRecordTakesOnlyReceiptsAfterTheRelease(t *testing.T) {
 	}
 	check(t, write(d.Complete(n.bob)))
 }
+
+// A receipt is never refused, so it must have been paid for.
+func TestLateReceiptsAddNothingToAnInvitesCharge(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.handOff(keep, n.bob, n.carol)
+	check(t, n.propose(d, d.Cancel()))
+	n.awaitRelease(d, record.Cancelled)
+	eventually(t, "the node has the release", func() bool { r := n.own(0, d.ID); return r != nil && r.Release != nil })
+	charged := func() int64 {
+		n.stop(0)
+		defer n.start(0)
+		db := must(bolt.Open(n.file(0), 0o600, nil))(t)
+		defer db.Close()
+		tx := must(db.Begin(false))(t)
+		defer func() { check(t, tx.Rollback()) }()
+		return keptIn(tx, n.alice.Serial)
+	}
+	before := charged()
+	for _, late := range []*recordtest.Member{n.bob, n.carol} {
+		n.writeTo(d, d.Entries(d.Sign(late.Key, statement.Collected{Delivery: d.ID, Time: time.Now().UnixMilli()}), d.Complete(late)), 0, 1, 2, 3, 4)
+	}
+	charged() // a start merges the others' stamps
+	if after := charged(); after > before {
+		t.Errorf("the charge grew from %d to %d", before, after)
+	}
+}

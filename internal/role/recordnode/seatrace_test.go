@@ -64,7 +64,7 @@ func TestARaceSpoilsNoSeatThatAnUsherLiesAbout(t *testing.T) {
 	terms := network.Invite{Role: network.User, Serial: network.Serial{9}, Issuer: n.Key.ID(), Seats: 2}
 	token, early, first, late := network.NewToken(n.Net, n.Key, terms, recordtest.Key("bearer")), guest("early"), guest("first"), guest("late")
 	check(t, n.as(early).Join(ctx, token.ClaimSeat(early.ID(), 1)))
-	must(call(n, first.Key, 1, wire.RecordJoin, record.Member{Membership: token.ClaimSeat(first.ID(), 0), Public: first.Key.Public()}))(t)
+	must(call(n, first.Key, 1, wire.RecordJoin, record.Member{Membership: token.ClaimSeat(first.ID(), 0), Public: first.Public()}))(t)
 	wantError(t, "the later one", second(n.as(late).Take(ctx, token)), quorum.ErrRefused)
 	must(n.as(first).Take(ctx, token))(t)
 }
