@@ -1,9 +1,9 @@
 # The data was deleted under a download that advanced
 - Rows: A12
-- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, other-home-ends-a-second-download, cloned-home-ends-a-download, old-program-has-no-mark, outage-drops-the-handover
+- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, other-home-ends-a-second-download, cloned-home-ends-a-download, old-program-has-no-mark, old-program-signs-with-no-progress, outage-drops-the-handover
 - Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne, TestOneHomeEndsNoOtherHomesDownload
 - State: mended
-- Cost: A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip.
+- Cost: A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. A receipt after progress comes with one more statement.
 
 **Found by** the models that tested the record and the known limits.
 
@@ -28,6 +28,7 @@ A node that sees two marks of one key notes that for good, since one home's step
 The first try still failed the script: a receive of under half a second signs no progress, so its receipt came with no mark. It now signs one step first, if the key has any on record.
 A tester then copied a home with its times to the same host name and path, and got the same mark. It now also rests on the lock's inode and, on Linux, on the boot. So a receive that is resumed after a reboot counts as another home's.
 A receive of an older program has no mark, so it could end another home's hold, or lose its own. Both repeated with the program of da7122e. Nodes now take all unmarked downloads for one more home, so one that is resumed after an upgrade delays the release by 30 minutes.
+That left an older program that signs with no progress, as for files that are there already. A marked download now says that it has ended, in the same write as its receipt, and a receipt with no such end leaves the hold to run out.
 
 **Sequence numbers.** A lead said that a second receive's higher numbers can outrank a running download's progress. They did, until the download next read the record, which is within a minute and so mattered only with fast timers.
 A node now counts progress that its author brings, also if it has no place for it. A download that reads that its key's hold has ended signs again at once.

@@ -99,6 +99,7 @@ type Recipient struct {
 
 	namedAt   int  // Seq of its latest naming
 	advanced  bool // it has signed some progress
+	unended   bool // its latest is from a home that says when it ends, so a receipt alone is another home's
 	served    bool // it is complete, or one of its team is who is not revoked
 	signedFor bool // it or another of its team is complete, revoked or not
 }
@@ -109,7 +110,7 @@ func (r Recipient) Pending() bool { return !r.Revoked && !r.served }
 // fetching reports whether the recipient may be downloading. A failure does not say
 // otherwise, since it may be another command's.
 func (r Recipient) fetching() bool {
-	return !r.Revoked && (r.Again || r.advanced && r.State != Complete)
+	return !r.Revoked && (r.Again || r.unended || r.advanced && r.State != Complete)
 }
 
 // unsigned is [Recipient.Pending] by the rule of earlier versions, for which a revoked member's
@@ -205,6 +206,7 @@ func (r *Recipient) fold(it *item) {
 	case statement.Progress:
 		r.Step, r.NextSeq = max(r.Step, b.Step), b.Seq+1
 		r.advanced, r.Again = true, b.Step == statement.ProgressSteps || r.Again && b.Verified != digest.Hash{}
+		_, r.unended = b.Home()
 	case statement.Failed:
 		state, r.NextSeq = Failed, b.Seq+1
 	case statement.Complete:

@@ -206,7 +206,8 @@ func TestOneHomeEndsNoOtherHomesDownload(t *testing.T) {
 	signs, replaced := s.Complete(s.bob), then(slow, from(2, 6, 7))
 	again := s.ballot(s.after(signs, from(1, 5, statement.ProgressSteps)), now-1)
 	checkDue(t, map[string]dueCase{
-		"one home":                 {then(slow, from(1, 6, 19), signs), now, statement.Delivered},
+		"one home":                 {then(slow, from(1, 6, 18), s.Progress(s.bob, 7, 19), signs), now, statement.Delivered},
+		"a receipt with no end":    {then(slow, signs), now - 1 + patience, statement.Delivered},
 		"the other signs":          {then(slow, from(2, 6, 19), signs), now + patience, statement.Delivered},
 		"its step was replaced":    {then(replaced, signs), now + patience, statement.Delivered},
 		"it goes on":               {then(replaced, signs).Merge(s.after(from(1, 7, 7)), 2*now), 2*now + patience, statement.Delivered},

@@ -122,7 +122,14 @@ func (s *session) complete(ctx context.Context) error {
 		receipt.Time = s.clock.Now(ctx).UnixMilli()
 	}
 	m := sign(s, receipt)
-	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
+	write := func(statements ...signed.Message) error {
+		return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, statements...) })
+	}
+	// The end of the key's hold goes with the receipt, unless it has passed to others. Its refusal is no reason not to sign.
+	if max(s.me.NextSeq, s.lastSeen().NextSeq) > 1 && !s.me.Again && !s.released() && write(s.progress(ctx, statement.ProgressSteps-1, digest.Hash{}, 0), m) == nil {
+		return nil
+	}
+	return write(m)
 }
 
 // explain returns the error that a failed run should end with. Data that has vanished may
