@@ -1,6 +1,6 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk
+- Scripts: lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted
 - Tests: TestAnOldCopyOfTheStorePassesOnlyOnItsDisk
 - State: mended
 - Cost: four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore`
@@ -21,6 +21,7 @@ The first three were leads from reading, and a model that tested the operator's 
 | A link to nothing at `lots` passed for an empty folder, and at `store` gave "file exists" | Absent and dangling look alike | The link is named, and counts as a missing disk |
 | `restore --from` marked a new store before the lots' drive was back | The backup noted only a store that lies apart | It notes such lots too |
 | The folder beneath a new disk passed for the store | Every store that was ever marked stayed valid | The relay notes its store's mount point, in the store and in `identity/` |
+| A drive that was read-only or full from the first start was never missed | It took no marker, so nothing was noted | The note is made anyway, and then asks only for a disk other than the store's |
 | `doctor` measured the store's disk | | It measures that of the lots |
 
 The first check of the mount point refused an old copy of the store on the right disk, which a fault run found. A store on the noted mount now passes.

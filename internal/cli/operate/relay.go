@@ -107,6 +107,9 @@ func relaySetCommand(f *folder) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if held := node.LotsBytes(); held > node.Relay.Capacity {
+			output.For(cmd).Warn(fmt.Sprintf("the relay holds %s, and keeps what it has signed for until those deliveries end; `baton relay drain` hands it all on", units.Size(held)))
+		}
 		return reportSettings(cmd, node, "That holds from its next start.")
 	}
 	return cmd

@@ -68,6 +68,9 @@ type meter struct {
 	stalled <-chan error // the outcome of a write that has outlasted savePatience
 }
 
+// askBytes is enough to ask every record node the time.
+const askBytes = 128 << 10
+
 func openMeter(node *nodedir.Node) (*meter, error) {
 	m := &meter{node: node, terms: node.Relay.Terms, ticked: time.Now()}
 	data, err := disk.ReadFile(m.path())
@@ -81,6 +84,7 @@ func openMeter(node *nodedir.Node) (*meter, error) {
 	if m.askUpTo = m.terms.MonthlyLimit; m.tally.Month() >= m.askUpTo {
 		m.askUpTo += m.tally.Month() - m.terms.Ceiling()
 	}
+	m.askUpTo = max(m.askUpTo, m.tally.Month()+askBytes) // and so must one that is just under it
 	return m, nil
 }
 

@@ -20,10 +20,12 @@ func capped(s *nodedir.RelaySettings) { s.MonthlyLimit = allowance.LeastLimit }
 func (n *node) trafficFile() string { return filepath.Join(n.Dir, "traffic.json") }
 
 // restartHavingSpent starts the relay again with twice its limit spent, as after the limit was lowered.
-func (n *node) restartHavingSpent(ago time.Duration) {
+func (n *node) restartHavingSpent(ago time.Duration) { n.restartWith(2*n.Relay.MonthlyLimit, ago) }
+
+func (n *node) restartWith(spent int64, ago time.Duration) {
 	n.stop()
 	ledger := allowance.Ledger{Time: time.Now().Add(-ago)}
-	ledger.Days[0] = 2 * n.Relay.MonthlyLimit
+	ledger.Days[0] = spent
 	data, err := json.Marshal(ledger)
 	check(n.rig.t, errors.Join(err, os.WriteFile(n.trafficFile(), data, 0o600)))
 	n.start()
@@ -99,4 +101,11 @@ func TestTheOperatorsCallsCostNoneOfTheMonth(t *testing.T) {
 	if cost := after.MonthBytes - before.MonthBytes; cost > moved/4 || cost < -moved/100 {
 		t.Errorf("calls of %d bytes cost %d", moved, cost)
 	}
+}
+
+func TestARelayJustUnderItsLimitCanStillAskTheTime(t *testing.T) {
+	t.Parallel()
+	a := newRig(t, 60).add(nil, capped)
+	a.restartWith(a.Relay.MonthlyLimit-100, 40*24*time.Hour)
+	a.await("it works", isWorking)
 }

@@ -18,9 +18,23 @@ var errOthersLots = errors.New("the lots are another relay's")
 // lotsDiskPath names a file which says that the lots have a marker of their own, since they have been on another disk than the store's.
 func (n *Node) lotsDiskPath() string { return filepath.Join(n.StoreDir, "lots-apart") }
 
+// unmarked is in that file while their disk is too full for a marker, or read-only. Any other disk than the store's then passes.
+const unmarked = "unmarked"
+
 func (n *Node) lotsPath() string { return filepath.Join(n.StoreDir, LotsFolder) }
 
 func (n *Node) lotsMarkerPath() string { return filepath.Join(n.lotsPath(), MarkerFile) }
+
+// LotsBytes returns about how much the relay holds.
+func (n *Node) LotsBytes() (bytes int64) {
+	entries, _ := os.ReadDir(n.lotsPath())
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
 
 // DataDir returns a folder on the disk that has most of the node's data.
 func (n *Node) DataDir() string {
@@ -33,14 +47,17 @@ func (n *Node) DataDir() string {
 }
 
 func (n *Node) noteLotsDisk() error {
-	if _, err := os.Stat(n.lotsDiskPath()); !errors.Is(err, fs.ErrNotExist) {
+	note, err := disk.ReadFile(n.lotsDiskPath())
+	if string(note) != unmarked && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := n.CheckStore(); err != nil || n.DataDir() == n.StoreDir {
 		return err
 	}
-	if err := disk.WriteFile(n.lotsMarkerPath(), []byte(n.marker()), 0o600); err != nil {
+	if err := disk.WriteFile(n.lotsMarkerPath(), []byte(n.marker()), 0o600); err != nil && string(note) == unmarked {
 		return err
+	} else if err != nil {
+		return errors.Join(err, disk.WriteFile(n.lotsDiskPath(), []byte(unmarked), 0o600))
 	}
 	return disk.WriteFile(n.lotsDiskPath(), nil, 0o600)
 }
@@ -54,7 +71,7 @@ func (n *Node) checkLotsDisk() error {
 		return fault.WithHint(fault.Local.Errorf("%w: the marker in %s says %.120q", errOthersLots, n.lotsPath(), found),
 			"mount the right disk; if that relay is gone for good and this one is to have its disk, delete "+n.lotsMarkerPath())
 	}
-	if _, err := os.Stat(n.lotsDiskPath()); errors.Is(err, fs.ErrNotExist) {
+	if note, err := disk.ReadFile(n.lotsDiskPath()); errors.Is(err, fs.ErrNotExist) || string(note) == unmarked && n.DataDir() != n.StoreDir {
 		return nil
 	}
 	if errors.Is(err, fs.ErrNotExist) || err == nil && string(found) != n.marker() {
