@@ -1,6 +1,6 @@
 # A few members could use up what all share
 - Rows: K9, X13
-- Scripts: recipient-spends-a-relays-month
+- Scripts: recipient-spends-a-relays-month, cheating-sender-takes-more-space
 - Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
 - State: partly: a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted
 - Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient who never signs costs its sender's invite 3.5 KiB of its 1 GiB
