@@ -1,11 +1,11 @@
 # Liars in a change of epoch could freeze deliveries, or hide a release
 - Rows: K5
-- Scripts: half-upgraded-calls-expired-safe, last-old-node-holds-up-releases
+- Scripts: half-upgraded-calls-expired-safe, last-old-node-holds-up-releases, liar-and-old-disk-hide-a-write, liar-and-retired-keys-move-a-time
 - Tests: TestNoChangeOfEpochBreaksAPromise, TestAVoteToReleaseBindsOnlyIfItMayHaveHadAQuorum, TestALiarBringsNoRetiredKeysReleaseIntoALaterEpoch, TestAThiefCannotHandInARetiredReleaseInParts, TestANodeJoinsMoreVotesToReleaseThanLiarsHave, TestAVoteToReleaseCountsInASounding. What is open: TestModelFindsTheLimit (in core/epoch and in core/record), TestALiarAndRetiredKeysStillMoveATime
 - State: partly: what is left takes more than f faulty nodes in one epoch, and is listed below
 - Cost: a signature for each node and release. While the nodes are of two versions, a release can wait for a merge. A change waits 3 s for a dead node if a release is half voted
 
-**Found by** the models that built the release votes and the epochs. The cases need a record node that lies about its votes, so they are shown on real nodes in Go tests and in the model, not by scripts.
+**Found by** the models that built the release votes and the epochs. The cases need a record node that lies about its votes, so they are shown on real nodes in Go tests and in the model. Two scripts wrap those that are open.
 
 **Wrong guess.** This page first argued that each case takes more than f faulty nodes, and that no rule can tell it from one that must end otherwise. Both were false.
 A freeze took one liar and two honest nodes that were 3 s late. And the argument held only for the same messages: it assumed that a closer's report of its vote is a bare word.

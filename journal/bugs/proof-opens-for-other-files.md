@@ -1,8 +1,8 @@
 # A proof with files gave its key to whoever could guess 32 ranges
 - Rows: K8
-- Scripts: none
+- Scripts: old-homes-proof-opens-for-other-files
 - Tests: TestOnlyAllTheFilesOpenAProofsKey, TestReleasedWorkGoesOn
-- State: mended, but for a sender's home from before the upgrade
+- State: partly: a sender's home from before the upgrade has only the ranges to lock a proof with
 - Cost: `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good
 
 **Found** in the [design](../proofs-with-files.md), and shown by a model that tested the clients: a file of zeros opened the proof of a package that is mostly zeros. An earlier cut of a film would have done the same.

@@ -9,6 +9,7 @@
 With one node that had learned the two in the wrong order, that was the liar's time, a year ahead.
 
 Nodes that hold f+1 stamps on a claim now add their own when a reader asks, so the time lies between honest ones. Stamping every claim was not taken: old claims would be dated today. Old proofs verify as they are.
-A liar that holds its stamp back can still move such a line once, from the receipt's time to no later than the next read.
+A liar that held its stamp back could then still move such a line once, from the receipt's time to that of the next read, and the test showed that once it read before the lie.
+A node that has stamped the receipt and not the claim had the claim first. It now gives that the receipt's date. Nodes of a later epoch can't know this, and give the present time: no test shows that case.
 
 **The expiry** was found by a model that tested the record. A read keeps only a time's second steady, and `expires` showed its milliseconds. It is now rounded up like the others, and the nodes wait for that second.

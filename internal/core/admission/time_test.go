@@ -147,7 +147,9 @@ func TestRoomForManyEvenSharesIsHeldForOneAtATime(t *testing.T) {
 			t.Fatalf("after %v it is told %+v", after, turn)
 		}
 		gate.Drop(offer(10+minute, 1).ID, start.Add(after))
-		want(offer(100+minute, 25e6), after, true)
+		if gate.Decide(offer(100+minute, 25e6), eight(), start.Add(after)) != nil { // as it would if the second had room held
+			t.Fatal("the limit is not where the documents say")
+		}
 	}
 	gate.Drop(large.ID, start.Add(33*time.Minute))
 	want(greedy, 33*time.Minute, true)
@@ -276,4 +278,25 @@ func TestAnOfferOfAnotherShapeLetsNoBurstPassItsLimit(t *testing.T) {
 		}
 	}
 	handOffAllButTheLast(t, gates, offers, uneven)
+}
+
+// Expected to fail, if it asked for a turn: offers for any relay fill half of the network before they leave room.
+func TestARestrictedOfferOfMostOfItsRelaysIsPassed(t *testing.T) {
+	gate, restricted := gateWith(), offer(1, 600e6)
+	restricted.Holders.Volunteers = []string{"0", "1", "2", "3"}
+	if err := gateWith().Decide(restricted, eight(), start); err != nil {
+		t.Fatal(err)
+	}
+	const live = 9
+	for n := range live {
+		gate.HandedOff(offer(10+n, 90e6), start)
+	}
+	for minute := range 3 * live {
+		now := start.Add(time.Duration(minute) * time.Minute)
+		if gate.Decide(restricted, eight(), now) == nil {
+			t.Fatal("the limit is not where the documents say")
+		}
+		gate.Drop(offer(10+minute, 1).ID, now)
+		_ = gate.Decide(offer(10+live+minute, 90e6), eight(), now) // if it had to wait, the first would get its turn
+	}
 }

@@ -168,13 +168,34 @@ func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
 func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.Time) *Set {
 	merged := s.Merge(news)
 	fresh := merged.since(s)
-	due := merged.UndatedAmong(append(stampedIn(fresh), asked...), key.ID())
+	var due []digest.Hash
+	for _, hash := range merged.UndatedAmong(append(stampedIn(fresh), asked...), key.ID()) {
+		if signedAt := s.signedSince(hash, key.ID()); signedAt.IsZero() {
+			due = append(due, hash)
+		} else {
+			merged = merged.stamp([]digest.Hash{hash}, key, signedAt)
+		}
+	}
 	for _, it := range fresh { // a claim needs a date of its own only if its owner had signed by then
 		if it.kind() == kindLinkClaim && !it.isBid() && s.rival(it) == nil && s.receiptOf(it.owner) != nil {
 			due = append(due, it.slot)
 		}
 	}
 	return merged.stamp(due, key, now)
+}
+
+// signedSince returns the date of the receipt of a claim's owner, if node has stamped that. A node that has no stamp on
+// the claim had it first, and so gives it no later date, whenever it is asked for one.
+func (s *Set) signedSince(claim digest.Hash, node identity.ID) time.Time {
+	it := s.outline.get(claim, claim)
+	if it == nil || it.kind() != kindLinkClaim {
+		return time.Time{}
+	}
+	receipt := s.receiptOf(it.owner)
+	if receipt == nil || s.stamps.get(receipt.hash, slotOf(kindStamp, node, stamped{receipt.hash, s.net.Newest().Epoch}.part())) == nil {
+		return time.Time{}
+	}
+	return s.dateOf(receipt.hash)
 }
 
 func (s *Set) receiptOf(signer identity.ID) *item {

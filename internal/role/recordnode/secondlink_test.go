@@ -45,12 +45,14 @@ func TestALiarDoesNotDateAClaim(t *testing.T) {
 	n.writeTo(d, d.Entries(claim), 1, 2, 3, 4)
 	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
 	n.stop(4)
+	signedAt := n.read(d).Recipients[1].Time
+	time.Sleep(time.Until(signedAt)) // so that a stamp of now shows as a later second
 	linkID, bobID := link.ID(), n.bob.ID()
 	slot := digest.Sum("slot", []byte(claim.Kind), linkID[:], bobID[:])
 	lie := d.Sign(n.Nodes[4], statement.Stamp{Delivery: d.ID, For: slot, Time: time.Now().AddDate(1, 0, 0).UnixMilli()})
 	n.writeTo(d, d.Entries(claim, lie), 0)
 	first := must(n.as(n.alice).Read(t.Context(), d.ID))(t).Recipients[1].Time
-	if later := n.read(d).Recipients[1].Time; first.After(time.Now().Add(time.Second)) || later.After(first) {
-		t.Errorf("the link is dated %s, and then %s", first, later)
+	if later := n.read(d).Recipients[1].Time; first.After(signedAt) || later.After(first) {
+		t.Errorf("the link is dated %s, then %s, and then %s", signedAt, first, later)
 	}
 }
