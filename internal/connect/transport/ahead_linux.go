@@ -26,6 +26,9 @@ var spares = buffer.NewPool(24 * aheadBytes)
 type aheadConn struct {
 	net.Conn
 	raw syscall.RawConn
+	// paced says that a limit holds, so that a read takes no more than asked. The kernel
+	// would take a large one for a fast reader's, and let the peer send megabytes at once.
+	paced bool
 
 	mu     sync.Mutex // held during a read
 	spare  []byte     // lent while ahead is not empty
@@ -56,10 +59,10 @@ func (c *aheadConn) wakeLate(fd int) {
 }
 
 // readAhead returns conn itself unless it is a TCP socket.
-func readAhead(conn net.Conn) net.Conn {
+func readAhead(conn net.Conn, link *Link) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &aheadConn{Conn: conn, raw: raw}
+			return &aheadConn{Conn: conn, raw: raw, paced: link.DownLimit() > 0}
 		}
 	}
 	return conn
@@ -110,7 +113,9 @@ func (c *aheadConn) await(p []byte) (n int, err error) {
 
 // read does not block.
 func (c *aheadConn) read(fd int, p []byte) (int, error) {
-	c.spare, _ = spares.TryGet(aheadBytes)
+	if !c.paced {
+		c.spare, _ = spares.TryGet(aheadBytes)
+	}
 	n, err := unix.Readv(fd, [][]byte{p, c.spare})
 	c.keep(c.spare[:max(n-len(p), 0)])
 	return min(max(n, 0), len(p)), err

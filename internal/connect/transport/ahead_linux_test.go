@@ -16,6 +16,11 @@ import (
 // aheadPair returns a connection that reads ahead, and its other end.
 func aheadPair(t *testing.T) (reader *aheadConn, writer net.Conn) {
 	t.Helper()
+	return pairOn(t, new(Link))
+}
+
+func pairOn(t *testing.T, link *Link) (reader *aheadConn, writer net.Conn) {
+	t.Helper()
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -28,7 +33,7 @@ func aheadPair(t *testing.T) (reader *aheadConn, writer net.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn = readAhead(conn)
+	conn = newSocket(conn, link).Conn
 	t.Cleanup(func() { _ = errors.Join(conn.Close(), writer.Close()) })
 	return conn.(*aheadConn), writer
 }
@@ -54,6 +59,19 @@ func TestReadingAheadKeepsTheStream(t *testing.T) {
 	}
 	if !bytes.Equal(got, want) {
 		t.Errorf("read %d bytes that differ from the %d written", len(got), len(want))
+	}
+}
+
+func TestALimitedSocketReadsNothingAhead(t *testing.T) {
+	const limit, total = 125_000, 1 << 20
+	reader, writer := pairOn(t, NewLink(0, limit))
+	go writer.Write(make([]byte, total)) //nolint:errcheck // the reader would miss the bytes
+	_ = reader.SetReadDeadline(time.Now().Add(time.Minute))
+	for got, p := 0, make([]byte, recordBytes); got < total; {
+		n, err := reader.Read(p)
+		if got += n; err != nil || len(reader.ahead) > 0 {
+			t.Fatalf("it has read %d bytes ahead of the limit (%v)", len(reader.ahead), err)
+		}
 	}
 }
 

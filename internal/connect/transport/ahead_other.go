@@ -4,7 +4,7 @@ package transport
 
 import "net"
 
-func readAhead(conn net.Conn) net.Conn { return conn }
+func readAhead(conn net.Conn, _ *Link) net.Conn { return conn }
 
 func hasAhead(net.Conn) bool { return false }
 

@@ -63,7 +63,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn, link *Link) *socket {
-	s := &socket{Conn: readAhead(conn), link: link, closed: make(chan struct{})}
+	s := &socket{Conn: readAhead(conn, link), link: link, closed: make(chan struct{})}
 	s.close = sync.OnceValue(func() error {
 		close(s.closed)
 		if s.vacate != nil {
