@@ -46,6 +46,8 @@ type SendOptions struct {
 	// HashList names a file, outside the package, that gets an ASC MHL hash list. That reads the source once more.
 	HashList string
 	Limit    int64 // bytes a second; 0 is none
+	// Grouped says that ids in To were taken from a group. As if that were named, one who is revoked in a send of the same files to its earlier members needs Again.
+	Grouped bool
 	// Again makes a new delivery, though the same files are still in custody for the same people.
 	Again bool
 	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
@@ -169,7 +171,7 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 		return sender.Result{}, err
 	}
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
-	options.Groups = account.HasGroups(o.To)
+	options.Groups = o.Grouped || o.To.HasGroups()
 	if o.HashList == "" {
 		return user.Send(ctx, options)
 	}

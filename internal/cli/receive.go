@@ -50,7 +50,7 @@ func receiveCommand() *cobra.Command {
 		Short: "Download a delivery, check it, and sign for it",
 		Long: `Download a delivery into DIR, under the name that the sender's file or folder had.
 The command exits with 0 only when all is verified and your receipt is on record.
-With --only you take some files, and the record does not say complete.
+With --only you take some files, and sign no receipt.
 
 A LINK needs no invite: the first home to use it becomes the recipient. Give - to
 read it from standard input, where other users of the computer can't see it.`,
@@ -85,7 +85,7 @@ read it from standard input, where other users of the computer can't see it.`,
 func receiptText(r baton.Receipt) string {
 	outcome := "Complete: your receipt is on record."
 	if !r.Complete {
-		outcome = "That is only a part, so the record does not say complete."
+		outcome = "That is only a part, so this command has signed no receipt."
 	}
 	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root)
 }

@@ -43,6 +43,7 @@ func (h houses) fix(s *sendJob, client *baton.Client) (err error) {
 		}
 		s.Teams = append(s.Teams, team{t.Name, textOf(members)})
 	}
+	s.Grouped = h.who().HasGroups()
 	if s.ToLinks = h.Links; len(s.To)+len(s.Teams)+len(s.ToLinks) == 0 {
 		return fault.Usage.Errorf("no recipients are named")
 	}

@@ -25,7 +25,7 @@ func (j job) work() job {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), identity.Compare)
 		send.Symlinks, send.Again, send.Edits, send.Called, send.Unnamed = baton.RefuseSymlinks, false, "", nil, nil
-		send.Inherited = false
+		send.Inherited, send.Grouped = false, false
 		j.Send = &send
 	}
 	if j.Receive != nil {

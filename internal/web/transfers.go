@@ -189,6 +189,7 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 		}
 		if old != nil && old.State.idle() && old.Sending && row.Sending {
 			j.Send.Edits = old.editedBy(j)
+			j.Send.Grouped = j.Send.Grouped || old.Job.Send.Grouped // its form shows the group's members
 		}
 		t, err := ts.entry(j, row)
 		if err != nil {
@@ -238,6 +239,8 @@ func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 		switch sameLinks := !t.Sending || t.Job.Send.Symlinks == j.Send.Symlinks; {
 		case t.State == running && !sameLinks:
 			return nil, fault.WithHint(fault.Usage.Errorf("the same send is running with another choice for shortcuts"), "Stop it under Transfers, and then send this form.")
+		case t.State == running && t.Sending && j.Send.Edits != "":
+			return nil, fault.WithHint(fault.Usage.Errorf("another send with just this form is running, and can't take over the upload that you edit"), "Stop it under Transfers, and then send this form.")
 		case t.Sending && t.Job.Send.Inherited && sameLinks && !j.Send.Again && cmp.Or(j.Send.Edits, t.Delivery) == t.Delivery:
 			j.Send.Edits, j.Send.Inherited = "", true // as an edit, it could cancel the upload
 			t.change(j)

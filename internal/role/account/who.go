@@ -31,7 +31,7 @@ type Team struct {
 }
 
 // HasGroups reports whether who has groups or lists, and so may stand for other people at another time.
-func HasGroups(who Who) bool {
+func (who Who) HasGroups() bool {
 	named := who.People
 	for _, team := range who.Teams {
 		named = slices.Concat(named, team.Members)

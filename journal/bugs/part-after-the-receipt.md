@@ -1,0 +1,8 @@
+# A part after the receipt said that the record is not complete
+- Rows: new
+- Scripts: part-after-the-receipt
+- Tests: its scripts
+- State: mended
+- Cost: none
+
+A model that tested receiving saw it. `receive --only` spoke of the record, though it knew only what it had done itself. It now says that it has signed no receipt.
