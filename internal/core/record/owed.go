@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -25,9 +26,15 @@ func (s *Set) Owed(node identity.ID, shown []Entry) []Entry {
 	entries, _ := s.Brief()
 	return slices.DeleteFunc(Lacking(shown, entries), func(e Entry) bool {
 		stamp, ok := stampIn(e)
-		former := ok && !s.net.Newest().IsRecordNode(e.Statement.Author.ID()) // nodes take such stamps only from each other
+		// Nodes take a former one's stamps only from each other, but for those that show a claim to need theirs.
+		former := ok && !s.net.Newest().IsRecordNode(e.Statement.Author.ID()) && !s.isUndatedClaim(stamp.For)
 		return former || ok && timely[stamped{stamp.For, stamp.Epoch}]
 	})
+}
+
+func (s *Set) isUndatedClaim(name digest.Hash) bool {
+	it := s.outline.get(name, name)
+	return it != nil && it.kind() == kindLinkClaim && s.dateOf(name).IsZero()
 }
 
 func stampIn(e Entry) (stamp statement.Stamp, ok bool) {

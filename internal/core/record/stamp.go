@@ -184,15 +184,16 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 	return merged.stamp(due, key, now)
 }
 
-// signedSince returns the date of the receipt of a claim's owner, if node has stamped that. A node that has no stamp on
-// the claim had it first, and so gives it no later date, whenever it is asked for one.
+// signedSince returns the date of the receipt of a claim's owner, if node has stamped that and not the claim.
+// It then had the claim first, and so gives it no later date, whenever it is asked for one.
 func (s *Set) signedSince(claim digest.Hash, node identity.ID) time.Time {
 	it := s.outline.get(claim, claim)
 	if it == nil || it.kind() != kindLinkClaim {
 		return time.Time{}
 	}
 	receipt := s.receiptOf(it.owner)
-	if receipt == nil || s.stamps.get(receipt.hash, slotOf(kindStamp, node, stamped{receipt.hash, s.net.Newest().Epoch}.part())) == nil {
+	byNode := func(stamp *item) bool { return stamp.author == node }
+	if receipt == nil || !slices.ContainsFunc(s.stamps.group(receipt.hash), byNode) || slices.ContainsFunc(s.stamps.group(claim), byNode) {
 		return time.Time{}
 	}
 	return s.dateOf(receipt.hash)

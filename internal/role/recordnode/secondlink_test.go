@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"baton/internal/core/digest"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
+	"baton/internal/lab/kit/long"
 )
 
 func TestASecondLinkIsDatedByItsClaim(t *testing.T) {
@@ -35,24 +37,51 @@ func TestASecondLinkIsDatedByItsClaim(t *testing.T) {
 	}
 }
 
-// One node learns of a receipt before the claim that came first, and so stamps that claim. A liar does too.
-func TestALiarDoesNotDateAClaim(t *testing.T) {
-	t.Parallel()
+// liedAboutClaim returns a link's date, and the dates of two reads after a lie. One node has learned of a receipt before
+// the claim that came first, and so has stamped that claim. A liar holds its own stamp back until meanwhile has run.
+func liedAboutClaim(t *testing.T, meanwhile func(*testNet)) (signedAt, first, later time.Time) {
 	n := startNet(t, netOptions{timers: noGossip})
 	link, d := guest("link"), n.plant(keep, 0, 1, 2, 3, 4)
 	claim := d.Claim(link, n.bob, 1, true)
 	n.writeTo(d, d.Entries(d.NameAs(link, statement.Recipients{Link: "South"})), 0, 1, 2, 3, 4)
 	n.writeTo(d, d.Entries(claim), 1, 2, 3, 4)
 	n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
-	n.stop(4)
-	signedAt := n.read(d).Recipients[1].Time
-	time.Sleep(time.Until(signedAt)) // so that a stamp of now shows as a later second
 	linkID, bobID := link.ID(), n.bob.ID()
 	slot := digest.Sum("slot", []byte(claim.Kind), linkID[:], bobID[:])
-	lie := d.Sign(n.Nodes[4], statement.Stamp{Delivery: d.ID, For: slot, Time: time.Now().AddDate(1, 0, 0).UnixMilli()})
-	n.writeTo(d, d.Entries(claim, lie), 0)
-	first := must(n.as(n.alice).Read(t.Context(), d.ID))(t).Recipients[1].Time
-	if later := n.read(d).Recipients[1].Time; first.After(signedAt) || later.After(first) {
-		t.Errorf("the link is dated %s, then %s, and then %s", signedAt, first, later)
+	lie := d.Entries(claim, d.Sign(n.Nodes[4], statement.Stamp{Delivery: d.ID, For: slot, Time: time.Now().AddDate(1, 0, 0).UnixMilli()}))
+	signedAt = n.read(d).Recipients[1].Time
+	time.Sleep(time.Until(signedAt) + time.Millisecond) // so that a stamp of now shows as a later second
+	// Node 0 has stamped by now, unless a merge has brought it the claim first.
+	n.writeTo(d, d.Entries(claim, d.Sign(n.Nodes[0], statement.Stamp{Delivery: d.ID, For: slot, Time: signedAt.UnixMilli()})), 0)
+	meanwhile(n)
+	n.stop(4)
+	n.writeTo(d, lie, 0)
+	first = must(n.as(n.alice).Read(t.Context(), d.ID))(t).Recipients[1].Time
+	return signedAt, first, n.read(d).Recipients[1].Time
+}
+
+func TestALiarDoesNotDateAClaim(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*testNet){
+		"in its epoch": func(*testNet) {},
+		"in the next":  func(n *testNet) { n.changeEpoch(func(*network.Epoch) {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			if signedAt, first, later := liedAboutClaim(t, meanwhile); first.After(signedAt) || later.After(first) {
+				t.Errorf("the link is dated %s, then %s, and then %s", signedAt, first, later)
+			}
+		})
+	}
+}
+
+// Expected to fail, if it asked for a steady time: new nodes can't know that the claim came first.
+func TestALiarStillMovesAClaimOnceTheNodesAreReplaced(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	signedAt, first, later := liedAboutClaim(t, func(n *testNet) { n.replaceAll() })
+	if first.After(time.Now().Add(time.Second)) || later.After(first) {
+		t.Errorf("the link is dated %s, and then %s", first, later)
+	} else if !first.After(signedAt) {
+		t.Error("the limit is not where the documents say")
 	}
 }
