@@ -131,3 +131,26 @@ Only the runs from 4b10b19 on test flipped bits truly.
 | `seeded random` | 78d3c32 | Seeds 3500 to 3999 passed |
 
 Seed 3876 was the model's fault, as was thought. A link that became faster kept the finishing times of packets that were queued at 266 bit/s. It now works its queue off at the new rate.
+
+## Again, all on commit 8591c22
+
+Each seed ran once, on ten cores that the searches and other work shared, with the machine's load at 70 to 460.
+
+| Seeds | At a time | Passed | Broke a rule |
+|---|---|---|---|
+| 91019, 91037, 91040, and the six of the list of known bugs | two | 91040, 51024 | 91019, 91037, 51015, 62039, 62103, 63001, 63023 |
+| 92001 to 92021 | two | 92014, 92015 | the other 19 |
+| 92022 to 92060 | one | 38 | 92048 |
+
+Two at a time was too many for those cores. The rules were `silent` (1,909 times), `hang` (258) and `grudge` (4), and none about data or answers. Nearly all are [queries on starved record nodes](bugs/queries-give-up.md#open-starved-record-nodes), which is open.
+The others are a link's claim in 92003, and two sends in 51015, which a rerun finished once the crowd had gone. Those sends still advanced among four lying relays of eight, with pauses of up to 33 s. That starvation caused this too is only inferred.
+
+Seven of the first row ran once more, one at a time and on later commits, to tell the load from the seed. That mends nothing. Six passed, and in 51015 two queries broke a rule, but no send.
+Seed 62103 had first shown a new fault in between: after commit 910c32a a relay refused an older copy of its own disk. Commit 6fd735a mended that.
+
+| Search | Result |
+|---|---|
+| Merges, 10 minutes each | 75 small stories and 2 at the limits passed |
+| Who has what | Seed 497554988 passed, and 330 new stories in 30 minutes |
+| `seeded random --twice` | Seed 3876 passed, and 92001 to 92500 |
+| Limits, `-full` | Ten years need 150 GB, which the machine lacks. A run with one year was stopped when the shared disk ran low. One with half a year had not ended after an hour, and has no result |
