@@ -15,6 +15,8 @@ A model found the first by reading the watch. One that tested the commands under
 The record nodes' rules are as they were, so earlier nodes honour both.
 A recipient whose state is `failed` signs that failure again with its old date, so that no hook is told twice. A delivery in the pause after a failure that needs a person is not held, as before.
 
+The first fix judged by the first record node's view, on which a receive begins. That has no times until the nodes have merged their stamps, so every fresh term seemed near. It now takes the quorum's.
+
 **Not taken.** Signing at once in every receive would put each mistyped command on record. Holding only those whose end is near would miss a term that the sender shortens.
 
 **What no fix can give.** A receive that starts within its first two calls of the release comes too late, and exits 3.

@@ -27,16 +27,18 @@ func (a *Account) FindEarly(ctx context.Context, text string, receive func(conte
 		early, cancel := context.WithCancel(ctx)
 		defer cancel()
 		confirmed, stands := make(chan struct{}), make(chan bool, 1)
+		ahead := &recipient.Glimpse{Glimpse: glimpse, Confirmed: confirmed}
 		go func() {
 			<-done
 			same := err == nil && a.confirms(found, glimpse)
 			if stands <- same; same {
+				ahead.Whole = found
 				close(confirmed)
 			} else {
 				cancel()
 			}
 		}()
-		a.ahead.glimpse = &recipient.Glimpse{Glimpse: glimpse, Confirmed: confirmed}
+		a.ahead.glimpse = ahead
 		ended := receive(early, glimpse.Record.ID)
 		if a.ahead.glimpse = nil; <-stands {
 			a.ahead.keep(nil, 0) // it is stale by now

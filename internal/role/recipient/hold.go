@@ -76,9 +76,12 @@ func (h *holding) leave() {
 	}
 }
 
-// releaseNear reports whether the data may be released within a patience, unless progress is signed.
+// releaseNear reports whether the data may be released within a patience, unless progress is signed. The session must be confirmed.
 func (s *session) releaseNear(ctx context.Context) bool {
 	r, patience := s.record, record.Patience(s.Home.Network)
+	if s.Glimpse != nil {
+		r = s.Glimpse.Whole
+	}
 	awaited := s.me.Pending() && s.me.Team == ""
 	if !awaited && r.Keep < patience { // another's receipt may be the last
 		return true
@@ -86,7 +89,7 @@ func (s *session) releaseNear(ctx context.Context) bool {
 	near := func(end time.Time) bool {
 		return end.IsZero() || r.Admitted.Format == statement.Format1 || end.Sub(s.clock.Now(ctx)) < patience
 	}
-	return r.Expires != 0 && near(r.ExpiresAt) || !r.KeptUntil.IsZero() && near(r.KeptUntil)
+	return r.Expires != 0 && near(r.ExpiresAt) || r.State == record.Delivered && near(r.KeptUntil)
 }
 
 // signHold holds off the release for a receive that has not advanced. A failure stays the user's state, with its date.

@@ -47,6 +47,7 @@ type Options struct {
 type Glimpse struct {
 	quorum.Glimpse
 	Confirmed <-chan struct{}
+	Whole     *record.Record // the quorum's, once it is confirmed. One node's may lack times and terms
 }
 
 // A Result describes what [Receive] left on disk.

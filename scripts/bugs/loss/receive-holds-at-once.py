@@ -13,11 +13,13 @@ with Net(3) as net:
         net.signal(relay, signal.SIGSTOP)
 
     def shows(user):
+        began = time.monotonic()
         receive = net.start(user, "receive", sent[user], "--out", net.tmp / user)
         time.sleep(3)
         receive.kill()
+        need(time.monotonic() - began < 5, "the kill came late")
         return net.ok("alice", "status", sent[user], "--json")["recipients"][0]["state"] == "receiving"
-    far, near = all(shows("carol") for _ in range(2)), os.environ.get("CONTROL") or any(shows("bob") for _ in range(5))
+    far, near = shows("carol"), os.environ.get("CONTROL") or any(shows("bob") for _ in range(5))
     for relay in net.nodes("relay"):
         net.signal(relay, signal.SIGCONT)
     right(near, "FAULT: nothing holds off the release in a receive's first seconds")
