@@ -89,7 +89,7 @@ func newRig(t *testing.T, scale int) *rig {
 	r.registry.Mount(mux)
 	transport.Handle(mux, wire.RecordReleases, r.serveReleases)
 	transport.Handle(mux, wire.RecordReaders, func(_ context.Context, _ identity.ID, request wire.ReadersRequest) (wire.ReadersReply, error) {
-		return wire.ReadersReply{Readers: make([]record.Readers, len(request.Deliveries))}, nil
+		return wire.ReadersReply{Readers: make([]record.Readers, len(request.Deliveries)), MostCopies: new(int)}, nil
 	})
 	handler := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if r.silent.Load() {
