@@ -147,10 +147,11 @@ The others are a link's claim in 92003, and two sends in 51015, which a rerun fi
 
 Seven of the first row ran once more, one at a time and on later commits, to tell the load from the seed. That mends nothing. Six passed, and in 51015 two queries broke a rule, but no send.
 Seed 62103 had first shown a new fault in between: after commit 910c32a a relay refused an older copy of its own disk. Commit 6fd735a mended that.
+Seeds 93001 to 93004 then passed on commit 49263e3, and 93005 to 93016 on b169081, one at a time and at a load of 50 to 80.
 
 | Search | Result |
 |---|---|
 | Merges, 10 minutes each | 75 small stories and 2 at the limits passed |
 | Who has what | Seed 497554988 passed, and 330 new stories in 30 minutes |
 | `seeded random --twice` | Seed 3876 passed, and 92001 to 92500 |
-| Limits, `-full` | Ten years need 150 GB, which the machine lacks. A run with one year was stopped when the shared disk ran low. One with half a year had not ended after an hour, and has no result |
+| Limits, `-full` | Ten years need 150 GB, which the machine lacks. A run with one year was stopped when the shared disk ran low. One with half a year was stopped after 50 minutes and 13 GB, before it had judged anything. **So there is no result** |
