@@ -1,9 +1,9 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: exact-exclude-misses-a-followed-link, exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Scripts: exclude-over-many-links-never-ends, deleted-working-folder-excludes-everything, globstar-exclude-misses-a-link, package-name-in-another-case-drops-files, exact-exclude-misses-a-followed-link, exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestAPathIsLeftOutByWhateverWayItIsTyped, TestANamedClassHasTheLettersOfEveryLanguage, TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: mended
-- Cost: a folder that a wildcard in the middle of a pattern stands in is listed twice; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
+- Cost: the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2
 
 Models that tested files, connectors and the sender's filters found it. A recipient got the sender's secret key through `--follow-links`, another delivery's plaintext from a partial folder,
 `$RECYCLE.BIN` from `send drive/*`, and a file that `--exclude` named. A full path with `*` also left out files that it did not name.
@@ -40,3 +40,6 @@ The translations are deleted. A pattern is now a list of steps (`files/source/ro
 A link that a pattern leads through adds its target as one more start. A step differs in case from a name only if that folder's drive tells the two apart.
 That tester's random patterns now leak only where one ends at a link to the source, which is meant: `--exclude latest` must not drop `v3`.
 A model that tried this found one hole. A pattern that names an entry of the package was not followed as a path, even from the package's own top, where both are the same. So a followed link to that file still sent it.
+
+The rewrite caused three bugs, which the same model found within minutes. Each link made a route from the root, and routes were kept distinct by a search, so 2,000 links never ended: starts are now looked up by their folder.
+A deleted working folder made a relative path empty, which picked the root. And `--name Film` passed for a folder `film` on a drive that ignores case. It also showed that `**/latest/*.key` led through no link.

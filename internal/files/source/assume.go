@@ -27,7 +27,7 @@ func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error
 			s.tree.Graft(i, s.walker.parts[named].path)
 			at = s.walker.parts[named].routes
 		} else if len(opts.Exclude) > 0 {
-			at = atFolder[e.Parent].through(s.tree.Path(int(e.Parent)), e.Name)
+			at = append(atFolder[e.Parent].through(s.tree.Path(int(e.Parent)), e.Name), s.walker.onDisk[s.tree.Path(i)]...)
 		}
 		if at.pick() || len(opts.Exclude) > 0 && s.walker.excludes(earlier.Path(int(e.Parent)), e.Name) {
 			return nil, errChanged

@@ -34,6 +34,8 @@ func (w walker) excludes(folderPath, name string) bool {
 
 // readExclusions sets what the walk leaves out. It needs the parts.
 func (w *walker) readExclusions(texts []string) error {
+	w.onDisk = starts{}
+	links, onlyInside := newLinkSearch(*w), starts{}
 	for _, text := range texts {
 		pattern, err := parse(text)
 		if err != nil {
@@ -41,23 +43,23 @@ func (w *walker) readExclusions(texts []string) error {
 		}
 		w.exclude = append(w.exclude, pattern)
 		slashed := filepath.ToSlash(text)
-		var onDisk routes
-		if strings.Contains(slashed, "/") {
-			onDisk = w.asPath(slashed)
-		}
 		for i, p := range w.parts {
 			inner := w.inPackage(slashed, p)
-			for _, r := range inner.going() {
-				onDisk = onDisk.with(w.behindLinks(p.path, r.next, false)...)
+			for _, r := range inner {
+				links.follow(w.onDisk, p.path, r, trail{inner: true})
 			}
-			w.parts[i].routes = p.routes.with(inner...).with(below(p.path, slashed)...)
+			w.parts[i].routes = slices.Concat(p.routes, inner, below(p.path, slashed))
 		}
-		onlyInside := w.namesAnotherEntry(text)
-		for i, p := range w.parts {
-			w.parts[i].routes = p.routes.with(p.reachedBy(onDisk, text, onlyInside)...)
+		if w.namesAnotherEntry(text) {
+			w.addAsPath(onlyInside, slashed, links)
+		} else {
+			w.addAsPath(w.onDisk, slashed, links)
 		}
-		if !onlyInside {
-			w.onDisk = w.onDisk.with(onDisk...)
+	}
+	for i, p := range w.parts {
+		around, _ := disk.RealPath(filepath.Dir(p.given)) // findPart has come through it
+		for _, path := range slices.Compact([]string{p.given, filepath.Join(around, filepath.Base(p.given)), p.path}) {
+			w.parts[i].routes = slices.Concat(w.parts[i].routes, w.onDisk.along(path), onlyInside.along(path).going())
 		}
 	}
 	return nil
@@ -67,72 +69,39 @@ func (w *walker) readExclusions(texts []string) error {
 func (w walker) inPackage(text string, p part) routes {
 	if !strings.Contains(strings.TrimRight(text, "/"), "/") {
 		text = "**/" + text
+	} else if strings.HasPrefix(path.Clean(text), "../") {
+		return nil
 	}
 	at := routesOf(strings.TrimPrefix(path.Clean(text), "/"))
-	if !strings.HasPrefix(text, "./") {
-		at = at.with(at.through(filepath.Dir(p.given), w.name).going()...)
+	around := filepath.Dir(p.given)
+	switch named := !strings.HasPrefix(text, "./"); {
+	case named && w.gathered():
+		at = append(at, at.through("", w.name).going()...)
+	case named:
+		at = append(at, at.through(around, w.name).going()...)
 	}
 	if w.gathered() {
-		return at.through(filepath.Dir(p.given), p.name)
+		return at.through(around, p.name)
 	}
 	return at
 }
 
-// asPath returns the routes from the root of a pattern that is a path, with and without the links in it.
-func (w walker) asPath(text string) routes {
-	typed, _ := filepath.Abs(text) // the scan reports an error
+// addAsPath adds the routes of a pattern as a path, with and without the links in it.
+func (w walker) addAsPath(to starts, text string, links *linkSearch) {
 	start, rest := ".", text
 	if volume := filepath.VolumeName(text); strings.HasPrefix(text[len(volume):], "/") {
 		start, rest = volume+"/", text[len(volume)+1:]
 	}
-	start, _ = disk.RealPath(start)
-	steps := stepsOf(rest)
-	return routesOf(filepath.ToSlash(typed)).with(routesFrom(start, steps)...).with(w.behindLinks(start, steps, false)...)
-}
-
-// behindLinks returns a route from the root for each link that steps lead through, from a real folder on.
-// Once they have branched, it lists only the folders in the source and on the way to it.
-func (w walker) behindLinks(folder string, s *step, branched bool) (found routes) {
-	if s == nil || s.next == nil || s.isGlobstar() {
-		return nil
+	typed, unknown := filepath.Abs(text)
+	start, err := disk.RealPath(start)
+	if err != nil || unknown != nil || !strings.Contains(text, "/") { // no path leads from a folder that is gone
+		return
 	}
-	names := []string{s.text}
-	near := func(p part) bool { return within(folder, p.path) || within(folder, p.given) || within(p.path, folder) }
-	if isWild(s.text) && (!branched || slices.ContainsFunc(w.parts, near)) {
-		entries, _ := os.ReadDir(folder) // the scan reports an error that matters
-		for _, e := range entries {
-			if branched = true; !e.Type().IsRegular() && e.Name() != s.text && s.matches(folder, e.Name()) {
-				names = append(names, e.Name())
-			}
-		}
-	}
-	for _, name := range names {
-		w.advance()
-		child := filepath.Join(folder, name)
-		if target, err := filepath.EvalSymlinks(child); err == nil {
-			if target != child {
-				found = append(found, routesFrom(target, s.next).doubted()...)
-			}
-			found = append(found, w.behindLinks(target, s.next, branched)...)
-		}
-	}
-	return found
-}
-
-// reachedBy returns what routes from the root are at p, by any of its paths. With onlyInside they don't pick p itself.
-func (p part) reachedBy(onDisk routes, text string, onlyInside bool) (at routes) {
-	around, _ := disk.RealPath(filepath.Dir(p.given)) // findPart has come through it
-	for _, path := range []string{p.given, filepath.Join(around, filepath.Base(p.given)), p.path} {
-		at = at.with(onDisk.along(path)...)
-	}
-	if onlyInside {
-		at = at.going()
-	}
-	here, _ := disk.RealPath(".")
-	if strings.IndexAny(text, wildcards) == 0 || !filepath.IsAbs(text) && within(p.path, here) {
-		return at.doubted()
-	}
-	return at
+	inSource := slices.ContainsFunc(w.parts, func(p part) bool { return within(p.path, start) })
+	r := route{stepsOf(rest), inSource || strings.IndexAny(text, wildcards) == 0}
+	to[""] = append(to[""], route{stepsOf(filepath.ToSlash(typed)), r.doubtful})
+	to[start] = append(to[start], r)
+	links.follow(to, start, r, trail{})
 }
 
 // namesAnotherEntry reports whether a pattern names something from the package's top, which is not where it

@@ -2,7 +2,6 @@ package source
 
 import (
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -41,9 +40,9 @@ func (s *step) matches(folder, name string) bool {
 	return text == composed || s.pattern != nil && s.pattern.Matches(composed) || strings.EqualFold(text, composed) && areOneName(folder, s.text, name)
 }
 
-// areOneName reports whether a folder's drive takes two names that differ in case for the same.
+// areOneName reports whether a folder's drive takes a for its entry b, which differs in case. Without a folder, b is on no drive.
 func areOneName(folder, a, b string) bool {
-	if _, err := os.Lstat(filepath.Join(folder, a)); err != nil {
+	if _, err := os.Lstat(filepath.Join(folder, a)); err != nil || folder == "" {
 		return false
 	}
 	entries, err := os.ReadDir(folder)
@@ -60,46 +59,31 @@ type routes []route
 
 func routesOf(text string) routes { return routes{{next: stepsOf(text)}} }
 
-// routesFrom returns the route from the root of steps that begin in folder.
-func routesFrom(folder string, s *step) routes {
-	steps := []string{listing.Literal(strings.TrimSuffix(filepath.ToSlash(folder), "/"))}
-	for ; s != nil; s = s.next {
-		steps = append(steps, s.text)
-	}
-	text := strings.Join(steps, "/")
-	return routesOf(text[:1] + path.Clean(text[1:])) // a share begins with two slashes
-}
-
-func (rs routes) with(more ...route) routes {
-	for _, r := range more {
-		if !slices.Contains(rs, r) {
-			rs = append(slices.Clip(rs), r)
-		}
-	}
-	return rs
-}
-
 // through returns the routes at an entry of a folder, from those at the folder.
 func (rs routes) through(folder, name string) (at routes) {
 	for _, r := range rs {
 		s := r.next
 		for ; s != nil && s.isGlobstar(); s = s.next {
-			at = at.with(route{s, r.doubtful})
+			at = append(at, route{s, r.doubtful})
 		}
 		if s == nil { // it has picked a folder above
-			at = at.with(route{doubtful: true})
+			at = append(at, route{doubtful: true})
 		} else if s.matches(folder, name) {
-			at = at.with(route{s.next, r.doubtful})
+			at = append(at, route{s.next, r.doubtful})
 		}
 	}
 	return at
 }
 
-// along returns the routes at a full path, from those at the root.
-func (rs routes) along(full string) routes {
-	folder := ""
+// starts are the routes that begin in each real folder. Those under "" begin above the root.
+type starts map[string]routes
+
+// along returns the routes at a full path.
+func (from starts) along(full string) routes {
+	rs, folder := from[""], ""
 	for name := range strings.SplitSeq(filepath.ToSlash(full), "/") {
 		rs, folder = rs.through(folder, name), folder+name+"/"
+		rs = append(rs, from[filepath.Clean(folder)]...)
 	}
 	return rs
 }
@@ -111,7 +95,7 @@ func (rs routes) going() routes {
 
 func (rs routes) doubted() (all routes) {
 	for _, r := range rs {
-		all = all.with(route{r.next, true})
+		all = append(all, route{r.next, true})
 	}
 	return all
 }

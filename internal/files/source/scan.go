@@ -101,13 +101,13 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	if w.advance = opts.Advance; w.advance == nil {
 		w.advance = func() {}
 	}
-	if err := w.readExclusions(opts.Exclude); err != nil {
-		return w, err
-	}
 	if w.links, w.namedJunk = opts.Links, opts.NamedJunk; opts.Home != "" {
 		if w.home, err = os.Stat(opts.Home); err != nil {
 			return w, fault.Local.Wrap(err)
 		}
+	}
+	if err := w.readExclusions(opts.Exclude); err != nil {
+		return w, err
 	}
 	if w.gathered() {
 		return w, nil

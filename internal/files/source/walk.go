@@ -24,7 +24,7 @@ type walker struct {
 	top, name string // top is "" if the parts are gathered
 	parts     []part
 	exclude   []listing.Pattern
-	onDisk    routes // from the root, for where a followed link leads
+	onDisk    starts // of the patterns as paths, and of their ways through links
 	links     Links
 	namedJunk bool
 	home      fs.FileInfo // or nil
@@ -68,13 +68,13 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	}
 	visit := func(in spot, parent int32, name string, mode fs.FileMode) error {
 		path := filepath.Join(in.folder, name)
-		at := in.routes.through(in.folder, name)
+		at := append(in.routes.through(in.folder, name), w.onDisk[path]...)
 		if at.surelyPick() || w.excludes(in.entryPath, name) {
 			return nil
 		}
 		followed, mode, why, err := w.resolve(in, name, mode)
 		if followed != "" {
-			at = at.with(w.onDisk.along(followed).doubted()...)
+			at = append(at, w.onDisk.along(followed).doubted()...)
 		}
 		if why == "" && at.pick() {
 			why = isExcluded

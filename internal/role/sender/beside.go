@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/record"
 	"baton/internal/system/disk"
 )
 
@@ -118,46 +119,65 @@ func (s *send) checkOthers(ctx context.Context) error {
 	for _, other := range others {
 		if repeatsLast && other.Bytes != bytes {
 			continue
-		} else if _, err := s.checkFormer(ctx, other, s.addressees()); err != nil {
+		}
+		known, err := s.readRepeated(ctx, other)
+		if err == nil {
+			err = s.refuseRevoked(s.addressees(), known)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	if repeatsLast || !s.Groups || s.Edits != (delivery.ID{}) {
+	return nil
+}
+
+// readRepeated returns the record of a delivery that the last scan repeats, or else nil.
+func (s *send) readRepeated(ctx context.Context, f former) (*record.Record, error) {
+	if repeats, err := s.repeats(f); !repeats {
+		return nil, err
+	}
+	return s.readOf(ctx, f.ID)
+}
+
+// refuseRevoked fails if known, which may be nil, has revoked some of to.
+func (s *send) refuseRevoked(to Addressees, known *record.Record) error {
+	if revoked := to.revokedIn(known); !revoked.empty() {
+		return fault.WithHint(s.errRevoked(revoked, known), revokedHint)
+	}
+	return nil
+}
+
+// checkOtherMembers keeps a new delivery from those who were revoked while the command's groups had other
+// members, and so it had other journals. For each recipient, the newest delivery of these files decides.
+func (s *send) checkOtherMembers(ctx context.Context) error {
+	if !s.Groups || s.Again || s.Edits != (delivery.ID{}) || s.earlierKind != "" {
 		return nil
 	}
-	return s.checkOtherMembers(ctx)
-}
-
-// checkFormer reports whether the last scan repeats a delivery, and refuses if some of to are revoked in that.
-func (s *send) checkFormer(ctx context.Context, f former, to Addressees) (repeats bool, _ error) {
-	if repeats, err := s.repeats(f); !repeats {
-		return false, err
-	}
-	known, err := s.readOf(ctx, f.ID)
-	if revoked := to.revokedIn(known); err == nil && !revoked.empty() {
-		err = fault.WithHint(s.errRevoked(revoked, known), revokedHint)
-	}
-	return true, err
-}
-
-// checkOtherMembers is checkFormer for the journals that the command may have had while its groups had other members.
-// For each recipient, the newest delivery decides.
-func (s *send) checkOtherMembers(ctx context.Context) error {
 	all, _ := s.journals() // one that can't be read is most likely of other files, and must not stop every send
-	var earlier []*attempt
+	var earlier []*record.Record
 	for key, a := range all {
-		if a.Request != nil && !a.Request.isFor(s.addressees()) && s.hasPathsOf(key, a) {
-			earlier = append(earlier, a)
+		if a.Request == nil || !s.hasPathsOf(key, a) {
+			continue
+		}
+		deliveries, err := readFormer(s.Home.WorkPath(workKind, key))
+		if err != nil {
+			return err
+		}
+		for _, f := range append(deliveries, a.former()) {
+			if known, err := s.readRepeated(ctx, f); err != nil {
+				return err
+			} else if known != nil {
+				earlier = append(earlier, known)
+			}
 		}
 	}
-	slices.SortFunc(earlier, func(a, b *attempt) int { return cmp.Compare(b.terms().Time, a.terms().Time) })
+	slices.SortFunc(earlier, func(a, b *record.Record) int { return cmp.Compare(b.Admitted.Time, a.Admitted.Time) })
 	undecided := s.addressees()
-	for _, a := range earlier {
-		if repeats, err := s.checkFormer(ctx, a.former(), undecided); err != nil {
+	for _, known := range earlier {
+		if err := s.refuseRevoked(undecided, known); err != nil {
 			return err
-		} else if repeats {
-			undecided = undecided.without(a.Request.To)
 		}
+		undecided = undecided.missing(known, false)
 	}
 	return nil
 }

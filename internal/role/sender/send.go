@@ -388,6 +388,9 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 	}
+	if err := s.checkOtherMembers(ctx); err != nil {
+		return Result{}, err
+	}
 	if err := s.leave(ctx); err != nil {
 		return Result{}, err
 	}
