@@ -6,19 +6,23 @@ The scripts that a page names are in `scripts/bugs`.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | partly: the original folder does not learn of members whom a copy of it has invited | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; record nodes upgrade first |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
-| K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: in three of 60 fault runs, on a machine at load 200 to 450, queries still gave up or took 16 s; no script shows that | a call a second to a node that is down, while a round waits for a silent one |
-| K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is listed below | a signature for each node and release. While two or three nodes of five are upgraded, a release waits for a merge, and for any node that is down. A change waits 3 s for a dead node if a release is half voted |
-| K6 | [In simulation, doubled churn on a full network loses deliveries](doubled-churn-loses.md) | open: it takes twice the churn that the network is built for, or lots 32 times too large; one attempt failed | none |
+| K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
+| K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is listed below | a signature for each node and release. While the nodes are of two versions, a release can wait for a merge. A change waits 3 s for a dead node if a release is half voted |
+| K6 | [In simulation, doubled churn on a full network loses deliveries](doubled-churn-loses.md) | open: it takes twice the churn that the network is built for, or lots 32 times too large; two attempts failed | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
-| K8 | [Another local user could be first to use the page's address](other-user-takes-the-page.md) | partly: mended on Linux; macOS still relies on a pasted address, since nothing that asks it for a socket's owner could be tested | a browser or tunnel of another user, other than root or whoever logged in or called `sudo`, can't sign in |
-| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: late receipts can pass an invite's limit on record, a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer |
+| K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | partly: a sender's home from before the upgrade has only the ranges to lock a proof with | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
+| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
 | K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | open: the first lies in signed bytes, and the second in a program that is released | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
+| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
+| new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
+| none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | partly: other paths still pass once the home has no journal of that delivery, as after a newer send | none |
+| none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | partly: after most record nodes are replaced, a liar can move a link's time once, if its claim and its receipt raced | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
+| O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | partly: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
@@ -27,26 +31,30 @@ The scripts that a page names are in `scripts/bugs`.
 | T6 | [A receive asked for room for data that was deleted](in-the-way-after-the-release.md) | mended | none |
 | T6, K2 | [A long list called its older deliveries unknown](long-list-shares-one-deadline.md) | mended | `inbox` and `sent` of over 16 live deliveries can take longer than 15 s, while verdicts keep coming |
 | A1 | [A package could pose as another's partial data](package-named-as-partial.md) | mended | a package called `.baton-*.partial` can't be received, and root can't resume another user's download |
-| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | mended | one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
+| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | mended | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
 | A3 | [The rerun of an interrupted merge moved the user's files](merge-recovery.md) | mended | the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again |
 | A4, A5, K7 (a forgotten write on a share), D4 (read-only files) | [A recipient signed for bytes that another program had changed](times-stood-in-for-bytes.md) | mended | every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s |
-| A6 | [A source changed with no change of its times, and two versions were mixed](source-times-stand-for-bytes.md) | mended | a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic |
+| A6 | [A source changed with no change of its times, and two versions were mixed](source-times-stand-for-bytes.md) | mended | the first rerun after a restart or a remount reads again what it had sent; a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic |
 | A7 | [A power cut put a signed-for package back into the hidden folder](power-cut-without-journal.md) | mended | three more syncs of a folder for each receive; in a merge, one for each folder that is moved or left |
 | A7 | [A send left out a drive that belongs inside its source](send-leaves-out-inner-drive.md) | mended | one note in the home for each mount point inside a source |
 | A7 | [A watch wrote under a drive that was not mounted](watch-under-absent-drive.md) | mended | none |
 | A8, B4 | [A drain ended, or was forgotten, while the relay was needed](drain-ends-too-soon.md) | mended | a relay that can read no header of a delivery is `unknown` to its askers, and can't finish a drain, until a keeper gives it the grant |
 | A9 | [Scattered damage that parity could bear was never healed](damaged-lots-named-nowhere.md) | mended | a damaged lot is read once more; a relay that can't heal from what the keepers know asks every relay, at most once a round for each delivery |
-| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum |
+| A10 (a lead) | [Beside record nodes of an earlier release, a needed open port could drain](old-nodes-name-no-copies.md) | mended | an open port's drain waits until a quorum of the record nodes is upgraded |
+| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, and waits if its monthly limit is wholly spent |
 | A11, A12 | [`receive --mhl` waited for holders with no hold on the release](hash-list-wait-gets-no-overtime.md) | mended | none |
 | A11 | [The last holder refused the recipient, to keep its limit for a handing on that could not happen](last-holder-saves-its-limit.md) | mended | recipients can use up the reserve of a relay whose drain has stood still for 24 minutes |
 | A11 | [A relay with a monthly limit served nothing once its disk took no writes](limit-stops-serving.md) | mended | a restart forgets the traffic since the disk failed, so restarts on a failed disk can pass the limit; a stalled disk holds traffic up once, for 3 s |
-| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. |
+| A12 (a lead) | [New record nodes forgot that a key receives in two homes](new-nodes-forget-two-homes.md) | mended | one optional field in a merge. A node that starts fetches each such live delivery from every peer, and a new one holds it for 30 minutes |
+| A12 | [A receive got no overtime until data came](no-overtime-before-the-first-byte.md) | mended | a delivery that waits for its turn shows as `receiving`, and takes a read and a write of its record every 10 minutes. A receive that is refused within 30 minutes of the release can delay that by 30 minutes |
+| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. A receipt after progress comes with one more statement. |
 | A12 (the recipient's side) | [A receive that checked or copied what was there signed no progress](progress-in-every-phase.md) | mended | one more statement for a receive of over half a second, and one for each ten minutes of work on its own disk |
 | A13 | [After a withdrawal the data was deleted too early](wait-for-withdrawn-recipients.md) | mended | A delivery with a revoked, withdrawn recipient who never signed is kept three days, also with a shorter `--keep`. |
 | A14 | [A revocation exited 0, and the data was deleted on the revoked receipt](revocation-was-no-promise.md) | mended | A `revoke` that is killed between its two round trips delays a `delivered` release by 72 hours. |
 | A15 | [An interrupted or simultaneous edit undid one that had exited 0](interrupted-edit-undoes-later-one.md) | mended | optional fields in a read and in a node's notes, so record nodes upgrade first; an edit's reads also carry the edits that are open. After an interrupted `cancel` a delivery takes no more promises |
 | A16 | [A send took an error for absence, or an end for a failure](send-takes-errors-for-absence.md) | mended | a rerun with fewer copies waits 30 s for silent relays before it gives up its upload |
 | A16 | [A send cancelled its own finished upload after short votes](short-votes-cancel-the-upload.md) | mended | three optional fields on the wire, so record nodes upgrade first; one more round trip for the certificate of a resumed send |
+| A16 | [A send took back the holders that it had just replaced](unlisted-holders-come-back.md) | mended | none |
 | A17, C2, K3 | [A send exited 0, or said "safe", with fewer than k copies](send-exits-0-short.md) | mended | a rerun that finds a copy missing reads the whole source, and waits while no relay can take the copy |
 | A18, B7 | [Lists showed less than `status` had shown](cache-guessed-at-final-records.md) | mended | A list reads a record again until a quorum has merged its stamps, about 10 s. After the upgrade each node renews its versions once, and lists read every record until a quorum has. |
 | A18 | [A read that ran across the release lacked the last receipt](read-across-the-release.md) | mended | One more round trip for a read in the moments after a release. |
@@ -55,6 +63,7 @@ The scripts that a page names are in `scripts/bugs`.
 | A20 | [A restarted relay served a revoked recipient](relay-forgot-whom-it-bars.md) | mended | A relay keeps one more small file, `readers.cbor`. |
 | A21 | [A withdrawn key joined again](withdrawn-key-joined-again.md) | mended | A withdrawn user or relay needs a new key. |
 | A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it is served only by relays of its own version. |
+| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first |
 | A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them |
 | A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder or on a disk of its own, and is lost too, takes a second `restore` |
 | P1, P2, P3, P5, P6 | [The page sent what its form did not show](page-sends-what-it-does-not-show.md) | mended | an edit of the title, the note, the copies or a lifted region uploads everything again |
@@ -86,11 +95,12 @@ The scripts that a page names are in `scripts/bugs`.
 | B18 | [Alerts, doctor and the health page passed a broken node](health-that-hides-trouble.md) | mended | none |
 | K1 | [Two withholding relays stopped a send for a minute at a time](jam-excused-a-standstill.md) | mended | in a true jam, a sender that gains nothing for 10 s feeds or replaces holders of up to eight lots |
 | K1 | [Among relays that never sign, a send took its own patience for a jam](redials-passed-for-a-jam.md) | mended | none |
+| K2, X8 | [A query on the page could outlast its 15 s](page-query-had-no-deadline.md) | mended | after an outage of the record nodes, a verdict has only the rest of the 11 s, and so is more often `unknown` |
 | K2 | [A restricted send gave up while one of its relays was away](restricted-send-gives-up.md) | mended | two optional fields in the list of absent relays, and one more call, without which older record nodes still answer |
 | K3 | [A burst of dials was taken for a router, and receipts a minute old counted](burst-of-dials-ages-receipts.md) | mended | where holders take turns, a roll call is made again after 10 s of sleep or of waiting for the record nodes |
 | K6 (admission) | [A burst of offers was promised more room than the limit](burst-passes-the-limit.md) | mended, but for handoffs within one round trip of each other | a handoff can wait for room after its upload, if a burst was granted too much |
 | K8 | [An empty record node kept a former key's forged terms for a member](empty-node-kept-forged-terms.md) | mended | A node that catches up fetches each member of a former key once from every peer. |
-| K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended, but for a sender's home from before the upgrade | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
+| K8 | [Another local user could be first to use the page's address](other-user-takes-the-page.md) | mended | a browser or tunnel of another user, other than root or whoever logged in or called `sudo`, can't sign in; on macOS the address is that of a file, and a tunnel needs `--json` |
 | C1 | [A receive of a ruined delivery waited for a holder that it never asked](inputs-failed-unasked.md) | mended | in a download that stands still, a silent input of a rebuild is given up after 2 s, not at once |
 | C1, B2, A11 | [A receive waited for ever for a lost delivery, or gave up on a sound one](who-is-away.md) | mended | programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days |
 | C2 | [On a slow link a sound holder was now and then called silent](crowded-holder-called-silent.md) | mended | a holder that is silent while the link is busy takes twice the wait |
@@ -100,9 +110,8 @@ The scripts that a page names are in `scripts/bugs`.
 | C5 | [After the relays restarted, a small send crawled](spent-flow-blocks-dials.md) | mended | none |
 | C8, D1 | [An unattended watch stopped receiving](watch-stops-unseen.md) | mended | a record node that is slower than the quorum learns of a transfer's last statement from its peers |
 | C9 | [A frozen disk counted as progress](frozen-disk-counted-as-progress.md) | mended | none |
-| C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | mended, but on Windows, where a hook that prints is still held up while nobody reads standard error | a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell |
+| C9, D5 | [Hooks were killed at work, or outlived their watch](hooks-killed-or-left.md) | mended | a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell, or on Windows a temporary file, in which the output of work that is left running stays unread |
 | C9 | [A timeout ended a scan that advanced](timeout-ends-healthy-scan.md) | mended | none |
-| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | mended | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
 | C11 | [A new record node never served](new-record-node-never-serves.md) | mended | one more row in a new node's store |
 | C12 | [Nodes that ran with an earlier release did not start](nodes-of-earlier-releases.md) | mended | none |
 | D2 | [A part was fetched again, or left hidden data behind](parts-fetched-again.md) | mended | with `--only`, 64 bytes of notes and two more hashes for each piece that also holds unwanted files |
@@ -113,12 +122,15 @@ The scripts that a page names are in `scripts/bugs`.
 | D9 | [Errors and doctor named no cause, or a false one](errors-name-no-cause.md) | mended | none |
 | none (found in this round) | [`send --again` reported an old delivery](again-sent-nothing.md) | mended | one optional field in a send's journal |
 | new | [Changing one limit of an invite key reset the others](allowing-again-resets-limits.md) | mended | `--add-inviter` alone no longer renews a term that still runs |
+| new | [A holder that was busy for a moment counted as no copy](busy-holder-called-silent.md) | mended | a holder that stays busy takes a second longer to judge, and its keepers try it six times, as they do one that is busy for audits |
 | new | [A send could not replace damaged lots](damaged-lots-use-up-the-share.md) | mended | until a replacement is signed for, a relay holds both files, beyond the delivery's share |
 | none (a lead, and a tester's find) | [Record nodes that could not write took a download for silent](deaf-nodes-counted-silence.md) | mended | Every term runs late by the time that the nodes could not write, were changing epoch, or had no quorum. |
-| new | [A drain never ended on a slow link, or with one holder out of its reach](drain-never-ends.md) | mended | a drain takes the keepers' word for a holder that it can't audit, after 15 minutes |
+| new | [Doctor sent a withdrawn relay's volunteer to the firewall](doctor-blames-the-firewall.md) | mended | a relay's status has one more optional field, `refused` |
+| new | [A drain never ended on a slow link, or with one holder out of its reach](drain-never-ends.md) | mended | a new call between relays. Among keepers that are not upgraded, or if a holder answers and gives no proof, a drain takes the keepers' word after 15 minutes |
 | new | [After a send in between, or a change of a group, a rerun gave the files to a revoked recipient](fewer-files-after-another-send.md) | mended | a new send reads the kept listings of its larger forerunners. A send to a group or list exits 1 without `--again` if one of them is revoked in a send of the same paths and files to other people |
 | none | [A group kept another name than the one given](group-keeps-another-name.md) | mended | none |
 | none | [A slow webhook, and a second function, never took their events](hooks-that-hear-nothing.md) | mended | a `Wait` whose function is renamed, or that spans the upgrade, tells its events again, under the same ids |
+| new | [Hours that begin in the skipped hour opened an hour early](hours-open-early-at-summer-time.md) | mended | none |
 | new | [An invite could not be used after many changes of the network](invites-and-epochs.md) | mended | none |
 | none (a test that failed now and then) | [On busy cores a killed receive could fetch over 64 MiB twice](kill-repeats-over-64-mib.md) | mended | a download from under 55 near holders has fewer pieces open, down to 40; its speed was not measured |
 | none (a tester's find) | [A new record node that was down during the change never joined](late-node-asked-only-the-old-ones.md) | mended | none |
@@ -128,24 +140,34 @@ The scripts that a page names are in `scripts/bugs`.
 | none | [A lost middle relay held a send up for half a minute](lost-middle-stalls-send.md) | mended | a few more pings to outbound-only peers |
 | none (a lead) | [A send whose journal had lost rows blamed every relay](lost-rows-and-a-changed-source.md) | mended | none |
 | none (a lead) | [Under `--limit 32kbit` a receive took itself for stalled](low-limit-taken-for-a-stall.md) | mended | under a limit below 26 kB/s, holders that only trickle are noticed later: after 65 s at 32 kbit/s |
+| new | [A relay just under its limit could not learn that the month was over](no-traffic-left-to-ask-the-time.md) | mended | a start within 128 KiB of the monthly limit may pass it by that much |
+| new | [A pattern for some files took the whole package](only-matched-the-package.md) | mended | `--only ./PACKAGE/FILE` is now refused as matching nothing, as it is read for `--exclude` |
+| new | [A receive signed for a path at which the package never was](out-replaced-during-receive.md) | mended | none |
+| new | [The page took two sends of one folder for the same](page-took-two-sends-for-one.md) | mended | the row of a failed try stays in the list if the send that worked left out more |
+| new | [A part after the receipt said that the record is not complete](part-after-the-receipt.md) | mended | none |
 | none (a lead) | [A receive that ran out of descriptors put `failed` on record](passing-shortage-recorded.md) | mended | none |
+| new | [A power cut took the links of a package that was signed for](power-cut-loses-links.md) | mended | on a local disk, a package with a symbolic link syncs the whole file system, and so waits for what other programs have written |
 | none | [`key protect` left the plain key behind a symbolic link](protect-leaves-plain-key.md) | mended | none |
 | none (a lead) | [A node that learned a release before the certificate dropped the keys for good](release-before-certificate.md) | mended | none |
 | none (found in this round) | [A repeated send stopped after replacing some damaged lots](replaced-lots-stay-charged.md) | mended | while a send is short of relays, one that has just filled up may be asked once a second until the roster shows that |
 | none (found in this round) | [A repeated send said "safe" of a delivery past its expiry](rerun-safe-in-overtime.md) | mended | a rerun of a delivery that expires asks the record nodes for the time |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
 | none (a lead) | [A send that began anew did not say who was left out](restart-drops-the-added.md) | mended | none |
-| none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | mended | none |
+| none (a tester's find, and a lead) | [A restored record node stayed in an epoch whose other nodes were gone](restored-node-knows-no-peer.md) | mended | one new call among record nodes |
 | none | [A resumed send wrote a hash list of files that it had not sent](resumed-hash-list-of-other-files.md) | mended | none |
+| new | [A cancel that was running was called interrupted](running-cancel-called-interrupted.md) | mended | none |
 | none | [A record node could crash as it started](search-before-first-term.md) | mended | none |
 | none | [A secret key that was given as a file was echoed](secret-key-echoed.md) | mended | none |
 | none (a test that failed now and then) | [A holder that trickled its proofs was not timed](slow-proof-untimed.md) | mended | a slow receipt that comes before the news of its lots' signing is asked for again |
-| none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | mended | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
+| new | [Free space was counted in the wrong blocks](space-in-the-wrong-blocks.md) | mended | none |
 | leads | [A twin deleted partial lots, and a healed lot failed its audit](twin-and-audit.md) | mended | a relay removes left-over files only once it is listed |
+| new | [A waiting drain used up the relay's monthly limit](waiting-drain-spends-the-month.md) | mended | one more lock for each read and write of a relay's sockets |
+| new | [A waiting drain undid its cancel](waiting-drain-undoes-cancel.md) | mended | none |
 | none | [Two watches, or two deliveries, met in one folder](watches-meet-in-a-folder.md) | mended | none |
 | none (new with the fix for A2) | [After an upgrade, a rerun took unchanged files for another package](upgrade-skips-more.md) | mended | a half-done upload that holds a secret key, a partial download, a nested `$RECYCLE.BIN` or an excluded path is still cancelled and begun anew, since those must not travel |
 | new (G7) | [A release deleted a lot file of an unknown version](unknown-lot-version-deleted.md) | mended | such a file keeps its space until a program that knows it runs, also if a flipped bit has made the version |
-| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | mended | one more `stat` for each look at the store; a volunteer who empties such a disk must run `relay restore` |
+| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | mended | four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore` |
 | none (made by the mend of A15) | [Adding a link's owner to a team exited 1, though it took effect](links-owner-added-to-a-team.md) | mended | none |
+| X16 | [The scrub could leave a lot unread for days](scrub-passes-a-lot-over.md) | mended | a small file in the relay's folder, written up to 96 times a day; after a stop or a rest the disk is read faster until the scrub has caught up |
 | X16 | [A relay in use scrubbed its store weekly, not daily](scrub-took-a-week.md) | mended | a full store in use is read six times as fast: by reasoning, 30% of a spinning disk's time for 4 TB in place of 5%, and 7% for 1 TB |
 | none (new with the fix for A17) | [A send crashed just after its handoff](dismissed-holder-panics.md) | mended | none |

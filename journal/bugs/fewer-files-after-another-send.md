@@ -1,8 +1,6 @@
 # After a send in between, or a change of a group, a rerun gave the files to a revoked recipient
 - Rows: new
-- Scripts: third-exclusion-regrants, changed-group-regrants, page-changed-group-regrants
-
-- Scripts: third-exclusion-regrants, changed-group-regrants, changed-group-and-send-between-regrants, group-as-before-regrants
+- Scripts: third-exclusion-regrants, changed-group-regrants, page-changed-group-regrants, revoked-during-upload-regrants, changed-group-and-send-between-regrants, group-as-before-regrants
 - Tests: its scripts
 - State: mended
 - Cost: a new send reads the kept listings of its larger forerunners. A send to a group or list exits 1 without `--again` if one of them is revoked in a send of the same paths and files to other people
@@ -22,3 +20,4 @@ A model that tested this found that it did not reach the page, which turns a gro
 
 A model that tried the fix found two holes: it read only the last delivery of each other journal, and let the command's own decide though that was older.
 It now reads all deliveries of those paths, in the order of their records, just before it makes a new one.
+It also showed that a revocation in a stopped upload was forgotten with that upload. The journal now keeps such a one too.

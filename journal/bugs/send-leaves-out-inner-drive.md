@@ -1,6 +1,6 @@
 # A send left out a drive that belongs inside its source
 - Rows: A7
-- Scripts: inner-drive-missing, followed-link-to-absent-drive, fstab-misses-a-mount-point-that-is-not-empty
+- Scripts: inner-drive-missing, followed-link-to-absent-drive, followed-link-below-absent-drive, fstab-misses-a-mount-point-that-is-not-empty
 - Tests: its scripts
 - State: mended
 - Cost: one note in the home for each mount point inside a source

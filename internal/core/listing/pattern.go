@@ -15,13 +15,16 @@ import (
 // matches itself, whatever characters it holds.
 type Pattern struct {
 	steps    []step
-	whole    string // all of them, for [path.Match]
+	whole    spelling // all of them, for [path.Match]
 	anchored bool
 	inner    bool
 }
 
 // A step is a part of a pattern between slashes, as it was typed and for [path.Match].
-type step struct{ name, glob string }
+type step struct {
+	name string
+	glob spelling
+}
 
 // ParsePattern returns an error of class [fault.Usage] for an empty pattern.
 func ParsePattern(text string) (Pattern, error) {
@@ -30,9 +33,9 @@ func ParsePattern(text string) (Pattern, error) {
 	if glob == "." || glob == "" {
 		return Pattern{}, fault.Usage.Errorf("the pattern \"%s\" names no file", printable.Text(text))
 	}
-	p := Pattern{whole: respell(glob), anchored: strings.Contains(text, "/")}
+	p := Pattern{whole: spell(glob), anchored: strings.Contains(text, "/")}
 	for name := range strings.SplitSeq(glob, "/") {
-		p.steps = append(p.steps, step{name, respell(name)})
+		p.steps = append(p.steps, step{name, spell(name)})
 	}
 	return p, nil
 }
@@ -54,8 +57,7 @@ func (p Pattern) Matches(entryPath string) bool {
 
 // matches takes each step of a path as a pattern or as a name, so that one with brackets can lead to a pattern.
 func (p Pattern) matches(text string) bool {
-	matched, _ := path.Match(p.whole, text) // its brackets may hold a slash
-	return matched || matchSteps(p.steps, text)
+	return p.whole.matches(text) || matchSteps(p.steps, text) // its brackets may hold a slash
 }
 
 func matchSteps(steps []step, text string) bool {
@@ -64,8 +66,7 @@ func matchSteps(steps []step, text string) bool {
 	if first.name == "**" && goesOn { // any number of folders
 		return matchSteps(steps[1:], text) || deeper && matchSteps(steps, moreNames)
 	}
-	matched, _ := path.Match(first.glob, name) // a malformed pattern can still be a name
-	return (matched || first.name == name) && goesOn == deeper && (!goesOn || matchSteps(steps[1:], moreNames))
+	return (first.glob.matches(name) || first.name == name) && goesOn == deeper && (!goesOn || matchSteps(steps[1:], moreNames))
 }
 
 // IsPartial reports whether a receive keeps unfinished data under such a name.

@@ -48,6 +48,9 @@ func (w *walker) readExclusions(texts []string) error {
 			for _, r := range inner {
 				links.follow(w.onDisk, p.path, r, trail{inner: true})
 			}
+			if around := filepath.Dir(p.given); w.gathered() {
+				inner = append(inner, below(around, slashed).through(around, p.name)...)
+			}
 			w.parts[i].routes = slices.Concat(p.routes, inner, below(p.path, slashed))
 		}
 		if w.namesAnotherEntry(text) {
@@ -98,10 +101,11 @@ func (w walker) addAsPath(to starts, text string, links *linkSearch) {
 		return
 	}
 	inSource := slices.ContainsFunc(w.parts, func(p part) bool { return within(p.path, start) })
-	r := route{stepsOf(rest), inSource || strings.IndexAny(text, wildcards) == 0}
+	loose := strings.IndexAny(text, wildcards) == 0
+	r := route{stepsOf(rest), inSource || loose}
 	to[""] = append(to[""], route{stepsOf(filepath.ToSlash(typed)), r.doubtful})
 	to[start] = append(to[start], r)
-	links.follow(to, start, r, trail{})
+	links.follow(to, start, r, trail{loose: loose})
 }
 
 // namesAnotherEntry reports whether a pattern names something from the package's top, which is not where it

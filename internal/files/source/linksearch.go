@@ -9,7 +9,7 @@ import (
 // A linkSearch finds the links that patterns lead through, since a walk can come to their targets first.
 type linkSearch struct {
 	walker
-	listed map[string][]string // the names in each folder that are not of files
+	listed map[string][]os.DirEntry // what each folder has besides files
 	seen   map[visit]bool
 }
 
@@ -19,13 +19,14 @@ type visit struct {
 }
 
 func newLinkSearch(w walker) *linkSearch {
-	return &linkSearch{w, map[string][]string{}, map[visit]bool{}}
+	return &linkSearch{w, map[string][]os.DirEntry{}, map[visit]bool{}}
 }
 
 // A trail says how a search has come to a folder.
 type trail struct {
 	inner    bool // by a way that the walk takes too
 	branched bool // through a wildcard
+	loose    bool // the pattern begins with one, and is hardly meant as a path
 }
 
 // follow adds a start wherever a link or a dot takes r, from a real folder on. Once it
@@ -42,15 +43,18 @@ func (l *linkSearch) follow(to starts, folder string, r route, by trail) {
 		l.follow(to, folder, route{s.next, r.doubtful}, by)
 		next = s
 	}
-	above := func(p part) bool { return within(folder, p.path) || within(folder, p.given) }
-	if isWild(s.text) && (by.inner || !by.branched || slices.ContainsFunc(l.parts, above)) {
-		names, by.branched = append(names, l.list(folder)...), true
-	}
-	for i, name := range names {
-		child := filepath.Join(folder, name)
-		if i > 0 && !s.matches(folder, name) {
-			continue
+	if isWild(s.text) && (by.inner || !by.branched || l.leadsToSource(folder)) {
+		for _, e := range l.list(folder) {
+			// What lies beside the source may be a share that does not answer.
+			worth := by.inner || l.leadsToSource(filepath.Join(folder, e.Name())) || !e.IsDir() && !by.loose
+			if worth && s.matches(folder, e.Name()) {
+				names = append(names, e.Name())
+			}
 		}
+		by.branched = true
+	}
+	for _, name := range names {
+		child := filepath.Join(folder, name)
 		target, err := filepath.EvalSymlinks(child)
 		if l.advance(); err != nil {
 			continue
@@ -59,20 +63,20 @@ func (l *linkSearch) follow(to starts, folder string, r route, by trail) {
 		if target != child && !s.isGlobstar() || dots { // to a shell, ** stands for no link
 			to[target] = append(to[target], on)
 		}
-		l.follow(to, target, on, trail{by.inner && !dots && (target == child || l.links == FollowLinks), by.branched})
+		l.follow(to, target, on, trail{by.inner && !dots && (target == child || l.links == FollowLinks), by.branched, by.loose})
 	}
 }
 
-func (l *linkSearch) list(folder string) []string {
-	names, has := l.listed[folder]
+func (l *linkSearch) leadsToSource(folder string) bool {
+	return slices.ContainsFunc(l.parts, func(p part) bool { return within(folder, p.path) || within(folder, p.given) })
+}
+
+func (l *linkSearch) list(folder string) []os.DirEntry {
+	entries, has := l.listed[folder]
 	if !has {
-		entries, _ := os.ReadDir(folder) // the scan reports an error that matters
-		for _, e := range entries {
-			if !e.Type().IsRegular() {
-				names = append(names, e.Name())
-			}
-		}
-		l.listed[folder] = names
+		entries, _ = os.ReadDir(folder) // the scan reports an error that matters
+		entries = slices.Clone(slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Type().IsRegular() }))
+		l.listed[folder] = entries
 	}
-	return names
+	return entries
 }

@@ -74,17 +74,26 @@ func readFormer(dir string) ([]former, error) {
 	return all, nil
 }
 
-// keepFormer notes the last delivery of the journal before a new attempt replaces it, in place of any of its size.
+// keepFormer notes the last delivery of the journal before a new attempt replaces it, in place of
+// any of its size. It also notes an unfinished upload in which the user has revoked someone.
 func (s *send) keepFormer() error {
-	last := s.attempt.lastHandedOff()
-	if last == nil {
+	var ending []former
+	if last := s.attempt.lastHandedOff(); last != nil {
+		ending = append(ending, last.former())
+	}
+	if !s.attempt.HandedOff && !s.revoked(s.earlier).empty() {
+		ending = append(ending, s.attempt.former())
+	}
+	if ending == nil {
 		return nil
 	}
 	all, err := readFormer(s.journal.dir)
 	if err != nil {
 		return err
 	}
-	all = append(slices.DeleteFunc(all, func(f former) bool { return f.Bytes == last.former().Bytes }), last.former())
+	for _, last := range ending {
+		all = append(slices.DeleteFunc(all, func(f former) bool { return f.Bytes == last.Bytes }), last)
+	}
 	return fault.Local.Wrap(s.journal.disk.WriteFile(formerFile(s.journal.dir), codec.Encode(all[max(len(all)-mostFormer, 0):]), 0o600))
 }
 
