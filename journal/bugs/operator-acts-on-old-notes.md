@@ -1,8 +1,8 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
-- Scripts: withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner, root-misses-members-of-others, allowed-again-cannot-withdraw, withdrawn-key-allowed-again, invites-gives-up-at-a-new-epoch, seat-not-found-by-its-listed-serial
+- Scripts: folder-put-back-misses-members, withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner, root-misses-members-of-others, allowed-again-cannot-withdraw, withdrawn-key-allowed-again, invites-gives-up-at-a-new-epoch, seat-not-found-by-its-listed-serial
 - Tests: its scripts, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`
-- State: mended
+- State: partly: a folder that is put back by hand at its old path lists no later members; no fix was tried
 - Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first
 
 **Found** by models that tested the operator's tools. `withdraw` exited 0 and ended nobody, too few, or another invite's member, and `invites` was false after a restore and empty for the spare.
