@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -134,9 +135,20 @@ func (a *Authority) CheckAllowable(ctx context.Context, inviter network.Inviter)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	onRecord, _ := quorum.New(a.Network, a.Key, client).JoinedBy(ctx, []network.Serial{inviter.Serial})
+	serials := []network.Serial{inviter.Serial} // one that was removed has a new one
+	for number := epoch.First; number <= a.Network.Epoch; number++ {
+		n, _ := a.Network.At(number)
+		for _, i := range n.Draft().Inviters {
+			if i.Key == inviter.Key && !slices.Contains(serials, i.Serial) {
+				serials = append(serials, i.Serial)
+			}
+		}
+	}
+	onRecord, _ := quorum.New(a.Network, a.Key, client).JoinedBy(ctx, serials)
 	notes, err := a.Invites()
-	noted := func(n Issued) bool { return parseSerial(n.Serial) == inviter.Serial && (n.Withdrawn || n.Closed) }
+	noted := func(n Issued) bool {
+		return slices.Contains(serials, parseSerial(n.Serial)) && (n.Withdrawn || n.Closed)
+	}
 	if len(onRecord) > 0 || slices.ContainsFunc(notes, noted) {
 		return fault.WithHint(fault.Usage.Errorf("the invite key %q is withdrawn, and that is final", inviter.Name),
 			"have its holder make a new one with `baton network inviter`, and give that with --add-inviter beside --remove-inviter for this one")
