@@ -1,6 +1,6 @@
 # A receive got no overtime until data came
 - Rows: A12
-- Scripts: queued-receive-gets-no-overtime, receive-begun-just-in-time, receive-holds-at-once
+- Scripts: receive-ends-a-queued-ones-overtime, queued-receive-gets-no-overtime, receive-begun-just-in-time, receive-holds-at-once
 - Tests: its scripts
 - State: mended
 - Cost: a delivery that waits for its turn shows as `receiving`, and takes a read and a write of its record every 10 minutes. A receive that is refused within 30 minutes of the release can delay that by 30 minutes
@@ -20,3 +20,6 @@ The first fix judged by the first record node's view, on which a receive begins.
 **Not taken.** Signing at once in every receive would put each mistyped command on record. Holding only those whose end is near would miss a term that the sender shortens.
 
 **What no fix can give.** A receive that starts within its first two calls of the release comes too late, and exits 3.
+
+A model that tried the fix found a gap. A queued delivery joined its home's other receives only if `--keep` was short, so past `--expires` a receive by hand ended its hold. It now joins them whenever the release is near.
+Only 16 queued deliveries of a process do that at a time, to spare its open files. By reading, the others still have the gap.

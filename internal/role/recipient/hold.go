@@ -57,7 +57,7 @@ func (h *holding) renew(ctx context.Context) (err error) {
 		return err
 	}
 	c := joinCompany(kept.Dir)
-	if h.kept == nil && h.record.Keep < record.Patience(h.Home.Network) && holdLocks.TryAcquire(1) {
+	if h.kept == nil && (h.record.Keep < record.Patience(h.Home.Network) || h.releaseNear(ctx)) && holdLocks.TryAcquire(1) {
 		h.kept = &c
 	} else {
 		c.leave()
