@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -131,15 +132,19 @@ func TestAUsersQuestionFindsDamageInAnyRow(t *testing.T) {
 func TestAUserWhoWaitsHasEveryPieceChecked(t *testing.T) {
 	t.Parallel()
 	const lots, rows, pieceBytes = 3, 16, 256 << 10
-	a := newRig(t, 1).add(nil)
+	disk := lotkit.NewDisk() // the relay gives up on one that is slow, as a busy machine's is
+	a := newRig(t, 1).add(disk)
 	p := a.rig.parcel(lots-1, 1, rows, pieceBytes, 1)
 	for lot := range lots {
 		p.store(lot, a)
 	}
-	data, err := os.ReadFile(a.lotFile(p, 1))
+	names, err := disk.List()
 	check(t, err)
-	data[len(data)-pieceBytes]++
-	check(t, os.WriteFile(a.lotFile(p, 1), data, 0o600))
+	at := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, p.ID.String()+"-1-") })
+	disk.Edit(names[at], func(data []byte) []byte {
+		data[len(data)-pieceBytes]++
+		return data
+	})
 	answer, err := p.ask(a)
 	for err == nil && answer.Unread {
 		answer, err = holder.Auditor{Client: p.client, Network: a.rig.Network, Delivery: p.Admitted}.ReadOn(t.Context(), a.Peer, holder.NewNonce())
