@@ -134,7 +134,9 @@ func (r row) outranks(above row) bool {
 	filled := func(r row) int {
 		return len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
 	}
-	return both(r) || !both(above) && filled(r) > filled(above)
+	first := r
+	first.cells = r.cells[:min(len(r.cells), 1)]
+	return both(r) || !both(above) && (filled(r) > filled(above) || first.isHeader() || r.column("id") >= 0)
 }
 
 // nameColumns returns the columns that the header r has for a name, or for its parts.

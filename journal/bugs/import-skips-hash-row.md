@@ -1,6 +1,6 @@
 # A list's row that began with # was dropped in silence
 - Rows: B10
-- Scripts: import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
+- Scripts: title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
 - Tests: TestLists
 - State: mended
 - Cost: none
@@ -15,3 +15,5 @@ A table whose only ids are other people's, alone in a column with an unknown hea
 
 A third found that a first row with no id and a cell such as "contact" was taken for the header, as the last row above the first person that had any heading. A row now replaces a header only if it has headings for both ids and names, or more cells than one that lacks either.
 An id that was cut to under 40 characters passed for a name beside a whole one. From 20 on, it is now refused if it has a digit.
+
+That fix caused a bug, which a model that tried it found: a title such as "Recipients" outranked the header below it, and the list was refused. A row now also outranks a title if it begins with a heading, or has `id`.
