@@ -1,6 +1,6 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
-- Scripts: withdrawn-key-comes-back, folder-put-back-misses-members, withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner, root-misses-members-of-others, allowed-again-cannot-withdraw, withdrawn-key-allowed-again, invites-gives-up-at-a-new-epoch, seat-not-found-by-its-listed-serial
+- Scripts: oldest-invite-is-not-first, withdrawn-key-comes-back, folder-put-back-misses-members, withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner, root-misses-members-of-others, allowed-again-cannot-withdraw, withdrawn-key-allowed-again, invites-gives-up-at-a-new-epoch, seat-not-found-by-its-listed-serial
 - Tests: its scripts, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`
 - State: partly: a folder that is put back by hand at its old path lists no later members; no fix was tried
 - Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first
@@ -35,3 +35,4 @@ A key that was removed and allowed again has a new serial, and the nodes checked
 A tester also found that `invites` took a new epoch for being offline, and that the start of a seat's serial, which `network status --relays` prints, named nothing. It now asks again, and the start is looked up in the roll.
 
 A model that tried these fixes showed that a withdrawn key was allowed again once it had been removed, since it then gets a new serial. The check now covers every serial that it has had.
+It also showed that `withdraw NAME` said "the oldest comes first" of serials that the record had given in random order, so an operator ended the new key and not the stolen one. The record has no date of signing. The hint now claims no order, and points to USE BY.

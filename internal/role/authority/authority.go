@@ -227,7 +227,7 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 	if err != nil || len(serial) != len(network.Serial{}) {
 		hint := "`baton network invites` lists their serials"
 		if len(notes) > 1 {
-			hint = "give a serial; the oldest comes first:"
+			hint = "give one of their serials, which `baton network invites` tells apart by USE BY:"
 			for _, note := range notes {
 				hint += " " + note.Serial
 			}
