@@ -6,6 +6,8 @@ The scripts that a page names are in `scripts/bugs`.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
+| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | partly: the search for links behind `**` enters excluded folders, so a dead share there fails the send | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
+| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | partly: an empty relay that is past its monthly limit drains only once the month has room | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, and waits if its monthly limit is wholly spent |
 | A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | partly: a folder that is put back by hand at its old path lists no later members; no fix was tried | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
@@ -24,6 +26,7 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | partly: other paths still pass once the home has no journal of that delivery, as after a newer send | none |
 | none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | partly: after most record nodes are replaced, a liar can move a link's time once, if its claim and its receipt raced | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | partly: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
+| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | partly: a store that was once copied from a drive to the folder beneath it passes for the next drive there | four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore` |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
@@ -32,7 +35,6 @@ The scripts that a page names are in `scripts/bugs`.
 | T6 | [A receive asked for room for data that was deleted](in-the-way-after-the-release.md) | mended | none |
 | T6, K2 | [A long list called its older deliveries unknown](long-list-shares-one-deadline.md) | mended | `inbox` and `sent` of over 16 live deliveries can take longer than 15 s, while verdicts keep coming |
 | A1 | [A package could pose as another's partial data](package-named-as-partial.md) | mended | a package called `.baton-*.partial` can't be received, and root can't resume another user's download |
-| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | mended | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
 | A3 | [The rerun of an interrupted merge moved the user's files](merge-recovery.md) | mended | the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again |
 | A4, A5, K7 (a forgotten write on a share), D4 (read-only files) | [A recipient signed for bytes that another program had changed](times-stood-in-for-bytes.md) | mended | every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s |
 | A6 | [A source changed with no change of its times, and two versions were mixed](source-times-stand-for-bytes.md) | mended | the first rerun after a restart or a remount reads again what it had sent; a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic |
@@ -42,7 +44,6 @@ The scripts that a page names are in `scripts/bugs`.
 | A8, B4 | [A drain ended, or was forgotten, while the relay was needed](drain-ends-too-soon.md) | mended | a relay that can read no header of a delivery is `unknown` to its askers, and can't finish a drain, until a keeper gives it the grant |
 | A9 | [Scattered damage that parity could bear was never healed](damaged-lots-named-nowhere.md) | mended | a damaged lot is read once more; a relay that can't heal from what the keepers know asks every relay, at most once a round for each delivery |
 | A10 (a lead) | [Beside record nodes of an earlier release, a needed open port could drain](old-nodes-name-no-copies.md) | mended | an open port's drain waits until a quorum of the record nodes is upgraded |
-| A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, and waits if its monthly limit is wholly spent |
 | A11, A12 | [`receive --mhl` waited for holders with no hold on the release](hash-list-wait-gets-no-overtime.md) | mended | none |
 | A11 | [The last holder refused the recipient, to keep its limit for a handing on that could not happen](last-holder-saves-its-limit.md) | mended | recipients can use up the reserve of a relay whose drain has stood still for 24 minutes |
 | A11 | [A relay with a monthly limit served nothing once its disk took no writes](limit-stops-serving.md) | mended | a restart forgets the traffic since the disk failed, so restarts on a failed disk can pass the limit; a stalled disk holds traffic up once, for 3 s |
@@ -167,7 +168,6 @@ The scripts that a page names are in `scripts/bugs`.
 | none | [Two watches, or two deliveries, met in one folder](watches-meet-in-a-folder.md) | mended | none |
 | none (new with the fix for A2) | [After an upgrade, a rerun took unchanged files for another package](upgrade-skips-more.md) | mended | a half-done upload that holds a secret key, a partial download, a nested `$RECYCLE.BIN` or an excluded path is still cancelled and begun anew, since those must not travel |
 | new (G7) | [A release deleted a lot file of an unknown version](unknown-lot-version-deleted.md) | mended | such a file keeps its space until a program that knows it runs, also if a flipped bit has made the version |
-| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | mended | four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore` |
 | none (made by the mend of A15) | [Adding a link's owner to a team exited 1, though it took effect](links-owner-added-to-a-team.md) | mended | none |
 | X16 | [The scrub could leave a lot unread for days](scrub-passes-a-lot-over.md) | mended | a small file in the relay's folder, written up to 96 times a day; after a stop or a rest the disk is read faster until the scrub has caught up |
 | X16 | [A relay in use scrubbed its store weekly, not daily](scrub-took-a-week.md) | mended | a full store in use is read six times as fast: by reasoning, 30% of a spinning disk's time for 4 TB in place of 5%, and 7% for 1 TB |

@@ -1,8 +1,8 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted
+- Scripts: resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted
 - Tests: TestAnOldCopyOfTheStorePassesOnlyOnItsDisk
-- State: mended
+- State: partly: a store that was once copied from a drive to the folder beneath it passes for the next drive there
 - Cost: four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore`
 
 A model that read the storage code left this as a lead. With a drive mounted on `store/lots`, the store's marker is on another disk. Without the drive the relay started empty, and a drain said "safe to delete its folder" with the only copy on that drive.
@@ -27,3 +27,6 @@ The first three were leads from reading, and a model that tested the operator's 
 The first check of the mount point refused an old copy of the store on the right disk, which a fault run found. A store on the noted mount now passes.
 
 Record nodes note no mount point. One that starts on an earlier store catches up from its peers, as after a restore.
+
+A model that tried these fixes found three more. A relay that started at rest noted no disk, and a store on a full or read-only drive was never noted. Both now are.
+The third is open, and no fix was tried. The markers hold only the mount point's path, so a copy of them beneath it matches any later drive. A random token for each disk would not.

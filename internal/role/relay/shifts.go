@@ -151,6 +151,9 @@ func (s *shifts) whyAway() string {
 // rest answers only the relay's operator, until it may work again.
 func (s *shifts) rest(ctx context.Context) error {
 	s.Log.Info("resting", "why", s.whyAway())
+	if err := s.Node.NoteDisks(); err != nil { // the first shift may have ended before it did
+		s.Log.Debug("could not note which disks the store is on", "err", err)
+	}
 	listener, err := transport.Listen(ctx, s.Node.Local().Addr)
 	if err != nil {
 		return fmt.Errorf("listen for the operator: %w", err)

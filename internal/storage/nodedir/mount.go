@@ -35,10 +35,8 @@ func (n *Node) noteMount() error {
 	if err := n.forgetMount(); err != nil || mount == "" {
 		return err
 	}
-	if err := disk.WriteFile(filepath.Join(n.StoreDir, mountFile), []byte(mount), 0o644); err != nil {
-		return err
-	}
-	return disk.WriteFile(n.notedMountPath(), []byte(mount), 0o644)
+	err = disk.WriteFile(filepath.Join(n.StoreDir, mountFile), []byte(mount), 0o644) // a disk that takes no writes is noted all the same
+	return errors.Join(err, disk.WriteFile(n.notedMountPath(), []byte(mount), 0o644))
 }
 
 func (n *Node) forgetMount() error {
