@@ -141,6 +141,7 @@ The scripts that a page names are in `scripts/bugs`.
 | none | [A lost middle relay held a send up for half a minute](lost-middle-stalls-send.md) | mended | a few more pings to outbound-only peers |
 | none (a lead) | [A send whose journal had lost rows blamed every relay](lost-rows-and-a-changed-source.md) | mended | none |
 | none (a lead) | [Under `--limit 32kbit` a receive took itself for stalled](low-limit-taken-for-a-stall.md) | mended | under a limit below 26 kB/s, holders that only trickle are noticed later: after 65 s at 32 kbit/s |
+| new | [New record nodes released a delivery under its download](new-clock-reads-zero.md) | mended | none |
 | new | [A relay just under its limit could not learn that the month was over](no-traffic-left-to-ask-the-time.md) | mended | a start within 128 KiB of the monthly limit may pass it by that much |
 | new | [A pattern for some files took the whole package](only-matched-the-package.md) | mended | `--only ./PACKAGE/FILE` is now refused as matching nothing, as it is read for `--exclude` |
 | new | [A receive signed for a path at which the package never was](out-replaced-during-receive.md) | mended | none |
