@@ -32,7 +32,9 @@ type clock struct {
 	stopped bool
 }
 
-func newClock(elapsed time.Duration) *clock { return &clock{elapsed: max(elapsed, 1), read: time.Now()} }
+func newClock(elapsed time.Duration) *clock {
+	return &clock{elapsed: max(elapsed, 1), read: time.Now()}
+}
 
 func (c *clock) now() time.Duration {
 	c.mu.Lock()
