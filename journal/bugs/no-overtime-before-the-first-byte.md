@@ -22,4 +22,4 @@ The first fix judged by the first record node's view, on which a receive begins.
 **What no fix can give.** A receive that starts within its first two calls of the release comes too late, and exits 3.
 
 A model that tried the fix found a gap. A queued delivery joined its home's other receives only if `--keep` was short, so past `--expires` a receive by hand ended its hold. It now joins them whenever the release is near.
-Only 16 queued deliveries of a process do that at a time, to spare its open files. By reading, the others still have the gap.
+Only 16 queued deliveries of a process did that, which was [another bug](long-queue-loses-overtime.md).

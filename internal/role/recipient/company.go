@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
+	"baton/internal/home"
 )
 
 // companyFile, among what the home keeps of a delivery, is locked in common by the receives that are running.
@@ -20,11 +21,18 @@ const companyFile = "receiving.lock"
 
 // A company is the home's running receives of one delivery. The record has one
 // state for all of them, so the last to end says that nobody fetches any more.
-type company struct{ lock *flock.Flock }
+type company struct {
+	lock  *flock.Flock
+	queue string // the home's [queueFile]
+}
+
+func companyOf(h *home.Home, dir string) company {
+	return company{flock.New(filepath.Join(dir, companyFile)), h.WorkPath("", queueFile)}
+}
 
 // joinCompany does without the lock if the home can't give one: a receive must not fail for that.
-func joinCompany(dir string) company {
-	c := company{flock.New(filepath.Join(dir, companyFile))}
+func joinCompany(h *home.Home, dir string) company {
+	c := companyOf(h, dir)
 	_ = c.lock.RLock()
 	return c
 }
@@ -44,11 +52,19 @@ func (c company) mark(key *identity.Key) statement.HomeMark {
 	return statement.HomeMark(sum[:])
 }
 
-// leave reports whether another receive is known to be running. It may be called again.
+// leave reports whether another receive is known to be running, or may be waiting for its turn. It may be called again.
 func (c company) leave() (others bool) {
 	_ = c.lock.Unlock()
-	alone, err := c.lock.TryLock()
-	_ = c.lock.Unlock()
+	if isShared(c.lock) {
+		return true
+	}
+	_, err := os.Stat(c.queue) // most homes never have one
+	return err == nil && isShared(flock.New(c.queue))
+}
+
+func isShared(lock *flock.Flock) bool {
+	alone, err := lock.TryLock()
+	_ = lock.Unlock()
 	return !alone && err == nil
 }
 

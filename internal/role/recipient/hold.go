@@ -14,14 +14,15 @@ import (
 	"baton/internal/system/wait"
 )
 
-// However many deliveries wait, they leave the download the link and the open files.
-var holdCalls, holdLocks = semaphore.NewWeighted(8), semaphore.NewWeighted(16)
+// However many deliveries wait, they leave the download the link.
+var holdCalls = semaphore.NewWeighted(8)
 
 // Hold gives a receive that waits for its turn the overtime of one that runs, until ctx ends.
 // It fetches nothing and collects no key. Whatever is wrong is left for the receive to say.
 func Hold(ctx context.Context, opts Options) {
 	h := &holding{session: plainSession(opts), began: time.Now()}
 	defer h.leave()
+	_, _ = h.join() // before any call has its turn; renew tries again
 	renewal := record.Patience(h.Home.Network) / 3
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil && holdCalls.Acquire(ctx, 1) == nil; {
 		switch err := h.renew(ctx); {
@@ -40,7 +41,7 @@ func Hold(ctx context.Context, opts Options) {
 type holding struct {
 	*session
 	began time.Time
-	kept  *company // whose other receives would else end the hold with their receipt
+	quit  func() // its place among the home's receives, which would else end the hold with their receipt
 }
 
 // renew signs nothing for a short wait, unless the release is near.
@@ -52,15 +53,9 @@ func (h *holding) renew(ctx context.Context) (err error) {
 	} else if time.Since(h.began) < firstLook && !h.releaseNear(ctx) {
 		return nil
 	}
-	kept, err := memo.Open(h.Home, h.Delivery)
+	c, err := h.join()
 	if err != nil {
 		return err
-	}
-	c := joinCompany(kept.Dir)
-	if h.kept == nil && (h.record.Keep < record.Patience(h.Home.Network) || h.releaseNear(ctx)) && holdLocks.TryAcquire(1) {
-		h.kept = &c
-	} else {
-		c.leave()
 	}
 	ago := time.Since(h.began)
 	if h.me.State == record.Receiving { // another receive may be advancing
@@ -69,10 +64,21 @@ func (h *holding) renew(ctx context.Context) (err error) {
 	return h.signHold(ctx, c, ago)
 }
 
+// join does not ask whether the release is near, since the sender may bring that forward.
+func (h *holding) join() (company, error) {
+	kept, err := memo.Open(h.Home, h.Delivery)
+	if err != nil {
+		return company{}, err
+	}
+	if h.quit == nil {
+		h.quit = waitInCompany(h.Home, kept.Dir)
+	}
+	return companyOf(h.Home, kept.Dir), nil
+}
+
 func (h *holding) leave() {
-	if h.kept != nil {
-		h.kept.leave()
-		holdLocks.Release(1)
+	if h.quit != nil {
+		h.quit()
 	}
 }
 

@@ -88,7 +88,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
-	r.company = joinCompany(t.pkg.memo.Dir)
+	r.company = joinCompany(r.Home, t.pkg.memo.Dir)
 	defer r.close()
 	if !r.released() {
 		r.reporter.spawn(r.report)
