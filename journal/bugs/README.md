@@ -26,9 +26,9 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | partly: other paths still pass once the home has no journal of that delivery, as after a newer send | none |
 | none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | partly: after most record nodes are replaced, a liar can move a link's time once, if its claim and its receipt raced | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | partly: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
-| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | partly: a store that was once copied from a drive to the folder beneath it passes for the next drive there | four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore` |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
+| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | mended | six more calls to the system for each look at the store; two small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
 | T4 | [Tests failed on a busy unmount and a taken port](tests-and-the-machine.md) | mended: the first unmounts and the port by inference, since neither failure was seen again | none |
 | T5 | [The page began no download while the holders gave no title](page-receive-needs-title.md) | mended | none |

@@ -1,9 +1,9 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted
-- Tests: TestAnOldCopyOfTheStorePassesOnlyOnItsDisk
-- State: partly: a store that was once copied from a drive to the folder beneath it passes for the next drive there
-- Cost: four more calls to the system for each look at the store; a volunteer who empties such a disk must run `relay restore`
+- Scripts: resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted, damaged-marker-forgets-the-lots-disk
+- Tests: TestAnOldCopyOfTheStorePassesOnlyOnItsDisk, TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk, TestRestoringADamagedMarkerGivesUpNoDisk
+- State: mended
+- Cost: six more calls to the system for each look at the store; two small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again
 
 A model that read the storage code left this as a lead. With a drive mounted on `store/lots`, the store's marker is on another disk. Without the drive the relay started empty, and a drain said "safe to delete its folder" with the only copy on that drive.
 
@@ -29,4 +29,10 @@ The first check of the mount point refused an old copy of the store on the right
 Record nodes note no mount point. One that starts on an earlier store catches up from its peers, as after a restore.
 
 A model that tried these fixes found three more. A relay that started at rest noted no disk, and a store on a full or read-only drive was never noted. Both now are.
-The third is open, and no fix was tried. The markers hold only the mount point's path, so a copy of them beneath it matches any later drive. A random token for each disk would not.
+The third was a store that had been copied from a drive to the folder beneath it. The markers hold only the mount point's path, so that copy passed for any later drive there.
+
+The first idea was a random token for each disk. But a copy takes the token along, and a store that was moved on purpose must start. Only its age tells the one from the other.
+So the relay stamps its lots with a new token at each start, and within 10 s of any change, and notes it in `identity/`. On another mount, only the latest stamp passes.
+A copy that is made while the relay runs still passes if the machine crashes within those 10 s. The stamp has a goroutine of its own, since a write that hangs ahead of the probe would hide a stalled disk.
+
+A lead from reading was true as well: `restore` for a damaged marker also gave up the lots' disk if that was not mounted. It now writes the marker alone, and then names the missing disk.

@@ -143,7 +143,7 @@ func (r *relay) serve(ctx context.Context) error {
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.host.Run, r.follower.Run, r.reach.Run, r.announcer.Run, r.keeper.Run,
-		r.followReleases, r.watchDisk, r.tidy, r.trim, r.checkHeaders, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.followWidenings, r.giveWay,
+		r.followReleases, r.watchDisk, r.stampLots, r.tidy, r.trim, r.checkHeaders, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.followWidenings, r.giveWay,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {

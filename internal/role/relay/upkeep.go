@@ -41,6 +41,20 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	}
 }
 
+// stampLots keeps a copy of the lots from passing for them once they have changed, up to the shift's end.
+// It is apart from [relay.watchDisk], which must notice a disk on which its write hangs.
+func (r *relay) stampLots(ctx context.Context) error {
+	stamp := func() {
+		if err := r.node.StampLots(); err != nil {
+			r.log.Debug("could not stamp the lots", "err", err)
+		}
+	}
+	for stamp(); ctx.Err() == nil; stamp() {
+		_ = wait.Sleep(ctx, probeInterval)
+	}
+	return nil
+}
+
 // tidy forgets the deliveries of which every lot was lost, once their keepers have had time to hear of it.
 func (r *relay) tidy(ctx context.Context) error {
 	patience := max(r.net.Timers.Reserve, time.Minute)

@@ -32,20 +32,20 @@ func (n *Node) noteMount() error {
 		return err
 	}
 	// In this order, no crash leaves the two at odds.
-	if err := n.forgetMount(); err != nil || mount == "" {
+	if err := forget(n.notedMountPath()); err != nil || mount == "" {
 		return err
 	}
 	err = disk.WriteFile(filepath.Join(n.StoreDir, mountFile), []byte(mount), 0o644) // a disk that takes no writes is noted all the same
 	return errors.Join(err, disk.WriteFile(n.notedMountPath(), []byte(mount), 0o644))
 }
 
-func (n *Node) forgetMount() error {
-	if err := os.Remove(n.notedMountPath()); errors.Is(err, fs.ErrNotExist) {
+func forget(note string) error {
+	if err := os.Remove(note); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return disk.SyncDir(filepath.Dir(n.notedMountPath()))
+	return disk.SyncDir(filepath.Dir(note))
 }
 
 func (n *Node) checkMount() error {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
@@ -81,8 +82,9 @@ type Node struct {
 	Listen   string
 	Relay    RelaySettings
 
-	former []string // see [Node.LocalAddrs]
-	unlock func()
+	former  []string  // see [Node.LocalAddrs]
+	stamped time.Time // when the lots' folder had last changed, at [Node.StampLots]
+	unlock  func()
 }
 
 type settings struct {

@@ -41,7 +41,7 @@ func (n *Node) mark() error {
 			return err
 		}
 	}
-	if err := n.forgetMount(); err != nil {
+	if err := errors.Join(forget(n.notedMountPath()), forget(n.notedStampPath())); err != nil {
 		return err
 	}
 	return disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600)
@@ -88,7 +88,7 @@ func (n *Node) CheckStore() error {
 	case err != nil:
 		return fault.Local.Errorf("read the store's marker: %w", err)
 	case string(found) == n.marker():
-		return cmp.Or(n.checkMount(), n.checkLotsDisk())
+		return cmp.Or(n.checkMount(), n.checkLotsDisk(), n.checkStamp())
 	case isMarker(string(found)):
 		return fault.WithHint(fault.Local.Errorf("%s is not this node's store: its marker says %.120q", n.StoreDir, found),
 			"mount the right disk, or move this folder aside and restore the node")
@@ -121,7 +121,12 @@ func (n *Node) Restore() (restored bool, err error) {
 		return false, err
 	}
 	defer n.Close()
-	if err := n.CheckStore(); !errors.Is(err, ErrNoStore) && !errors.Is(err, errDamagedMarker) {
+	if err := n.CheckStore(); errors.Is(err, errDamagedMarker) { // which gives up no disk that is missing too
+		if err := disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600); err != nil {
+			return false, fault.Local.Wrap(err)
+		}
+		return true, n.CheckStore()
+	} else if !errors.Is(err, ErrNoStore) {
 		return false, err
 	}
 	return true, fault.Local.Wrap(n.mark())

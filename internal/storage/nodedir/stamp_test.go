@@ -1,0 +1,54 @@
+package nodedir
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"baton/internal/core/identity"
+)
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func markedNode(t *testing.T) *Node {
+	n := &Node{Dir: t.TempDir(), StoreDir: t.TempDir(), Key: identity.NewKey()}
+	must(t, os.Mkdir(identityPath(n.Dir, ""), 0o700), n.mark())
+	return n
+}
+
+// leaveOnAnotherDisk makes it seem that the lots were last stamped on a disk that is absent now.
+func leaveOnAnotherDisk(t *testing.T, n *Node) {
+	token, _ := n.notedStamp()
+	must(t, os.WriteFile(n.notedStampPath(), []byte(token+" /absent"), 0o600))
+}
+
+func TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk(t *testing.T) {
+	n := markedNode(t)
+	leaveOnAnotherDisk(t, n)
+	must(t, n.StampLots())
+	earlier, err := os.ReadFile(n.stampPath())
+	must(t, err, n.StampLots())
+	if token, _ := n.notedStamp(); token != string(earlier) {
+		t.Error("an idle disk is written to")
+	}
+	must(t, os.Chtimes(n.lotsPath(), time.Time{}, time.Unix(1, 0)), n.StampLots()) // as if a lot had come
+	latest, err := os.ReadFile(n.stampPath())
+	must(t, err, os.WriteFile(n.stampPath(), earlier, 0o600), n.CheckStore()) // it is on the right disk
+
+	leaveOnAnotherDisk(t, n)
+	for _, err := range []error{n.CheckStore(), n.StampLots()} {
+		if !errors.Is(err, ErrNoStore) {
+			t.Errorf("an earlier copy gives %v", err)
+		}
+	}
+	must(t, os.WriteFile(n.stampPath(), latest, 0o600), n.CheckStore(), os.Remove(n.stampPath()))
+	if restored, err := n.Restore(); !restored || err != nil || n.CheckStore() != nil {
+		t.Errorf("a restore gives %t and %v, and then the check %v", restored, err, n.CheckStore())
+	}
+}
