@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -53,6 +54,9 @@ func allFree(t *testing.T, c *cluster.Cluster) error {
 	return nil
 }
 
+// namesDelivery matches the output of a send that was admitted.
+var namesDelivery = regexp.MustCompile(`(?m)^delivery [0-9a-f]{64}$`)
+
 func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 	ct.Quick(t)
 	t.Parallel()
@@ -75,6 +79,7 @@ func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 		running = append(running, alice.Start(t.Context(), "send", path, "--to", "bob", "--keep", "0", "--timeout", "20s", "--json"))
 	}
 	handedOff, refused := map[int]string{}, ""
+	var unfinished []int // a burst can be granted more than may be handed off
 	for i, send := range running {
 		run := send.Wait()
 		if run.Code == 0 {
@@ -84,7 +89,11 @@ func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 		if ct.Fails(t, run, 75, "the network is full"); strings.Contains(run.Stderr, "safe to go offline") {
 			t.Errorf("a refused sender was told: %s", run.Stderr)
 		}
-		refused = paths[i]
+		if namesDelivery.MatchString(run.Stderr) {
+			unfinished = append(unfinished, i)
+		} else {
+			refused = paths[i]
+		}
 	}
 	// Eight packages would fill every disk to the last byte.
 	if t.Logf("%d of %d sends were handed off", len(handedOff), sends); len(handedOff) < 5 || len(handedOff) > 7 {
@@ -110,6 +119,11 @@ func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 		if !relay.Alive() {
 			ct.Check(t, relay.Restart(t.Context()))
 		}
+	}
+	// Relays keep an admitted upload for its sender's rerun.
+	for _, i := range unfinished {
+		sent := ct.Must(alice.Send(t.Context(), paths[i], "bob", "--keep", "0", "--timeout", "20s"))(t)
+		ct.Receive(t, bob, sent.Delivery, manifests[i])
 	}
 	ct.Eventually(t, time.Minute, func() error { return allFree(t, c) })
 	ct.Must(alice.Send(t.Context(), refused, "bob", "--timeout", "20s"))(t)

@@ -99,7 +99,13 @@ func TestAWithdrawnRecipientPinsNothing(t *testing.T) {
 	for _, user := range []*recordtest.Member{n.bob, n.carol} {
 		check(t, n.as(user).Join(ctx, user.Membership))
 	}
-	alone, shared := n.handOff(statement.Offer{}, n.carol), n.handOff(statement.Offer{}, n.bob, n.carol)
+	handOffAtOnce := func(to ...*recordtest.Member) *recordtest.Delivery { // an upload on record could be abandoned
+		d := n.offer(n.alice, 1<<20, statement.Offer{})
+		grant := must(n.as(n.alice).Admit(ctx, d.Offer))(t)
+		check(t, n.propose(d, slices.Concat([]signed.Message{d.Offer}, grant.Votes, d.Handoff(n.relays, to...))...))
+		return d
+	}
+	alone, shared := handOffAtOnce(n.carol), handOffAtOnce(n.bob, n.carol)
 	check(t, n.caller(n.Key).quorum.Withdraw(ctx, n.carol.Serial))
 	ids := []identity.ID{n.bob.ID(), n.carol.ID()}
 	if got := must(n.as(n.alice).Withdrawn(ctx, ids))(t); !slices.Equal(got, ids[1:]) {

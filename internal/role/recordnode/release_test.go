@@ -53,16 +53,39 @@ func TestASilentSenderIsAbandoned(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	n := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.Abandon = 2 * time.Second }})
+	silent := n.offer(n.alice, 1, keep)
+	check(t, n.admit(silent))
+	n.awaitRelease(silent, record.Expired)
+	wantError(t, "a late certificate", n.propose(silent, silent.Seal(), silent.Certify(silent.RollCall(n.relays))), quorum.ErrRefused)
+}
+
+func TestSignsOfLifeKeepAnUpload(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	const abandon = time.Hour
+	n := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.Abandon = abandon }})
 	silent, busy := n.offer(n.alice, 1, keep), n.offer(n.alice, 1, keep)
 	check(t, n.admit(busy))
 	check(t, n.admit(silent))
-	eventually(t, "the silent sender's upload is released", func() bool {
-		must(n.as(n.alice).Admit(t.Context(), busy.Offer))(t)
-		return n.released(silent)
-	})
-	check(t, n.propose(busy, busy.Name(n.bob), busy.Seal(), busy.Certify(busy.RollCall(n.relays))))
+	n.age(abandon * 2 / 3)
+	n.kept(silent, 0, 1, 2, 3, 4)
+	must(n.as(n.alice).Admit(t.Context(), busy.Offer))(t)
+	n.age(abandon * 2 / 3)
 	n.awaitRelease(silent, record.Expired)
-	wantError(t, "a late certificate", n.propose(silent, silent.Seal(), silent.Certify(silent.RollCall(n.relays))), quorum.ErrRefused)
+	check(t, n.propose(busy, busy.Name(n.bob), busy.Seal(), busy.Certify(busy.RollCall(n.relays))))
+}
+
+// age restarts all nodes with their clocks put forward.
+func (n *testNet) age(by time.Duration) {
+	n.stop(0, 1, 2, 3, 4)
+	for i, key := range n.Nodes {
+		s := must(openStore(n.file(i), n.Net, key.ID(), func() error { return nil }))(n.t)
+		s.clock, s.committed = newClock(s.clock.now()+by), func([]change) {}
+		s.commit(nil)
+		check(n.t, s.close())
+	}
+	n.start(0, 1, 2, 3, 4)
+	n.awaitRelays(0, 1, 2, 3, 4)
 }
 
 // No start lasts as long as the term, so the delivery expires only if the starts add up.
