@@ -16,9 +16,11 @@ fi
 names="ana ben cy dana eli fay gus hal"; echo a >f; bob=$(as n/users/bob id --json | jq -r .id); wrong=0
 for age in old new; do for who in $names; do $B network invite --dir $signer --user $who 2>/dev/null | as $who-$age join - >/dev/null 2>&1 || exit 2; done; sleep 2; done
 for who in $names; do
-	first=$($B network withdraw --dir n $scope$who 2>&1 | sed -n 's/.*oldest comes first: \([0-9a-f]*\).*/\1/p'); [ -n "$first" ] || continue
-	$B network withdraw --dir n $first >/dev/null 2>&1 || exit 2
-	as $who-old send f --to $bob >/dev/null 2>&1; old=$?; as $who-new send f --to $bob >/dev/null 2>&1; new=$?
-	echo "$who: the old key's send exits $old, the new one's $new"; [ $old != 0 ] && [ $new = 0 ] || wrong=$((wrong + 1))
+	said=$($B network withdraw --dir n $scope$who 2>&1); serials=$(grep -i 'give .*serial' <<<"$said" | grep -oE '\b[0-9a-f]{12,}\b')
+	[ "$(wc -w <<<"$serials")" = 2 ] || { echo "it offers no choice of two serials: $said"; exit 1; }
+	want=works
+	if [[ $said = *oldest* ]]; then want=refused; $B network withdraw --dir n $(head -n 1 <<<"$serials") >/dev/null 2>&1 || exit 2; fi
+	try() { as $who-$1 send f --to $bob >/dev/null 2>&1 && echo works || echo refused; }; old=$(try old) new=$(try new)
+	echo "$who: the old key $old, the new one $new"; [ $old = $want ] && [ $new = works ] || wrong=$((wrong + 1))
 done
-echo "the first serial was the new key's for $wrong of 8"; [ $wrong = 0 ]
+echo "a wrong key was ended for $wrong of 8"; [ $wrong = 0 ]
