@@ -18,4 +18,7 @@ XXH64 is no cryptographic hash, and need not be: the root proves the files, and 
 
 **Wrong turns.** With no hints at all, `TestVerifyBlamesNoIntactFile` would have had to go. Keeping the first line at `1` would have made released programs call true files false, since they skip unknown fields. Sums beside the hashes, unbound, could outlive them in a power cut and lock the proof with other bytes, so each entry names its row's hashes.
 
+**Why an earlier home stays so.** It has no sums, and its sender was told that the files could be deleted. No code was tried. To refuse the proof would take away what the released program gave from the same stored data, also where nobody else can give it any more.
+Where the files are still there, the sender could be let to name them, but that is a new option. The command warns, and a recipient's proof has the whole lock.
+
 **The script is replaced.** `proof-opens-for-other-files` took "verify names the file" for "the key is open", which is no longer so. The Go test tries the key itself, with the same file of zeros, on the sender's proof and the recipient's.
