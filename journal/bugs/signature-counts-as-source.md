@@ -1,7 +1,7 @@
 # Verdicts took a signature for a source, and silence for a loss
 - Rows: B1, B2, K4
 - Scripts: liar-serves-only-audits, liars-pose-as-old-relays, status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, few-damaged-pieces-called-safe, one-damaged-lot-called-safe, late-custody-gives-no-verdict, old-relays-blind-the-operator, restart-calls-all-unknown, damage-on-slow-disks-called-safe
-- Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAUserWhoWaitsHasEveryPieceChecked, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore
+- Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAUserWhoWaitsHasEveryPieceChecked, TestASpotCheckGivesUpOnASlowDiskAndNotForAStall, TestAHolderWhoseDiskStallsIsAskedAgainWhatItFound, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore
 - State: partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either
 - Cost: a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`
 
@@ -38,10 +38,13 @@ Asking all eight keepers for their verdicts would have been cheaper, but eight l
 A user asks everyone once a delivery is endangered. By arithmetic, churn keeps some lot of most 8 TB deliveries so, and a record node would make 600,000 calls a pass. So among many relays it does that only for a loss.
 Reading on in the background, or letting a repeated `send` wait for the whole reading, was dropped on paper: a few polling watches would keep every disk busy, and one liar could hold the send for ever.
 
+`one-damaged-lot-called-safe` once said `safe` on a busy machine. A test with a stalled read showed a cause: the holder took one stall for its disk's pace, and gave up after a single row.
+It now judges the pace only after 8 MiB, and without its slowest row. A user who gave up on a stalled follow-up also kept the holder's first answer, and now asks again within the same 4 s. So a slow holder uses those up more often.
+
 ## What can't be mended
 
 A flipped bit shows only when its piece is read. A holder of 6 TB among 384 has 51 GB, which takes a disk five minutes, and a query has 15 s. A verdict that waits no longer must either count unread copies, or never say `safe` of a large delivery.
-So the scrub finds those. `damage-on-slow-disks-called-safe` shows it with slow disks in place of many bytes.
+So the scrub finds those. `damage-on-slow-disks-called-safe` shows it with slow disks in place of many bytes. Its holders read a quarter of their lots in 4 s, so some runs find the damage by chance.
 
 A relay knows how much it is asked for. It can serve every probe and refuse a download, or turn a moment after any check, and until then it acts just as an honest one does. It is one of the k-1 holders that a delivery can lose.
 For that reason the roll call downloads nothing: a liar would only begin after it. Likewise, only fetching every piece shows that a holder has kept them all. It can't know which will be audited, and keepers go through its lots in turn.

@@ -4,6 +4,7 @@ package census
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -202,6 +203,8 @@ func (c *Census) readOn(ctx context.Context, relay network.Peer, answer holder.A
 			later, err := holder.Auditor(c.Finder).ReadOn(ctx, relay, c.nonce)
 			if err == nil {
 				answer.Lots, answer.Remnants, more = answer.Lots.Intersect(later.Lots), later.Remnants, later.Unread
+			} else {
+				more = errors.Is(context.Cause(ctx), context.DeadlineExceeded) // its disk may have stalled in mid-check
 			}
 			return err
 		})

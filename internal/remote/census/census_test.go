@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"baton/internal/connect/transport"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
+	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
@@ -50,6 +52,34 @@ func TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas(t *testing.T) {
 		reply.Record = signed.Sign(key, world.Network.ID, custody.Record{Delivery: d.ID, Lots: claimed, Nonce: request.Nonce})
 		return reply, err
 	})
+	c, relay := censusOf(t, world, d, key, mux)
+	answer, err := c.audit(t.Context(), relay, delivery.LotSet{})
+	if err != nil || answer.Lots.Len() != 1 {
+		t.Errorf("it has one lot, and counts for %d: %v", answer.Lots.Len(), err)
+	}
+}
+
+func TestAHolderWhoseDiskStallsIsAskedAgainWhatItFound(t *testing.T) {
+	world := lotkit.NewWorld(1, 1)
+	d, key := world.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 1), world.NewKey()
+	var stalled atomic.Bool
+	mux := http.NewServeMux()
+	transport.Handle(mux, wire.Custody, func(ctx context.Context, _ identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {
+		if !stalled.Swap(true) {
+			<-ctx.Done()
+		}
+		return wire.CustodyReply{Record: signed.Sign(key, world.Network.ID, custody.Record{Delivery: d.ID, Lots: delivery.Lots(0), Nonce: request.Nonce})}, nil
+	})
+	c, relay := censusOf(t, world, d, key, mux)
+	c.timeout /= 4
+	answer := c.readOn(t.Context(), relay, holder.Answer{Record: custody.Record{Lots: delivery.Lots(0, 1)}, Unread: true})
+	if answer.Lots.Has(1) && c.Window.Age() < spareTime {
+		t.Error("with time to spare, a lot counts that the holder has found damaged")
+	}
+}
+
+// censusOf returns the sender's census, and a relay that serves mux.
+func censusOf(t *testing.T, world *lotkit.World, d *lotkit.Delivery, key *identity.Key, mux http.Handler) (*Census, network.Peer) {
 	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -60,10 +90,7 @@ func TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas(t *testing.T) {
 	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
 
 	client, relay := transport.NewClient(d.Key, &transport.Link{}), roster.Relay{ID: key.ID(), Addr: listener.Addr().String()}
-	defer client.Close()
+	t.Cleanup(client.Close)
 	c := New(Config{Finder: lookup.Finder{Client: client, Network: world.Network, Delivery: d.Admitted}, Terms: placement.TermsOf(d.Admitted), Window: holder.NewWindow(client.Link())})
-	answer, err := c.audit(t.Context(), relay.Peer(), delivery.LotSet{})
-	if err != nil || answer.Lots.Len() != 1 {
-		t.Errorf("it has one lot, and counts for %d: %v", answer.Lots.Len(), err)
-	}
+	return c, relay.Peer()
 }

@@ -27,6 +27,7 @@ type spotCheck struct {
 	row       int    // how many of lots[0] it has read
 	done, all int64  // bytes
 	spent     time.Duration
+	slowest   time.Duration // of its rows
 }
 
 // SpotCheck reads some rows of the signed lots, unless that was done within every, and waits for a reading that is under way. It reports
@@ -78,7 +79,9 @@ func (c *spotCheck) step(bytes int, sealed []byte) error {
 	for ; len(c.lots) > 0 && bytes > 0 && time.Since(began) < spotTime; bytes -= len(sealed) {
 		lot := c.lots[0]
 		rows := lot.Admitted().Geometry.LotRows(lot.Index())
+		asked := time.Now()
 		_, err := lot.Verify((c.first+c.row)%rows, sealed)
+		c.slowest = max(c.slowest, time.Since(asked))
 		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrAbsent) {
 			return err
 		}
@@ -91,7 +94,9 @@ func (c *spotCheck) step(bytes int, sealed []byte) error {
 }
 
 // withinReach reports whether rows are left, and the pace so far does not show that they would take much too long.
+// Neither a few rows nor one stall show a pace.
 func (c *spotCheck) withinReach() bool {
-	hopeless := c.spent > spotTime && float64(c.spent)*float64(c.all) > 4*float64(mostSpotTime)*float64(c.done)
+	steady := c.spent - c.slowest
+	hopeless := c.done >= spotBytes && steady > spotTime && float64(steady)*float64(c.all) > 4*float64(mostSpotTime)*float64(c.done)
 	return len(c.lots) > 0 && c.spent < mostSpotTime && !hopeless
 }
