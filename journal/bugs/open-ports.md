@@ -1,9 +1,9 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
 - Scripts: spent-empty-relay-never-drains, one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, two-ports-drain-at-once, unreachable-port-ends-its-drain, withdrawn-relays-drain-never-ends, restarted-drain-ends-in-an-outage, default-port-ends-its-drain, resting-open-port-drains, resting-port-ends-its-drain, relay-drained-at-rest-is-awaited, window-without-open-port
-- Tests: TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount, TestSilentPortsAreCalledSideBySide
-- State: partly: an empty relay that is past its monthly limit drains only once the month has room
-- Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, and waits if its monthly limit is wholly spent
+- Tests: TestAnEmptyRelayPastItsLimitDrains, TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount, TestSilentPortsAreCalledSideBySide
+- State: mended
+- Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, which may take it past its monthly limit by 1 MiB at each start, or by 1% of a limit that it has passed already
 
 Found by models that tested custody and the documented limits.
 
@@ -30,5 +30,5 @@ An empty relay that was drained while it rested had a rule of its own, which ask
 
 A send called silent ports one after another, 4 s each, while its receipts aged. It now calls 16 at a time.
 
-The fix for resting relays caused a bug, which a model that tried it found. An empty relay past its monthly limit comes back for its drain with a link that lets no byte through, so the drain waits, and blames the ports.
-No fix was tried; the visit needs a small allowance. The earlier fix stays, since ending a drain unasked could cost deliveries their open port.
+The fix for resting relays caused a bug, which a model that tried it found. An empty relay past its monthly limit came back for its drain with a link that let no byte through, so the drain waited, and blamed the ports.
+The visits now share one small allowance for each start of the process. One for each visit would let a drain that waits pass the limit without bound. Once it is spent, the relay says that it rests.

@@ -52,6 +52,8 @@ type meter struct {
 	terms allowance.Terms
 	// askUpTo is the month's traffic up to which it asks the time.
 	askUpTo int64
+	// visitUpTo is that up to which it works for a drain that breaks off a rest.
+	visitUpTo int64
 
 	cost, leased atomic.Int64 // since the process began: what was spent, and what may be with no write
 
@@ -64,12 +66,16 @@ type meter struct {
 	sure    bool      // its clock has run evenly since
 	unsaved error     // why the last write failed
 	closed  bool      // the file is the next start's
+	visited time.Time // when a rest was last broken off for a drain
 
 	stalled <-chan error // the outcome of a write that has outlasted savePatience
 }
 
 // askBytes is enough to ask every record node the time.
 const askBytes = 128 << 10
+
+// visitBytes is enough for an empty relay to drain.
+const visitBytes = 1 << 20
 
 func openMeter(node *nodedir.Node) (*meter, error) {
 	m := &meter{node: node, terms: node.Relay.Terms, ticked: time.Now()}
@@ -85,6 +91,7 @@ func openMeter(node *nodedir.Node) (*meter, error) {
 		m.askUpTo += m.tally.Month() - m.terms.Ceiling()
 	}
 	m.askUpTo = max(m.askUpTo, m.tally.Month()+askBytes) // and so must one that is just under it
+	m.visitUpTo = max(m.askUpTo, m.tally.Month()+visitBytes)
 	return m, nil
 }
 
@@ -113,15 +120,36 @@ func (m *meter) lease(total, cost, ceiling int64) error {
 		return nil
 	}
 	m.update()
-	month := m.tally.Month()
+	month, leaseUpTo := m.tally.Month(), m.terms.Ceiling()
+	if time.Since(m.visited) < visitTime {
+		ceiling, leaseUpTo = m.visitUpTo, m.visitUpTo
+	}
 	if m.closed || month-cost >= ceiling {
 		m.cost.Add(-cost)
 		return errSpent
 	}
-	ahead := max(0, min(m.terms.MonthlyLimit/leasesPerLimit, m.terms.Ceiling()-month))
+	ahead := max(0, min(m.terms.MonthlyLimit/leasesPerLimit, leaseUpTo-month))
 	_ = m.save(ahead) // a failure shows in trouble
 	m.leased.Store(m.booked + ahead)
 	return nil
+}
+
+// beginVisit lets the traffic go on for visitTime, unless it did so within pause, or too little is left.
+func (m *meter) beginVisit(pause time.Duration) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.update()
+	if time.Since(m.visited) <= visitTime+pause || m.terms.MonthlyLimit > 0 && m.tally.Month()+askBytes > m.visitUpTo {
+		return false
+	}
+	m.visited = time.Now()
+	return true
+}
+
+func (m *meter) visiting() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.visited) < visitTime
 }
 
 // update brings the tally up to date, and returns the time: the record nodes', if they have told it.

@@ -37,8 +37,6 @@ type shifts struct {
 	// to pay for, and still stays away until left.Until.
 	left allowance.Standing
 	last Status // at the end of that shift
-	// visited is when a rest was last broken off for a drain.
-	visited time.Time
 
 	drainUnsaved atomic.Bool
 }
@@ -91,7 +89,7 @@ func (s *shifts) work(ctx context.Context) error {
 
 // judge takes up what the terms now ask. A relay that has begun to leave goes on with that.
 func (r *relay) judge() error {
-	if time.Since(r.visited) < visitTime && r.drain.ordered.Load() {
+	if r.meter.visiting() && r.drain.ordered.Load() {
 		return nil
 	}
 	was := r.standing.Load()
@@ -168,8 +166,7 @@ func (s *shifts) rest(ctx context.Context) error {
 	watching.Go(func() {
 		defer cancel()
 		for wait.Sleep(ctx, judgeInterval) == nil && s.whyAway() != "" {
-			if s.mayVisit() {
-				s.visited = time.Now()
+			if s.mayVisit() && s.meter.beginVisit(s.Node.Network.Timers.Announce) {
 				return
 			}
 		}
@@ -186,10 +183,9 @@ func (s *shifts) rest(ctx context.Context) error {
 	return server.Serve(ctx, localListener{listener})
 }
 
-// mayVisit reports whether a resting relay is told to drain, has nothing to hand on, and has not lately tried.
+// mayVisit reports whether a resting relay is told to drain, and has nothing to hand on.
 func (s *shifts) mayVisit() bool {
-	return s.last.Lots+s.last.Damaged+s.last.Filling == 0 && time.Since(s.visited) > visitTime+s.Node.Network.Timers.Announce &&
-		toldToDrain(s.Node) && s.Node.CheckStore() == nil
+	return s.last.Lots+s.last.Damaged+s.last.Filling == 0 && toldToDrain(s.Node) && s.Node.CheckStore() == nil
 }
 
 func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {

@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
+	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
@@ -108,4 +110,16 @@ func TestARelayJustUnderItsLimitCanStillAskTheTime(t *testing.T) {
 	a := newRig(t, 60).add(nil, capped)
 	a.restartWith(a.Relay.MonthlyLimit-100, 40*24*time.Hour)
 	a.await("it works", isWorking)
+}
+
+func TestAnEmptyRelayPastItsLimitDrains(t *testing.T) {
+	t.Parallel()
+	a := newRig(t, 60).add(nil, capped)
+	a.restartHavingSpent(0)
+	_, err := transport.Do(t.Context(), a.rig.client(a.Key), a.Peer, wire.Drain, wire.None{})
+	check(t, err)
+	eventually(t, "it has drained", func() bool { return len(a.ended) > 0 })
+	if err := <-a.ended; !errors.Is(err, relay.ErrDrained) {
+		t.Errorf("it ends with %v", err)
+	}
 }
