@@ -22,7 +22,6 @@ The scripts that a page names are in `scripts/bugs`.
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
 | new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
-| none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | partly: other paths still pass once the home has no journal of that delivery, as after a newer send | none |
 | none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | partly: after most record nodes are replaced, a liar can move a link's time once, if its claim and its receipt raced | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | partly: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
@@ -154,6 +153,7 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a lead) | [A node that learned a release before the certificate dropped the keys for good](release-before-certificate.md) | mended | none |
 | none (found in this round) | [A repeated send stopped after replacing some damaged lots](replaced-lots-stay-charged.md) | mended | while a send is short of relays, one that has just filled up may be asked once a second until the roster shows that |
 | none (found in this round) | [A repeated send said "safe" of a delivery past its expiry](rerun-safe-in-overtime.md) | mended | a rerun of a delivery that expires asks the record nodes for the time |
+| none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | mended | a resume scans the source if its exclusions differ, or if no journal has the delivery; a journal gains a field, which earlier programs skip |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
 | none (a lead) | [A send that began anew did not say who was left out](restart-drops-the-added.md) | mended | none |
 | none (a tester's find, and a lead) | [A restored record node stayed in an epoch whose other nodes were gone](restored-node-knows-no-peer.md) | mended | one new call among record nodes |

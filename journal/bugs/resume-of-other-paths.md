@@ -1,9 +1,9 @@
 # A Go caller's resume of other paths was told "safe"
 - Rows: none (a lead)
-- Scripts: resume-of-other-paths-after-add, resume-of-other-paths-after-a-new-send
+- Scripts: resume-of-other-paths-after-add, resume-of-other-paths-after-a-new-send, resume-with-other-exclusions
 - Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
-- State: partly: other paths still pass once the home has no journal of that delivery, as after a newer send
-- Cost: none
+- State: mended
+- Cost: a resume scans the source if its exclusions differ, or if no journal has the delivery; a journal gains a field, which earlier programs skip
 
 **Seen** by a model that tested the commands. `Send` with `Resume` needs no source once the delivery is handed off, so it reported that delivery as safe whatever paths it was given.
 
@@ -11,4 +11,9 @@ If the home still has that delivery's journal, paths that lead elsewhere are now
 
 A tester showed that the check was skipped once `add` had changed the recipients. The paths are now compared whomever the journal is for.
 
-The next one showed that it passes where a newer send has replaced the journal. No fix was tried. The delivery's label has its path, and could be compared.
+The next one showed that it passes where a newer send has replaced the journal. A model's reading added that a new `Exclude` passed too, so the caller took a file for left out that its recipients could fetch.
+The journal now keeps a hash of the exclusions and the choice of links. If that differs, or if no journal has the delivery, the source is scanned and must give the listing that the home keeps for proofs.
+
+**Not taken.** The label has only the last part of the path. Comparing at every resume would refuse a source that has changed since the handoff, which is allowed.
+
+**Not compared.** The paths, if they lead nowhere; the exclusions of a delivery that an earlier release made; and bytes, where names, sizes and times all agree.

@@ -53,6 +53,33 @@ func TestEditsLeaveTheRecipientsThatTheLastOneNames(t *testing.T) {
 			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{other}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery})
 			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrUsage), true))
 		},
+		"a resume of other paths after a newer send": func(r resend) {
+			sent, _ := r.send()
+			r.send("--again", "--title", "newer")
+			other, _ := ct.Package(r.T, 0, 3e6, 2)
+			resume := baton.SendOptions{Paths: []string{other}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery}
+			_, err := alice.Send(r.Context(), resume)
+			ct.Check(r, ct.Want("it is refused", errors.Is(err, baton.ErrUsage), true))
+			ct.Check(r, os.WriteFile(r.path, []byte("changed since"), 0o600))
+			resume.Paths = []string{r.path}
+			ct.Check(r, ct.Want("with its own path", ct.Must(alice.Send(r.Context(), resume))(r).Delivery.String(), sent.Delivery))
+		},
+		"a resume that leaves out other files": func(r resend) {
+			r.path = r.TempDir()
+			for _, name := range []string{"cut.mov", "budget.xls", "cut.tmp"} {
+				ct.Check(r, os.WriteFile(filepath.Join(r.path, name), []byte(name), 0o600))
+			}
+			sent, _ := r.send("--exclude", "*.tmp")
+			resume := func(exclude ...string) error {
+				_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery, Exclude: exclude})
+				return err
+			}
+			ct.Check(r, ct.Want("fewer files are refused", errors.Is(resume("*.tmp", "*.xls"), baton.ErrUsage), true))
+			ct.Check(r, ct.Want("more are refused", errors.Is(resume(), baton.ErrUsage), true))
+			ct.Check(r, resume("cut.tmp"))
+			ct.Check(r, os.RemoveAll(r.path))
+			ct.Check(r, resume("*.tmp"))
+		},
 		"a resume with more copies": func(r resend) {
 			sent, _ := r.send()
 			_, err := alice.Send(r.Context(), baton.SendOptions{Paths: []string{r.path}, To: baton.Who{People: []string{"bob"}}, Resume: sent.Delivery, Copies: 4})

@@ -48,14 +48,15 @@ func (elsewhereError) Error() string { return "another journal has these files" 
 
 // A former is a delivery that a journal has had, and the size of its package.
 type former struct {
-	ID    delivery.ID
-	Bytes int64
+	ID     delivery.ID
+	Bytes  int64
+	Choice digest.Hash `cbor:",omitzero"`
 }
 
 // mostFormer bounds what a journal remembers.
 const mostFormer = 64
 
-func (a *attempt) former() former { return former{a.id(), a.terms().Geometry.ContentBytes} }
+func (a *attempt) former() former { return former{a.id(), a.terms().Geometry.ContentBytes, a.Choice} }
 
 func formerFile(dir string) string { return filepath.Join(dir, "former") }
 

@@ -33,6 +33,11 @@ func (s *send) finishedElsewhere(ctx context.Context) (_ Result, finished bool, 
 	case known.Certificate == nil || known.State == record.Expired || s.inOvertime(ctx, known):
 		return Result{}, false, nil
 	}
+	if other, err := s.takesOtherFiles(ctx, known.ID); err != nil || other && s.Edits == known.ID {
+		return Result{}, false, err
+	} else if other {
+		return Result{}, false, errResumesOther(known.ID, "has other files than this send takes")
+	}
 	s.Again = false // it has made its delivery
 	own := s.attempt != nil && s.attempt.id() == known.ID
 	switch {

@@ -40,6 +40,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if err := s.checkAttempt(ctx, known, sameFiles); err != nil {
 		return Result{}, err
 	}
+	s.attempt.Choice = s.choice() // which gives the same files
 	e, err := s.newEncoder()
 	if err == nil && known != nil && known.State == record.Uploading && !s.spares(known) {
 		s.unsure = !s.untouched()

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 )
 
 // checkResumedSource makes sure that the source is still that of a delivery which was found finished without a look at it.
@@ -35,21 +39,67 @@ func (s *send) checkResumedSource(ctx context.Context, id delivery.ID) error {
 
 // checkResumedPaths refuses to report a delivery of other paths as the handoff of these.
 func (s *send) checkResumedPaths(id delivery.ID) error {
-	if s.Edits == id || s.attempt != nil && s.attempt.id() == id {
+	if s.Edits == id || s.attempt != nil && s.attempt.id() == id || !s.pathsExist() {
 		return nil
 	}
-	paths := s.Parts
-	if len(paths) == 0 {
-		paths = []string{s.Path}
-	}
-	for _, path := range paths {
-		if _, err := os.Stat(path); err != nil {
-			return nil //nolint:nilerr // nothing shows where it leads
-		}
-	}
-	dir, a, _ := s.findJournal(id) // without it, the record is all that is known
+	dir, a, _ := s.findJournal(id) // without it, takesOtherFiles decides
 	if a == nil || a.RealKey == "" || a.Request == nil || s.hasPathsOf(filepath.Base(dir), a) {
 		return nil
 	}
-	return fault.WithHint(fault.Usage.Errorf("delivery %s, which was to be resumed, is of other paths", id.Short()), "send without resuming it")
+	return errResumesOther(id, "is of other paths")
+}
+
+func errResumesOther(id delivery.ID, how string) error {
+	return fault.WithHint(fault.Usage.Errorf("delivery %s, which was to be resumed, %s", id.Short(), how), "send without resuming it")
+}
+
+// pathsExist is false if nothing shows where one of the command's paths leads.
+func (o *Options) pathsExist() bool {
+	paths := o.Parts
+	if len(paths) == 0 {
+		paths = []string{o.Path}
+	}
+	return !slices.ContainsFunc(paths, func(path string) bool {
+		_, err := os.Stat(path)
+		return err != nil
+	})
+}
+
+// choice stands for the options that say what a send takes of its paths.
+func (o *Options) choice() digest.Hash {
+	return digest.Sum("send's choice", fmt.Appendf(nil, "%v %q", o.Links, slices.Compact(slices.Sorted(slices.Values(o.Exclude)))))
+}
+
+// takesOtherFiles compares the source with the listing of a finished delivery, if that was made with
+// another [Options.choice], or if no journal says that it was made of these paths.
+func (s *send) takesOtherFiles(ctx context.Context, id delivery.ID) (bool, error) {
+	a := s.attempt
+	if a == nil || a.id() != id {
+		_, a, _ = s.findJournal(id) // without it, the listing decides
+	}
+	if a != nil && (a.Choice == digest.Hash{} || a.Choice == s.choice()) || a == nil && (!s.pathsExist() || s.hasHad(id)) {
+		return false, nil
+	}
+	encoded, err := s.readListing(id)
+	if encoded == nil {
+		return a != nil, err
+	}
+	then, err := listing.Decode(encoded)
+	if err != nil {
+		return false, err
+	}
+	found, err := s.Scan(ctx, func(string) {})
+	if err != nil {
+		return false, err
+	}
+	defer found.Close()
+	now := *found.Listing()
+	now.Title, now.Note = then.Title, then.Note
+	return !then.SameFiles(&now) || a == nil && !slices.Equal(then.Entries, now.Entries), nil // only times tell the paths apart
+}
+
+// hasHad reports whether id was made by this command, before a newer delivery replaced it in the journal.
+func (s *send) hasHad(id delivery.ID) bool {
+	all, _ := readFormer(s.journal.dir) // without it, the listing decides
+	return slices.ContainsFunc(all, func(f former) bool { return f.ID == id && (f.Choice == digest.Hash{} || f.Choice == s.choice()) })
 }
