@@ -88,7 +88,7 @@ func (b Book) cutHeader(rows []row) (header row, below []row) {
 	for i, r := range rows {
 		if slices.ContainsFunc(r.cells, b.namesSomeone) {
 			break
-		} else if r.isHeader() && r.outranks(header) {
+		} else if r.isHeader() && r.outranks(header, len(below) == len(rows)-i) {
 			header, below = r, rows[i+1:]
 		}
 	}
@@ -129,6 +129,8 @@ func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name s
 	switch hasHeader := header.cells != nil; {
 	case hasHeader && len(ids) > 1 && len(header.cells) > 1:
 		return nil, "", errors.New("it has more than one id")
+	case slices.ContainsFunc(ids, func(id identity.ID) bool { return id != ids[0] }) && !r.listsIDs():
+		return nil, "", errors.New("it has more than one id, and words that may say that one is not meant")
 	case hasHeader && len(ids) > 0 && !r.hasIDInPlace(header):
 		return nil, "", fmt.Errorf("its id does not stand under %q, and may be someone else's", header.cell(header.column(idHeadings...)))
 	case hasHeader && len(ids) > 0:
@@ -152,15 +154,42 @@ func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name s
 		}
 		ids = append(ids, found...)
 	}
-	return ids, "", nil
+	if len(header.cells) > 1 {
+		err = b.checkOnlyNames(r.unheadedCells(header), ids)
+	}
+	return ids, "", err
+}
+
+// unheadedCells returns those of r below a header that is one word, which a spreadsheet has padded.
+func (r row) unheadedCells(header row) []string {
+	if strings.Join(header.cells[1:], "") != "" {
+		return nil
+	}
+	return r.cells[1:]
+}
+
+// idList matches "Crew: id id" and "Ann <id>; Ben <id>, id", with a NUL for each id.
+var idList = regexp.MustCompile(`^([^\x00]*:)?[\x00\s,;|<>*'-]*$|^(([^\x00#]*<\x00>|[\s,;|]*\x00)\s*([,;|]|$))+[\s,;|]*$`)
+
+// listsIDs reports whether no id in r stands in a remark.
+func (r row) listsIDs() bool {
+	cells := slices.Clone(r.cells)
+	for i, cell := range r.cells {
+		for _, word := range append([]string{cell}, words(cell)...) {
+			if _, err := identity.ParseID(word); err == nil {
+				cells[i] = strings.Replace(cells[i], word, "\x00", 1)
+			}
+		}
+	}
+	return idList.MatchString(strings.Join(cells, ","))
 }
 
 // hasIDInPlace reports whether r has an id under the heading for ids or beside its name, if a table has such a heading.
 func (r row) hasIDInPlace(header row) bool {
 	column := header.column(idHeadings...)
 	return column < 0 || len(header.cells) == 1 || len(r.cells) == 1 || slices.ContainsFunc(append(header.nameColumns(), column), func(at int) bool {
-		ids, _, _ := cutIDs(r.cell(at))
-		return len(ids) > 0
+		ids, rest, _ := cutIDs(r.cell(at))
+		return len(ids) > 0 && (at == column || rest == "" || r.cell(column) == "" || strings.HasSuffix(r.cell(at), ">"))
 	})
 }
 
@@ -254,6 +283,13 @@ func isName(cell string) bool { return strings.ContainsFunc(cell, unicode.IsLett
 // cutID matches what is left of an id whose end is cut off, and no word of a language.
 var cutID = regexp.MustCompile(`^id[a-z]*[2-7][a-z2-7]*$`)
 
+// address matches an e-mail address or a host's name.
+var address = regexp.MustCompile(`[\w.+-]*(@|\w\.[a-z])[\w.@+-]*`)
+
+func isCutID(word, cell string) bool {
+	return len(word) >= shortestID/2 && cutID.MatchString(word) && strings.Contains(address.ReplaceAllString(cell, " "), word)
+}
+
 // cutIDs returns the ids in a cell such as "Bob <id…>", and the text around
 // them. A word that is as long as an id must be one, unless it is a hash in hex.
 func cutIDs(cell string) (ids []identity.ID, rest string, err error) {
@@ -262,7 +298,7 @@ func cutIDs(cell string) (ids []identity.ID, rest string, err error) {
 	}
 	rest = cell
 	for _, word := range words(cell) {
-		if len(word) < shortestID && (len(word) < shortestID/2 || !cutID.MatchString(word)) || strings.Trim(word, "0123456789abcdef") == "" || strings.ContainsFunc(word, isBeyondASCII) {
+		if len(word) < shortestID && !isCutID(word, cell) || strings.Trim(word, "0123456789abcdef") == "" || strings.ContainsFunc(word, isBeyondASCII) {
 			continue
 		}
 		id, err := identity.ParseID(word)

@@ -105,6 +105,9 @@ var (
 		"nom", "nombre", "nome", "naam", "namn", "navn", "nimi", "名前", "氏名", "姓名", "이름", "имя"}
 )
 
+// roleHeadings are those that a person's row may have too, as its type or role.
+var roleHeadings = []string{"contact", "contacts", "recipient", "recipients", "who", "to", "person", "user", "key"}
+
 // noteHeadings are those of a column whose ids may be anybody's.
 var noteHeadings = []string{"note", "notes", "comment", "comments", "remark", "remarks"}
 
@@ -128,11 +131,26 @@ func (r row) cell(column int) string {
 
 func (r row) isHeader() bool { return r.column(idHeadings...) >= 0 || r.column(nameHeadings...) >= 0 }
 
+// isPlainHeader reports whether r has a heading that is no role.
+func (r row) isPlainHeader() bool {
+	return slices.ContainsFunc(r.cells, func(cell string) bool {
+		alone := row{cells: []string{cell}}
+		return alone.isHeader() && alone.column(roleHeadings...) < 0
+	})
+}
+
 // outranks reports whether r is the header, and above only a title. Or else r is a person's row that has a word such as "contact".
-func (r row) outranks(above row) bool {
+// A header for names and ids that has rows below it stays, since they may be people who have no id yet.
+func (r row) outranks(above row, adjacent bool) bool {
 	both := func(r row) bool { return r.column(idHeadings...) >= 0 && len(r.nameColumns()) > 0 }
 	filled := func(r row) int {
 		return len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
+	}
+	switch {
+	case slices.Equal(r.cells, above.cells), both(above) && !adjacent:
+		return false
+	case !both(r) && !r.isPlainHeader() && (filled(above) > 1 || above.isPlainHeader()):
+		return false
 	}
 	first := r
 	first.cells = r.cells[:min(len(r.cells), 1)]

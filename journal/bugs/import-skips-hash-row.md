@@ -1,9 +1,9 @@
 # A list's row that began with # was dropped in silence
 - Rows: B10
-- Scripts: title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
+- Scripts: rows-above-a-second-header-dropped, list-sends-to-an-id-in-a-remark, title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
 - Tests: TestLists
 - State: mended
-- Cost: none
+- Cost: a line with several ids and other words is refused, and so is a title of several cells above a header whose only known word is a role
 
 A model that tested files found it. A spreadsheet's row for "#N/A" had a valid id, and `contact import` and `send --to-file` left it out and exited 0.
 
@@ -17,3 +17,14 @@ A third found that a first row with no id and a cell such as "contact" was taken
 An id that was cut to under 40 characters passed for a name beside a whole one. From 20 on, it is now refused if it has a digit.
 
 That fix caused a bug, which a model that tried it found: a title such as "Recipients" outranked the header below it, and the list was refused. A row now also outranks a title if it begins with a heading, or has `id`.
+
+The next models found more, partly caused by those two fixes.
+
+| It showed as | Fix |
+|---|---|
+| A person with no id yet was dropped, if the row had a role such as "Contact", or the header was repeated below it | A row whose only heading may be a role replaces only a one-word title of that kind. No row replaces an equal header, or one for names and ids that has rows below it |
+| `Recipients,` above `bob,carol` dropped Carol | below a padded title, another contact on the line is refused |
+| The id in `Carol: NEW (was OLD)` or `Carol (ask OTHER),pending` got the files | several ids on a line must stand alone or as `Name <id>`. An id in a remark beside the name does not stand in for a filled cell |
+| `identitypostproduction24@x.com` was refused as a cut id | an address is none |
+
+A list with no header, whose first row has a role and no id, still can't be told from one with a header.
