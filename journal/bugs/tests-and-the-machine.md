@@ -26,3 +26,5 @@ The test now waits until no lot is damaged, and has each proved by the relay tha
 **A cluster that is wholly down.** `TestDevDownStopsItsOwnNodesOnlyAndUpResumes` once found a port taken at its second `dev up`. With no node alive nothing kept the block, so I infer that another test's cluster took it. A test now holds its blocks' first ports to its end.
 
 **Three letters.** `TestTwoOutboundRelaysShareAMachineAndAStoreMoves` once had its invite refused. Its helper put a folder in place of every `NET` in a command, and a random invite can hold those letters. That is inferred, since the log cut the invite short. It now replaces them only at the start of a word.
+
+A page test once sent with no deadline on five busy cores. It chose "In 3 days" by typing, and after a pause of a second the browser takes the "n" for the start of "No deadline". That is by inference. The tests now pick an option without keys.

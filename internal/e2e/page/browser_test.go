@@ -165,10 +165,16 @@ func field(name string) string {
 	return find("input, textarea, select", "[el.name, el.ariaLabel].includes("+quote(name)+")")
 }
 
-// fill types into the field with this name or label, in place of what it holds.
+// fill types into the field with this name or label, in place of what it holds. In a list it picks the option
+// that begins so, without keys: after a pause of a second, the browser would take the next for a new beginning.
 func (b *tab) fill(name, text string) {
 	b.t.Helper()
 	b.until(field(name))
+	if eval[bool](b, field(name)+` instanceof HTMLSelectElement`) {
+		eval[bool](b, `{ const el = `+field(name)+`; el.focus(); [...el.options].find((o) => o.text.startsWith(`+quote(text)+`)).selected = true;
+			["input", "change"].every((type) => el.dispatchEvent(new Event(type, {bubbles: true}))) }`)
+		return
+	}
 	eval[bool](b, `{ const el = `+field(name)+`; el.focus(); el.select?.(); true }`)
 	b.do("type "+name, chromedp.KeyEvent(strings.ReplaceAll(cmp.Or(text, kb.Backspace), "\n", "\r")))
 }
