@@ -116,7 +116,7 @@ func (w *watch) end(ctx context.Context, e *entry) error {
 	if err := w.tell(s, event, Ended); err != nil {
 		return err
 	}
-	if news && s.MyStanding != record.Revoked && s.Standing != record.Cancelled { // what the sender has taken back is not missed
+	if news && !takenBack(s) { // what the sender has taken back is not missed
 		e.missed = event.Err
 	}
 	e.settled = over(s)

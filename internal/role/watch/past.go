@@ -66,3 +66,7 @@ func closed(s account.Status) bool {
 func over(s account.Status) bool {
 	return s.Released || s.Cancelled || s.State == record.Expired
 }
+
+func takenBack(s account.Status) bool {
+	return s.MyStanding == record.Revoked || s.Standing == record.Cancelled
+}

@@ -171,6 +171,9 @@ func (w *watch) once(ctx context.Context) error {
 	for i, e := range due {
 		w.line(ctx, due[i+1:])
 		done := w.fetch(ctx, e, e.status, w.label(e.status.Delivery))
+		if fault.NotFound.Has(done.err) && w.endIfTakenBack(ctx, e) {
+			continue
+		}
 		if w.conclude(ctx, done); done.err != nil && !errors.Is(done.err, errDistrusted) {
 			failures = append(failures, fmt.Errorf("delivery %s: %w", e.status.Delivery.Short(), done.err))
 		}
@@ -181,6 +184,16 @@ func (w *watch) once(ctx context.Context) error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// endIfTakenBack reports whether the sender has cancelled or revoked a delivery since the look, and that is now told.
+func (w *watch) endIfTakenBack(ctx context.Context, e *entry) bool {
+	s, err := w.Account.Status(ctx, e.status.Delivery, "")
+	if err != nil || !takenBack(s) {
+		return false
+	}
+	e.status = s
+	return w.end(ctx, e) == nil
 }
 
 // lookPatiently waits out passing trouble for as long as a try would.
