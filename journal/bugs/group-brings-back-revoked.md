@@ -1,6 +1,6 @@
 # Adding a group brought back a revoked person
 - Rows: P4
-- Scripts: grown-group-stays-revoked, group-brings-back-one-revoked-alone, add-to-an-ended-delivery
+- Scripts: group-revoked-together-stays-out, grown-group-stays-revoked, group-brings-back-one-revoked-alone, add-to-an-ended-delivery
 - Tests: TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone
 - State: mended
 - Cost: one more read of the record when a group or a list is added; to revoke by name one who was revoked with others is an edit, which begins `--keep` anew
@@ -17,3 +17,5 @@ Another found three more ways back: a revocation by name after one of the whole 
 The record now shows who was meant alone. Such a revocation is written though the person is revoked already, and a group's revocation with one member left names a second. Both keep the earlier date.
 
 A group of which everybody stayed out never reached the check that the delivery is live, so `add` exited 0 on a cancelled one. A tester read that, and it repeated. The check is now made all the same.
+
+Another model revoked a group, added one member, and then the group. The rest stay out, which is the safe side, but each was called "revoked alone". The warning and the guide now say what is so.

@@ -27,7 +27,11 @@ func (a *Account) withoutOutcasts(ctx context.Context, id delivery.ID, who Who) 
 	}
 	for _, line := range known.Recipients {
 		if !slices.Contains(meant, line.Signer()) && slices.ContainsFunc(crowds, func(crowd []identity.ID) bool { return slices.Contains(crowd, line.Signer()) }) {
-			a.Progress.Warn(line.Signer().String() + " was revoked alone, and stays out; to undo that, add only that person")
+			why := " is revoked"
+			if known.RevokedAlone(line.ID) {
+				why = " was revoked alone"
+			}
+			a.Progress.Warn(line.Signer().String() + why + ", and stays out; to undo that, add only that person")
 		}
 	}
 	return meant, nil
