@@ -171,7 +171,7 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 		return sender.Result{}, err
 	}
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
-	options.Groups = o.Grouped || o.To.HasGroups()
+	options.Groups, options.Words = o.Grouped || o.To.HasGroups(), account.WordsOf(o.To)
 	if o.HashList == "" {
 		return user.Send(ctx, options)
 	}

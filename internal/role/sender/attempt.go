@@ -58,7 +58,8 @@ func (s *send) offer(ctx context.Context) error {
 	replaces := s.journal.id != delivery.ID{}
 	s.attempt = &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
-		Listing: listingHash(s.listing), Request: s.request(), RealKey: s.realKey(), Choice: s.choice(), Again: s.Again, Before: s.attempt.lastHandedOff(),
+		Listing: listingHash(s.listing), Request: s.request(), RealKey: s.realKey(), Choice: s.choice(), Words: s.Words,
+		Again: s.Again, Before: s.attempt.lastHandedOff(),
 	}
 	if s.attempt.note(s.source); s.Offered != nil {
 		s.Offered(s.attempt.id())

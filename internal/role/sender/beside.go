@@ -76,7 +76,7 @@ func readFormer(dir string) ([]former, error) {
 }
 
 // keepFormer notes the last delivery of the journal before a new attempt replaces it, in place of
-// any of its size. It also notes an unfinished upload in which the user has revoked someone.
+// any of its size, unless it was cancelled. It also notes an unfinished upload in which the user has revoked someone.
 func (s *send) keepFormer() error {
 	var ending []former
 	if last := s.attempt.lastHandedOff(); last != nil {
@@ -93,7 +93,8 @@ func (s *send) keepFormer() error {
 		return err
 	}
 	for _, last := range ending {
-		all = append(slices.DeleteFunc(all, func(f former) bool { return f.Bytes == last.Bytes }), last)
+		cancelled := s.followsCancelled() && s.earlier.ID == last.ID
+		all = append(slices.DeleteFunc(all, func(f former) bool { return f.ID == last.ID || f.Bytes == last.Bytes && !cancelled }), last)
 	}
 	return fault.Local.Wrap(s.journal.disk.WriteFile(formerFile(s.journal.dir), codec.Encode(all[max(len(all)-mostFormer, 0):]), 0o600))
 }
@@ -126,10 +127,12 @@ func (s *send) checkOthers(ctx context.Context) error {
 			return err
 		}
 	}
+	return s.refuseRevokedInAny(ctx, slices.DeleteFunc(others, func(other former) bool { return repeatsLast && other.Bytes != bytes }))
+}
+
+// refuseRevokedInAny fails if the last scan repeats one of others in which some of its recipients are revoked.
+func (s *send) refuseRevokedInAny(ctx context.Context, others []former) error {
 	for _, other := range others {
-		if repeatsLast && other.Bytes != bytes {
-			continue
-		}
 		known, err := s.readRepeated(ctx, other)
 		if err == nil {
 			err = s.refuseRevoked(s.addressees(), known)
@@ -139,6 +142,22 @@ func (s *send) checkOthers(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *send) followsCancelled() bool {
+	return s.earlier != nil && s.earlier.State == record.Cancelled
+}
+
+// checkBeforeCancelled keeps a new delivery from those who are revoked in one before the last, if that was cancelled and so overrules nothing.
+func (s *send) checkBeforeCancelled(ctx context.Context) error {
+	if !s.followsCancelled() || s.Again || s.tookOver {
+		return nil
+	}
+	earlier, err := readFormer(s.journal.dir)
+	if err != nil {
+		return err
+	}
+	return s.refuseRevokedInAny(ctx, earlier)
 }
 
 // readRepeated returns the record of a delivery that the last scan repeats, or else nil.
@@ -158,15 +177,19 @@ func (s *send) refuseRevoked(to Addressees, known *record.Record) error {
 }
 
 // checkOtherMembers keeps a new delivery from those who were revoked while the command's groups had other
-// members, and so it had other journals. For each recipient, the newest delivery of these files decides.
+// members, or its contacts other ids, and so it had other journals. For each recipient, the newest delivery of these files
+// decides, but one that was cancelled or never handed off only against it.
 func (s *send) checkOtherMembers(ctx context.Context) error {
-	if !s.Groups || s.Again || s.Edits != (delivery.ID{}) || s.earlierKind != "" {
+	if s.Again || s.Edits != (delivery.ID{}) || s.earlierKind != "" {
 		return nil
 	}
 	all, _ := s.journals() // one that can't be read is most likely of other files, and must not stop every send
+	if !s.Groups && !s.hadOtherIDs(all) {
+		return nil
+	}
 	var earlier []*record.Record
 	for key, a := range all {
-		if a.Request == nil || !s.hasPathsOf(key, a) {
+		if a.Request == nil || !s.hasPathsOf(key, a) || !s.Groups && a.Words != s.Words {
 			continue
 		}
 		deliveries, err := readFormer(s.Home.WorkPath(workKind, key))
@@ -187,7 +210,19 @@ func (s *send) checkOtherMembers(ctx context.Context) error {
 		if err := s.refuseRevoked(undecided, known); err != nil {
 			return err
 		}
-		undecided = undecided.missing(known, false)
+		if known.Certificate != nil && known.State != record.Cancelled {
+			undecided = undecided.missing(known, false)
+		}
 	}
 	return nil
+}
+
+// hadOtherIDs reports whether the command's words stood for other people in one of the journals of its paths.
+func (s *send) hadOtherIDs(journals map[string]*attempt) bool {
+	for key, a := range journals {
+		if a.Words == s.Words && a.Words != (digest.Hash{}) && a.Request != nil && !a.Request.isFor(s.addressees()) && s.hasPathsOf(key, a) {
+			return true
+		}
+	}
+	return false
 }

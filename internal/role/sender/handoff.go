@@ -58,9 +58,12 @@ func (s *send) withdraw(ctx context.Context) {
 	}
 }
 
-// forget drops an attempt that has ended, unless a rerun must learn from it who was revoked.
+// forget drops an attempt that has ended, unless a rerun must learn from its journal who was revoked or added.
 func (s *send) forget(known *record.Record) {
-	if !s.revoked(known).empty() {
+	if !s.revoked(known).empty() || !s.added(known).empty() {
+		return
+	}
+	if earlier, err := readFormer(s.journal.dir); s.attempt.Before == nil && (len(earlier) > 0 || err != nil) {
 		return
 	}
 	if s.attempt = s.attempt.Before; known.Certificate == nil {

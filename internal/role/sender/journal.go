@@ -43,6 +43,7 @@ type attempt struct {
 	RealKey string      `cbor:",omitempty"` // see [Options.realKey]
 	Touched digest.Hash `cbor:",omitzero"`  // the source's entries at the handoff, if their times or modes were not the listing's
 	Choice  digest.Hash `cbor:",omitzero"`  // see [Options.choice]
+	Words   digest.Hash `cbor:",omitzero"`  // see [Options.Words]
 	Again   bool        `cbor:",omitempty"` // it was begun with [Options.Again]
 	Before  *attempt    `cbor:",omitempty"` // until the handoff: the last one that the same command handed off
 }

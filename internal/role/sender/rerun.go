@@ -40,7 +40,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if err := s.checkAttempt(ctx, known, sameFiles); err != nil {
 		return Result{}, err
 	}
-	s.attempt.Choice = s.choice() // which gives the same files
+	s.attempt.Choice, s.attempt.Words = s.choice(), s.Words // the attempt is now this command's
 	e, err := s.newEncoder()
 	if err == nil && known != nil && known.State == record.Uploading && !s.spares(known) {
 		s.unsure = !s.untouched()

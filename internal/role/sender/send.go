@@ -60,6 +60,8 @@ type Options struct {
 	Keep        time.Duration // after the last recipient signs
 	// Groups says that the recipients come from groups or lists, so the same command may have had others before.
 	Groups bool
+	// Words, if set, stands for the names by which the user gave the recipients, which may have had other ids before.
+	Words digest.Hash
 	// KeepByDefault says that the user left Keep to the program.
 	KeepByDefault bool
 	// Again makes a new delivery, though an earlier one is still in custody.
@@ -376,6 +378,9 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 			return result, err
 		}
 		if err := s.fetched(); err != nil {
+			return Result{}, err
+		}
+		if err := s.checkBeforeCancelled(ctx); err != nil {
 			return Result{}, err
 		}
 		if err := s.lookUp(ctx, s.addressees()); err != nil { // before a new attempt replaces the journal's
