@@ -73,6 +73,7 @@ type reception struct {
 	reporter *tasks
 	company  company
 	opened   atomic.Bool // the destination has passed its checks
+	heldUp   atomic.Bool // by another's lock on the destination
 	tally    atomic.Pointer[tally]
 }
 
@@ -177,7 +178,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Wait: r.Progress.Wait, Proceed: r.lookout.glance}
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.lookout.glance}
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	done()
@@ -202,6 +203,11 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, ended(r.record)
 	}
 	return r.fill(ctx)
+}
+
+func (r *reception) holdUp(why string) {
+	r.heldUp.Store(why != "")
+	r.Progress.Wait(why)
 }
 
 // replace deals with a tree under the final name that differs from the package.

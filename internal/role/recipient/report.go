@@ -31,7 +31,7 @@ func (r *reception) motion() motion { return motion{r.stirs.Load(), r.Progress.S
 // report signs progress until ctx ends: as soon as the work advances, at each step, and again while a long step
 // advances, in whatever phase. That holds off the release, and shows that the receive has not stalled. A step is noted
 // in the ledger before it leaves, so no run signs it again for being new, even if it reached too few nodes to be read.
-// A wait for a holder, who may only be resting, holds off the release too. It keeps the date of the last advance, and so shows as a stall.
+// A wait for a holder, who may only be resting, or for another merge holds off the release too. It keeps the date of the last advance, and so shows as a stall.
 func (r *reception) report(ctx context.Context) {
 	if r.confirmed(ctx) != nil {
 		return
@@ -53,7 +53,7 @@ func (r *reception) report(ctx context.Context) {
 			signedAt, endedAt = time.Time{}, line.NextSeq // another command has ended the key's hold
 		}
 		// A run that is refused at once signs no progress, unless the release is near.
-		due := (now != signedFor || r.waiting.Load()) && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)
+		due := (now != signedFor || r.waiting.Load() || r.heldUp.Load()) && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)
 		if t != nil {
 			last, bytes = max(last, t.ledger.step()), t.meter.verifiedBytes()
 			step := r.stepOf(min(bytes, t.chosenBytes))
