@@ -6,7 +6,7 @@ The scripts that a page names are in `scripts/bugs`.
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | partly: the search for links behind `**` enters excluded folders, so a dead share there fails the send | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2 |
+| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | partly: with `--follow-links`, the search for links behind `**` enters an excluded share, so a dead one fails the send | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; `**` finds no link on a share that is not sent |
 | A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | partly: a folder that is put back by hand at its old path lists no later members; no fix was tried | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
@@ -22,6 +22,7 @@ The scripts that a page names are in `scripts/bugs`.
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
 | new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
+| none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | open: the one attempt left wrong files under the final name | none |
 | none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | partly: after most record nodes are replaced, a liar can move a link's time once, if its claim and its receipt raced | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | partly: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
@@ -49,6 +50,7 @@ The scripts that a page names are in `scripts/bugs`.
 | A12 (a lead) | [New record nodes forgot that a key receives in two homes](new-nodes-forget-two-homes.md) | mended | one optional field in a merge. A node that starts fetches each such live delivery from every peer, and a new one holds it for 30 minutes |
 | A12 | [A receive got no overtime until data came](no-overtime-before-the-first-byte.md) | mended | a delivery that waits for its turn shows as `receiving`, and takes a read and a write of its record every 10 minutes. A receive that is refused within 30 minutes of the release can delay that by 30 minutes |
 | A12 | [A receive by hand ended the overtime in a long queue](long-queue-loses-overtime.md) | mended | while over 16 deliveries wait in one watch or page, any receipt from that home takes one more statement, and can delay its release by 30 minutes |
+| A12 | [A merge that waited for its turn got no overtime](merge-waits-without-overtime.md) | mended | a receive that waits for a folder's lock can hold off the release by 72 hours |
 | A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. A receipt after progress comes with one more statement. |
 | A12 (the recipient's side) | [A receive that checked or copied what was there signed no progress](progress-in-every-phase.md) | mended | one more statement for a receive of over half a second, and one for each ten minutes of work on its own disk |
 | A13 | [After a withdrawal the data was deleted too early](wait-for-withdrawn-recipients.md) | mended | A delivery with a revoked, withdrawn recipient who never signed is kept three days, also with a shorter `--keep`. |

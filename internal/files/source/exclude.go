@@ -35,7 +35,6 @@ func (w walker) excludes(folderPath, name string) bool {
 // readExclusions sets what the walk leaves out. It needs the parts.
 func (w *walker) readExclusions(texts []string) error {
 	w.onDisk = starts{}
-	links, onlyInside := newLinkSearch(*w), starts{}
 	for _, text := range texts {
 		pattern, err := parse(text)
 		if err != nil {
@@ -45,13 +44,19 @@ func (w *walker) readExclusions(texts []string) error {
 		slashed := filepath.ToSlash(text)
 		for i, p := range w.parts {
 			inner := w.inPackage(slashed, p)
-			for _, r := range inner {
-				links.follow(w.onDisk, p.path, r, trail{inner: true})
-			}
 			if around := filepath.Dir(p.given); w.gathered() {
 				inner = append(inner, below(around, slashed).through(around, p.name)...)
 			}
 			w.parts[i].routes = slices.Concat(p.routes, inner, below(p.path, slashed))
+		}
+	}
+	links, onlyInside := newLinkSearch(*w), starts{}
+	for _, text := range texts {
+		slashed := filepath.ToSlash(text)
+		for _, p := range w.parts {
+			for _, r := range w.inPackage(slashed, p) {
+				links.follow(w.onDisk, p.path, r, trail{inner: true})
+			}
 		}
 		if w.namesAnotherEntry(text) {
 			w.addAsPath(onlyInside, slashed, links)

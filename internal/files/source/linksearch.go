@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 )
 
 // A linkSearch finds the links that patterns lead through, since a walk can come to their targets first.
@@ -11,6 +12,7 @@ type linkSearch struct {
 	walker
 	listed map[string][]os.DirEntry // what each folder has besides files
 	seen   map[visit]bool
+	unsent func() []string // see [walker.unsentShares]
 }
 
 type visit struct {
@@ -19,7 +21,7 @@ type visit struct {
 }
 
 func newLinkSearch(w walker) *linkSearch {
-	return &linkSearch{w, map[string][]os.DirEntry{}, map[visit]bool{}}
+	return &linkSearch{w, map[string][]os.DirEntry{}, map[visit]bool{}, sync.OnceValue(w.unsentShares)}
 }
 
 // A trail says how a search has come to a folder.
@@ -47,7 +49,7 @@ func (l *linkSearch) follow(to starts, folder string, r route, by trail) {
 		for _, e := range l.list(folder) {
 			// What lies beside the source may be a share that does not answer.
 			worth := by.inner || l.leadsToSource(filepath.Join(folder, e.Name())) || !e.IsDir() && !by.loose
-			if worth && s.matches(folder, e.Name()) {
+			if worth && s.matches(folder, e.Name()) && (!by.inner || !s.isGlobstar() || !l.leadsToUnsent(folder, e)) {
 				names = append(names, e.Name())
 			}
 		}
@@ -67,8 +69,8 @@ func (l *linkSearch) follow(to starts, folder string, r route, by trail) {
 	}
 }
 
-func (l *linkSearch) leadsToSource(folder string) bool {
-	return slices.ContainsFunc(l.parts, func(p part) bool { return within(folder, p.path) || within(folder, p.given) })
+func (w walker) leadsToSource(folder string) bool {
+	return slices.ContainsFunc(w.parts, func(p part) bool { return within(folder, p.path) || within(folder, p.given) })
 }
 
 func (l *linkSearch) list(folder string) []os.DirEntry {

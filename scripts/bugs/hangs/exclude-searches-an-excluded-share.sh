@@ -5,7 +5,7 @@ set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d) && cd "$W" || exit 
 trap 'cd /; "$B" dev down --dir "$W/net" >/dev/null 2>&1; rm -rf "$W"' EXIT
 bad(){ echo "setup failed: $1"; exit 2; }
 "$B" dev up --dir net --relays 3 --users alice,bob >/dev/null 2>&1 || bad "no network"
-nas=$W/film/mounts/nas; how=(--exclude mounts); [ -n "${LINK:-}" ] && nas=$W/other/nas how=(--keep-links)
+nas=$W/film/mounts/nas; how=(--exclude mounts ${FOLLOW:+--follow-links}); [ -n "${LINK:-}" ] && nas=$W/other/nas how=(--keep-links)
 mkdir -p film "$nas"; echo film > film/cut.mov; [ -z "${LINK:-}" ] || ln -s "$nas/stock" film/stock
 exec 7<>/dev/fuse && mount -i -t fuse -o fd=7,rootmode=40000,user_id=0,group_id=0 nas "$nas" || bad mount
 pattern='**/cache/*.tmp'; [ -n "${CONTROL:-}" ] && pattern='*.tmp'
