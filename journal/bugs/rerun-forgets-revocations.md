@@ -3,16 +3,18 @@
 - Scripts: cancelled-duplicate-regrants, failed-send-forgets-earlier-revocations, new-id-of-a-contact-regrants, changed-source-drops-the-added-unsaid
 - Tests: TestARerunRemembersWhoWasRevokedOrAdded
 - State: mended
-- Cost: a send that was cancelled overrules no revocation, so its rerun needs `--again` once more; each new send reads the home's journals; a journal gains a field, which earlier programs skip
+- Cost: each new send reads the home's journals; a journal gains a field, which earlier programs skip
 
 A model that tested the commands found these with no fault. In the first three, the same command gave a revoked recipient the same files, and exited 0.
 
 | After | Cause | Fix |
 |---|---|---|
-| a duplicate that the user cancelled | the newest delivery decided, as if the user had overruled the revocation with it | one that is cancelled, or to other people and never handed off, counts only against a recipient. It no longer displaces its forerunner in `former` |
+| a duplicate that the user cancelled | the newest delivery decided, as if the user had overruled the revocation with it | one that is cancelled, or to other people and never handed off, overrules only the revocations that are older than its offer. It no longer displaces its forerunner in `former` |
 | a send that failed for a changed source, or was cancelled as it ran | its journal was deleted, and `former` with it | the journal stays while it has forerunners |
 | a contact got a new id | a journal is named for ids, and others were searched only for groups and lists | it keeps a hash of the command's names, and those with the same hash are searched |
 | `add`, and then such a failed send | the journal was deleted, so the rerun did not name whom it left out | it stays for that too |
+
+The first try let a cancelled delivery overrule nothing. An existing test showed that to be wrong for one that was made with `--again`.
 
 **Not taken.** Searching the other journals for every command with several people would refuse `--to carol,dave`, which says what the user means.
 The page and earlier releases keep no names, so the third fix does not reach their sends.

@@ -22,7 +22,9 @@ func TestARerunRemembersWhoWasRevokedOrAdded(t *testing.T) {
 			}
 			r.edit("revoke", first.Delivery, "--to", "carol")
 			ct.Fails(r, r.try("--to", "carol"), 1, "you have revoked carol")
-			r.send("--to", "carol", "--again")
+			again, _ := r.send("--to", "carol", "--again")
+			r.edit("cancel", again.Delivery)
+			r.send("--to", "carol")
 		},
 		"past a cancelled send to a larger group": func(r resend) {
 			r.edit("group", "add", "crew", "carol")
@@ -31,6 +33,9 @@ func TestARerunRemembersWhoWasRevokedOrAdded(t *testing.T) {
 			r.edit("cancel", r.interrupted("--to", "@crew"))
 			r.edit("revoke", first.Delivery, "--to", "carol")
 			ct.Fails(r, r.try("--to", "@crew"), 1, "you have revoked carol")
+			again, _ := r.send("--to", "@crew", "--again")
+			r.edit("cancel", again.Delivery)
+			r.send("--to", "@crew")
 		},
 		"past a send that was cancelled as it ran": func(r resend) {
 			r.edit("revoke", r.interrupted("--to", "carol"), "--to", "carol")

@@ -127,14 +127,15 @@ func (s *send) checkOthers(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.refuseRevokedInAny(ctx, slices.DeleteFunc(others, func(other former) bool { return repeatsLast && other.Bytes != bytes }))
+	return s.refuseRevokedInAny(ctx, slices.DeleteFunc(others, func(other former) bool { return repeatsLast && other.Bytes != bytes }), nil)
 }
 
-// refuseRevokedInAny fails if the last scan repeats one of others in which some of its recipients are revoked.
-func (s *send) refuseRevokedInAny(ctx context.Context, others []former) error {
+// refuseRevokedInAny fails if the last scan repeats one of others in which some of its recipients are revoked, unless a
+// later delivery, which may be nil, [overrules] that.
+func (s *send) refuseRevokedInAny(ctx context.Context, others []former, later *record.Record) error {
 	for _, other := range others {
 		known, err := s.readRepeated(ctx, other)
-		if err == nil {
+		if err == nil && !overrules(later, known) {
 			err = s.refuseRevoked(s.addressees(), known)
 		}
 		if err != nil {
@@ -144,11 +145,19 @@ func (s *send) refuseRevokedInAny(ctx context.Context, others []former) error {
 	return nil
 }
 
+// overrules reports whether later was offered after every revocation in known. Both times are by the user's
+// clock, and the record has none for the revocation of one who has signed.
+func overrules(later, known *record.Record) bool {
+	return later != nil && known != nil && !slices.ContainsFunc(known.Recipients, func(line record.Recipient) bool {
+		return line.Revoked && (line.State != record.Revoked || line.Time.UnixMilli() >= later.Admitted.Time)
+	})
+}
+
 func (s *send) followsCancelled() bool {
 	return s.earlier != nil && s.earlier.State == record.Cancelled
 }
 
-// checkBeforeCancelled keeps a new delivery from those who are revoked in one before the last, if that was cancelled and so overrules nothing.
+// checkBeforeCancelled keeps a new delivery from those who were revoked in an earlier one after the last began, if that is cancelled.
 func (s *send) checkBeforeCancelled(ctx context.Context) error {
 	if !s.followsCancelled() || s.Again || s.tookOver {
 		return nil
@@ -157,7 +166,7 @@ func (s *send) checkBeforeCancelled(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.refuseRevokedInAny(ctx, earlier)
+	return s.refuseRevokedInAny(ctx, earlier, s.earlier)
 }
 
 // readRepeated returns the record of a delivery that the last scan repeats, or else nil.
@@ -178,7 +187,7 @@ func (s *send) refuseRevoked(to Addressees, known *record.Record) error {
 
 // checkOtherMembers keeps a new delivery from those who were revoked while the command's groups had other
 // members, or its contacts other ids, and so it had other journals. For each recipient, the newest delivery of these files
-// decides, but one that was cancelled or never handed off only against it.
+// decides, but one that was cancelled or never handed off only where it [overrules] an earlier one.
 func (s *send) checkOtherMembers(ctx context.Context) error {
 	if s.Again || s.Edits != (delivery.ID{}) || s.earlierKind != "" {
 		return nil
@@ -206,8 +215,14 @@ func (s *send) checkOtherMembers(ctx context.Context) error {
 	}
 	slices.SortFunc(earlier, func(a, b *record.Record) int { return cmp.Compare(b.Admitted.Time, a.Admitted.Time) })
 	undecided := s.addressees()
-	for _, known := range earlier {
-		if err := s.refuseRevoked(undecided, known); err != nil {
+	for i, known := range earlier {
+		to := undecided
+		for _, later := range earlier[:i] {
+			if overrules(later, known) {
+				to = to.missing(later, false)
+			}
+		}
+		if err := s.refuseRevoked(to, known); err != nil {
 			return err
 		}
 		if known.Certificate != nil && known.State != record.Cancelled {
