@@ -8,14 +8,13 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/treetest"
-	"baton/internal/role/account"
-	"baton/internal/system/progress"
+	"baton/internal/lab/lies/front"
+	"baton/internal/remote/quorum"
 )
 
 func TestAMergeThatWaitsForItsTurnRenewsItsHold(t *testing.T) {
@@ -31,10 +30,12 @@ func TestAMergeThatWaitsForItsTurnRenewsItsHold(t *testing.T) {
 	ct.Eventually(t, patience, func() error {
 		return ct.Want("it says why it waits", strings.Contains(running.Stderr(), "has locked"), true)
 	})
-	bob := account.New(ct.Must(home.Open(s.bob.Home))(t), new(transport.Link), progress.New(func(string) {}))
-	defer bob.Close()
+	bob := ct.Must(home.Open(s.bob.Home))(t)
+	client := front.NewClient(bob.Key)
+	defer client.Close()
+	records := quorum.New(bob.Network, bob.Key, client)
 	statements := func() int {
-		line, _ := ct.Must(bob.Read(t.Context(), ct.Must(delivery.ParseID(id))(t), ""))(t).Recipient(bob.Home.Key.ID())
+		line, _ := ct.Must(records.Read(t.Context(), ct.Must(delivery.ParseID(id))(t)))(t).Recipient(bob.Key.ID())
 		return line.NextSeq
 	}
 	before := statements()
