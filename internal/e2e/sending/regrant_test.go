@@ -15,8 +15,8 @@ func TestARerunRemembersWhoWasRevokedOrAdded(t *testing.T) {
 	for name, story := range map[string]func(r resend){
 		"past a cancelled duplicate": func(r resend) {
 			first, _ := r.send("--to", "carol")
-			for hours := range time.Duration(2) {
-				ct.Check(r, os.Chtimes(r.path, time.Time{}, time.Unix(1e9, 0).Add(hours*time.Hour)))
+			for later := range int64(2) {
+				ct.Check(r, os.Chtimes(r.path, time.Time{}, time.Unix(1e9+later, 0)))
 				duplicate, _ := r.send("--to", "carol")
 				r.edit("cancel", duplicate.Delivery)
 			}

@@ -377,19 +377,7 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 		if !errors.Is(err, errStartAnew) {
 			return result, err
 		}
-		if err := s.fetched(); err != nil {
-			return Result{}, err
-		}
-		if err := s.checkBeforeCancelled(ctx); err != nil {
-			return Result{}, err
-		}
-		if err := s.lookUp(ctx, s.addressees()); err != nil { // before a new attempt replaces the journal's
-			return Result{}, err
-		}
-		if err := s.dropEditedOut(ctx); err != nil {
-			return Result{}, err
-		}
-		if err := s.keepFormer(); err != nil {
+		if err := s.retire(ctx); err != nil {
 			return Result{}, err
 		}
 	}
@@ -412,6 +400,23 @@ func (s *send) attempts(ctx context.Context) (Result, error) {
 		}
 	}
 	return Result{}, errStartAnew
+}
+
+// retire does what must come before a new attempt replaces the journal's.
+func (s *send) retire(ctx context.Context) error {
+	if err := s.fetched(); err != nil {
+		return err
+	}
+	if err := s.checkBeforeCancelled(ctx); err != nil {
+		return err
+	}
+	if err := s.lookUp(ctx, s.addressees()); err != nil {
+		return err
+	}
+	if err := s.dropEditedOut(ctx); err != nil {
+		return err
+	}
+	return s.keepFormer()
 }
 
 // fetchPeers leaves the recipients of a resumed send until it has to name them. One who is on record
