@@ -1,7 +1,7 @@
 # Backups and restores left things out, or marked the wrong folder
 - Rows: A24, D8
-- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-marks-the-default-store, restore-disables-the-root-key
-- Tests: its scripts
+- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-marks-the-default-store, restore-disables-the-root-key, restore-keeps-damaged-settings, failed-init-leaves-half-a-node
+- Tests: TestARestoreReplacesOnlyDamagedSettingsAndKeepsThem, TestAnInitThatCannotMarkItsStoreCanBeRepeated
 - State: mended
 - Cost: a node whose store is outside its folder or on a disk of its own, and is lost too, takes a second `restore`
 
@@ -11,3 +11,8 @@
 - A relay's backup lacked its count of traffic. It has it now; what was moved after the backup is still unknown, and `restore` says so.
 - `restore --from` is the only way to get a key back, and also declared the data gone. With the disk not yet mounted that left a marker under the mount point, so the relay later ran as an empty one. It now leaves a store outside its folder alone. That went by the path, and a second tester mounted the disk at `DIR/store`. So the backup now notes a store that is a mount, a link or missing; for an older backup, only the system's table of mounts can tell.
 - Keys were compared only under the same file name, so an invite key's backup went into the root key's folder and took it over. A folder with keys now takes only a backup that has one of them.
+
+Two more were leads from reading, and showed on real processes.
+
+- `restore --from` keeps the files that are there, since they may be newer, and so it failed on a damaged `node.json`. It now sets aside one that is no longer JSON. Damage that leaves valid JSON can't be told from a newer setting.
+- An `init` that could not mark its store left a key and settings, which barred the next try. It now takes them back.

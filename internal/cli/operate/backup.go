@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -94,6 +95,7 @@ func pack(dir fs.FS, patterns []string, apart bool) ([]byte, error) {
 
 // unpack puts the files of a backup that match patterns in dir. It writes nothing
 // unless the backup is whole, and keeps the files that are there, which may be newer.
+// One that is no longer JSON is set aside.
 func unpack(backup, dir string, patterns []string) (apart bool, _ error) {
 	var files map[string][]byte
 	err := nodedir.AsCaller(func() (err error) { files, apart, err = readBackup(backup, patterns); return err })
@@ -119,7 +121,11 @@ func putBack(files map[string][]byte, dir string, patterns []string) error {
 	}
 	for _, name := range names {
 		path := filepath.Join(dir, name)
-		if _, err := os.Lstat(path); err == nil {
+		if there, err := disk.ReadFile(path); err == nil && json.Valid(files[name]) && !json.Valid(there) {
+			if err := disk.WriteFile(path+".damaged", there, 0o600); err != nil {
+				return fault.Local.Wrap(err)
+			}
+		} else if _, err := os.Lstat(path); err == nil {
 			continue
 		}
 		if err := errors.Join(disk.MkdirAll(filepath.Dir(path), 0o700), disk.WriteFile(path, files[name], 0o600)); err != nil {

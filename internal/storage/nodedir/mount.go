@@ -39,13 +39,13 @@ func (n *Node) noteMount() error {
 	return errors.Join(err, disk.WriteFile(n.notedMountPath(), []byte(mount), 0o644))
 }
 
-func forget(note string) error {
-	if err := os.Remove(note); errors.Is(err, fs.ErrNotExist) {
+func forget(path string) error {
+	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return disk.SyncDir(filepath.Dir(note))
+	return disk.SyncDir(filepath.Dir(path))
 }
 
 func (n *Node) checkMount() error {

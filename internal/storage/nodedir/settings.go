@@ -61,10 +61,14 @@ func (n *Node) create() error {
 	if err := disk.WriteFile(identityPath(n.Dir, keyFile), []byte(n.Key.Secret()+"\n"), 0o600); err != nil {
 		return err
 	}
-	if err := n.Save(); err != nil {
-		return err
+	err := n.Save()
+	if err == nil {
+		err = n.mark()
 	}
-	return n.mark()
+	if err != nil && n.CheckStore() != nil { // nobody knows the key yet, and half a node would bar the next try
+		return errors.Join(err, forget(identityPath(n.Dir, settingsFile)), forget(identityPath(n.Dir, keyFile)))
+	}
+	return err
 }
 
 // Save checks and stores n's settings and network. A running node reads them at

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"baton/internal/core/identity"
 )
 
 func TestRestoringADamagedMarkerGivesUpNoDisk(t *testing.T) {
@@ -14,4 +16,15 @@ func TestRestoringADamagedMarkerGivesUpNoDisk(t *testing.T) {
 	}
 	_, err := n.Restore()
 	must(t, err, n.CheckStore())
+}
+
+func TestAnInitThatCannotMarkItsStoreCanBeRepeated(t *testing.T) {
+	n := &Node{Role: Record, Dir: t.TempDir(), StoreDir: t.TempDir(), Key: identity.NewKey(), Listen: ":1"}
+	if os.Symlink("absent", n.lotsPath()) != nil {
+		t.Skip("no links here")
+	}
+	if Init(n) == nil {
+		t.Fatal("it takes a link to nothing")
+	}
+	must(t, os.Remove(n.lotsPath()), Init(n))
 }
