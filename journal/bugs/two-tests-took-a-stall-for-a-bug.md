@@ -14,6 +14,7 @@ My first guess was the 4,096 bytes between the relay's count and its disk, and m
 That showed in none of 44 plain bursts, and in 1 of 25 with each record node paused again and again for up to 1.5 s.
 
 The test now runs each such send again once there is room, and receives it. Then it wants the relays empty, as before.
+A model that checked the change found that it let any number be admitted, so that is now bounded by the overshoot that the manual allows.
 
 **The silent sender.** An upload was abandoned after 2 s of silence, and the test's busy sender had to get from its last sign of life to its certificate within that. It timed the disk.
 That half is now a test of its own, with an hour's limit, which puts the nodes' clocks forward. It also checks that the silent upload is kept until then. It fails if a sign of life does nothing.

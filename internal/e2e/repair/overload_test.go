@@ -100,6 +100,10 @@ func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 		t.Fatal("want 5 to 7: most of the space, and not all")
 	}
 
+	if len(handedOff)+len(unfinished) > 9 {
+		t.Fatalf("%d more were admitted; a burst may overshoot by a quarter", len(unfinished))
+	}
+
 	// The network is as full as it gets, and must still make good a loss.
 	ct.Check(t, c.Fullest(1)[0].Kill())
 	for i, id := range handedOff {
