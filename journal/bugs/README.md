@@ -168,6 +168,7 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a test that failed now and then) | [A holder that trickled its proofs was not timed](slow-proof-untimed.md) | mended | a slow receipt that comes before the news of its lots' signing is asked for again |
 | new | [Free space was counted in the wrong blocks](space-in-the-wrong-blocks.md) | mended | none |
 | none (a test that failed now and then) | [A test of the spot check failed on a busy disk](spot-check-test-needs-a-quick-disk.md) | mended | none |
+| new | [A call changed its answer, and an earlier receive of a lost delivery never ended](a-call-changed-its-answer.md) | mended | none |
 | none (tests that failed now and then) | [Two tests failed when record nodes stalled for a moment](two-tests-took-a-stall-for-a-bug.md) | mended | none |
 | leads | [A twin deleted partial lots, and a healed lot failed its audit](twin-and-audit.md) | mended | a relay removes left-over files only once it is listed |
 | new | [A waiting drain used up the relay's monthly limit](waiting-drain-spends-the-month.md) | mended | one more lock for each read and write of a relay's sockets |

@@ -7,13 +7,13 @@ import (
 	"baton/internal/core/roster"
 )
 
-// MaxAbsences is how many relays an answer to [Attendance] names.
+// MaxAbsences is how many relays an answer to [AttendanceWithin] names.
 const MaxAbsences = 16
 
-// Attendance returns the relays that last left a record node's view, and may come back. It is for members only.
-var Attendance = Call[None, Absences]{"/v2/roster/attendance", 64, MaxAbsences * 1024}
+// Attendance returns only the time of the last absence in [AttendanceWithin]. Users who have yet to upgrade ask for it.
+var Attendance = Call[None, int64]{"/v2/roster/attendance", 64, 64}
 
-// AttendanceWithin is [Attendance] for the relays that a filter allows.
+// AttendanceWithin returns the relays that a filter allows, that last left a record node's view, and may come back. It is for members only.
 var AttendanceWithin = Call[Allowed, Absences]{"/v2/roster/attendance-within", 4 << 10, MaxAbsences * 1024}
 
 // Allowed is a [roster.Filter] as a request.

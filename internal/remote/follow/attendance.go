@@ -3,7 +3,6 @@ package follow
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"baton/internal/connect/transport"
@@ -26,12 +25,7 @@ func AskAbsencesWithin(ctx context.Context, net *network.Network, client *transp
 	net = net.Newest()
 	var lists []wire.Absences
 	for list, err := range wait.Each(net.Records, func(node network.Peer) (wire.Absences, error) {
-		if !allowed.IsZero() {
-			if list, err := transport.Do(ctx, client, node, wire.AttendanceWithin, wire.Allowed{Regions: allowed.Regions, Volunteers: allowed.Volunteers}); !errors.Is(err, transport.ErrOlder) {
-				return list, err
-			}
-		}
-		return transport.Do(ctx, client, node, wire.Attendance, wire.None{})
+		return transport.Do(ctx, client, node, wire.AttendanceWithin, wire.Allowed{Regions: allowed.Regions, Volunteers: allowed.Volunteers})
 	}) {
 		if err == nil && len(list.Latest) <= wire.MaxAbsences {
 			lists = append(lists, list)

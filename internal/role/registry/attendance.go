@@ -31,8 +31,10 @@ func (s *Service) noteDeparture(relay roster.Relay, drained bool) {
 }
 
 // attendance serves [wire.Attendance].
-func (s *Service) attendance(ctx context.Context, from identity.ID, _ wire.None) (wire.Absences, error) {
-	return s.attendanceWithin(ctx, from, wire.Allowed{})
+func (s *Service) attendance(ctx context.Context, from identity.ID, _ wire.None) (int64, error) {
+	away, err := s.attendanceWithin(ctx, from, wire.Allowed{})
+	away.Cut(0)
+	return away.Since, err
 }
 
 // attendanceWithin serves [wire.AttendanceWithin].

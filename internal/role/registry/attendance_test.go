@@ -48,6 +48,13 @@ func TestWhoIsAway(t *testing.T) {
 	awaitAway("two that may return", rests, withdrawn)
 	w.withdrawn.Store(network.Serial{2}, true)
 	awaitAway("only the one that rests", rests)
+	first := network.Peer{ID: w.records[0].node.Key.ID(), Addr: w.records[0].node.Listen}
+	away, err := transport.Do(t.Context(), user, first, wire.AttendanceWithin, wire.Allowed{})
+	check(t, err)
+	asReleased := wire.Call[wire.None, int64]{Path: "/v2/roster/attendance", MaxRequestBytes: 64, MaxReplyBytes: 64}
+	if last, err := transport.Do(t.Context(), user, first, asReleased, wire.None{}); err != nil || last != away.Latest[len(away.Latest)-1].At {
+		t.Errorf("an earlier program is told %d (%v) of %+v", last, err, away)
+	}
 
 	for _, emptied := range [][]*recordNode{w.records[:2], w.records[2:4]} { // only the last node never loses its list
 		w.stopRecords()
@@ -57,7 +64,7 @@ func TestWhoIsAway(t *testing.T) {
 		w.startRecords()
 		for _, r := range emptied {
 			w.await("an empty node to learn it", func() bool {
-				away, _ := transport.Do(t.Context(), user, network.Peer{ID: r.node.Key.ID(), Addr: r.node.Listen}, wire.Attendance, wire.None{})
+				away, _ := transport.Do(t.Context(), user, network.Peer{ID: r.node.Key.ID(), Addr: r.node.Listen}, wire.AttendanceWithin, wire.Allowed{})
 				return len(away.Latest) == 1 && len(r.Roster().Relays()) > 0
 			})
 		}
