@@ -25,9 +25,9 @@ The scripts that a page names are in `scripts/bugs`.
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | open: the one attempt left wrong files under the final name | none |
 | none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | partly: after most record nodes are replaced, a liar can move a link's time once, if its claim and its receipt raced | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | partly: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
+| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | partly: a copy of a running relay whose lots were always on the disk of its folder passes if it is mounted over them | six more calls to the system for each look at the store; three small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
-| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | mended | six more calls to the system for each look at the store; two small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again |
 | A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, which may take it past its monthly limit by 1 MiB at each start, or by 1% of a limit that it has passed already |
 | T4 | [A page test failed when paused record nodes refused its certificate](paused-nodes-refuse-certificate.md) | mended | none |
 | T4 | [Tests failed on a busy unmount and a taken port](tests-and-the-machine.md) | mended: the first unmounts and the port by inference, since neither failure was seen again | none |

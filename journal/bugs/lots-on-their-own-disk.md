@@ -1,9 +1,9 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted, damaged-marker-forgets-the-lots-disk
+- Scripts: resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted, damaged-marker-forgets-the-lots-disk, late-drive-is-never-read, restore-takes-the-earlier-store, bound-folder-passes-for-its-drive, first-move-takes-an-earlier-copy, slow-copy-takes-the-latest-stamp, full-system-disk-bars-a-move, copy-of-a-running-relay-mounted-over-it
 - Tests: TestAnOldCopyOfTheStorePassesOnlyOnItsDisk, TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk, TestRestoringADamagedMarkerGivesUpNoDisk
-- State: mended
-- Cost: six more calls to the system for each look at the store; two small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again
+- State: partly: a copy of a running relay whose lots were always on the disk of its folder passes if it is mounted over them
+- Cost: six more calls to the system for each look at the store; three small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again
 
 A model that read the storage code left this as a lead. With a drive mounted on `store/lots`, the store's marker is on another disk. Without the drive the relay started empty, and a drain said "safe to delete its folder" with the only copy on that drive.
 
@@ -36,3 +36,16 @@ So the relay stamps its lots with a new token at each start, and within 10 s of 
 A copy that is made while the relay runs still passes if the machine crashes within those 10 s. The stamp has a goroutine of its own, since a write that hangs ahead of the probe would hide a stalled disk.
 
 A lead from reading was true as well: `restore` for a damaged marker also gave up the lots' disk if that was not mounted. It now writes the marker alone, and then names the missing disk.
+
+Models that tested the operator's steps and the stamp found these. Their scripts are their tests.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A drive that was mounted after the start was never read, and a drain ended | The lots are listed once | The shift ends when their disk changes, and a drain looks before it ends |
+| After `restore --from`, the store beneath the drive passed | No backup had `store-mount` | It has |
+| An earlier copy passed behind a bind mount, or on a former drive | A disk was known by its mount point | On Linux, also by its file system's id. That can change with a mount, so it counts only where the token differs |
+| A slow copy had the last token and not the last lots | An unchanged folder got no new stamp at the stop | It always does |
+| The only store was refused after the system disk had been full. The stamp caused this | The lots' token was written before its note | The note comes first, with both tokens |
+| `set --store` took an earlier copy of a store that had never been on another disk | Such lots have no stamp | It compares the two folders' lots |
+
+That last copy still passes if it is mounted over the first store. Stamping every relay's lots would mend it. That was not tried, since it changes what every relay writes, and there was no time to test that.

@@ -29,7 +29,7 @@ import (
 const maxBackupBytes = 1 << 30
 
 // nodeFiles are what a node can't get from the others.
-var nodeFiles = []string{"identity/key", "identity/*.json", relay.TrafficFile}
+var nodeFiles = []string{"identity/key", "identity/*.json", "identity/" + nodedir.MountFile, relay.TrafficFile}
 
 // storeApart names an empty entry of a backup, which says that the node's store may not go with its folder.
 const storeApart = "store-apart"

@@ -18,11 +18,15 @@ const movedStoreUsage = "the `folder` to which you have moved the node's data"
 
 // nameStore makes dir the node's store. It must be that already, so a slip hides no data.
 func nameStore(node *nodedir.Node, dir string) (err error) {
+	former, formerErr := node.StoreDir, node.CheckStore()
 	if node.StoreDir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
 	if err := node.CheckStore(); err != nil {
 		return fault.WithHint(err, "stop the node and move its whole store there first, with the file "+nodedir.MarkerFile)
+	}
+	if formerErr == nil {
+		return node.CheckCopyOf(former)
 	}
 	return nil
 }

@@ -171,6 +171,9 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		}
 		r.reserveLimit(r.standing.Load().ForLimit && r.mayHandOn(ctx, policy))
 		if d.portNeeded.Store(left == 0 && d.ordered.Load() && r.portIsNeeded(ctx)); left == 0 && !d.portNeeded.Load() {
+			if r.diskIsNew() {
+				return errShiftOver
+			}
 			if d.ordered.Load() { // one that only rests keeps its lots, and comes back
 				r.sayDrained(ctx)
 			}

@@ -92,6 +92,7 @@ type relay struct {
 	peers     *transport.Client // for calls to other relays
 	pool      *buffer.Pool      // for the pieces that it reads for itself
 	store     *lotstore.Store
+	lotsDisk  string // when that was opened, if known
 	machine   *hold.Machine
 	host      *host.Host
 	telling   sync.Mutex // keeps the news of the store in order
@@ -176,6 +177,7 @@ func open(s *shifts) (*relay, error) {
 	if config.FS == nil {
 		config.FS = lotstore.Dir(filepath.Join(node.StoreDir, LotsFolder), node.CheckStore)
 	}
+	r.lotsDisk, _ = node.LotsDisk()
 	var err error
 	r.store, err = lotstore.Open(lotstore.Config{
 		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity),

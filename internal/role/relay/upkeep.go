@@ -25,6 +25,9 @@ func (r *relay) watchDisk(ctx context.Context) error {
 			r.log.Debug("could not note which disks the store is on", "err", err)
 		}
 		r.store.Probe()
+		if r.diskIsNew() {
+			return errShiftOver
+		}
 		trouble, interval := r.store.Trouble(), min(probeInterval, max(r.net.Timers.CheckIn, idleInterval))
 		if trouble != nil {
 			interval = max(troubleProbeInterval, min(probesShare*time.Since(began), time.Minute))
@@ -41,11 +44,21 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	}
 }
 
+// diskIsNew reports whether a disk was mounted since the lots were listed. Only a new shift reads it.
+func (r *relay) diskIsNew() bool {
+	now, err := r.node.LotsDisk()
+	isNew := err == nil && r.lotsDisk != "" && now != r.lotsDisk && r.node.CheckStore() == nil
+	if isNew {
+		r.log.Info("the lots are on another disk now, and are read anew", "disk", now)
+	}
+	return isNew
+}
+
 // stampLots keeps a copy of the lots from passing for them once they have changed, up to the shift's end.
 // It is apart from [relay.watchDisk], which must notice a disk on which its write hangs.
 func (r *relay) stampLots(ctx context.Context) error {
 	stamp := func() {
-		if err := r.node.StampLots(); err != nil {
+		if err := r.node.StampLots(ctx.Err() != nil); err != nil { // a slow copy may have read the last token and not the last lots
 			r.log.Debug("could not stamp the lots", "err", err)
 		}
 	}

@@ -1,6 +1,7 @@
 package nodedir
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -44,6 +45,33 @@ func (n *Node) DataDir() string {
 		return n.StoreDir
 	}
 	return n.lotsPath()
+}
+
+// LotsDisk names the disk that the lots are on just now.
+func (n *Node) LotsDisk() (string, error) { return diskOf(n.lotsPath()) }
+
+// diskOf has more than the mount point, which is the same whatever is mounted there.
+func diskOf(path string) (string, error) {
+	_, mount, err := disk.Locate(path)
+	id, idErr := disk.VolumeID(mount)
+	if err = cmp.Or(err, idErr); err != nil {
+		return "", err
+	} else if id != "" {
+		mount += " (file system " + id + ")"
+	}
+	return mount, nil
+}
+
+// CheckCopyOf fails if n's store lacks a signed lot that the store in another folder has.
+func (n *Node) CheckCopyOf(storeDir string) error {
+	entries, _ := os.ReadDir(filepath.Join(storeDir, LotsFolder)) // it may be gone
+	for _, entry := range entries {
+		if _, err := os.Lstat(filepath.Join(n.lotsPath(), entry.Name())); filepath.Ext(entry.Name()) == ".lot" && errors.Is(err, fs.ErrNotExist) {
+			return fault.WithHint(fault.Local.Errorf("%s is not as the relay left it: it lacks lots that are in %s", n.StoreDir, storeDir),
+				"stop the relay and copy its store again; to give those lots up, first rename or unmount "+storeDir)
+		}
+	}
+	return nil
 }
 
 func (n *Node) noteLotsDisk() error {

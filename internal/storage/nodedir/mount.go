@@ -11,11 +11,11 @@ import (
 	"baton/internal/system/disk"
 )
 
-// mountFile names the mount point of a store that is on another disk than the node's folder. It is
+// MountFile names the mount point of a store that is on another disk than the node's folder. It is
 // in both, since the folder beneath a mount point may have been this node's store once, and have its marker.
-const mountFile = "store-mount"
+const MountFile = "store-mount"
 
-func (n *Node) notedMountPath() string { return identityPath(n.Dir, mountFile) }
+func (n *Node) notedMountPath() string { return identityPath(n.Dir, MountFile) }
 
 // NoteDisks has [Node.CheckStore] fail from now on without the disks that the store and the lots are on.
 func (n *Node) NoteDisks() error { return errors.Join(n.noteMount(), n.noteLotsDisk()) }
@@ -27,7 +27,7 @@ func (n *Node) noteMount() error {
 	if mount == own {
 		mount = ""
 	}
-	found, _ := disk.ReadFile(filepath.Join(n.StoreDir, mountFile))
+	found, _ := disk.ReadFile(filepath.Join(n.StoreDir, MountFile))
 	if err := errors.Join(ownErr, err, n.CheckStore()); err != nil || mount == string(noted) && (mount == "" || mount == string(found)) {
 		return err
 	}
@@ -35,7 +35,7 @@ func (n *Node) noteMount() error {
 	if err := forget(n.notedMountPath()); err != nil || mount == "" {
 		return err
 	}
-	err = disk.WriteFile(filepath.Join(n.StoreDir, mountFile), []byte(mount), 0o644) // a disk that takes no writes is noted all the same
+	err = disk.WriteFile(filepath.Join(n.StoreDir, MountFile), []byte(mount), 0o644) // a disk that takes no writes is noted all the same
 	return errors.Join(err, disk.WriteFile(n.notedMountPath(), []byte(mount), 0o644))
 }
 
@@ -53,7 +53,7 @@ func (n *Node) checkMount() error {
 	if len(noted) == 0 {
 		return nil
 	}
-	found, err := disk.ReadFile(filepath.Join(n.StoreDir, mountFile))
+	found, err := disk.ReadFile(filepath.Join(n.StoreDir, MountFile))
 	if bytes.Equal(found, noted) || err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -24,25 +24,25 @@ func markedNode(t *testing.T) *Node {
 
 // leaveOnAnotherDisk makes it seem that the lots were last stamped on a disk that is absent now.
 func leaveOnAnotherDisk(t *testing.T, n *Node) {
-	token, _ := n.notedStamp()
-	must(t, os.WriteFile(n.notedStampPath(), []byte(token+" /absent"), 0o600))
+	tokens, _ := n.notedStamp()
+	must(t, n.noteStamp("/absent", tokens...))
 }
 
 func TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk(t *testing.T) {
 	n := markedNode(t)
 	leaveOnAnotherDisk(t, n)
-	must(t, n.StampLots())
+	must(t, n.StampLots(false))
 	earlier, err := os.ReadFile(n.stampPath())
-	must(t, err, n.StampLots())
-	if token, _ := n.notedStamp(); token != string(earlier) {
+	must(t, err, n.StampLots(false))
+	if tokens, _ := n.notedStamp(); tokens[0] != string(earlier) {
 		t.Error("an idle disk is written to")
 	}
-	must(t, os.Chtimes(n.lotsPath(), time.Time{}, time.Unix(1, 0)), n.StampLots()) // as if a lot had come
+	must(t, os.Chtimes(n.lotsPath(), time.Time{}, time.Unix(1, 0)), n.StampLots(false)) // as if a lot had come
 	latest, err := os.ReadFile(n.stampPath())
 	must(t, err, os.WriteFile(n.stampPath(), earlier, 0o600), n.CheckStore()) // it is on the right disk
 
 	leaveOnAnotherDisk(t, n)
-	for _, err := range []error{n.CheckStore(), n.StampLots()} {
+	for _, err := range []error{n.CheckStore(), n.StampLots(false)} {
 		if !errors.Is(err, ErrNoStore) {
 			t.Errorf("an earlier copy gives %v", err)
 		}
