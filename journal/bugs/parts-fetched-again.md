@@ -1,7 +1,7 @@
 # A part was fetched again, or left hidden data behind
 - Rows: D2
-- Scripts: only-resumes-from-zero, partial-stays-after-only
-- Tests: TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles
+- Scripts: only-resumes-from-zero, partial-stays-after-only, killed-part-leaves-its-hidden-folder
+- Tests: TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles, TestTheHiddenFolderIsNamedBeforeItIsFilled
 - State: mended
 - Cost: with `--only`, 64 bytes of notes and two more hashes for each piece that also holds unwanted files
 
@@ -12,3 +12,4 @@ The ledger now has a witness for such a piece: its hash, and a hash of that with
 Witnesses follow the old ledger in its file, so one of an earlier release reads as it is.
 
 **Leftovers.** Each selection has a hidden folder of its own, and the whole package's receipt left the others. It now deletes those of the same delivery in the same destination, unless one is in use.
+A later model killed a part while it made its folders. The home noted the hidden folder only after that, so it stayed. It is now noted first.

@@ -169,6 +169,20 @@ func TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves(t *testing.T) {
 	}
 }
 
+func TestTheHiddenFolderIsNamedBeforeItIsFilled(t *testing.T) {
+	var named string
+	d, err := Open(t.Context(), t.TempDir(), pack(t, files{"film/a": "1"}).listing, Options{Staging: func(folder string) {
+		if _, err := os.Lstat(filepath.Join(folder, treeName, "film")); err != nil {
+			named = folder
+		}
+	}})
+	must(t, err)
+	if named != d.PartialPath() {
+		t.Errorf("%q was named in time, and not %q", named, d.PartialPath())
+	}
+	must(t, d.Close())
+}
+
 func TestASecondMergeWaitsUntilTheFirstIsClosed(t *testing.T) {
 	out, waiting := treetest.Write(t, t.TempDir(), files{"film/a": "0", "film/z": "0"}), make(chan struct{})
 	one, two := pack(t, files{"film/a": "11", "film/z": "0"}), pack(t, files{"film/a": "0", "film/z": "22"})

@@ -35,6 +35,7 @@ type Options struct {
 	Only    listing.Selection
 	Warn    func(string) // gets printable lines, one at a time; may be nil
 	Wait    func(string) // is told what holds the work up, and then ""; may be nil
+	Staging func(string) // is told the [Dest.PartialPath] before that is filled; may be nil
 	// Proceed is asked just before anything gets its final name, and its error ends the commit. It may be nil.
 	Proceed func(context.Context) error
 }
@@ -46,6 +47,7 @@ type Dest struct {
 	consent Consent
 	warn    *warner
 	wait    func(string)
+	staging func(string)
 	proceed func(context.Context) error
 	volume  volume
 	area    *area
@@ -84,7 +86,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if err := l.Validate(); err != nil {
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
-	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v}
+	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, staging: opts.Staging, volume: v}
 	if d.proceed = opts.Proceed; d.proceed == nil {
 		d.proceed = context.Cause
 	}
@@ -137,6 +139,9 @@ func (d *Dest) begin(ctx context.Context) error {
 }
 
 func (d *Dest) startStage(ctx context.Context) error {
+	if d.staging != nil {
+		d.staging(d.PartialPath())
+	}
 	if !d.resumed {
 		if err := d.area.reset(); err != nil {
 			return err
