@@ -12,7 +12,8 @@ import (
 )
 
 // Readers returns whom a relay must not serve each of ids. Those that it has learnt are returned also with an error.
-func (c *Client) Readers(ctx context.Context, ids []delivery.ID) (map[delivery.ID]record.Readers, error) {
+// Less than a quorum can only add to those whom the caller knows to be barred.
+func (c *Client) Readers(ctx context.Context, ids []delivery.ID, known func(delivery.ID) record.Readers) (map[delivery.ID]record.Readers, error) {
 	c, readers := c.now(), map[delivery.ID]record.Readers{}
 	for batch := range slices.Chunk(ids, wire.MaxReadersIDs) {
 		answers := make([][]record.Readers, len(batch))
@@ -28,14 +29,24 @@ func (c *Client) Readers(ctx context.Context, ids []delivery.ID) (map[delivery.I
 				return nil
 			},
 		})
+		for i, id := range batch {
+			if readers[id] = record.AgreedReaders(answers[i], c.net.Faulty); err != nil {
+				readers[id] = alsoBarring(known(id), readers[id])
+			}
+		}
 		if err != nil {
 			return readers, err
 		}
-		for i, id := range batch {
-			readers[id] = record.AgreedReaders(answers[i], c.net.Faulty)
-		}
 	}
 	return readers, nil
+}
+
+// alsoBarring bars whom either bars. It takes no closed list from heard, since that would also let keys in that have no ticket.
+func alsoBarring(known, heard record.Readers) record.Readers {
+	if heard.Closed {
+		return known
+	}
+	return record.AgreedReaders([]record.Readers{known, heard}, 0)
 }
 
 // MostCopies returns the most copies that a delivery in custody has asked for, by the word of at least one honest node.

@@ -68,7 +68,7 @@ func (r *relay) admits(id delivery.ID, test func(record.Readers) bool) bool {
 
 // askReaders learns who is barred from some deliveries.
 func (r *relay) askReaders(ctx context.Context, ids []delivery.ID) {
-	learnt, err := r.records.Readers(ctx, ids)
+	learnt, err := r.records.Readers(ctx, ids, r.barred.known)
 	if err != nil {
 		r.log.Debug("could not ask who may read", "err", err)
 		r.releases.doubt(ids...)
@@ -81,6 +81,12 @@ func (r *relay) askReaders(ctx context.Context, ids []delivery.ID) {
 			r.log.Warn("could not save whom the relay must not serve; will try again", "err", err)
 		}
 	}
+}
+
+func (b *barred) known(id delivery.ID) record.Readers {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.of[id].Readers
 }
 
 // learn returns all that b then has, and whether that differs from what was last saved. Only one goroutine calls it.
