@@ -1,9 +1,9 @@
 # A list's row that began with # was dropped in silence
 - Rows: B10
-- Scripts: rows-above-a-second-header-dropped, list-sends-to-an-id-in-a-remark, title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
+- Scripts: lone-id-in-a-remark-gets-the-files, titled-list-drops-a-person, rows-above-a-second-header-dropped, list-sends-to-an-id-in-a-remark, title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
 - Tests: TestLists
 - State: mended
-- Cost: a line with several ids and other words is refused, and so is a title of several cells above a header whose only known word is a role
+- Cost: a line with several ids and other words is refused, or with a second cell and no id below one heading, and so is a title of several cells above a header whose only known word is a role
 
 A model that tested files found it. A spreadsheet's row for "#N/A" had a valid id, and `contact import` and `send --to-file` left it out and exited 0.
 
@@ -27,4 +27,7 @@ The next models found more, partly caused by those two fixes.
 | The id in `Carol: NEW (was OLD)` or `Carol (ask OTHER),pending` got the files | several ids on a line must stand alone or as `Name <id>`. An id in a remark beside the name does not stand in for a filled cell |
 | `identitypostproduction24@x.com` was refused as a cut id | an address is none |
 
-A list with no header, whose first row has a role and no id, still can't be told from one with a header.
+A model that tried those fixes got past two of them. A line's only id could stand in the remark, as in `carol # was OLD`, and `OLD -> NEW` passed for a list of two. An id after a `#`, or in brackets with other words, is now refused however many the line has.
+Below a title, `bob,ID` and `bob,` with a mistyped name each lost one person. They are now refused, as they are without the title.
+
+A list with no header, whose first row has a role and no id, still can't be told from one with a header. Nor can `Carol <NEW>, was <OLD>` from a line with a second person.
