@@ -28,3 +28,4 @@ The test now waits until no lot is damaged, and has each proved by the relay tha
 **Three letters.** `TestTwoOutboundRelaysShareAMachineAndAStoreMoves` once had its invite refused. Its helper put a folder in place of every `NET` in a command, and a random invite can hold those letters. That is inferred, since the log cut the invite short. It now replaces them only at the start of a word.
 
 A page test once sent with no deadline on five busy cores. It chose "In 3 days" by typing, and after a pause of a second the browser takes the "n" for the start of "No deadline". That is by inference. The tests now pick an option without keys.
+The test of a send's read error once found no delivery on record, since the reads do not wait for the offer. Its drive now fails only after that.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -20,6 +21,7 @@ import (
 type drive struct {
 	dir, backing string
 	badFrom      atomic.Int64 // reads past this offset fail, unless it is 0
+	failing      sync.RWMutex // they wait while it is locked
 }
 
 func mountDrive(t *testing.T) *drive {
@@ -119,6 +121,8 @@ func (*driveFile) Setlk(context.Context, uint64, *fuse.FileLock, uint32) syscall
 
 func (f *driveFile) Read(ctx context.Context, p []byte, off int64) (fuse.ReadResult, syscall.Errno) {
 	if bad := f.drive.badFrom.Load(); bad > 0 && off+int64(len(p)) > bad {
+		f.drive.failing.RLock()
+		defer f.drive.failing.RUnlock()
 		return nil, syscall.EIO
 	}
 	return f.LoopbackFile.Read(ctx, p, off)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	ct "baton/internal/lab/kit/clustertest"
@@ -60,7 +61,13 @@ func TestASendResumesAfterAReadError(t *testing.T) {
 	path := filepath.Join(drive.dir, "master")
 	want := ct.Must(sample.Describe(path))(t)
 	drive.badFrom.Store(size / 2)
-	ct.Fails(t, s.try(s.alice, "send", path, "--to", "bob", "--keep", "1h"), 5, path, "input/output error")
+	drive.failing.Lock() // until the offer is on record, which the reads do not wait for
+	fail := sync.OnceFunc(drive.failing.Unlock)
+	defer fail()
+	running := s.alice.Start(t.Context(), "--timeout", patience.String(), "send", path, "--to", "bob", "--keep", "1h")
+	ct.Eventually(t, patience, func() error { return ct.Want("the deliveries", len(ct.Must(s.alice.Sent(t.Context()))(t)), 1) })
+	fail()
+	ct.Fails(t, running.Wait(), 5, path, "input/output error")
 	begun := ct.Must(s.alice.Sent(t.Context()))(t)
 	ct.Check(t, ct.Want("the state", begun[0].State, "uploading"))
 
