@@ -171,7 +171,7 @@ func (b *tab) fill(name, text string) {
 	b.t.Helper()
 	b.until(field(name))
 	if eval[bool](b, field(name)+` instanceof HTMLSelectElement`) {
-		eval[bool](b, `{ const el = `+field(name)+`; el.focus(); [...el.options].find((o) => o.text.startsWith(`+quote(text)+`)).selected = true;
+		eval[bool](b, `{ const el = `+field(name)+`; el.focus(); [...el.options].find((o) => !o.matches(":disabled") && !el.matches(":disabled") && o.text.startsWith(`+quote(text)+`)).selected = true;
 			["input", "change"].every((type) => el.dispatchEvent(new Event(type, {bubbles: true}))) }`)
 		return
 	}
