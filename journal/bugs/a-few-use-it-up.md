@@ -1,9 +1,9 @@
 # A few members could use up what all share
 - Rows: K9, X13
 - Scripts: recipient-spends-a-relays-month, cheating-sender-takes-more-space
-- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
+- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
 - State: partly: a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted
-- Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient who never signs costs its sender's invite 3.5 KiB of its 1 GiB
+- Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB
 
 Listed by a model that read the journal. Each mended part was first repeated on real nodes in its test.
 
@@ -13,6 +13,9 @@ That let one such key keep the others out, and the test had been changed to use 
 
 **The record.** Room was set aside for recipients only while a delivery was live, so a sender's own keys could add 7 MB to each ended one. Beyond the invite's limit such a record now takes no more progress or failures.
 A receipt must still count, and took 1.9 kB with its `collected` and its stamps. That room now stays set aside at the release. Deliveries that ended before the upgrade have none, and their receipts are free.
+A model that read this fix saw that cancelled sends to 1,000 recipients would then fill an invite for good. On real nodes, one to 100 that was cancelled before its handoff cost 484 kB, though its wrapped keys are deleted and nobody else can begin.
+Such a delivery now keeps room only for those who have collected the key, and costs 129 kB there. Beyond the limit it takes no other `collected` or receipt.
+One that was handed off still keeps room for all, since any of them may sign and must not be refused. So about 200 small packages to 1,000 recipients who never sign use up an invite, whose owner then needs a new one.
 
 **Seats.** A lying node said "taken" of the fifth of a shared invite's seats for which it is asked first. Whoever finds no other seat now waits a moment, and tries those that a quorum shows as free.
 At first they then asked all nodes at once, and split the vote: 7 of 60 seats were spoiled where four raced for two. They now ask the next node first.

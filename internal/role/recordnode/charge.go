@@ -3,6 +3,7 @@ package recordnode
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -47,18 +48,21 @@ func (n *node) checkGrant(from identity.ID, own, verified *record.Set) error {
 }
 
 // checkLateNews refuses progress and failures that come after the release, once the invite has no room on record.
-// No room was set aside for them, and they change nothing. A receipt still counts: see [setAside].
+// No room was set aside for them, and they change nothing. A receipt still counts, from those whom [setAside] expects.
 func (n *node) checkLateNews(from identity.ID, own, verified *record.Set) error {
 	if verified == own || own.Summary().Release == nil || n.now().IsRecordNode(from) {
 		return nil
 	}
+	unpaid := !verified.Certified() && len(mayFinish(verified.Record())) > len(mayFinish(own.Record()))
 	for _, e := range verified.Since(own) {
-		if kind := e.Statement.Kind; kind == (statement.Progress{}).Kind() || kind == (statement.Failed{}).Kind() {
-			onRecord, err := n.recordBytes(inviteOf(own.Admitted().Offer).Serial)
-			return cmp.Or(err, refusalOf(admission.CheckRecordToAdd(onRecord)))
-		}
+		kind := e.Statement.Kind
+		unpaid = unpaid || kind == (statement.Progress{}).Kind() || kind == (statement.Failed{}).Kind()
 	}
-	return nil
+	if !unpaid {
+		return nil
+	}
+	onRecord, err := n.recordBytes(inviteOf(own.Admitted().Offer).Serial)
+	return cmp.Or(err, refusalOf(admission.CheckRecordToAdd(onRecord)))
 }
 
 // storedBytes returns the size of a set and of the attachments that the store has for it.
@@ -106,7 +110,7 @@ func (t *txn) end(before, b record.Ballot, r *record.Record) {
 // setAside returns the room that an ended delivery keeps for what its recipients may still sign, and no node refuses.
 func setAside(r *record.Record) (bytes int64) {
 	const collectedBytes, stampedReceiptBytes = 512, 3 << 10
-	for _, recipient := range r.Recipients {
+	for _, recipient := range mayFinish(r) {
 		if !recipient.Collected {
 			bytes += collectedBytes
 		}
@@ -115,6 +119,14 @@ func setAside(r *record.Record) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// mayFinish returns the recipients who may have an ended delivery's files. Without a handoff
+// its wrapped keys are deleted, so those are the ones who have begun.
+func mayFinish(r *record.Record) []record.Recipient {
+	return slices.DeleteFunc(slices.Clone(r.Recipients), func(recipient record.Recipient) bool {
+		return r.Certificate == nil && !recipient.Collected && recipient.State != record.Complete
+	})
 }
 
 // untrim undoes the end of a delivery whose certificate the node has learned only after its release.

@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -209,4 +210,45 @@ func TestLateReceiptsAddNothingToAnInvitesCharge(t *testing.T) {
 	if after := charged(); after > before {
 		t.Errorf("the charge grew from %d to %d", before, after)
 	}
+}
+
+// Without a handoff the wrapped keys are deleted, so only those who have collected theirs can still finish.
+func TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan(t *testing.T) {
+	t.Parallel()
+	n := startNet(t, netOptions{timers: quickGossip})
+	d := n.offer(n.alice, 1<<30, keep)
+	collected := func(by *recordtest.Member) signed.Message {
+		return d.Sign(by.Key, statement.Collected{Delivery: d.ID, Time: time.Now().UnixMilli()})
+	}
+	recipients := []*recordtest.Member{n.bob, n.carol}
+	for i := range 98 {
+		recipients = append(recipients, n.User(fmt.Sprint("user-", i), 0))
+	}
+	check(t, n.admit(d))
+	check(t, n.propose(d, append(d.NameAll(recipients...), d.Seal())...))
+	eventually(t, "the node has the names", func() bool { r := n.own(0, d.ID); return r != nil && r.Seal != nil && len(r.Recipients) > 0 })
+	write := func(by *recordtest.Member, m signed.Message) error {
+		return second(call(n, by.Key, 0, wire.RecordWrite, wire.WriteRequest{Delivery: d.ID, Entries: d.Entries(m)}))
+	}
+	check(t, write(n.bob, collected(n.bob)))
+	check(t, n.propose(d, d.Cancel()))
+	n.awaitRelease(d, record.Cancelled)
+	eventually(t, "the node has the release", func() bool { return n.own(0, d.ID).Release != nil })
+	n.stop(0)
+	db := must(bolt.Open(n.file(0), 0o600, nil))(t)
+	check(t, db.Update(func(tx *bolt.Tx) error {
+		kept := keptIn(tx, n.alice.Serial)
+		if t.Logf("it costs its invite %d bytes", kept); kept > int64(len(recipients))*2<<10 {
+			t.Error("that is over 2 KiB for each recipient")
+		}
+		return tx.Bucket(metaBucket).Put(keptKey(n.alice.Serial), binary.AppendVarint(nil, admission.RecordBytes+1))
+	}))
+	check(t, db.Close())
+	n.start(0)
+	for _, m := range []signed.Message{collected(n.carol), d.Complete(n.carol)} {
+		if err := write(n.carol, m); !wire.Full.Has(err) {
+			t.Errorf("a %s for which a full record has no room: %v", m.Kind, err)
+		}
+	}
+	check(t, write(n.bob, d.Complete(n.bob)))
 }
