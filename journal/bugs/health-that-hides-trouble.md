@@ -1,9 +1,9 @@
 # Alerts, doctor and the health page passed a broken node
 - Rows: B18
-- Scripts: capped-relay-read-only-has-no-alert, no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting, doctor-passes-a-firewalled-record-node, two-cut-off-nodes-raise-no-alert, endangered-verdict-has-no-alert
+- Scripts: capped-relay-read-only-has-no-alert, no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting, doctor-passes-a-firewalled-record-node, two-cut-off-nodes-raise-no-alert, endangered-verdict-has-no-alert, doctor-passes-a-new-firewalled-node
 - Tests: its scripts
 - State: mended
-- Cost: none
+- Cost: `doctor` waits for the peers of a record node that has just started, for up to a minute
 
 **Found** by a model that tested the operator's tools. Each had the cause at hand, and did not look.
 
@@ -18,3 +18,4 @@
 **Two more from a tester.** Two record nodes that were cut off together called each other, and so both counted as reached. A node is now ready only if those that call it make a majority with it. A quorum was not taken, since two dead nodes would then put the blame on all five.
 And no rule read the record nodes' count of endangered deliveries, only the keepers' of lots, who don't count open ports. `BatonDeliveriesEndangered` does.
 `doctor` called a record node from its own machine, and so passed one behind a closed firewall. The node now tells it if its peers answer and never call. `/healthz` stays as it is, since a restart would not help.
+A tester's lead showed that it still passed for the node's first 55 s, which is when an operator runs it: a new node counts as reached, so that a restart raises no alert. The node now tells its own key that it can't say yet, and `doctor` waits.

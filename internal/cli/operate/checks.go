@@ -21,6 +21,7 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
+	"baton/internal/system/wait"
 )
 
 const (
@@ -131,8 +132,12 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 		if self.Err != nil {
 			return finding{check, problem, self.Err.Error(), hint}
 		}
-		if state, _ := recordState(ctx, node); state.Unreached { // any failure has shown above
+		if state, err := provenState(ctx, node); err != nil {
+			return failed(check, err)
+		} else if state.Unreached {
 			return finding{check, problem, "it answers this machine at " + self.Peer.Addr + ", but the other record nodes' calls don't arrive", hint}
+		} else if state.Unproven {
+			return finding{check, warned, "it has only just started, and the other record nodes have not called it yet", "run this again in a minute"}
 		}
 		return finding{check, passed, fmt.Sprintf("it answers at %s, and %d relays have checked in", self.Peer.Addr, len(self.View)), ""}
 	}
@@ -154,6 +159,17 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 	}
 	entry, _ := survey.Roster.Get(node.Key.ID())
 	return finding{check, passed, "the record nodes call it back at " + cmp.Or(entry.Addr, node.Relay.Addr), ""}
+}
+
+// provenState waits until a record node that has just started can tell whether the others' calls arrive.
+func provenState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error) {
+	const patience, askEvery = time.Minute, time.Second / 4
+	for began := time.Now(); ; {
+		state, err := recordState(ctx, node)
+		if err != nil || !state.Unproven || time.Since(began) > patience || wait.Sleep(ctx, askEvery) != nil {
+			return state, err
+		}
+	}
 }
 
 func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {

@@ -140,6 +140,8 @@ func (r rollCall) steps() []string {
 			add(r.those(nodes, func(s wire.NodeState) bool { return !approved(s) }),
 				fmt.Sprintf("the draft %.16s of epoch %d needs `baton record approve` on %d more of %%s", r.draft.Hash(), r.next.Number, lacking))
 		}
+		add(r.those(slices.Concat(nodes, r.outside(r.next.Records)), func(s wire.NodeState) bool { return s.Trouble != "" && approved(s) }),
+			"mend the disk of %s: until a node can write, neither it nor its approval counts for the change")
 		for _, peer := range r.astray {
 			steps = append(steps, fmt.Sprintf("have %s answer at %s, which the draft gives it; if that is a mistake, sign another draft with `baton network change --instead`", peer.ID.Short(), peer.Addr))
 		}

@@ -66,6 +66,8 @@ type NodeState struct {
 	Trouble string          `cbor:",omitempty"` // why it could store no vote or statement
 	// Unreached says that its peers answer it, and their own calls don't arrive.
 	Unreached bool `cbor:",omitempty"`
+	// Unproven says, to the node's own key only, that it is too early to tell that.
+	Unproven bool `cbor:",omitempty"`
 }
 
 // Pledges are the votes that a node has given or inherited, of which it knows no outcome.

@@ -44,20 +44,20 @@ func (c *caucus) hear(peer network.Peer, state wire.NodeState, err error) {
 }
 
 // ripe reports whether the pause would be short: enough operators have approved, and
-// the next epoch's nodes answer at its addresses. Once an honest node has found so, all follow.
+// the next epoch's nodes answer at its addresses. One that can't write counts for neither. Once an honest node has found so, all follow.
 func (c *caucus) ripe() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	approvals, present := map[identity.ID]bool{}, 0
 	for node, state := range c.states {
-		if c.net.IsRecordNode(node.ID) && state.Draft != nil && state.Draft.Hash() == c.draft.signed.Hash() {
+		if c.net.IsRecordNode(node.ID) && state.Trouble == "" && state.Draft != nil && state.Draft.Hash() == c.draft.signed.Hash() {
 			approvals[node.ID] = true
 		}
 	}
 	prepared := true
 	for _, node := range c.draft.Records {
 		state, up := c.states[node]
-		if prepared = prepared && (c.net.IsRecordNode(node.ID) || state.Stage == wire.Prepared); up {
+		if prepared = prepared && (c.net.IsRecordNode(node.ID) || state.Stage == wire.Prepared); up && state.Trouble == "" {
 			present++
 		}
 	}
@@ -106,7 +106,7 @@ func (n *node) convene(ctx context.Context, t *term, d *draft) {
 		}
 	}
 	for read := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, stateEvery/2) {
-		c.hear(self, wire.NodeState{Draft: &d.signed, Closing: t.closed.Load()}, nil)
+		c.hear(self, wire.NodeState{Draft: &d.signed, Closing: t.closed.Load(), Trouble: n.troubleText()}, nil)
 		var err error
 		if link, whole := c.link(); whole {
 			err = t.net.Follow(link)
@@ -188,6 +188,7 @@ func (n *node) standBy(ctx context.Context, t *term) {
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { n.recheckStore(ctx) })
 	merged, copied := make(chan merge), map[identity.ID]bool{}
 	for _, peer := range addresses(t.net.Records, t.draft.Load().Records) {
 		if t.net.IsRecordNode(peer.ID) {

@@ -51,6 +51,13 @@ func (n *node) trouble() error {
 	return nil
 }
 
+func (n *node) troubleText() string {
+	if err := n.trouble(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
 // recheckStore clears a failure once the store takes writes again, until ctx ends. A commit
 // alone proves little, since a small one fits the database's free pages on a full disk.
 func (n *node) recheckStore(ctx context.Context) {

@@ -63,10 +63,19 @@ func (m *metrics) noteCall(name string, err error) {
 	m.calls.WithLabelValues(name, outcome).Inc()
 }
 
-// reached reports whether the node and those that merge from it are a majority, or its term has only just begun.
+// reached reports whether the node is called, or its term has only just begun.
 func (n *node) reached() bool {
-	t, since := n.term.Load(), time.Now().Add(-missedMerges*n.net.Timers.Gossip-leastSilence)
-	return t.began.After(since) || 1+n.callers.since(since, t.net.Records) > len(t.net.Records)/2
+	t := n.term.Load()
+	return t.began.After(n.lately()) || n.called(t)
+}
+
+// called reports whether the node and those that merge from it are a majority.
+func (n *node) called(t *term) bool {
+	return 1+n.callers.since(n.lately(), t.net.Records) > len(t.net.Records)/2
+}
+
+func (n *node) lately() time.Time {
+	return time.Now().Add(-missedMerges*n.net.Timers.Gossip - leastSilence)
 }
 
 // callers has when each peer last began a merge from the node. The zero value is ready.

@@ -151,11 +151,9 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 	if err := n.Insider(from); err != nil && !t.admits(from) {
 		return wire.NodeState{}, err
 	}
-	state := wire.NodeState{Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load()}
+	state := wire.NodeState{Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load(), Trouble: n.troubleText()}
 	state.Unreached = state.Stage == wire.Serving && !n.reached() && !n.cutOff(t)
-	if err := n.trouble(); err != nil {
-		state.Trouble = err.Error()
-	}
+	state.Unproven = from == n.key.ID() && state.Stage == wire.Serving && !state.Unreached && !n.called(t) && !n.cutOff(t)
 	if d := t.draft.Load(); d != nil {
 		state.Draft = &d.signed
 	}
