@@ -7,14 +7,13 @@ The scripts that a page names are in `scripts/bugs`.
 | Rows | Cause | State | Cost |
 |---|---|---|---|
 | A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | partly: with `--follow-links`, the search for links behind `**` enters an excluded share, so a dead one fails the send | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; `**` finds no link on a share that is not sent |
-| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | partly: a folder that is put back by hand at its old path lists no later members; no fix was tried | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
 | K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is listed below | a signature for each node and release. While the nodes are of two versions, a release can wait for a merge. A change waits 3 s for a dead node if a release is half voted |
 | K6 | [In simulation, doubled churn on a full network loses deliveries](doubled-churn-loses.md) | open: it takes twice the churn that the network is built for, or lots 32 times too large; two attempts failed | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
 | K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | partly: a sender's home from before the upgrade has only the ranges to lock a proof with | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
-| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
+| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
 | K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | open: the first lies in signed bytes, and the second in a program that is released | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
@@ -67,7 +66,8 @@ The scripts that a page names are in `scripts/bugs`.
 | A20 | [A restarted relay served a revoked recipient](relay-forgot-whom-it-bars.md) | mended | A relay keeps one more small file, `readers.cbor`. |
 | A21 | [A withdrawn key joined again](withdrawn-key-joined-again.md) | mended | A withdrawn user or relay needs a new key. |
 | A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it is served only by relays of its own version. |
-| A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them |
+| A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192, or `invites` above 1,024; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first |
+| A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them; a node that can't write counts neither there nor with its approval |
 | A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder or on a disk of its own, and is lost too, takes a second `restore` |
 | P1, P2, P3, P5, P6 | [The page sent what its form did not show](page-sends-what-it-does-not-show.md) | mended | an edit of the title, the note, the copies or a lifted region uploads everything again |
 | P4 | [Adding a group brought back a revoked person](group-brings-back-revoked.md) | mended | one more read of the record when a group or a list is added; to revoke by name one who was revoked with others is an edit, which begins `--keep` anew |
@@ -95,7 +95,7 @@ The scripts that a page names are in `scripts/bugs`.
 | B15 | [An outbound-only relay took calls at a named address](outbound-only-listens.md) | mended | none |
 | B16, D10 | [The network on one machine killed a stranger, did not restart, and outlived the demo](dev-network.md) | mended; outside Linux `dev down` still takes the lock's word | none |
 | B17 | [A change of a relay's settings was lost, or cut off its commands](settings-of-a-node.md) | mended | none |
-| B18 | [Alerts, doctor and the health page passed a broken node](health-that-hides-trouble.md) | mended | none |
+| B18 | [Alerts, doctor and the health page passed a broken node](health-that-hides-trouble.md) | mended | `doctor` waits for the peers of a record node that has just started, for up to a minute |
 | K1 | [Two withholding relays stopped a send for a minute at a time](jam-excused-a-standstill.md) | mended | in a true jam, a sender that gains nothing for 10 s feeds or replaces holders of up to eight lots |
 | K1 | [Among relays that never sign, a send took its own patience for a jam](redials-passed-for-a-jam.md) | mended | none |
 | K2, X8 | [A query on the page could outlast its 15 s](page-query-had-no-deadline.md) | mended | after an outage of the record nodes, a verdict has only the rest of the 11 s, and so is more often `unknown` |

@@ -1,9 +1,9 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
-- Scripts: oldest-invite-is-not-first, withdrawn-key-comes-back, folder-put-back-misses-members, withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner, root-misses-members-of-others, allowed-again-cannot-withdraw, withdrawn-key-allowed-again, invites-gives-up-at-a-new-epoch, seat-not-found-by-its-listed-serial
+- Scripts: oldest-invite-is-not-first, withdrawn-key-comes-back, folder-put-back-misses-members, withdraw-by-serial-does-nothing, withdrawn-invite-key-keeps-members, restored-withdraw-leaves-invite-open, restored-inviter-withdraws-another, renamed-invite-key-keeps-members, restore-forgets-withdrawals, spare-knows-no-members, old-root-signs-void-invites, withdraw-times-out-while-working, closed-invite-admits-a-failed-join, unused-withdraws-those-who-join, restored-folder-misses-later-joiner, restored-key-signs-void-invite, withdrawn-key-signs-void-invites, original-folder-misses-later-joiner, root-misses-members-of-others, allowed-again-cannot-withdraw, withdrawn-key-allowed-again, invites-gives-up-at-a-new-epoch, seat-not-found-by-its-listed-serial, void-invites-listed-as-usable
 - Tests: its scripts, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`
-- State: partly: a folder that is put back by hand at its old path lists no later members; no fix was tried
-- Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first
+- State: mended
+- Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192, or `invites` above 1,024; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first
 
 **Found** by models that tested the operator's tools. `withdraw` exited 0 and ended nobody, too few, or another invite's member, and `invites` was false after a restore and empty for the spare.
 
@@ -25,7 +25,13 @@ The same tester had a restored invite key sign into a range that it had closed, 
 **The original folder.** The next tester turned it round: a restored copy invites, while the original is still in use. Reading the whole roll there is right, and was the first fix, but fails `TestLimitsAndAge`.
 A count of members or a cursor would fail it too, since the test's past is signed outside the folder and would then be read.
 Record nodes now index members by two labels. One is the name, which `withdraw` asks for, so it is right whatever the folder has missed. The other is for invites by an invite key or a copy, whose serials end in a mark, and `invites` asks for those.
-A folder that is put back by hand at the same path of the same host passes for the original. Its `invites` lacks later members until `restore` is run.
+
+**A folder put back by hand** at the same path of the same host passed for the original, and its `invites` lacked later members. No mark in the folder can tell: an inode's number and change time outlast `rsync` and a snapshot's rollback.
+So every folder now signs as a copy, and `invites` gets all those members by their label. That is what it lists anyway, so its cost follows its output. The label's members come in one reply, so a folder of over 1,024 invites and seats reads the roll in its parts.
+`withdraw NAME` asks by name, and needed no change. Unused invites that were signed after the copy are on no record, and can't be listed.
+
+**Void invites** were a tester's lead. After an invite key was removed and allowed again, or the root key replaced, `invites` listed their unused invites as before. They now show as closed.
+A key's invites are known by its former serial. A root's note now names its issuer; one from an earlier release, or rebuilt from the record, does not, and stays as it is.
 
 **Invite keys.** Three leads of a tester repeated.
 The root key's folder skipped an invite key's members, so once the key was removed nobody could name them. They now get notes like any others.

@@ -15,7 +15,6 @@ import (
 	"baton/internal/core/admission"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/core/wire"
 	"baton/internal/role/authority"
 	"baton/internal/system/progress"
 )
@@ -104,7 +103,7 @@ func invitesCommand() *cobra.Command {
 			return err
 		}
 		_, err = program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (struct{}, error) {
-			return struct{}{}, operator.Consult(ctx, []wire.Label{wire.Elsewhere}, operator.Invites)
+			return struct{}{}, operator.ConsultAll(ctx)
 		})
 		if cmd.Context().Err() != nil {
 			return err

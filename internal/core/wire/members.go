@@ -19,7 +19,7 @@ var RecordMembersWith = Call[Label, codec.List[Joined]]{"/v2/record/members-with
 // A Label is what some members have in common, by which an issuer finds those of whom it has no note.
 type Label digest.Hash
 
-// Elsewhere labels the members whose invites were not signed in the folder that the network was made in.
+// Elsewhere labels the members whose invites the asking folder may have no note of: all but those that an earlier release signed with the root key.
 var Elsewhere = Label(digest.Sum("signed elsewhere"))
 
 // Named returns the label of the members whose invites have a name.

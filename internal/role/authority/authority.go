@@ -152,7 +152,8 @@ type Issued struct {
 	Time      time.Time    `json:"time"`
 	Expires   time.Time    `json:"expires,omitzero"` // unless it is spent by then
 	Withdrawn bool         `json:"withdrawn"`
-	Closed    bool         `json:"closed,omitempty"` // its free seats are withdrawn
+	Closed    bool         `json:"closed,omitempty"` // its free seats are withdrawn, or void with their key
+	Issuer    identity.ID  `json:"issuer,omitzero"`  // unless the note is from the record or an earlier release
 	Seats
 }
 

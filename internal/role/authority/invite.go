@@ -32,9 +32,8 @@ func InitInviter(dir string, n *network.Network) (identity.ID, error) {
 // new serial, or an inviter's next seats. An inviter's limits are the defaults.
 func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Issued, error) {
 	terms.Issuer = a.Key.ID()
-	if rand.Read(terms.Serial[:]); !a.isOriginal() {
-		terms.Serial = terms.Serial.FromCopy()
-	}
+	rand.Read(terms.Serial[:])
+	terms.Serial = terms.Serial.FromCopy() // an older copy may take this folder's place, and can't tell
 	err := a.CheckRoot()
 	inviter, named := a.Network.Inviter(terms.Issuer)
 	if named || terms.Apart {
@@ -71,7 +70,7 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 	token := network.NewToken(a.Network, a.Key, terms, bearer)
 	token.Name = admitted.Text
 	note := Issued{
-		Format: inviteFormat, Serial: hex.EncodeToString(terms.Serial[:]), Role: terms.Role,
+		Format: inviteFormat, Serial: hex.EncodeToString(terms.Serial[:]), Role: terms.Role, Issuer: terms.Issuer,
 		Name: name, Region: terms.Region, Quota: terms.Quota, Time: time.Now().UTC(), Expires: time.Unix(terms.Expires, 0).UTC(),
 	}
 	if terms.Seats > 0 {

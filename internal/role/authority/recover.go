@@ -20,6 +20,7 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/remote/quorum"
@@ -32,6 +33,9 @@ const partsAtOnce = 8
 
 // mostAsked invites and seats are asked for by name. Of so many, most may be free, and the whole roll is likely less.
 const mostAsked = 32 * wire.MaxSerials
+
+// mostLabelled members come in one reply. A folder with more invites and seats reads the roll in its parts.
+const mostLabelled = 4 * wire.MaxSerials
 
 // A roll is what the record says of the invites that are spent or withdrawn, by serial.
 type roll map[string]wire.Joined
@@ -85,6 +89,15 @@ func (a *Authority) Consult(ctx context.Context, labels []wire.Label, pick func(
 			a.read[serial] = true
 		}
 	}
+}
+
+// ConsultAll is [Authority.Consult] for every invite, also those of which the folder has lost or never had a note.
+func (a *Authority) ConsultAll(ctx context.Context) error {
+	if notes, err := a.Invites(); err != nil || len(a.unread(notes...)) > mostLabelled {
+		_, err := a.RecoverNotes(ctx)
+		return err
+	}
+	return a.Consult(ctx, []wire.Label{wire.Elsewhere}, a.Invites)
 }
 
 // noteLabelled adds the notes that are missing of the members with some labels.
@@ -252,7 +265,7 @@ func (a *Authority) recovered(notes []Issued, add bool) (all []Issued) {
 	}
 	for _, note := range bySerial {
 		if len(a.unread(note)) == 0 {
-			note = a.roll.mark(note)
+			note = a.roll.mark(note, a.isVoid(note))
 		}
 		all = append(all, note)
 	}
@@ -294,10 +307,22 @@ func (r roll) open(n Issued) (seats []int) {
 	return seats
 }
 
-// mark returns n as withdrawn or closed if the record has it so, and otherwise as neither.
-func (r roll) mark(n Issued) Issued {
+// isVoid reports whether an invite's key has since been replaced or removed. One that is allowed again has a new serial.
+func (a *Authority) isVoid(n Issued) bool {
+	hasFamily := func(net *network.Network) bool {
+		return slices.ContainsFunc(net.Draft().Inviters, func(i network.Inviter) bool { return i.Serial == n.Shared() })
+	}
+	if n.Count > 0 && a.Network.Ever(hasFamily) {
+		return n.Serial != n.Family && !hasFamily(a.Network)
+	}
+	return n.Issuer != identity.ID{} && n.Issuer != a.Network.Root()
+}
+
+// mark returns n as withdrawn or closed if the record has it so, as closed if it is void and has room, and otherwise as neither.
+func (r roll) mark(n Issued, void bool) Issued {
 	if n.Count == 0 {
 		n.Withdrawn = r[n.Serial].Withdrawn
+		n.Closed = void && !n.Withdrawn && !r[n.Serial].Spent()
 		return n
 	}
 	free, ended := 0, 0
@@ -309,7 +334,7 @@ func (r roll) mark(n Issued) Issued {
 		}
 	}
 	n.Withdrawn = len(r.open(n)) == 0
-	n.Closed = !n.Withdrawn && (r[n.Serial].Withdrawn || free == 0 && ended > 0)
+	n.Closed = !n.Withdrawn && (r[n.Serial].Withdrawn || free == 0 && ended > 0 || void && free > 0)
 	return n
 }
 
