@@ -128,6 +128,7 @@ The scripts that a page names are in `scripts/bugs`.
 | new | [A holder that was busy for a moment counted as no copy](busy-holder-called-silent.md) | mended | a holder that stays busy takes a second longer to judge, and its keepers try it six times, as they do one that is busy for audits |
 | new | [A send could not replace damaged lots](damaged-lots-use-up-the-share.md) | mended | until a replacement is signed for, a relay holds both files, beyond the delivery's share |
 | none (a lead, and a tester's find) | [Record nodes that could not write took a download for silent](deaf-nodes-counted-silence.md) | mended | Every term runs late by the time that the nodes could not write, were changing epoch, or had no quorum. |
+| new | [A withdrawn sender's delivery for nobody stayed for good](withdrawn-sender-pinned-data.md) | mended | none |
 | new | [Doctor sent a withdrawn relay's volunteer to the firewall](doctor-blames-the-firewall.md) | mended | a relay's status has one more optional field, `refused` |
 | new | [A drain never ended on a slow link, or with one holder out of its reach](drain-never-ends.md) | mended | a new call between relays. Among keepers that are not upgraded, or if a holder answers and gives no proof, a drain takes the keepers' word after 15 minutes |
 | new | [After a send in between, or a change of a group, a rerun gave the files to a revoked recipient](fewer-files-after-another-send.md) | mended | a new send reads the kept listings of its larger forerunners. A send to a group or list exits 1 without `--again` if one of them is revoked in a send of the same paths and files to other people |

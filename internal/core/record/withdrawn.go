@@ -21,9 +21,11 @@ func (b Ballot) Excuse(withdrawn []identity.ID, now time.Duration) Ballot {
 
 // excusedExpiry returns when the delivery ends because all whom it waits for are
 // withdrawn, or [Never]. The sender first has as long as a silent one to name
-// others, since a withdrawal often stands for a lost key.
+// others, since a withdrawal often stands for a lost key. So too if all are revoked,
+// and the sender is withdrawn: nobody can then fetch it, or add to it, or cancel it.
 func (b Ballot) excusedExpiry(hoped *Set, keep time.Duration) time.Duration {
-	if !b.waitsOnlyForExcused(b.Set) || !b.waitsOnlyForExcused(hoped) {
+	forNobody := b.Unwanted && b.Set.head().census.unrevoked == 0 && hoped.head().census.unrevoked == 0
+	if !forNobody && (!b.waitsOnlyForExcused(b.Set) || !b.waitsOnlyForExcused(hoped)) {
 		return Never
 	}
 	return after(max(b.Settled, b.ExcusedAt, b.Handoff), max(keep, b.Set.net.Timers.Abandon))

@@ -252,3 +252,19 @@ func TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan(t *te
 	}
 	check(t, write(n.bob, d.Complete(n.bob)))
 }
+
+func TestAWithdrawnSenderPinsNothingForThoseItRevoked(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	n := startNet(t, netOptions{timers: func(timers *network.Timers) { timers.Abandon = 3 * time.Second }})
+	awaited := n.handOff(statement.Offer{}, n.bob, n.carol)
+	check(t, n.propose(awaited, awaited.Revoke(n.bob)))
+	revoked := n.handOff(statement.Offer{}, n.bob)
+	check(t, n.propose(revoked, revoked.Revoke(n.bob)))
+	check(t, n.caller(n.Key).quorum.Withdraw(t.Context(), n.alice.Serial))
+	eventually(t, "the delivery that nobody can fetch has expired", func() bool {
+		r := n.own(0, revoked.ID)
+		return r != nil && r.Release != nil && r.State == record.Expired
+	})
+	n.kept(awaited, 0, 1, 2, 3, 4)
+}
