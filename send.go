@@ -52,7 +52,7 @@ type SendOptions struct {
 	Again bool
 	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
 	// No new one is then made if it has since been finished, or cancelled: see [ErrCancelled]. Other terms are
-	// applied to it. Other recipients or paths need Edits too, and so does an Exclude or Symlinks that takes other files.
+	// applied to it, or refused after a newer send of these paths. Other recipients or paths need Edits too, and so does an Exclude or Symlinks that takes other files.
 	Resume string
 	// Edits is the delivery of an earlier try with other recipients or paths. This call goes on with its upload
 	// if it can, and adds and revokes recipients to match. If not, as for another title or note, it cancels that upload;

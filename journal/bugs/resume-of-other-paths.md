@@ -1,6 +1,6 @@
 # A Go caller's resume of other paths was told "safe"
 - Rows: none (a lead)
-- Scripts: resume-of-other-paths-after-add, resume-of-other-paths-after-a-new-send, resume-with-other-exclusions
+- Scripts: resume-refused-after-two-sends, resume-ignores-terms-after-a-new-send, resume-of-other-paths-after-add, resume-of-other-paths-after-a-new-send, resume-with-other-exclusions
 - Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
 - State: mended
 - Cost: a resume scans the source if its exclusions differ, or if no journal has the delivery; a journal gains a field, which earlier programs skip
@@ -13,6 +13,8 @@ A tester showed that the check was skipped once `add` had changed the recipients
 
 The next one showed that it passes where a newer send has replaced the journal. A model's reading added that a new `Exclude` passed too, so the caller took a file for left out that its recipients could fetch.
 The journal now keeps a hash of the exclusions and the choice of links. If that differs, or if no journal has the delivery, the source is scanned and must give the listing that the home keeps for proofs.
+
+That fix refused an unchanged resume after two later sends of one size, since the journal forgot the first. It now keeps it. The model that found that also saw new terms dropped in silence once a newer send had the journal. They are now refused.
 
 **Not taken.** The label has only the last part of the path. Comparing at every resume would refuse a source that has changed since the handoff, which is allowed.
 

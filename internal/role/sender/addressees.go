@@ -157,6 +157,24 @@ func (a Addressees) revokedIn(known *record.Record) Addressees {
 	return a.missing(known, true).without(a.missing(known, false))
 }
 
+// revokedSince returns those of a who have a line in known that was revoked at or after a time, in Unix milliseconds
+// by the user's clock. For one who has signed, the record has no such time, and that of the offer stands in.
+func (a Addressees) revokedSince(known *record.Record, since int64) (revoked Addressees) {
+	late := func(line record.Recipient) bool {
+		if line.State == record.Revoked {
+			return since == 0 || line.Time.UnixMilli() >= since
+		}
+		return line.Revoked && known.Admitted.Time >= since
+	}
+	for _, p := range a.people() {
+		if slices.ContainsFunc(known.Lines(p.id), late) {
+			revoked.add(p)
+		}
+	}
+	revoked.Links = slices.DeleteFunc(slices.Clone(a.Links), func(name string) bool { return !slices.ContainsFunc(linksOf(known, name), late) })
+	return revoked
+}
+
 // with returns a and others together. Someone may then be in two houses.
 func (a Addressees) with(others Addressees) (all Addressees) {
 	others = others.without(a)

@@ -51,12 +51,28 @@ type former struct {
 	ID     delivery.ID
 	Bytes  int64
 	Choice digest.Hash `cbor:",omitzero"`
+
+	Overruled int64 `cbor:",omitempty"` // see [attempt.overruled]
+	Displaced bool  `cbor:",omitempty"` // a later one of its size decides in its place
 }
 
 // mostFormer bounds what a journal remembers.
 const mostFormer = 64
 
-func (a *attempt) former() former { return former{a.id(), a.terms().Geometry.ContentBytes, a.Choice} }
+func (a *attempt) former() former {
+	return former{ID: a.id(), Bytes: a.terms().Geometry.ContentBytes, Choice: a.Choice, Overruled: a.overruled()}
+}
+
+// overruled returns when the user last gave [Options.Again] in the journal of a, which may be nil, or 0.
+func (a *attempt) overruled() int64 {
+	switch {
+	case a == nil:
+		return 0
+	case a.Again:
+		return a.terms().Time
+	}
+	return a.Overruled
+}
 
 func formerFile(dir string) string { return filepath.Join(dir, "former") }
 
@@ -76,7 +92,7 @@ func readFormer(dir string) ([]former, error) {
 }
 
 // keepFormer notes the last delivery of the journal before a new attempt replaces it, in place of
-// any of its size, unless it was cancelled. It also notes an unfinished upload in which the user has revoked someone.
+// any of its size, unless it was called off and had overruled nothing. It also notes an unfinished upload in which the user has revoked someone.
 func (s *send) keepFormer() error {
 	var ending []former
 	if last := s.attempt.lastHandedOff(); last != nil {
@@ -93,10 +109,18 @@ func (s *send) keepFormer() error {
 		return err
 	}
 	for _, last := range ending {
-		cancelled := s.followsCancelled() && s.earlier.ID == last.ID
-		all = append(slices.DeleteFunc(all, func(f former) bool { return f.ID == last.ID || f.Bytes == last.Bytes && !cancelled }), last)
+		displaces := !s.followsEnded() || s.earlier.ID != last.ID || s.attempt.Again
+		all = slices.DeleteFunc(all, func(f former) bool { return f.ID == last.ID })
+		for i, f := range all {
+			all[i].Displaced = f.Displaced || displaces && f.Bytes == last.Bytes
+		}
+		all = append(all, last)
 	}
-	return fault.Local.Wrap(s.journal.disk.WriteFile(formerFile(s.journal.dir), codec.Encode(all[max(len(all)-mostFormer, 0):]), 0o600))
+	for len(all) > mostFormer {
+		oldest := max(slices.IndexFunc(all, func(f former) bool { return f.Displaced }), 0)
+		all = slices.Delete(all, oldest, oldest+1)
+	}
+	return fault.Local.Wrap(s.journal.disk.WriteFile(formerFile(s.journal.dir), codec.Encode(all), 0o600))
 }
 
 // checkOthers looks whether the last scan is that of a delivery which the journal's attempt is not. It returns an
@@ -127,16 +151,15 @@ func (s *send) checkOthers(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.refuseRevokedInAny(ctx, slices.DeleteFunc(others, func(other former) bool { return repeatsLast && other.Bytes != bytes }), nil)
+	return s.refuseRevokedInAny(ctx, slices.DeleteFunc(others, func(other former) bool { return other.Displaced || repeatsLast && other.Bytes != bytes }), 0)
 }
 
-// refuseRevokedInAny fails if the last scan repeats one of others in which some of its recipients are revoked, unless a
-// later delivery, which may be nil, [overrules] that.
-func (s *send) refuseRevokedInAny(ctx context.Context, others []former, later *record.Record) error {
+// refuseRevokedInAny fails if the last scan repeats one of others in which some of its recipients were revoked since a time.
+func (s *send) refuseRevokedInAny(ctx context.Context, others []former, since int64) error {
 	for _, other := range others {
 		known, err := s.readRepeated(ctx, other)
-		if err == nil && !overrules(later, known) {
-			err = s.refuseRevoked(s.addressees(), known)
+		if known != nil {
+			err = s.refuseRevoked(s.addressees().revokedSince(known, since), known)
 		}
 		if err != nil {
 			return err
@@ -145,28 +168,21 @@ func (s *send) refuseRevokedInAny(ctx context.Context, others []former, later *r
 	return nil
 }
 
-// overrules reports whether later was offered after every revocation in known. Both times are by the user's
-// clock, and the record has none for the revocation of one who has signed.
-func overrules(later, known *record.Record) bool {
-	return later != nil && known != nil && !slices.ContainsFunc(known.Recipients, func(line record.Recipient) bool {
-		return line.Revoked && (line.State != record.Revoked || line.Time.UnixMilli() >= later.Admitted.Time)
-	})
+// followsEnded reports whether the attempt's delivery is cancelled or has expired, and so says nothing of who is to have the files.
+func (s *send) followsEnded() bool {
+	return s.earlier != nil && (s.earlier.State == record.Cancelled || s.earlier.State == record.Expired)
 }
 
-func (s *send) followsCancelled() bool {
-	return s.earlier != nil && s.earlier.State == record.Cancelled
-}
-
-// checkBeforeCancelled keeps a new delivery from those who were revoked in an earlier one after the last began, if that is cancelled.
-func (s *send) checkBeforeCancelled(ctx context.Context) error {
-	if !s.followsCancelled() || s.Again || s.tookOver {
+// checkBeforeEnded then keeps a new delivery from those who are revoked in an earlier one, unless the user has overruled that.
+func (s *send) checkBeforeEnded(ctx context.Context) error {
+	if !s.followsEnded() || s.Again || s.tookOver {
 		return nil
 	}
 	earlier, err := readFormer(s.journal.dir)
 	if err != nil {
 		return err
 	}
-	return s.refuseRevokedInAny(ctx, earlier, s.earlier)
+	return s.refuseRevokedInAny(ctx, earlier, s.attempt.overruled())
 }
 
 // readRepeated returns the record of a delivery that the last scan repeats, or else nil.
@@ -187,7 +203,7 @@ func (s *send) refuseRevoked(to Addressees, known *record.Record) error {
 
 // checkOtherMembers keeps a new delivery from those who were revoked while the command's groups had other
 // members, or its contacts other ids, and so it had other journals. For each recipient, the newest delivery of these files
-// decides, but one that was cancelled or never handed off only where it [overrules] an earlier one.
+// decides, but one that was cancelled or never handed off only where the user has overruled a revocation.
 func (s *send) checkOtherMembers(ctx context.Context) error {
 	if s.Again || s.Edits != (delivery.ID{}) || s.earlierKind != "" {
 		return nil
@@ -197,6 +213,7 @@ func (s *send) checkOtherMembers(ctx context.Context) error {
 		return nil
 	}
 	var earlier []*record.Record
+	overruled := map[delivery.ID]int64{}
 	for key, a := range all {
 		if a.Request == nil || !s.hasPathsOf(key, a) || !s.Groups && a.Words != s.Words {
 			continue
@@ -205,22 +222,24 @@ func (s *send) checkOtherMembers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, f := range append(deliveries, a.former()) {
+		for _, f := range append(slices.DeleteFunc(deliveries, func(f former) bool { return f.Displaced }), a.former()) {
 			if known, err := s.readRepeated(ctx, f); err != nil {
 				return err
 			} else if known != nil {
-				earlier = append(earlier, known)
+				earlier, overruled[f.ID] = append(earlier, known), f.Overruled
 			}
 		}
 	}
+	return s.refuseByNewest(earlier, overruled)
+}
+
+func (s *send) refuseByNewest(earlier []*record.Record, overruled map[delivery.ID]int64) error {
 	slices.SortFunc(earlier, func(a, b *record.Record) int { return cmp.Compare(b.Admitted.Time, a.Admitted.Time) })
 	undecided := s.addressees()
 	for i, known := range earlier {
 		to := undecided
 		for _, later := range earlier[:i] {
-			if overrules(later, known) {
-				to = to.missing(later, false)
-			}
+			to = to.missing(later, false).with(to.revokedSince(known, overruled[later.ID]))
 		}
 		if err := s.refuseRevoked(to, known); err != nil {
 			return err

@@ -70,7 +70,7 @@ func (s *send) checkResumed(known *record.Record) error {
 		others = dropped.without(dropped.missing(known, true))
 	}
 	if others.empty() {
-		return nil
+		return s.checkResumedTerms(known, a)
 	}
 	err := fault.Usage.Errorf("delivery %s, which was to be resumed, differs from this send in its recipients: %s", known.ID.Short(), s.describe(others))
 	return fault.WithHint(err, "edit that delivery, or send without resuming it")

@@ -8,11 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
 )
 
 // checkResumedSource makes sure that the source is still that of a delivery which was found finished without a look at it.
@@ -47,6 +50,22 @@ func (s *send) checkResumedPaths(id delivery.ID) error {
 		return nil
 	}
 	return errResumesOther(id, "is of other paths")
+}
+
+// checkResumedTerms refuses terms that this command can't apply, and that a live delivery, whose attempt may be nil, has never had.
+func (s *send) checkResumedTerms(known *record.Record, a *attempt) error {
+	if checkLive(known) != nil || known.Admitted.Format == statement.Format1 {
+		return nil
+	}
+	expires, keep := []time.Duration{known.Expires, known.Admitted.Expires}, []time.Duration{known.Keep, known.Admitted.Keep}
+	if a != nil && a.Request != nil {
+		expires, keep = append(expires, a.Request.Expires), append(keep, a.Request.Keep)
+	}
+	if slices.Contains(expires, s.Expires) && (s.KeepByDefault || slices.Contains(keep, s.Keep)) {
+		return nil
+	}
+	err := fault.Usage.Errorf("delivery %s, which was to be resumed, has other terms, and this send can no longer change them", known.ID.Short())
+	return fault.WithHint(err, "change them with `baton expire`")
 }
 
 func errResumesOther(id delivery.ID, how string) error {

@@ -407,7 +407,7 @@ func (s *send) retire(ctx context.Context) error {
 	if err := s.fetched(); err != nil {
 		return err
 	}
-	if err := s.checkBeforeCancelled(ctx); err != nil {
+	if err := s.checkBeforeEnded(ctx); err != nil {
 		return err
 	}
 	if err := s.lookUp(ctx, s.addressees()); err != nil {
