@@ -68,7 +68,7 @@ The scripts that a page names are in `scripts/bugs`.
 | A21 | [A withdrawn sender fetched as a link that it had made](withdrawn-sender-posed-as-link.md) | mended | A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it is served only by relays of its own version. |
 | A22, B17, C9 | [A withdrawal went by the folder's notes](operator-acts-on-old-notes.md) | mended | in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192, or `invites` above 1,024; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first |
 | A23 | [A change of record nodes was checked at the old addresses](change-of-address.md) | mended | a change that gives nodes new addresses waits until a quorum answers at them; a node that can't write counts neither there nor with its approval |
-| A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a node whose store is outside its folder or on a disk of its own, and is lost too, takes a second `restore` |
+| A24, D8 | [Backups and restores left things out, or marked the wrong folder](backups.md) | mended | a lost store takes a second `restore` if it was outside its node's folder or on a disk of its own, or if the settings were lost beside the key |
 | P1, P2, P3, P5, P6 | [The page sent what its form did not show](page-sends-what-it-does-not-show.md) | mended | an edit of the title, the note, the copies or a lifted region uploads everything again |
 | P4 | [Adding a group brought back a revoked person](group-brings-back-revoked.md) | mended | one more read of the record when a group or a list is added; to revoke by name one who was revoked with others is an edit, which begins `--keep` anew |
 | P5, P6 | [A new delivery on the page met an earlier one](page-meets-an-earlier-delivery.md) | mended | a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads |

@@ -1,9 +1,9 @@
 # Backups and restores left things out, or marked the wrong folder
 - Rows: A24, D8
-- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-marks-the-default-store, restore-disables-the-root-key, restore-keeps-damaged-settings, failed-init-leaves-half-a-node
-- Tests: TestARestoreReplacesOnlyDamagedSettingsAndKeepsThem, TestAnInitThatCannotMarkItsStoreCanBeRepeated
+- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-marks-the-default-store, restore-disables-the-root-key, restore-keeps-damaged-settings, failed-init-leaves-half-a-node, restore-gives-up-a-moved-store, restore-resets-limits-unsaid
+- Tests: TestARestoreReplacesOnlyDamagedSettingsAndKeepsThem, TestAnInitThatCannotMarkItsStoreCanBeRepeated, TestRestoredSettingsMarkNoStoreWhereItOnceWas
 - State: mended
-- Cost: a node whose store is outside its folder or on a disk of its own, and is lost too, takes a second `restore`
+- Cost: a lost store takes a second `restore` if it was outside its node's folder or on a disk of its own, or if the settings were lost beside the key
 
 **Found** by models that tested the operator's tools.
 
@@ -16,3 +16,8 @@ Two more were leads from reading, and showed on real processes.
 
 - `restore --from` keeps the files that are there, since they may be newer, and so it failed on a damaged `node.json`. It now sets aside one that is no longer JSON. Damage that leaves valid JSON can't be told from a newer setting.
 - An `init` that could not mark its store left a key and settings, which barred the next try. It now takes them back.
+
+The first of those fixes caused two bugs, which a model found.
+
+- The backup's settings named the place that the store had since left. `restore` marked an empty store there and forgot the drive, so a receive was told that its data was lost. It now marks nothing if the settings were lost beside the key, or if `identity/` names a mount for the store. If all of `identity/` is lost, nothing tells of the move.
+- It replaced newer limits and said "nothing was changed". It now names each file that it replaces.

@@ -96,16 +96,16 @@ func pack(dir fs.FS, patterns []string, apart bool) ([]byte, error) {
 // unpack puts the files of a backup that match patterns in dir. It writes nothing
 // unless the backup is whole, and keeps the files that are there, which may be newer.
 // One that is no longer JSON is set aside.
-func unpack(backup, dir string, patterns []string) (apart bool, _ error) {
+func unpack(backup, dir string, patterns []string, warn func(string)) (apart bool, _ error) {
 	var files map[string][]byte
 	err := nodedir.AsCaller(func() (err error) { files, apart, err = readBackup(backup, patterns); return err })
 	if err != nil {
 		return false, fault.Local.Errorf("%s is no whole backup of this kind of folder: %w", backup, err)
 	}
-	return apart, putBack(files, dir, patterns)
+	return apart, putBack(files, dir, patterns, warn)
 }
 
-func putBack(files map[string][]byte, dir string, patterns []string) error {
+func putBack(files map[string][]byte, dir string, patterns []string, warn func(string)) error {
 	names := slices.Sorted(maps.Keys(files))
 	for _, name := range names {
 		isKey, _ := filepath.Match(patterns[0], name)
@@ -125,6 +125,7 @@ func putBack(files map[string][]byte, dir string, patterns []string) error {
 			if err := disk.WriteFile(path+".damaged", there, 0o600); err != nil {
 				return fault.Local.Wrap(err)
 			}
+			warn(fmt.Sprintf("%s is damaged, and the backup's takes its place. Any later changes are only in %[1]s.damaged", output.NewPath(path).Shown()))
 		} else if _, err := os.Lstat(path); err == nil {
 			continue
 		}
@@ -195,7 +196,7 @@ func networkRestoreCommand() *cobra.Command {
 	dir, from := authorityFlag(cmd), cmd.Flags().String("from", "", "the backup's `file`")
 	require(cmd.MarkFlagRequired("from"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if _, err := unpack(*from, *dir, authority.Files); err != nil {
+		if _, err := unpack(*from, *dir, authority.Files, output.For(cmd).Warn); err != nil {
 			return err
 		}
 		operator, err := authority.Open(*dir)

@@ -136,7 +136,7 @@ const storeUsage = "the `folder` for the node's data, if not in its own folder"
 
 // sinceBackup says what a node's backup lacks, and the network can't give back.
 var sinceBackup = map[nodedir.Role]string{
-	nodedir.Relay:  "the backup has the settings and the count of traffic of its day. If the whole folder was lost, so are a drain and the traffic since",
+	nodedir.Relay:  "the backup has the settings, the store's place and the count of traffic of its day. If the whole folder was lost, so are a drain and the traffic since",
 	nodedir.Record: "a draft that this node approved after the backup must be approved again",
 }
 
@@ -149,12 +149,13 @@ catches up. DIR/identity must be in place, or come --from a backup. Nothing is
 deleted. If the data's disk is only not mounted, mount it instead. A damaged
 marker is written again.`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			apart := false
+			apart, stale := false, false // stale settings may name a place that the store has left
 			if from != "" {
 				if err := nodedir.ActAsOwner(f.dir); err != nil {
 					return err
 				}
-				if apart, err = unpack(from, f.dir, nodeFiles); err != nil {
+				stale = nodedir.HasLostSettings(f.dir)
+				if apart, err = unpack(from, f.dir, nodeFiles, output.For(cmd).Warn); err != nil {
 					return err
 				}
 				output.For(cmd).Warn(sinceBackup[f.role])
@@ -163,9 +164,9 @@ marker is written again.`,
 			if err != nil {
 				return err
 			}
-			restored, text := false, "The store in %s is in place, so nothing was changed."
-			if from != "" && (apart || node.StoreLiesApart()) && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
-				text = "The key and the settings are back, but the store in %s has no marker. Mount its disk; if its data is gone too, run `restore` again without --from."
+			restored, text := false, "The store in %s is in place, and is left as it is."
+			if from != "" && (apart || stale || node.StoreLiesApart()) && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
+				text = "The key and the settings are back, but the store in %s has no marker. Mount its disk, or name it with `set --store` if it was moved since the backup; if its data is gone too, run `restore` again without --from."
 				if f.role == nodedir.Relay {
 					text += " If only its folder lots had a disk of its own, put that back first, and then do the same."
 				}

@@ -141,6 +141,13 @@ func Inspect(dir string) (*Node, error) {
 	return n, nil
 }
 
+// HasLostSettings reports whether dir has a node's key, and not the rest of what [Inspect] needs.
+func HasLostSettings(dir string) bool {
+	_, keyErr := disk.ReadFile(identityPath(dir, keyFile))
+	_, err := Inspect(dir)
+	return keyErr == nil && err != nil
+}
+
 func load(dir string, data []byte) (*Node, error) {
 	var s settings
 	if err := json.Unmarshal(data, &s); err != nil {

@@ -67,7 +67,7 @@ func (n *Node) HasOwnStore() bool {
 
 // StoreLiesApart reports whether the store or its lots are, or may be, on another disk than the node's folder.
 func (n *Node) StoreLiesApart() bool {
-	if !n.HasOwnStore() {
+	if noted, _ := disk.ReadFile(n.notedMountPath()); len(noted) > 0 || !n.HasOwnStore() {
 		return true
 	}
 	for path := n.lotsPath(); len(path) > len(filepath.Clean(n.Dir)); path = filepath.Dir(path) {
