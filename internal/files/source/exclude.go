@@ -122,8 +122,7 @@ func (w walker) namesAnotherEntry(text string) bool {
 		if w.gathered() {
 			inner, within = strings.CutPrefix(text+"/", "/"+p.name+"/")
 		}
-		_, err := os.Lstat(filepath.Join(p.path, inner))
-		return within && err == nil
+		return within && exists(filepath.Join(p.path, inner))
 	})
 }
 

@@ -19,6 +19,15 @@ func (w walker) unsentShares() []string {
 	})
 }
 
+// exists does not touch a share that is mounted at a real path, since that may not answer.
+func exists(path string) bool {
+	if slices.Contains(disk.Shares(), path) {
+		return true
+	}
+	_, err := os.Lstat(path)
+	return err == nil
+}
+
 // surelyExcludes reports whether the walk of p stops at or above a real path below it, by the routes that p has so far.
 func (w walker) surelyExcludes(p part, path string) bool {
 	in := spot{folder: p.path, entryPath: w.name, routes: p.routes}
