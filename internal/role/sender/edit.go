@@ -167,6 +167,9 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	for _, p := range out {
 		e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
 	}
+	if err := e.checkTerm(ctx, known.Record, to); err != nil {
+		return nil, err
+	}
 	if err := e.add(ctx, known, to); err != nil {
 		return nil, err
 	}

@@ -6,14 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
-	"baton/internal/remote/follow"
-	"baton/internal/system/progress"
 )
 
 // errStartAnew means that an attempt is over, and a new offer should follow it.
@@ -123,19 +119,9 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles
 	return err
 }
 
-// inOvertime reports whether known is past its expiry by the record nodes' clocks, and so may be released at any time.
+// inOvertime reports whether known still awaits someone, and may be released at any time.
 func (s *send) inOvertime(ctx context.Context, known *record.Record) bool {
-	if known.ExpiresAt.IsZero() || known.Arrived() {
-		return false
-	}
-	now, err := progress.Await(ctx, s.Progress, func() (time.Time, error) {
-		now, err := follow.AskTime(ctx, s.Home.Network, s.Client)
-		if errors.Is(err, transport.ErrOlder) {
-			return time.Now(), nil
-		}
-		return now, fault.Later.Wrap(err)
-	})
-	return err == nil && now.After(known.ExpiresAt) // after an error ctx has ended, and with it the next step
+	return !known.Arrived() && s.editor().pastExpiry(ctx, known)
 }
 
 // outlived reports whether known was handed off by a run that ended before it said so, and can't be

@@ -3,15 +3,19 @@ package sender
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/remote/follow"
 	"baton/internal/system/progress"
 )
 
@@ -45,6 +49,30 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 		return overtaken(id, "set another term")
 	}
 	return err
+}
+
+// pastExpiry goes by the record nodes' clocks.
+func (e Editor) pastExpiry(ctx context.Context, known *record.Record) bool {
+	if known.ExpiresAt.IsZero() {
+		return false
+	}
+	now, err := progress.Await(ctx, e.Progress, func() (time.Time, error) {
+		now, err := follow.AskTime(ctx, e.Home.Network, e.Client)
+		if errors.Is(err, transport.ErrOlder) {
+			return time.Now(), nil
+		}
+		return now, fault.Later.Wrap(err)
+	})
+	return err == nil && now.After(known.ExpiresAt) // after an error ctx has ended, and with it the next step
+}
+
+// checkTerm refuses to name someone new in a delivery that may be released at any time. Format 1 has only the user's word for when that is.
+func (e Editor) checkTerm(ctx context.Context, known *record.Record, to Addressees) error {
+	if known.Admitted.Format == statement.Format1 || to.missing(known, true).empty() || !e.pastExpiry(ctx, known) {
+		return nil
+	}
+	return fault.WithHint(fmt.Errorf("delivery %s is past its expiry, and its data may be deleted at any time", known.ID.Short()),
+		"first give it a new term with `baton expire "+known.ID.Short()+" --expires D`")
 }
 
 func hasTerms(known *record.Record, expires, keep *time.Duration) bool {
