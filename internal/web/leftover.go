@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 
 	"baton/internal/core/fault"
@@ -35,20 +36,36 @@ func (ts *transfers) keptListing(r *receiveJob) *listing.Listing {
 
 // locate returns the real path of the hidden folder that j would use. It is nil for a send,
 // and before the file list is read, when there is no such folder either.
-func (ts *transfers) locate(j job) []byte {
+func (ts *transfers) locate(j job) (hidden []byte, answered bool) {
 	if j.Receive == nil {
-		return nil
+		return nil, true
 	}
 	list := ts.keptListing(j.Receive)
 	if list == nil {
-		return nil
+		return nil, true
 	}
 	only, badChoice := list.Select(nil, j.Receive.Entries...)
-	out, _, err := disk.Locate(string(j.Path))
-	if badChoice != nil || err != nil {
-		return nil
+	if badChoice != nil {
+		return nil, true
 	}
-	return []byte(filepath.Join(out, dest.PartialName(list, dest.Options{Tag: j.Receive.Delivery.String(), Only: only})))
+	name := dest.PartialName(list, dest.Options{Tag: j.Receive.Delivery.String(), Only: only})
+	return lookInto(string(j.Path), func() []byte {
+		out, _, err := disk.Locate(string(j.Path))
+		if err != nil {
+			return nil
+		}
+		return []byte(filepath.Join(out, name))
+	})
+}
+
+// hasData is [mayExist] for j's hidden folder. While that does not answer, it returns presumed.
+func (j job) hasData(hidden []byte, presumed bool) bool {
+	if hidden == nil {
+		return false
+	} else if has, answered := lookInto(string(j.Path), func() bool { return mayExist(hidden) }); answered {
+		return has
+	}
+	return presumed
 }
 
 // mayExist is true also of a hidden folder that can't be looked at.
@@ -86,12 +103,14 @@ func (ts *transfers) findLeftovers() {
 		}
 	}
 	ts.mu.Unlock()
+	var looks sync.WaitGroup // so that the rows on a hung share cost one wait together
 	for _, found := range looked {
 		if found.Hidden == nil {
-			found.Hidden = ts.locate(found.Job)
+			found.Hidden, _ = ts.locate(found.Job)
 		}
-		found.Leftover = mayExist(found.Hidden)
+		looks.Go(func() { found.Leftover = found.Job.hasData(found.Hidden, found.Leftover) })
 	}
+	looks.Wait()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	for _, t := range slices.Clone(ts.list) {

@@ -86,9 +86,12 @@ func (t *tree) onDisk(ctx context.Context, top int, s saving) bool {
 		}
 	}
 	for i := top; i < t.spans[top].End; i++ {
-		e := t.Entries[i]
-		info, err := os.Lstat(filepath.Join(s.out, filepath.FromSlash(t.Path(i))))
-		if err != nil || ctx.Err() != nil || s.lost[t.Path(i)] || e.Kind == baton.File && (!info.Mode().IsRegular() || info.Size() != e.Size) {
+		e, name := t.Entries[i], t.Path(i)
+		there, _ := lookInto(s.out, func() bool {
+			info, err := os.Lstat(filepath.Join(s.out, filepath.FromSlash(name)))
+			return err == nil && (e.Kind != baton.File || info.Mode().IsRegular() && info.Size() == e.Size)
+		})
+		if !there || ctx.Err() != nil || s.lost[name] {
 			return false
 		}
 	}

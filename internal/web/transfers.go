@@ -136,7 +136,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	t.InTheWay, t.runs = nil, t.runs+1
 	ts.takeOver(t)
 	ts.announce()
-	j := t.Job
+	j, hidden := t.Job, t.Hidden
 	j.begun = t.Delivery
 	return func() {
 		watched, stop := baton.Observe(ctx, baton.Observer{
@@ -145,8 +145,10 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		})
 		result, err := ts.work(watched, j)
 		stop()
-		hidden := ts.locate(j)
-		leftover := err != nil && mayExist(hidden)
+		if now, answered := ts.locate(j); answered {
+			hidden = now
+		}
+		leftover := err != nil && j.hasData(hidden, true)
 		var overwritten [][]byte
 		if err == nil {
 			overwritten = ts.replacedBy(j)
@@ -181,7 +183,7 @@ func (ts *transfers) advance(t *transfer, now baton.Progress) {
 // add queues a job under row's words. It takes the row of an unfinished one that
 // does the same work, and ends the idle one whose number it replaces.
 func (ts *transfers) add(j job, row transferView, replaces int) (added transferView, err error) {
-	hidden := ts.locate(j)
+	hidden, _ := ts.locate(j)
 	err = ts.update(func() (*transfer, error) {
 		old, err := ts.edited(replaces)
 		if err != nil {

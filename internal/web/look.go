@@ -1,0 +1,30 @@
+package web
+
+import (
+	"sync"
+	"time"
+)
+
+// lookPatience is how long a download's folder may keep the rest of the page waiting.
+const lookPatience = 2 * time.Second
+
+// unanswered has the folders in which a look is overdue.
+var unanswered sync.Map
+
+// lookInto returns what look finds in a folder, which may be on a share that has stopped answering.
+// Nothing can end a system call there, so it makes no new one until the last has returned.
+func lookInto[T any](folder string, look func() T) (found T, answered bool) {
+	if _, silent := unanswered.Load(folder); silent {
+		return found, false
+	}
+	answer := make(chan T, 1)
+	go func() { answer <- look() }()
+	select {
+	case found = <-answer:
+		return found, true
+	case <-time.After(lookPatience):
+	}
+	unanswered.Store(folder, true)
+	go func() { <-answer; unanswered.Delete(folder) }()
+	return found, false
+}
