@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os/exec"
+	"path/filepath"
 	"reflect"
 	"runtime"
 	"time"
@@ -188,6 +190,15 @@ func (h Hooks) list() (hooks []notify.Hook, err error) {
 	return hooks, nil
 }
 
+// program returns the absolute path of Exec, or "" if there is none.
+func (h Hooks) program() string {
+	path, _ := exec.LookPath(h.Exec)
+	if path != "" {
+		path, _ = filepath.Abs(path)
+	}
+	return path
+}
+
 // funcName tells one Func from another, also across runs of a program. It is "" for none.
 func (h Hooks) funcName() string {
 	if h.Func == nil {
@@ -224,7 +235,19 @@ func noticed() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
 
 // outboxDir returns the folder for the events of the work that kind and subject name.
 func outboxDir(user *account.Account, kind, subject string) (string, error) {
-	return user.Home.WorkDir(kind, digest.Sum("outbox", []byte(subject)).String())
+	return user.Home.WorkDir(kind, outboxName(subject))
+}
+
+func outboxName(subject string) string { return digest.Sum("outbox", []byte(subject)).String() }
+
+// waitDir is the outboxDir of a wait. Earlier versions named that for the program as it was typed.
+func (h Hooks) waitDir(user *account.Account, id DeliveryID) (string, error) {
+	subject := func(program string) string { return fmt.Sprintf("%s{%q %q}%s", id, program, h.Webhook, h.funcName()) }
+	earlier := user.Home.WorkPath("status", outboxName(subject(h.Exec)))
+	if opened, err := notify.FirstOpened(earlier); err != nil || !opened.IsZero() {
+		return earlier, err
+	}
+	return outboxDir(user, "status", subject(h.program()))
 }
 
 // post queues an event for the hooks, but for the kind of hook that it is about.
@@ -266,7 +289,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 		if len(hooks) == 0 {
 			return user.AwaitDelivered(ctx, id, o.Node, nil, func(Status) error { return nil })
 		}
-		dir, err := outboxDir(user, "status", fmt.Sprintf("%s{%q %q}%s", id, o.Exec, o.Webhook, o.funcName()))
+		dir, err := o.waitDir(user, id)
 		if err != nil {
 			return Status{}, err
 		}

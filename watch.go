@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -117,6 +116,8 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 		Name:    func(id DeliveryID) string { return keptListing(user, id).Name },
 		Tell:    func(e watch.Event) error { return w.tell(outbox, e) },
 		History: func(id DeliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) },
+
+		Elsewhere: func() []map[string][]string { return outbox.HistoriesBeside(w.owner()) },
 	})
 	if !w.Once {
 		return err
@@ -127,13 +128,14 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	return cmp.Or(err, outbox.Drain(ctx), outbox.Failure())
 }
 
-// owner is the same for a watch that has only been given another folder.
+// owner is the same for a watch that has only been given another folder, unless it has a Func:
+// nothing tells two closures of one function apart.
 func (w *watcher) owner() string {
-	program, _ := exec.LookPath(w.Exec) // there may be none
-	if program != "" {
-		program, _ = filepath.Abs(program)
+	hooks := fmt.Appendf(nil, "%q %q %q", slices.Sorted(slices.Values(w.From)), w.program(), w.Webhook)
+	if w.Func != nil {
+		hooks = append(hooks, w.Out...)
 	}
-	return digest.Sum("watch", fmt.Appendf(nil, "%q %q %q", slices.Sorted(slices.Values(w.From)), program, w.Webhook)).String()
+	return digest.Sum("watch", hooks).String()
 }
 
 // prepare finds at the start what would make every delivery fail.

@@ -1,6 +1,7 @@
 package receiving
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -23,4 +24,25 @@ func TestOnceMissesNothingThatIsTakenBackAsItRuns(t *testing.T) {
 	ended := watch.Wait()
 	ct.Check(t, ended.Err())
 	ct.Check(t, ct.Want("the end is told", strings.Contains(ended.Stdout, `"event":"ended"`), true))
+}
+
+func TestOnceTellsOfAnEndAsItRunsAndFailsOnlyThen(t *testing.T) {
+	s := newScene(t)
+	out := t.TempDir()
+	once := func() *cluster.Process {
+		return s.start(s.bob, "watch", "--from", "alice", "--out", out, "--once", "--limit", "100kB", "--json")
+	}
+	ct.Check(t, once().Wait().Err())
+	path, _ := ct.Package(t, 0, 30e6, 1)
+	id := s.send(path)
+	ct.Check(t, s.receive(id, t.TempDir()).Err())
+	watch := once()
+	ct.Eventually(t, patience, func() error {
+		return ct.Want("it has begun", len(ct.Must(filepath.Glob(filepath.Join(out, "*", "*")))(t)) > 0, true)
+	})
+	ct.Check(t, s.start(s.alice, "cancel", id).Wait().Err())
+	ended := watch.Wait()
+	ct.Fails(t, ended, 3, "elsewhere")
+	ct.Check(t, ct.Want("the end is told", strings.Contains(ended.Stdout, `"event":"ended"`), true))
+	ct.Check(t, once().Wait().Err())
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -99,6 +100,35 @@ func TestAWatchAccountsForEveryDelivery(t *testing.T) {
 		_, err := watch(errors.New("the database is down"))
 		ct.Check(t, errors.Join(ct.Want("a failure", err != nil, true), ct.Want("what the next run tells of", ct.Must(watch(nil))(t), id)))
 	})
+	t.Run("on which the function of another folder fails", func(t *testing.T) {
+		client := ct.Must(baton.Open(c.User("bob").Home))(t)
+		defer client.Close()
+		watch := func(out string, answer error) (told []string, _ error) {
+			err := client.Watch(t.Context(), baton.WatchOptions{From: []string{"alice"}, Out: out, Once: true, Hooks: baton.Hooks{
+				Func: func(_ context.Context, e baton.Event) error { told = append(told, string(e.Kind)); return answer },
+			}})
+			return told, err
+		}
+		archive := t.TempDir()
+		send(t)
+		_, err := watch(archive, errors.New("the database is down"))
+		ct.Check(t, ct.Want("a failure", err != nil, true))
+		ct.Check(t, ct.Want("what another folder's hears", len(ct.Must(watch(t.TempDir(), nil))(t)), 0))
+		ct.Check(t, ct.Want("what its own hears", strings.Join(ct.Must(watch(archive, nil))(t), " "), "arrived received"))
+	})
+	t.Run("that had arrived in its last folder", func(t *testing.T) {
+		bob := c.User("bob")
+		id := run(t, alice, "send", file(t, "reel", strings.Repeat("take", 1e6)), "--to", "bob").Delivery
+		watching := bob.Start(t.Context(), "watch", "--from", "alice", "--out", t.TempDir(), "--limit", "20kB")
+		ct.Eventually(t, patience, func() error {
+			return ct.Want("the state", ct.Must(alice.Status(t.Context(), id))(t).Of(bob), "receiving")
+		})
+		watching.Kill()
+		run(t, alice, "cancel", id)
+		moved := bob.JSON(t.Context(), "watch", "--from", "alice", "--out", t.TempDir(), "--once")
+		ct.Check(t, errors.Join(moved.Err(), ct.Want("the events", kinds(t, moved), "ended")))
+		inService(t)
+	})
 	t.Run("and tells what keeps it from working", func(t *testing.T) {
 		bob, out := c.User("bob"), t.TempDir()
 		standby := twin(t, bob)
@@ -129,4 +159,20 @@ func TestEachFunctionThatWaitsHearsAll(t *testing.T) {
 		ct.Must(client.Wait(t.Context(), id, baton.WaitOptions{Hooks: baton.Hooks{Func: hook}}))(t)
 	}
 	ct.Check(t, errors.Join(ct.Want("the first one's events", billed, 4), ct.Want("the second one's", shown, 4)))
+}
+
+func TestEachProgramThatWaitsHearsAll(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+	id := run(t, c.User("alice"), "send", file(t, "reel", "take one"), "--to", "bob").Delivery
+	run(t, c.User("bob"), "receive", id, "--out", t.TempDir())
+	for range 2 {
+		script, told := hook(t)
+		for _, typed := range []string{"./" + filepath.Base(script), script} {
+			wait := exec.CommandContext(t.Context(), c.User("alice").Binary, "status", id, "--wait", "--exec", typed)
+			wait.Dir, wait.Env = filepath.Dir(script), append(os.Environ(), "BATON_HOME="+c.User("alice").Home)
+			ct.Check(t, wait.Run())
+			ct.Check(t, ct.Want("the events", told(), "handed_off collected signed delivered"))
+		}
+	}
 }

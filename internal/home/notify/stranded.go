@@ -57,6 +57,21 @@ func (o *Outbox) inheritAll(owner string) error {
 	return fault.Local.Wrap(err)
 }
 
+// HistoriesBeside returns the [Outbox.History] of every subject, for each other outbox of an owner that can be read.
+func (o *Outbox) HistoriesBeside(owner string) (all []map[string][]string) {
+	others, _ := os.ReadDir(filepath.Dir(o.dir)) // its heir has warned of an error
+	for _, other := range others {
+		dir := filepath.Join(filepath.Dir(o.dir), other.Name())
+		if theirs, _ := disk.ReadFile(filepath.Join(dir, ownerName)); string(theirs) != owner || dir == filepath.Clean(o.dir) {
+			continue
+		}
+		if posted, err := readLedger(filepath.Join(dir, format, ledgerName)); err == nil {
+			all = append(all, posted.ids)
+		}
+	}
+	return all
+}
+
 func (o *Outbox) own(owner string) error {
 	if noted, _ := disk.ReadFile(filepath.Join(o.dir, ownerName)); string(noted) == owner {
 		return nil

@@ -41,10 +41,10 @@ func readPast(file string) (p past, _ error) {
 // notePast takes all of the user's deliveries, at the first look. An earlier run
 // may have noted none, and what has come and gone since that began is no past.
 func (w *watch) notePast(statuses []account.Status) error {
-	p := past{}
+	p, elsewhere := past{}, w.Elsewhere()
 	for _, s := range statuses {
 		cameSince := !w.Began.IsZero() && s.Mine != record.Complete && !s.HandedOff.Before(w.Began.Truncate(time.Second))
-		if closed(s) && !w.told(s, Arrived) && !cameSince {
+		if closed(s) && !w.told(s, Arrived) && !cameSince && !leftOpen(s.Delivery, elsewhere) {
 			p[s.Delivery] = over(s) || s.Mine == record.Complete
 		}
 	}
@@ -56,6 +56,18 @@ func (w *watch) notePast(statuses []account.Status) error {
 		w.past = p
 	}
 	return fault.Local.Wrap(err)
+}
+
+// leftOpen reports whether a watch on another folder has told that a delivery arrived, and none what became of it.
+func leftOpen(id delivery.ID, elsewhere []map[string][]string) (open bool) {
+	for _, histories := range elsewhere {
+		told := account.History(histories[id.String()])
+		if told.Has(Received) || told.Has(Ended) {
+			return false
+		}
+		open = open || told.Has(Arrived)
+	}
+	return open
 }
 
 // closed reports whether s waits for nothing from the user.

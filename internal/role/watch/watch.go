@@ -70,6 +70,8 @@ type Config struct {
 	// Tell gets an event that is not in its delivery's History. It is from then on, also in later runs.
 	Tell    func(Event) error
 	History func(delivery.ID) account.History
+	// Elsewhere returns what the same hooks have been told of each delivery, by its id, for each other folder.
+	Elsewhere func() []map[string][]string
 }
 
 // An entry is what the watch knows of one delivery.
@@ -79,6 +81,7 @@ type entry struct {
 	settled  bool // nothing more can become of it
 	failures int
 	notUntil time.Time
+	stalled  bool  // its last try failed for what waiting may mend
 	missed   error // why it can no longer be had, if this run told of that
 }
 
@@ -143,9 +146,14 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-// line gives those of due that must wait the overtime of a download.
+// line gives the overtime of a download to those of due that must wait, and to those that pause after a stall.
 func (w *watch) line(ctx context.Context, due []*entry) {
 	var waiting []delivery.ID
+	for id, e := range w.entries {
+		if e.wanted && e.stalled && e != w.fetching && !w.Once {
+			waiting = append(waiting, id)
+		}
+	}
 	for _, e := range due {
 		if e != w.fetching {
 			waiting = append(waiting, e.status.Delivery)
@@ -171,7 +179,7 @@ func (w *watch) once(ctx context.Context) error {
 	for i, e := range due {
 		w.line(ctx, due[i+1:])
 		done := w.fetch(ctx, e, e.status, w.label(e.status.Delivery))
-		if fault.NotFound.Has(done.err) && w.endIfTakenBack(ctx, e) {
+		if fault.NotFound.Has(done.err) && w.endIfGone(ctx, e) {
 			continue
 		}
 		if w.conclude(ctx, done); done.err != nil && !errors.Is(done.err, errDistrusted) {
@@ -186,10 +194,10 @@ func (w *watch) once(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// endIfTakenBack reports whether the sender has cancelled or revoked a delivery since the look, and that is now told.
-func (w *watch) endIfTakenBack(ctx context.Context, e *entry) bool {
+// endIfGone reports whether a delivery has ended or been revoked since the look, and that is now told.
+func (w *watch) endIfGone(ctx context.Context, e *entry) bool {
 	s, err := w.Account.Status(ctx, e.status.Delivery, "")
-	if err != nil || !takenBack(s) {
+	if err != nil || !over(s) && !takenBack(s) {
 		return false
 	}
 	e.status = s
@@ -282,7 +290,7 @@ func (w *watch) conclude(ctx context.Context, done outcome) {
 	}
 	done.failures++
 	pause := min(min(w.Every, longestPause)<<min(done.failures, 20), longestPause)
-	if fault.Later.Has(done.err) { // each try holds off the release for a while, as a receive that waits would
+	if done.stalled = fault.Later.Has(done.err); done.stalled { // it is held meanwhile, and tried often before that ends
 		pause = min(pause, record.Patience(w.Account.Home.Network)/3)
 	}
 	done.notUntil = time.Now().Add(pause)

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,6 +23,12 @@ func TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds(t *testing.T) {
 		}}
 		began := time.Now()
 		w.conclude(t.Context(), outcome{entry: e, err: fault.Later.Errorf("no holder answers")})
+		held := false
+		w.queue.Work = func(context.Context, delivery.ID) { held = true }
+		w.line(t.Context(), w.due())
+		if w.queue.Set(t.Context()); !held {
+			t.Error("it is not held in its pause")
+		}
 		if <-w.nextTry(); len(w.due()) != 1 || time.Since(began) > record.Patience(network)/2 {
 			t.Errorf("after %s, %d are due", time.Since(began), len(w.due()))
 		}
