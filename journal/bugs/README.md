@@ -181,3 +181,10 @@ The scripts that a page names are in `scripts/bugs`.
 | X16 | [The scrub could leave a lot unread for days](scrub-passes-a-lot-over.md) | mended | a small file in the relay's folder, written up to 96 times a day; after a stop or a rest the disk is read faster until the scrub has caught up |
 | X16 | [A relay in use scrubbed its store weekly, not daily](scrub-took-a-week.md) | mended | a full store in use is read six times as fast: by reasoning, 30% of a spinning disk's time for 4 TB in place of 5%, and 7% for 1 TB |
 | none (new with the fix for A17) | [A send crashed just after its handoff](dismissed-holder-panics.md) | mended | none |
+| none (a lead) | [`add` exited 0 past the expiry](add-past-the-expiry.md) | mended | `add` to a delivery that expires asks the record nodes for the time. In the overtime it needs `expire` first, also to undo a revocation |
+| A12 (a lead) | [A receive by hand ended the overtime of a watch between two tries](paused-watch-holds-nothing.md) | mended | a read and a write of the record in each such pause. A delivery whose folder does not answer is held too, and shows as `receiving` |
+| none (a lead) | [`watch --once` failed twice for one end](once-fails-twice.md) | mended | none |
+| new, partly made by the mend of B11 | [One hook was taken for another](hooks-taken-for-each-other.md) | mended | a Go watch with a `Func` takes over no events from another folder, and only warns of them |
+| new | [A watch with another folder never told what became of a delivery](new-folder-forgets-what-had-arrived.md) | mended | such a delivery is fetched again. A folder's first look reads the ledgers of the same hooks' other folders |
+| new | [One download on a hung share stopped the whole page](hung-share-stops-the-page.md) | mended | while a folder takes over 2 s to answer, its rows keep what was last known of their partial data, and its files have no "Saved" marks |
+| none (leads) | [Leads on the commands that break no promise](small-leads-on-commands.md) | no bug | none |
