@@ -57,8 +57,7 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 	defer client.Close()
 	fitRuntime(1, receiveThreads)
 	printer := output.Unattended(cmd)
-	events := output.NewBacklog(printer.Out)
-	defer events.Flush(cmd.Context())
+	events := output.NewBacklog(printer.Out, printer.Warn)
 	printer.Out = events
 	// To the package 0 means the default, and to these flags it does not.
 	options.Every = max(options.Every, 1)
@@ -74,8 +73,12 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 		return progress.With(ctx, tracker), stop
 	}
 	ctx, stop := baton.Observe(cmd.Context(), baton.Observer{Warning: printer.Warn})
-	defer stop()
-	return client.Watch(ctx, options)
+	err = client.Watch(ctx, options)
+	stop()
+	if unwritten := events.Flush(cmd.Context()); err == nil && options.Once {
+		return unwritten
+	}
+	return err
 }
 
 func printEvent(printer output.Printer, e baton.Event) error {

@@ -188,3 +188,4 @@ The scripts that a page names are in `scripts/bugs`.
 | new | [A watch with another folder never told what became of a delivery](new-folder-forgets-what-had-arrived.md) | mended | such a delivery is fetched again. A folder's first look reads the ledgers of the same hooks' other folders |
 | new | [One download on a hung share stopped the whole page](hung-share-stops-the-page.md) | mended | while a folder takes over 2 s to answer, its rows keep what was last known of their partial data, and its files have no "Saved" marks |
 | none (leads) | [Leads on the commands that break no promise](small-leads-on-commands.md) | no bug | none |
+| new | [`watch --once` exited 0 though it could print no event](once-drops-its-output.md) | mended | with `--once`, such a run exits 1 or 141, also if its hooks were told |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/system/wait"
@@ -11,15 +12,17 @@ import (
 
 // A Backlog writes results in the background, so that a reader who is busy holds up no work. It drops none.
 type Backlog struct {
-	to io.Writer
+	to      io.Writer
+	warn    func(string)
+	failure atomic.Pointer[error] // the first
 
 	mu      sync.Mutex
 	written chan struct{} // closed once all that was given so far is
 }
 
-// NewBacklog returns one that writes to to, and takes no notice of its failures.
-func NewBacklog(to io.Writer) *Backlog {
-	b := &Backlog{to: to, written: make(chan struct{})}
+// NewBacklog returns one that writes to to, and warns of its first failure.
+func NewBacklog(to io.Writer, warn func(string)) *Backlog {
+	b := &Backlog{to: to, warn: warn, written: make(chan struct{})}
 	close(b.written)
 	return b
 }
@@ -33,13 +36,15 @@ func (b *Backlog) Write(line []byte) (int, error) {
 	go func() {
 		defer close(written)
 		<-before
-		_, _ = b.to.Write(kept)
+		if _, err := b.to.Write(kept); err != nil && b.failure.CompareAndSwap(nil, &err) {
+			b.warn("not every event is printed: " + err.Error())
+		}
 	}()
 	return len(line), nil
 }
 
-// Flush returns once all is written, or soon after ctx has ended.
-func (b *Backlog) Flush(ctx context.Context) {
+// Flush returns once all is written, or soon after ctx has ended. Its error is that of the first write that has failed.
+func (b *Backlog) Flush(ctx context.Context) error {
 	b.mu.Lock()
 	written := b.written
 	b.mu.Unlock()
@@ -49,4 +54,8 @@ func (b *Backlog) Flush(ctx context.Context) {
 		case <-time.After(flushTime):
 		}
 	}
+	if failure := b.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }

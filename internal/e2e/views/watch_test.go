@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -169,10 +168,22 @@ func TestEachProgramThatWaitsHearsAll(t *testing.T) {
 	for range 2 {
 		script, told := hook(t)
 		for _, typed := range []string{"./" + filepath.Base(script), script} {
-			wait := exec.CommandContext(t.Context(), c.User("alice").Binary, "status", id, "--wait", "--exec", typed)
-			wait.Dir, wait.Env = filepath.Dir(script), append(os.Environ(), "BATON_HOME="+c.User("alice").Home)
-			ct.Check(t, wait.Run())
+			there := *c.User("alice")
+			there.Dir = filepath.Dir(script)
+			ct.Check(t, there.Run(t.Context(), "status", id, "--wait", "--exec", typed).Err())
 			ct.Check(t, ct.Want("the events", told(), "handed_off collected signed delivered"))
 		}
 	}
+}
+
+func TestOnceFailsIfItsEventsCannotBePrinted(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip(err)
+	}
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+	run(t, c.User("alice"), "send", file(t, "reel", "take one"), "--to", "bob")
+	bob := *c.User("bob")
+	bob.Prefix = []string{"sh", "-c", `exec "$0" "$@" >/dev/full`}
+	ct.Fails(t, bob.Run(t.Context(), "watch", "--from", "alice", "--out", t.TempDir(), "--once"), 1, "not every event is printed")
 }
