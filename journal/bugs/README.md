@@ -157,7 +157,7 @@ The scripts that a page names are in `scripts/bugs`.
 | none (found in this round) | [A repeated send stopped after replacing some damaged lots](replaced-lots-stay-charged.md) | mended | while a send is short of relays, one that has just filled up may be asked once a second until the roster shows that |
 | none (found in this round) | [A repeated send said "safe" of a delivery past its expiry](rerun-safe-in-overtime.md) | mended | a rerun of a delivery that expires asks the record nodes for the time |
 | new | [`watch --once` failed for what the sender took back as it ran](once-fails-for-what-is-taken-back.md) | mended | one more read of the record after a refusal |
-| new | [A rerun forgot a revocation after a cancelled send, a failed one, or a contact's new id](rerun-forgets-revocations.md) | mended | each new send reads the home's journals, and after an ended one up to 64 records; a journal gains fields, which earlier programs skip |
+| new | [A rerun forgot a revocation after a cancelled send, a failed one, or a contact's new id](rerun-forgets-revocations.md) | mended | each new send reads the home's journals, and after an ended one, another size or to a group up to 64 records of each; a journal gains fields, which earlier programs skip |
 | none (a lead) | [A Go caller's resume of other paths was told "safe"](resume-of-other-paths.md) | mended | a resume scans the source if its exclusions differ, or if no journal has the delivery; a journal gains a field, which earlier programs skip |
 | none (new) | [The package's own files were taken for strays where a drive respells names](respelled-names.md) | mended | none |
 | none (a lead) | [A send that began anew did not say who was left out](restart-drops-the-added.md) | mended | none |

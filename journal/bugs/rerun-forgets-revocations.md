@@ -1,9 +1,9 @@
 # A rerun forgot a revocation after a cancelled send, a failed one, or a contact's new id
 - Rows: new
-- Scripts: ended-duplicates-regrant, cancelled-larger-send-regrants, overruled-revocation-returns, cancelled-duplicate-regrants, failed-send-forgets-earlier-revocations, new-id-of-a-contact-regrants, changed-source-drops-the-added-unsaid
+- Scripts: cancelled-duplicate-still-displaces, older-again-overrules-a-signers-revocation, ended-duplicate-of-a-group-regrants, again-for-one-file-overrules-for-all, ended-duplicates-regrant, cancelled-larger-send-regrants, overruled-revocation-returns, cancelled-duplicate-regrants, failed-send-forgets-earlier-revocations, new-id-of-a-contact-regrants, changed-source-drops-the-added-unsaid
 - Tests: TestARerunRemembersWhoWasRevokedOrAdded
 - State: mended
-- Cost: each new send reads the home's journals, and after an ended one up to 64 records; a journal gains fields, which earlier programs skip
+- Cost: each new send reads the home's journals, and after an ended one, another size or to a group up to 64 records of each; a journal gains fields, which earlier programs skip
 
 A model that tested the commands found these with no fault. In the first three, the same command gave a revoked recipient the same files, and exited 0.
 
@@ -19,6 +19,10 @@ The first try let a cancelled delivery overrule nothing. An existing test showed
 The second let it overrule whatever was older than its offer. The next model showed that a larger package needs no `--again` and so decides nothing, that one late revocation brought back the overruled ones, and that two cancelled duplicates or an expired one still hid a revocation.
 A journal now carries the time of its last `--again`, each recipient is judged alone, and `former` keeps the deliveries that were displaced.
 A duplicate that is only stopped is resumed for whom it names (`WAY=stopped`): it is live, and the user can revoke in it.
+
+**The cause under those.** The next model found four more ways, two of them made by that fix. Three checks each had a rule of their own, and two of the rules were written into the journal before the facts were known:
+which delivery displaces which, though it may be cancelled later, and the last `--again`, whatever it was for. Both notes are deleted. One function (`sender/regrant.go`) now judges all earlier deliveries that the scan repeats, by their records as they are.
+A revocation is overruled by a later one of those that stands, or that was made with `--again` after it. For that the record tells when a signer was revoked, where the offer's time had stood in.
 
 **Not taken.** Searching the other journals for every command with several people would refuse `--to carol,dave`, which says what the user means.
 The page and earlier releases keep no names, so the third fix does not reach their sends.

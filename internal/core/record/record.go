@@ -97,6 +97,8 @@ type Recipient struct {
 	NextSeq    int // for its next progress or failure
 	Statements int // of its own, on record
 
+	RevokedWhen time.Time // by the sender's clock, if it is revoked
+
 	namedAt   int  // Seq of its latest naming
 	advanced  bool // it has signed some progress
 	unended   bool // its latest is from a home that says when it ends, so a receipt alone is another home's
@@ -262,7 +264,7 @@ func (r *Record) OnePerson(keys []identity.ID) bool {
 }
 
 func (r *Recipient) revoke(at time.Time) {
-	if r.Revoked = true; r.State != Complete {
+	if r.Revoked, r.RevokedWhen = true, at; r.State != Complete {
 		r.State, r.Time = Revoked, at
 	}
 }

@@ -26,6 +26,30 @@ func TestARerunRemembersWhoWasRevokedOrAdded(t *testing.T) {
 			r.edit("cancel", again.Delivery)
 			r.send("--to", "carol")
 		},
+		"past an --again from before a signer's revocation": func(r resend) {
+			first, _ := r.send("--to", "carol")
+			ct.Check(r, c.User("carol").Run(r.Context(), "receive", first.Delivery, "--out", r.TempDir()).Err())
+			again, _ := r.send("--to", "carol", "--again", "--title", "other")
+			r.edit("cancel", again.Delivery)
+			r.edit("revoke", first.Delivery, "--to", "carol")
+			ct.Fails(r, r.try("--to", "carol"), 1, "you have revoked carol")
+		},
+		"past two cancelled duplicates to a group": func(r resend) {
+			r.edit("group", "add", "unit", "carol")
+			first, _ := r.send("--to", "@unit")
+			var duplicates []string
+			for later := range int64(2) {
+				ct.Check(r, os.Chtimes(r.path, time.Time{}, time.Unix(1e9+later, 0)))
+				duplicate, _ := r.send("--to", "@unit")
+				duplicates = append(duplicates, duplicate.Delivery)
+			}
+			for _, duplicate := range duplicates {
+				r.edit("cancel", duplicate)
+			}
+			r.edit("group", "add", "unit", "dave")
+			r.edit("revoke", first.Delivery, "--to", "carol")
+			ct.Fails(r, r.try("--to", "@unit"), 1, "you have revoked carol")
+		},
 		"past a cancelled send to a larger group": func(r resend) {
 			r.edit("group", "add", "crew", "carol")
 			first, _ := r.send("--to", "@crew")

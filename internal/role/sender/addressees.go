@@ -158,14 +158,9 @@ func (a Addressees) revokedIn(known *record.Record) Addressees {
 }
 
 // revokedSince returns those of a who have a line in known that was revoked at or after a time, in Unix milliseconds
-// by the user's clock. For one who has signed, the record has no such time, and that of the offer stands in.
+// by the user's clock.
 func (a Addressees) revokedSince(known *record.Record, since int64) (revoked Addressees) {
-	late := func(line record.Recipient) bool {
-		if line.State == record.Revoked {
-			return since == 0 || line.Time.UnixMilli() >= since
-		}
-		return line.Revoked && known.Admitted.Time >= since
-	}
+	late := func(line record.Recipient) bool { return line.Revoked && line.RevokedWhen.UnixMilli() >= since }
 	for _, p := range a.people() {
 		if slices.ContainsFunc(known.Lines(p.id), late) {
 			revoked.add(p)

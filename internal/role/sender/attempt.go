@@ -59,7 +59,7 @@ func (s *send) offer(ctx context.Context) error {
 	s.attempt = &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
 		Listing: listingHash(s.listing), Request: s.request(), RealKey: s.realKey(), Choice: s.choice(), Words: s.Words,
-		Again: s.Again, Overruled: s.attempt.overruled(), Before: s.attempt.lastHandedOff(),
+		Again: s.Again, Before: s.attempt.lastHandedOff(),
 	}
 	if s.attempt.note(s.source); s.Offered != nil {
 		s.Offered(s.attempt.id())

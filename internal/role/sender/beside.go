@@ -10,12 +10,12 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/core/record"
 	"baton/internal/system/disk"
 )
 
@@ -51,27 +51,22 @@ type former struct {
 	ID     delivery.ID
 	Bytes  int64
 	Choice digest.Hash `cbor:",omitzero"`
-
-	Overruled int64 `cbor:",omitempty"` // see [attempt.overruled]
-	Displaced bool  `cbor:",omitempty"` // a later one of its size decides in its place
+	Again  bool        `cbor:",omitempty"` // see [attempt.Again]
+	Asked  *term       `cbor:",omitempty"`
 }
+
+// A term is how long the last run of a send has asked the relays to keep its delivery.
+type term struct{ Expires, Keep time.Duration }
 
 // mostFormer bounds what a journal remembers.
 const mostFormer = 64
 
 func (a *attempt) former() former {
-	return former{ID: a.id(), Bytes: a.terms().Geometry.ContentBytes, Choice: a.Choice, Overruled: a.overruled()}
-}
-
-// overruled returns when the user last gave [Options.Again] in the journal of a, which may be nil, or 0.
-func (a *attempt) overruled() int64 {
-	switch {
-	case a == nil:
-		return 0
-	case a.Again:
-		return a.terms().Time
+	f := former{ID: a.id(), Bytes: a.terms().Geometry.ContentBytes, Choice: a.Choice, Again: a.Again}
+	if a.Request != nil {
+		f.Asked = &term{a.Request.Expires, a.Request.Keep}
 	}
-	return a.Overruled
+	return f
 }
 
 func formerFile(dir string) string { return filepath.Join(dir, "former") }
@@ -91,8 +86,8 @@ func readFormer(dir string) ([]former, error) {
 	return all, nil
 }
 
-// keepFormer notes the last delivery of the journal before a new attempt replaces it, in place of
-// any of its size, unless it was called off and had overruled nothing. It also notes an unfinished upload in which the user has revoked someone.
+// keepFormer notes the last delivery of the journal before a new attempt replaces it.
+// It also notes an unfinished upload in which the user has revoked someone.
 func (s *send) keepFormer() error {
 	var ending []former
 	if last := s.attempt.lastHandedOff(); last != nil {
@@ -109,15 +104,12 @@ func (s *send) keepFormer() error {
 		return err
 	}
 	for _, last := range ending {
-		displaces := !s.followsEnded() || s.earlier.ID != last.ID || s.attempt.Again
-		all = slices.DeleteFunc(all, func(f former) bool { return f.ID == last.ID })
-		for i, f := range all {
-			all[i].Displaced = f.Displaced || displaces && f.Bytes == last.Bytes
-		}
-		all = append(all, last)
+		all = append(slices.DeleteFunc(all, func(f former) bool { return f.ID == last.ID }), last)
 	}
-	for len(all) > mostFormer {
-		oldest := max(slices.IndexFunc(all, func(f former) bool { return f.Displaced }), 0)
+	for len(all) > mostFormer { // the oldest that shares its size goes first
+		oldest := max(slices.IndexFunc(all, func(f former) bool {
+			return slices.ContainsFunc(all, func(other former) bool { return other.ID != f.ID && other.Bytes == f.Bytes })
+		}), 0)
 		all = slices.Delete(all, oldest, oldest+1)
 	}
 	return fault.Local.Wrap(s.journal.disk.WriteFile(formerFile(s.journal.dir), codec.Encode(all), 0o600))
@@ -151,59 +143,23 @@ func (s *send) checkOthers(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.refuseRevokedInAny(ctx, slices.DeleteFunc(others, func(other former) bool { return other.Displaced || repeatsLast && other.Bytes != bytes }), 0)
+	return s.refuseRevokedInAny(ctx, slices.DeleteFunc(others, func(other former) bool { return repeatsLast && other.Bytes != bytes }))
 }
 
-// refuseRevokedInAny fails if the last scan repeats one of others in which some of its recipients were revoked since a time.
-func (s *send) refuseRevokedInAny(ctx context.Context, others []former, since int64) error {
-	for _, other := range others {
-		known, err := s.readRepeated(ctx, other)
-		if known != nil {
-			err = s.refuseRevoked(s.addressees().revokedSince(known, since), known)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// followsEnded reports whether the attempt's delivery is cancelled or has expired, and so says nothing of who is to have the files.
-func (s *send) followsEnded() bool {
-	return s.earlier != nil && (s.earlier.State == record.Cancelled || s.earlier.State == record.Expired)
-}
-
-// checkBeforeEnded then keeps a new delivery from those who are revoked in an earlier one, unless the user has overruled that.
+// checkBeforeEnded lets the journal's former deliveries decide if its last is called off.
 func (s *send) checkBeforeEnded(ctx context.Context) error {
-	if !s.followsEnded() || s.Again || s.tookOver {
+	if s.earlier == nil || !calledOff(s.earlier) || s.Again || s.tookOver {
 		return nil
 	}
 	earlier, err := readFormer(s.journal.dir)
 	if err != nil {
 		return err
 	}
-	return s.refuseRevokedInAny(ctx, earlier, s.attempt.overruled())
-}
-
-// readRepeated returns the record of a delivery that the last scan repeats, or else nil.
-func (s *send) readRepeated(ctx context.Context, f former) (*record.Record, error) {
-	if repeats, err := s.repeats(f); !repeats {
-		return nil, err
-	}
-	return s.readOf(ctx, f.ID)
-}
-
-// refuseRevoked fails if known, which may be nil, has revoked some of to.
-func (s *send) refuseRevoked(to Addressees, known *record.Record) error {
-	if revoked := to.revokedIn(known); !revoked.empty() {
-		return fault.WithHint(s.errRevoked(revoked, known), revokedHint)
-	}
-	return nil
+	return s.refuseRevokedInAny(ctx, append(earlier, s.attempt.former()))
 }
 
 // checkOtherMembers keeps a new delivery from those who were revoked while the command's groups had other
-// members, or its contacts other ids, and so it had other journals. For each recipient, the newest delivery of these files
-// decides, but one that was cancelled or never handed off only where the user has overruled a revocation.
+// members, or its contacts other ids, and so it had other journals.
 func (s *send) checkOtherMembers(ctx context.Context) error {
 	if s.Again || s.Edits != (delivery.ID{}) || s.earlierKind != "" {
 		return nil
@@ -212,8 +168,7 @@ func (s *send) checkOtherMembers(ctx context.Context) error {
 	if !s.Groups && !s.hadOtherIDs(all) {
 		return nil
 	}
-	var earlier []*record.Record
-	overruled := map[delivery.ID]int64{}
+	var earlier []former
 	for key, a := range all {
 		if a.Request == nil || !s.hasPathsOf(key, a) || !s.Groups && a.Words != s.Words {
 			continue
@@ -222,33 +177,9 @@ func (s *send) checkOtherMembers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, f := range append(slices.DeleteFunc(deliveries, func(f former) bool { return f.Displaced }), a.former()) {
-			if known, err := s.readRepeated(ctx, f); err != nil {
-				return err
-			} else if known != nil {
-				earlier, overruled[f.ID] = append(earlier, known), f.Overruled
-			}
-		}
+		earlier = append(append(earlier, deliveries...), a.former())
 	}
-	return s.refuseByNewest(earlier, overruled)
-}
-
-func (s *send) refuseByNewest(earlier []*record.Record, overruled map[delivery.ID]int64) error {
-	slices.SortFunc(earlier, func(a, b *record.Record) int { return cmp.Compare(b.Admitted.Time, a.Admitted.Time) })
-	undecided := s.addressees()
-	for i, known := range earlier {
-		to := undecided
-		for _, later := range earlier[:i] {
-			to = to.missing(later, false).with(to.revokedSince(known, overruled[later.ID]))
-		}
-		if err := s.refuseRevoked(to, known); err != nil {
-			return err
-		}
-		if known.Certificate != nil && known.State != record.Cancelled {
-			undecided = undecided.missing(known, false)
-		}
-	}
-	return nil
+	return s.refuseRevokedInAny(ctx, earlier)
 }
 
 // hadOtherIDs reports whether the command's words stood for other people in one of the journals of its paths.

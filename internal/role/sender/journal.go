@@ -46,8 +46,6 @@ type attempt struct {
 	Words   digest.Hash `cbor:",omitzero"`  // see [Options.Words]
 	Again   bool        `cbor:",omitempty"` // it was begun with [Options.Again]
 	Before  *attempt    `cbor:",omitempty"` // until the handoff: the last one that the same command handed off
-
-	Overruled int64 `cbor:",omitempty"` // the [attempt.overruled] of the one that it replaced
 }
 
 func (a *attempt) mountPoints() (folders []string) {

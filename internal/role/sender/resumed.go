@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -52,16 +51,18 @@ func (s *send) checkResumedPaths(id delivery.ID) error {
 	return errResumesOther(id, "is of other paths")
 }
 
-// checkResumedTerms refuses terms that this command can't apply, and that a live delivery, whose attempt may be nil, has never had.
+// checkResumedTerms refuses terms that this command can't apply, and that a live delivery, whose attempt may be nil,
+// neither has nor was last sent with.
 func (s *send) checkResumedTerms(known *record.Record, a *attempt) error {
 	if checkLive(known) != nil || known.Admitted.Format == statement.Format1 {
 		return nil
 	}
-	expires, keep := []time.Duration{known.Expires, known.Admitted.Expires}, []time.Duration{known.Keep, known.Admitted.Keep}
-	if a != nil && a.Request != nil {
-		expires, keep = append(expires, a.Request.Expires), append(keep, a.Request.Keep)
+	last := s.formerOf(known.ID).Asked
+	if a != nil {
+		last = a.former().Asked
 	}
-	if slices.Contains(expires, s.Expires) && (s.KeepByDefault || slices.Contains(keep, s.Keep)) {
+	last = cmp.Or(last, &term{known.Admitted.Expires, known.Admitted.Keep})
+	if (s.Expires == known.Expires || s.Expires == last.Expires) && (s.KeepByDefault || s.Keep == known.Keep || s.Keep == last.Keep) {
 		return nil
 	}
 	err := fault.Usage.Errorf("delivery %s, which was to be resumed, has other terms, and this send can no longer change them", known.ID.Short())
@@ -119,6 +120,15 @@ func (s *send) takesOtherFiles(ctx context.Context, id delivery.ID) (bool, error
 
 // hasHad reports whether id was made by this command, before a newer delivery replaced it in the journal.
 func (s *send) hasHad(id delivery.ID) bool {
-	all, _ := readFormer(s.journal.dir) // without it, the listing decides
-	return slices.ContainsFunc(all, func(f former) bool { return f.ID == id && (f.Choice == digest.Hash{} || f.Choice == s.choice()) })
+	f := s.formerOf(id)
+	return f.ID == id && (f.Choice == digest.Hash{} || f.Choice == s.choice())
+}
+
+// formerOf returns what the journal remembers of id, if anything.
+func (s *send) formerOf(id delivery.ID) former {
+	all, _ := readFormer(s.journal.dir) // without it, the record and the listing decide
+	if at := slices.IndexFunc(all, func(f former) bool { return f.ID == id }); at >= 0 {
+		return all[at]
+	}
+	return former{}
 }
