@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/digest"
@@ -21,6 +22,7 @@ import (
 	"baton/internal/role/watch"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // DefaultEvery is how often a watch looks for deliveries, unless it is told otherwise.
@@ -75,6 +77,17 @@ type watcher struct {
 	WatchOptions
 	client *Client
 	seeing sync.Mutex
+	trying atomic.Bool // to fetch a delivery
+}
+
+// excuseHooks keeps the time in which a hook works from counting against the caller's timeout, until ctx ends.
+// During a try it counts, so that a stalled delivery gives way to the next however slow a hook is.
+func (w *watcher) excuseHooks(ctx context.Context, hooks *progress.Tracker) {
+	for since := time.Now(); wait.Sleep(ctx, observeEvery) == nil; since = time.Now() {
+		if hooks.IsBusy() && !w.trying.Load() {
+			progress.From(ctx).Excuse(since, time.Since(since))
+		}
+	}
 }
 
 // patience is how long a try may stall.
@@ -102,6 +115,9 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 		return err
 	}
 	defer outbox.Close()
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go w.excuseHooks(ctx, user.Progress)
 	folder, err := watch.OpenFolder(ctx, w.Out, w.patience(), user.Progress.Warn)
 	if err != nil {
 		return err
@@ -208,6 +224,8 @@ func (w *watcher) see(e Event) {
 }
 
 func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.Fetched, error) {
+	w.trying.Store(true)
+	defer w.trying.Store(false)
 	if w.Observe != nil {
 		var stop func()
 		ctx, stop = w.Observe(ctx)

@@ -1,13 +1,14 @@
 # Hooks were killed at work, or outlived their watch
 - Rows: C9, D5
-- Scripts: timeout-kills-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch, unread-stderr-stalls-hooks, hook-child-outlives-a-piped-watch
-- Tests: TestASpooledCommandWaitsForNoReader
+- Scripts: timeout-kills-working-hook, observer-kills-a-watchs-working-hook, hook-outlives-watch, closed-stderr-kills-hook, hook-child-dies-with-the-watch, unread-stderr-stalls-hooks, hook-child-outlives-a-piped-watch
+- Tests: TestASpooledCommandWaitsForNoReader, TestAnObserversTimeoutSparesAWatchsHookAtWork
 - State: mended
 - Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell, or on Windows a temporary file, in which the output of work that is left running stays unread
 
 Models that tested hooks found these.
 
 - `--timeout` killed a hook that worked for longer, at every run. The clock now stops while a program or a function runs. A webhook that is slow still counts as away.
+  A model found that this missed an `Observer`'s timeout around a watch in Go, whose hooks have a clock of their own. Their time is now excused there too, except during a try: one clock for both would let a slow hook keep a stalled delivery ahead of the rest.
 - A stop killed only the hook's shell, so its copy ran on beside the next run's. A hook is now a process group, which gets SIGTERM and after 5 s SIGKILL.
   It inherits a lock on its event's file, so after a kill of baton the next run waits for it.
 - A hook wrote straight to baton's standard error, and died when that was closed. It now gets no output if the reader has gone.

@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/system/wait"
 )
 
 // twin returns user's key in a second home.
@@ -186,4 +188,23 @@ func TestOnceFailsIfItsEventsCannotBePrinted(t *testing.T) {
 	bob := *c.User("bob")
 	bob.Prefix = []string{"sh", "-c", `exec "$0" "$@" >/dev/full`}
 	ct.Fails(t, bob.Run(t.Context(), "watch", "--from", "alice", "--out", t.TempDir(), "--once"), 1, "not every event is printed")
+}
+
+func TestAnObserversTimeoutSparesAWatchsHookAtWork(t *testing.T) {
+	t.Parallel()
+	const timeout = 15 * time.Second
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+	run(t, c.User("alice"), "send", file(t, "reel", "take one"), "--to", "bob")
+	client := ct.Must(baton.Open(c.User("bob").Home))(t)
+	defer client.Close()
+	ctx, stop := baton.Observe(t.Context(), baton.Observer{Timeout: timeout})
+	defer stop()
+	ct.Check(t, client.Watch(ctx, baton.WatchOptions{From: []string{"alice"}, Out: t.TempDir(), Once: true, Hooks: baton.Hooks{
+		Func: func(ctx context.Context, e baton.Event) error {
+			if e.Kind != baton.EventReceived {
+				return nil
+			}
+			return wait.Sleep(ctx, timeout+2*time.Second)
+		},
+	}}))
 }

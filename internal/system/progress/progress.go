@@ -102,6 +102,13 @@ func (t *Tracker) Busy() (done func()) {
 	}
 }
 
+// IsBusy reports whether some call of [Tracker.Busy] is not done.
+func (t *Tracker) IsBusy() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.busy > 0
+}
+
 // Wait says what holds the work up, until the next progress.
 func (t *Tracker) Wait(reason string) {
 	t.mu.Lock()
