@@ -133,23 +133,22 @@ func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name s
 		return nil, "", errors.New("it has more than one id, and words that may say that one is not meant")
 	case hasHeader && len(ids) > 0 && !r.hasIDInPlace(header):
 		return nil, "", fmt.Errorf("its id does not stand under %q, and may be someone else's", header.cell(header.column(idHeadings...)))
-	case r.hasIDInRemark():
+	case r.hasIDInRemark(header):
 		return nil, "", errors.New("its id stands in a remark, and may be someone else's")
-	case hasHeader && len(ids) > 0 && header.isOneHeading():
-		return ids, name, b.checkOnlyNames(others, ids)
-	case hasHeader && len(ids) > 0:
+	case len(ids) > 0 && header.headsTable():
 		return ids, name, nil
 	case len(ids) > 0:
-		if !isName(name) && r.join(names) != "" { // lines without a header may differ in their order
+		if !hasHeader && !isName(name) && r.join(names) != "" { // lines without a header may differ in their order
 			name = firstName(others)
 		}
-		return ids, name, b.checkOnlyNames(others, ids)
-	case len(header.cells) > 1 && header.isOneHeading() && len(others) > 1:
-		return nil, "", fmt.Errorf("%.80q stands under no heading, and may be one more person: give each person a line", others[1])
+		return ids, name, b.checkOnlyNames(append(others, r.firstWords()), ids)
 	case len(header.cells) > 1:
 		who := cmp.Or(r.cell(header.column(idHeadings...)), r.join(header.nameColumns()))
 		if who == "" {
 			return nil, "", errors.New("it has no id")
+		}
+		if err := b.checkAlone(header, who, others); err != nil {
+			return nil, "", err
 		}
 		others = []string{who}
 	}
@@ -163,39 +162,14 @@ func (b Book) readRow(header row, names []int, r row) (ids []identity.ID, name s
 	return ids, "", nil
 }
 
-// isOneHeading reports whether the header r has one, however a spreadsheet has padded it.
-func (r row) isOneHeading() bool { return strings.Join(r.cells[1:], "") == "" }
-
-// These match a line that has a NUL for each id.
-var (
-	// idList matches "Crew: id id" and "Ann <id>; Ben <id>, id".
-	idList = regexp.MustCompile(`^([^\x00]*:)?((<\x00>|[\x00\s,;|*'-])*|(([^\x00#:]*<\x00>|[\s,;|]*\x00)\s*([,;|]|$))+[\s,;|]*)$`)
-	// idInRemark matches "ann # was id" and "Ann (ask id)".
-	idInRemark = regexp.MustCompile(`[\s,]#\s*([^\d\s].*)?\x00|[(\[][^)\]]*(\pL[^)\]]*\x00|\x00[^)\]]*\pL)`)
-	// idLabel matches the words in "Ann (baton id: id)".
-	idLabel = regexp.MustCompile(`(?i)\b(baton\W?)?id\W+\x00`)
-)
-
-// listsIDs reports whether r has several ids as equals.
-func (r row) listsIDs() bool { return idList.MatchString(markIDs(r.cells)) }
-
-// hasIDInRemark passes over an id that has a cell to itself.
-func (r row) hasIDInRemark() bool {
-	shared := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return markIDs([]string{cell}) == "\x00" })
-	return idInRemark.MatchString(idLabel.ReplaceAllString(markIDs(shared), "\x00"))
-}
-
-// markIDs joins cells, with a NUL for each id.
-func markIDs(cells []string) string {
-	marked := slices.Clone(cells)
-	for i, cell := range cells {
-		for _, word := range append([]string{cell}, words(cell)...) {
-			if _, err := identity.ParseID(word); err == nil {
-				marked[i] = strings.Replace(marked[i], word, "\x00", 1)
-			}
+// checkAlone refuses a cell beside who that may be one more person, if the header may be only a title.
+func (b Book) checkAlone(header row, who string, cells []string) error {
+	for _, cell := range cells {
+		if cell != who && !header.headsTable() && (header.filled() == 1 && isName(cell) || b.namesSomeone(cell)) {
+			return fmt.Errorf(`%.80q may be one more person: give each person a line, or head the columns as in "name,role"`, cell)
 		}
 	}
-	return strings.Join(marked, ",")
+	return nil
 }
 
 // hasIDInPlace reports whether r has an id under the heading for ids or beside its name, if a table has such a heading.

@@ -139,13 +139,20 @@ func (r row) isPlainHeader() bool {
 	})
 }
 
+func (r row) headsNamesAndIDs() bool { return r.column(idHeadings...) >= 0 && len(r.nameColumns()) > 0 }
+
+// headsTable reports whether the header r surely has columns, unlike ",Recipients," or "Recipients, reel 2".
+func (r row) headsTable() bool { return r.filled() > 1 && (r.isPlainHeader() || r.headsNamesAndIDs()) }
+
+// filled counts the cells that are not blank.
+func (r row) filled() int {
+	return len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
+}
+
 // outranks reports whether r is the header, and above only a title. Or else r is a person's row that has a word such as "contact".
 // A header for names and ids that has rows below it stays, since they may be people who have no id yet.
 func (r row) outranks(above row, adjacent bool) bool {
-	both := func(r row) bool { return r.column(idHeadings...) >= 0 && len(r.nameColumns()) > 0 }
-	filled := func(r row) int {
-		return len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
-	}
+	both, filled := row.headsNamesAndIDs, row.filled
 	switch {
 	case slices.Equal(r.cells, above.cells), both(above) && !adjacent:
 		return false

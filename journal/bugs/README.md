@@ -85,7 +85,7 @@ The scripts that a page names are in `scripts/bugs`.
 | B8, C6 | [A recipient with a link and a name was stranded or refused](receive-kept-to-one-line.md) | mended | none |
 | B9, D2 (moved away) | [A proof's sample and a hash list were made of unverified bytes](unverified-reads.md) | mended | `send --mhl` reads a source whose times don't show every write once more, before the send |
 | B10 | [`add` took one character of an id](add-takes-one-character.md) | mended | none |
-| B10 | [A list's row that began with # was dropped in silence](import-skips-hash-row.md) | mended | a line with several ids and other words is refused, or with a second cell and no id below one heading, and so is a title of several cells above a header whose only known word is a role |
+| B10 | [A list's row that began with # was dropped in silence](import-skips-hash-row.md) | mended | a line with several ids and other words is refused, or with a second cell and no id below one heading, and so is a title of several cells above a header whose only known word is a role; so are `Grade: Bob ID`, `Bob (Acme, ID)`, and a second contact in a row below such a header |
 | B11 | [A hook never got an event](events-dropped.md) | mended | a watch reads one small file for each event that it has ever told, at its start; a hook that always fails on an event gets it for ever |
 | B12 | [A hook's last event was false](last-event-false.md) | mended | after a repeat, a hook gets the events that undid it once more |
 | B13 | [A watch signed for a sender that it no longer trusted, and passed on a sender's words](watch-obeys-strangers.md) | mended | none |

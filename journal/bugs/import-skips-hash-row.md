@@ -1,9 +1,9 @@
 # A list's row that began with # was dropped in silence
 - Rows: B10
-- Scripts: lone-id-in-a-remark-gets-the-files, titled-list-drops-a-person, rows-above-a-second-header-dropped, list-sends-to-an-id-in-a-remark, title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
+- Scripts: plain-lists-refused-as-remarks, remark-with-a-date-or-comma-gets-the-files, title-with-a-second-cell-drops-a-person, lone-id-in-a-remark-gets-the-files, titled-list-drops-a-person, rows-above-a-second-header-dropped, list-sends-to-an-id-in-a-remark, title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
 - Tests: TestLists
 - State: mended
-- Cost: a line with several ids and other words is refused, or with a second cell and no id below one heading, and so is a title of several cells above a header whose only known word is a role
+- Cost: a line with several ids and other words is refused, or with a second cell and no id below one heading, and so is a title of several cells above a header whose only known word is a role; so are `Grade: Bob ID`, `Bob (Acme, ID)`, and a second contact in a row below such a header
 
 A model that tested files found it. A spreadsheet's row for "#N/A" had a valid id, and `contact import` and `send --to-file` left it out and exited 0.
 
@@ -29,5 +29,14 @@ The next models found more, partly caused by those two fixes.
 
 A model that tried those fixes got past two of them. A line's only id could stand in the remark, as in `carol # was OLD`, and `OLD -> NEW` passed for a list of two. An id after a `#`, or in brackets with other words, is now refused however many the line has.
 Below a title, `bob,ID` and `bob,` with a mistyped name each lost one person. They are now refused, as they are without the title.
+
+That fix caused a bug, which the next model found: it looked for remarks across a table's cells, so a `#N/A` in one column refused `Bob <ID>` in another, and it knew no label but "id". It also missed remarks with a date or a comma, and titles such as `,Recipients,` and `Recipients, reel 2`.
+The cause of most was that each check had its own idea of a table. There is now one, `headsTable`: several filled headings, of which one is no role, or which are for names and ids.
+
+- In a table each cell is judged alone, and words before the id in its column must begin with the row's name.
+- Anywhere else the line is judged whole, and may neither begin with nor hold a contact other than its person.
+- In both, only a name, a label, an address or a closed aside may lead up to an id.
+
+Refusing every second cell below `Recipient,Role` was rejected, since such tables are plain. So a mistyped contact beside another below `Recipients, reel 2` passes for a role, as any does below `Names, reel 2`. `carol was ID` passes for a name of two words.
 
 A list with no header, whose first row has a role and no id, still can't be told from one with a header. Nor can `Carol <NEW>, was <OLD>` from a line with a second person.
