@@ -1,7 +1,7 @@
 # A part was fetched again, or left hidden data behind
 - Rows: D2
-- Scripts: only-resumes-from-zero, partial-stays-after-only, killed-part-leaves-its-hidden-folder
-- Tests: TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles, TestTheHiddenFolderIsNamedBeforeItIsFilled
+- Scripts: only-resumes-from-zero, partial-stays-after-only, killed-part-leaves-its-hidden-folder, part-killed-beside-files-leaves-its-folder, kill-at-the-seal-keeps-a-whole-part
+- Tests: TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles, TestTheHiddenFolderIsNamedBeforeItIsMade, TestAMarkIsNeverEmptyUnderItsName
 - State: mended
 - Cost: with `--only`, 64 bytes of notes and two more hashes for each piece that also holds unwanted files
 
@@ -13,3 +13,12 @@ Witnesses follow the old ledger in its file, so one of an earlier release reads 
 
 **Leftovers.** Each selection has a hidden folder of its own, and the whole package's receipt left the others. It now deletes those of the same delivery in the same destination, unless one is in use.
 A later model killed a part while it made its folders. The home noted the hidden folder only after that, so it stayed. It is now noted first.
+
+The next model found two more kills that left a folder.
+
+| Killed | Cause | Fix |
+|---|---|---|
+| while it examined the files that were there | the folder was made before that, and noted after | it is noted before it is made, unless something has its name already. A refused receive now notes its drive too |
+| between creating the mark `sealed` and writing it | an empty mark is an earlier release's, whose folder may hold the user's files and is never deleted | a mark is written as `NAME.new` and renamed. The script aims its kill at either name |
+
+The mark's text is not synced, so a power cut may still leave it empty. The folder then stays, and a warning names it.

@@ -28,6 +28,7 @@ const (
 	readyMark    = "ready"    // the tree passed its checks and may hold content
 	sealedMark   = "sealed"   // a merge has begun, so what the tree lacks was moved to its final name
 	unsyncedMark = "unsynced" // the sync of such moves has failed
+	draftSuffix  = ".new"     // of a mark that is being written
 )
 
 // markText tells a mark from the empty ones of the releases up to da7122e.
@@ -196,12 +197,19 @@ func (a *area) has(names ...string) (bool, error) {
 	return false, nil
 }
 
-// mark sets a mark, durably.
+// mark sets a mark, durably. It gets its name with its text, or a kill would leave one like an earlier release's.
 func (a *area) mark(name string) error {
 	if set, err := a.has(name); set || err != nil {
 		return err
 	}
-	err := a.own.WriteFile(name, []byte(markText), 0o600)
+	draft := name + draftSuffix
+	if err := a.clear(draft); err != nil {
+		return err
+	}
+	err := a.own.WriteFile(draft, []byte(markText), 0o600)
+	if err == nil {
+		err = a.own.Rename(draft, name)
+	}
 	if err == nil {
 		err = a.volume.syncFolder(a.dir, a.name)
 	}

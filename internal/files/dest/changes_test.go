@@ -169,10 +169,10 @@ func TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves(t *testing.T) {
 	}
 }
 
-func TestTheHiddenFolderIsNamedBeforeItIsFilled(t *testing.T) {
+func TestTheHiddenFolderIsNamedBeforeItIsMade(t *testing.T) {
 	var named string
 	d, err := Open(t.Context(), t.TempDir(), pack(t, files{"film/a": "1"}).listing, Options{Staging: func(folder string) {
-		if _, err := os.Lstat(filepath.Join(folder, treeName, "film")); err != nil {
+		if _, err := os.Lstat(folder); err != nil {
 			named = folder
 		}
 	}})

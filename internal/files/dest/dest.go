@@ -9,6 +9,7 @@ package dest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -35,7 +36,7 @@ type Options struct {
 	Only    listing.Selection
 	Warn    func(string) // gets printable lines, one at a time; may be nil
 	Wait    func(string) // is told what holds the work up, and then ""; may be nil
-	Staging func(string) // is told the [Dest.PartialPath] before that is filled; may be nil
+	Staging func(string) // is told the [Dest.PartialPath] before that is made; may be nil
 	// Proceed is asked just before anything gets its final name, and its error ends the commit. It may be nil.
 	Proceed func(context.Context) error
 }
@@ -47,7 +48,6 @@ type Dest struct {
 	consent Consent
 	warn    *warner
 	wait    func(string)
-	staging func(string)
 	proceed func(context.Context) error
 	volume  volume
 	area    *area
@@ -86,7 +86,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if err := l.Validate(); err != nil {
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
-	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, staging: opts.Staging, volume: v}
+	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v}
 	if d.proceed = opts.Proceed; d.proceed == nil {
 		d.proceed = context.Cause
 	}
@@ -103,8 +103,14 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 		err := fault.Local.Errorf("the package is called %s, and baton keeps such names for its partial data", printable.Text(l.Name))
 		return nil, fault.WithHint(err, "ask the sender to send it under another name")
 	}
-	var err error
-	if d.area, err = openArea(dir, areaID(l, opts), v, d.warn); err != nil {
+	id := areaID(l, opts)
+	path, err := filepath.Abs(filepath.Join(dir, fmt.Sprintf(areaName, id[:8])))
+	if err == nil && opts.Staging != nil {
+		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) { // what is there may not be baton's
+			opts.Staging(path)
+		}
+	}
+	if d.area, err = openArea(dir, id, v, d.warn); err != nil {
 		return nil, err
 	}
 	d.final, d.timesTell = d.view(filepath.Join(d.area.dirPath, l.Name)), v.timesTell(d.area.dirPath)
@@ -139,9 +145,6 @@ func (d *Dest) begin(ctx context.Context) error {
 }
 
 func (d *Dest) startStage(ctx context.Context) error {
-	if d.staging != nil {
-		d.staging(d.PartialPath())
-	}
 	if !d.resumed {
 		if err := d.area.reset(); err != nil {
 			return err
