@@ -37,6 +37,6 @@ The cause of most was that each check had its own idea of a table. There is now 
 - Anywhere else the line is judged whole, and may neither begin with nor hold a contact other than its person.
 - In both, only a name, a label, an address or a closed aside may lead up to an id.
 
-Refusing every second cell below `Recipient,Role` was rejected, since such tables are plain. So a mistyped contact beside another below `Recipients, reel 2` passes for a role, as any does below `Names, reel 2`. `carol was ID` passes for a name of two words.
+Refusing every second cell below `Recipient,Role` was rejected, since such tables are plain. So a mistyped contact beside another below `Recipients, reel 2` passes for a role, as any does below `Names, reel 2`. `carol was ID` passes for a name of two words, and `Zed #was <ID>` for one with a tag unless Zed is a contact.
 
 A list with no header, whose first row has a role and no id, still can't be told from one with a header. Nor can `Carol <NEW>, was <OLD>` from a line with a second person.
