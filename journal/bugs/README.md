@@ -189,3 +189,4 @@ The scripts that a page names are in `scripts/bugs`.
 | new | [One download on a hung share stopped the whole page](hung-share-stops-the-page.md) | mended | while a folder takes over 2 s to answer, its rows keep what was last known of their partial data, and its files have no "Saved" marks |
 | none (leads) | [Leads on the commands that break no promise](small-leads-on-commands.md) | no bug | none |
 | new | [`watch --once` exited 0 though it could print no event](once-drops-its-output.md) | mended | with `--once`, such a run exits 1 or 141, also if its hooks were told |
+| new | [A relay with over 42 deliveries learned of no revocation](empty-answers-were-refused.md) | mended | a list in a peer's message may take 4 KiB more than eight times its bytes, where it was 1 KiB. A relay of an earlier release has the bug until it is upgraded |

@@ -12,7 +12,7 @@ type List[T any] []T
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (l *List[T]) UnmarshalCBOR(data []byte) error {
-	const growth, allowance = 8, 1024
+	const growth, allowance = 8, 4096 // the allowance holds a batch of 128 answers that have nothing to say
 	if elements(data)*uint64(reflect.TypeFor[T]().Size()) > growth*uint64(len(data))+allowance {
 		return errors.New("a list has more elements than its bytes can hold")
 	}
