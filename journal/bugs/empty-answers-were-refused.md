@@ -1,11 +1,11 @@
 # A relay with over 42 deliveries learned of no revocation
 - Rows: new
-- Scripts: relay-with-50-deliveries-bars-nobody
+- Scripts: relay-with-50-deliveries-bars-nobody, relay-with-50-deliveries-lifts-no-bar
 - Tests: TestAFullBatchOfEmptyAnswersIsDecoded
 - State: mended
 - Cost: a list in a peer's message may take 4 KiB more than eight times its bytes, where it was 1 KiB. A relay of an earlier release has the bug until it is upgraded
 
-A model that tested another fix found it, with no fault. Relays held 60 deliveries, and a recipient who was revoked early in his download got the whole file. Commit da7122e has the same code.
+A model that tested another fix found it, with no fault. Relays held 60 deliveries, and a recipient who was revoked early in his download got the whole file. One who was added again stayed refused by every holder. Commit da7122e has the same code.
 
 **Cause.** A decoded list may take only eight times its encoded size, and a little more, so that a peer can't fill the memory with nulls. But "nobody is barred" is one byte on the wire and 32 in memory, and a relay asks about 128 deliveries at once.
 Every honest answer about more than 42 was refused as malformed. That was logged only for debugging, and the failed batch was asked again with each later question added to it. Tests and fault runs have too few live deliveries on one relay, or end before its first sweep.

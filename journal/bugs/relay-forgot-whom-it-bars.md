@@ -1,7 +1,7 @@
 # A restarted relay served a revoked recipient
 - Rows: A20
-- Scripts: restarted-relay-forgets-revocation, three-nodes-tell-no-revocation
-- Tests: TestRelaysRefuseRevokedAndWithdrawnRecipients, TestLessThanAQuorumOnlyBarsMoreKeys
+- Scripts: restarted-relay-forgets-revocation, three-nodes-tell-no-revocation, busy-relay-learns-no-revocation
+- Tests: TestRelaysRefuseRevokedAndWithdrawnRecipients, TestLessThanAQuorumOnlyBarsMoreKeys, TestLessThanAQuorumIsAskedAboutEveryBatchOfReaders
 - State: mended
 - Cost: A relay keeps one more small file, `readers.cbor`.
 
@@ -15,3 +15,4 @@
 
 **A lead from reading** showed on real processes too. A relay that reached only three of five nodes never learnt of a revocation, though all three knew of it. It now adds the keys that more than f answers bar to those that it knows.
 Lifting a bar still takes a quorum. So does a sender's withdrawal, whose list also lets keys in without a ticket.
+A model that tried this fix showed that it stopped at the first batch without a quorum, and so covered only 128 deliveries. It now goes on while more than f nodes answer.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -127,6 +128,9 @@ func (n *nodes) routes(i int) http.Handler {
 		return reply, nil
 	})
 	serve(mux, own, wire.RecordReleases, func(wire.ReleasesRequest) (wire.ReleasesReply, error) { return wire.ReleasesReply{}, nil })
+	serve(mux, own, wire.RecordReaders, func(r wire.ReadersRequest) (wire.ReadersReply, error) {
+		return wire.ReadersReply{Readers: slices.Repeat([]record.Readers{{Marks: []record.Mark{{1}}}}, len(r.Deliveries))}, nil
+	})
 	return mux
 }
 

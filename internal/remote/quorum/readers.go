@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,6 +16,7 @@ import (
 // Less than a quorum can only add to those whom the caller knows to be barred.
 func (c *Client) Readers(ctx context.Context, ids []delivery.ID, known func(delivery.ID) record.Readers) (map[delivery.ID]record.Readers, error) {
 	c, readers := c.now(), map[delivery.ID]record.Readers{}
+	var failed error
 	for batch := range slices.Chunk(ids, wire.MaxReadersIDs) {
 		answers := make([][]record.Readers, len(batch))
 		err := gather(ctx, c, round[wire.ReadersReply]{
@@ -34,11 +36,11 @@ func (c *Client) Readers(ctx context.Context, ids []delivery.ID, known func(deli
 				readers[id] = alsoBarring(known(id), readers[id])
 			}
 		}
-		if err != nil {
-			return readers, err
+		if failed = cmp.Or(failed, err); err != nil && len(answers[0]) <= c.net.Faulty { // too few to bar anyone
+			break
 		}
 	}
-	return readers, nil
+	return readers, failed
 }
 
 // alsoBarring bars whom either bars. It takes no closed list from heard, since that would also let keys in that have no ticket.
