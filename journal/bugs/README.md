@@ -190,3 +190,4 @@ The scripts that a page names are in `scripts/bugs`.
 | none (leads) | [Leads on the commands that break no promise](small-leads-on-commands.md) | no bug | none |
 | new | [`watch --once` exited 0 though it could print no event](once-drops-its-output.md) | mended | with `--once`, such a run exits 1 or 141, also if its hooks were told |
 | new | [A relay with over 42 deliveries learned of no revocation](empty-answers-were-refused.md) | mended | a list in a peer's message may take 4 KiB more than eight times its bytes, where it was 1 KiB. A relay of an earlier release has the bug until it is upgraded |
+| new | [A rerun and `add` said nothing of a withdrawn recipient](withdrawn-recipient-unsaid.md) | mended | one more round trip to the record nodes in a rerun, and in an `add` of someone who is awaited already |

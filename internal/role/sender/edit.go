@@ -170,6 +170,9 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	if err := e.checkTerm(ctx, known.Record, to); err != nil {
 		return nil, err
 	}
+	if err := e.warnOfWithdrawn(ctx, known.Record, to); err != nil {
+		return nil, err
+	}
 	if err := e.add(ctx, known, to); err != nil {
 		return nil, err
 	}

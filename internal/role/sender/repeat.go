@@ -72,7 +72,7 @@ func (s *send) checkResumed(known *record.Record) error {
 	if others.empty() {
 		return s.checkResumedTerms(known, a)
 	}
-	err := fault.Usage.Errorf("delivery %s, which was to be resumed, differs from this send in its recipients: %s", known.ID.Short(), s.describe(others))
+	err := fault.Usage.Errorf("delivery %s, which was to be resumed, differs from this send in its recipients: %s", known.ID.Short(), others.describe(s.Home))
 	return fault.WithHint(err, "edit that delivery, or send without resuming it")
 }
 

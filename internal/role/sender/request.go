@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/engine/tuning"
+	"baton/internal/home"
 	"baton/internal/system/wait"
 )
 
@@ -162,7 +163,7 @@ func (s *send) follow(ctx context.Context, known *record.Record) (_ *record.Reco
 	}
 	s.earlier, s.tookOver = known, false
 	s.warnOfDifferences(known)
-	return known, nil
+	return known, s.editor().warnOfWithdrawn(ctx, known, s.addressees())
 }
 
 // edit notes what it is about to change, since any of that may take effect though the run is interrupted.
@@ -252,7 +253,7 @@ func (s *send) warnOfDifferences(known *record.Record) {
 		}
 	}
 	revoked := s.revoked(known)
-	warn(!revoked.empty(), "is not for "+s.describe(revoked)+", whom you have revoked; `baton add` undoes that")
+	warn(!revoked.empty(), "is not for "+revoked.describe(s.Home)+", whom you have revoked; `baton add` undoes that")
 	warn(known.Expires != s.Expires || known.Keep != s.Keep && (s.earlierKind != firstKind || known.Keep != known.Admitted.Keep), "keeps the terms that you have given it with `baton expire`")
 	warn(known.Admitted.Copies != s.Copies, fmt.Sprintf("keeps its %d copies", known.Admitted.Copies))
 	warn(known.Holders.Key() != s.Holders.Key(), fmt.Sprintf("is held on %s", known.Holders))
@@ -286,8 +287,8 @@ func (s *send) volunteersAnswering(ctx context.Context, known *record.Record) (i
 }
 
 // describe names a's people and links in the user's words.
-func (s *send) describe(a Addressees) string {
-	contacts, _ := s.Home.Contacts() // ids will do
+func (a Addressees) describe(h *home.Home) string {
+	contacts, _ := h.Contacts() // ids will do
 	var names []string
 	for _, p := range a.people() {
 		names = append(names, cmp.Or(contacts.NameOf(p.id), p.id.String()))

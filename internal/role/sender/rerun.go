@@ -162,7 +162,7 @@ func (s *send) startAnew(ctx context.Context, known *record.Record, why string) 
 		next += ", and leaving that until you run `baton cancel " + known.ID.Short() + "`"
 	}
 	if added := s.added(known); !added.empty() {
-		next += "; the new one is not for " + s.describe(added) + " until you run `baton add` again"
+		next += "; the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
 	}
 	s.Progress.Warn(fmt.Sprintf("the earlier delivery %s %s; %s", known.ID.Short(), why, next))
 	switch {
@@ -216,5 +216,5 @@ func (s *send) checkRevoked(known *record.Record) error {
 const revokedHint = "leave them out, or add --again to send to them after all"
 
 func (s *send) errRevoked(revoked Addressees, known *record.Record) error {
-	return fmt.Errorf("you have revoked %s in delivery %s, which this command made before", s.describe(revoked), known.ID.Short())
+	return fmt.Errorf("you have revoked %s in delivery %s, which this command made before", revoked.describe(s.Home), known.ID.Short())
 }
