@@ -19,3 +19,13 @@ func TestARerunAndAnAddNameAWithdrawnRecipient(t *testing.T) {
 	ct.Check(t, added.Err())
 	r.wantSaid(added.Stderr, "bob can't receive")
 }
+
+func TestAnEndedDeliveryShowsThatItsSenderIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob"}})
+	r := newResend(t, c)
+	sent, _ := r.send()
+	r.edit("cancel", sent.Delivery)
+	ct.Check(t, c.Operator().Run(t.Context(), "network", "withdraw", "--dir", c.Dir, "alice").Err())
+	r.wantSaid(c.User("bob").JSON(t.Context(), "status", sent.Delivery).Stdout, `"from_withdrawn":true`)
+}

@@ -21,7 +21,7 @@ func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record)
 				others = append(others, recipient.Signer())
 			}
 		}
-	} else if r.Release == nil && !a.Home.Guest() {
+	} else if !a.Home.Guest() {
 		others = append(others, r.Sender)
 	}
 	if len(others) == 0 {
