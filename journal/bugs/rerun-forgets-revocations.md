@@ -1,6 +1,6 @@
 # A rerun forgot a revocation after a cancelled send, a failed one, or a contact's new id
 - Rows: new
-- Scripts: cancelled-duplicate-still-displaces, older-again-overrules-a-signers-revocation, ended-duplicate-of-a-group-regrants, again-for-one-file-overrules-for-all, ended-duplicates-regrant, cancelled-larger-send-regrants, overruled-revocation-returns, cancelled-duplicate-regrants, failed-send-forgets-earlier-revocations, new-id-of-a-contact-regrants, changed-source-drops-the-added-unsaid
+- Scripts: revoked-duplicate-overrules-a-revocation, duplicate-in-overtime-regrants, cancelled-duplicate-still-displaces, older-again-overrules-a-signers-revocation, ended-duplicate-of-a-group-regrants, again-for-one-file-overrules-for-all, ended-duplicates-regrant, cancelled-larger-send-regrants, overruled-revocation-returns, cancelled-duplicate-regrants, failed-send-forgets-earlier-revocations, new-id-of-a-contact-regrants, changed-source-drops-the-added-unsaid
 - Tests: TestARerunRemembersWhoWasRevokedOrAdded
 - State: mended
 - Cost: each new send reads the home's journals, and after an ended one, another size or to a group up to 64 records of each; a journal gains fields, which earlier programs skip
@@ -23,6 +23,8 @@ A duplicate that is only stopped is resumed for whom it names (`WAY=stopped`): i
 **The cause under those.** The next model found four more ways, two of them made by that fix. Three checks each had a rule of their own, and two of the rules were written into the journal before the facts were known:
 which delivery displaces which, though it may be cancelled later, and the last `--again`, whatever it was for. Both notes are deleted. One function (`sender/regrant.go`) now judges all earlier deliveries that the scan repeats, by their records as they are.
 A revocation is overruled by a later one of those that stands, or that was made with `--again` after it. For that the record tells when a signer was revoked, where the offer's time had stood in.
+A model that tried this found that a standing delivery overruled also for those whom it had revoked itself, which was new, and that one which only a download kept past its expiry counted as standing.
+Its script for the second left `--expires` out of the last send, which lifts the duplicate's expiry and makes no new delivery. The script here repeats the same command. Whoever is not revoked in a duplicate that goes on still gets that one.
 
 **Not taken.** Searching the other journals for every command with several people would refuse `--to carol,dave`, which says what the user means.
 The page and earlier releases keep no names, so the third fix does not reach their sends.

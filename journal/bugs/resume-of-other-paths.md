@@ -1,6 +1,6 @@
 # A Go caller's resume of other paths was told "safe"
 - Rows: none (a lead)
-- Scripts: resume-with-first-terms-is-ignored, resume-refused-after-two-sends, resume-ignores-terms-after-a-new-send, resume-of-other-paths-after-add, resume-of-other-paths-after-a-new-send, resume-with-other-exclusions
+- Scripts: resume-with-default-keep-is-ignored, resume-with-first-terms-is-ignored, resume-refused-after-two-sends, resume-ignores-terms-after-a-new-send, resume-of-other-paths-after-add, resume-of-other-paths-after-a-new-send, resume-with-other-exclusions
 - Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
 - State: mended
 - Cost: a resume scans the source if its exclusions differ, or if no journal has the delivery; a journal gains a field, which earlier programs skip
@@ -21,3 +21,4 @@ That fix refused an unchanged resume after two later sends of one size, since th
 **Not compared.** The paths, if they lead nowhere; the exclusions of a delivery that an earlier release made; and bytes, where names, sizes and times all agree.
 
 A model then showed that a resume with a delivery's first terms was told "safe" after a rerun had changed them and a newer send had followed. The journal now keeps the terms that were last asked for, and the resume is refused.
+The next model showed that the default keep was not compared at all. That exception was for format 1, which never gets there, and is deleted.

@@ -1,6 +1,6 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: exclude-by-star-enters-the-share, exclude-by-path-touches-the-share, exclude-searches-a-share-with-followed-links, exclude-searches-an-excluded-share, exclude-waits-for-a-share-beside-the-source, exclude-by-another-mount-misses-a-named-path, named-class-slows-the-scan, exclude-over-many-links-never-ends, deleted-working-folder-excludes-everything, globstar-exclude-misses-a-link, package-name-in-another-case-drops-files, exact-exclude-misses-a-followed-link, exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
+- Scripts: exclude-with-a-last-slash-touches-the-share, exclude-by-star-enters-the-share, exclude-by-path-touches-the-share, exclude-searches-a-share-with-followed-links, exclude-searches-an-excluded-share, exclude-waits-for-a-share-beside-the-source, exclude-by-another-mount-misses-a-named-path, named-class-slows-the-scan, exclude-over-many-links-never-ends, deleted-working-folder-excludes-everything, globstar-exclude-misses-a-link, package-name-in-another-case-drops-files, exact-exclude-misses-a-followed-link, exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
 - Tests: TestOnlyAShareThatIsLeftOutGoesUnsearched, TestAPathIsLeftOutByWhateverWayItIsTyped, TestANamedClassHasTheLettersOfEveryLanguage, TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
 - State: partly: with `--follow-links`, or a pattern that leads onto it, an excluded share is touched, so a dead one fails the send
 - Cost: the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; `**` finds no link on a share that is not sent
@@ -50,5 +50,5 @@ The fix for `**/latest/*.key` caused one more: its search also entered excluded 
 Leaving out every excluded folder was dropped on paper, since `links/latest` may lead back into what is sent. The search now leaves out only the shares in Linux's table of mounts that the walk surely never enters, and the links straight into them.
 Still open: with `--follow-links` a link may lead the walk into any share, so all are searched. So is one behind a chain of links.
 A model that tried this showed that only a `**` step spares a share: a name or a `*` that leads onto it still touches it.
-For the share's own path, as in `--exclude mounts/nas`, that was one `lstat` to see whether the package has such an entry. The table of mounts now answers that.
+For the share's own path, as in `--exclude mounts/nas`, that was one `lstat` to see whether the package has such an entry. The table of mounts now answers that. A model that tried this found one more look, for a path with a last slash, as a shell completes it.
 A pattern that goes on into the share, as `*/*/*.tmp` does, still searches it: a link in there may lead back into what is sent, and to miss it would send a file that was excluded.

@@ -34,6 +34,16 @@ func TestARerunRemembersWhoWasRevokedOrAdded(t *testing.T) {
 			r.edit("revoke", first.Delivery, "--to", "carol")
 			ct.Fails(r, r.try("--to", "carol"), 1, "you have revoked carol")
 		},
+		"past a duplicate with an overruled revocation": func(r resend) {
+			first, _ := r.send("--to", "carol")
+			ct.Check(r, os.Chtimes(r.path, time.Time{}, time.Unix(1e9, 0)))
+			second, _ := r.send("--to", "carol")
+			r.edit("revoke", second.Delivery, "--to", "carol")
+			again, _ := r.send("--to", "carol", "--again")
+			r.edit("cancel", again.Delivery)
+			r.edit("revoke", first.Delivery, "--to", "carol")
+			ct.Fails(r, r.try("--to", "carol"), 1, "you have revoked carol")
+		},
 		"past two cancelled duplicates to a group": func(r resend) {
 			r.edit("group", "add", "unit", "carol")
 			first, _ := r.send("--to", "@unit")

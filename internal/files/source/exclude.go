@@ -129,7 +129,7 @@ func (w walker) namesAnotherEntry(text string) bool {
 // below returns the route of what follows the longest start of text that leads to top, as it may by another mount.
 func below(top, text string) routes {
 	source, err := os.Stat(top)
-	for end := strings.LastIndex(text, "/"); err == nil && end > 0; end = strings.LastIndex(text[:end], "/") {
+	for end := strings.LastIndex(strings.TrimRight(text, "/"), "/"); err == nil && end > 0; end = strings.LastIndex(text[:end], "/") {
 		if start, err := os.Stat(text[:end]); err == nil && os.SameFile(start, source) {
 			return routesOf(path.Clean(text[end+1:])).going()
 		}

@@ -148,7 +148,7 @@ func (s *send) checkOthers(ctx context.Context) error {
 
 // checkBeforeEnded lets the journal's former deliveries decide if its last is called off.
 func (s *send) checkBeforeEnded(ctx context.Context) error {
-	if s.earlier == nil || !calledOff(s.earlier) || s.Again || s.tookOver {
+	if s.earlier == nil || s.Again || s.tookOver || !s.calledOff(ctx, s.earlier) {
 		return nil
 	}
 	earlier, err := readFormer(s.journal.dir)

@@ -62,7 +62,7 @@ func (s *send) checkResumedTerms(known *record.Record, a *attempt) error {
 		last = a.former().Asked
 	}
 	last = cmp.Or(last, &term{known.Admitted.Expires, known.Admitted.Keep})
-	if (s.Expires == known.Expires || s.Expires == last.Expires) && (s.KeepByDefault || s.Keep == known.Keep || s.Keep == last.Keep) {
+	if (s.Expires == known.Expires || s.Expires == last.Expires) && (s.Keep == known.Keep || s.Keep == last.Keep) {
 		return nil
 	}
 	err := fault.Usage.Errorf("delivery %s, which was to be resumed, has other terms, and this send can no longer change them", known.ID.Short())
