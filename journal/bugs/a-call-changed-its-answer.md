@@ -11,3 +11,6 @@ Found by a model that upgraded a network in the changelog's order, with users la
 
 **Fix.** That path gives the time again. New programs ask for the list under the path that already took a filter, which deletes their special case for an empty one.
 No other call of da7122e has changed its types, by a comparison of the two tables.
+
+**The script then failed once in CI**, and 24 runs on starved cores all passed: the cause was a quick machine. A node's list of absences begins at its first start, in milliseconds, and a handoff's time is in whole seconds.
+A delivery that was handed off in the network's first second so seemed older than the list, and a receive of any version could not rule out a relay that was away. Starts that were aimed at tenths of a second showed it in 3 of 10. The list now begins at a whole second.

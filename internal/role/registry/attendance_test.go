@@ -51,6 +51,9 @@ func TestWhoIsAway(t *testing.T) {
 	first := network.Peer{ID: w.records[0].node.Key.ID(), Addr: w.records[0].node.Listen}
 	away, err := transport.Do(t.Context(), user, first, wire.AttendanceWithin, wire.Allowed{})
 	check(t, err)
+	if away.Since%1000 != 0 {
+		t.Errorf("the list begins at %d, after a handoff in the same second", away.Since)
+	}
 	asReleased := wire.Call[wire.None, int64]{Path: "/v2/roster/attendance", MaxRequestBytes: 64, MaxReplyBytes: 64}
 	if last, err := transport.Do(t.Context(), user, first, asReleased, wire.None{}); err != nil || last != away.Latest[len(away.Latest)-1].At {
 		t.Errorf("an earlier program is told %d (%v) of %+v", last, err, away)

@@ -113,7 +113,8 @@ func New(config Config) *Service {
 		s.members[id] = &member{}
 	}
 	s.claims, s.departures = saved.Claims, saved.Departures
-	s.departures.Since = cmp.Or(s.departures.Since, time.Now().UnixMilli())
+	// Recipients compare this with a handoff's time, which is in whole seconds.
+	s.departures.Since = time.UnixMilli(cmp.Or(s.departures.Since, time.Now().UnixMilli())).Truncate(time.Second).UnixMilli()
 	s.published, s.warmUp = s.ledger.Cursor().Version, s.pace().Down
 	s.loadChurn()
 	return s
