@@ -1,7 +1,7 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted, damaged-marker-forgets-the-lots-disk, late-drive-is-never-read, restore-takes-the-earlier-store, bound-folder-passes-for-its-drive, first-move-takes-an-earlier-copy, slow-copy-takes-the-latest-stamp, full-system-disk-bars-a-move, copy-of-a-running-relay-mounted-over-it
-- Tests: TestAnOldCopyOfTheStorePassesOnlyOnItsDisk, TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk, TestRestoringADamagedMarkerGivesUpNoDisk
+- Scripts: late-second-drive-is-refused, restore-bars-a-moved-store, set-store-takes-half-a-move, resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted, damaged-marker-forgets-the-lots-disk, late-drive-is-never-read, restore-takes-the-earlier-store, bound-folder-passes-for-its-drive, first-move-takes-an-earlier-copy, slow-copy-takes-the-latest-stamp, full-system-disk-bars-a-move, copy-of-a-running-relay-mounted-over-it
+- Tests: TestABareMountPointIsNotStamped, TestACopyWithALotCutShortIsRefused, TestAnOldCopyOfTheStorePassesOnlyOnItsDisk, TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk, TestRestoringADamagedMarkerGivesUpNoDisk
 - State: partly: a copy of a running relay whose lots were always on the disk of its folder passes if it is mounted over them
 - Cost: six more calls to the system for each look at the store; three small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again
 
@@ -49,3 +49,11 @@ Models that tested the operator's steps and the stamp found these. Their scripts
 | `set --store` took an earlier copy of a store that had never been on another disk | Such lots have no stamp | It compares the two folders' lots |
 
 That last copy still passes if it is mounted over the first store. Stamping every relay's lots would mend it. That was not tried, since it changes what every relay writes, and there was no time to test that.
+
+A model that tried those fixes found these.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Lots that were moved to a second drive, which mounted late, were refused for good, and a drain ended beside them | The bare mount point was stamped, in place of the only good token. The drain took a store that fails its check for unchanged | A folder with neither a known stamp nor a lot is not stamped. A drain waits while lots show on a disk that was not listed. One whose disk is gone still ends |
+| After `restore --from`, `set --store` refused a store that had moved since the backup. Backing up `store-mount` caused this | The backup's note named the first drive | With no stamp noted, `set --store` takes the store's own note if that is true |
+| `set --store` took a store that lacked lots | It compared while the relay still wrote, only names, and not at all once `mv` had taken the marker | It refuses a running node, compares sizes, and compares with a folder that has no marker |

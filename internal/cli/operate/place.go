@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -22,10 +23,18 @@ func nameStore(node *nodedir.Node, dir string) (err error) {
 	if node.StoreDir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
+	if _, running := nodedir.Running(node.Dir); running && node.StoreDir != former {
+		return fault.WithHint(fault.Local.Errorf("the node is running, and goes on writing to %s", former), "stop it, and then move its store")
+	}
+	if formerErr != nil {
+		if err := node.AdoptMount(); err != nil {
+			return err
+		}
+	}
 	if err := node.CheckStore(); err != nil {
 		return fault.WithHint(err, "stop the node and move its whole store there first, with the file "+nodedir.MarkerFile)
 	}
-	if formerErr == nil {
+	if _, err := os.Lstat(filepath.Join(former, nodedir.MarkerFile)); formerErr == nil || err != nil { // a move that was cut short may have taken the marker
 		return node.CheckCopyOf(former)
 	}
 	return nil

@@ -174,6 +174,9 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 			if r.diskIsNew() {
 				return errShiftOver
 			}
+			if d.ordered.Load() && r.hasUnlistedDisk() {
+				continue
+			}
 			if d.ordered.Load() { // one that only rests keeps its lots, and comes back
 				r.sayDrained(ctx)
 			}

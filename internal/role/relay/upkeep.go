@@ -54,6 +54,12 @@ func (r *relay) diskIsNew() bool {
 	return isNew
 }
 
+// hasUnlistedDisk reports whether lots are in the store's place, on a disk that was mounted since they were listed.
+func (r *relay) hasUnlistedDisk() bool {
+	now, err := r.node.LotsDisk()
+	return err == nil && r.lotsDisk != "" && now != r.lotsDisk && r.node.HasLots()
+}
+
 // stampLots keeps a copy of the lots from passing for them once they have changed, up to the shift's end.
 // It is apart from [relay.watchDisk], which must notice a disk on which its write hangs.
 func (r *relay) stampLots(ctx context.Context) error {

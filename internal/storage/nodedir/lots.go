@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"baton/internal/core/fault"
 	"baton/internal/system/disk"
@@ -62,11 +63,19 @@ func diskOf(path string) (string, error) {
 	return mount, nil
 }
 
-// CheckCopyOf fails if n's store lacks a signed lot that the store in another folder has.
-func (n *Node) CheckCopyOf(storeDir string) error {
+func signedLots(storeDir string) []fs.DirEntry {
 	entries, _ := os.ReadDir(filepath.Join(storeDir, LotsFolder)) // it may be gone
-	for _, entry := range entries {
-		if _, err := os.Lstat(filepath.Join(n.lotsPath(), entry.Name())); filepath.Ext(entry.Name()) == ".lot" && errors.Is(err, fs.ErrNotExist) {
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return filepath.Ext(entry.Name()) != ".lot" })
+}
+
+// HasLots reports whether the lots' folder shows a signed lot just now.
+func (n *Node) HasLots() bool { return len(signedLots(n.StoreDir)) > 0 }
+
+// CheckCopyOf fails if n's store lacks a signed lot that the store in another folder has, or the end of one.
+func (n *Node) CheckCopyOf(storeDir string) error {
+	for _, entry := range signedLots(storeDir) {
+		original, unread := entry.Info()
+		if copied, err := os.Stat(filepath.Join(n.lotsPath(), entry.Name())); errors.Is(err, fs.ErrNotExist) || err == nil && unread == nil && copied.Size() < original.Size() {
 			return fault.WithHint(fault.Local.Errorf("%s is not as the relay left it: it lacks lots that are in %s", n.StoreDir, storeDir),
 				"stop the relay and copy its store again; to give those lots up, first rename or unmount "+storeDir)
 		}

@@ -39,6 +39,17 @@ func (n *Node) noteMount() error {
 	return errors.Join(err, disk.WriteFile(n.notedMountPath(), []byte(mount), 0o644))
 }
 
+// AdoptMount takes the store's own word for the disk that it is on, unless a stamp is noted. The node's note may be a backup's, from before a move.
+func (n *Node) AdoptMount() error {
+	marker, _ := disk.ReadFile(n.markerPath())
+	found, _ := disk.ReadFile(filepath.Join(n.StoreDir, MountFile))
+	_, mount, err := disk.Locate(n.StoreDir)
+	if _, stamped := n.notedStamp(); stamped != "" || err != nil || string(marker) != n.marker() || string(found) != mount {
+		return nil //nolint:nilerr // [Node.CheckStore] says what is wrong
+	}
+	return fault.Local.Wrap(disk.WriteFile(n.notedMountPath(), found, 0o644))
+}
+
 func forget(path string) error {
 	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -47,6 +47,9 @@ func (n *Node) StampLots(always bool) error {
 	}
 	old, _ := disk.ReadFile(n.stampPath())
 	if !slices.Contains(tokens, string(old)) {
+		if noted != "" && !n.HasLots() { // it may be the bare mount point of the stamped lots
+			return nil
+		}
 		old = nil
 	}
 	// In this order, no crash or full disk leaves the two at odds.

@@ -3,6 +3,7 @@ package nodedir
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -51,4 +52,26 @@ func TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk(t *testing.T) {
 	if restored, err := n.Restore(); !restored || err != nil || n.CheckStore() != nil {
 		t.Errorf("a restore gives %t and %v, and then the check %v", restored, err, n.CheckStore())
 	}
+}
+
+func TestABareMountPointIsNotStamped(t *testing.T) {
+	n := markedNode(t)
+	leaveOnAnotherDisk(t, n)
+	must(t, n.StampLots(false))
+	token, err := os.ReadFile(n.stampPath())
+	must(t, err, os.Remove(n.stampPath()), n.StampLots(true), os.WriteFile(n.stampPath(), token, 0o600))
+	leaveOnAnotherDisk(t, n)
+	must(t, n.CheckStore())
+}
+
+func TestACopyWithALotCutShortIsRefused(t *testing.T) {
+	original, copied := markedNode(t), markedNode(t)
+	put := func(n *Node, data string) error {
+		return errors.Join(os.MkdirAll(n.lotsPath(), 0o700), os.WriteFile(filepath.Join(n.lotsPath(), "a.lot"), []byte(data), 0o600))
+	}
+	must(t, put(original, "whole"), put(copied, ""))
+	if copied.CheckCopyOf(original.StoreDir) == nil {
+		t.Error("an empty lot passes")
+	}
+	must(t, put(copied, "whole"), copied.CheckCopyOf(original.StoreDir))
 }
