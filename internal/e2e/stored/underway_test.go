@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,12 +38,18 @@ type workIndex struct {
 	Houses                 string // to a team of bob and carol, to a link that North has used, and to one that is unused
 	UnusedLink             string
 	HalfSent, HalfReceived string // from alice to bob
+
+	// Only the archives of b613c1b and later have these.
+	Revoked      string // from alice to bob and carol, who is revoked
+	Told, Untold string // from carol to alice, whose watch has received both; its hook has failed on the events of Untold
+	Awaited      string // from carol to bob, who has signed; the hook of carol's `status --wait` has failed on its events
 }
 
 var (
 	reel, halfSent = filepath.Join(desk, "reel"), filepath.Join(desk, "half-sent")
 	halfReceived   = filepath.Join(desk, "half-received")
 	ingest         = filepath.Join(desk, "ingest")
+	roughCut       = filepath.Join(desk, "rough-cut")
 )
 
 const halfDoneBytes = 600_000
@@ -81,8 +88,27 @@ func TestReleasedWorkGoesOn(t *testing.T) {
 			got := ct.Must(bob.Receive(t.Context(), stored.HalfReceived, ingest, "--timeout", patience.String()))(t)
 			sameFile(t, got.Path, halfReceived)
 			ct.Check(t, ct.Want(fmt.Sprintf("%d bytes fetched of %d are fewer than all", got.ReceivedBytes, got.Bytes), got.ReceivedBytes < got.Bytes, true))
+
+			if stored.Revoked != "" {
+				revocationStands(t, c, stored)
+				hooksCatchUp(t, c, stored)
+			}
 		})
 	}
+}
+
+// revocationStands repeats a send from which carol was revoked, and checks that she still gets nothing.
+func revocationStands(t *testing.T, c *cluster.Cluster, stored workIndex) {
+	t.Helper()
+	alice, carol := c.User("alice"), c.User("carol")
+	awaitCopies(t, alice, stored.Revoked)
+	before := len(ct.Must(alice.Sent(t.Context()))(t))
+	again := alice.Run(t.Context(), "send", roughCut, "--to", "bob", "--to", "carol", "--timeout", patience.String())
+	ct.Check(t, ct.Want("the repeated send names the stored delivery", strings.Contains(again.Stdout+again.Stderr, stored.Revoked[:12]), true))
+	ct.Check(t, ct.Want("alice's deliveries", len(ct.Must(alice.Sent(t.Context()))(t)), before))
+	ct.Check(t, ct.Want("carol", ct.Must(alice.Status(t.Context(), stored.Revoked))(t).Recipients[1].State, "revoked"))
+	ct.Fails(t, carol.Run(t.Context(), "receive", stored.Revoked, "--out", t.TempDir(), "--timeout", patience.String()), 3)
+	receivesReel(t, c.User("bob"), stored.Revoked)
 }
 
 func provesWithFiles(t *testing.T, c *cluster.Cluster, proof string) {
@@ -114,6 +140,8 @@ func takeDesk(t *testing.T) {
 	writeReel(t, reel)
 	ct.Check(t, sample.File(halfSent, halfDoneBytes, 1))
 	ct.Check(t, sample.File(halfReceived, halfDoneBytes, 2))
+	writeReel(t, roughCut)
+	ct.Check(t, os.WriteFile(hook, []byte(hookScript), 0o700))
 }
 
 // fixAddrs gives stopped nodes their fixed ports, and returns the moves.
@@ -136,6 +164,9 @@ func restoreWork(t *testing.T, archive string) (*cluster.Cluster, workIndex) {
 	fixAddrs(c)
 	unpack(t, stored, c.Dir)
 	unpack(t, ct.Must(fs.Sub(stored, "ingest"))(t), ingest)
+	if idx.Told != "" {
+		unpack(t, ct.Must(fs.Sub(stored, "watched"))(t), watched)
+	}
 	restartAll(t, c)
 	return c, idx
 }
@@ -163,6 +194,10 @@ func storeWork(t *testing.T, archive string) {
 	idx.Houses, idx.UnusedLink = houses.Delivery, houses.Links[1].Link
 	receivesReel(t, stranger(c, "north"), houses.Links[0].Link)
 
+	idx.Revoked = ct.Must(alice.Send(t.Context(), roughCut, "bob", "--to", "carol"))(t).Delivery
+	ct.Check(t, alice.Run(t.Context(), "revoke", idx.Revoked, "--to", "carol").Err())
+	leaveEvents(t, c, &idx)
+
 	idx.HalfReceived = ct.Must(alice.Send(t.Context(), halfReceived, "bob"))(t).Delivery
 	receiving := bob.Start(t.Context(), "receive", idx.HalfReceived, "--out", ingest, "--limit", "40kB")
 	ct.Eventually(t, patience, func() error {
@@ -186,6 +221,7 @@ func storeWork(t *testing.T, archive string) {
 		ct.Check(t, node.Kill())
 	}
 	unpack(t, os.DirFS(ingest), filepath.Join(c.Dir, "ingest"))
+	unpack(t, os.DirFS(watched), filepath.Join(c.Dir, "watched"))
 	write(t, filepath.Join(c.Dir, "index.json"), ct.Must(json.Marshal(idx))(t))
 	pack(t, c.Dir, archive)
 }

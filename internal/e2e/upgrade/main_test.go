@@ -18,6 +18,7 @@ const (
 	format1          = "3108eda"
 	format2          = "2609d00"
 	format2Additions = "da7122e"
+	format2Fixes     = "b613c1b"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
