@@ -121,13 +121,20 @@ type Identity struct {
 func (c *Client) Identity() Identity {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Identity{c.home.ID(), c.home.Network.ID, c.home.Network.Name, c.home.Guest(), c.home.Dir}
+	return Identity{ID(c.home.ID()), ID(c.home.Network.ID), c.home.Network.Name, c.home.Guest(), c.home.Dir}
 }
 
 // Contacts returns the user's names for ids.
 func (c *Client) Contacts() (map[string]ID, error) {
 	contacts, err := c.home.Contacts()
-	return contacts, public(err)
+	if err != nil {
+		return nil, public(err)
+	}
+	named := make(map[string]ID, len(contacts))
+	for name, id := range contacts {
+		named[name] = ID(id)
+	}
+	return named, nil
 }
 
 // Groups returns the members of each of the user's groups.
@@ -139,7 +146,7 @@ func (c *Client) Groups() (map[string][]string, error) {
 // People returns the distinct ids that contacts, ids and @groups stand for.
 func (c *Client) People(who ...string) ([]ID, error) {
 	ids, err := c.home.People(who)
-	return ids, public(err)
+	return each(ids, idOf), public(err)
 }
 
 // AddContact gives an id a name, unless that is in use for another, and returns the id.
@@ -151,13 +158,13 @@ func (c *Client) AddContact(name, id string) (ID, error) {
 	if err == nil {
 		err = c.home.EditContacts(func(all home.Contacts) error { return all.Add(name, parsed) })
 	}
-	return parsed, public(err)
+	return ID(parsed), public(err)
 }
 
 // RemoveContact forgets a name, and returns the id that it stood for.
 func (c *Client) RemoveContact(name string) (id ID, err error) {
 	err = c.home.EditContacts(func(all home.Contacts) error {
-		id = all[name]
+		id = ID(all[name])
 		return all.Remove(name)
 	})
 	return id, public(err)
@@ -212,19 +219,19 @@ func act[T any](ctx context.Context, open opener, work func(*account.Account) (T
 }
 
 // on is [call] for a query or a change of the delivery that text names.
-func on[T any](ctx context.Context, c *Client, text string, work func(*account.Account, DeliveryID) (T, error)) (T, error) {
+func on[T any](ctx context.Context, c *Client, text string, work func(*account.Account, deliveryID) (T, error)) (T, error) {
 	return call(ctx, c.query, func(user *account.Account) (T, error) { return find(ctx, user, text, work) })
 }
 
 // onPackage is [on] for work that calls relays. It fetches the roster meanwhile.
-func onPackage[T any](ctx context.Context, c *Client, text string, work func(*account.Account, DeliveryID) (T, error)) (T, error) {
+func onPackage[T any](ctx context.Context, c *Client, text string, work func(*account.Account, deliveryID) (T, error)) (T, error) {
 	return call(ctx, c.query, func(user *account.Account) (T, error) {
 		user.AskRoster(ctx)
 		return find(ctx, user, text, work)
 	})
 }
 
-func find[T any](ctx context.Context, user *account.Account, text string, work func(*account.Account, DeliveryID) (T, error)) (none T, _ error) {
+func find[T any](ctx context.Context, user *account.Account, text string, work func(*account.Account, deliveryID) (T, error)) (none T, _ error) {
 	id, err := user.Find(ctx, text)
 	if err != nil {
 		return none, err

@@ -16,8 +16,8 @@ const LeastToEnd = 8
 // Add names more recipients, or revoked ones again, with no new upload. It returns the record
 // as it then stands, and who's links: a good one again, and a new one for one that is revoked.
 func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Status, links []Link, err error) {
-	status, err = c.edit(ctx, "add", delivery, func(user *account.Account, id DeliveryID) error {
-		issued, err := user.Add(ctx, id, who)
+	status, err = c.edit(ctx, "add", delivery, func(user *account.Account, id deliveryID) error {
+		issued, err := user.Add(ctx, id, who.internal())
 		links = linksOf(issued)
 		return err
 	})
@@ -27,7 +27,7 @@ func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Stat
 // Revoke takes recipients off a delivery. The name of one of its links or teams will do among
 // who's people. It can't take back a key that has been collected, and warns of that.
 func (c *Client) Revoke(ctx context.Context, delivery string, who Who) (Status, error) {
-	return c.edit(ctx, "revoke", delivery, func(user *account.Account, id DeliveryID) error { return user.Revoke(ctx, id, who) })
+	return c.edit(ctx, "revoke", delivery, func(user *account.Account, id deliveryID) error { return user.Revoke(ctx, id, who.internal()) })
 }
 
 // Terms say when a delivery's data is deleted. Nil leaves one as it is.
@@ -38,36 +38,35 @@ type Terms struct {
 
 // SetTerms changes how long the relays hold a delivery.
 func (c *Client) SetTerms(ctx context.Context, delivery string, t Terms) (Status, error) {
-	return c.edit(ctx, "expire", delivery, func(user *account.Account, id DeliveryID) error {
+	return c.edit(ctx, "expire", delivery, func(user *account.Account, id deliveryID) error {
 		return user.Editor().SetTerms(ctx, id, t.Expires, t.Keep)
 	})
 }
 
-// Holders restrict where a delivery is held: on relays that are in one of Regions, and are run
-// by one of Volunteers. An empty list allows any.
-type Holders = roster.Filter
-
 // Widen adds to the lists that a delivery's [Holders] have, for good.
 func (c *Client) Widen(ctx context.Context, delivery string, more Holders) (Status, error) {
-	return c.edit(ctx, "widen", delivery, func(user *account.Account, id DeliveryID) error { return user.Editor().Widen(ctx, id, more) })
+	return c.edit(ctx, "widen", delivery, func(user *account.Account, id deliveryID) error {
+		return user.Editor().Widen(ctx, id, roster.Filter(more))
+	})
 }
 
 // Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
 func (c *Client) Cancel(ctx context.Context, delivery string) (Status, error) {
-	return c.edit(ctx, "cancel", delivery, func(user *account.Account, id DeliveryID) error { return user.Editor().Cancel(ctx, id) })
+	return c.edit(ctx, "cancel", delivery, func(user *account.Account, id deliveryID) error { return user.Editor().Cancel(ctx, id) })
 }
 
 // edit makes a change. None can be undone: an add hands out the key.
-func (c *Client) edit(ctx context.Context, verb, delivery string, change func(*account.Account, DeliveryID) error) (Status, error) {
+func (c *Client) edit(ctx context.Context, verb, delivery string, change func(*account.Account, deliveryID) error) (Status, error) {
 	if len(strings.TrimSpace(delivery)) < LeastToEnd {
 		return Status{}, public(fault.WithHint(
 			fault.Usage.Errorf("%s can't be undone, so it needs at least %d characters of the delivery's id", verb, LeastToEnd),
 			"`baton sent` lists your deliveries"))
 	}
-	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (Status, error) {
+	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (Status, error) {
 		if err := change(user, id); err != nil {
 			return Status{}, err
 		}
-		return user.Status(ctx, id, "")
+		s, err := user.Status(ctx, id, "")
+		return statusOf(s), err
 	})
 }

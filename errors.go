@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/files/dest"
 	"baton/internal/files/source"
 	"baton/internal/home"
 	"baton/internal/role/sender"
@@ -57,6 +58,16 @@ func (e *Error) Is(target error) bool {
 		}
 	}
 	return false
+}
+
+// As lets [errors.As] find an [*InTheWay].
+func (e *Error) As(target any) bool {
+	wanted, asked := target.(**InTheWay)
+	cause, found := errors.AsType[*dest.InTheWay](e.err)
+	if asked && found {
+		*wanted = inTheWayOf(cause)
+	}
+	return asked && found
 }
 
 // public returns err as an [*Error], or nil.

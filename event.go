@@ -23,17 +23,17 @@ import (
 )
 
 // An EventKind says what has happened to a delivery.
-type EventKind = account.EventKind
+type EventKind string
 
 // What [Client.Watch] tells of.
 const (
-	EventArrived   = watch.Arrived   // from a trusted sender, and ready to fetch
-	EventUntrusted = watch.Untrusted // from anyone else, and left alone
-	EventReceived  = watch.Received  // verified, and the receipt is on record
-	EventFailed    = watch.Failed    // the first try that failed
-	EventEnded     = watch.Ended     // it can't be received any more; Error says why
-	EventBlocked   = watch.Blocked   // the watch itself can't work; this and the next name no delivery
-	EventUnblocked = watch.Unblocked
+	EventArrived   = EventKind(watch.Arrived)   // from a trusted sender, and ready to fetch
+	EventUntrusted = EventKind(watch.Untrusted) // from anyone else, and left alone
+	EventReceived  = EventKind(watch.Received)  // verified, and the receipt is on record
+	EventFailed    = EventKind(watch.Failed)    // the first try that failed
+	EventEnded     = EventKind(watch.Ended)     // it can't be received any more; Error says why
+	EventBlocked   = EventKind(watch.Blocked)   // the watch itself can't work; this and the next name no delivery
+	EventUnblocked = EventKind(watch.Unblocked)
 )
 
 // What [Client.Watch] tells the other hooks of, when one has trouble with an event.
@@ -44,14 +44,14 @@ const (
 
 // What [Client.Wait] tells of.
 const (
-	EventHandedOff       = account.HandedOff
-	EventCollected       = account.Collected // this and the next three are about one recipient
-	EventSigned          = account.Signed
-	EventRecipientFailed = account.RecipientFailed
-	EventRevoked         = account.Revoked
-	EventDelivered       = account.Delivered
-	EventCancelled       = account.Cancelled
-	EventExpired         = account.Expired
+	EventHandedOff       = EventKind(account.HandedOff)
+	EventCollected       = EventKind(account.Collected) // this and the next three are about one recipient
+	EventSigned          = EventKind(account.Signed)
+	EventRecipientFailed = EventKind(account.RecipientFailed)
+	EventRevoked         = EventKind(account.Revoked)
+	EventDelivered       = EventKind(account.Delivered)
+	EventCancelled       = EventKind(account.Cancelled)
+	EventExpired         = EventKind(account.Expired)
 )
 
 // What [Client.Wait] tells of each time that the verdict on the delivery changes.
@@ -100,17 +100,17 @@ func (e Event) JSON() ([]byte, error) {
 }
 
 func newEvent(e watch.Event) Event {
-	s := e.Status
+	s := statusOf(e.Status)
 	shown := Event{
-		Kind: e.Kind, ID: e.ID(), Time: noticed(),
+		Kind: EventKind(e.Kind), ID: e.ID(), Time: noticed(),
 		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Bytes: s.Bytes, Custody: s.Custody,
-		Recipient: e.About, Path: e.Path, Title: e.Title, HashList: e.HashList,
+		Recipient: optional(e.About, recipientOf), Path: e.Path, Title: e.Title, HashList: e.HashList,
 	}
 	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())
 	if e.About != nil {
 		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, shown.recipient(), s.Delivery.Short())
 	}
-	if e.About != nil && e.About.Team != nil && e.Kind != EventRevoked {
+	if e.About != nil && e.About.Team != nil && shown.Kind != EventRevoked {
 		shown.Text += ", by " + e.About.ID.String()
 	} else if e.OfMember() {
 		shown.Text += ", only its signer " + e.About.ID.String()
@@ -241,7 +241,7 @@ func outboxDir(user *account.Account, kind, subject string) (string, error) {
 func outboxName(subject string) string { return digest.Sum("outbox", []byte(subject)).String() }
 
 // waitDir is the outboxDir of a wait. Earlier versions named that for the program as it was typed.
-func (h Hooks) waitDir(user *account.Account, id DeliveryID) (string, error) {
+func (h Hooks) waitDir(user *account.Account, id deliveryID) (string, error) {
 	subject := func(program string) string { return fmt.Sprintf("%s{%q %q}%s", id, program, h.Webhook, h.funcName()) }
 	earlier := user.Home.WorkPath("status", outboxName(subject(h.Exec)))
 	if opened, err := notify.FirstOpened(earlier); err != nil || !opened.IsZero() {
@@ -285,20 +285,20 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 	if err != nil {
 		return Status{}, public(err)
 	}
-	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (Status, error) {
+	status, err := on(ctx, c, delivery, func(user *account.Account, id deliveryID) (account.Status, error) {
 		if len(hooks) == 0 {
-			return user.AwaitDelivered(ctx, id, o.Node, nil, func(Status) error { return nil })
+			return user.AwaitDelivered(ctx, id, o.Node, nil, func(account.Status) error { return nil })
 		}
 		dir, err := o.waitDir(user, id)
 		if err != nil {
-			return Status{}, err
+			return account.Status{}, err
 		}
 		outbox, err := notify.Open(ctx, dir, "baton status", user.Progress, nil, hooks...)
 		if err != nil {
-			return Status{}, err
+			return account.Status{}, err
 		}
 		defer outbox.Close()
-		status, err := user.AwaitDelivered(ctx, id, o.Node, outbox.History(id.String()), func(s Status) error {
+		status, err := user.AwaitDelivered(ctx, id, o.Node, outbox.History(id.String()), func(s account.Status) error {
 			viewer, err := user.Viewer()
 			if err != nil {
 				return err
@@ -315,6 +315,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 		}
 		return status, cmp.Or(outbox.Drain(ctx), err, outbox.Failure())
 	})
+	return statusOf(status), err
 }
 
 const tellingLast = "telling of the last events"

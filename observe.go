@@ -9,10 +9,20 @@ import (
 	"baton/internal/system/wait"
 )
 
-// Progress is the state of a call at one moment: its Phase, the bytes Done of its Total, any passing
-// trouble that it is Waiting out, and its Delivery once that is known. Total is 0 in a phase without measure.
-// A send that waits for admission has its Turn: its Place in line, and a guess at the Wait, which may be 0.
-type Progress = progress.Snapshot
+// Progress is the state of a call at one moment.
+type Progress struct {
+	Delivery    string // its id, once known
+	Phase       string
+	Done, Total int64  // bytes; Total is 0 in a phase that has no measure
+	Waiting     string // the passing trouble that holds the call up, or ""
+	Turn        Turn   // of a send that waits for admission
+}
+
+// A Turn is a place in line. The zero value is in none.
+type Turn struct {
+	Place int           // 1 is the first
+	Wait  time.Duration // a guess, or 0 if there is nothing to go by
+}
 
 // An Observer follows calls. Any field may be left out.
 type Observer struct {
@@ -45,7 +55,7 @@ func Observe(ctx context.Context, o Observer) (_ context.Context, stop func()) {
 		for more := o.Progress != nil; more; {
 			more = wait.Sleep(stopped, observeEvery) == nil
 			turn.Lock()
-			if now := tracker.Snapshot(); now != last {
+			if now := progressOf(tracker.Snapshot()); now != last {
 				last = now
 				o.Progress(now)
 			}

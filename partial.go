@@ -22,7 +22,7 @@ func (c *Client) DiscardPartial(id DeliveryID, out string) (err error) {
 func (c *Client) partial(id DeliveryID, out string) (folders []string) {
 	_ = resolve(&out) // a folder that can't be reached has none
 	out, _ = filepath.Abs(out)
-	for _, folder := range recipient.PartialPaths(c.home, id) {
+	for _, folder := range recipient.PartialPaths(c.home, deliveryID(id)) {
 		if filepath.Dir(folder) == out {
 			folders = append(folders, folder)
 		}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/listing"
 	"baton/internal/core/network"
 	"baton/internal/core/opening"
 	"baton/internal/core/printable"
@@ -47,7 +49,7 @@ type Signers struct {
 // withFiles adds what an outsider needs for [Proof.CheckFiles], and shows the files' names
 // and sizes to anyone. That needs the home that sent or received the package.
 func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*Proof, error) {
-	return on(ctx, c, delivery, func(user *account.Account, id DeliveryID) (*Proof, error) {
+	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (*Proof, error) {
 		proven, err := user.Prove(ctx, id)
 		if err != nil {
 			return nil, err
@@ -65,7 +67,7 @@ func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*P
 
 func newProof(data []byte, proven *record.Record, opened *opening.Opening, net *network.Network) *Proof {
 	by := proven.Signers
-	return &Proof{account.Viewer{}.Status(proven), Signers{net.ID, len(by.Records), by.Quorum(), uint64(by.Epoch), uint64(net.Epoch)}, data, proven, opened, net}
+	return &Proof{statusOf(account.Viewer{}.Status(proven)), Signers{ID(net.ID), len(by.Records), by.Quorum(), uint64(by.Epoch), uint64(net.Epoch)}, data, proven, opened, net}
 }
 
 // Verify reads the proof in a file, and fails with [ErrIntegrity] unless it is genuine. networkFile is
@@ -138,13 +140,13 @@ func (p *Proof) Save(path string, overwrite bool) error {
 // the names and bytes that were sent, and returns their listing. A difference is [ErrIntegrity].
 func (p *Proof) CheckFiles(ctx context.Context, path string) (*Listing, error) {
 	tracker := progress.From(ctx)
-	list, err := tree.Abandonable(ctx, tracker, path, func() (*Listing, error) {
+	list, err := tree.Abandonable(ctx, tracker, path, func() (*listing.Listing, error) {
 		if err := resolve(&path); err != nil {
 			return nil, err
 		}
 		return recipient.VerifyFiles(ctx, p.record, p.opened, path, tracker)
 	})
-	return list, public(err)
+	return listingOf(list), public(err)
 }
 
 // A Report is a printable page that carries a proof, and a table for a spreadsheet.
@@ -159,11 +161,11 @@ func (p *Proof) Report(maker *Client) (_ Report, err error) {
 	var viewer account.Viewer
 	var title string
 	if maker != nil && maker.home.Network.ID == p.net.ID {
-		viewer.ID, title = maker.Identity().ID, maker.Label(p.record.ID).Heading()
-		viewer.Contacts, err = maker.Contacts()
+		viewer.ID, title = identity.ID(maker.Identity().ID), maker.Label(DeliveryID(p.record.ID)).Heading()
+		viewer.Contacts, err = maker.home.Contacts()
 	}
 	made := report.New(p.record, p.net, viewer, title, time.Now())
-	return Report{made.Status, made}, err
+	return Report{statusOf(made.Status), made}, public(err)
 }
 
 // HTML returns a page that loads nothing and runs no script.

@@ -37,7 +37,14 @@ type ReceiveOptions struct {
 }
 
 // InTheWay is the cause of an [ErrLocal] for what is already under the package's name.
-type InTheWay = dest.InTheWay
+type InTheWay struct {
+	error
+	Entries []int // that the text names or counts as in the way, and that can be replaced
+	Extra   int   // files and folders that are not in the package, and would stay; 0 if they were not counted
+	Blocked bool  // a folder with things in it is where a file belongs, which no consent cures
+}
+
+func (e *InTheWay) Unwrap() error { return e.error }
 
 // A Receipt describes what [Client.Receive] left on disk.
 type Receipt struct {
@@ -82,14 +89,14 @@ func findAndReceive(ctx context.Context, user *account.Account, delivery string,
 		}()
 	}
 	user.AskRoster(ctx)
-	err = user.FindEarly(ctx, delivery, func(ctx context.Context, id DeliveryID) (err error) {
+	err = user.FindEarly(ctx, delivery, func(ctx context.Context, id deliveryID) (err error) {
 		got, err = receive(ctx, user, id, o)
 		return err
 	})
 	return got, err
 }
 
-func receive(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions) (Receipt, error) {
+func receive(ctx context.Context, user *account.Account, id deliveryID, o ReceiveOptions) (Receipt, error) {
 	options := user.Receiving(id)
 	options.Out, options.Only, options.Entries = o.Out, o.Only, o.Entries
 	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
@@ -104,7 +111,7 @@ func receive(ctx context.Context, user *account.Account, id DeliveryID, o Receiv
 	if err == nil && o.HashList != "" {
 		err = saveHashList(ctx, user, list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
 	}
-	return Receipt{got.Delivery, got.Root, got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
+	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
 }
 
 // Hold is for a program that queues its receives. Until ctx ends, a delivery that waits for its turn gets the
@@ -112,7 +119,7 @@ func receive(ctx context.Context, user *account.Account, id DeliveryID, o Receiv
 func (c *Client) Hold(ctx context.Context, id DeliveryID) {
 	if user, err := c.query(nil); err == nil {
 		defer user.Close()
-		recipient.Hold(ctx, user.Receiving(id))
+		recipient.Hold(ctx, user.Receiving(deliveryID(id)))
 	}
 }
 
@@ -130,18 +137,19 @@ func useLink(ctx context.Context, user *account.Account, text string) (DeliveryI
 	if err != nil {
 		return DeliveryID{}, err
 	}
-	return user.UseLink(ctx, link)
+	id, err := user.UseLink(ctx, link)
+	return DeliveryID(id), err
 }
 
 // Files returns a delivery's title, note and files to a recipient. That does not count as collecting the key.
 func (c *Client) Files(ctx context.Context, delivery string) (id DeliveryID, _ *Listing, _ error) {
-	list, err := onPackage(ctx, c, delivery, func(user *account.Account, found DeliveryID) (*Listing, error) {
-		id = found
-		list, err := recipient.Preview(ctx, user.Receiving(id))
+	list, err := onPackage(ctx, c, delivery, func(user *account.Account, found deliveryID) (*Listing, error) {
+		id = DeliveryID(found)
+		list, err := recipient.Preview(ctx, user.Receiving(found))
 		if err == nil {
-			user.KeepLabel(id, label.New(list.Name, list.Title, list.Note))
+			user.KeepLabel(found, label.New(list.Name, list.Title, list.Note))
 		}
-		return list, err
+		return listingOf(list), err
 	})
 	return id, list, err
 }
@@ -149,18 +157,18 @@ func (c *Client) Files(ctx context.Context, delivery string) (id DeliveryID, _ *
 // Check reports whether the file or folder at path still has the bytes of a delivery that the user has
 // received, and then writes a hash list if that is named. It needs no relay. A difference, or a file that was not sent, is [ErrIntegrity].
 func (c *Client) Check(ctx context.Context, delivery, path, hashList string) (DeliveryID, error) {
-	return onPackage(ctx, c, delivery, func(user *account.Account, id DeliveryID) (DeliveryID, error) {
+	return onPackage(ctx, c, delivery, func(user *account.Account, id deliveryID) (DeliveryID, error) {
 		return tree.Abandonable(ctx, user.Progress, path, func() (DeliveryID, error) {
 			if err := resolve(&path, &hashList); err != nil {
-				return id, err
+				return DeliveryID(id), err
 			}
-			return id, check(ctx, user, id, path, hashList)
+			return DeliveryID(id), check(ctx, user, id, path, hashList)
 		})
 	})
 }
 
 // check finds what would stop the hash list before it reads the files.
-func check(ctx context.Context, user *account.Account, id DeliveryID, path, hashList string) error {
+func check(ctx context.Context, user *account.Account, id deliveryID, path, hashList string) error {
 	if hashList == "" {
 		_, err := recipient.Check(ctx, user.Receiving(id), path)
 		return err
@@ -179,7 +187,7 @@ func check(ctx context.Context, user *account.Account, id DeliveryID, path, hash
 	return saveHashList(ctx, user, list, hashList, path, sums)
 }
 
-func newHashList(id DeliveryID) mhl.List {
+func newHashList(id deliveryID) mhl.List {
 	return mhl.List{Version: Version(), Comment: "baton delivery " + id.String()}
 }
 
@@ -195,7 +203,7 @@ func saveHashList(ctx context.Context, user *account.Account, list mhl.List, fil
 }
 
 // previewHashList returns the list of the files that o chooses.
-func previewHashList(ctx context.Context, user *account.Account, id DeliveryID, o ReceiveOptions) (list mhl.List, err error) {
+func previewHashList(ctx context.Context, user *account.Account, id deliveryID, o ReceiveOptions) (list mhl.List, err error) {
 	list = newHashList(id)
 	if list.Listing, err = recipient.Preview(ctx, user.Receiving(id)); err == nil {
 		list.Only, err = list.Listing.Select(o.Only, o.Entries...)

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/files/mhl"
 	"baton/internal/files/source"
@@ -77,7 +78,7 @@ func (o SendOptions) Check() error {
 	case o.Copies < 0 || o.Copies > statement.MaxCopies:
 		return public(fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies))
 	}
-	return public(cmp.Or(o.Symlinks.Check(), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
+	return public(cmp.Or(source.Links(o.Symlinks).Check(), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
 }
 
 // place names the files, for a message.
@@ -89,8 +90,8 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 		return options, err
 	}
 	options = sender.Options{
-		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Symlinks, Again: o.Again, Exact: o.Exact, Log: o.Log,
-		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: o.Holders, Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
+		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: source.Links(o.Symlinks), Again: o.Again, Exact: o.Exact, Log: o.Log,
+		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: roster.Filter(o.Holders), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
 	if err := cmp.Or(parseOptional(o.Resume, &options.Resume), parseOptional(o.Edits, &options.Edits)); err != nil {
 		return options, err
@@ -107,7 +108,7 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 	return options, nil
 }
 
-func parseOptional(text string, id *DeliveryID) (err error) {
+func parseOptional(text string, id *deliveryID) (err error) {
 	if text != "" {
 		*id, err = delivery.ParseID(text)
 	}
@@ -157,7 +158,7 @@ func linksOf(issued []sender.Link) (links []Link) {
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
-		return Handoff{sent.Delivery, sent.Root, sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires, linksOf(sent.Links)}, err
+		return Handoff{DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires, linksOf(sent.Links)}, err
 	})
 }
 
@@ -166,12 +167,12 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 	if err != nil {
 		return sender.Result{}, err
 	}
-	to, err := user.Address(o.To)
+	to, err := user.Address(o.To.internal())
 	if err != nil {
 		return sender.Result{}, err
 	}
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
-	options.Groups, options.Words = o.Grouped || o.To.HasGroups(), account.WordsOf(o.To)
+	options.Groups, options.Words = o.Grouped || o.To.HasGroups(), account.WordsOf(o.To.internal())
 	if o.HashList == "" {
 		return user.Send(ctx, options)
 	}
@@ -224,7 +225,7 @@ func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 	return call(ctx, c.query, func(user *account.Account) (*Listing, error) {
 		options, err := o.unaddressed()
 		if err == nil {
-			_, err = user.Address(o.To)
+			_, err = user.Address(o.To.internal())
 		}
 		if err != nil {
 			return nil, err
@@ -233,6 +234,6 @@ func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 		if err != nil {
 			return nil, err
 		}
-		return files.Listing(), files.Close()
+		return listingOf(files.Listing()), files.Close()
 	})
 }

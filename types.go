@@ -1,106 +1,74 @@
 package baton
 
 import (
-	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
-	"baton/internal/core/identity"
 	"baton/internal/core/listing"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/files/source"
-	"baton/internal/home/label"
 	"baton/internal/role/account"
 )
 
-type (
-	// An ID is a user's, a relay's or a network's public key. It prints as the command line does.
-	ID = identity.ID
-	// A DeliveryID names a delivery, and prints in hex.
-	DeliveryID = delivery.ID
-	// A Root is the hash that stands for all of a package, and prints in hex.
-	Root = digest.Hash
-
-	// Who names recipients: people, lists of people, teams and links.
-	Who = account.Who
-	// A Team is a house for which any one member signs.
-	Team = account.Team
-
-	// A Status is what a delivery's record says. docs/scripting.md describes its fields.
-	Status = account.Status
-	// A Recipient is one house of a [Status]: a person, a link or a team.
-	Recipient = account.Recipient
-	// Custody is what a delivery's holders said just now.
-	Custody = account.Custody
-	// A Holder is a relay that has signed for lots.
-	Holder = account.Holder
-
-	// A Label is a package's name, title and note.
-	Label = label.Label
-	// A Listing is a package's label and its entries. Its method Path gives an entry's path.
-	Listing = listing.Listing
-	// An Entry is a file, a folder or a symbolic link.
-	Entry = listing.Entry
-)
-
 // An EntryKind is the type of an [Entry].
-type EntryKind = listing.Kind
+type EntryKind uint8
+
+func (k EntryKind) String() string { return listing.Kind(k).String() }
 
 // The kinds of entries.
 const (
-	File    = listing.File
-	Folder  = listing.Folder
-	Symlink = listing.Link
+	File    = EntryKind(listing.File)
+	Folder  = EntryKind(listing.Folder)
+	Symlink = EntryKind(listing.Link)
 )
 
 // Symlinks says what becomes of a symbolic link that leads out of the package.
-type Symlinks = source.Links
+type Symlinks string
 
 // The choices for such links.
 const (
-	RefuseSymlinks = source.RefuseLinks // the send fails with [ErrSymlinks]
-	FollowSymlinks = source.FollowLinks // what it leads to travels under its name
-	KeepSymlinks   = source.KeepLinks
+	RefuseSymlinks = Symlinks(source.RefuseLinks) // the send fails with [ErrSymlinks]
+	FollowSymlinks = Symlinks(source.FollowLinks) // what it leads to travels under its name
+	KeepSymlinks   = Symlinks(source.KeepLinks)
 )
 
 // A State is where a delivery stands.
-type State = record.State
+type State string
 
 // The states of a delivery.
 const (
-	Uploading = record.Uploading
-	InCustody = record.InCustody
-	Delivered = record.Delivered
-	Cancelled = record.Cancelled
-	Expired   = record.Expired
+	Uploading = State(record.Uploading)
+	InCustody = State(record.InCustody)
+	Delivered = State(record.Delivered)
+	Cancelled = State(record.Cancelled)
+	Expired   = State(record.Expired)
 	// RevokedReader is only ever a [Status.Standing], for a reader who is revoked.
-	RevokedReader = account.RevokedReader
+	RevokedReader = State(account.RevokedReader)
 )
 
 // A RecipientState is where a recipient stands.
-type RecipientState = record.RecipientState
+type RecipientState string
 
 // The states of a recipient.
 const (
-	Waiting   = record.Waiting
-	Receiving = record.Receiving
-	Complete  = record.Complete
-	Failed    = record.Failed
-	Revoked   = record.Revoked
+	Waiting   = RecipientState(record.Waiting)
+	Receiving = RecipientState(record.Receiving)
+	Complete  = RecipientState(record.Complete)
+	Failed    = RecipientState(record.Failed)
+	Revoked   = RecipientState(record.Revoked)
 )
 
 // A Verdict says in a word how well the relays hold a delivery.
-type Verdict = placement.Verdict
+type Verdict string
 
 // The verdicts. [Explain] says what each means.
 const (
-	Safe         = placement.Safe
-	Short        = placement.Short
-	Endangered   = placement.Endangered
-	Lost         = placement.Lost
-	Unknown      = account.Unknown
-	NotHandedOff = account.Uploading
-	Released     = account.Released
+	Safe         = Verdict(placement.Safe)
+	Short        = Verdict(placement.Short)
+	Endangered   = Verdict(placement.Endangered)
+	Lost         = Verdict(placement.Lost)
+	Unknown      = Verdict(account.Unknown)
+	NotHandedOff = Verdict(account.Uploading)
+	Released     = Verdict(account.Released)
 )
 
 // Explain returns what a verdict means for the user, as words that can follow it after a colon.
-func Explain(v Verdict) string { return account.Explain(v) }
+func Explain(v Verdict) string { return account.Explain(placement.Verdict(v)) }

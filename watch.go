@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
 	"baton/internal/home/memo"
@@ -128,10 +129,12 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	}
 	err = watch.Run(ctx, watch.Config{
 		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, "past.1"), Every: w.Every, Patience: w.patience(), Once: w.Once,
-		Trusted: w.trusted, Fetch: w.fetch, Hold: w.client.Hold, Discard: w.client.DiscardPartial,
-		Name:    func(id DeliveryID) string { return keptListing(user, id).Name },
+		Trusted: w.trusted, Fetch: w.fetch,
+		Hold:    func(ctx context.Context, id deliveryID) { w.client.Hold(ctx, DeliveryID(id)) },
+		Discard: func(id deliveryID, out string) error { return w.client.DiscardPartial(DeliveryID(id), out) },
+		Name:    func(id deliveryID) string { return keptListing(user, id).Name },
 		Tell:    func(e watch.Event) error { return w.tell(outbox, e) },
-		History: func(id DeliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) },
+		History: func(id deliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) },
 
 		Elsewhere: func() []map[string][]string { return outbox.HistoriesBeside(w.owner()) },
 	})
@@ -183,7 +186,7 @@ func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
 	return err
 }
 
-func (w *watcher) trusted() ([]ID, error) { return w.client.home.People(w.From) }
+func (w *watcher) trusted() ([]identity.ID, error) { return w.client.home.People(w.From) }
 
 func (w *watcher) tell(outbox *notify.Outbox, e watch.Event) error {
 	shown := newEvent(e)
@@ -223,7 +226,7 @@ func (w *watcher) see(e Event) {
 	}
 }
 
-func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.Fetched, error) {
+func (w *watcher) fetch(ctx context.Context, id deliveryID, dir string) (watch.Fetched, error) {
 	w.trying.Store(true)
 	defer w.trying.Store(false)
 	if w.Observe != nil {
@@ -240,7 +243,7 @@ func (w *watcher) fetch(ctx context.Context, id DeliveryID, dir string) (watch.F
 	})
 }
 
-func (w *watcher) receive(ctx context.Context, user *account.Account, id DeliveryID, dir string) (watch.Fetched, error) {
+func (w *watcher) receive(ctx context.Context, user *account.Account, id deliveryID, dir string) (watch.Fetched, error) {
 	options := user.Receiving(id)
 	options.Out = dir
 	got, err := user.Receive(ctx, options)
@@ -273,11 +276,11 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id Deliver
 }
 
 // keptListing returns the file list that the home has of a delivery, or an empty one.
-func keptListing(user *account.Account, id DeliveryID) *Listing {
+func keptListing(user *account.Account, id deliveryID) *listing.Listing {
 	if kept, err := memo.Open(user.Home, id); err == nil {
 		if list, err := listing.Decode(kept.Listing()); err == nil {
 			return list
 		}
 	}
-	return &Listing{}
+	return &listing.Listing{}
 }

@@ -76,7 +76,7 @@ func importContacts(cmd *cobra.Command, args []string) error {
 	}
 	contacts := make([]contact, len(added))
 	for i, person := range added {
-		contacts[i] = contact{person.Name, person.ID}
+		contacts[i] = contact{person.Name, baton.ID(person.ID)}
 		if known := book.Contacts.NameOf(person.ID); known != "" {
 			output.For(cmd).Warn(fmt.Sprintf("line %d: %q has the same id as your contact %q", person.Line, person.Name, known))
 		}
@@ -96,7 +96,7 @@ func listContacts(cmd *cobra.Command, _ []string) error {
 	}
 	var contacts []contact
 	for _, name := range all.Names() {
-		contacts = append(contacts, contact{name, all[name]})
+		contacts = append(contacts, contact{name, baton.ID(all[name])})
 	}
 	if len(contacts) == 0 {
 		output.For(cmd).Notef("There are no contacts. Add one with `baton contact add NAME ID`.")

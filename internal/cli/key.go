@@ -57,7 +57,7 @@ func backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			state := keyState{h.ID(), secret != "", new(output.NewPath(out))}
+			state := keyState{baton.ID(h.ID()), secret != "", new(output.NewPath(out))}
 			if secret == "" {
 				if secret, err = passphrase.Choose(cmd.Context(), "the backup", os.Getenv(passphrase.Variable)); err != nil {
 					return err
@@ -100,7 +100,7 @@ func restoreKey(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return fmt.Errorf("restore %s: %w", printable.Text(args[0]), err)
 	}
-	return output.For(cmd).Result("key", keyState{ID: h.ID(), Protected: h.Key == nil}, fmt.Sprintf("Restored %s into %s.", h.ID(), dir))
+	return output.For(cmd).Result("key", keyState{ID: baton.ID(h.ID()), Protected: h.Key == nil}, fmt.Sprintf("Restored %s into %s.", h.ID(), dir))
 }
 
 func protectCommand() *cobra.Command {
@@ -126,7 +126,7 @@ func protectCommand() *cobra.Command {
 			if err := h.Protect(secret); err != nil {
 				return err
 			}
-			return output.For(cmd).Result("key", keyState{ID: h.ID(), Protected: true}, "Your key is protected. Nobody can recover it if you forget the passphrase.")
+			return output.For(cmd).Result("key", keyState{ID: baton.ID(h.ID()), Protected: true}, "Your key is protected. Nobody can recover it if you forget the passphrase.")
 		},
 	}
 	cmd.Flags().StringVar(&file, "new-passphrase-file", "", "read the new passphrase from `FILE`")
@@ -141,5 +141,5 @@ func unprotectKey(cmd *cobra.Command, _ []string) error {
 	if err := h.Protect(""); err != nil {
 		return err
 	}
-	return output.For(cmd).Result("key", keyState{ID: h.ID()}, "Your key has no passphrase.")
+	return output.For(cmd).Result("key", keyState{ID: baton.ID(h.ID())}, "Your key has no passphrase.")
 }

@@ -45,7 +45,7 @@ func (s *listCache) get(ctx context.Context, client *baton.Client, id baton.Deli
 }
 
 // label reads the title of a delivery that has none in the home yet.
-func (s *server) label(ctx context.Context, id baton.DeliveryID, _ *http.Request) (label.Label, error) {
+func (s *server) label(ctx context.Context, id baton.DeliveryID, _ *http.Request) (baton.Label, error) {
 	_, err := s.lists.get(ctx, s.client(), id)
 	return s.client().Label(id), err
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"baton"
 	"baton/internal/core/listing"
 )
 
@@ -22,6 +23,10 @@ func TestAPackageIsListedByFolderOrBySearch(t *testing.T) {
 	if err := list.Validate(); err != nil {
 		t.Fatal(err)
 	}
+	public := &baton.Listing{Name: list.Name}
+	for _, e := range list.Entries {
+		public.Entries = append(public.Entries, baton.Entry{Name: e.Name, Target: e.Target, Size: e.Size, Parent: e.Parent, Kind: baton.EntryKind(e.Kind)})
+	}
 	for _, c := range []struct {
 		folder, offset int
 		filter, want   string
@@ -35,7 +40,7 @@ func TestAPackageIsListedByFolderOrBySearch(t *testing.T) {
 		{2, 0, "a.w*", "a.wav{3 4 1 10} "},
 		{0, 0, "*.wa", ""},
 	} {
-		page, err := newTree(list).list(fileQuery{Folder: c.folder, Filter: c.filter, Offset: c.offset})
+		page, err := newTree(public).list(fileQuery{Folder: c.folder, Filter: c.filter, Offset: c.offset})
 		var got string
 		for _, row := range page.Rows {
 			got += fmt.Sprintf("%s%v ", row.Name, row.span)
@@ -44,7 +49,7 @@ func TestAPackageIsListedByFolderOrBySearch(t *testing.T) {
 			t.Errorf("%+v: got %s, %v", c, got, err)
 		}
 	}
-	if allButOne := newTree(list).within([][2]int{{0, 3}, {4, 99}}); fmt.Sprint(allButOne) != "[1 4 5 6]" {
+	if allButOne := newTree(public).within([][2]int{{0, 3}, {4, 99}}); fmt.Sprint(allButOne) != "[1 4 5 6]" {
 		t.Errorf("all but entry 3 is %v", allButOne)
 	}
 	// The pattern reel/a.wav would match both files of that name.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/files/dest"
@@ -23,7 +24,7 @@ import (
 
 // keptListing returns the file list of a receive, or nil if the home has none yet.
 func (ts *transfers) keptListing(r *receiveJob) *listing.Listing {
-	kept, err := memo.Open(&home.Home{Dir: ts.user.dir}, r.Delivery)
+	kept, err := memo.Open(&home.Home{Dir: ts.user.dir}, delivery.ID(r.Delivery))
 	if err != nil {
 		return nil
 	}

@@ -59,7 +59,7 @@ func named[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T
 		if err != nil {
 			return result, fault.NotFound.Errorf("no such delivery: %w", err)
 		}
-		return work(r.Context(), id, r)
+		return work(r.Context(), baton.DeliveryID(id), r)
 	})
 }
 

@@ -1,11 +1,11 @@
 package web
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 
 	"baton"
-	"baton/internal/core/identity"
 )
 
 // sameWork reports whether one job would go on where the other stopped. They
@@ -23,7 +23,7 @@ func (j job) work() job {
 	j.Limit = 0
 	if j.Send != nil {
 		send := *j.Send
-		send.To = slices.SortedFunc(slices.Values(send.To), identity.Compare)
+		send.To = slices.SortedFunc(slices.Values(send.To), func(a, b baton.ID) int { return bytes.Compare(a[:], b[:]) })
 		send.Symlinks, send.Again, send.Edits, send.Called, send.Unnamed = baton.RefuseSymlinks, false, "", nil, nil
 		send.Inherited, send.Grouped = false, false
 		j.Send = &send

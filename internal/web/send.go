@@ -118,7 +118,7 @@ func (s *server) send(_ context.Context, f sendForm) (transferView, error) {
 const shownNames = 5
 
 func (j job) label() baton.Label {
-	return label.New(cmp.Or(j.Send.Name, string(j.Path)), j.Send.Title, j.Send.Note)
+	return baton.Label(label.New(cmp.Or(j.Send.Name, string(j.Path)), j.Send.Title, j.Send.Note))
 }
 
 // sendForm returns the form that would make j, with the contacts as they are now.

@@ -1,0 +1,123 @@
+package baton
+
+import (
+	"unsafe"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/listing"
+	"baton/internal/core/placement"
+	"baton/internal/core/record"
+	"baton/internal/core/roster"
+	"baton/internal/files/dest"
+	"baton/internal/role/account"
+	"baton/internal/system/progress"
+)
+
+// This file copies between the public types and the internal ones, and works nothing out. A type
+// that is not here has the same fields as its twin, and the compiler checks its plain conversion.
+
+// each converts a slice. Nil stays nil and empty stays empty, since JSON tells them apart.
+func each[From, To any](from []From, convert func(From) To) []To {
+	if from == nil {
+		return nil
+	}
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = convert(from[i])
+	}
+	return to
+}
+
+// optional converts what may be nil.
+func optional[From, To any](from *From, convert func(From) To) *To {
+	if from == nil {
+		return nil
+	}
+	return new(convert(*from))
+}
+
+func idOf(id identity.ID) ID { return ID(id) }
+
+func statusOf(s account.Status) Status {
+	return Status{
+		Delivery: DeliveryID(s.Delivery), Root: s.Root, From: ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
+		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: Holders(s.Holders),
+		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Standing: State(s.Standing), Cancelled: s.Cancelled,
+		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeptUntil: s.KeptUntil,
+		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
+		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding),
+	}
+}
+
+func (s Status) internal() account.Status {
+	return account.Status{
+		Delivery: deliveryID(s.Delivery), Root: s.Root, From: identity.ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
+		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: roster.Filter(s.Holders),
+		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Standing: record.State(s.Standing), Cancelled: s.Cancelled,
+		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeptUntil: s.KeptUntil,
+		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
+		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
+	}
+}
+
+// head is [Status.internal] without the recipients, for what is asked in a sort.
+func (s Status) head() account.Status {
+	s.Recipients = nil
+	return s.internal()
+}
+
+func recipientOf(r account.Recipient) Recipient {
+	return Recipient{
+		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
+		Revoked: r.Revoked, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
+		Link: r.Link, Owner: ID(r.Owner), Team: each(r.Team, recipientOf),
+	}
+}
+
+func (r Recipient) internal() account.Recipient {
+	return account.Recipient{
+		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
+		Revoked: r.Revoked, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
+		Link: r.Link, Owner: identity.ID(r.Owner), Team: each(r.Team, Recipient.internal),
+	}
+}
+
+func custodyOf(c account.Custody) Custody {
+	return Custody{
+		Delivery: DeliveryID(c.Delivery), Verdict: Verdict(c.Verdict), Text: c.Text, Lots: c.Lots, Copies: c.Copies, MinCopies: c.MinCopies,
+		ShortLots: c.ShortLots, EndangeredLots: c.EndangeredLots, LostLots: c.LostLots, SilentHolders: c.SilentHolders,
+		Holders: each(c.Holders, holderOf), ByLot: c.ByLot,
+	}
+}
+
+func holderOf(h account.Holder) Holder {
+	return Holder{ID: ID(h.ID), Lots: h.Lots, Addr: h.Addr, Volunteer: h.Volunteer, Region: h.Region, Draining: h.Draining}
+}
+
+func (w Who) internal() account.Who {
+	return account.Who{People: w.People, Lists: w.Lists, Teams: each(w.Teams, func(t Team) account.Team { return account.Team(t) }), Links: w.Links}
+}
+
+func inTheWayOf(e *dest.InTheWay) *InTheWay {
+	return &InTheWay{error: e, Entries: e.Entries, Extra: e.Extra, Blocked: e.Blocked}
+}
+
+func progressOf(s progress.Snapshot) Progress {
+	return Progress{Delivery: s.Delivery, Phase: s.Phase, Done: s.Done, Total: s.Total, Waiting: s.Waiting, Turn: Turn(s.Turn)}
+}
+
+// A listing may have millions of entries, and its methods are called once for each. So its two forms
+// share the entries. TestBothEntriesHaveOneLayout checks that they may.
+
+func listingOf(l *listing.Listing) *Listing {
+	if l == nil {
+		return nil
+	}
+	entries := unsafe.Slice((*Entry)(unsafe.Pointer(unsafe.SliceData(l.Entries))), len(l.Entries)) //nolint:gosec // see above
+	return &Listing{Name: l.Name, Title: l.Title, Note: l.Note, Entries: entries}
+}
+
+func (l *Listing) internal() *listing.Listing {
+	entries := unsafe.Slice((*listing.Entry)(unsafe.Pointer(unsafe.SliceData(l.Entries))), len(l.Entries)) //nolint:gosec // see above
+	return &listing.Listing{Name: l.Name, Title: l.Title, Note: l.Note, Entries: entries}
+}

@@ -1,0 +1,114 @@
+package baton
+
+import (
+	"time"
+)
+
+// A Status is what a delivery's record says. The handoff, the receipts and the terms are dated
+// by the record nodes, unless TimesClaimed. Other times are by their authors' clocks.
+type Status struct {
+	Delivery DeliveryID `json:"delivery"`
+	Root     string     `json:"root"` // "" until the upload is sealed
+	From     ID         `json:"from"`
+	FromName string     `json:"from_name,omitempty"`
+	// FromMember is the name under which the network admitted the sender.
+	FromMember string `json:"from_member,omitempty"`
+	// FromWithdrawn tells a recipient who has joined, in the status of one live delivery, that the sender has no good invite left.
+	FromWithdrawn bool  `json:"from_withdrawn,omitempty"`
+	Bytes         int64 `json:"bytes"`
+	Copies        int   `json:"copies"`
+	// Holders are the only relays that may hold it, if its sender has restricted that.
+	Holders Holders `json:"held_only_on,omitzero"`
+
+	State    State `json:"state"`    // by all that is signed
+	Released bool  `json:"released"` // the relays may delete the data
+	// Custody says how well the relays hold it. Only [Client.Judge] sets it.
+	Custody Verdict `json:"custody,omitempty"`
+	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
+	Standing State `json:"standing"`
+	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.
+	Cancelled bool `json:"cancelled,omitempty"`
+
+	Offered      time.Time `json:"offered"`
+	HandedOff    time.Time `json:"handed_off,omitzero"`
+	Expires      time.Time `json:"expires,omitzero"`
+	KeepSeconds  float64   `json:"keep_seconds"`
+	KeptUntil    time.Time `json:"kept_until,omitzero"`     // once it is delivered
+	TimesClaimed bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
+
+	// Partial says that Recipients has only the reader's own, and that there may be others.
+	Partial    bool           `json:"partial,omitempty"`
+	Recipients []Recipient    `json:"recipients"`
+	Mine       RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
+	MyStanding RecipientState `json:"my_standing,omitempty"`
+}
+
+// Signed counts the recipients that have signed, and all that must. Revoked ones are in neither.
+func (s Status) Signed() (complete, named int) { return s.internal().Signed() }
+
+// Arrived reports whether every recipient who is not revoked has signed, and there is one.
+func (s Status) Arrived() bool { return s.head().Arrived() }
+
+// InDanger reports whether [Client.Judge] has found it endangered or lost.
+func (s Status) InDanger() bool { return s.head().InDanger() }
+
+// Sent returns when it was handed off, or until then when its sender began.
+func (s Status) Sent() time.Time { return s.head().Sent() }
+
+// A Recipient is one line of a [Status]: a person, a link or a team. A team's is that
+// of its member who is furthest, and a link's is that of its owner once it has one.
+type Recipient struct {
+	ID        ID             `json:"id"`
+	Name      string         `json:"name,omitempty"`
+	Member    string         `json:"member,omitempty"` // the name under which the network admitted it
+	State     RecipientState `json:"state"`
+	Percent   int            `json:"percent"`
+	Collected bool           `json:"key_collected"`
+	Time      time.Time      `json:"time,omitzero"`     // of its latest statement
+	Revoked   bool           `json:"revoked,omitempty"` // also if it has signed
+	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
+	Standing RecipientState `json:"standing"`
+	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
+	Stalled bool `json:"stalled,omitempty"`
+	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
+	Withdrawn bool `json:"withdrawn,omitempty"`
+
+	Link  bool        `json:"link,omitempty"`
+	Owner ID          `json:"owner,omitzero"` // the key that has used the link
+	Team  []Recipient `json:"team,omitempty"`
+}
+
+// Used reports whether r is a link that has an owner.
+func (r Recipient) Used() bool { return r.internal().Used() }
+
+// Takers returns the members of a team who have collected the key or signed, and so may have the files.
+func (r Recipient) Takers() []Recipient { return each(r.internal().Takers(), recipientOf) }
+
+// SignedThoughRevoked reports whether the record has a receipt of r's that counts for nothing.
+func (r Recipient) SignedThoughRevoked() bool { return r.internal().SignedThoughRevoked() }
+
+// Custody is what a delivery's holders said just now.
+type Custody struct {
+	Delivery       DeliveryID `json:"delivery"`
+	Verdict        Verdict    `json:"verdict"` // or [NotHandedOff] or [Released]
+	Text           string     `json:"text"`    // what the verdict means
+	Lots           int        `json:"lots"`
+	Copies         int        `json:"copies"` // that the sender asked for
+	MinCopies      int        `json:"min_copies"`
+	ShortLots      int        `json:"short_lots"`      // with fewer than Copies
+	EndangeredLots int        `json:"endangered_lots"` // of those, with one sure source or none
+	LostLots       int        `json:"lost_lots"`       // of those, that can be neither copied nor rebuilt just now
+	SilentHolders  int        `json:"silent_holders"`  // that the network lists as up, and that gave no answer
+	Holders        []Holder   `json:"holders"`
+	ByLot          []int      `json:"-"` // each lot's copies
+}
+
+// A Holder is a relay that has signed for lots.
+type Holder struct {
+	ID        ID     `json:"id"`
+	Lots      int    `json:"lots"`
+	Addr      string `json:"addr"`
+	Volunteer string `json:"volunteer"`
+	Region    string `json:"region"`
+	Draining  bool   `json:"draining"`
+}

@@ -1,0 +1,43 @@
+package baton
+
+import (
+	"baton/internal/core/roster"
+)
+
+// Who names recipients: people, lists of people, teams and links.
+type Who struct {
+	People []string // contacts, ids and @groups, several to an element if commas part them
+	Lists  []string // text or CSV files that list people
+	Teams  []Team
+	Links  []string // a name for each recipient that has not joined
+}
+
+// HasGroups reports whether w has groups or lists, and so may stand for other people at another time.
+func (w Who) HasGroups() bool { return w.internal().HasGroups() }
+
+// A Team is a recipient for which any one member signs.
+type Team struct {
+	Name    string
+	Members []string // as the People of [Who]
+}
+
+// Holders restrict where a delivery is held: on relays that are in one of Regions, and are run
+// by one of Volunteers. An empty list allows any.
+type Holders struct {
+	Regions    []string `json:"regions,omitempty"`
+	Volunteers []string `json:"volunteers,omitempty"`
+}
+
+// IsZero reports whether h allows every relay.
+func (h Holders) IsZero() bool { return roster.Filter(h).IsZero() }
+
+// Widened returns h with the names of more added to the lists that it has.
+func (h Holders) Widened(more Holders) Holders {
+	return Holders(roster.Filter(h).Widened(roster.Filter(more)))
+}
+
+// Check finds what is wrong with the names, as far as that shows without the network.
+func (h Holders) Check() error { return public(roster.Filter(h).Check()) }
+
+// String describes the relays that h allows.
+func (h Holders) String() string { return roster.Filter(h).String() }
