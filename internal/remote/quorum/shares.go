@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -15,6 +14,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/system/wait"
 )
 
 // shares puts together the nodes' first replies to one question. Of a large record each node
@@ -27,7 +27,7 @@ type shares struct {
 
 // collectShares waits for the nodes beyond a quorum as long as asking again would take.
 func collectShares(net *network.Network, first map[identity.ID]*pending[wire.ViewReply], have named, began time.Time) shares {
-	return shares{first, sync.OnceValue(func() named {
+	return shares{first, wait.OnceValue(func() named {
 		awaitQuorum(net, first, began)
 		waiting, cancel := context.WithTimeout(context.Background(), time.Since(began)/ColdCallTrips)
 		defer cancel()

@@ -18,10 +18,18 @@ func TestLargeRequestsThatNeverArriveKeepNoOthersOut(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
 	const enough = largeRequestsBytes / record.MaxProofBytes
-	t.Run("one member", func(t *testing.T) { largeRequestsNeverArrive(t, 1, true) })
-	t.Run("enough to spend the budget", func(t *testing.T) { largeRequestsNeverArrive(t, enough, true) })
-	t.Run("one key that never joined", func(t *testing.T) { largeRequestsNeverArrive(t, 1, false) })
-	t.Run("as many keys that never joined", func(t *testing.T) { largeRequestsNeverArrive(t, enough, false) })
+	t.Run("one member", func(t *testing.T) {
+		inFakeTime(t, func(t *testing.T) { largeRequestsNeverArrive(t, 1, true) })
+	})
+	t.Run("enough to spend the budget", func(t *testing.T) {
+		inFakeTime(t, func(t *testing.T) { largeRequestsNeverArrive(t, enough, true) })
+	})
+	t.Run("one key that never joined", func(t *testing.T) {
+		inFakeTime(t, func(t *testing.T) { largeRequestsNeverArrive(t, 1, false) })
+	})
+	t.Run("as many keys that never joined", func(t *testing.T) {
+		inFakeTime(t, func(t *testing.T) { largeRequestsNeverArrive(t, enough, false) })
+	})
 }
 
 // largeRequestsNeverArrive has the hoarders and the other caller all members, or all only parties to a delivery.

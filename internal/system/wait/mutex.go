@@ -1,0 +1,31 @@
+package wait
+
+import "sync"
+
+// A Mutex is a lock that may be held across a sleep or a network call. The fake time of
+// testing/synctest goes on while a goroutine waits for it, but would stand still for a [sync.Mutex].
+// The zero value is unlocked.
+type Mutex struct {
+	once sync.Once
+	held chan struct{}
+}
+
+// Lock waits for its turn. Callers get the lock in the order in which they came.
+func (m *Mutex) Lock() {
+	m.once.Do(func() { m.held = make(chan struct{}, 1) })
+	m.held <- struct{}{}
+}
+
+// Unlock must follow a Lock.
+func (m *Mutex) Unlock() { <-m.held }
+
+// OnceValue is [sync.OnceValue] for a function that sleeps or calls the network; see [Mutex].
+func OnceValue[T any](f func() T) func() T {
+	var turn Mutex
+	once := sync.OnceValue(f)
+	return func() T {
+		turn.Lock()
+		defer turn.Unlock()
+		return once()
+	}
+}
