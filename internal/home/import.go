@@ -1,0 +1,39 @@
+package home
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"baton/internal/core/fault"
+)
+
+// Import adds the people who have a name as contacts, and returns those that
+// are new. A name loses its commas, which part recipients.
+func (c Contacts) Import(people []Listed) (added []Listed, err error) {
+	lines := map[string]int{}
+	for _, person := range people {
+		person.Name = strings.Join(strings.Fields(strings.ReplaceAll(person.Name, ",", " ")), " ")
+		if old, known := c[person.Name]; known && old == person.ID || person.Name == "" && c.NameOf(person.ID) != "" {
+			continue
+		}
+		switch earlier := lines[person.Name]; {
+		case earlier > 0:
+			err = fault.Usage.Errorf("%q has another id on line %d", person.Name, earlier)
+		case person.Name == "":
+			err = fault.WithHint(fault.Usage.Errorf("the id has no name beside it: the list has no Name column, or that is blank here"),
+				`write "Name <id>", or head the table's column of names "Name"`)
+		case strings.ContainsRune(person.Name, unicode.ReplacementChar):
+			err = fault.WithHint(fault.Usage.Errorf("the name is not in UTF-8"), "save the file as CSV UTF-8")
+		case strings.ContainsFunc(person.Name, unicode.IsControl):
+			err = fault.Usage.Errorf("the name has a control character")
+		default:
+			err = c.Add(person.Name, person.ID)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", person.Line, err)
+		}
+		added, lines[person.Name] = append(added, person), person.Line
+	}
+	return added, nil
+}
