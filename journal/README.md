@@ -15,6 +15,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [stripe-width](stripe-width.md): stripes of 64+6 lots, not 128+8.
 - [format-2](format-2.md): how signed bodies gain fields without changing old bytes.
 - [files-on-disk](files-on-disk.md): turning a folder into one stream and back, safe against a kill.
+- [lists-of-recipients](lists-of-recipients.md): two forms of list, and no reading of prose.
 - [unknown-errors](unknown-errors.md): listing the harmless errors, and distrusting the rest.
 - [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.

@@ -1,9 +1,9 @@
 # A list's row that began with # was dropped in silence
 - Rows: B10
-- Scripts: list-remark-passes-for-a-name, plain-lists-refused-as-remarks, remark-with-a-date-or-comma-gets-the-files, title-with-a-second-cell-drops-a-person, lone-id-in-a-remark-gets-the-files, titled-list-drops-a-person, rows-above-a-second-header-dropped, list-sends-to-an-id-in-a-remark, title-taken-for-the-header, import-skips-hash-row, list-takes-id-from-another-column, first-row-taken-for-the-header
+- Scripts: none; their cases are in the tests
 - Tests: TestLists
-- State: partly: a remark that has the shape of a name or a role, as in `carol was ID`, is read as one
-- Cost: a line with several ids and other words is refused, or with a second cell and no id below one heading, and so is a title of several cells above a header whose only known word is a role; so are `Grade: Bob ID`, `Bob (Acme, ID)`, and a second contact in a row below such a header
+- State: mended, by [two forms of list](../lists-of-recipients.md)
+- Cost: a list in any other form must be rewritten
 
 A model that tested files found it. A spreadsheet's row for "#N/A" had a valid id, and `contact import` and `send --to-file` left it out and exited 0.
 
