@@ -15,7 +15,7 @@ Two wrong answers were left, and a model saw both in runs. `carol was ID` sent t
 | The header must be the first line | the least code | refuses spreadsheets with a title, which the manual's own example has |
 | **One entry a line, or a table with an id column, below any title** | every recipient stands in a place that can mean nothing else | `Bob: ID`, `Bob,ID` with no header, and a table of contacts with no id column must be rewritten |
 
-The third was chosen. The parser went from 580 lines to about 450, of which 40 are the import. That is far less than the 450 lines that had been estimated to go: encodings, separators and the checks below are most of the code. What went is every rule that reads prose.
+The third was chosen. The parser went from 580 lines to 461, of which 39 are the import. That is far less than the 450 lines that had been estimated to go: encodings, separators and the checks below are most of the code. What went is every rule that reads prose.
 
 ## Where someone could still be dropped or added
 
