@@ -57,9 +57,9 @@ func Stored(g geometry.Geometry, copies int) int64 {
 // shape or copies make them dearer than a default send.
 func (c charge) quota() int64 { return max(c.content, (c.stored-uncharged)*10/tenthsPerQuotaByte) }
 
-// checkLimits reports whether an invite that has held may also have o, on a
-// network of so many relays.
-func checkLimits(o Offer, held charge, relays int) error {
+// checkLimits reports whether an invite that has held, and is charged so much more for
+// copies beyond its offers, may also have o on a network of so many relays.
+func checkLimits(o Offer, held charge, excess int64, relays int) error {
 	alone := chargeOf(o)
 	all, smallLots := held.plus(alone, 1), min(int64(relays)*relayLots/slotShare, mostSmallLots)
 	const waitHint = "wait until one of them has ended, or cancel one"
@@ -72,6 +72,10 @@ func checkLimits(o Offer, held charge, relays int) error {
 		return fault.WithHint(
 			fault.Later.Errorf("over quota: your other deliveries take %s of your %s, and the package counts as %s",
 				size(held.quota()), size(o.Quota), size(all.quota()-held.quota())), waitHint)
+	case o.Quota > 0 && all.quota()+excess > o.Quota:
+		return fault.WithHint(
+			fault.Later.Errorf("over quota: your other deliveries take %s of your %s, of which %s is for copies that you uploaded beyond those asked for, and the package counts as %s",
+				size(held.quota()+excess), size(o.Quota), size(excess), size(all.quota()-held.quota())), waitHint)
 	case all.deliveries > relayDeliveries/slotShare:
 		return fault.WithHint(fault.Later.Errorf("you have %d live deliveries, which is the limit", held.deliveries), waitHint)
 	case relays > 0 && all.smallLots > smallLots:

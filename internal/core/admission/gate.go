@@ -72,6 +72,7 @@ type account struct {
 	uploads credit // for the room of its uploads
 	queued  credit // for the room that is held while it is first in line
 	line    map[delivery.ID]waiter
+	excess  excess
 	// Of the uplink that its live and its ended deliveries take, debt is what there has been no time for yet.
 	demand, ended, debt float64
 }
@@ -91,7 +92,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	g.reckon(now)
 	own := g.account(o.Invite)
-	if err := cmp.Or(checkLimits(o, own.live, len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r)); err != nil {
+	if err := cmp.Or(checkLimits(o, own.live, own.excess.total(), len(r.Relays())), placement.Feasible(o.Geometry, o.Copies, r)); err != nil {
 		return err
 	}
 	allowed, err := g.allowedLimit(o, r)
@@ -325,6 +326,7 @@ func (g *Gate) HandedOff(o Offer, now time.Time) {
 func (g *Gate) Drop(id delivery.ID, now time.Time) {
 	if e, admitted := g.offers[id]; admitted {
 		delete(e.account.line, id)
+		delete(e.account.excess, id)
 		g.Expect(id, 0, now)
 		g.Yield(id, now)
 	}
@@ -369,7 +371,7 @@ func (g *Gate) count(e entry, sign int64, now time.Time) {
 
 func (g *Gate) account(invite network.Serial) *account {
 	if g.accounts[invite] == nil {
-		g.accounts[invite] = &account{line: map[delivery.ID]waiter{}}
+		g.accounts[invite] = &account{line: map[delivery.ID]waiter{}, excess: excess{}}
 	}
 	return g.accounts[invite]
 }

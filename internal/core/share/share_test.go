@@ -168,7 +168,6 @@ func TestAnInviteIsHeldToItsQuotaOverManyOffers(t *testing.T) {
 		taken += int64(got) * o.Geometry.LotBytes(0)
 	}
 	const admitted = quota * 3 * 70 / 64
-	t.Logf("it stores %.0f%% of what was admitted", 100*float64(taken)*volunteers/admitted)
 	if float64(taken)*volunteers > 3*admitted || float64(taken)*volunteers < 2*admitted {
 		t.Errorf("if every relay takes %d bytes, that is not two to three times the %g admitted", taken, admitted)
 	}

@@ -43,6 +43,8 @@ type Announcement struct {
 	Record    signed.Message    // custody.Record
 	Placement custody.Placement `cbor:",omitzero"`
 	Grant     *statement.Grant  `cbor:",omitempty"` // unless the keeper has it
+	// Placements are given if it takes several to name all the lots that the sender placed on the holder.
+	Placements codec.List[custody.Placement] `cbor:",omitempty"`
 	// Unattended says that, for all the holder knows, the sender is not placing lots.
 	Unattended bool `cbor:",omitempty"`
 }
@@ -84,7 +86,7 @@ type LookupRequest struct {
 	Delivery   delivery.ID
 	Ticket     identity.Signature // a recipient's; zero from the sender or a relay
 	Lots       delivery.LotSet
-	Placements bool `cbor:",omitempty"` // a new keeper wants those too
+	Placements bool `cbor:",omitempty"` // a new keeper wants those too, and so does a record node
 }
 
 // A LookupReply is a list of hints. Only the records and placements are signed.

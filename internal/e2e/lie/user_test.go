@@ -47,7 +47,7 @@ func TestHostileFileLists(t *testing.T) {
 	s := newScene(t, cluster.Options{Relays: 3, Records: 4})
 	s.swindle("none").receive("from a sender who does not cheat", "bob")
 	for _, cheat := range liar.Cheats() {
-		if !slices.Contains([]string{"none", "key", "parity", "parity-list"}, cheat) {
+		if !slices.Contains([]string{"none", "flood", "key", "parity", "parity-list"}, cheat) {
 			s.swindle(cheat).refuses("bob", t.TempDir())
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/engine/frame"
@@ -14,6 +15,7 @@ import (
 type upload struct {
 	senders   []*conn // oldest first
 	roll      *roll
+	placed    custody.Placements
 	placement identity.Signature      // the last that was passed on
 	placedAt  time.Time               // and when
 	credit    int                     // as the sender was last told

@@ -97,7 +97,7 @@ func TestAStrangerDrawsNoMoreBytesThanItSends(t *testing.T) {
 	n := r.relay(mbit(100), p.lot(0))
 	for _, f := range []frame.Frame{
 		frame.Follow{Delivery: p.ID, Lots: delivery.Lots(lots...)}, frame.Follow{Lots: delivery.Lots(lots...)},
-		frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Lots: orders}, frame.Reserve{Lots: orders},
+		frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Placement: p.placingAll(), Lots: orders}, frame.Reserve{Lots: orders},
 	} {
 		u := r.user(mbit(100))
 		u.dial(n, slices.Repeat([]frame.Frame{f}, 50)...)

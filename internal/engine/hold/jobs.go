@@ -153,6 +153,7 @@ type (
 		machine.Work
 		Delivery  delivery.ID
 		Placement custody.Placement
+		All       custody.Placements // checked
 	}
 	// CheckRelease checks a peer's word that a delivery has ended. If true, it gives [Released].
 	CheckRelease struct {

@@ -3,11 +3,14 @@ package hold
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
+	"baton/internal/core/placement"
 	"baton/internal/core/share"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -28,11 +31,13 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 		m.hangUp(c) // so a stranger pays a handshake for each check and answer, and a sender shows its grant again
 		return
 	}
+	placed := m.withPlacement(a, r.Placement)
+	named := placed.Lots()
 	for _, order := range r.Lots {
 		name := frame.Lot{Delivery: a.ID, Index: order.Lot}
 		refusal := errBusy // its sender would hear no more of the lot
 		if m.mayFollow(c, share.Sender(a.Sender), name) {
-			refusal = m.reserve(a, order)
+			refusal = m.reserve(a, order, named)
 		}
 		if refusal != nil {
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
@@ -42,7 +47,7 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 		m.send(c, m.have(name, nil))
 	}
 	if s := m.shelves[a.ID]; s != nil {
-		s.admitted = a
+		s.admitted, s.placed = a, placed
 		m.senderCame(s, c)
 		s.credit = m.creditFor(s)
 		m.send(c, frame.Credit{Delivery: s.id, Bytes: s.credit})
@@ -50,11 +55,23 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 	}
 }
 
+// withPlacement returns the placements that the sender has given the relay, with p if that is true.
+func (m *Machine) withPlacement(a *statement.Admitted, p custody.Placement) custody.Placements {
+	var s shelf
+	if known := m.shelves[a.ID]; known != nil {
+		s.placed, s.lots = known.placed, known.lots
+	}
+	if p.IsZero() || s.placed.Has(p) || m.Facts.CheckPlacement(a, p) != nil {
+		return s.placed
+	}
+	return s.placed.With(p, delivery.CollectLots(maps.Keys(s.lots)))
+}
+
 // place passes a placement on, unless it has just done so.
 func (m *Machine) place(s *shelf, r frame.Reserve) {
 	if r.Placement.Signature != s.placement || m.now.Sub(s.placedAt) > sweepInterval {
 		s.placement, s.placedAt = r.Placement.Signature, m.now
-		m.out.Add(Place{Delivery: s.id, Placement: r.Placement})
+		m.out.Add(Place{Delivery: s.id, Placement: r.Placement, All: s.placed})
 	}
 }
 
@@ -90,11 +107,15 @@ func checkOrders(a *statement.Admitted, orders []wire.LotOrder) *wire.Refusal {
 	return nil
 }
 
-func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder) *wire.Refusal {
+// reserve takes a new lot only if the sender has signed for placing it here, so that it can be charged for it.
+func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder, placed delivery.LotSet) *wire.Refusal {
 	name := frame.Lot{Delivery: a.ID, Index: order.Lot}
 	l := m.lot(name)
 	if l != nil && l.state == Signed {
 		return nil
+	}
+	if l == nil && !placed.Has(order.Lot) && !placement.TermsOf(a).Unplaced {
+		return wire.Busy.Refuse("the relay has no placement of the sender's that names the lot")
 	}
 	if l == nil || l.fill == nil {
 		if refusal := m.makeRoom(a, order.Lot); refusal != nil {

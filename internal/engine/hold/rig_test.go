@@ -159,6 +159,27 @@ func (n *relay) OpenGrant(grant statement.Grant) (*statement.Admitted, error) {
 	return n.rig.parcels[grant.ID()].Admitted, nil
 }
 
+func (*relay) CheckPlacement(_ *statement.Admitted, p custody.Placement) error {
+	if p.Signature != (identity.Signature{1}) {
+		return errors.New("forged")
+	}
+	return nil
+}
+
+// placing returns a true placement of some lots.
+func placing(lots ...int) custody.Placement {
+	return custody.Placement{Lots: delivery.Lots(lots...), Signature: identity.Signature{1}}
+}
+
+// placingAll returns a true placement of all of p's lots.
+func (p *parcel) placingAll() custody.Placement {
+	lots := make([]int, p.Geometry.Lots())
+	for lot := range lots {
+		lots[lot] = lot
+	}
+	return placing(lots...)
+}
+
 func (*relay) CheckTicket(_ *statement.Admitted, _ identity.ID, ticket identity.Signature) error {
 	if ticket != (identity.Signature{1}) {
 		return errors.New("forged")
@@ -279,7 +300,7 @@ func (p *parcel) whole(lot, row int) frame.Range {
 
 // reserve has the sender place a lot on n, with its roots, and returns the connection.
 func (p *parcel) reserve(n *relay, lot int, others ...*relay) machine.Conn {
-	reserve := frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Lots: []wire.LotOrder{{Lot: lot, Peers: peers(others...)}}}
+	reserve := frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Placement: p.placingAll(), Lots: []wire.LotOrder{{Lot: lot, Peers: peers(others...)}}}
 	return p.sender.dial(n, reserve, frame.Roots{Delivery: p.ID})
 }
 

@@ -17,7 +17,7 @@ func TestHoldersPassOnTrueRootsAlone(t *testing.T) {
 		p, a, b, c := r.parcel(2, 1, 3, 4096), r.relay(mbit(100)), r.relay(mbit(100)), r.relay(mbit(100))
 		order := func(lot int, fellow *relay) wire.LotOrder { return wire.LotOrder{Lot: lot, Peers: peers(fellow)} }
 		reserve := func(orders ...wire.LotOrder) frame.Reserve {
-			return frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Lots: orders}
+			return frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Placement: p.placingAll(), Lots: orders}
 		}
 		p.sender.dial(a, reserve(order(0, b)), frame.Roots{Delivery: p.ID, Signed: signed.Message{Signature: signature}})
 		r.run(time.Second)

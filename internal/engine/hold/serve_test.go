@@ -227,7 +227,7 @@ func randomFrame(rng *rand.Rand, p *parcel, holders []*relay) frame.Frame {
 	frames := []frame.Frame{
 		p.ticket(), frame.Want{Range: r, Priority: wire.Priority(rng.IntN(6) - 1)}, frame.Want{Range: r}, frame.Cancel{Piece: r.Piece},
 		frame.Put{Piece: r.Piece}, frame.Put{Piece: r.Piece}, frame.Data{Range: r}, frame.Data{Range: r}, frame.Data{Range: r},
-		frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Lots: []wire.LotOrder{{Lot: rng.IntN(4), Peers: peers(holders[:rng.IntN(len(holders)+1)]...)}}},
+		frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Placement: p.placingAll(), Lots: []wire.LotOrder{{Lot: rng.IntN(4), Peers: peers(holders[:rng.IntN(len(holders)+1)]...)}}},
 		frame.Roots{Delivery: p.ID, Stripe: rng.IntN(2)}, frame.Forget{Delivery: p.ID, Lots: lots}, frame.Follow{Delivery: p.ID, Lots: lots},
 		frame.Roll{Delivery: p.ID, Lots: lots, Spots: []custody.Spot{{Lot: rng.IntN(6) - 1}}}, frame.WantHashes{Lot: r.Lot},
 		frame.Have{Lot: r.Lot, Signed: true}, frame.Lack{Range: r}, frame.Hashes{Lot: r.Lot},

@@ -49,6 +49,8 @@ type Config struct {
 	Record func(delivery.ID) (statement.Grant, signed.Message, error)
 	// Placement returns the one to show with that record.
 	Placement func(delivery.ID) custody.Placement
+	// Placements returns those for [wire.Announcement.Placements].
+	Placements func(delivery.ID) custody.Placements
 	// Attended reports whether the delivery's sender is placing lots on the relay.
 	Attended func(delivery.ID) bool
 	// Release, if not nil, is told of a checked release that a keeper answered with.

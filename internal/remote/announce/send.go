@@ -62,6 +62,9 @@ func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []ite
 			continue
 		}
 		announcement := wire.Announcement{Delivery: it.holding.id, Record: record, Placement: a.Placement(it.holding.id), Unattended: !a.Attended(it.holding.id)}
+		for _, p := range a.Placements(it.holding.id) {
+			announcement.Placements, size = append(announcement.Placements, p), size+p.Lots.Len()
+		}
 		if size += len(record.Body) + announcement.Placement.Lots.Len(); it.withGrant {
 			announcement.Grant, size = &grant, size+grantBytes
 		}

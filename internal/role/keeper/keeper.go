@@ -84,10 +84,11 @@ type duty struct {
 	*repair.Duty
 	account    share.Account
 	admitted   *statement.Admitted
-	records    map[identity.ID]signed.Message    // as they count in Duty
-	placements map[identity.ID]custody.Placement // likewise
-	fillAt     time.Time                         // of the next step in filling up
-	fillBy     time.Time                         // by when every holder has had time to announce
+	records    map[identity.ID]signed.Message     // as they count in Duty
+	placements map[identity.ID]custody.Placement  // likewise
+	several    map[identity.ID]custody.Placements // likewise; see [wire.Announcement.Placements]
+	fillAt     time.Time                          // of the next step in filling up
+	fillBy     time.Time                          // by when every holder has had time to announce
 	inRound    bool
 	loss       lossInquiry
 	neededAt   time.Time // when it last heard from a holder, as one of the keepers or not
@@ -236,7 +237,7 @@ func (k *Keeper) duty(a *statement.Admitted, r *roster.Roster, fresh bool, now t
 		cfg := repair.Config{Terms: placement.TermsOf(a), Self: k.Node.Key.ID(), Policy: k.policy}
 		d = &duty{
 			Duty:     repair.NewDuty(cfg, r, fresh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), now),
-			admitted: a, records: map[identity.ID]signed.Message{}, placements: map[identity.ID]custody.Placement{},
+			admitted: a, records: map[identity.ID]signed.Message{}, placements: map[identity.ID]custody.Placement{}, several: map[identity.ID]custody.Placements{},
 			fillAt: now.Add(k.policy.Retry), fillBy: now.Add(k.fillTime()),
 		}
 		if !k.add(d) {

@@ -56,6 +56,7 @@ func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
 		if !d.Claims(p.Peer.ID) {
 			delete(d.records, p.Peer.ID)
 			delete(d.placements, p.Peer.ID)
+			delete(d.several, p.Peer.ID)
 		}
 	})
 }

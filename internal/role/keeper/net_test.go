@@ -111,7 +111,8 @@ func (n *testNet) start(r *node) {
 	})
 	r.announcer = announce.New(announce.Config{
 		Network: n.net, Client: client, Follower: n, Log: log, Release: r.release, Attended: func(delivery.ID) bool { return true },
-		Placement: func(delivery.ID) custody.Placement { return custody.Placement{} },
+		Placement:  func(delivery.ID) custody.Placement { return custody.Placement{} },
+		Placements: func(delivery.ID) custody.Placements { return nil },
 		Record: func(id delivery.ID) (statement.Grant, signed.Message, error) {
 			grant, message, held := record(id, custody.Nonce{})
 			if !held {

@@ -82,7 +82,7 @@ func (k *Keeper) take(from identity.ID, announcement wire.Announcement) (time.Du
 	if announcement.Record.Author.ID() != from {
 		return 0, wire.Forbidden.Refuse("a relay announces only its own record")
 	}
-	if err := announcement.Placement.Check(k.Node.Network.ID, a, from); err != nil {
+	if err := k.checkPlacements(a, from, announcement); err != nil {
 		return 0, err
 	}
 	r, fresh := k.Follower.Roster(), k.Follower.Fresh()
@@ -100,6 +100,9 @@ func (k *Keeper) take(from identity.ID, announcement wire.Announcement) (time.Du
 		d.records[from] = announcement.Record
 	}
 	d.place(announcement.Placement)
+	if len(announcement.Placements) > 0 && d.Claims(from) {
+		d.several[from] = custody.Placements(announcement.Placements)
+	}
 	if !d.Keeping() { // it will not probe, so the holder has to come back
 		return k.policy.Probe, nil
 	}
@@ -211,7 +214,7 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 	for _, id := range holders {
 		reply.Records = append(reply.Records, d.records[id])
 		if p, placed := d.placements[id]; placed && request.Placements {
-			reply.Placements = append(reply.Placements, p)
+			reply.Placements = append(append(reply.Placements, p), d.several[id]...)
 		}
 	}
 	if request.Lots.Len() > 0 {

@@ -125,6 +125,7 @@ func (n *node) serveAsMember(ctx context.Context, t *term, seasoned bool, ready 
 	ready()
 	group.Go(func() { n.remindKeepers(ctx) })
 	group.Go(func() { n.judgeDeliveries(ctx) })
+	group.Go(func() { n.chargeExcess(ctx) })
 	group.Go(func() { n.renewLoop(ctx) })
 	n.releaseLoop(ctx)
 }

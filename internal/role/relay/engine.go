@@ -124,6 +124,10 @@ func (facts) CheckTicket(a *statement.Admitted, recipient identity.ID, ticket id
 	return a.CheckTicket(recipient, ticket)
 }
 
+func (f facts) CheckPlacement(a *statement.Admitted, p custody.Placement) error {
+	return p.Check(f.net.ID, a, f.node.Key.ID())
+}
+
 func (facts) CheckRoots(a *statement.Admitted, roots frame.Roots) error {
 	opened, err := a.OpenRoots(roots.Signed)
 	if err == nil && opened.Stripe != roots.Stripe {

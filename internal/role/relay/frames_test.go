@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/wire"
@@ -96,9 +97,19 @@ func (p *parcel) piece(lot, row int) frame.Piece {
 	return frame.Piece{Lot: frame.Lot{Delivery: p.ID, Index: lot}, Row: row}
 }
 
+// placeAll returns the sender's placement of every lot on n.
+func (p *parcel) placeAll(n *node) custody.Placement {
+	lots := make([]int, p.Geometry.Lots())
+	for lot := range lots {
+		lots[lot] = lot
+	}
+	return custody.Place(p.Key, p.rig.Network.ID, p.ID, n.ID, delivery.Lots(lots...))
+}
+
 // hold reserves a lot, and gives the roots with it.
 func (p *parcel) hold(n *node, lot int, others ...*node) error {
 	reserve := frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Lots: []wire.LotOrder{{Lot: lot, Peers: peers(others...)}}}
+	reserve.Placement = p.placeAll(n)
 	return p.tell(n, reserve, frame.Roots{Delivery: p.ID, Signed: p.Roots(0)})
 }
 

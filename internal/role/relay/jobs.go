@@ -107,7 +107,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 		}
 	case hold.Place:
 		r.placed.Add(j.Delivery, time.Now())
-		r.placements.offer(j.Delivery, j.Placement)
+		r.placements.offer(j.Delivery, j.Placement, j.All)
 	case hold.Mended:
 		r.metrics.mends.WithLabelValues(string(j.Outcome)).Inc()
 		if j.Outcome == hold.Rebuilt || j.Outcome == hold.Failed {

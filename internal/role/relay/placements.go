@@ -31,10 +31,14 @@ type placements struct {
 	offered map[delivery.ID]custody.Placement // not checked yet
 	kept    map[delivery.ID]custody.Placement // zero if there is none
 	unsaved map[delivery.ID]bool
+	several map[delivery.ID]custody.Placements // where one does not name all that the sender gave; not stored
 }
 
 func newPlacements() *placements {
-	return &placements{changed: wait.NewSignal(), offered: map[delivery.ID]custody.Placement{}, kept: map[delivery.ID]custody.Placement{}, unsaved: map[delivery.ID]bool{}}
+	return &placements{
+		changed: wait.NewSignal(), offered: map[delivery.ID]custody.Placement{}, kept: map[delivery.ID]custody.Placement{},
+		unsaved: map[delivery.ID]bool{}, several: map[delivery.ID]custody.Placements{},
+	}
 }
 
 func (r *relay) placementFile(id delivery.ID) string {
@@ -42,13 +46,23 @@ func (r *relay) placementFile(id delivery.ID) string {
 }
 
 // offer notes a sender's latest placement, which is checked when it is next needed.
-func (ps *placements) offer(id delivery.ID, p custody.Placement) {
+func (ps *placements) offer(id delivery.ID, p custody.Placement, all custody.Placements) {
 	if !p.IsZero() {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		ps.offered[id], ps.unsaved[id] = p, true
+		if delete(ps.several, id); len(all) > 1 {
+			ps.several[id] = all
+		}
 		ps.changed.Raise()
 	}
+}
+
+// all returns the sender's placements for a delivery, if it takes several to name its lots.
+func (ps *placements) all(id delivery.ID) custody.Placements {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.several[id]
 }
 
 // placement returns the one to show with the relay's record on a delivery.
@@ -169,6 +183,7 @@ func (r *relay) tidyPlacements() {
 	ps, gone := r.placements, func(id delivery.ID) bool { return r.store.Shelf(id) == nil }
 	ps.mu.Lock()
 	maps.DeleteFunc(ps.kept, func(id delivery.ID, _ custody.Placement) bool { return gone(id) })
+	maps.DeleteFunc(ps.several, func(id delivery.ID, _ custody.Placements) bool { return gone(id) })
 	maps.DeleteFunc(ps.unsaved, func(id delivery.ID, _ bool) bool { return gone(id) })
 	ps.mu.Unlock()
 	folder := filepath.Join(r.node.StoreDir, placementsFolder)

@@ -29,6 +29,7 @@ type Reservation struct {
 func (a *Actor) Reserve(ctx context.Context, relay network.Peer, r Reservation) (delivery.LotSet, error) {
 	return inBatches(r.Lots, func(lots []int) (reply wire.MendReply, _ error) {
 		reserve := frame.Reserve{Delivery: r.Grant.ID(), Grant: &r.Grant}
+		reserve.Placement = custody.Place(a.Key, a.Network.ID, reserve.Delivery, relay.ID, delivery.Lots(r.Lots...))
 		open := map[frame.Lot]bool{}
 		for _, lot := range lots {
 			reserve.Lots, open[frame.Lot{Delivery: reserve.Delivery, Index: lot}] = append(reserve.Lots, wire.LotOrder{Lot: lot}), true

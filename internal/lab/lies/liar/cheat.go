@@ -22,6 +22,8 @@ type plot struct {
 	parityOf *plot
 	// otherKey is wrapped for the last recipient, in place of the package key.
 	otherKey *crypt.Key
+	// floods has the sender give every relay all the lots that it takes, after the handoff.
+	floods bool
 }
 
 var cheats = map[string]func(*plot){
@@ -48,6 +50,7 @@ var cheats = map[string]func(*plot){
 	"twins": func(p *plot) {
 		p.inFolder(linkOut, listing.Entry{Name: linkOut.Name, Kind: listing.Folder, Mode: 0o755}, p.file("escaped", 2))
 	},
+	"flood":  func(p *plot) { p.floods = true },
 	"setuid": func(p *plot) { p.listing.Entries[0].Mode = 0o4755 },
 }
 

@@ -71,7 +71,19 @@ func Send(ctx context.Context, h *home.Home, cheat, path string, to []identity.I
 	if err := tracker.Retry(ctx, func() error { return s.propose(ctx, naming) }); err != nil {
 		return s.a.ID, err
 	}
-	return s.a.ID, s.handOff(ctx, tracker)
+	if err := s.handOff(ctx, tracker); err != nil || !s.floods {
+		return s.a.ID, err
+	}
+	return s.a.ID, s.flood(ctx)
+}
+
+// flood stores more copies than were admitted. Each placement names one lot, so as to hide the others.
+func (s *swindle) flood(ctx context.Context) error {
+	return everyRelay(ctx, s.Actor, func(relay roster.Relay) {
+		for lot := range s.lots {
+			_, _ = s.give(ctx, relay, []int{lot}, front.NewNonce()) // a refusal is the relay's right
+		}
+	})
 }
 
 func (s *swindle) offer(ctx context.Context, tracker *progress.Tracker) error {
@@ -181,11 +193,10 @@ func (s *swindle) handOff(ctx context.Context, tracker *progress.Tracker) error 
 
 // give puts lots on relay, and returns its receipt once it has signed for them.
 func (s *swindle) give(ctx context.Context, relay roster.Relay, lots []int, nonce custody.Nonce) (none signed.Message, _ error) {
+	if _, err := s.Reserve(ctx, relay.Peer(), front.Reservation{Grant: s.a.Grant, Lots: lots, Roots: s.roots}); err != nil {
+		return none, err
+	}
 	for _, lot := range lots {
-		reservation := front.Reservation{Grant: s.a.Grant, Lots: []int{lot}, Roots: s.roots[s.a.Geometry.Stripe(lot):][:1]}
-		if _, err := s.Reserve(ctx, relay.Peer(), reservation); err != nil {
-			return none, err
-		}
 		for row, sealed := range s.lots[lot] {
 			if err := s.PutPiece(ctx, relay.Peer(), s.a.ID, lot, row, sealed); err != nil {
 				return none, err
