@@ -50,19 +50,41 @@ type Signers struct {
 // and sizes to anyone. That needs the home that sent or received the package.
 func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*Proof, error) {
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (*Proof, error) {
+		if withFiles {
+			return c.proveWithFiles(ctx, user, id, "")
+		}
 		proven, err := user.Prove(ctx, id)
 		if err != nil {
 			return nil, err
-		} else if !withFiles {
-			return newProof(proven.Proof(), proven, nil, c.home.Network), nil
 		}
-		data, err := user.WithFiles(ctx, proven)
-		if err != nil {
-			return nil, err
-		}
-		_, opened, err := opening.VerifyProof(data, c.home.Network)
-		return newProof(data, proven, opened, c.home.Network), err
+		return newProof(proven.Proof(), proven, nil, c.home.Network), nil
 	})
+}
+
+// ProveFiles is [Client.Prove] with files, but first checks the file or folder at path against the delivery.
+// A home that sent or received it with commit da7122e or earlier needs that once.
+func (c *Client) ProveFiles(ctx context.Context, delivery, path string) (*Proof, error) {
+	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (*Proof, error) {
+		return tree.Abandonable(ctx, user.Progress, path, func() (*Proof, error) {
+			if err := resolve(&path); err != nil {
+				return nil, err
+			}
+			return c.proveWithFiles(ctx, user, id, path)
+		})
+	})
+}
+
+func (c *Client) proveWithFiles(ctx context.Context, user *account.Account, id deliveryID, path string) (*Proof, error) {
+	proven, err := user.Prove(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	data, err := user.WithFiles(ctx, proven, path)
+	if err != nil {
+		return nil, err
+	}
+	_, opened, err := opening.VerifyProof(data, c.home.Network)
+	return newProof(data, proven, opened, c.home.Network), err
 }
 
 func newProof(data []byte, proven *record.Record, opened *opening.Opening, net *network.Network) *Proof {

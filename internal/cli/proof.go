@@ -20,7 +20,7 @@ type savedProof struct {
 }
 
 func proofCommand() *cobra.Command {
-	var out string
+	var out, files string
 	var overwrite, withFiles bool
 	cmd := &cobra.Command{
 		Use:   "proof DELIVERY --out FILE",
@@ -29,12 +29,23 @@ func proofCommand() *cobra.Command {
 
 With --with-files, whoever has the files can check them against it. It then shows the
 files' names and sizes to anyone. Their times and modes, the title and the note open
-only for one who has the files.`,
+only for one who has the files.
+
+--files does the same, and first checks the files at PATH against the delivery. A home that
+sent or received it with a much earlier version of baton needs that once.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
-		PreRunE:           refuseEmpty("out"),
+		PreRunE:           refuseEmpty("out", "files"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			proof, err := prove(cmd, args[0], withFiles)
+			var proof *baton.Proof
+			var err error
+			if files == "" {
+				proof, err = prove(cmd, args[0], withFiles)
+			} else {
+				proof, err = asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (*baton.Proof, error) {
+					return client.ProveFiles(ctx, args[0], files)
+				})
+			}
 			if err == nil {
 				err = proof.Save(out, overwrite)
 			}
@@ -49,6 +60,7 @@ only for one who has the files.`,
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write; an earlier proof there is replaced")
 	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace FILE also if it is no proof")
 	cmd.Flags().BoolVar(&withFiles, "with-files", false, "add what an outsider needs to check files against the proof")
+	cmd.Flags().StringVar(&files, "files", "", "as --with-files, after reading the file or folder at `PATH`")
 	must(cmd.MarkFlagRequired("out"))
 	return cmd
 }

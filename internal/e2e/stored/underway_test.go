@@ -70,9 +70,7 @@ func TestReleasedWorkGoesOn(t *testing.T) {
 			}
 			awaitSecondEpoch(t, c)
 			provesWithFiles(t, c, filepath.Join(c.Dir, "files.proof"))
-			fresh := filepath.Join(t.TempDir(), "proof")
-			ct.Check(t, alice.Run(t.Context(), "proof", stored.Proved, "--with-files", "--out", fresh).Err())
-			provesWithFiles(t, c, fresh)
+			provesAfresh(t, c, archive, stored.Proved)
 
 			receivesReel(t, c.User("carol"), stored.Houses)
 			receivesReel(t, stranger(c, "north"), stored.Houses)
@@ -82,6 +80,7 @@ func TestReleasedWorkGoesOn(t *testing.T) {
 			sent := ct.Must(alice.Send(t.Context(), halfSent, "bob", "--timeout", patience.String()))(t)
 			ct.Check(t, ct.Want("the resumed send", sent.Delivery, stored.HalfSent))
 			sameFile(t, ct.Must(bob.Receive(t.Context(), sent.Delivery, t.TempDir(), "--timeout", patience.String()))(t).Path, halfSent)
+			fresh := filepath.Join(t.TempDir(), "proof")
 			ct.Check(t, alice.Run(t.Context(), "proof", sent.Delivery, "--with-files", "--out", fresh).Err())
 			ct.Check(t, c.Operator().Run(t.Context(), "verify", fresh, "--network", c.NetworkFile, "--files", halfSent).Err())
 

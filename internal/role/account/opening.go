@@ -14,7 +14,10 @@ import (
 
 // WithFiles returns the proof of r, which is from [Account.Prove], with what an outsider
 // needs for [recipient.VerifyFiles]. The user must have sent or received the whole package.
-func (a *Account) WithFiles(ctx context.Context, r *record.Record) ([]byte, error) {
+//
+// If path is not empty, the package's files are read there, and the proof is locked by all their bytes.
+// A home that used commit da7122e or earlier needs that once, since it has noted only a sample of them.
+func (a *Account) WithFiles(ctx context.Context, r *record.Record, path string) ([]byte, error) {
 	if r.Certificate == nil {
 		return nil, fault.Other.Errorf("delivery %s was not handed off, so no files go with its proof", r.ID.Short())
 	}
@@ -31,8 +34,10 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record) ([]byte, erro
 		}
 		return nil, fault.WithHint(fault.Local.Errorf("this home has no note of the files of delivery %s", r.ID.Short()), hint)
 	}
-	if !lock.CoversAll() {
-		a.Progress.Warn("an earlier version made this home's note of the files, so nearly the same files open this proof's key; a recipient's proof after `baton check` takes all of them")
+	if !lock.CoversAll() && path == "" {
+		return nil, fault.WithHint(
+			fault.Local.Errorf("an earlier version of baton noted only a sample of the files of delivery %s, so nearly the same files would open the proof's key", r.ID.Short()),
+			"name the files once, with `baton proof "+r.ID.Short()+" --files PATH --out FILE`, or ask someone who still has them for the proof")
 	}
 	if isSender {
 		secrets.Key = crypt.PackageKey(a.Home.Key, r.Admitted.Salt)
@@ -44,6 +49,13 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record) ([]byte, erro
 		return nil, err
 	}
 	o, err := opening.New(r.ID, lotRoots, secrets, lock)
+	if err == nil && path != "" {
+		if lock, err = recipient.LockOfFiles(ctx, r, &o, path, a.Progress); err != nil {
+			return nil, err
+		} else if err = kept.KeepLock(lock); err == nil {
+			o, err = opening.New(r.ID, lotRoots, secrets, lock)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

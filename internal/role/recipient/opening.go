@@ -85,15 +85,41 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 	if o == nil {
 		return nil, fault.WithHint(fault.Usage.Errorf("the proof says nothing of files"), "ask for one that was saved with `baton proof --with-files`")
 	}
+	var sent *listing.Listing
+	err := matchFiles(ctx, r, o, path, tracker, func(p *knownPackage, view *dest.View) error {
+		sent = p.listing
+		return refuseExtra(ctx, view)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return sent, nil
+}
+
+// LockOfFiles checks the files at path as [VerifyFiles] does, and returns the lock that takes all their bytes.
+// Other files may lie among them, such as those that the send left out.
+func LockOfFiles(ctx context.Context, r *record.Record, o *opening.Opening, path string, tracker *progress.Tracker) (lock opening.Lock, err error) {
+	err = matchFiles(ctx, r, o, path, tracker, func(p *knownPackage, view *dest.View) error {
+		sample, err := opening.Sample(r.ID, p.sums.guard(view), p.geometry.ContentBytes)
+		if err == nil {
+			lock, err = p.sums.lock(sample)
+		}
+		return err
+	})
+	return lock, err
+}
+
+// matchFiles calls matched if every file of the package is at path, with the bytes behind r's root.
+func matchFiles(ctx context.Context, r *record.Record, o *opening.Opening, path string, tracker *progress.Tracker, matched func(*knownPackage, *dest.View) error) error {
 	g := r.Admitted.Geometry
 	p := &knownPackage{geometry: g, encoded: o.Outline}
 	if err := p.readListing(false); err != nil {
-		return nil, fault.Integrity.Wrap(err)
+		return fault.Integrity.Wrap(err)
 	}
 	tracker.Phase("looking at the files", 0)
 	view, err := dest.Inspect(ctx, path, p.listing)
 	if err != nil {
-		return nil, suggestInner(err, filepath.Join(path, p.listing.Name))
+		return suggestInner(err, filepath.Join(path, p.listing.Name))
 	}
 	defer view.Close()
 	var secrets opening.Secrets
@@ -102,29 +128,27 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 		secrets, err = o.Unlock(r, lock)
 	}
 	if errors.Is(err, opening.ErrLocked) {
-		return nil, fault.WithHint(fmt.Errorf("%s is not what was sent: %w, and this proof can't tell which", printable.Text(path), err), "a recipient's `baton check` names them")
+		return fault.WithHint(fmt.Errorf("%s is not what was sent: %w, and this proof can't tell which", printable.Text(path), err), "a recipient's `baton check` names them")
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	sent, err := listing.Decode(secrets.Listing)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	*p.listing = *sent // the same entries with their times, which hint at the files that differ
 	s := &session{Options: Options{Delivery: r.ID, Progress: tracker}, tasks: newTasks(ctx), geometry: g}
 	defer s.stop()
+	p.sums = newSums(p)
 	p.files, p.encoded, p.packageKey = view, secrets.Listing, secrets.Key
 	p.listingKey = start(s.tasks, func(context.Context) (crypt.Key, error) { return secrets.Key.Listing(), nil })
 	if s.lotRoots, err = record.OpenLotRoots(r.Admitted, r.Seal.Root, o.LotRoots); err != nil {
-		return nil, err
+		return err
 	}
 	if err := (&transfer{session: s, pkg: p}).checkRoots(ctx, view); err != nil {
-		return nil, err
+		return err
 	}
-	if err := refuseExtra(ctx, view); err != nil {
-		return nil, err
-	}
-	return sent, nil
+	return matched(p, view)
 }
 
 // checkRoots seals every data lot again, those of the listing too. Parity says nothing of the files.
