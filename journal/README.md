@@ -81,6 +81,7 @@ These are gone, but their lessons shaped the present one.
 - [counting](counting.md): which copies count, and what repair believes.
 - [rank-key](rank-key.md): a place in the rankings that nobody chooses.
 - [relay-shares](relay-shares.md): charging a relay's resources to invites and volunteers.
+- [cheating-senders](cheating-senders.md): charging a sender for the copies that it really stores.
 - [collusion](collusion.md): those rules against 1% of 2,000 volunteers.
 
 ## Volunteers

@@ -12,8 +12,8 @@ The scripts that a page names are in `scripts/bugs`.
 | K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is listed below | a signature for each node and release. While the nodes are of two versions, a release can wait for a merge. A change waits 3 s for a dead node if a release is half voted |
 | K6 | [In simulation, doubled churn on a full network loses deliveries](doubled-churn-loses.md) | open: it takes twice the churn that the network is built for, or lots 32 times too large; two attempts failed | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
-| K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | partly: a sender's home from before the upgrade has only the ranges to lock a proof with | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it has only the ranges, for good |
-| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: a recipient can spend a relay's month, and a cheating sender can store 3 to 10 times what was admitted | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
+| K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended; proofs that were already given out stay as they are | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it must name the files once |
+| K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: a recipient can spend a relay's month | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
 | K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | open: the first lies in signed bytes, and the second in a program that is released | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
