@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/home"
 	"baton/internal/role/account"
+	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 )
 
@@ -70,6 +71,8 @@ func open(dir string, read func(dir string) (*home.Home, error)) (_ *Client, err
 	c := &Client{}
 	if dir == "" {
 		dir, err = home.DefaultDir()
+	} else {
+		err = disk.RefuseURL(dir)
 	}
 	if err == nil {
 		c.home, err = read(dir)

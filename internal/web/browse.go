@@ -33,6 +33,8 @@ func (p place) path() (string, error) {
 	path := cmp.Or(string(p.Raw), p.Text)
 	if path == "" {
 		return "", errNoPlace
+	} else if err := disk.RefuseURL(path); err != nil {
+		return "", err
 	}
 	if path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/") {
 		dir, err := os.UserHomeDir()

@@ -3,6 +3,7 @@ package disk
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -10,11 +11,29 @@ import (
 	"baton/internal/core/fault"
 )
 
+// urlScheme matches the start of a URL, such as s3://.
+var urlScheme = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]*)://`)
+
+// RefuseURL fails for a URL that was given as a path. The system would read s3://bucket as a
+// local folder called "s3:". The error repeats only the scheme, since the rest may hold a password.
+func RefuseURL(path string) error {
+	match := urlScheme.FindStringSubmatch(path)
+	if match == nil || filepath.VolumeName(path) != "" { // on Windows, C://in is on a drive
+		return nil
+	}
+	return fault.WithHint(fault.Usage.Errorf("%s://... is a URL, and baton needs the path of a file or folder there", match[1]),
+		"name a place on a disk or a mounted share, and copy to or from the URL with that service's own tool")
+}
+
 // ResolveParents returns a path with no ".." that leads where path leads. To
 // the system, ".." after a link is the folder around the link's target, while
 // package filepath just drops the link's name; the result is safe to give to it.
-// Other links stay, and so does a path with no "..".
+// Other links stay, and so does a path with no "..". Every path that a user gives
+// passes through here, so it also applies [RefuseURL].
 func ResolveParents(path string) (string, error) {
+	if err := RefuseURL(path); err != nil {
+		return "", err
+	}
 	names := strings.Split(path, "/")
 	last := len(names)
 	for last > 0 && names[last-1] != ".." {

@@ -1,0 +1,22 @@
+package disk_test
+
+import (
+	"strings"
+	"testing"
+
+	"baton/internal/core/fault"
+	"baton/internal/system/disk"
+)
+
+func TestAURLIsNoPath(t *testing.T) {
+	for _, url := range []string{"s3://bucket", "S3://bucket/../x", " gs://b", "smb://ann:hunter2@nas/in", "file:///tmp", "git+ssh://h/p", "s3://"} {
+		if _, err := disk.ResolveParents(url); !fault.Usage.Has(err) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
+	for _, path := range []string{"", "s3:", "s3:/bucket", "./s3://bucket", "//nas/in", "take 1: final", `C:\in`} {
+		if got, err := disk.ResolveParents(path); got != path || err != nil {
+			t.Errorf("%s became %s, %v", path, got, err)
+		}
+	}
+}
