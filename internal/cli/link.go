@@ -2,24 +2,51 @@ package cli
 
 import (
 	"io"
+	"os"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"baton"
 	"baton/internal/core/fault"
-	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/files/letter"
+	"baton/internal/system/disk"
 )
 
-// readLink returns the link that arg is, or that - stands for, or else "".
+// idLike matches what may be a delivery's id or root, or the start of one. It is never taken for
+// a file's name, so no file can turn a command for one delivery to another.
+var idLike = regexp.MustCompile(`^\s*[[:xdigit:]]*\s*$`)
+
+// readLink returns the text with a link that arg is, or names as a file or as - for
+// standard input. It returns "" if arg stands for a delivery's id.
 func readLink(cmd *cobra.Command, arg string) (string, error) {
-	if baton.IsLink(arg) {
-		return arg, nil
-	} else if arg != "-" {
+	switch {
+	case idLike.MatchString(arg):
 		return "", nil
+	case arg == "-":
+		data, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), letter.MaxBytes))
+		return linkIn("on standard input", data, err)
 	}
-	given, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), network.MaxFileBytes))
-	if err == nil && len(given) == 0 {
-		return "", fault.Usage.Errorf("there is no link on standard input")
+	if info, err := os.Stat(arg); err == nil && !info.IsDir() {
+		data, err := disk.ReadAtMost(arg, letter.MaxBytes)
+		return linkIn("in "+printable.Text(arg), data, err)
+	} else if baton.IsLink(arg) {
+		return arg, nil
 	}
-	return string(given), fault.Local.Wrap(err)
+	// The argument is not repeated, since it may be a link that has lost its beginning.
+	return "", fault.WithHint(fault.NotFound.Errorf("no such delivery: that is not an id, a link, or the name of a file that is there"),
+		"`baton inbox` lists your deliveries, and a link starts with baton-link-")
+}
+
+func linkIn(where string, data []byte, readErr error) (string, error) {
+	if readErr != nil {
+		return "", fault.Local.Wrap(readErr)
+	}
+	words := letter.Words(data)
+	if !baton.IsLink(words) {
+		return "", fault.WithHint(fault.Usage.Errorf("baton finds no link %s", where),
+			"a link starts with baton-link-. If you can see one there, as in a PDF, paste it into a plain text file")
+	}
+	return words, nil
 }

@@ -46,14 +46,15 @@ func addHashListFlag(cmd *cobra.Command, file *string) {
 func receiveCommand() *cobra.Command {
 	var options baton.ReceiveOptions
 	cmd := &cobra.Command{
-		Use:   "receive DELIVERY|LINK --out DIR",
+		Use:   "receive DELIVERY|LINK|FILE --out DIR",
 		Short: "Download a delivery, check it, and sign for it",
 		Long: `Download a delivery into DIR, under the name that the sender's file or folder had.
 The command exits with 0 only when all is verified and your receipt is on record.
 With --only you take some files, and sign no receipt.
 
-A LINK needs no invite: the first home to use it becomes the recipient. Give - to
-read it from standard input, where other users of the computer can't see it.`,
+A LINK needs no invite: the first home to use it becomes the recipient. Other users
+of the computer can see a command's arguments, so it is safer to give a FILE that
+holds the link, such as the saved e-mail, or - for standard input.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("out", "mhl"),

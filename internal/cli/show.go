@@ -2,7 +2,9 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
+	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 )
 
@@ -35,6 +38,10 @@ type entry struct {
 	Target   *output.Path `json:"target,omitempty"`
 }
 
+var errLinkNotOwned = fault.WithHint(
+	fault.NotFound.Errorf("`show` lists a link's files only in the home that has used the link, and only while the sender offers them"),
+	"`baton receive LINK --out DIR` uses the link, and needs no invite")
+
 func showCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:               "show DELIVERY",
@@ -43,12 +50,18 @@ func showCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			link, err := readLink(cmd, args[0])
+			if err != nil {
+				return err
+			}
 			var found baton.DeliveryID
 			list, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (list *baton.Listing, err error) {
-				found, list, err = client.Files(ctx, args[0])
+				found, list, err = client.Files(ctx, cmp.Or(link, args[0]))
 				return list, err
 			})
-			if err != nil {
+			if link != "" && (errors.Is(err, baton.ErrNotJoined) || errors.Is(err, baton.ErrNotFound)) {
+				return errLinkNotOwned
+			} else if err != nil {
 				return err
 			}
 			return printListing(output.For(cmd), found, list)

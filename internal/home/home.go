@@ -84,7 +84,8 @@ func Peek(dir string) (*Home, error) {
 	h := &Home{Dir: dir}
 	member, err := load[[]byte](h.path(membershipFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fault.WithHint(fmt.Errorf("%w in %s", ErrNotJoined, dir), "run `baton join INVITE` or `baton key restore FILE`, or set "+Variable)
+		return nil, fault.WithHint(fmt.Errorf("%w in %s", ErrNotJoined, dir),
+			"run `baton join INVITE` or `baton key restore FILE`, or set "+Variable+"; with a link, `baton receive LINK --out DIR` needs none of those")
 	} else if err != nil {
 		return nil, err
 	}

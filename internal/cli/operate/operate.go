@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/files/letter"
 	"baton/internal/role/recordnode"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
@@ -40,11 +41,11 @@ func ReadInvite(stdin io.Reader, arg string) (network.Token, error) {
 		defer file.Close()
 		stdin = file
 	}
-	text, err := io.ReadAll(io.LimitReader(stdin, network.MaxFileBytes))
+	text, err := io.ReadAll(io.LimitReader(stdin, letter.MaxBytes))
 	if err != nil {
 		return network.Token{}, fault.Local.Wrap(err)
 	}
-	return network.ParseToken(string(text))
+	return network.ParseToken(letter.Words(text))
 }
 
 // dataOf names what a node makes in its store when it first runs.

@@ -43,6 +43,15 @@ func DecodeInto(data []byte, pointer any) error {
 	return nil
 }
 
+// First returns the encoded value with which data begins, or nil if it begins with none.
+func First(data []byte) []byte {
+	var first cbor.RawMessage
+	if _, err := decoder.UnmarshalFirst(data, &first); err != nil {
+		return nil
+	}
+	return first
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

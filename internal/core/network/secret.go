@@ -10,16 +10,17 @@ import (
 	"strings"
 	"unicode"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/digest"
 )
 
-const (
-	checksumBytes = 4
-	// These bound the work on a pasted text: how often it has the secret, and how many words follow that.
-	maxRepeats, maxWordsAfter = 4, 500
-)
+const checksumBytes = 4
 
-var base64Word = regexp.MustCompile(`[\w-]+`)
+var (
+	notBase64 = regexp.MustCompile(`[^\w-]+`)
+	// numbered tells the text after a secret's prefix from that after a mention, such as baton-link-north.txt.
+	numbered = regexp.MustCompile(`^\W*\d+\W*\.`)
+)
 
 // A secretForm is how a secret is written as one word, to be pasted: a prefix, a format, and
 // base64 of the body and a checksum.
@@ -46,50 +47,46 @@ func (f secretForm) prefix() string { return "baton-" + f.noun + "-" }
 func (f secretForm) isIn(text string) bool { return strings.Contains(visible(text), f.prefix()) }
 
 func (f secretForm) write(format string, body []byte) string {
-	return f.prefix() + format + "." + base64.RawURLEncoding.EncodeToString(append(body, f.checksum(body)...))
+	return f.prefix() + format + "." + f.encode(body)
 }
 
-// read allows what mail and chat put around a secret, and between its lines. Its errors never repeat text.
+// read allows any text around a secret, and what mail and chat put between its lines. Its errors never repeat text.
 func (f secretForm) read(text string) (body []byte, _ error) {
-	found := strings.Split(text, f.prefix())[1:]
-	if len(found) == 0 { // a line may have been broken inside the prefix
-		found = strings.Split(visible(text), f.prefix())[1:]
-	}
-	if len(found) == 0 {
-		return nil, errors.New("that is not " + f.withArticle + ": one starts with " + f.prefix())
-	}
-	several := fmt.Errorf("that holds several %ss: give only your own", f.noun)
-	if len(found) > maxRepeats {
-		return nil, several
-	}
-	for _, rest := range found {
+	for _, rest := range strings.Split(visible(text), f.prefix())[1:] {
+		if !numbered.MatchString(rest) {
+			continue
+		}
 		one, err := f.readFirst(rest)
 		if err != nil {
 			return nil, err
 		} else if body != nil && !bytes.Equal(one, body) {
-			return nil, several
+			return nil, fmt.Errorf("that holds several %ss: give only your own", f.noun)
 		}
 		body = one
+	}
+	if body == nil {
+		return nil, errors.New("that is not " + f.withArticle + ": one starts with " + f.prefix() + ", a number and a dot")
 	}
 	return body, nil
 }
 
-// readFirst takes the text after a prefix. Only the checksum shows with which word the secret ends.
+// readFirst takes the text after a prefix. The body's own encoding shows where the secret ends.
 func (f secretForm) readFirst(text string) ([]byte, error) {
 	format, text, _ := strings.Cut(text, ".")
-	if !slices.Contains(f.formats, visible(format)) {
+	if !slices.Contains(f.formats, notBase64.ReplaceAllString(format, "")) {
 		return nil, fmt.Errorf("the %s is of a format that this program can't read", f.noun)
 	}
-	words := base64Word.FindAllString(text, -1)
-	text = strings.Join(words, "")
-	for _, word := range slices.Backward(words[max(len(words)-maxWordsAfter, 0):]) {
-		raw, err := base64.RawURLEncoding.Strict().DecodeString(text)
-		if body := raw[:max(len(raw)-checksumBytes, 0)]; err == nil && bytes.Equal(raw[len(body):], f.checksum(body)) {
-			return body, nil
-		}
-		text = strings.TrimSuffix(text, word)
+	text = notBase64.ReplaceAllString(text, "")
+	raw, _ := base64.RawURLEncoding.DecodeString(text) // the words after the secret may leave a character over
+	body := codec.First(raw)
+	if body == nil || !strings.HasPrefix(text, f.encode(body)) {
+		return nil, fmt.Errorf("the %s is mistyped or cut short, since its checksum fails", f.noun)
 	}
-	return nil, fmt.Errorf("the %s is mistyped or cut short, since its checksum fails", f.noun)
+	return body, nil
+}
+
+func (f secretForm) encode(body []byte) string {
+	return base64.RawURLEncoding.EncodeToString(slices.Concat(body, f.checksum(body)))
 }
 
 func (f secretForm) checksum(body []byte) []byte {

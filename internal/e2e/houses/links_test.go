@@ -1,6 +1,7 @@
 package houses
 
 import (
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -142,4 +143,45 @@ func TestALinkOutlivesEveryRecordNodeThatItNames(t *testing.T) {
 	ct.Fails(t, newcomer(t, c).Run(t.Context(), "receive", sent.Links[0].Link, "--out", t.TempDir(), "--timeout", patience.String()), 3, "already used")
 	ct.Receive(t, newcomer(t, c), sent.Links[1].Link, want)
 	ct.Receive(t, early, run(t, c.User("alice"), "send", source, "--to", idOf(t, early)).Delivery, want)
+}
+
+func TestALinkIsTakenFromAFile(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob"}})
+	ctx, north := t.Context(), newcomer(t, c)
+	north.Dir = t.TempDir()
+	source, want := ct.Package(t, 3, 200_000, 1)
+	sent := run(t, c.User("alice"), "send", source, "--to-link", "North Post", "--to-link", "South Sound")
+	link, other := sent.Links[0].Link, sent.Links[1].Link
+	const file = "baton-link-north.eml"
+	text := "Save this as " + file + ".\n" + strings.Repeat("> "+link[:70]+"\n> "+link[70:]+"\n", 6) + strings.Repeat("This mail is confidential. ", 2000)
+	for name, content := range map[string]string{
+		file:        "Content-Type: text/plain\nContent-Transfer-Encoding: base64\n\n" + base64.StdEncoding.EncodeToString([]byte(text)),
+		"notes.txt": "The link follows tomorrow.", "both.txt": link + "\n" + other, "cut.txt": link[:200], sent.Delivery: other,
+	} {
+		ct.Check(t, os.WriteFile(filepath.Join(north.Dir, name), []byte(content), 0o600))
+	}
+
+	var said string
+	fails := func(user *cluster.User, code int, phrase string, args ...string) {
+		t.Helper()
+		failed := user.Run(ctx, args...)
+		ct.Fails(t, failed, code, phrase)
+		said += failed.Stderr
+	}
+	fails(north, 3, "baton receive LINK", "show", link)
+	fails(north, 3, "baton receive LINK", "show", file)
+	fails(c.User("bob"), 3, "baton receive LINK", "show", link)
+	fails(north, 2, "no link in notes.txt", "receive", "notes.txt", "--out", "in")
+	fails(north, 2, "several links", "receive", "both.txt", "--out", "in")
+	fails(north, 2, "cut short", "receive", "cut.txt", "--out", "in")
+	fails(north, 3, "the name of a file", "receive", "missing.txt", "--out", "in")
+	lacks(t, "an error", said, "baton join", link[13:33])
+
+	ct.Receive(t, north, file, want)
+	ct.Check(t, north.Run(ctx, "show", file).Err())
+	ct.Receive(t, north, sent.Delivery, want) // an id, although a file has that name
+	if owner := run(t, c.User("alice"), "status", sent.Delivery).of("South Sound").Owner; owner != "" {
+		t.Errorf("the other link belongs to %s", owner)
+	}
 }
