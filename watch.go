@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/listing"
+	"baton/internal/files/dest"
 	"baton/internal/files/tree"
 	"baton/internal/home/memo"
 	"baton/internal/home/notify"
@@ -175,6 +176,8 @@ func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
 		if err := resolve(&out); err != nil {
 			return "", err
 		} else if err := user.UseDrive(out); err != nil {
+			return "", err
+		} else if err := dest.CheckFileSystem(out); err != nil {
 			return "", err
 		} else if err := os.MkdirAll(out, 0o777); err != nil {
 			return "", fault.Local.Wrap(err)

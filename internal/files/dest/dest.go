@@ -103,6 +103,9 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 		err := fault.Local.Errorf("the package is called %s, and baton keeps such names for its partial data", printable.Text(l.Name))
 		return nil, fault.WithHint(err, "ask the sender to send it under another name")
 	}
+	if err := CheckFileSystem(dir); err != nil {
+		return nil, err
+	}
 	id := areaID(l, opts)
 	path, err := filepath.Abs(filepath.Join(dir, fmt.Sprintf(areaName, id[:8])))
 	if err == nil && opts.Staging != nil {

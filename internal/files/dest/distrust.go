@@ -34,27 +34,32 @@ func (d *Dest) readyToRead(ctx context.Context, found findings) error {
 
 // uncache has some files of t read from the device.
 func (s *shape) uncache(ctx context.Context, t *tree.Tree, chosen func(i int) bool) error {
+	t.Release() // Windows keeps the cache of a file that is open
 	defer t.Release()
 	return s.eachLeaf(ctx, func(i int) error {
 		if !chosen(i) || s.listing.Entries[i].Size == 0 {
 			return nil
 		}
-		return tree.Failure("read", t.Path(i), t.At(i, func(parent tree.Parent, name string) error {
-			return withFile(parent, name, tree.ReadOnly, system.Uncache)
-		}))
+		return tree.Failure("read", t.Path(i), t.At(i, uncacheFile))
 	})
+}
+
+func uncacheFile(parent tree.Parent, name string) error {
+	f, err := tree.OpenFile(parent, name, tree.ReadOnly, 0)
+	if err != nil {
+		return err
+	}
+	return system.CloseUncached(f)
 }
 
 // reopenFile has a staged file read from the device. It also sets the length
 // again: XFS stores that only with a write that succeeds, and a lost tail of
 // zeros would pass the check.
 func (s *stage) reopenFile(folder *os.Root, name string, size int64) error {
-	return withFile(folder, name, os.O_RDWR, func(f *os.File) error {
-		if err := system.Uncache(f); err != nil {
-			return err
-		}
-		return s.volume.resize(f, size)
-	})
+	if err := uncacheFile(folder, name); err != nil {
+		return err
+	}
+	return withFile(folder, name, os.O_RDWR, func(f *os.File) error { return s.volume.resize(f, size) })
 }
 
 func movingName(i int) string { return filepath.Join(movingFolder, strconv.Itoa(i)) }

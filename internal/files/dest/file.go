@@ -36,7 +36,9 @@ func (s *stage) open(i int) (*stagedFile, error) {
 	}
 	f, size := &stagedFile{File: opened, stage: s, entry: i}, s.listing.Entries[i].Size
 	if first && size >= largeFileBytes {
-		if err := s.volume.reserve(opened, size); err != nil && !unsupported(err) {
+		// "Full" proves nothing here: ZFS compares the whole length, and a margin, with the free space,
+		// however much the file holds already. The space was checked before, and a write will tell.
+		if err := s.volume.reserve(opened, size); err != nil && !unsupported(err) && !isFull(err) {
 			_ = opened.Close()
 			return nil, err
 		}

@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	fusefs "github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"baton/internal/lab/kit/treetest"
 )
 
@@ -53,7 +56,7 @@ func (v *fat) openFile(in *os.Root, name string, flag int, mode fs.FileMode) (*o
 	return v.disk.openFile(in, name, flag, mode)
 }
 
-func (*fat) symlink(*os.Root, string, string) error { return syscall.EPERM }
+func (*fat) symlink(*os.Root, string, string, bool) error { return syscall.EPERM }
 
 func TestWhatFATCannotHoldIsRefusedBeforeAnyContent(t *testing.T) {
 	for _, c := range []struct {
@@ -161,5 +164,93 @@ func TestAShareWithFewFeatures(t *testing.T) {
 		if n := p.mustReceive(t, out, Options{}, c.volume); n > 0 {
 			t.Errorf("a second run wrote %d pieces", n)
 		}
+	}
+}
+
+// zfs reserves nothing, and fails unless the whole length and a tenth more is free.
+type zfs struct{ small }
+
+func (v zfs) reserve(_ *os.File, size int64) error {
+	if size+size/10 > v.free.bytes {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func TestAFileThatFitsArrivesOnZFS(t *testing.T) {
+	const size = 4 * largeFileBytes
+	p := pack(t, files{"film": noise(size)})
+	for _, kept := range []int64{0, size / 4 * 3} {
+		out := t.TempDir()
+		if kept > 0 {
+			d, err := open(t.Context(), out, p.listing, Options{}, zfs{small{free: usage{2 * size, 9}}})
+			must(t, err)
+			must(t, d.WriteAt(p.contents[:kept], 0))
+			must(t, d.Close())
+		}
+		written := p.mustReceive(t, out, Options{}, zfs{small{free: usage{size - kept + 4096, 9}}})
+		if want := int(size-kept) / p.piece; written != want {
+			t.Errorf("with %d bytes kept, %d pieces were written, want %d", kept, written, want)
+		}
+		expect(t, out, p.files)
+	}
+}
+
+// twoKinds notes which links were made for a folder, as Windows must know.
+type twoKinds struct {
+	disk
+	toFolder *sync.Map
+}
+
+func (v twoKinds) symlink(in *os.Root, target, name string, toFolder bool) error {
+	v.toFolder.Store(name, toFolder)
+	return v.disk.symlink(in, target, name, toFolder)
+}
+
+func TestALinksKindComesFromTheListing(t *testing.T) {
+	content := files{"film/reel/day 1/a.dpx": "1", "film/reel.txt": "2", "film/reel-b/c": "3"}
+	links := []struct {
+		name, target string
+		toFolder     bool
+	}{
+		{"up", "../reel/day 1", true}, {"top", "..", true}, {"here", ".", true}, {"slash", ".././reel-b/", true},
+		{"a-chain", "up", true}, {"through", "top/reel", true}, {"back", "up/..", true},
+		{"file", "up/a.dpx", false}, {"text", "../reel.txt", false}, {"past-a-file", "../reel.txt/..", false},
+		{"nowhere", "../reel/day 2", false}, {"loop", "loop", false}, {"outside", "../..", false}, {"absolute", "/", false},
+	}
+	for _, link := range links {
+		content["film/links/"+link.name] = treetest.Link(link.target)
+	}
+	p, v := pack(t, content), twoKinds{toFolder: new(sync.Map)}
+	only, err := p.listing.Select([]string{"links"}) // so that the disk could not tell
+	must(t, err)
+	p.mustReceive(t, t.TempDir(), Options{Only: only}, v)
+	for _, link := range links {
+		if got, _ := v.toFolder.Load(link.name); got != link.toFolder {
+			t.Errorf("%s -> %s was made for a folder: %v", link.name, link.target, got)
+		}
+	}
+}
+
+func TestAnRcloneMountIsRefusedByName(t *testing.T) {
+	p := pack(t, files{"film/a": "1"})
+	for _, program := range []string{"rclone", "other"} {
+		behind, mount := t.TempDir(), t.TempDir()
+		root, err := fusefs.NewLoopbackRoot(behind)
+		must(t, err)
+		server, err := fusefs.Mount(mount, root, &fusefs.Options{MountOptions: fuse.MountOptions{Name: program, DirectMount: true}})
+		if err != nil {
+			t.Skip("no FUSE:", err)
+		}
+		t.Cleanup(func() { must(t, server.Unmount()) })
+		out := filepath.Join(mount, "new", "in")
+		if program != "rclone" {
+			must(t, CheckWritable(out))
+			continue
+		}
+		refused(t, CheckWritable(out), "fuse.rclone")
+		_, err = Open(t.Context(), out, p.listing, Options{})
+		refused(t, err, "fuse.rclone")
+		expect(t, behind, nil)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
@@ -140,7 +141,8 @@ func (s *shape) judge(t *tree.Tree, i int, info fs.FileInfo) (finding, error) {
 	case kind == listing.File && info.Size() != e.Size:
 		return otherSize, nil
 	case kind == listing.Link:
-		if target, err := t.Readlink(i); err != nil || target != e.Target {
+		// On Windows a link works only with backslashes, and only if it is of its target's kind.
+		if target, err := t.StoredTarget(i); err != nil || target != filepath.FromSlash(e.Target) || isFileLink(info) && s.leadsToFolder(i) {
 			return otherTarget, err
 		}
 	}

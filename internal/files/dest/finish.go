@@ -111,6 +111,6 @@ func (s *stage) makeLink(i int, _ finding) error {
 		if err := folder.RemoveAll(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return s.volume.symlink(folder, s.listing.Entries[i].Target, name)
+		return s.volume.symlink(folder, s.listing.Entries[i].Target, name, s.leadsToFolder(i))
 	})
 }

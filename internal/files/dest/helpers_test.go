@@ -176,8 +176,8 @@ func (s spy) mkdir(in *os.Root, name string, mode fs.FileMode) error {
 	return s.around("mkdir", name, func() error { return s.disk.mkdir(in, name, mode) })
 }
 
-func (s spy) symlink(in *os.Root, target, name string) error {
-	return s.around("symlink", name, func() error { return s.disk.symlink(in, target, name) })
+func (s spy) symlink(in *os.Root, target, name string, toFolder bool) error {
+	return s.around("symlink", name, func() error { return s.disk.symlink(in, target, name, toFolder) })
 }
 
 func (s spy) chmod(in *os.Root, name string, mode fs.FileMode) error {

@@ -149,7 +149,7 @@ func (s *stage) tryLinks() error {
 	if err := s.area.clear(probe); err != nil {
 		return err
 	}
-	refusal := s.volume.symlink(s.area.own, s.listing.Entries[longest].Target, probe)
+	refusal := s.volume.symlink(s.area.own, s.listing.Entries[longest].Target, probe, false)
 	var problems tree.Problems
 	for i := range s.listing.Entries {
 		if s.listing.Entries[i].Kind != listing.Link || !s.only.Has(i) {

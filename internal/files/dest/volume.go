@@ -22,7 +22,7 @@ type volume interface {
 
 	mkdir(folder *os.Root, name string, mode fs.FileMode) error
 	openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error)
-	symlink(folder *os.Root, target, name string) error
+	symlink(folder *os.Root, target, name string, toFolder bool) error
 	chmod(folder *os.Root, name string, mode fs.FileMode) error
 	chtimes(folder *os.Root, name string, modTime time.Time) error
 	replace(dir *os.Root, from, to string) error
@@ -64,8 +64,6 @@ func (disk) mkdir(folder *os.Root, name string, mode fs.FileMode) error {
 func (disk) openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error) {
 	return tree.OpenFile(folder, name, flag, mode)
 }
-
-func (disk) symlink(folder *os.Root, target, name string) error { return folder.Symlink(target, name) }
 
 func (disk) chmod(folder *os.Root, name string, mode fs.FileMode) error {
 	return folder.Chmod(name, mode)

@@ -23,6 +23,23 @@ func fileSystemOf(dir string) uint32 {
 	return uint32(stat.Type)
 }
 
+// fileSystemName returns the type under which dir's file system is mounted, or "". Unlike
+// the magic number, it tells one FUSE program from another.
+func fileSystemName(dir string) string {
+	var stat unix.Stat_t
+	mounts, err := procfs.GetMounts()
+	if err != nil || unix.Stat(dir, &stat) != nil {
+		return ""
+	}
+	device := uint64(stat.Dev) //nolint:unconvert // its type differs between processors
+	for _, mount := range mounts {
+		if mount.MajorMinorVer == fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device)) {
+			return mount.FSType
+		}
+	}
+	return ""
+}
+
 // ownsItsWrites lists the file systems that are known to tell syncfs of their failed writes.
 // It leaves out overlayfs, which syncs the file system below it and drops the errors.
 func ownsItsWrites(kind uint32) bool {

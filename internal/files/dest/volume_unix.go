@@ -28,6 +28,13 @@ func (disk) space(dir string) (space, error) {
 	}, err
 }
 
+func (disk) symlink(folder *os.Root, target, name string, _ bool) error {
+	return folder.Symlink(target, name)
+}
+
+// isFileLink is false here, where any link may lead to a folder.
+func isFileLink(fs.FileInfo) bool { return false }
+
 func (disk) renameNew(dir *os.Root, from, to string) error {
 	fromFolder, err := dir.Open(filepath.Dir(from))
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -20,6 +21,27 @@ func (disk) space(dir string) (space, error) {
 	var free, total uint64
 	err = windows.GetDiskFreeSpaceEx(name, &free, &total, nil)
 	return space{usage: usage{bytes: int64(free)}, totalBytes: int64(total), blockBytes: blockBytes}, err
+}
+
+// symlink turns the slashes, which Windows can't follow in a link and [os.Root.Symlink] keeps.
+// That call also makes a link for a file unless it finds a folder below the link's own.
+func (disk) symlink(folder *os.Root, target, name string, toFolder bool) error {
+	const allowUnprivileged = 0x2 // SYMBOLIC_LINK_FLAG_ALLOW_UNPRIVILEGED_CREATE, for Developer Mode
+	if target = filepath.FromSlash(target); !toFolder {
+		return folder.Symlink(target, name)
+	}
+	from, fromErr := windows.UTF16PtrFromString(filepath.Join(folder.Name(), name))
+	to, toErr := windows.UTF16PtrFromString(target)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		return err
+	}
+	return windows.CreateSymbolicLink(from, to, windows.SYMBOLIC_LINK_FLAG_DIRECTORY|allowUnprivileged)
+}
+
+// isFileLink reports whether a link is of the kind that can't lead to a folder.
+func isFileLink(info fs.FileInfo) bool {
+	data, _ := info.Sys().(*syscall.Win32FileAttributeData)
+	return data.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY == 0
 }
 
 func (disk) renameNew(dir *os.Root, from, to string) error { return renameIfFree(dir, from, to) }

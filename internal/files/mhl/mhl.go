@@ -109,7 +109,7 @@ func (l List) Store(file string, sums Hashes) error {
 		return fault.Local.Wrap(err)
 	}
 	defer os.Remove(temp.Name())
-	if err = errors.Join(l.write(temp, sums, time.Now()), temp.Sync(), temp.Close()); err == nil {
+	if err = errors.Join(l.write(temp, sums, time.Now()), disk.Sync(temp), temp.Close()); err == nil {
 		err = l.checkFree(file) // another program may have made it meanwhile
 	}
 	if err == nil {

@@ -33,7 +33,7 @@ func (s *Source) settle(file *os.File, m fingerprint) bool {
 }
 
 // uncache reports whether file lies where others can write unseen. What is read of it next then
-// comes from there, and not from this computer's cache, as far as the system allows.
+// comes from there, and not from this computer's cache, as far as the system allows. That may close file.
 func (s *Source) uncache(file *os.File) bool {
 	if s.volumes.keepsChangeTimes(file) {
 		return false
@@ -51,8 +51,9 @@ func (s *Source) uncacheEntry(i int) error {
 	if err != nil {
 		return err
 	}
+	defer file.Close()
 	s.uncache(file)
-	return file.Close()
+	return nil
 }
 
 // TimesTell reports whether [Source.Stamp] and [Source.Unchanged] show every

@@ -18,7 +18,7 @@ func (*volumes) keepsChangeTimes(file *os.File) bool {
 	return err == nil && (name == "apfs" || name == "hfs")
 }
 
-func dropPages(file *os.File) error { return disk.Uncache(file) }
+func dropPages(file *os.File) error { return disk.CloseUncached(file) }
 
 func hasWriter(*os.File) (written, known bool) { return false, false }
 

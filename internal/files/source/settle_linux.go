@@ -46,7 +46,7 @@ func (v *volumes) cleanMappedPages(file *os.File) bool {
 	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
 }
 
-// dropPages is lighter than disk.Uncache, which reads all of a file that stays cached.
+// dropPages is lighter than disk.CloseUncached, which reads all of a file that stays cached.
 func dropPages(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
 
 // hasWriter asks for a read lease, which a file's owner gets only while no program has it open or mapped for writing.

@@ -13,7 +13,7 @@ func (*volumes) keepsChangeTimes(*os.File) bool { return false }
 
 func (*volumes) cleanMappedPages(*os.File) bool { return false }
 
-func dropPages(file *os.File) error { return disk.Uncache(file) }
+func dropPages(file *os.File) error { return disk.CloseUncached(file) }
 
 func hasWriter(*os.File) (written, known bool) { return false, false }
 

@@ -189,12 +189,18 @@ func (t *Tree) Names(i, limit int) ([]string, error) {
 }
 
 // Readlink returns the target of the link that is entry i, with slashes.
-func (t *Tree) Readlink(i int) (target string, err error) {
+func (t *Tree) Readlink(i int) (string, error) {
+	target, err := t.StoredTarget(i)
+	return filepath.ToSlash(target), err
+}
+
+// StoredTarget is [Tree.Readlink] with the separators that the link really has.
+func (t *Tree) StoredTarget(i int) (target string, err error) {
 	err = t.At(i, func(parent Parent, name string) error {
 		target, err = parent.Readlink(name)
 		return err
 	})
-	return filepath.ToSlash(target), err
+	return target, err
 }
 
 // ErrShort means that a file ends before the size in the listing.

@@ -207,7 +207,7 @@ func overwrite(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, disk.Sync(file), file.Close())
 }
 
 // trouble returns why traffic under a limit is counted only in memory.

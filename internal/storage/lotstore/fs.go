@@ -114,21 +114,21 @@ func (d dir) make() error {
 
 func (d dir) Open(name string, mode Mode) (File, error) {
 	flag := os.O_RDONLY
-	if mode == Write || mode == WriteWarm {
+	switch mode {
+	case Write, WriteWarm:
 		flag = os.O_WRONLY
+	case Uncached:
+		if err := disk.UncachePath(d.at(name)); err != nil {
+			return nil, err
+		}
+	case Cached, Direct:
 	}
 	f, err := os.OpenFile(d.at(name), flag, 0)
 	if err != nil {
 		return nil, err
 	}
-	switch mode {
-	case Direct, Write:
+	if mode == Direct || mode == Write {
 		return bypassCache(f), nil
-	case Uncached:
-		if err := disk.Uncache(f); err != nil {
-			return nil, errors.Join(err, f.Close())
-		}
-	case Cached, WriteWarm:
 	}
 	return file{f}, nil
 }

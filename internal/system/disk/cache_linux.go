@@ -19,7 +19,7 @@ const compareBytes = 1 << 20
 var errOnlyCached = errors.New("a write to it never reached the disk, and another program keeps it in the cache; close that program or mount the disk again")
 
 func uncache(f *os.File, size int64) error {
-	_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	writeOut(f)
 	if err := unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 		return err
 	}
@@ -44,6 +44,17 @@ func uncache(f *os.File, size int64) error {
 		}
 		return nil
 	})
+}
+
+// writeOut sends pending writes to the device. It also collects the error that the system keeps
+// from an earlier failed write, which would otherwise fail the sync after the file is mended.
+func writeOut(f *os.File) {
+	var stat unix.Statfs_t
+	if unix.Fstatfs(int(f.Fd()), &stat) == nil && uint32(stat.Type) == unix.OVERLAYFS_SUPER_MAGIC {
+		_ = unix.Fdatasync(int(f.Fd())) // the lighter call does not reach the file below the overlay
+	} else {
+		_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
 }
 
 // hugeBytes is the size from which a look at each page takes long: a second for each terabyte.

@@ -3,12 +3,15 @@
 package disk
 
 import (
+	"cmp"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
 const windowBytes = 1 << 30
+
+func closeUncached(f *os.File, size int64) error { return cmp.Or(uncache(f, size), f.Close()) }
 
 // eachWindow maps a file part by part, and touches none of it. A file that can't
 // be mapped is one that the system does not cache.

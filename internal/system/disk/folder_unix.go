@@ -5,25 +5,40 @@ package disk
 import (
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
 )
+
+// Sync makes what was written to f survive a power cut. Use it in place of [os.File.Sync], which
+// on macOS asks for F_FULLFSYNC and fails on a file system that lacks it, such as exFAT.
+func Sync(f *os.File) error {
+	if runtime.GOOS != "darwin" {
+		return f.Sync()
+	}
+	return fullOrPlain(f.Sync, func() error { return syscall.Fsync(int(f.Fd())) })
+}
+
+// fullOrPlain syncs in the plain way only if the full one is missing. After a failed write, a second sync would succeed.
+func fullOrPlain(full, plain func() error) error {
+	if err := full(); !unsupported(err) {
+		return err
+	}
+	return plain()
+}
 
 // SyncFolder makes the names in an open folder survive a power cut, and on macOS
 // also all that fsync has handed to its drive. Some shares and FUSE file systems
 // have no such call, which is no error.
 func SyncFolder(folder *os.File) error {
-	err := folder.Sync()
-	if unsupported(err) { // on macOS that was F_FULLFSYNC
-		err = syscall.Fsync(int(folder.Fd()))
+	if err := Sync(folder); !unsupported(err) {
+		return err
 	}
-	if unsupported(err) {
-		return nil
-	}
-	return err
+	return nil
 }
 
+// unsupported knows the ways in which drivers say that they lack a call. That of exFAT on macOS says ENOTTY.
 func unsupported(err error) bool {
-	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL)
+	return isAny(err, []error{errors.ErrUnsupported, syscall.EINVAL, syscall.ENOTTY})
 }
 
 // Rename is [os.Rename]. It is durable once its folder is synced.

@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/windows"
 )
 
+// Sync makes what was written to f survive a power cut.
+func Sync(f *os.File) error { return f.Sync() }
+
 // SyncFolder makes the names in an open folder survive a power cut. A flush needs
 // another handle, with the right to add a file or else a folder. Some shares have
 // no such call, which is no error.
@@ -27,14 +30,15 @@ func SyncFolder(folder *os.File) error {
 	return nil
 }
 
+const shareAll = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
+
 // open asks for what package os can't, and keeps nobody else out.
 func open(path string, access, flags uint32) (*os.File, error) {
-	const share = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
 	name, err := windows.UTF16PtrFromString(path)
 	if err != nil {
 		return nil, err
 	}
-	handle, err := windows.CreateFile(name, access, share, nil, windows.OPEN_EXISTING, flags, 0)
+	handle, err := windows.CreateFile(name, access, shareAll, nil, windows.OPEN_EXISTING, flags, 0)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}

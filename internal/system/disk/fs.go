@@ -28,15 +28,16 @@ type File interface {
 	Sync() error
 }
 
-// System is the [FS] of the operating system.
+// System is the [FS] of the operating system. What it creates under a mode that gives
+// the group and others nothing is private also on Windows, where package os ignores that.
 type System struct{}
 
 // MkdirAll implements [FS].
-func (System) MkdirAll(path string, perm fs.FileMode) error { return os.MkdirAll(path, perm) }
+func (System) MkdirAll(path string, perm fs.FileMode) error { return mkdirAll(path, perm) }
 
 // OpenFile implements [FS].
 func (System) OpenFile(path string, flag int, perm fs.FileMode) (File, error) {
-	file, err := os.OpenFile(path, flag, perm)
+	file, err := openFile(path, flag, perm)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +54,7 @@ func (f *systemFile) Sync() error {
 	f.syncing.Lock()
 	defer f.syncing.Unlock()
 	if f.failure == nil {
-		f.failure = f.File.Sync()
+		f.failure = Sync(f.File)
 	}
 	return f.failure
 }

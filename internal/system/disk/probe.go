@@ -17,5 +17,5 @@ func Probe(dir string, bytes int64) error {
 		return err
 	}
 	_, err = io.CopyN(file, rand.Reader, bytes) // which no file system can compress
-	return errors.Join(err, file.Sync(), file.Close(), os.Remove(file.Name()))
+	return errors.Join(err, Sync(file), file.Close(), os.Remove(file.Name()))
 }
