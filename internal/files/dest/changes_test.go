@@ -67,13 +67,16 @@ func TestAPackageThatIsThereMustNotChangeWhileItIsChecked(t *testing.T) {
 
 func TestConsentReplacesOnlyWhatWasNamed(t *testing.T) {
 	p := pack(t, files{"film/a": "longer", "film/b": "theirs"})
-	out := treetest.Write(t, t.TempDir(), files{"film/a": "old", "film/b": "edited", "film/mine": "notes"})
+	out := treetest.Write(t, t.TempDir(), files{"film/a": "old", "film/mine": "notes"})
 	var consent Consent
 	for _, named := range []int{1, 2} {
 		_, err := p.receive(t.Context(), out, Options{Consent: consent}, disk{})
 		refusal, ok := errors.AsType[*InTheWay](err)
 		if !ok || !slices.Equal(refusal.Entries, []int{named}) {
 			t.Fatalf("got %v, want entry %d in the way", err, named)
+		}
+		if named == 1 { // after the user has been asked
+			treetest.Write(t, out, files{"film/b": "edited"})
 		}
 		expect(t, filepath.Join(out, "film"), files{"a": "old", "b": "edited", "mine": "notes"})
 		consent.Replace = append(consent.Replace, refusal.Entries...)

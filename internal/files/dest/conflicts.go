@@ -41,7 +41,7 @@ func (c Consent) replaces(i int) bool {
 // InTheWay is the error for what is under the package's name, and lacks a [Consent].
 type InTheWay struct {
 	error
-	Entries []int // that the text names or counts as in the way, and that can be replaced
+	Entries []int // that the text names or counts as in the way, or as in the way if their content differs
 	Extra   int   // files and folders that are not in the package, and would stay; 0 if they were not counted
 	Blocked bool  // a folder with things in it is where a file belongs, which no consent cures
 }
@@ -79,7 +79,9 @@ func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared b
 	}
 	refusal.error = d.explain(conflicts, extra, refusal.Blocked)
 	if conflicts != nil && uncompared {
-		refusal.error = errors.Join(refusal.error, d.doubts(found))
+		doubtful, err := d.doubts(found)
+		refusal.Entries = slices.Sorted(slices.Values(append(refusal.Entries, doubtful...)))
+		refusal.error = errors.Join(refusal.error, err)
 	}
 	return refusal
 }
@@ -100,21 +102,20 @@ func (d *Dest) explain(conflicts error, extra []string, blocked bool) error {
 	return fault.WithHint(conflicts, overwriteHint)
 }
 
-// doubts names the files of the right size. Before the content is here they are no reason
-// to refuse, but one may be the next. Many would bury those that are, and so are only counted.
-func (d *Dest) doubts(found findings) error {
+// doubts returns and names the files of the right size. Before the content is here they are no reason to refuse,
+// but one may be the next, so a consent must cover them. Many would bury those that are, and so are only counted.
+func (d *Dest) doubts(found findings) (doubtful []int, _ error) {
 	var doubts tree.Problems
-	doubtful := 0
 	for i, f := range found {
 		if f == alike && d.listing.Entries[i].Size > 0 && !d.consent.replaces(i) {
 			doubts.Add(d.final.tree.Path(i), "has the right size")
-			doubtful++
+			doubtful = append(doubtful, i)
 		}
 	}
-	if doubtful > fewDoubts {
-		return fmt.Errorf("%d other files have the right size, and their content is not compared yet", doubtful)
+	if len(doubtful) > fewDoubts {
+		return doubtful, fmt.Errorf("%d other files have the right size, and are in the way too if their content differs", len(doubtful))
 	}
-	return doubts.Err("these are in the way too if their content differs")
+	return doubtful, doubts.Err("these are in the way too if their content differs")
 }
 
 // strangers returns the files that keep a package from joining a folder, since that may be something
