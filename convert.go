@@ -43,7 +43,7 @@ func statusOf(s account.Status) Status {
 		Delivery: DeliveryID(s.Delivery), Root: s.Root, From: ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
 		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: Holders(s.Holders),
 		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Standing: State(s.Standing), Cancelled: s.Cancelled,
-		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeptUntil: s.KeptUntil,
+		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
 		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding),
 	}
@@ -54,7 +54,7 @@ func (s Status) internal() account.Status {
 		Delivery: deliveryID(s.Delivery), Root: s.Root, From: identity.ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
 		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: roster.Filter(s.Holders),
 		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Standing: record.State(s.Standing), Cancelled: s.Cancelled,
-		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeptUntil: s.KeptUntil,
+		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
 	}
@@ -69,7 +69,7 @@ func (s Status) head() account.Status {
 func recipientOf(r account.Recipient) Recipient {
 	return Recipient{
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
-		Revoked: r.Revoked, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
+		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: ID(r.Owner), Team: each(r.Team, recipientOf),
 	}
 }
@@ -77,7 +77,7 @@ func recipientOf(r account.Recipient) Recipient {
 func (r Recipient) internal() account.Recipient {
 	return account.Recipient{
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
-		Revoked: r.Revoked, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
+		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: identity.ID(r.Owner), Team: each(r.Team, Recipient.internal),
 	}
 }

@@ -33,7 +33,8 @@ type Status struct {
 	HandedOff    time.Time `json:"handed_off,omitzero"`
 	Expires      time.Time `json:"expires,omitzero"`
 	KeepSeconds  float64   `json:"keep_seconds"`
-	KeptUntil    time.Time `json:"kept_until,omitzero"`     // once it is delivered
+	KeepFrom     time.Time `json:"keep_from,omitzero"`      // once it is delivered: the last receipt, naming or revocation
+	KeptUntil    time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
 	TimesClaimed bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
 	// Partial says that Recipients has only the reader's own, and that there may be others.
@@ -64,8 +65,9 @@ type Recipient struct {
 	State     RecipientState `json:"state"`
 	Percent   int            `json:"percent"`
 	Collected bool           `json:"key_collected"`
-	Time      time.Time      `json:"time,omitzero"`     // of its latest statement
+	Time      time.Time      `json:"time,omitzero"`     // of the statement that gave it its State
 	Revoked   bool           `json:"revoked,omitempty"` // also if it has signed
+	RevokedAt time.Time      `json:"revoked_at,omitzero"`
 	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
 	Standing RecipientState `json:"standing"`
 	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
@@ -77,6 +79,9 @@ type Recipient struct {
 	Owner ID          `json:"owner,omitzero"` // the key that has used the link
 	Team  []Recipient `json:"team,omitempty"`
 }
+
+// Since returns when r got its Standing.
+func (r Recipient) Since() time.Time { return r.internal().Since() }
 
 // Used reports whether r is a link that has an owner.
 func (r Recipient) Used() bool { return r.internal().Used() }

@@ -100,14 +100,14 @@ func statusText(s baton.Status) string {
 	default:
 		field("expires", when(s.Expires))
 		field("keep", keepText(s))
-		field("kept until", when(s.KeptUntil))
+		field("kept until", keptText(s))
 	}
 	if s.TimesClaimed {
 		field("times", "the signers' own claims: this delivery is of format 1, which the record nodes don't date")
 	}
 	if len(s.Recipients) > 0 {
 		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE", "MEMBER"}, func(r baton.Recipient) []string {
-			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Time), signer(r)}
+			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Since()), signer(r)}
 		}))
 	}
 	if s.Partial {
@@ -123,6 +123,17 @@ func keepText(s baton.Status) string {
 		return "the data is deleted at the last receipt"
 	}
 	return fmt.Sprintf("the data is deleted %s after the last receipt", units.Duration(s.KeepSeconds*float64(time.Second)))
+}
+
+// keptText never gives a time as the end while the data may outlast it.
+func keptText(s baton.Status) string {
+	switch {
+	case s.KeptUntil.IsZero():
+		return ""
+	case s.Partial || s.KeptUntil.Before(time.Now()): // a running download keeps it, and a release takes a moment
+		return when(s.KeptUntil) + " or later"
+	}
+	return when(s.KeptUntil)
 }
 
 // signer says who stands behind a line, by the names that the network gave.

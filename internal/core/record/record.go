@@ -65,13 +65,18 @@ type Record struct {
 	// Each is zero if it does not apply.
 	HandedOff time.Time
 	ExpiresAt time.Time
-	KeptUntil time.Time // the end of the grace, once it is delivered; not in format 1
+	KeptUntil time.Time // the earliest end of the grace, once it is delivered; not in format 1
+
+	// KeepFrom is set with KeptUntil, and is when the grace last began anew. A naming or a revocation
+	// restarts it too, and only the sender dates those. So it is for showing, and no decision may rest on it.
+	KeepFrom time.Time
 
 	index     map[identity.ID]int
 	shared    []digest.Hash // the attachments that are for every party
 	answer    *Answer
 	signers   map[identity.ID][]int // for which recipients each key signs
 	revoked   map[int][]identity.ID // the keys of the revocations at each Seq
+	edited    time.Time             // the last naming or revocation after the handoff, by the sender's clock
 	census    census
 	timedOut  bool // see [ending]
 	lastTerms int  // see [Set.lastTerms]
@@ -229,8 +234,10 @@ func (r *Record) foldLast(it *item) {
 		if r.Certificate == nil && r.Seal != nil && r.Seal.Root == b.Root {
 			r.Certificate = &b
 		}
+	case statement.Recipients:
+		r.noteEdit(b.Time)
 	case statement.Revoke:
-		if r.revoked == nil {
+		if r.noteEdit(b.Time); r.revoked == nil {
 			r.revoked = map[int][]identity.ID{}
 		}
 		r.revoked[b.Seq] = append(r.revoked[b.Seq], b.Revoked...)
@@ -240,6 +247,12 @@ func (r *Record) foldLast(it *item) {
 				r.Recipients[at].RevokedAt = cmp.Or(r.Recipients[at].RevokedAt, b.Seq)
 			}
 		}
+	}
+}
+
+func (r *Record) noteEdit(at int64) {
+	if r.Certificate != nil {
+		r.edited = latest(r.edited, Claimed(at))
 	}
 }
 

@@ -236,6 +236,7 @@ func (s *Set) date(r *Record) {
 		return
 	}
 	var handedOff, amended, lastSigned time.Time
+	settled := r.edited
 	for _, it := range s.frame().common {
 		switch at := s.dateOf(it.hash); {
 		case at.IsZero() || r.tooLate(it):
@@ -259,6 +260,7 @@ func (s *Set) date(r *Record) {
 			if !recipient.Revoked && signedAt.After(lastSigned) {
 				lastSigned = signedAt
 			}
+			settled = latest(settled, signedAt)
 		}
 	}
 	if handedOff.IsZero() {
@@ -269,11 +271,14 @@ func (s *Set) date(r *Record) {
 		r.ExpiresAt = later(roundUp(amended), r.Expires)
 	}
 	if r.allSigned() && !r.Cancelled {
+		r.KeepFrom = settled.Truncate(resolution)
 		if r.KeptUntil = later(lastSigned.Truncate(resolution), r.Keep); !r.ExpiresAt.IsZero() && r.ExpiresAt.Before(r.KeptUntil) {
 			r.KeptUntil = r.ExpiresAt
 		}
 	}
 }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // claimDate returns when a link got its owner, or zero unless an honest node had that owner's receipt before.
 func (s *Set) claimDate(link *Recipient) time.Time {

@@ -93,7 +93,8 @@ func (p *play) personWith(id string) string {
 // describe says how a seat stands, as a line of JSON should.
 func (d *delivery) describe(s *seat) string {
 	state := d.signedState(s)
-	if !s.good() && state != "complete" {
+	outlasted := slices.ContainsFunc(d.seatsOf(s.holder), func(other *seat) bool { return other.good() || other.revokedAt > s.revokedAt })
+	if !s.good() && (state != "complete" || outlasted && slices.Contains(d.seats, s)) { // a receipt shows on the seats that its signer kept longest
 		state = "revoked"
 	}
 	return fmt.Sprint(s.house, " (", s.holder, ") ", state, " revoked=", !s.good(), " key=", d.hasKey(s.holder))

@@ -16,7 +16,10 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 		line := Recipient{
 			ID: cmp.Or(named.Owner, named.ID), Name: cmp.Or(named.Link, v.Contacts.NameOf(named.ID)), Member: named.Member,
 			Link: named.Link != "", Owner: named.Owner, State: named.State, Standing: standingOf(named), Percent: 100 * named.Step / statement.ProgressSteps,
-			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked,
+			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked, RevokedAt: named.RevokedWhen,
+		}
+		if signedForAnother(r, named) {
+			line.State, line.Time, line.Percent = record.Revoked, named.RevokedWhen, 0
 		}
 		switch at, known := teams[named.Team]; {
 		case named.Team == "":
@@ -33,6 +36,14 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 	return houses
 }
 
+// signedForAnother reports whether the receipt on a revoked line belongs to a line of the same key that has
+// outlasted it, such as a reissued link. The record puts a key's one receipt on all of its lines.
+func signedForAnother(r *record.Record, line record.Recipient) bool {
+	return line.Revoked && line.State == record.Complete && slices.ContainsFunc(r.Lines(line.Signer()), func(other record.Recipient) bool {
+		return !other.Revoked || other.RevokedAt > line.RevokedAt
+	})
+}
+
 // teamLine gives a team the line of the member who is furthest: the first to sign, if any has.
 // One who is revoked stands for it only if all are.
 func teamLine(name string, members []Recipient) Recipient {
@@ -43,6 +54,9 @@ func teamLine(name string, members []Recipient) Recipient {
 	})
 	if line.Name, line.Team = name, members; line.State == record.Waiting {
 		line.Member = ""
+	}
+	if line.Revoked { // the team is out since its last member is
+		line.RevokedAt = slices.MaxFunc(members, func(a, b Recipient) int { return a.RevokedAt.Compare(b.RevokedAt) }).RevokedAt
 	}
 	line.Collected = slices.ContainsFunc(members, func(r Recipient) bool { return r.Collected })
 	line.Withdrawn = line.Standing != record.Complete && line.Standing != record.Revoked &&

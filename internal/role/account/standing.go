@@ -2,6 +2,7 @@ package account
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/core/record"
 )
@@ -53,6 +54,14 @@ func (s Status) Arrived() bool { return s.Standing == record.Delivered }
 // Takers returns the members of a team who have collected the key or signed, and so may have the files.
 func (r Recipient) Takers() []Recipient {
 	return slices.DeleteFunc(slices.Clone(r.Team), func(member Recipient) bool { return !member.Collected && member.State != record.Complete })
+}
+
+// Since returns when r got its standing.
+func (r Recipient) Since() time.Time {
+	if r.Standing == record.Revoked {
+		return r.RevokedAt
+	}
+	return r.Time
 }
 
 // SignedThoughRevoked reports whether the record has a receipt of r's that counts for nothing.

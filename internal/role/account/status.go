@@ -44,7 +44,8 @@ type Status struct {
 	HandedOff    time.Time `json:"handed_off,omitzero"`
 	Expires      time.Time `json:"expires,omitzero"`
 	KeepSeconds  float64   `json:"keep_seconds"`
-	KeptUntil    time.Time `json:"kept_until,omitzero"`     // once it is delivered
+	KeepFrom     time.Time `json:"keep_from,omitzero"`      // once it is delivered: the last receipt, naming or revocation
+	KeptUntil    time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
 	TimesClaimed bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
 	// Partial says that Recipients has only the reader's own, and that there may be others.
@@ -63,8 +64,9 @@ type Recipient struct {
 	State     record.RecipientState `json:"state"`
 	Percent   int                   `json:"percent"`
 	Collected bool                  `json:"key_collected"`
-	Time      time.Time             `json:"time,omitzero"`     // of its latest statement
+	Time      time.Time             `json:"time,omitzero"`     // of the statement that gave it its State
 	Revoked   bool                  `json:"revoked,omitempty"` // also if it has signed
+	RevokedAt time.Time             `json:"revoked_at,omitzero"`
 	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
 	Standing record.RecipientState `json:"standing"`
 	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
@@ -96,11 +98,17 @@ func (v Viewer) Status(r *record.Record) Status {
 		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r),
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
-		Holders: r.Holders, KeepSeconds: r.Keep.Seconds(), KeptUntil: r.KeptUntil, TimesClaimed: r.Admitted.Format == statement.Format1,
+		Holders: r.Holders, KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()
+	}
+	if !r.KeptUntil.IsZero() {
+		s.KeepFrom, s.KeptUntil = r.KeepFrom, r.KeepFrom.Add(r.Keep)
+		if !s.Expires.IsZero() && s.Expires.Before(s.KeptUntil) {
+			s.KeptUntil = s.Expires
+		}
 	}
 	if me, named := r.Recipient(v.ID); named {
 		s.Mine, s.MyStanding = me.State, standingOf(me)

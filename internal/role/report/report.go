@@ -95,7 +95,7 @@ func called(member, name string, id identity.ID) string {
 func outcome(r account.Recipient) string {
 	var text string
 	if r.SignedThoughRevoked() {
-		return "Revoked by the sender. This key took the package and signed, which does not count"
+		return "Revoked by the sender. This key took the package and signed, which does not count. Its receipt is of " + when(r.Time)
 	}
 	switch r.Standing {
 	case record.Complete:
