@@ -137,6 +137,8 @@ type Handoff struct {
 type Link struct {
 	Name   string `json:"name"`
 	Secret string `json:"link"`
+	// Owner is the key that has used the link, if one has. The link then works for nobody else.
+	Owner ID `json:"owner,omitzero"`
 }
 
 func (l Link) String() string { return "the link for " + l.Name }
@@ -146,7 +148,7 @@ func (l Link) LogValue() slog.Value { return slog.StringValue(l.String()) }
 
 func linksOf(issued []sender.Link) (links []Link) {
 	for _, link := range issued {
-		links = append(links, Link{link.Name, link.Secret()})
+		links = append(links, Link{link.Name, link.Secret(), ID(link.Owner)})
 	}
 	return links
 }

@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 )
 
@@ -41,3 +42,14 @@ func (h Holders) Check() error { return public(roster.Filter(h).Check()) }
 
 // String describes the relays that h allows.
 func (h Holders) String() string { return roster.Filter(h).String() }
+
+// OtherNames returns the contacts that stand for id, other than name. An id that is about to get a second
+// name may have been pasted by mistake.
+func (c *Client) OtherNames(name, id string) ([]string, error) {
+	parsed, err := identity.ParseID(id)
+	if err != nil {
+		return nil, public(err)
+	}
+	contacts, err := c.home.Contacts()
+	return contacts.OtherNames(name, parsed), public(err)
+}

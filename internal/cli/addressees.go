@@ -46,11 +46,19 @@ func (a *addressees) parse() baton.Who {
 // longestArgument fits the command line of every system. Windows's cmd has the shortest.
 const longestArgument = 7500
 
-func linksText(links []baton.Link) string {
-	if len(links) == 0 {
-		return ""
-	}
+func linksText(all []baton.Link) string {
 	var text strings.Builder
+	var links []baton.Link
+	for _, link := range all {
+		if link.Owner == (baton.ID{}) {
+			links = append(links, link)
+			continue
+		}
+		fmt.Fprintf(&text, "\n\nThe link for %s is used, by %s, and works for nobody else.\nFor a new one, `baton revoke` that name and then `baton add` it again.", printable.Text(link.Name), link.Owner)
+	}
+	if len(links) == 0 {
+		return text.String()
+	}
 	how := "runs `baton receive LINK --out FOLDER`"
 	if len(links[0].Secret) > longestArgument { // a link carries every change of the network
 		how = "saves it in a FILE, runs `baton receive - --out FOLDER < FILE`"

@@ -34,7 +34,22 @@ func contactCommand() *cobra.Command {
 }
 
 func addContact(cmd *cobra.Command, args []string) error {
-	return editContact(cmd, "Added", args[0], func(client *baton.Client, name string) (baton.ID, error) { return client.AddContact(name, args[1]) })
+	return editContact(cmd, "Added", args[0], func(client *baton.Client, name string) (baton.ID, error) {
+		id, err := client.AddContact(name, args[1])
+		if err != nil {
+			return id, err
+		}
+		others, err := client.OtherNames(name, args[1])
+		warnOfOtherNames(cmd, "", name, others)
+		return id, err
+	})
+}
+
+// warnOfOtherNames catches an id that was left on the clipboard, or in a copied row.
+func warnOfOtherNames(cmd *cobra.Command, where, name string, others []string) {
+	if len(others) > 0 {
+		output.For(cmd).Warn(fmt.Sprintf("%s%q has the same id as your contact %q, so what you send to either goes to one person", where, name, others[0]))
+	}
 }
 
 func removeContact(cmd *cobra.Command, args []string) error {
@@ -77,9 +92,7 @@ func importContacts(cmd *cobra.Command, args []string) error {
 	contacts := make([]contact, len(added))
 	for i, person := range added {
 		contacts[i] = contact{person.Name, baton.ID(person.ID)}
-		if known := book.Contacts.NameOf(person.ID); known != "" {
-			output.For(cmd).Warn(fmt.Sprintf("line %d: %q has the same id as your contact %q", person.Line, person.Name, known))
-		}
+		warnOfOtherNames(cmd, fmt.Sprintf("line %d: ", person.Line), person.Name, book.Contacts.OtherNames(person.Name, person.ID))
 	}
 	output.For(cmd).Notef("New contacts: %d.", len(added))
 	return printContacts(cmd, contacts)

@@ -105,6 +105,11 @@ func (c Contacts) NameOf(id identity.ID) string {
 	return first
 }
 
+// OtherNames returns id's names in order, without name.
+func (c Contacts) OtherNames(name string, id identity.ID) []string {
+	return slices.DeleteFunc(c.Names(), func(other string) bool { return c[other] != id || other == composed(name) })
+}
+
 // Resolve returns the id that who stands for: a contact's name, or an id.
 func (c Contacts) Resolve(who string) (identity.ID, error) {
 	if id, known := c[composed(strings.TrimSpace(who))]; known {

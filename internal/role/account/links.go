@@ -34,7 +34,9 @@ func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (deliv
 			_ = a.putProgress(ctx, *again) // else the release is only late
 		}
 		return err
-	}); err != nil {
+	}); fault.NotFound.Has(err) {
+		return delivery.ID{}, fault.WithHint(err, "a link works only where it was first used; if that was not you, tell the sender, who can revoke it and give you a new one")
+	} else if err != nil {
 		return delivery.ID{}, err
 	}
 	kept, err := memo.Open(a.Home, link.Delivery)

@@ -32,7 +32,8 @@ type Team struct {
 
 // A Link is the secret with which one who has not joined receives a delivery.
 type Link struct {
-	Name string
+	Name  string
+	Owner identity.ID // who has used it, if anyone has
 	network.DeliveryLink
 }
 
@@ -270,8 +271,13 @@ func links(h *home.Home, id delivery.ID, known *record.Record, names []string) (
 		link.Relays = append(link.Relays, keeper.Peer())
 	}
 	for _, name := range names {
-		link.Seed = linkKey(h, id, known, name).Seed()
-		all = append(all, Link{name, link})
+		key, owner := linkKey(h, id, known, name), identity.ID{}
+		if known != nil {
+			line, _ := known.Line(key.ID())
+			owner = line.Owner
+		}
+		link.Seed = key.Seed()
+		all = append(all, Link{name, owner, link})
 	}
 	return all
 }
