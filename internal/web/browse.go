@@ -16,7 +16,7 @@ import (
 )
 
 // A place is a local path. JSON can't hold every name, so one that the server
-// gave out comes back as Raw. One that the user typed has only Text.
+// gave out comes back as Raw. One that the user typed has only Text, without the spaces around it.
 type place struct {
 	Text string `json:"text"`
 	Raw  []byte `json:"raw,omitempty"`
@@ -30,7 +30,7 @@ var errNoPlace = fault.Usage.Errorf("no file or folder is chosen")
 
 // path returns p as a full path. A ~ at its start is the user's home folder.
 func (p place) path() (string, error) {
-	path := cmp.Or(string(p.Raw), p.Text)
+	path := cmp.Or(string(p.Raw), strings.TrimSpace(p.Text))
 	if path == "" {
 		return "", errNoPlace
 	} else if err := disk.RefuseURL(path); err != nil {

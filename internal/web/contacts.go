@@ -36,6 +36,10 @@ func (s *server) addContact(_ context.Context, c contact) (me, error) {
 	return s.afterContacts(s.client().AddContact(strings.TrimSpace(c.Name), c.ID))
 }
 
+func (s *server) otherNames(_ context.Context, c contact) ([]string, error) {
+	return s.client().OtherNames(strings.TrimSpace(c.Name), c.ID)
+}
+
 func (s *server) removeContact(_ context.Context, c contact) (me, error) {
 	return s.afterContacts(s.client().RemoveContact(strings.TrimSpace(c.Name)))
 }

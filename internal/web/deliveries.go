@@ -16,12 +16,15 @@ type card struct {
 	baton.Label
 	Signed int `json:"signed"`
 	Named  int `json:"named"`
+	// TeamSigned says that a member of the user's own team has signed.
+	TeamSigned bool `json:"team_signed,omitempty"`
 }
 
 func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
 	label := cmp.Or(s.client().Label(status.Delivery), s.transfers.uploadLabel(status.Delivery))
-	return card{Status: status, Label: label, Signed: signed, Named: named}
+	teamSigned := status.Partial && slices.ContainsFunc(status.Recipients, func(r baton.Recipient) bool { return r.Team != nil && r.Standing == baton.Complete })
+	return card{Status: status, Label: label, Signed: signed, Named: named, TeamSigned: teamSigned}
 }
 
 // A line is a card in a list, with only the names of its recipients.

@@ -56,13 +56,15 @@ type receiveJob struct {
 
 // An outcome is what a finished job has done.
 type outcome struct {
-	Bytes     int64  `json:"bytes"`
-	Path      string `json:"path,omitempty"` // of what was received
-	Partial   bool   `json:"partial,omitempty"`
-	Repeated  bool   `json:"repeated,omitempty"` // an earlier send handed it off
-	Safe      bool   `json:"safe,omitempty"`     // see [baton.Handoff], as for the next two
-	Delivered bool   `json:"delivered,omitempty"`
-	Copies    int    `json:"copies,omitempty"`
+	Bytes     int64    `json:"bytes"`
+	Path      string   `json:"path,omitempty"` // of what was received
+	Partial   bool     `json:"partial,omitempty"`
+	LeftOut   []string `json:"left_out,omitempty"` // the first few of what a part lacks
+	Lacks     int      `json:"lacks,omitempty"`    // how many files and folders that is
+	Repeated  bool     `json:"repeated,omitempty"` // an earlier send handed it off
+	Safe      bool     `json:"safe,omitempty"`     // see [baton.Handoff], as for the next two
+	Delivered bool     `json:"delivered,omitempty"`
+	Copies    int      `json:"copies,omitempty"`
 }
 
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {

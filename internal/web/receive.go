@@ -77,6 +77,9 @@ func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, e
 	return s.queueReceive(ctx, j, 0)
 }
 
+// untitled is the heading of a receive whose title is not known yet.
+func untitled(id baton.DeliveryID) string { return "Delivery " + id.Short() }
+
 func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transferView, error) {
 	id := j.Receive.Delivery
 	status, err := query(ctx, func(ctx context.Context) (baton.Status, error) { return s.client().Status(ctx, id.String()) })
@@ -90,6 +93,6 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 	if ctx.Err() != nil { // the user has closed the dialog
 		return transferView{}, context.Cause(ctx)
 	}
-	heading := cmp.Or(s.client().Label(id).Heading(), "Delivery "+id.Short())
+	heading := cmp.Or(s.client().Label(id).Heading(), untitled(id))
 	return s.transfers.add(j, transferView{Heading: heading, Place: placeOf(string(j.Path)).Text, Delivery: id.String()}, replaces)
 }

@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"regexp"
+	"strings"
 	"time"
 
 	"baton"
 	"baton/internal/core/fault"
+	"baton/internal/core/printable"
 	"baton/internal/home/label"
 )
 
@@ -19,6 +22,9 @@ type contents struct {
 	Exclude  []string       `json:"exclude,omitempty"`
 	Symlinks baton.Symlinks `json:"symlinks"`
 }
+
+// quotedInPattern matches the parts of a pattern in which a comma can't be meant to end it.
+var quotedInPattern = regexp.MustCompile(`\\.|\[[^]]*\]|\{[^}]*\}`)
 
 func (c contents) job() (job, error) {
 	var paths [][]byte
@@ -35,12 +41,19 @@ func (c contents) job() (job, error) {
 	if len(paths) == 0 {
 		return job{}, errNoPlace
 	}
+	for _, pattern := range c.Exclude {
+		if strings.Contains(quotedInPattern.ReplaceAllString(pattern, ""), ",") {
+			return job{}, fault.WithHint(fault.Usage.Errorf("the line \"%s\" under Leave out has a comma", printable.Text(pattern)),
+				"Put each pattern on a line of its own. For a comma in a name, write [,]")
+		}
+	}
 	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks}}, nil
 }
 
 type tally struct {
-	Files int   `json:"files"`
-	Bytes int64 `json:"bytes"`
+	Files    int      `json:"files"`
+	Bytes    int64    `json:"bytes"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // preview counts what would go.
@@ -52,12 +65,15 @@ func (s *server) preview(ctx context.Context, c contents) (tally, error) {
 	if err != nil {
 		return tally{}, err
 	}
+	var warnings []string
+	ctx, stop := baton.Observe(ctx, baton.Observer{Warning: func(message string) { warnings = append(warnings, message) }})
 	list, err := s.client().DryRun(ctx, j.sendOptions())
+	stop()
 	if err != nil {
 		return tally{}, err
 	}
 	all := newTree(list).spans[0]
-	return tally{all.Files, all.Bytes}, nil
+	return tally{all.Files, all.Bytes, warnings[:min(len(warnings), maxWarnings)]}, nil
 }
 
 // seconds are a term as the page counts it.

@@ -79,6 +79,7 @@ func Run(ctx context.Context, config Config) error {
 func (s *server) routes() http.Handler {
 	joined := http.NewServeMux()
 	joined.Handle("POST /api/contacts/add", change(s.addContact))
+	joined.Handle("POST /api/contacts/others", change(s.otherNames))
 	joined.Handle("POST /api/contacts/remove", change(s.removeContact))
 	joined.Handle("GET /api/regions", answer(s.regions))
 

@@ -12,7 +12,7 @@ func (ts *transfers) drop(unwanted func(*transfer) bool) {
 	ts.list = slices.DeleteFunc(ts.list, unwanted)
 }
 
-// end closes an idle row. One that was only done again goes, unless it has partial data to delete.
+// end closes a row that is not running. One that was only done again goes, unless it has partial data to delete.
 func (ts *transfers) end(t *transfer, how state) {
 	if t.State = how; how != cancelled || !t.Sending { // a send that failed may have withdrawn its delivery
 		t.Problem = nil
@@ -40,7 +40,8 @@ func (t *transfer) covers(other *transfer) bool {
 	case t.Sending != other.Sending:
 		return false
 	case !t.Sending:
-		return t.Delivery == other.Delivery && (!t.Outcome.Partial || slices.Equal(mine.Receive.Entries, theirs.Receive.Entries))
+		elsewhere := other.Leftover && !t.sharesFolder(other) // the user may want it there too
+		return t.State == done && t.Delivery == other.Delivery && !elsewhere && (!t.Outcome.Partial || slices.Equal(mine.Receive.Entries, theirs.Receive.Entries))
 	case other.Delivery != "":
 		return t.Delivery == other.Delivery
 	}
@@ -74,7 +75,8 @@ func (ts *transfers) follow(t *transfer, s *baton.Status) (changed bool) {
 	case t.State == done:
 		t.Since.take(s)
 		return t.Sending && t.readdress(s) || t.Since != before
-	case t.State.idle() && ending != "", t.State == revoked && ending != revoked && ending != "":
+	case t.State.idle() && ending != "", t.State == revoked && ending != revoked && ending != "",
+		t.State == queued && !t.Sending && ending == cancelled:
 		ts.end(t, ending)
 		return true
 	case t.State == revoked && ending == "": // the sender has named the user again
@@ -91,7 +93,7 @@ func (t *transfer) readdress(s *baton.Status) bool {
 	}
 	names, links := lineOf(card{Status: *s}).To, 0
 	for _, to := range s.Recipients {
-		if to.Link && to.Standing != baton.Revoked {
+		if to.Link && !to.Used() && to.Standing != baton.Revoked {
 			links++
 		}
 	}
@@ -103,6 +105,7 @@ func (t *transfer) readdress(s *baton.Status) bool {
 
 func (n *since) take(s *baton.Status) {
 	n.Signed = n.Signed || s.Mine == baton.Complete // s may have been read just before the receipt
+	n.Closed = n.Closed || s.Cancelled || s.Released
 	if n.Standing = s.Standing; s.Standing == baton.InCustody {
 		n.Standing = ""
 	}
@@ -115,7 +118,7 @@ func (n *since) take(s *baton.Status) {
 
 func (t *transfer) ending(s *baton.Status) state {
 	switch {
-	case !t.Sending && s.Mine == baton.Complete && !t.Job.Receive.Signed:
+	case !t.Sending && s.Mine == baton.Complete && !t.Job.Receive.Signed && !t.Leftover:
 		return replaced
 	case s.Standing == baton.Cancelled || s.Cancelled && !t.Sending:
 		return cancelled

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"baton"
 )
@@ -39,15 +40,18 @@ type transferView struct {
 	Delivery string `json:"delivery,omitempty"`
 	Limit    int64  `json:"limit"`
 
-	To    []string `json:"to,omitempty"` // the first few of Named
-	Named int      `json:"named,omitempty"`
-	Links int      `json:"links,omitempty"` // how many of them
-	Terms *terms   `json:"terms,omitempty"`
+	To      []string      `json:"to,omitempty"` // the first few of Named
+	Named   int           `json:"named,omitempty"`
+	Links   int           `json:"links,omitempty"` // how many of them are links that are not used yet
+	Terms   *terms        `json:"terms,omitempty"`
+	Copies  int           `json:"copies,omitempty"`
+	Holders baton.Holders `json:"holders,omitzero"`
 
 	Phase       string  `json:"phase"`
 	Done        int64   `json:"done"`
 	Total       int64   `json:"total"`
 	Waiting     string  `json:"waiting,omitempty"`
+	Silent      bool    `json:"silent,omitempty"`  // the folder of a running receive does not answer
 	InLine      int     `json:"in_line,omitempty"` // its place, while it waits for admission
 	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 
@@ -55,6 +59,7 @@ type transferView struct {
 	Problem  *problem `json:"problem,omitempty"`
 	Outcome  *outcome `json:"outcome,omitempty"`
 	Leftover bool     `json:"leftover,omitempty"` // it has left partial data
+	Arrived  bool     `json:"arrived,omitempty"`  // all its files have their names, and only the receipt was still to sign
 	Since    since    `json:"since,omitzero"`
 }
 
@@ -62,6 +67,7 @@ type transferView struct {
 type since struct {
 	Standing baton.State   `json:"standing,omitempty"` // once it is delivered, cancelled or expired
 	Signed   bool          `json:"signed,omitempty"`   // by the user, as its recipient
+	Closed   bool          `json:"closed,omitempty"`   // nobody can fetch it any more
 	Danger   baton.Verdict `json:"danger,omitempty"`   // while it is endangered or lost
 }
 
@@ -78,13 +84,14 @@ type transfer struct {
 
 	cancel context.CancelFunc // while it runs
 	then   state              // what it becomes once a run that the user has cut is over
+	noted  time.Time          // when its progress was last saved
 	runs   int                // how often it has been started
 }
 
 func (t *transfer) view() transferView {
 	v := t.transferView
 	if v.Limit = t.Job.Limit; t.Job.Send != nil {
-		v.Terms = new(t.Job.Send.terms())
+		v.Terms, v.Copies, v.Holders = new(t.Job.Send.terms()), t.Job.Send.Copies, t.Job.Send.Holders
 	}
 	return v
 }

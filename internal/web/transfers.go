@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -34,6 +33,7 @@ type transfers struct {
 	slots int
 	work  func(context.Context, job) (outcome, error)
 	hold  func(context.Context, baton.DeliveryID) // a receive that waits for a slot
+	read  func(context.Context, string) (baton.Status, error)
 
 	saving  sync.Mutex // taken before mu
 	mu      sync.Mutex
@@ -51,6 +51,7 @@ func openTransfers(user *seat) (*transfers, error) {
 	ts := &transfers{user: user, file: file, slots: MaxRunning, list: list, version: 1, changed: make(chan struct{})}
 	ts.work = func(ctx context.Context, j job) (outcome, error) { return j.run(ctx, user.client()) }
 	ts.hold = func(ctx context.Context, id baton.DeliveryID) { user.client().Hold(ctx, id) }
+	ts.read = func(ctx context.Context, id string) (baton.Status, error) { return user.client().Status(ctx, id) }
 	if transport.MaxFlows() < fewFlows {
 		ts.slots = 1
 	}
@@ -127,57 +128,6 @@ func (ts *transfers) next() (first *transfer) {
 // waitsFor reports whether other is a running send that has the journal which t would need.
 func (t *transfer) waitsFor(other *transfer) bool {
 	return other.State == running && t.Job.Send != nil && other.Job.Send != nil && samePathsAndHouses(t.Job, other.Job)
-}
-
-// start marks t as running, and returns its work.
-func (ts *transfers) start(ctx context.Context, t *transfer) func() {
-	ctx, t.cancel = context.WithCancel(ctx)
-	t.State, t.Problem, t.Warnings, t.Leftover = running, nil, nil, false
-	t.InTheWay, t.runs = nil, t.runs+1
-	ts.takeOver(t)
-	ts.announce()
-	j, hidden := t.Job, t.Hidden
-	j.begun = t.Delivery
-	return func() {
-		watched, stop := baton.Observe(ctx, baton.Observer{
-			Progress: func(now baton.Progress) { ts.advance(t, now) },
-			Warning:  func(message string) { ts.warn(t, message) },
-		})
-		result, err := ts.work(watched, j)
-		stop()
-		if now, answered := ts.locate(j); answered {
-			hidden = now
-		}
-		leftover := err != nil && j.hasData(hidden, true)
-		var overwritten [][]byte
-		if err == nil {
-			overwritten = ts.replacedBy(j)
-		}
-		_ = ts.update(func() (*transfer, error) {
-			t.finish(result, err, context.Cause(ctx))
-			t.Hidden = hidden
-			t.Leftover = leftover && ts.mayOwnData(t)
-			ts.noteOverwritten(t, overwritten)
-			ts.absorb(t)
-			return t, nil
-		})
-		debug.FreeOSMemory() // the page may now idle for days
-	}
-}
-
-// advance saves the list only when a send has got its delivery, which must outlast a crash.
-func (ts *transfers) advance(t *transfer, now baton.Progress) {
-	ts.mu.Lock()
-	t.Phase, t.Done, t.Total, t.Waiting = now.Phase, now.Done, now.Total, now.Waiting
-	t.InLine, t.WaitSeconds = now.Turn.Place, now.Turn.Wait.Seconds()
-	known := now.Delivery == "" || now.Delivery == t.Delivery
-	ts.mu.Unlock()
-	if !known {
-		_ = ts.update(func() (*transfer, error) {
-			t.Delivery = now.Delivery
-			return t, nil
-		})
-	}
 }
 
 // add queues a job under row's words. It takes the row of an unfinished one that

@@ -32,6 +32,7 @@ func (ts *transfers) board() (board, <-chan struct{}) {
 
 // watch returns the transfers, after a wait if the page has seen this version.
 func (s *server) watch(r *http.Request) (board, error) {
+	s.transfers.retitle(func(id baton.DeliveryID) string { return s.client().Label(id).Heading() })
 	b, changed := s.transfers.board()
 	if r.URL.Query().Get("seen") != strconv.Itoa(b.Version) {
 		return b, nil
@@ -47,6 +48,20 @@ func (s *server) watch(r *http.Request) (board, error) {
 	}
 	b, _ = s.transfers.board()
 	return b, nil
+}
+
+// retitle gives the receives that began without a title the one that the home has got since.
+func (ts *transfers) retitle(heading func(baton.DeliveryID) string) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for _, t := range ts.list {
+		if r := t.Job.Receive; r != nil && t.Heading == untitled(r.Delivery) {
+			if known := heading(r.Delivery); known != "" && known != t.Heading {
+				t.Heading = known
+				ts.announce()
+			}
+		}
+	}
 }
 
 // uploadLabel returns the label of a send that has not ended, which the home does not have yet.

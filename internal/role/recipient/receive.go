@@ -254,5 +254,8 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	}
 	r.keepLock()
 	r.lookout.stop()
+	if r.pkg.only.All() && r.me.State != record.Complete { // in an outage, the wait for the receipt begins here
+		r.Progress.Phase(signing, 0)
+	}
 	return r.lookout.glance(ctx)
 }

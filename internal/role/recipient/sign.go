@@ -19,6 +19,9 @@ import (
 	"baton/internal/system/progress"
 )
 
+// signing is the phase from when all files are verified, synced and named. The web page goes by its words.
+const signing = "signing the receipt"
+
 // farewellTimeout bounds the calls of a run that has failed.
 const farewellTimeout = 10 * time.Second
 
@@ -116,7 +119,7 @@ func (s *session) complete(ctx context.Context) error {
 	if s.me.State == record.Complete {
 		return nil
 	}
-	s.Progress.Phase("signing the receipt", 0)
+	s.Progress.Phase(signing, 0)
 	receipt := statement.Complete{Delivery: s.Delivery, Root: s.record.Seal.Root}
 	if s.record.Admitted.Format == statement.Format1 {
 		receipt.Time = s.clock.Now(ctx).UnixMilli()

@@ -16,7 +16,7 @@ async function request(path, options) {
   if (response.ok) return response;
   const { error, ...advice } = await response.json();
   if (response.status === 401) emit("signedout");
-  throw Object.assign(new Error(error), advice);
+  throw Object.assign(new Error(withNames(error)), advice);
 }
 
 export const get = async (path, signal) => (await request(path, { signal })).json();
@@ -31,6 +31,9 @@ export async function download(path, name) {
 
 // me has the user's id, network and contacts. It has no id until the home is made.
 export const me = {};
+
+// withNames puts the contacts' names for their ids in a message.
+export const withNames = (text) => Object.entries(me.contacts ?? {}).reduce((text, [name, id]) => text.replaceAll(id, () => name), text);
 
 export function setMe(now) {
   if (JSON.stringify(now) === JSON.stringify(me)) return;

@@ -1,6 +1,7 @@
 // Follows the sends and receives that baton runs.
 import { emit, get, pause, visible } from "./api.js";
 import { toast } from "./dom.js";
+import { sentence } from "./format.js";
 
 export const board = { version: 0, transfers: [], offline: false };
 
@@ -24,7 +25,7 @@ function rateOf(t) {
 }
 
 function announce(t) {
-  if (t.state === "failed") toast(`Failed: ${t.heading}`);
+  if (["failed", "cancelled", "expired", "revoked"].includes(t.state)) toast(`${sentence(t.state)}: ${t.heading}`);
   if (t.state === "done") toast(`${t.sending ? "Handed off" : t.outcome.partial ? "Saved a part of" : "Received"}: ${t.heading}`);
 }
 

@@ -1,25 +1,16 @@
 // The dialogs in which a sender changes a delivery.
 import { events, get, post, setMe } from "./api.js";
-import { h, notice, toast } from "./dom.js";
+import { h, toast } from "./dom.js";
 import { called } from "./format.js";
 import { ask } from "./forms.js";
 import { holdersText, regionPicker, volunteerPicker } from "./holders.js";
 import { housePicker } from "./houses.js";
 import { showLinks } from "./links.js";
-import { isPending, mayHaveFiles } from "./states.js";
-import { afterLast, deletion, shortening, termFields, termsOf } from "./terms.js";
+import { askRevoke } from "./revoke.js";
+import { deletion, shortening, termFields, termsOf } from "./terms.js";
 
 // A team with no members stands for all of them.
 const house = (r, members = []) => (r.link ? { links: [r.name] } : r.team ? { teams: [{ name: r.name, members }] } : { people: [r.id] });
-
-function revoking(d, r) {
-  const others = d.recipients.filter((other) => other !== r && other.standing !== "revoked"), isLast = isPending(r) && others.length > 0 && !others.some(isPending);
-  return [
-    h("p", h("strong", h("bdi", called(r))), mayHaveFiles(r) ? " has collected the key and may have the files. Revoking can't take that back." : " has not collected the key so far, and will then be refused it.",
-      r.team && " All of the team's people are revoked.", r.link && " The link stops working, and you can issue a new one."),
-    isLast && afterLast(d) && notice(h("p", afterLast(d), " To name someone else, add them or keep the data longer first.")),
-  ];
-}
 
 // changes passes show the new record, and what baton warned of.
 export function changes(id, show) {
@@ -49,10 +40,7 @@ export function changes(id, show) {
       dialog.addEventListener("close", () => events.removeEventListener("me", houses.refresh));
       get("me").then(setMe, () => {}); // a command may have changed the contacts
     },
-    revoke: (d, r) => ask({
-      title: `Revoke this ${r.link ? "link" : r.team ? "team" : "recipient"}?`, verb: "Revoke", tone: ".danger",
-      content: revoking(d, r), submit: (_, signal) => change("revoke", { to: house(r) }, signal),
-    }),
+    revoke: (d, r) => askRevoke(d, r, (members, signal) => change("revoke", { to: house(r, members) }, signal)),
     restore: (r) => ask({
       title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: (_, signal) => add(house(r, r.team?.map((member) => member.id)), signal),
       content: h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link. The old one stays revoked." : " can then receive the delivery."),

@@ -4,8 +4,19 @@ import { button, card, copy, empty, h, paged, searchBox, table, toast } from "./
 import { fold } from "./format.js";
 import { ask, field, form, input } from "./forms.js";
 
-// addContact asks before it points a name at another id.
+// addContact asks before it gives an id a second name.
 export async function addContact(name, id) {
+  const others = await post("contacts/others", { name, id });
+  if (!others?.length) return saveContact(name, id);
+  ask({
+    title: "Give this id a second name?", verb: "Add the second name", submit: () => saveContact(name, id),
+    content: h("p", "This is the id of your contact ", h("strong", h("bdi", others.join(", "))), ". What you send to ", h("strong", h("bdi", name)),
+      " would go to that same person. If you meant someone else, copy their id again."),
+  });
+}
+
+// saveContact asks before it points a name at another id.
+async function saveContact(name, id) {
   const add = async () => {
     setMe(await post("contacts/add", { name, id }));
     toast(`Added ${name}`);

@@ -26,13 +26,13 @@ function facts(d) {
     !d.partial && d.named > 0 && fact("Signed", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()}`));
 }
 
-// withNames puts the recipients' names for their ids.
-const withNames = (text, d) => d.recipients.flatMap((r) => r.team ?? r).reduce((text, r) => text.replaceAll(r.id, () => called(r)), text);
+// withRecipients puts the recipients' names for their ids.
+const withRecipients = (text, d) => d.recipients.flatMap((r) => r.team ?? r).reduce((text, r) => text.replaceAll(r.id, () => called(r)), text);
 
 export function deliveryView(signal, id, box) {
   const top = h("", loading("Reading the record…")), state = h(""), trouble = h(""), warned = h(".stack"), files = h(""), pair = h(".pair"), last = h("");
   const edit = changes(id, (d, warnings) => {
-    fill(warned, warnings.map((text) => notice(h("p", { role: "alert" }, `${withNames(text, d)}.`))));
+    fill(warned, warnings.map((text) => notice(h("p", { role: "alert" }, `${withRecipients(text, d)}.`))));
     show(d);
   });
   const recipients = recipientsCard(edit), evidence = evidenceCard(id);
@@ -63,7 +63,7 @@ export function deliveryView(signal, id, box) {
   }
 
   function show(d) {
-    d.recipients.sort((a, b) => order(called(a), called(b)));
+    for (const people of [d.recipients, ...d.recipients.map((r) => r.team ?? [])]) people.sort((a, b) => order(called(a), called(b)));
     if (JSON.stringify(d) === JSON.stringify(shown)) return;
     shown = d;
     drawTop();

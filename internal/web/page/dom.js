@@ -91,7 +91,7 @@ export const table = (spec, headings, rows) =>
   h(`table${spec}`, h("thead", h("tr", headings.map((heading) => h("th", { scope: "col" }, heading)))), h("tbody", rows));
 
 export function toast(text) {
-  const toasts = document.getElementById("toasts"), el = toasts.appendChild(h(".toast", text));
+  const toasts = document.getElementById("toasts"), el = toasts.appendChild(h(".toast", h("span", text)));
   toasts.hidePopover();
   toasts.showPopover(); // above any dialog
   setTimeout(() => el.remove(), 6000);

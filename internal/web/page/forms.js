@@ -15,10 +15,10 @@ export const tickBox = (name, label, checked) => h("label.check", h("input", { t
 export const choice = (name, options, chosen) =>
   h("select", { name }, Object.entries(options).map(([label, value]) => h("option", { value, selected: value === chosen }, label)));
 
-// limitField shows bytes a second in the unit that gives the same number back.
-export function limitField(bytes) {
+// limitField shows bytes a second in the unit that gives the same number back, or else what was typed.
+export function limitField(bytes, typed = "") {
   const [unit, factor] = [["MB", 1e6], ["Mbit", 125e3], ["kB", 1e3], ["B", 1]].find(([, factor]) => bytes % factor === 0) ?? [];
-  return field("Speed limit", input("limit", bytes ? bytes / factor + unit : "", { placeholder: "None, or such as 200Mbit" }));
+  return field("Speed limit", input("limit", bytes ? bytes / factor + unit : typed, { placeholder: "None, or such as 200Mbit" }));
 }
 
 // form runs submit once at a time, and shows the error that it throws. Enter on a tick

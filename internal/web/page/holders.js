@@ -1,7 +1,7 @@
 // Which relays may hold a delivery.
 import { get } from "./api.js";
 import { fill, h, loading, problem } from "./dom.js";
-import { count, lines } from "./format.js";
+import { count } from "./format.js";
 import { field, group, textarea } from "./forms.js";
 
 // holdersText is empty if any relay may hold it.
@@ -23,6 +23,7 @@ export function regionPicker(label, help, { ticked = [], leaveOut = [] }) {
 }
 
 export function volunteerPicker(label, help, names = []) {
-  const box = textarea("volunteers", names.join("\n"), { placeholder: "One name a line" });
-  return { el: field(label, box, help), chosen: () => lines(box.value) };
+  const box = textarea("volunteers", names.map((name) => (name.includes(",") ? `"${name}"` : name)).join("\n"), { placeholder: 'Such as North, South, "Acme, Inc."' });
+  const chosen = () => (box.value.match(/ *"[^\n\t]*?"(?= *(?:[,\n\t]|$))|[^,\n\t]+/g) ?? []).map((name) => name.trim().replace(/^"(.*)"$/, "$1")).filter(Boolean);
+  return { el: field(label, box, help), chosen };
 }

@@ -19,6 +19,7 @@ function teamPicker(initial) {
       content: [field("Name of the house", input("team", "", { required: true })), group("Its people", members.el, "Each can download it, and the first to finish signs for the house.")],
       submit({ team }) {
         const name = team.trim().normalize();
+        if (!name) throw new Error("Give the team a name.");
         if (teams.has(name)) throw new Error("There is a team of that name already.");
         if (members.chosen().length === 0) throw new Error("Choose at least one person.");
         teams.set(name, members.chosen());
@@ -39,13 +40,14 @@ function teamPicker(initial) {
   };
 }
 
-// housePicker's chosen() resolves to { people, teams, links }. It fails if a name that was shown has since been given another id.
+// housePicker's shown() returns { people, teams, links }. chosen() resolves to the same, but fails if a name that was shown has since been given another id.
 export function housePicker(initial = {}, leaveOut) {
   const people = peoplePicker({ ticked: initial.people ?? [], leaveOut }), teams = teamPicker(initial.teams ?? []);
   const links = textarea("links", initial.links?.join("\n"), { rows: 3, placeholder: "One name a line, such as North Post" });
-  let shown = me.contacts;
+  const shown = () => ({ people: people.chosen(), teams: teams.chosen(), links: lines(links.value) });
+  let contacts = me.contacts;
   function refresh() {
-    shown = me.contacts;
+    contacts = me.contacts;
     people.refresh();
     teams.refresh();
   }
@@ -53,10 +55,11 @@ export function housePicker(initial = {}, leaveOut) {
     el: h(".columns.broad", group("Contacts", people.el), h(".stack",
       field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), teams.el)),
     refresh,
+    shown,
     async chosen(signal) {
-      const who = { people: people.chosen(), teams: teams.chosen(), links: lines(links.value) };
+      const who = shown();
       if (Object.values(who).flat().length === 0) throw new Error("Choose at least one recipient.");
-      const before = shown, ids = new Set([...who.people, ...who.teams.flatMap((team) => team.members)]);
+      const before = contacts, ids = new Set([...who.people, ...who.teams.flatMap((team) => team.members)]);
       setMe(await get("me", signal)); // a command may have changed the contacts
       const rekeyed = Object.keys(before).filter((name) => ids.has(before[name]) && Object.hasOwn(me.contacts, name) && me.contacts[name] !== before[name]);
       if (rekeyed.length === 0) return who;

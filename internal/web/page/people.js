@@ -23,7 +23,7 @@ export function nameKeeper() {
 // peoplePicker's chosen() returns the ticked ids and groups, and the pasted ids.
 // refresh() shows the contacts as they are now, and unticks nobody.
 export function peoplePicker({ ticked = [], leaveOut = new Set() } = {}) {
-  const known = new Set(Object.values(me.contacts)), picked = new Set(ticked.filter((id) => known.has(id)));
+  const known = new Set([...Object.values(me.contacts), ...Object.keys(me.groups ?? {}).map((name) => `@${name}`)]), picked = new Set(ticked.filter((id) => known.has(id)));
   const total = h("span.dim", { "aria-live": "polite" }), list = arrowKeys(h(".people", { role: "group", "aria-label": "Contacts" }), "label");
   const others = textarea("others", ticked.filter((id) => !known.has(id)).join("\n"), { rows: 1, placeholder: "Or paste ids, one a line", "aria-label": "Other people's ids" });
   const search = searchBox("Search contacts", filter);

@@ -3,7 +3,7 @@ import { me } from "./api.js";
 import { button, card, empty, h, icon, paged, searchBox, table } from "./dom.js";
 import { called, fold, shortID, some, when } from "./format.js";
 import { showLinks } from "./links.js";
-import { isOpen, isPending, mayHaveFiles, recipientBadge } from "./states.js";
+import { isOpen, mayHaveFiles, recipientBadge } from "./states.js";
 import { befriend } from "./stranger.js";
 
 // about says who stands behind a line.
@@ -23,7 +23,7 @@ export function recipientsCard(edit) {
   const isGood = (r) => r.standing !== "revoked";
   function actions(r) {
     const act = (label, onclick, name = label) => button(".small.plain", label, onclick, { "data-key": `${label} ${r.id}`, "aria-label": `${name} ${called(r)}` });
-    if (isGood(r)) return [r.link && isPending(r) && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), (r.link || isPending(r)) && act("Revoke", () => edit.revoke(d, r))];
+    if (isGood(r)) return [r.link && !r.owner && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), act("Revoke", () => edit.revoke(d, r))];
     if (r.link) {
       const issued = d.recipients.filter((other) => other.link && other.name === r.name);
       return !issued.some(isGood) && issued.at(-1) === r && act("Reissue", () => edit.restore(r));
@@ -34,8 +34,8 @@ export function recipientsCard(edit) {
     button(".small.plain", "Make a contact", () => befriend("this house", r.owner, r.name), { "data-key": `contact ${r.id}`, "aria-label": `Make a contact of ${called(r)}` });
   const row = (r) => h("tr",
     h("td", h("bdi", { title: r.id }, r.id === me.id && !r.team && !r.link ? "You" : called(r)), about(r)),
-    h("td", recipientBadge(d, r), r.standing !== "waiting" && h("small", when(r.time)),
-      r.state === "complete" ? r.revoked && h("small", "took the files and signed, which does not count") : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network")),
+    h("td", recipientBadge(d, r), r.standing !== "waiting" && h("small", when(r.revoked_at ?? r.time)),
+      r.state === "complete" ? r.revoked && h("small", `took the files and signed on ${when(r.time)}, which does not count`) : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network")),
     h("td.end", h(".tools", keepOwner(r), mayEdit() && actions(r))));
   const rows = paged(50, (page) => (page.length > 0 ? table(".recipients", ["Recipient", "Status", ""], page.map(row)) : empty("Nobody", filter ? "No recipient matches." : "Recipients are named once the upload is whole.")));
   const words = (r) => [r, ...(r.team ?? [])].flatMap(({ name, member, id }) => [name, member, id]).join(" ");
@@ -49,7 +49,7 @@ export function recipientsCard(edit) {
     show(now) {
       d = now;
       add.hidden = !mayEdit();
-      links.hidden = !mayEdit() || !d.recipients.some((r) => r.link && isGood(r));
+      links.hidden = !mayEdit() || !d.recipients.some((r) => r.link && !r.owner && isGood(r));
       search.hidden = d.recipients.length <= 10;
       foot.textContent = (d.partial ? "You see only your own line. " : "") +
         (d.times_claimed ? "Times are by each signer's own clock." : "The record nodes date each receipt. Other times are by each signer's own clock.");

@@ -31,7 +31,7 @@ function waiting(d, upload) {
   if (d.from !== me.id) {
     if (d.my_standing === "complete") return "Nothing from you: you have signed.";
     if (!isHeld(d)) return "Nothing from you.";
-    return d.recipients.some((r) => r.team && r.standing === "complete") ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
+    return d.team_signed ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
   }
   const pending = d.recipients.filter(isPending), names = h("bdi", some(pending.map(called), undefined, 5));
   const unused = pending.filter((r) => r.link && !r.owner).length;

@@ -21,7 +21,7 @@ function uploadBadge(d) {
 }
 
 export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) : badge(...{
-  in_custody: ["info", "Awaiting receipts"],
+  in_custody: d.named > 0 || d.partial ? ["info", "Awaiting receipts"] : ["warn", "All revoked"],
   delivered: ["good", "Delivered"],
   cancelled: ["quiet", "Cancelled"],
   expired: ["quiet", "Expired"],
@@ -32,6 +32,7 @@ export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) 
 export function inboxBadge(d) {
   if (d.my_standing === "complete") return badge("good", "Received");
   if (d.my_standing === "revoked") return badge("quiet", "Revoked");
+  if (d.team_signed) return badge("good", "Your team has signed");
   if (!canReceive(d)) return deliveryBadge(d);
   return badge(...{ waiting: ["info", "Ready"], receiving: ["warn", "Not signed yet"], failed: ["bad", "Failed"] }[d.my_standing]);
 }

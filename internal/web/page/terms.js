@@ -33,25 +33,25 @@ export function deletion(d, upload) {
   if (d.cancelled) return "It was cancelled, so the relays delete it. The record stays.";
   if (d.standing === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
   if (d.released) return "All have signed, so the relays no longer keep it. The record stays.";
-  if (d.kept_until) return `The relays delete it on ${when(d.kept_until)}.`;
+  if (d.kept_until && d.partial) return `The relays delete it on ${when(d.kept_until)} or later.`;
+  if (d.kept_until) return Date.parse(d.kept_until) > Date.now() ? `The relays delete it on ${when(d.kept_until)}.` : "Its time is up, so the relays delete it as soon as no download runs.";
   if (d.handed_off) return planned(d.keep_seconds, d.expires && `on ${when(d.expires)}`);
   if (upload?.terms) return planned(upload.terms.keep, upload.terms.expires && `${duration(upload.terms.expires)} after the handoff`);
   return "That is set at the handoff. The relays drop an upload that is left unfinished.";
 }
 
-// afterKeep says when the data of a delivery for which all have signed goes, if it is kept that many seconds.
-function afterKeep(d, keep) {
-  const signed = d.recipients.filter((r) => r.standing === "complete").map((r) => Date.parse(r.time));
-  const end = Math.min(Math.max(...signed) + 1000 * keep, Date.parse(d.expires) || Infinity);
+// afterKeep says when the data of a delivery for which all have signed goes, if it is kept that many seconds from a time.
+function afterKeep(d, keep, from) {
+  const end = Math.min(from + 1000 * keep, Date.parse(d.expires) || Infinity);
   return keep > 0 && end > Date.now() ? `on ${when(end)}` : "at once";
 }
 
 // shortening says what a shorter keep does to a delivery for which all have signed, or else nothing.
 export const shortening = (d, keep) => d.standing === "delivered" && keep !== null && keep < d.keep_seconds &&
-  `All have signed, so the relays delete the data ${afterKeep(d, keep)}. Nobody can then fetch it again, and you can add nobody.`;
+  `All have signed, so the relays delete the data ${afterKeep(d, keep, Date.parse(d.keep_from))}. Nobody can then fetch it again, and you can add nobody.`;
 
-// afterLast says what the end of the last wait does to the data.
+// afterLast says what a revocation that leaves nobody to wait for does to the data. It starts the time to keep anew.
 export function afterLast(d) {
   if (endless(d.keep_seconds)) return "";
-  return `Everyone else has signed, so the relays then delete the data ${afterKeep(d, d.keep_seconds)}.`;
+  return `Everyone else has signed, so the relays then delete the data ${afterKeep(d, d.keep_seconds, Date.now())}.`;
 }

@@ -1,9 +1,10 @@
 // The rows that show sends and receives.
-import { events, get, me, post, repeat } from "./api.js";
+import { events, get, me, post, repeat, withNames } from "./api.js";
 import { board, isActive, isIdle, uploadOf } from "./board.js";
 import { badge, button, cause, empty, fill, h, icon, notice, problem, single, toast } from "./dom.js";
 import { count, duration, sentence, size, some } from "./format.js";
 import { ask, limitField } from "./forms.js";
+import { holdersText } from "./holders.js";
 import { showLinks } from "./links.js";
 import { editReceive } from "./receive.js";
 import { editSend } from "./send.js";
@@ -43,14 +44,27 @@ function summary(t) {
   if (t.state === "queued") return "Waiting for another transfer to finish";
   if (t.state === "running" && t.waiting && t.in_line) return parts(`Number ${t.in_line} in line`, t.wait_seconds > 0 && `about ${duration(t.wait_seconds)} to go`);
   if (t.state === "running") {
-    const moving = t.rate > 0 && !t.waiting;
+    const moving = t.rate > 0 && !t.waiting && !t.silent;
     return parts(sentence(t.phase || "starting"), amount, moving && `${size(t.rate)}/s`, moving && t.total > t.done && `${duration((t.total - t.done) / t.rate)} left`);
   }
+  if (t.arrived && t.state !== "done") return `All files have arrived and are verified. ${isIdle(t) ? "Resume to sign your receipt." : `${endings[t.state][1]} Your receipt may not be on record.`}`;
   if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
   if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
   if (t.sending) return handoffText(t.outcome, sequelOf(t));
   if (!t.outcome.partial) return `Verified ${size(t.outcome.bytes)}. Your receipt is on record.`;
-  return `Verified ${size(t.outcome.bytes)}. ${t.since?.signed ? "That was a part. You have since signed for the whole." : "That is only a part, so you have not signed for it."}`;
+  if (t.since?.signed) return `Verified ${size(t.outcome.bytes)}. That was a part. You have since signed for the whole.`;
+  const lacking = t.outcome.left_out ? ` It leaves out ${some(t.outcome.left_out, t.outcome.lacks, 5)}.` : "";
+  return `Verified ${size(t.outcome.bytes)}. That is only a part, so you have not signed for it.${lacking}`;
+}
+
+const lacksRelays = (t) => t.sending && /volunteer/.test(t.waiting ?? "");
+
+// holdUp says why a running transfer does not move.
+function holdUp(t) {
+  const held = (...why) => h("p", h("strong", "Held up. "), why, "What is done is kept, and baton keeps trying by itself.");
+  if (t.silent) return notice(held("The folder ", h("bdi", t.place), " does not answer. Check its drive or share. "));
+  const only = holdersText(t.holders), needs = [`Too few relays can take it just now. It needs ${count(t.copies ?? 0, "copy", "copies")}, each with another volunteer`, only && [", on relays ", h("bdi", only)], ". "];
+  return t.waiting && notice(held(lacksRelays(t) && needs), lacksRelays(t) && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
 }
 
 function stateBadge(t) {
@@ -68,7 +82,7 @@ function tools(t) {
   }), { "data-key": key, disabled: board.offline });
   const speed = () => ask({ title: "Change the speed limit", verb: "Change", content: limitField(t.limit), submit: (values) => steer("limit", values) });
   const discard = () => ask({
-    title: "Delete the partial download?", verb: "Delete", tone: ".danger", submit: () => steer("discard"),
+    title: t.arrived ? "Delete baton's hidden folder?" : "Delete the partial download?", verb: "Delete", tone: ".danger", submit: () => steer("discard"),
     content: h("p", "This frees the space that the unfinished download takes in ", h("bdi", t.place), ". Files that have arrived whole under their own names stay."),
   });
   const abandon = () => ask({
@@ -78,12 +92,12 @@ function tools(t) {
   const remove = () => steer("remove").catch((error) => (error.remedy === "abandon" ? abandon() : toast(error.message)));
   if (isActive(t)) return [act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
   return [
-    t.state === "done" && t.links > 0 && !endings[sequelOf(t)] && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
+    t.state === "done" && t.links > 0 && !t.since?.closed && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
     isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
     isIdle(t) && t.problem?.remedy === "beside" && act("Add beside", () => steer("beside")),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
     (isIdle(t) || (t.sending && t.terms && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
-    t.leftover && act("Delete partial data", discard),
+    t.leftover && act(t.arrived ? "Clean up" : "Delete partial data", discard),
     act("Remove", remove),
   ];
 }
@@ -98,9 +112,9 @@ function build(t) {
       h("small", parts(`${t.sending ? "From" : "Into"} ${t.outcome?.path ?? t.place}`, unfinished && (t.limit ? `at most ${size(t.limit)}/s` : "no speed limit"))),
       unfinished && h("progress", { max: 1, "aria-label": "Progress" }),
       h("p.summary"),
-      t.state === "running" && t.waiting && notice(h("p", h("strong", "Held up. "), "What is done is kept, and baton keeps trying by itself."), cause(t.waiting)),
-      t.problem && problem(t.problem),
-      t.warnings && h("details.warnings", h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", w))))),
+      t.state === "running" && holdUp(t),
+      t.problem && problem({ ...t.problem, error: withNames(t.problem.error) }),
+      t.warnings && h("details.warnings", h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", withNames(w)))))),
     h(".tools", tools(t)),
   ];
 }
@@ -114,14 +128,14 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = [t.state, t.delivery, t.warnings?.length, t.limit, t.leftover, t.to, t.named, t.links, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
+      const shape = [t.state, t.heading, t.arrived, t.silent, t.since?.closed, lacksRelays(t), t.delivery, t.warnings?.length, t.limit, t.leftover, t.to, t.named, t.links, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);
       row.el.querySelector(".cause p")?.replaceChildren(t.waiting);
       const bar = row.el.querySelector("progress");
       if (t.state === "running" && t.total === 0) bar.removeAttribute("value");
-      else if (bar) bar.value = t.total > 0 ? t.done / t.total : 0;
+      else if (bar) bar.value = t.total > 0 ? t.done / t.total : Number(Boolean(t.arrived));
     }
     const numbers = shown.map((t) => t.number).join();
     if (numbers !== order) fill(el, shown.length > 0 ? shown.map((t) => rows.get(t.number).el) : none);
@@ -135,7 +149,7 @@ export function transferList(signal, wanted, none) {
 export function transfersView(signal) {
   // Reading the records and the verdicts makes baton bring the rows up to date.
   const judge = (all) => all.filter((d) => d.standing === "in_custody" && uploadOf(d.delivery)).forEach((d) => dangerOf(d, signal, () => {}));
-  const follow = () => (me.id && board.transfers.some((t) => !isActive(t) && t.delivery) ? get("deliveries", signal).then(judge, () => false) : null);
+  const follow = () => (me.id && board.transfers.some((t) => t.state !== "running" && t.delivery) ? get("deliveries", signal).then(judge, () => false) : null);
   repeat(signal, 4000, follow);
   return [
     h("header.top", h("", h("h1", "Transfers"), h("p.dim", "They go on when you close this page, for as long as baton ui runs."))),
