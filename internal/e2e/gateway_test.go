@@ -44,7 +44,7 @@ func TestEachStepOnTheWayToANodeIsNamedWhenItFails(t *testing.T) {
 	const tunnel = "HTTP/1.1 200 OK\r\n\r\n"
 	for name, way := range map[string]struct{ proxy, cause, hint string }{
 		"no proxy":  {site.Listener.Addr().String(), "can't be reached", "that the proxy runs"},
-		"no tunnel": {gateway(t, says("HTTP/1.1 403 Forbidden\r\n\r\n")), "no tunnel (HTTP 403)", "allow CONNECT"},
+		"no tunnel": {gateway(t, says("HTTP/1.1 403 Forbidden\r\n\r\n")), "refuses connections that baton needs (HTTP 403)", "allow CONNECT"},
 		"inspection": {gateway(t, func(conn net.Conn) {
 			says(tunnel)(conn)
 			_ = tls.Server(conn, site.TLS).HandshakeContext(t.Context())

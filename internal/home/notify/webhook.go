@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 )
 
@@ -28,7 +29,7 @@ func Webhook(address string) (Hook, error) {
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "https" && parsed.Scheme != "http" {
 		return nil, fault.Usage.Errorf("a webhook's address starts with https:// or http:// and a host")
 	}
-	return webhook{parsed, http.DefaultTransport, new(atomic.Int64)}, nil
+	return webhook{parsed, transport.Web, new(atomic.Int64)}, nil
 }
 
 func (webhook) Kind() string { return "webhook" }

@@ -102,7 +102,11 @@ func (t *tally) shortfall(what string) string {
 		}
 	}
 	for _, err := range t.errs {
-		causes = append(causes, err.Error())
+		if byProxy, is := errors.AsType[*transport.ProxyError](err); !is {
+			causes = append(causes, err.Error())
+		} else if !slices.Contains(causes, byProxy.Error()) {
+			causes = slices.Insert(causes, 0, byProxy.Error())
+		}
 	}
 	const mostShown = 3
 	return fmt.Sprintf("%s: no quorum: %d of the %d record nodes needed agreed (%s)",

@@ -35,6 +35,7 @@ type Tracker struct {
 	busy     int           // calls of Busy that are not done
 	trouble  error         // the last failure in Retry
 	retried  time.Time     // when it was
+	block    block         // the last since an Advance
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -44,7 +45,11 @@ func New(warn func(message string)) *Tracker { return &Tracker{warn: warn, moved
 func (t *Tracker) Snapshot() Snapshot {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.state
+	state := t.state
+	if state.Waiting != "" {
+		state.Waiting = t.block.before(state.Waiting)
+	}
+	return state
 }
 
 // Warn tells the user of something that does not stop the work.
@@ -70,7 +75,7 @@ func (t *Tracker) Advance(bytes int64) {
 	defer t.mu.Unlock()
 	t.state.Done += bytes
 	t.state.Waiting, t.state.Turn, t.moved = "", fault.Turn{}, time.Now()
-	t.advanced = t.moved
+	t.advanced, t.block = t.moved, block{}
 }
 
 // Excuse keeps up to so much of the time since a message set out from counting against a
@@ -169,10 +174,12 @@ func (t *Tracker) endWhen(ctx context.Context, why string, left func() time.Dura
 func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() time.Duration) error {
 	for {
 		t.mu.Lock()
-		left, state, trouble := timeLeft(), t.state, t.trouble
+		left, state, trouble, block := timeLeft(), t.state, t.trouble, t.block
 		t.mu.Unlock()
 		switch {
 		case left > 0:
+		case block.cause != nil:
+			return fault.WithHint(fault.Later.Errorf("%s: %s", why, block.before(state.Waiting)), fault.Hint(block.cause))
 		case trouble != nil && trouble.Error() == state.Waiting:
 			return fault.WithHint(fault.Later.Errorf("%s: %s", why, state.Waiting), fault.Hint(trouble))
 		case state.Waiting != "":

@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"baton/internal/core/fault"
+)
+
+// Office accounts lock after about ten failed logins, and baton opens dozens of connections
+// at once. So a password is tried by few connections until the proxy has accepted it, and
+// after a refusal by one at a time, at growing pauses. See journal/proxies.md.
+const (
+	// These give seven tries in the first half hour, and two an hour after that.
+	firstLoginPause, longestLoginPause, loginPauseGrowth = 5 * time.Second, 30 * time.Minute, 3
+	// A first try may be for a node that is down, so after trialHeadStart the next goes beside it.
+	maxTrials, trialHeadStart = 3, time.Second
+)
+
+// A login is what this process knows of one account at one proxy.
+type login struct {
+	proxy *url.URL
+
+	mu        sync.Mutex
+	accepted  bool  // ever
+	refusal   error // the last, unless the login has been accepted since
+	refusedAt time.Time
+	pause     time.Duration
+	trials    int // tries under way while the password is in doubt
+	lastTrial time.Time
+	changed   chan struct{} // closed when a trial ends
+}
+
+var logins sync.Map // by user, password and address
+
+func loginAt(proxy *url.URL) *login {
+	found, _ := logins.LoadOrStore(proxy.User.String()+"@"+proxy.Host, &login{proxy: proxy, changed: make(chan struct{})})
+	return found.(*login)
+}
+
+// await returns once the password may be sent, or fails with a refusal that still stands.
+// The caller calls done when it has noted the proxy's answer, or given up.
+func (l *login) await(ctx context.Context) (done func(), _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for {
+		var late <-chan time.Time
+		switch headStart := trialHeadStart - time.Since(l.lastTrial); {
+		case l.proxy.User == nil || l.accepted && l.refusal == nil:
+			return func() {}, nil
+		case l.refusal != nil && (l.trials > 0 || time.Since(l.refusedAt) < l.pause):
+			return nil, l.refusal
+		case l.trials == 0 || l.trials < maxTrials && headStart <= 0:
+			l.trials, l.lastTrial = l.trials+1, time.Now()
+			return l.endTrial, nil
+		case l.trials < maxTrials:
+			late = time.After(headStart)
+		}
+		changed := l.changed
+		l.mu.Unlock()
+		select {
+		case <-changed:
+		case <-late:
+		case <-ctx.Done():
+		}
+		if l.mu.Lock(); ctx.Err() != nil {
+			return nil, fault.WithHint(fmt.Errorf("the proxy %s does not answer: %w", l.proxy.Host, ctx.Err()), proxyHint)
+		}
+	}
+}
+
+func (l *login) endTrial() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trials--
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// note takes the proxy's answer to a request that was made at a given time. It fails if that refuses the login.
+func (l *login) note(asked time.Time, answer *http.Response) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	news := !asked.Before(l.refusedAt) // or else it was under way beside the one that was refused
+	if answer.StatusCode != http.StatusProxyAuthRequired {
+		if news && answer.StatusCode/100 == 2 {
+			l.accepted, l.refusal, l.pause = true, nil, 0
+		}
+		return nil
+	}
+	refusal := l.explain(answer.Header)
+	if news {
+		l.refusal, l.refusedAt = refusal, time.Now()
+		l.pause = min(max(loginPauseGrowth*l.pause, firstLoginPause), longestLoginPause)
+	}
+	return refusal
+}
+
+// explain needs l.mu. A login that has worked may be refused only because the office's
+// directory is down for a moment, so that refusal is passing trouble.
+func (l *login) explain(header http.Header) error {
+	what, hint := "rejects the user name or password", "put your present password into HTTPS_PROXY, as http://USER:PASSWORD@HOST:PORT, and start baton again"
+	if kinds := loginKinds(header); len(kinds) > 0 && !slices.Contains(kinds, "Basic") {
+		what = "accepts only " + strings.Join(kinds, " or ") + " logins, which baton can't make"
+		hint = "ask whoever runs the proxy to allow Basic logins, or to let this computer reach baton's nodes without a login"
+	} else if l.proxy.User == nil {
+		what, hint = "asks for a user name and a password", "set HTTPS_PROXY to http://USER:PASSWORD@HOST:PORT"
+	}
+	if l.accepted {
+		return fault.WithHint(&ProxyError{text: fmt.Sprintf("the proxy %s now %s (HTTP 407)", l.proxy.Host, what)}, hint)
+	}
+	return fault.WithHint(&ProxyError{fmt.Sprintf("the proxy %s %s (HTTP 407)", l.proxy.Host, what), ErrProxyRefused}, hint)
+}
+
+// loginKinds returns the well-known ways of logging in that a proxy offers.
+func loginKinds(header http.Header) []string {
+	offers := strings.Split(strings.ToLower(strings.Join(header.Values("Proxy-Authenticate"), ",")), ",")
+	return slices.DeleteFunc([]string{"Basic", "NTLM", "Negotiate", "Kerberos", "Digest", "Bearer"}, func(kind string) bool {
+		return !slices.ContainsFunc(offers, func(offer string) bool {
+			return strings.HasPrefix(strings.TrimSpace(offer)+" ", strings.ToLower(kind)+" ")
+		})
+	})
+}
+
+// Web is [http.DefaultTransport] for requests to web servers, with the same care for the proxy's password.
+var Web http.RoundTripper = newWeb()
+
+type web struct{ *http.Transport }
+
+func newWeb() web {
+	pool := http.DefaultTransport.(*http.Transport).Clone()
+	pool.OnProxyConnectResponse = func(_ context.Context, proxy *url.URL, _ *http.Request, answer *http.Response) error {
+		return loginAt(proxy).note(time.Now(), answer)
+	}
+	return web{pool}
+}
+
+func (w web) RoundTrip(req *http.Request) (*http.Response, error) {
+	proxy, err := w.Proxy(req)
+	if proxy == nil || err != nil {
+		return w.Transport.RoundTrip(req)
+	}
+	login := loginAt(proxy)
+	done, err := login.await(req.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	asked := time.Now()
+	resp, err := w.Transport.RoundTrip(req)
+	if err == nil && req.URL.Scheme == "http" { // which goes through no tunnel
+		if err := login.note(asked, resp); err != nil {
+			_ = resp.Body.Close()
+			return nil, err
+		}
+	}
+	return resp, err
+}
