@@ -19,6 +19,8 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [unknown-errors](unknown-errors.md): listing the harmless errors, and distrusting the rest.
 - [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
+- [other-systems](other-systems.md): what ZFS, macOS and Windows do otherwise, URLs as paths, and a link in a file.
+- [proxies](proxies.md): sparing a password that a proxy has refused, and naming a refusal once.
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
 - [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.
 - [page-rows](page-rows.md): rows that follow the record and the disk, and consent to named files only.

@@ -4,7 +4,7 @@
 
 A model that tried baton as a post house behind an office proxy found three faults.
 
-- With yesterday's password in `HTTPS_PROXY`, every connection was a failed login: BASE. Office accounts often lock after ten.
+- With yesterday's password in `HTTPS_PROXY`, every connection was a failed login: 36 in one send, and 84 in one minute of a watch. Office accounts often lock after ten.
 - A proxy that offered only NTLM and Negotiate was said to reject the password.
 - When a proxy let the record nodes through and refused the relays, `receive` said that the relays "can't be reached", and to try later.
 
@@ -18,7 +18,7 @@ Reading the code showed two more. A webhook retried a refused password eight tim
 | One connection at a time until the proxy accepts one | one | a proxy answers only once the node does, so one dead record node holds all others up for 10 s, and a query has 11 s |
 | **Up to three first tries, a second apart; after a refusal one at a time, at pauses that triple from 5 s to 30 minutes** | 7 in the first half hour, or 9 if the proxy takes seconds to refuse; then two an hour | a process's first connection goes alone. After an outage a transfer may wait up to twice as long again |
 
-I chose the third. Measured on real processes: NEW.
+I chose the third. Measured on real processes: one failed login in a send, and three in a minute of a watch.
 
 A 407 ends a command at once only if this process has never had its login accepted. After that it is passing trouble, which the transfer shows and waits out.
 The state belongs to the process, since the page and `watch` run many transfers with one account. It is not stored, so each new command tries once more. A user who types ten commands with a wrong password has made ten tries.
