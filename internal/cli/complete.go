@@ -16,8 +16,8 @@ import (
 const completionTimeout = 2 * time.Second
 
 // completeContacts completes the last name of a list.
-func completeContacts(_ *cobra.Command, _ []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	h, err := peekHome()
+func completeContacts(cmd *cobra.Command, _ []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	h, err := peekHome(cmd)
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}
@@ -44,7 +44,7 @@ func completeDelivery(cmd *cobra.Command, args []string, typed string) ([]cobra.
 	if len(args) > 0 {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
-	client, err := baton.Open("")
+	client, err := baton.Open(home.DirFrom(cmd.Context()))
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}

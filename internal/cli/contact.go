@@ -57,7 +57,7 @@ func removeContact(cmd *cobra.Command, args []string) error {
 }
 
 func editContact(cmd *cobra.Command, done, name string, edit func(*baton.Client, string) (baton.ID, error)) error {
-	client, err := baton.Open("")
+	client, err := baton.Open(home.DirFrom(cmd.Context()))
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func editContact(cmd *cobra.Command, done, name string, edit func(*baton.Client,
 }
 
 func importContacts(cmd *cobra.Command, args []string) error {
-	h, err := peekHome()
+	h, err := peekHome(cmd)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func importContacts(cmd *cobra.Command, args []string) error {
 }
 
 func listContacts(cmd *cobra.Command, _ []string) error {
-	h, err := peekHome()
+	h, err := peekHome(cmd)
 	if err != nil {
 		return err
 	}

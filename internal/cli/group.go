@@ -26,7 +26,7 @@ func groupCommand() *cobra.Command {
 		Use: "add GROUP [WHO...] [--file FILE]", Short: "Put people into a group, which is made if need be",
 		Args: cobra.MinimumNArgs(1), ValidArgsFunction: completeContacts,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			h, err := peekHome()
+			h, err := peekHome(cmd)
 			if err != nil {
 				return err
 			}
@@ -56,7 +56,7 @@ func groupCommand() *cobra.Command {
 }
 
 func removeFromGroup(cmd *cobra.Command, args []string) error {
-	h, err := peekHome()
+	h, err := peekHome(cmd)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func editGroup(cmd *cobra.Command, h *home.Home, name string, edit func(book hom
 }
 
 func listGroups(cmd *cobra.Command, _ []string) error {
-	h, err := peekHome()
+	h, err := peekHome(cmd)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/cli/operate"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
+	"baton/internal/home"
 	"baton/internal/system/progress"
 )
 
@@ -27,7 +28,7 @@ INVITE is the invite itself, a file that holds it, or - for standard input.`,
 				return err
 			}
 			client, err := program.Track(cmd, program.Patient, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
-				return baton.Join(ctx, "", token.String())
+				return baton.Join(ctx, home.DirFrom(ctx), token.String())
 			})
 			if errors.Is(err, baton.ErrLocked) {
 				client, err = asUser(cmd, program.Patient, func(ctx context.Context, guest *baton.Client) (*baton.Client, error) {
@@ -51,7 +52,7 @@ func idCommand() *cobra.Command {
 		Short: "Print your id",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := baton.Open("")
+			client, err := baton.Open(home.DirFrom(cmd.Context()))
 			if err != nil {
 				return err
 			}

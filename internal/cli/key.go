@@ -83,7 +83,7 @@ func restoreKey(cmd *cobra.Command, args []string) error {
 	if identity.IsSecret(args[0]) {
 		return fault.Usage.Errorf("that is a secret key; name the file that `baton key backup` wrote")
 	}
-	dir, err := home.DefaultDir()
+	dir, err := home.Locate(cmd.Context())
 	if err != nil {
 		return err
 	}

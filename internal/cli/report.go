@@ -8,6 +8,7 @@ import (
 	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
+	"baton/internal/home"
 )
 
 type savedReport struct {
@@ -43,7 +44,7 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 			if err != nil {
 				return err
 			}
-			saved, err := saveReport(proof, out, overwrite)
+			saved, err := saveReport(cmd, proof, out, overwrite)
 			if err != nil {
 				return err
 			}
@@ -61,8 +62,8 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 }
 
 // saveReport uses the home's names, if there is one.
-func saveReport(proof *baton.Proof, out string, overwrite bool) (savedReport, error) {
-	maker, err := baton.Open("")
+func saveReport(cmd *cobra.Command, proof *baton.Proof, out string, overwrite bool) (savedReport, error) {
+	maker, err := baton.Open(home.DirFrom(cmd.Context()))
 	if err == nil {
 		defer maker.Close()
 	}

@@ -21,9 +21,10 @@ A command that was cut short resumes when it is run again.
 Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such delivery, 4 wrong data
 or proof, 5 trouble with local files, 75 try later, 130 interrupted.`
 
+func init() { cobra.EnableCommandSorting = false }
+
 // Root returns the command `baton`, for [program.Run].
 func Root() *cobra.Command {
-	cobra.EnableCommandSorting = false
 	root := &cobra.Command{Use: "baton", Long: about, Version: version().Version}
 	program.AddTimeoutFlag(root)
 	group := func(title string, commands ...*cobra.Command) {

@@ -6,6 +6,10 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/program"
 )
 
 // softMemoryBytes is where the collector starts to work harder. It leaves room
@@ -17,7 +21,10 @@ const softMemoryBytes = 440_000_000
 const sendThreads, receiveThreads = 8, 16
 
 // fitRuntime sets Go's memory and threads for so many transfers at once.
-func fitRuntime(transfers int64, threads int) {
+func fitRuntime(cmd *cobra.Command, transfers int64, threads int) {
+	if !program.OwnsProcess(cmd) {
+		return
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(transfers * softMemoryBytes)
 	}

@@ -25,7 +25,7 @@ Transfers go on when the page is closed. They stop with this command, and can be
 It needs no invite: if you were given a link to a delivery, paste that into the page.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			dir, err := home.DefaultDir()
+			dir, err := home.Locate(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -33,7 +33,7 @@ It needs no invite: if you were given a link to a delivery, paste that into the 
 			if err != nil && !errors.Is(err, baton.ErrNotJoined) {
 				return err
 			}
-			fitRuntime(web.MaxRunning, receiveThreads)
+			fitRuntime(cmd, web.MaxRunning, receiveThreads)
 			printer := output.Unattended(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
 			var door web.Door

@@ -15,8 +15,8 @@ import (
 )
 
 // peekHome opens the home for the commands that keep its groups, its lists and its key.
-func peekHome() (*home.Home, error) {
-	dir, err := home.DefaultDir()
+func peekHome(cmd *cobra.Command) (*home.Home, error) {
+	dir, err := home.Locate(cmd.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -25,7 +25,7 @@ func peekHome() (*home.Home, error) {
 
 // unlockHome opens the home with its key, and returns the passphrase if it has one.
 func unlockHome(cmd *cobra.Command) (h *home.Home, secret string, err error) {
-	if h, err = peekHome(); err == nil && h.Key == nil {
+	if h, err = peekHome(cmd); err == nil && h.Key == nil {
 		secret, err = unlock(cmd, h.Unlock)
 	}
 	return h, secret, err
@@ -41,9 +41,9 @@ func unlock(cmd *cobra.Command, with func(secret string) error) (secret string, 
 // openClient opens the user's home with its key. If link is one, a guest's will do.
 func openClient(cmd *cobra.Command, link string) (client *baton.Client, err error) {
 	if link != "" {
-		client, err = baton.Visit("", link)
+		client, err = baton.Visit(home.DirFrom(cmd.Context()), link)
 	} else {
-		client, err = baton.Open("")
+		client, err = baton.Open(home.DirFrom(cmd.Context()))
 	}
 	if err == nil && client.Locked() {
 		_, err = unlock(cmd, client.Unlock)
@@ -67,7 +67,7 @@ func asUserOrGuest[T any](cmd *cobra.Command, link string, patience time.Duratio
 	if cmd.Name() == "send" {
 		threads = sendThreads
 	}
-	fitRuntime(1, threads)
+	fitRuntime(cmd, 1, threads)
 	return program.Track(cmd, patience, func(ctx context.Context, _ *progress.Tracker) (T, error) { return work(ctx, client) })
 }
 

@@ -55,7 +55,7 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 		return err
 	}
 	defer client.Close()
-	fitRuntime(1, receiveThreads)
+	fitRuntime(cmd, 1, receiveThreads)
 	printer := output.Unattended(cmd)
 	events := output.NewBacklog(printer.Out, printer.Warn)
 	printer.Out = events

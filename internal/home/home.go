@@ -4,6 +4,7 @@
 package home
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -50,6 +51,27 @@ type Home struct {
 	Disk    disk.Disk
 
 	linkRelays []network.Peer // of the link that it was opened for
+}
+
+type dirKey struct{}
+
+// WithDir returns a context under which dir takes the place of $BATON_HOME. It is for commands that share a process.
+func WithDir(ctx context.Context, dir string) context.Context {
+	return context.WithValue(ctx, dirKey{}, dir)
+}
+
+// DirFrom returns the folder of [WithDir], or "".
+func DirFrom(ctx context.Context) string {
+	dir, _ := ctx.Value(dirKey{}).(string)
+	return dir
+}
+
+// Locate returns the folder of [WithDir], or else [DefaultDir].
+func Locate(ctx context.Context) (string, error) {
+	if dir := DirFrom(ctx); dir != "" {
+		return dir, nil
+	}
+	return DefaultDir()
 }
 
 // DefaultDir returns $BATON_HOME, or else a folder in the user's config folder.

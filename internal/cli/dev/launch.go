@@ -52,6 +52,12 @@ func (c *Cluster) launch(ctx context.Context, dir string, nodes []Node, finish f
 		}
 	}()
 	for i := range nodes {
+		if runner := runnerOf(ctx); runner != nil {
+			if err := runner.Start(nodes[i].Dir, nodes[i].Addr, nodes[i].Command); err != nil {
+				return err
+			}
+			continue
+		}
 		process, err := start(nodes[i], cancel)
 		if err != nil {
 			return err

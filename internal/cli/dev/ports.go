@@ -39,6 +39,9 @@ func GuardOf(addr string) (guard string, ok bool) {
 // reserve returns a pool with n addresses, none in a block with one of nodes.
 func reserve(ctx context.Context, n int, nodes []Node) (*portPool, error) {
 	pool := new(portPool)
+	for runner := runnerOf(ctx); runner != nil && len(pool.free) < n; {
+		pool.free = append(pool.free, runner.NewAddr())
+	}
 	for _, block := range rand.Perm((lastPort + 1 - firstPort) / blockPorts) {
 		if len(pool.free) >= n {
 			break

@@ -235,11 +235,11 @@ func draftFor(node *nodedir.Node, file string) (*network.Network, *signed.Messag
 }
 
 // takeUp stores the epochs of file in dir, or else in the user's home, and returns the newest that is known there.
-func takeUp(dir, file string) (*network.Network, error) {
-	if _, err := openHome(); dir == "" && errors.Is(err, home.ErrNotJoined) {
+func takeUp(ctx context.Context, dir, file string) (*network.Network, error) {
+	if _, err := openHome(ctx); dir == "" && errors.Is(err, home.ErrNotJoined) {
 		n, _, err := authority.ReadDraft(file)
 		if err == nil {
-			dir, err = home.DefaultDir()
+			dir, err = home.Locate(ctx)
 		}
 		if err == nil {
 			err = home.Foretell(dir, n)
@@ -249,7 +249,7 @@ func takeUp(dir, file string) (*network.Network, error) {
 		}
 		return n.Newest(), nil
 	}
-	n, _, err := findNetwork(dir, "")
+	n, _, err := findNetwork(ctx, dir, "")
 	if err == nil {
 		_, _, err = authority.Adopt(n, file)
 	}
@@ -272,7 +272,7 @@ or before ` + "`join`" + ` with an invite of that age. A node must be started ag
 	}
 	dir := cmd.Flags().String("dir", "", "the `folder` of the network, or of one of its nodes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		n, err := takeUp(*dir, args[0])
+		n, err := takeUp(cmd.Context(), *dir, args[0])
 		if err != nil {
 			return err
 		}

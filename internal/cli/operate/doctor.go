@@ -80,7 +80,7 @@ func reportFindings(printer output.Printer, findings []finding) error {
 }
 
 func examineHome(ctx context.Context) []finding {
-	h, err := openHome()
+	h, err := openHome(ctx)
 	if err != nil {
 		return []finding{failed("identity", err)}
 	}

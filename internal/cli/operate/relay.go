@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"baton/internal/cli/output"
+	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
@@ -212,8 +213,10 @@ func relayRunCommand(f *folder) *cobra.Command {
 		if zone != time.Local {
 			time.Local = zone // for its hours, and so for its log
 		}
-		limitMemory(relay.SoftMemoryBytes)
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.Threads(node.Relay.Rate())))
+		if program.OwnsProcess(cmd) {
+			limitMemory(relay.SoftMemoryBytes)
+			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.Threads(node.Relay.Rate())))
+		}
 		return d.run(cmd, node, func(ctx context.Context) error {
 			err := relay.Run(ctx, relay.Config{Node: node, Log: d.log, Metrics: d.metrics, Ready: d.markReady})
 			if errors.Is(err, relay.ErrDrained) {

@@ -86,13 +86,13 @@ func networkStatusCommand() *cobra.Command {
 	listRelays := cmd.Flags().Bool("relays", false, "list every relay")
 	cmd.MarkFlagsMutuallyExclusive("dir", "network")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		n, key, err := findNetwork(*dir, *file)
+		n, key, err := findNetwork(cmd.Context(), *dir, *file)
 		if err != nil {
 			return err
 		}
 		survey, surveyErr := surveyNetwork(cmd.Context(), n, key)
 		if n.Newest() != n && *dir != "" { // the folder may have another key for that epoch
-			if n, key, err = findNetwork(*dir, *file); err != nil {
+			if n, key, err = findNetwork(cmd.Context(), *dir, *file); err != nil {
 				return err
 			}
 			survey, surveyErr = surveyNetwork(cmd.Context(), n, key)

@@ -27,7 +27,7 @@ const surveyTimeout = 6 * time.Second
 
 // findNetwork returns the network that dir or file names, or else the one that
 // the user has joined, and the key with which to ask about it.
-func findNetwork(dir, file string) (*network.Network, *identity.Key, error) {
+func findNetwork(ctx context.Context, dir, file string) (*network.Network, *identity.Key, error) {
 	if dir != "" {
 		if node, err := inspectAsOwner(dir); err == nil && node.Network != nil {
 			followEpochs(node)
@@ -38,7 +38,7 @@ func findNetwork(dir, file string) (*network.Network, *identity.Key, error) {
 		}
 		file = filepath.Join(dir, authority.NetworkFile)
 	}
-	h, err := openHome()
+	h, err := openHome(ctx)
 	if file != "" {
 		n, readErr := authority.ReadNetwork(file)
 		if err != nil {
@@ -59,8 +59,8 @@ func followEpochs(node *nodedir.Node) {
 	node.Network.Hold(follow.Holder(node.KeepEpoch, func() *roster.Roster { return follow.Saved(node) }))
 }
 
-func openHome() (*home.Home, error) {
-	dir, err := home.DefaultDir()
+func openHome(ctx context.Context) (*home.Home, error) {
+	dir, err := home.Locate(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,21 @@ func Run(root *cobra.Command) int {
 	context.AfterFunc(ctx, stop)
 	// Work goes on when nobody reads its output any more. Unlike an ignored signal, this is not inherited by hooks.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	return execute(ctx, root)
+}
 
+type embeddedKey struct{}
+
+// Embed is [Run] for one of many commands that share a process, as in a test in fake time.
+// The end of ctx stands for a signal.
+func Embed(ctx context.Context, root *cobra.Command) int {
+	return execute(context.WithValue(ctx, embeddedKey{}, true), root)
+}
+
+// OwnsProcess reports whether cmd may tune the process's memory and threads.
+func OwnsProcess(cmd *cobra.Command) bool { return cmd.Context().Value(embeddedKey{}) == nil }
+
+func execute(ctx context.Context, root *cobra.Command) int {
 	output.AddFlag(root)
 	defer output.Flush(root)
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -42,9 +42,12 @@ func (h *Host) dial(number machine.Conn, to network.Peer) {
 	c.send(frame.Ours())
 	abandoned, cancel := context.WithCancel(context.Background())
 	c.cancel = cancel
-	h.spawn(func(context.Context) { // the end of the run leaves every connection
+	h.spawn(func(run context.Context) {
 		defer cancel()
-		stream, err := h.config.Client.Dial(abandoned, to)
+		dialling, stop := context.WithCancel(context.WithoutCancel(run)) // the end of the run leaves every connection
+		defer stop()
+		defer context.AfterFunc(abandoned, stop)()
+		stream, err := h.config.Client.Dial(dialling, to)
 		h.Inspect(func() {
 			switch {
 			case err != nil:

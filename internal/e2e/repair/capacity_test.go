@@ -34,72 +34,76 @@ func (o *orphan) files() (n int) {
 
 func TestSurplusStaysUntilItsRoomIsWanted(t *testing.T) {
 	t.Parallel()
-	const round = 2 * time.Second
-	o := newOrphanIn(t, cluster.Options{Relays: 6, TimeScale: 600}, 6e6)
-	var id delivery.ID
-	ct.Check(t, id.UnmarshalText([]byte(o.sent.Delivery)))
-	var lots []int
-	for lot := range o.sound {
-		lots = append(lots, lot)
-	}
-	for _, relay := range o.Relays() {
-		ct.Check(t, relay.Kill())
-		ct.Must(liar.Grab(relay.Dir, id, lots))(t)
-		ct.Check(t, relay.Restart(t.Context()))
-	}
-	time.Sleep(3 * round)
-	ct.Check(t, ct.Want("the files on roomy relays", o.files(), 6*len(lots)))
+	ct.InFakeTime(t, func(t *testing.T) {
+		const round = 20 * time.Minute
+		o := newOrphan(t, 6, 6e6)
+		var id delivery.ID
+		ct.Check(t, id.UnmarshalText([]byte(o.sent.Delivery)))
+		var lots []int
+		for lot := range o.sound {
+			lots = append(lots, lot)
+		}
+		for _, relay := range o.Relays() {
+			ct.Check(t, relay.Kill())
+			ct.Must(liar.Grab(relay.Dir, id, lots))(t)
+			ct.Check(t, relay.Restart(t.Context()))
+		}
+		time.Sleep(3 * round)
+		ct.Check(t, ct.Want("the files on roomy relays", o.files(), 6*len(lots)))
 
-	// Every relay stays too full however much it drops, so all go on trying.
-	restartWith(t, o.Cluster, o.Relays(), "--capacity", "1MB")
-	ct.Eventually(t, 2*time.Minute, func() error {
-		ct.Check(t, o.short(false))
-		return ct.Want("the files on full relays", o.files(), 3*len(lots))
+		// Every relay stays too full however much it drops, so all go on trying.
+		restartWith(t, o.Cluster, o.Relays(), "--capacity", "1MB")
+		ct.Eventually(t, 10*time.Hour, func() error {
+			ct.Check(t, o.short(false))
+			return ct.Want("the files on full relays", o.files(), 3*len(lots))
+		})
+		time.Sleep(3 * round)
+		o.arrives()
 	})
-	time.Sleep(3 * round)
-	o.arrives()
 }
 
 func TestAdmissionFollowsTheChurnThatWasSeen(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{Relays: 4, Records: 4, TimeScale: repairScale})
-	restartWith(t, c, c.Relays(), "--uplink", "4kB") // 96 MB each in 20 hours
-	path, _ := ct.Package(t, 0, 40e6, 1)
-	restartRecords := func(forget bool) {
-		for _, node := range c.Records() {
-			ct.Check(t, node.Kill())
-			for _, file := range node.Files("churn.cbor") {
-				if forget {
-					ct.Check(t, os.Remove(file))
+	ct.InFakeTime(t, func(t *testing.T) {
+		c := ct.Start(t, cluster.Options{Relays: 4, Records: 4})
+		restartWith(t, c, c.Relays(), "--uplink", "4kB") // 96 MB each in 20 hours
+		path, _ := ct.Package(t, 0, 40e6, 1)
+		restartRecords := func(forget bool) {
+			for _, node := range c.Records() {
+				ct.Check(t, node.Kill())
+				for _, file := range node.Files("churn.cbor") {
+					if forget {
+						ct.Check(t, os.Remove(file))
+					}
+				}
+				ct.Check(t, node.Restart(t.Context()))
+			}
+		}
+		// Relays come and go until every node has saved that they stay for hours at most.
+		ct.Eventually(t, 5*time.Hour, func() error {
+			visitors := ct.Must(c.AddRelays(t.Context(), 4))(t)
+			time.Sleep(4 * time.Minute)
+			for _, relay := range visitors {
+				ct.Check(t, relay.Kill())
+			}
+			for _, node := range c.Records() {
+				if life := savedLife(t, node); life > 6*time.Hour {
+					return fmt.Errorf("%s takes relays to stay for %v", node.Name, life)
 				}
 			}
-			ct.Check(t, node.Restart(t.Context()))
-		}
-	}
-	// Relays come and go until every node has saved that they stay for hours at most.
-	ct.Eventually(t, 5*time.Minute, func() error {
-		visitors := ct.Must(c.AddRelays(t.Context(), 4))(t)
-		time.Sleep(4 * time.Second)
-		for _, relay := range visitors {
-			ct.Check(t, relay.Kill())
-		}
-		for _, node := range c.Records() {
-			if life := savedLife(t, node); life > 6*time.Hour {
-				return fmt.Errorf("%s takes relays to stay for %v", node.Name, life)
-			}
-		}
-		return nil
+			return nil
+		})
+		restartRecords(false)
+		ct.Eventually(t, time.Hour, func() error {
+			status, err := cluster.Last[struct {
+				Up int `json:"relays_up"`
+			}](c.Operator().JSON(t.Context(), "network", "status", "--dir", c.Dir))
+			return errors.Join(err, ct.Want("the relays that are up", status.Up, 4))
+		})
+		ct.Fails(t, c.User("alice").Run(t.Context(), "send", path, "--to", "bob", "--timeout", "5s"), 75, "the network is too small")
+		restartRecords(true)
+		ct.Must(c.User("alice").Send(t.Context(), path, "bob", "--timeout", "2m"))(t)
 	})
-	restartRecords(false)
-	ct.Eventually(t, time.Minute, func() error {
-		status, err := cluster.Last[struct {
-			Up int `json:"relays_up"`
-		}](c.Operator().JSON(t.Context(), "network", "status", "--dir", c.Dir))
-		return errors.Join(err, ct.Want("the relays that are up", status.Up, 4))
-	})
-	ct.Fails(t, c.User("alice").Run(t.Context(), "send", path, "--to", "bob", "--timeout", "5s"), 75, "the network is too small")
-	restartRecords(true)
-	ct.Must(c.User("alice").Send(t.Context(), path, "bob", "--timeout", "2m"))(t)
 }
 
 func savedLife(t *testing.T, node *cluster.Node) time.Duration {

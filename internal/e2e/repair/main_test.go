@@ -1,4 +1,4 @@
-// Package repair tests repair and overload, on real processes.
+// Package repair tests repair and overload, mostly in fake time and with true timers.
 package repair
 
 import (

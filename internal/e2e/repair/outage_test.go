@@ -10,8 +10,7 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-// outageLimit is two hours of the network's time.
-const outageLimit = 2 * time.Minute
+const outageLimit = 2 * time.Hour
 
 type troubles struct {
 	Endangered, Lost     int
@@ -43,52 +42,59 @@ func untroubled(seen troubles) bool { return seen == troubles{} }
 // two are replaced meanwhile, and what they held must not go with them.
 func TestWhatCanBeReachedIsCopiedDuringAWideOutage(t *testing.T) {
 	t.Parallel()
-	o := newOrphan(t, 8, 20e6)
-	away, stayed := o.Relays()[:6], o.Relays()[6:]
-	for _, n := range away {
-		ct.Check(t, n.Pause())
-	}
-	o.awaitTruth("lost", func(seen troubles) bool { return seen.LostDeliveries == 1 && seen.Lost > 0 })
-	fresh := ct.Must(o.AddRelays(t.Context(), 2))(t)
-	ct.Eventually(t, outageLimit, func() error {
-		for _, n := range stayed {
-			for lot := range n.SignedLots() {
-				if !slices.ContainsFunc(fresh, func(n *cluster.Node) bool { return n.SignedLots()[lot] != "" }) {
-					return fmt.Errorf("lot %d was not copied", lot)
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOrphan(t, 8, 20e6)
+		away, stayed := o.Relays()[:6], o.Relays()[6:]
+		for _, n := range away {
+			ct.Check(t, n.Pause())
+		}
+		o.awaitTruth("lost", func(seen troubles) bool { return seen.LostDeliveries == 1 && seen.Lost > 0 })
+		fresh := ct.Must(o.AddRelays(t.Context(), 2))(t)
+		ct.Eventually(t, outageLimit, func() error {
+			for _, n := range stayed {
+				for lot := range n.SignedLots() {
+					if !slices.ContainsFunc(fresh, func(n *cluster.Node) bool { return n.SignedLots()[lot] != "" }) {
+						return fmt.Errorf("lot %d was not copied", lot)
+					}
 				}
 			}
+			return nil
+		})
+		o.kill(stayed...)
+		for _, n := range away {
+			ct.Check(t, n.Resume())
 		}
-		return nil
+		o.awaitTruth("safe", untroubled)
+		ct.Receive(t, o.User("bob"), o.sent.Delivery, o.manifest)
 	})
-	o.kill(stayed...)
-	for _, n := range away {
-		ct.Check(t, n.Resume())
-	}
-	o.awaitTruth("safe", untroubled)
-	ct.Receive(t, o.User("bob"), o.sent.Delivery, o.manifest)
 }
 
 // In the end every holder and keeper is gone, and no relay has ever heard of the delivery.
 func TestStatusFollowsADeliveryToItsLoss(t *testing.T) {
+	ct.Quick(t)
 	t.Parallel()
-	o := newOrphan(t, 3, 2e6)
-	first := o.Relays()
-	o.awaitTruth("safe", untroubled)
-	o.kill(first[0])
-	o.awaitTruth("short", untroubled)
-	o.kill(first[1])
-	o.awaitTruth("endangered", func(seen troubles) bool { return seen == troubles{Endangered: len(o.sound), EndangeredDeliveries: 1} })
-	o.kill(first[2])
-	ct.Must(o.AddRelays(t.Context(), 3))(t)
-	o.awaitTruth("lost", func(seen troubles) bool { return seen == troubles{Lost: len(o.sound), LostDeliveries: 1} })
-	ct.Check(t, first[2].Restart(t.Context()))
-	o.awaitTruth("safe", untroubled)
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOrphan(t, 3, 2e6)
+		first := o.Relays()
+		o.awaitTruth("safe", untroubled)
+		o.kill(first[0])
+		o.awaitTruth("short", untroubled)
+		o.kill(first[1])
+		o.awaitTruth("endangered", func(seen troubles) bool { return seen == troubles{Endangered: len(o.sound), EndangeredDeliveries: 1} })
+		o.kill(first[2])
+		ct.Must(o.AddRelays(t.Context(), 3))(t)
+		o.awaitTruth("lost", func(seen troubles) bool { return seen == troubles{Lost: len(o.sound), LostDeliveries: 1} })
+		ct.Check(t, first[2].Restart(t.Context()))
+		o.awaitTruth("safe", untroubled)
+	})
 }
 
 func TestOneCopyIsSafeIfThatWasAskedFor(t *testing.T) {
 	t.Parallel()
-	o := &orphan{Cluster: ct.Start(t, cluster.Options{Relays: 3, TimeScale: repairScale}), t: t}
-	path, _ := ct.Package(t, 0, 2e6, 1)
-	o.sent = ct.Must(o.User("alice").Send(t.Context(), path, "bob", "--copies", "1"))(t)
-	o.awaitTruth("safe", untroubled)
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := &orphan{Cluster: ct.Start(t, cluster.Options{Relays: 3}), t: t}
+		path, _ := ct.Package(t, 0, 2e6, 1)
+		o.sent = ct.Must(o.User("alice").Send(t.Context(), path, "bob", "--copies", "1"))(t)
+		o.awaitTruth("safe", untroubled)
+	})
 }

@@ -58,15 +58,18 @@ func allFree(t *testing.T, c *cluster.Cluster) error {
 var namesDelivery = regexp.MustCompile(`(?m)^delivery [0-9a-f]{64}$`)
 
 func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
-	ct.Quick(t)
 	t.Parallel()
+	ct.InFakeTime(t, overload)
+}
+
+func overload(t *testing.T) {
 	const (
 		relays, capacity = 8, 60_000_000
 		sends            = 24
 		// With three copies and parity, all sends need three times the space.
 		packageBytes = 3 * relays * capacity / sends * 64 / 70 / 3
 	)
-	c := ct.Start(t, cluster.Options{Relays: relays, Capacity: capacity, TimeScale: 60})
+	c := ct.Start(t, cluster.Options{Relays: relays, Capacity: capacity})
 	alice, bob := c.User("alice"), c.User("bob")
 	watchCapacity(t, c, capacity)
 
@@ -107,7 +110,7 @@ func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 	// The network is as full as it gets, and must still make good a loss.
 	ct.Check(t, c.Fullest(1)[0].Kill())
 	for i, id := range handedOff {
-		ct.Eventually(t, time.Minute, func() error {
+		ct.Eventually(t, time.Hour, func() error {
 			custody, err := bob.Custody(t.Context(), id)
 			if err != nil || custody.MinCopies >= 3 {
 				return err
@@ -129,6 +132,6 @@ func TestOverloadRefusesOffersAndKeepsPromises(t *testing.T) {
 		sent := ct.Must(alice.Send(t.Context(), paths[i], "bob", "--keep", "0", "--timeout", "20s"))(t)
 		ct.Receive(t, bob, sent.Delivery, manifests[i])
 	}
-	ct.Eventually(t, time.Minute, func() error { return allFree(t, c) })
+	ct.Eventually(t, time.Hour, func() error { return allFree(t, c) })
 	ct.Must(alice.Send(t.Context(), refused, "bob", "--timeout", "20s"))(t)
 }

@@ -1,5 +1,5 @@
-// Package cluster drives a baton network of real processes on this machine,
-// through the command line alone. It works with any build of baton.
+// Package cluster drives a baton network on this machine, through the command line
+// alone. It runs any build of baton as real processes, or this one [InProcess].
 package cluster
 
 import (
@@ -17,11 +17,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"baton/internal/lab/kit/memnet"
 )
 
 // Options describe a cluster. A zero field means the default of `baton dev up`.
 type Options struct {
-	Binary          string // the baton program; see [Build]
+	Binary          string // the baton program; see [Build] and [InProcess]
 	Dir             string
 	Relays, Records int
 	OutboundOnly    int // the last so many of the relays
@@ -43,6 +45,7 @@ type Cluster struct {
 
 	guard    *exec.Cmd
 	lifeline io.Closer
+	runner   *Runner // in their place, if it is [InProcess]
 }
 
 // Build compiles baton from the module that holds the working directory, and
@@ -66,7 +69,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Binary: options.Binary, Dir: dir, confine: options.Confine, users: map[string]*User{}}
-	if err := c.startGuard(); err != nil {
+	if c.Binary == InProcess {
+		c.runner = &Runner{nodes: map[string]*Node{}}
+	} else if err := c.startGuard(); err != nil {
 		return nil, err
 	}
 	if err := c.dev(ctx, "up", options.flags()...); err != nil {
@@ -107,8 +112,14 @@ func (c *Cluster) startGuard() error {
 // Stop kills every node and returns when all are gone. It keeps their files.
 func (c *Cluster) Stop() error {
 	var errs []error
+	if c.runner != nil {
+		errs = append(errs, c.runner.stop())
+	}
 	for _, node := range c.Nodes() {
 		errs = append(errs, node.Kill())
+	}
+	if c.runner != nil {
+		return errors.Join(errs...)
 	}
 	_ = c.lifeline.Close() // the guard sees to nodes of an unfinished `dev up` or `dev add`
 	_ = c.guard.Wait()     // and fails if there never was a network
@@ -124,6 +135,9 @@ func (c *Cluster) AddRelays(ctx context.Context, n int, flags ...string) ([]*Nod
 
 // Replace puts a new record node in the place of one that may be dead, and returns it.
 func (c *Cluster) Replace(ctx context.Context, old *Node) (*Node, error) {
+	if c.runner != nil {
+		return nil, errors.New("`baton dev replace` needs real processes")
+	}
 	err := c.dev(ctx, "replace", old.Name)
 	return c.Node(old.Name), err
 }
@@ -136,6 +150,10 @@ func (c *Cluster) NewRecordNode(ctx context.Context, file string) (*Node, error)
 	n := &Node{Name: fmt.Sprint("record-", len(c.nodes)), Role: "record", confine: c.confine, killed: true}
 	n.Dir = filepath.Join(c.Dir, n.Name)
 	n.Command = []string{c.Binary, "record", "run", "--dir", n.Dir, "--network", file}
+	if c.runner != nil {
+		n.Host = NewHost()
+		n.Addr = n.Host.Addr(nodePort)
+	}
 	first := netip.MustParseAddrPort(c.nodes[0].Addr)
 	for port := first.Port(); n.Addr == ""; port++ {
 		addr := netip.AddrPortFrom(first.Addr(), port).String()
@@ -157,7 +175,7 @@ func (n *Node) Card() string { return n.ID + "@" + n.Addr }
 // dev runs a `baton dev` command, and learns of the nodes that it started.
 func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 	operator := c.Operator()
-	operator.Prefix = c.confine
+	operator.Prefix, operator.runner = c.confine, c.runner
 	if err := operator.Run(ctx, append([]string{"dev", verb, "--dir", c.Dir}, flags...)...).Err(); err != nil {
 		return err
 	}
@@ -180,8 +198,12 @@ func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 		if at >= 0 && c.nodes[at].ID == node.ID {
 			continue
 		}
-		node.confine = c.confine
-		if node.process, err = os.FindProcess(node.FirstPID); err != nil {
+		if c.runner != nil {
+			started := c.runner.node(node.Addr)
+			node.Host, node.process = started.Host, started.process
+		} else if found, err := os.FindProcess(node.FirstPID); err == nil {
+			node.process, node.confine = systemProcess{found}, c.confine
+		} else {
 			return err
 		}
 		if at < 0 {
@@ -193,7 +215,9 @@ func (c *Cluster) dev(ctx context.Context, verb string, flags ...string) error {
 	if c.NetworkFile == "" {
 		c.NetworkFile, c.users = described.Network, described.Users
 		for _, user := range c.users {
-			user.Binary = c.Binary
+			if user.Binary = c.Binary; c.runner != nil {
+				user.Host = NewHost()
+			}
 		}
 	}
 	return nil
@@ -210,7 +234,11 @@ func (c *Cluster) User(name string) *User {
 
 // Operator returns someone with no identity, for the commands that need none.
 func (c *Cluster) Operator() *User {
-	return &User{Binary: c.Binary, Home: filepath.Join(c.Dir, "no-home")}
+	operator := &User{Binary: c.Binary, Home: filepath.Join(c.Dir, "no-home")}
+	if c.runner != nil {
+		operator.Host = memnet.NewVisitor()
+	}
+	return operator
 }
 
 // Nodes returns all nodes, dead ones too, in the order in which they started.

@@ -6,15 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
+	"baton/internal/connect/transport"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/system/wait"
 )
 
@@ -28,15 +28,14 @@ const (
 type Node struct {
 	Name, Role, ID string
 	Dir, Addr      string
-	Command        []string // may be changed before [Node.Restart]
-	FirstPID       int      `json:"pid"`
-	OutboundOnly   bool     `json:"outbound_only"`
-	confine        []string // see [Options]
+	Command        []string     // may be changed before [Node.Restart]
+	FirstPID       int          `json:"pid"`
+	OutboundOnly   bool         `json:"outbound_only"`
+	Host           *memnet.Host `json:"-"` // its machine, in a cluster that is [InProcess]
+	confine        []string     // see [Options]
 
-	mu sync.Mutex
-	// process is a handle on the latest start. A bare pid may pass to a stranger
-	// once the node has ended.
-	process *os.Process
+	mu      sync.Mutex
+	process process // the latest start
 	killed  bool
 }
 
@@ -47,14 +46,14 @@ func (n *Node) PID() int {
 	if n.process == nil {
 		return 0
 	}
-	return n.process.Pid
+	return n.process.PID()
 }
 
 // exists reports whether the latest process still runs, and whether it was killed.
 func (n *Node) exists() (exists, killed bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.process != nil && !errors.Is(n.process.Signal(syscall.Signal(0)), os.ErrProcessDone) && running(n.process.Pid), n.killed
+	return n.process != nil && n.process.running(), n.killed
 }
 
 // Alive reports whether the node's process exists, paused or not.
@@ -114,6 +113,22 @@ func (n *Node) Start() error {
 	if err != nil {
 		return err
 	}
+	start := n.spawn
+	if n.Host != nil {
+		start = n.embed
+	}
+	started, err := start(log)
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.process, n.killed = started, false
+	return nil
+}
+
+// spawn runs the node's command as a process, and closes log.
+func (n *Node) spawn(log *os.File) (process, error) {
 	defer log.Close()
 	line := n.Command
 	if len(line) > 1 && line[1] == n.Role { // it is baton itself
@@ -122,18 +137,15 @@ func (n *Node) Start() error {
 	cmd := exec.Command(line[0], line[1:]...) //nolint:noctx // the node outlives the call
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
 	if err := cmd.Start(); err != nil {
-		return err
+		return nil, err
 	}
 	go cmd.Wait() //nolint:errcheck // it only reaps the process
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.process, n.killed = cmd.Process, false
-	return nil
+	return systemProcess{cmd.Process}, nil
 }
 
 func (n *Node) awaitListening(ctx context.Context) error {
 	for n.Alive() {
-		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Addr); err == nil {
+		if conn, err := transport.Sockets.Dial(ctx, n.Addr); err == nil {
 			return conn.Close()
 		}
 		if err := wait.Sleep(ctx, pollEvery); err != nil {

@@ -4,13 +4,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"baton/internal/lab/kit/memnet"
 )
 
 // A User runs baton with one home. Copy it to change Dir, Env or Prefix for some
@@ -21,6 +25,25 @@ type User struct {
 	Dir      string   // the working directory; "" is this process's
 	Env      []string // added to this process's environment
 	Prefix   []string // a command that wraps baton, such as prlimit with its flags
+
+	Host   *memnet.Host // the user's machine, if Binary is [InProcess]
+	runner *Runner      // set if it may run `baton dev` in this process
+}
+
+// A process is a running baton: one of the system's, or an [embedded] one.
+type process interface {
+	Signal(os.Signal) error
+	PID() int
+	running() bool
+}
+
+// A systemProcess is a handle. A bare pid may pass to a stranger once the process has ended.
+type systemProcess struct{ *os.Process }
+
+func (p systemProcess) PID() int { return p.Pid }
+
+func (p systemProcess) running() bool {
+	return !errors.Is(p.Signal(syscall.Signal(0)), os.ErrProcessDone) && running(p.Pid)
 }
 
 // Usage is what a process has cost.
@@ -85,10 +108,10 @@ func Last[T any](r Result) (T, error) {
 
 // A Process is a command that may still run.
 type Process struct {
-	cmd    *exec.Cmd
-	stderr lockedBuffer
-	done   chan struct{}
-	result Result
+	process process // nil if it never started
+	stderr  lockedBuffer
+	done    chan struct{}
+	result  Result
 }
 
 // Run runs baton with args to its end. It is killed if ctx ends.
@@ -96,27 +119,35 @@ func (u *User) Run(ctx context.Context, args ...string) Result { return u.Start(
 
 // Start is [User.Run] in the background. A failure to start shows in the result.
 func (u *User) Start(ctx context.Context, args ...string) *Process {
-	line := append(append(append([]string{}, u.Prefix...), u.Binary), args...)
-	p := &Process{cmd: exec.CommandContext(ctx, line[0], line[1:]...), done: make(chan struct{})}
-	var stdout bytes.Buffer
-	p.cmd.Dir = u.Dir
-	p.cmd.Env = append(append(os.Environ(), "BATON_HOME="+u.Home), u.Env...)
-	p.cmd.Stdout, p.cmd.Stderr, p.cmd.SysProcAttr = &stdout, &p.stderr, dieWithParent()
-	started := time.Now()
-	if err := p.cmd.Start(); err != nil {
-		p.result = Result{Args: args, Code: -1, Stderr: err.Error()}
-		close(p.done)
-		return p
+	if u.Binary == InProcess {
+		return u.startInProcess(ctx, args)
 	}
+	line := append(append(append([]string{}, u.Prefix...), u.Binary), args...)
+	p, cmd := &Process{done: make(chan struct{})}, exec.CommandContext(ctx, line[0], line[1:]...)
+	var stdout bytes.Buffer
+	cmd.Dir = u.Dir
+	cmd.Env = append(append(os.Environ(), "BATON_HOME="+u.Home), u.Env...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &stdout, &p.stderr, dieWithParent()
+	started := time.Now()
+	if err := cmd.Start(); err != nil {
+		return p.neverStarted(args, err)
+	}
+	p.process = systemProcess{cmd.Process}
 	var sampledPeak atomic.Int64
 	go p.samplePeak(&sampledPeak)
 	go func() {
 		defer close(p.done)
-		_ = p.cmd.Wait() // the exit code tells
-		state, wall := p.cmd.ProcessState, time.Since(started)
+		_ = cmd.Wait() // the exit code tells
+		state, wall := cmd.ProcessState, time.Since(started)
 		usage := Usage{state.UserTime() + state.SystemTime(), max(finalPeak(state), sampledPeak.Load())}
 		p.result = Result{args, state.ExitCode(), stdout.String(), p.Stderr(), wall, usage}
 	}()
+	return p
+}
+
+func (p *Process) neverStarted(args []string, err error) *Process {
+	p.result = Result{Args: args, Code: -1, Stderr: err.Error()}
+	close(p.done)
 	return p
 }
 
@@ -128,7 +159,7 @@ func (p *Process) samplePeak(peak *atomic.Int64) {
 		case <-p.done:
 			return
 		case <-time.After(5 * pollEvery):
-			if usage, err := usageOf(p.cmd.Process.Pid); err == nil {
+			if usage, err := usageOf(p.PID()); err == nil {
 				peak.Store(max(peak.Load(), usage.PeakBytes))
 			}
 		}
@@ -146,10 +177,10 @@ func (p *Process) Wait() Result {
 
 // Signal sends a signal, such as [os.Interrupt], [Pause] or [Resume].
 func (p *Process) Signal(signal os.Signal) error {
-	if p.cmd.Process == nil {
+	if p.process == nil {
 		return os.ErrProcessDone
 	}
-	return p.cmd.Process.Signal(signal)
+	return p.process.Signal(signal)
 }
 
 // Kill ends the command as a crash would, and returns its result.
@@ -159,15 +190,17 @@ func (p *Process) Kill() Result {
 }
 
 // Stderr returns what the command has written to standard error so far.
-func (p *Process) Stderr() string {
-	p.stderr.mu.Lock()
-	defer p.stderr.mu.Unlock()
-	return p.stderr.text.String()
-}
+func (p *Process) Stderr() string { return p.stderr.String() }
 
 type lockedBuffer struct {
 	mu   sync.Mutex
 	text strings.Builder
+}
+
+func (b *lockedBuffer) String() string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.text.String()
 }
 
 func (b *lockedBuffer) Write(p []byte) (int, error) {
@@ -177,4 +210,4 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 }
 
 // PID returns the process id of a command that has started.
-func (p *Process) PID() int { return p.cmd.Process.Pid }
+func (p *Process) PID() int { return p.process.PID() }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +24,6 @@ import (
 	"baton/internal/files/tree"
 	"baton/internal/system/buffer"
 )
-
-// compared holds the pieces that are read back.
-var compared = buffer.NewPool((readDepth + 1) << 20)
 
 // errChanged means that the source no longer gives the bytes that were sent.
 var errChanged = fault.WithHint(
@@ -50,6 +48,9 @@ type encoder struct {
 	journal  *journal
 	code     *parity.Code
 	reader   reader
+
+	makeCompared sync.Once
+	compared     *buffer.Pool // for the pieces that are read back
 }
 
 // A piece is one that is being sealed.
@@ -142,6 +143,7 @@ func (e *encoder) sealInto(sealed []byte, index int, hasRead func()) (uint64, er
 // compare returns errChanged unless some rows of a stripe give the hashes that the journal has. Parity
 // follows from the rest, so it needs neither that nor a row of memory. advance gets the bytes of each row.
 func (e *encoder) compare(ctx context.Context, stripe int, rows delivery.RowSet, advance func(bytes int64)) error {
+	e.makeCompared.Do(func() { e.compared = buffer.NewPool((readDepth + 1) << 20) })
 	for row := range rows.All() {
 		noted, err := e.journal.row(e.g, e.g.FirstRow(stripe)+row)
 		if err != nil || noted == nil {
@@ -149,11 +151,11 @@ func (e *encoder) compare(ctx context.Context, stripe int, rows delivery.RowSet,
 		}
 		sums := make([]uint64, e.g.Data)
 		err = e.reader.row(e.g.Data, func(column int, hasRead func()) error {
-			sealed, err := compared.Get(ctx, e.g.SealedBytes())
+			sealed, err := e.compared.Get(ctx, e.g.SealedBytes())
 			if err != nil {
 				return err
 			}
-			defer compared.Put(sealed)
+			defer e.compared.Put(sealed)
 			sums[column], err = e.sealInto(sealed, e.g.Index(e.g.Lot(stripe, column), row), hasRead)
 			if err == nil && merkle.Piece(sealed) != noted[column] {
 				return errChanged

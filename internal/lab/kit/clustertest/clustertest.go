@@ -1,5 +1,5 @@
-// Package clustertest gives tests clusters of real processes. It builds baton
-// once, keeps the machine from being swamped, and cleans up.
+// Package clustertest gives tests clusters, of real processes or in fake time. It builds
+// baton once, keeps the machine from being swamped, and cleans up.
 package clustertest
 
 import (
@@ -20,7 +20,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	_ "baton/internal/cli" // so that a change to baton outdates cached test results
 	"baton/internal/cli/dev"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/kit/long"
@@ -145,11 +144,15 @@ func NeedUnitFilter(t testing.TB) {
 // cluster's files, and so the whole logs.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
-	options.Binary = cmp.Or(options.Binary, Binary(t))
-	if prefix, err := confine(); err == nil {
-		options.Confine = prefix
+	if isInFakeTime(t) {
+		options.Binary = cluster.InProcess
+	} else {
+		options.Binary = cmp.Or(options.Binary, Binary(t))
+		if prefix, err := confine(); err == nil {
+			options.Confine = prefix
+		}
+		Reserve(t, cmp.Or(options.Relays, 8)+cmp.Or(options.Records, 5))
 	}
-	Reserve(t, cmp.Or(options.Relays, 8)+cmp.Or(options.Records, 5))
 	options.Dir = Must(os.MkdirTemp("", "baton-cluster-"))(t)
 	t.Cleanup(func() {
 		if t.Failed() && os.Getenv("BATON_TEST_KEEP") != "" {
@@ -178,7 +181,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 func keepPorts(t testing.TB, c *cluster.Cluster) {
 	t.Helper()
 	for _, node := range c.Nodes() {
-		if addr, ok := dev.GuardOf(node.Addr); ok {
+		if addr, ok := dev.GuardOf(node.Addr); ok && node.Host == nil {
 			if guard, err := new(net.ListenConfig).Listen(t.Context(), "tcp", addr); err == nil { // or a neighbour's is held
 				t.Cleanup(func() { _ = guard.Close() })
 			}
@@ -221,7 +224,11 @@ func Fails(t testing.TB, run cluster.Result, code int, phrases ...string) {
 func Eventually(t testing.TB, limit time.Duration, try func() error) {
 	t.Helper()
 	deadline := time.Now().Add(limit)
-	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 500*time.Millisecond) {
+	longest := 500 * time.Millisecond
+	if isInFakeTime(t) { // where hours pass, and only the tries cost anything
+		longest = max(longest, limit/120)
+	}
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, longest) {
 		err := try()
 		if err == nil {
 			return

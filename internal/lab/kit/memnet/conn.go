@@ -25,7 +25,7 @@ type segment struct {
 
 // A pipe is one direction of a connection.
 type pipe struct {
-	from, to *Host
+	from, to *Program
 
 	mu                          sync.Mutex
 	changed                     *sync.Cond
@@ -36,7 +36,7 @@ type pipe struct {
 	readDeadline, writeDeadline time.Time
 }
 
-func newPipe(from, to *Host) *pipe {
+func newPipe(from, to *Program) *pipe {
 	p := &pipe{from: from, to: to}
 	p.changed = sync.NewCond(&p.mu)
 	return p
@@ -63,13 +63,12 @@ func (p *pipe) read(into []byte) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for {
-		state, _ := between(p.from, p.to)
 		switch {
 		case p.readerGone:
 			return 0, failure("read", net.ErrClosed)
 		case passed(p.readDeadline):
 			return 0, failure("read", os.ErrDeadlineExceeded)
-		case state != Up || len(p.segments) == 0:
+		case len(p.segments) == 0 || between(p.from, p.to).stalled:
 			p.await(p.readDeadline)
 		case !passed(p.segments[0].arrives):
 			p.await(p.readDeadline, p.segments[0].arrives)
@@ -91,13 +90,13 @@ func (p *pipe) write(data []byte) (written int, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for written < len(data) {
-		state, delay := between(p.from, p.to)
+		way := between(p.from, p.to)
 		switch {
 		case p.writerGone:
 			return written, failure("write", net.ErrClosed)
 		case passed(p.writeDeadline):
 			return written, failure("write", os.ErrDeadlineExceeded)
-		case p.readerGone && state == Up:
+		case p.readerGone && !way.stalled:
 			return written, failure("write", syscall.EPIPE)
 		case p.unread >= windowBytes:
 			p.await(p.writeDeadline)
@@ -105,8 +104,8 @@ func (p *pipe) write(data []byte) (written int, _ error) {
 			p.await(p.writeDeadline, p.sent)
 		default:
 			n := min(len(data)-written, segmentBytes)
-			p.sent = slices.MaxFunc([]time.Time{p.from.carry(n, true), p.to.carry(n, false)}, time.Time.Compare)
-			p.segments = append(p.segments, segment{slices.Clone(data[written : written+n]), p.sent.Add(delay)})
+			p.sent = slices.MaxFunc([]time.Time{p.from.host.carry(n, true), p.to.host.carry(n, false)}, time.Time.Compare)
+			p.segments = append(p.segments, segment{slices.Clone(data[written : written+n]), p.sent.Add(way.delay)})
 			p.unread += n
 			written += n
 			p.changed.Broadcast()
@@ -127,13 +126,13 @@ func (c *conn) LocalAddr() net.Addr         { return c.local }
 func (c *conn) RemoteAddr() net.Addr        { return c.remote }
 
 func (c *conn) Close() error {
-	_, delay := between(c.out.from, c.out.to)
+	delay := between(c.out.from, c.out.to).delay
 	c.in.change(func() { c.in.readerGone = true })
 	c.out.change(func() {
 		c.out.writerGone = true
 		c.out.segments = append(c.out.segments, segment{arrives: time.Now().Add(delay)})
 	})
-	c.out.from.forget(c)
+	c.out.from.host.forget(c)
 	return nil
 }
 

@@ -3,7 +3,7 @@
 //
 // Importing the package puts it behind [transport.Sockets]. Its hosts have addresses in
 // 240.0.0.0/4, which no real network routes. Other addresses are still reached by TCP,
-// except from a host of this network.
+// except by a [Program] of this network.
 package memnet
 
 import (
@@ -27,11 +27,11 @@ func init() {
 
 type router struct{ tcp transport.Network }
 
-type hostKey struct{}
+type programKey struct{}
 
-// route returns the host that acts under ctx and the host at addr, each of which may be nil.
-func route(ctx context.Context, addr string) (from, to *Host, port uint16, inMemory bool) {
-	from, _ = ctx.Value(hostKey{}).(*Host)
+// route returns the program that acts under ctx and the host at addr, each of which may be nil.
+func route(ctx context.Context, addr string) (from *Program, to *Host, port uint16, inMemory bool) {
+	from, _ = ctx.Value(programKey{}).(*Program)
 	parsed, _ := netip.ParseAddrPort(addr) // a name is no host's address
 	if found, ok := hosts.Load(parsed.Addr()); ok {
 		to = found.(*Host)
@@ -40,14 +40,16 @@ func route(ctx context.Context, addr string) (from, to *Host, port uint16, inMem
 }
 
 func (r router) Listen(ctx context.Context, addr string) (net.Listener, error) {
-	_, host, port, inMemory := route(ctx, addr)
+	program, host, port, inMemory := route(ctx, addr)
 	switch {
 	case !inMemory:
 		return r.tcp.Listen(ctx, addr)
-	case host == nil:
+	case host == nil || program != nil && program.host != host:
 		return nil, failure("listen", syscall.EADDRNOTAVAIL)
+	case program == nil:
+		program = host.NewProgram()
 	}
-	return host.listen(port)
+	return program.listen(port)
 }
 
 func (r router) Dial(ctx context.Context, addr string) (net.Conn, error) {
@@ -58,7 +60,7 @@ func (r router) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	case to == nil:
 		return nil, failure("dial", syscall.EHOSTUNREACH)
 	case from == nil:
-		from = newHost(stranger)
+		from = NewVisitor().NewProgram()
 	}
 	return from.dial(ctx, to, port)
 }

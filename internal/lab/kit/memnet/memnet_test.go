@@ -22,7 +22,7 @@ func connect(t *testing.T, from, to *Host) (near, far net.Conn) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if near, err = transport.Sockets.Dial(from.Context(t.Context()), listener.Addr().String()); err != nil {
+	if near, err = transport.Sockets.Dial(from.NewProgram().Context(t.Context()), listener.Addr().String()); err != nil {
 		t.Fatal(err)
 	}
 	if far, err = listener.Accept(); err != nil {
@@ -56,20 +56,20 @@ func TestAHostThatIsCutOffIsSilentAndLosesNothing(t *testing.T) {
 	InFakeTime(t, func(t *testing.T) {
 		a, b := NewHost(), NewHost()
 		near, far := connect(t, a, b)
-		b.SetState(CutOff)
+		b.CutOff()
 		_, _ = near.Write([]byte("hello"))
 		near.Close()
 		_ = far.SetDeadline(time.Now().Add(time.Hour))
 		if _, err := io.ReadAll(far); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("a read: %v", err)
 		}
-		ctx, cancel := context.WithTimeout(a.Context(t.Context()), time.Minute)
+		ctx, cancel := context.WithTimeout(a.NewProgram().Context(t.Context()), time.Minute)
 		defer cancel()
 		if _, err := transport.Sockets.Dial(ctx, b.Addr(1)); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("a dial: %v", err)
 		}
 		_ = far.SetDeadline(time.Time{})
-		time.AfterFunc(time.Hour, func() { b.SetState(Up) })
+		time.AfterFunc(time.Hour, b.Reconnect)
 		if got, err := io.ReadAll(far); string(got) != "hello" || err != nil {
 			t.Errorf("afterwards: %q, %v", got, err)
 		}
@@ -85,7 +85,38 @@ func TestAHostReachesNoRealSocket(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if _, err := transport.Sockets.Dial(NewHost().Context(t.Context()), listener.Addr().String()); !errors.Is(err, syscall.EHOSTUNREACH) {
+	if _, err := transport.Sockets.Dial(NewHost().NewProgram().Context(t.Context()), listener.Addr().String()); !errors.Is(err, syscall.EHOSTUNREACH) {
 		t.Errorf("a dial to a real port: %v", err)
 	}
+}
+
+func TestAPausedProgramTakesCallsAndAKilledOneHangsUp(t *testing.T) {
+	InFakeTime(t, func(t *testing.T) {
+		host := NewHost()
+		program := host.NewProgram()
+		ctx := program.Context(t.Context())
+		listener, err := transport.Listen(ctx, host.Addr(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		program.Pause()
+		near, err := transport.Sockets.Dial(t.Context(), host.Addr(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		far, _ := listener.Accept()
+		_, _ = far.Write([]byte("late"))
+		began := time.Now()
+		time.AfterFunc(time.Hour, program.Kill)
+		if _, err := io.ReadAll(near); err != nil || time.Since(began) != time.Hour {
+			t.Errorf("the connection ends after %s: %v", time.Since(began), err)
+		}
+		other := NewHost()
+		if _, err := transport.Listen(t.Context(), other.Addr(1)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := transport.Sockets.Dial(ctx, other.Addr(1)); err == nil {
+			t.Error("the killed program has made a call")
+		}
+	})
 }
