@@ -38,8 +38,14 @@ func CheckAnsweringPorts(copies int, r *roster.Roster, silent func(identity.ID) 
 	if open == copies {
 		return nil
 	}
+	listed := countVolunteers(r, copies, (*roster.Relay).Reachable)
+	if listed == copies { // the ports are there, and the trouble may well be at this end
+		return fault.WithHint(
+			fault.Later.Errorf("this computer gets an answer from %d of the volunteers with an open port, and %d copies need %d", open, copies, copies),
+			"check this computer's connection, or wait for those relays to return")
+	}
 	return fault.WithHint(
-		fault.Later.Errorf("only %d of the volunteers that are up have an open port, and %d copies need %d: all the others are reached through them", open, copies, copies),
+		fault.Later.Errorf("only %d of the volunteers that are up have an open port, and %d copies need %d: all the others are reached through them", listed, copies, copies),
 		"try again when more volunteers have opened a port, or ask for fewer --copies")
 }
 
