@@ -97,7 +97,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if known != nil {
 		r.expires = known.ExpiresAt
 	}
-	r.showPhase(upload.Admitting)
+	r.showPhase(upload.Admitting, 0)
 	if err := r.host.Run(ctx); err != nil {
 		return Result{}, err
 	}
@@ -270,40 +270,4 @@ func (r *run) checkReleased(err error) error {
 		return quorum.ErrReleased
 	}
 	return nil
-}
-
-var phaseNames = [...]string{
-	upload.Admitting: "asking the network for room", upload.Uploading: "uploading", upload.CallingTheRoll: "collecting the relays' receipts",
-}
-
-func (r *run) showPhase(phase upload.Phase) {
-	total := int64(0)
-	if phase == upload.Uploading {
-		total = r.encoder.g.ContentBytes
-	}
-	r.Progress.Phase(phaseNames[phase], total)
-}
-
-// report shows how far the upload has ever come, in bytes of the contents.
-func (r *run) report(now upload.Report) {
-	if r.comparing.Load() {
-		return
-	}
-	now.Phase, now.Sent = max(now.Phase, r.shown.Phase), max(now.Sent, r.shown.Sent)
-	shown := r.Progress.Snapshot()
-	if shown.Phase == phaseNames[upload.Uploading] {
-		g := r.encoder.g
-		done := int64(float64(now.Sent) / float64(g.UploadBytes()) * float64(g.ContentBytes))
-		if done > shown.Done || now.Advanced {
-			r.Progress.Advance(done - shown.Done)
-		}
-	} else if now.Advanced && now.Phase != upload.Admitting {
-		r.Progress.Advance(0)
-	}
-	if r.shown = now; shown.Phase != phaseNames[now.Phase] {
-		r.showPhase(now.Phase)
-	}
-	if now.Waiting != nil {
-		r.Progress.Wait(now.Waiting.Error())
-	}
 }

@@ -63,10 +63,13 @@ func (t *Tracker) Name(delivery string) {
 }
 
 // Phase starts the next part of the work, which counts as progress.
-func (t *Tracker) Phase(name string, totalBytes int64) {
+func (t *Tracker) Phase(name string, totalBytes int64) { t.PhaseFrom(name, 0, totalBytes) }
+
+// PhaseFrom is [Tracker.Phase] for a part of which some bytes are done already, so that they show in no rate.
+func (t *Tracker) PhaseFrom(name string, doneBytes, totalBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.state, t.moved = Snapshot{Delivery: t.state.Delivery, Phase: name, Total: totalBytes}, time.Now()
+	t.state, t.moved = Snapshot{Delivery: t.state.Delivery, Phase: name, Done: doneBytes, Total: totalBytes}, time.Now()
 }
 
 // Advance adds finished bytes to the phase. It counts as progress also for 0.
