@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/files/dest"
 	"baton/internal/role/account"
+	"baton/internal/role/sender"
 	"baton/internal/system/progress"
 )
 
@@ -100,6 +101,18 @@ func (w Who) internal() account.Who {
 
 func inTheWayOf(e *dest.InTheWay) *InTheWay {
 	return &InTheWay{error: e, Entries: e.Entries, Extra: e.Extra, Blocked: e.Blocked}
+}
+
+func differsOf(e *sender.DiffersError) *DiffersError {
+	first := e.First
+	return &DiffersError{
+		error: e, Delivery: DeliveryID(e.Delivery), Title: first.Title, Note: first.Note, Copies: first.Copies,
+		Holders: Holders(first.Holders), Expires: first.Expires, Keep: first.Keep,
+	}
+}
+
+func revokedOf(e *sender.RevokedError) *RevokedError {
+	return &RevokedError{error: e, Delivery: DeliveryID(e.Delivery), People: each(e.Who.To, idOf), Links: e.Who.Links}
 }
 
 func progressOf(s progress.Snapshot) Progress {

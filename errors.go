@@ -2,10 +2,10 @@ package baton
 
 import (
 	"errors"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/files/dest"
 	"baton/internal/files/source"
 	"baton/internal/home"
 	"baton/internal/role/sender"
@@ -35,7 +35,7 @@ var (
 	ErrSymlinks = source.ErrLinksOut
 	// ErrCancelled means that the delivery which a send was to resume has been cancelled.
 	ErrCancelled = sender.ErrCancelled
-	// ErrDiffers means that an earlier delivery is in the way of an exact send; see [SendOptions].
+	// ErrDiffers means that the error is a [*DiffersError].
 	ErrDiffers = sender.ErrDiffers
 )
 
@@ -60,14 +60,38 @@ func (e *Error) Is(target error) bool {
 	return false
 }
 
-// As lets [errors.As] find an [*InTheWay].
+// As lets [errors.As] find an [*InTheWay], a [*DiffersError] or a [*RevokedError].
 func (e *Error) As(target any) bool {
-	wanted, asked := target.(**InTheWay)
-	cause, found := errors.AsType[*dest.InTheWay](e.err)
+	return as(e.err, target, inTheWayOf) || as(e.err, target, differsOf) || as(e.err, target, revokedOf)
+}
+
+// as sets target to the public twin of a cause of err, if it has that type and err such a cause.
+func as[Internal error, Public any](err error, target any, convert func(Internal) Public) bool {
+	wanted, asked := target.(*Public)
+	cause, found := errors.AsType[Internal](err)
 	if asked && found {
-		*wanted = inTheWayOf(cause)
+		*wanted = convert(cause)
 	}
 	return asked && found
+}
+
+// A DiffersError is the cause of an [ErrUsage] for a send of the same files to the same people as a
+// live delivery, with other options. Its fields are those with which that delivery was first sent.
+type DiffersError struct {
+	error
+	Delivery      DeliveryID
+	Title, Note   string
+	Copies        int
+	Holders       Holders
+	Expires, Keep time.Duration
+}
+
+// A RevokedError refuses a new delivery for those who are revoked from an earlier one of overlapping paths.
+type RevokedError struct {
+	error
+	Delivery DeliveryID // the newest of those
+	People   []ID
+	Links    []string // their names
 }
 
 // public returns err as an [*Error], or nil.

@@ -47,24 +47,14 @@ type SendOptions struct {
 	// HashList names a file, outside the package, that gets an ASC MHL hash list. That reads the source once more.
 	HashList string
 	Limit    int64 // bytes a second; 0 is none
-	// Grouped says that ids in To were taken from a group. As if that were named, one who is revoked in a send of the same files to its earlier members needs Again.
-	Grouped bool
-	// Again makes a new delivery, though the same files are still in custody for the same people.
+	// Again makes a new delivery where the call would report an earlier one, or fail with a [*DiffersError]
+	// or a [*RevokedError]. It still resumes an unfinished upload of the same request.
 	Again bool
-	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that.
-	// No new one is then made if it has since been finished, or cancelled: see [ErrCancelled]. Other terms are
-	// applied to it, or refused after a newer send of these paths. Other recipients or paths need Edits too, and so does an Exclude or Symlinks that takes other files.
+	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that. No new one
+	// is then made if it has since been finished, or cancelled: see [ErrCancelled]. The other options must
+	// be those of that try, and Again overrides no revocation in that delivery.
 	Resume string
-	// Edits is the delivery of an earlier try with other recipients or paths. This call goes on with its upload
-	// if it can, and adds and revokes recipients to match. If not, as for another title or note, it cancels that upload;
-	// one that is handed off stays, for only those of its recipients who are still named.
-	Edits string
-	// Exact fails with [ErrDiffers] where the call would go on with a delivery that keeps another title, note or number
-	// of copies, or would change the terms of one that is handed off. That of Edits is exempt, and Again makes a new one.
-	// That of Resume keeps its title, note and copies, with a warning.
-	// It cancels no unfinished upload but that of Resume or Edits: a new delivery is made beside it.
-	Exact bool
-	Log   *slog.Logger // gets, at debug level, which relays fall out and why
+	Log    *slog.Logger // gets, at debug level, which relays fall out and why
 }
 
 // Check finds the faults in o that show without a look at the contacts, the files or the network.
@@ -84,16 +74,16 @@ func (o SendOptions) Check() error {
 // place names the files, for a message.
 func (o SendOptions) place() string { return strings.Join(o.Paths, ", ") }
 
-// unaddressed returns o as the sender takes it, but for the recipients.
-func (o SendOptions) unaddressed() (options sender.Options, err error) {
+// addressed returns o as the sender takes it.
+func (o SendOptions) addressed(user *account.Account) (options sender.Options, err error) {
 	if err := o.Check(); err != nil {
 		return options, err
 	}
 	options = sender.Options{
-		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: source.Links(o.Symlinks), Again: o.Again, Exact: o.Exact, Log: o.Log,
+		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: source.Links(o.Symlinks), Again: o.Again, Log: o.Log,
 		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: roster.Filter(o.Holders), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
-	if err := cmp.Or(parseOptional(o.Resume, &options.Resume), parseOptional(o.Edits, &options.Edits)); err != nil {
+	if err := parseOptional(o.Resume, &options.Resume); err != nil {
 		return options, err
 	}
 	for _, path := range o.Paths {
@@ -105,7 +95,9 @@ func (o SendOptions) unaddressed() (options sender.Options, err error) {
 	if o.Name == "" {
 		options.Path, options.Parts = options.Parts[0], nil
 	}
-	return options, nil
+	to, err := user.Address(o.To.internal())
+	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
+	return options, err
 }
 
 func parseOptional(text string, id *deliveryID) (err error) {
@@ -155,8 +147,11 @@ func linksOf(issued []sender.Link) (links []Link) {
 
 // Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
 // synced on enough relays, and their receipts are on record. If the source changes meanwhile, it
-// fails with [ErrLocal]. Called again while that delivery is in custody, it reports the same one,
-// after uploading the copies that it lacks.
+// fails with [ErrLocal].
+//
+// Called again with the same options, it resumes that delivery or reports it, after uploading the copies that it
+// lacks. It never edits one: other terms get a [*DiffersError], and later edits stand. A new delivery for
+// someone who is revoked from an earlier one of overlapping paths gets a [*RevokedError].
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
@@ -165,16 +160,10 @@ func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 }
 
 func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Result, error) {
-	options, err := o.unaddressed()
+	options, err := o.addressed(user)
 	if err != nil {
 		return sender.Result{}, err
 	}
-	to, err := user.Address(o.To.internal())
-	if err != nil {
-		return sender.Result{}, err
-	}
-	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
-	options.Groups, options.Words = o.Grouped || o.To.HasGroups(), account.WordsOf(o.To.internal())
 	if o.HashList == "" {
 		return user.Send(ctx, options)
 	}
@@ -219,23 +208,4 @@ func sendListed(ctx context.Context, user *account.Account, options sender.Optio
 		return list.Store(o.HashList, hashes)
 	}
 	return user.Send(ctx, options)
-}
-
-// DryRun returns what [Client.Send] would take, and sends nothing. It checks the names of
-// any recipients that are given.
-func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
-	return call(ctx, c.query, func(user *account.Account) (*Listing, error) {
-		options, err := o.unaddressed()
-		if err == nil {
-			_, err = user.Address(o.To.internal())
-		}
-		if err != nil {
-			return nil, err
-		}
-		files, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (*source.Source, error) { return user.Scan(ctx, options, user.Progress.Warn) })
-		if err != nil {
-			return nil, err
-		}
-		return listingOf(files.Listing()), files.Close()
-	})
 }

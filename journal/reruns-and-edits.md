@@ -3,6 +3,8 @@
 This follows [What makes two runs the same send](the-same-send.md), and reverses two of its rules: the terms are no longer part of a send's
 identity, and a lost lot no longer means a new delivery.
 
+[A send never edits](send-never-edits.md) has since replaced the three-way comparison, and the rule that a package of another size only draws a warning.
+
 ## The problem
 
 Each of these was seen at commit 2609d00, and each now has a test that fails there.

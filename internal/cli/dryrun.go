@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,9 +20,15 @@ type plannedFile struct {
 	Bytes int64  `json:"bytes"`
 }
 
-// dryRun lists what a send would take.
+// dryRun lists what a send would take, and who would get it.
 func dryRun(cmd *cobra.Command, options baton.SendOptions) error {
-	l, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (*baton.Listing, error) {
+	var to []baton.Recipient
+	l, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (_ *baton.Listing, err error) {
+		if who := options.To; len(who.People)+len(who.Lists)+len(who.Teams)+len(who.Links) > 0 {
+			if to, err = client.Recipients(who); err != nil {
+				return nil, err
+			}
+		}
 		return client.DryRun(ctx, options)
 	})
 	if err != nil {
@@ -43,7 +50,47 @@ func dryRun(cmd *cobra.Command, options baton.SendOptions) error {
 		}
 	}
 	return printer.Result("dry_run", struct {
-		Files int   `json:"files"`
-		Bytes int64 `json:"bytes"`
-	}{files, l.ContentBytes()}, fmt.Sprintf("%s of %s in all would go. Nothing was sent.", units.Count(files, "file"), units.Size(l.ContentBytes())))
+		Files      int                `json:"files"`
+		Bytes      int64              `json:"bytes"`
+		Recipients []plannedRecipient `json:"recipients"`
+	}{files, l.ContentBytes(), planned(to)}, fmt.Sprintf("%s%s of %s in all would go. Nothing was sent.", recipientsText(to), units.Count(files, "file"), units.Size(l.ContentBytes())))
+}
+
+type plannedRecipient struct {
+	ID   baton.ID           `json:"id,omitzero"`
+	Name string             `json:"name,omitempty"`
+	Link bool               `json:"link,omitempty"`
+	Team []plannedRecipient `json:"team,omitempty"`
+}
+
+func planned(to []baton.Recipient) []plannedRecipient {
+	all := []plannedRecipient{}
+	for _, r := range to {
+		all = append(all, plannedRecipient{r.ID, r.Name, r.Link, planned(r.Team)})
+	}
+	return all
+}
+
+func recipientsText(to []baton.Recipient) string {
+	if len(to) == 0 {
+		return ""
+	}
+	person := func(r baton.Recipient) string {
+		return strings.TrimSpace(r.ID.String() + "  " + printable.Text(r.Name))
+	}
+	lines := []string{"For " + units.Count(len(to), "recipient") + ":"}
+	for _, r := range to {
+		switch {
+		case r.Link:
+			lines = append(lines, "  whoever gets the link for "+printable.Text(r.Name))
+		case r.Team != nil:
+			lines = append(lines, "  the team "+printable.Text(r.Name)+":")
+			for _, member := range r.Team {
+				lines = append(lines, "    "+person(member))
+			}
+		default:
+			lines = append(lines, "  "+person(r))
+		}
+	}
+	return strings.Join(lines, "\n") + "\n"
 }

@@ -100,14 +100,14 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags := cmd.Flags()
 	flags.IntVar(&options.Copies, "copies", baton.DefaultCopies, "how many different volunteers hold each part")
 	flags.StringVar(&options.Name, "name", "", "send the paths as one folder with this `NAME`")
-	flags.BoolVar(&dry, "dry-run", false, "list what would go, and send nothing")
+	flags.BoolVar(&dry, "dry-run", false, "list what would go and to whom, and send nothing")
 	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")
 	flags.StringVar(&options.Note, "note", "", "a longer `TEXT` for the recipients")
 	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, such as '*.tmp'; may be repeated")
 	flags.BoolVar(&followLinks, "follow-links", false, "send what links out of the package lead to")
 	flags.BoolVar(&keepLinks, "keep-links", false, "send links out of the package as links")
-	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for the same people")
+	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for these people, or you have revoked one of them")
 	cmd.MarkFlagsMutuallyExclusive("follow-links", "keep-links")
 	return cmd
 }

@@ -93,7 +93,7 @@ func (j job) paths() []string {
 func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	return baton.SendOptions{
-		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.houses().who(), Grouped: s.Grouped,
-		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Edits: s.Edits, Exact: true,
+		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.houses().who(),
+		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun,
 	}
 }

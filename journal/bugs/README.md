@@ -2,7 +2,7 @@
 
 One page for each cause, those that are not wholly mended first. Models found, mended and tested them all.
 Rows are those of the list of known bugs at commit da7122e: T for tests, A and P1 to P5 for losses, B and the other P for wrong answers, C for hangs, D for other promises, and K for those with no script.
-The scripts that a page names are in `scripts/bugs`.
+The scripts that a page names are in `scripts/bugs`. Those about reruns and revoked recipients went with [their rules](../send-never-edits.md).
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|

@@ -167,7 +167,7 @@ func TestASendThatItsRelaysCannotKeepIsRefusedAtOnce(t *testing.T) {
 	ct.Fails(t, send(small, "--volunteers", list(names...)), 2, "may take 2048")
 	id := ct.Must(alice.Send(t.Context(), small, "bob", "--volunteers", list(names[:35]...), "--timeout", "2m"))(t).Delivery
 	ct.Fails(t, alice.Run(t.Context(), "widen", id, "--regions", "asia"), 2, "not restricted in that way")
-	ct.Fails(t, send(small, "--volunteers", list(append(names[:3:3], "voluneer-3")...)), 0, `matches ["voluneer-3"]`)
+	ct.Fails(t, send(small, "--again", "--volunteers", list(append(names[:3:3], "voluneer-3")...)), 0, `matches ["voluneer-3"]`)
 	ct.Receive(t, c.User("bob"), id, want)
 	untouched(t, c.Relays()[0], c.Relays()[3], c.Relays()[4], c.Relays()[5])
 }

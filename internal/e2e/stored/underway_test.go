@@ -102,6 +102,12 @@ func revocationStands(t *testing.T, c *cluster.Cluster, stored workIndex) {
 	alice, carol := c.User("alice"), c.User("carol")
 	awaitCopies(t, alice, stored.Revoked)
 	before := len(ct.Must(alice.Sent(t.Context()))(t))
+	refusesAPart := func() {
+		t.Helper()
+		ct.Fails(t, alice.Run(t.Context(), "send", filepath.Join(roughCut, "frames"), "--to", "carol"), 1, "you have revoked carol in delivery "+stored.Revoked[:12])
+	}
+	refusesAPart()       // by the package's name
+	defer refusesAPart() // and by its path, once the repeated send has migrated the journal
 	again := alice.Run(t.Context(), "send", roughCut, "--to", "bob", "--to", "carol", "--timeout", patience.String())
 	ct.Check(t, ct.Want("the repeated send names the stored delivery", strings.Contains(again.Stdout+again.Stderr, stored.Revoked[:12]), true))
 	ct.Check(t, ct.Want("alice's deliveries", len(ct.Must(alice.Sent(t.Context()))(t)), before))

@@ -60,11 +60,10 @@ func TestARepeatedSendReportsTheEarlierDelivery(t *testing.T) {
 	rewrite("two")
 	after("other bytes", false)
 	s.wantDelivery(earlier, "in_custody")
+	twin := last.Delivery
 	after("--again", false, "--again")
 	after("the run after --again", true)
-	s.run(s.alice, line("revoke", last.Delivery, "--to", "bob"))
-	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--keep", "1h"), 1, "you have revoked bob")
-	after("a revocation, and --again", false, "--again")
+	s.run(s.alice, line("cancel", twin))
 	s.run(s.alice, line("cancel", last.Delivery))
 	after("a cancellation", false)
 	for _, relay := range s.Relays() {
@@ -74,8 +73,12 @@ func TestARepeatedSendReportsTheEarlierDelivery(t *testing.T) {
 	after("the loss of every holder", true)
 	s.run(s.bob, line("receive", last.Delivery, "--out", t.TempDir()))
 	after("the last receipt", false)
-	after("another title", true, "--title", "v2")
-	after("another term", true, "--title", "v2", "--expires", "9d")
+	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--keep", "1h", "--title", "v2"), 2, "--again")
+	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--keep", "1h", "--expires", "9d"), 2, "baton expire")
+	after("refused reruns", true)
+	s.run(s.alice, line("revoke", last.Delivery, "--to", "bob"))
+	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob", "--keep", "1h"), 1, "you have revoked bob")
+	after("a revocation, and --again", false, "--again")
 }
 
 func TestASendWithAgainResumes(t *testing.T) {

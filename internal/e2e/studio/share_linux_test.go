@@ -82,7 +82,7 @@ func TestASendEndsThoughItsShareHangs(t *testing.T) {
 	for code, timeout := range map[int]string{75: "2s", 130: "0"} {
 		file := &oddFile{size: 20e6, length: 20e6, hangsAt: 10e6, answer: make(chan struct{})}
 		path := file.mount(t)
-		running := s.alice.Start(t.Context(), "send", path, "--to", "bob", "--timeout", timeout)
+		running := s.alice.Start(t.Context(), "send", path, "--to", "bob", "--keep", "1h", "--timeout", timeout)
 		func() {
 			defer close(file.answer) // the kernel ends no process that waits for this share
 			ct.Eventually(t, patience, func() error { return ct.Want("a read hangs", file.hung.Load(), true) })
@@ -104,7 +104,7 @@ func TestASendEndsThoughItsShareHangs(t *testing.T) {
 func TestAResumedUploadGoesOnDuringASlowScan(t *testing.T) {
 	s := newScene(t)
 	file := &oddFile{size: 160e6, length: 160e6, answer: make(chan struct{})} // of more rows than a send reads ahead
-	send := line("--json", "send", file.mount(t), s.file("notes", "take one"), "--name", "reel", "--to", "bob")
+	send := line("--json", "send", file.mount(t), s.file("notes", "take one"), "--name", "reel", "--to", "bob", "--keep", "1h")
 	first, begun := s.sending(send[2], send[3:6]...)
 	ct.Eventually(t, patience, func() error {
 		kept, _ := filepath.Glob(filepath.Join(s.alice.Home, "work/received", begun, "listing.1"))

@@ -18,6 +18,18 @@ import (
 
 // These are the commands of the user docs of format 1, with the changelog's steps for scripts.
 
+// sendToRevoked runs a send to carol, who is revoked from the reel. This build needs a step of the changelog.
+func (r *reader) sendToRevoked(line string) string {
+	if r.binary != ct.Binary(r.t) {
+		return r.json(0, line)
+	}
+	r.json(1, line)
+	run := r.run(line + " --again --json")
+	ct.Check(r.t, run.Err())
+	r.shape(line, run.Stdout)
+	return run.Stdout
+}
+
 func followTheGuide(r *reader) {
 	t := r.t
 	c := ct.Start(t, cluster.Options{Binary: r.binary, Relays: 4, Users: []string{"alice", "bob", "carol", "dave"}})
@@ -60,7 +72,7 @@ func followTheGuide(r *reader) {
 	r.json(3, "carol receive $D --out carols")
 	r.json(4, "nobody verify reel.mhl --network net/network.json")
 	r.json(5, "alice report $D --out reel.proof")
-	r.keep("D", "delivery", r.json(0, "alice send reel/a.mov --to-file crew.csv"))
+	r.keep("D", "delivery", r.sendToRevoked("alice send reel/a.mov --to-file crew.csv"))
 	r.all("alice cancel $D", "alice report $D")
 	r.read("delivery-" + r.vars["D"][:12] + ".csv")
 	if r.binary == ct.Binary(t) { // a step of the changelog
@@ -91,7 +103,7 @@ func keepAKeyAndContacts(r *reader) {
 
 func workUnattended(r *reader) {
 	r.write("hook.sh", "#!/bin/sh\ncat >> events; echo >> events\n"+`env | sed -n "s/^\(BATON_[A-Z_]*\)=..*/$BATON_EVENT:\1/p" >> variables`+"\n")
-	r.keep("D", "delivery", r.json(0, "alice send reel --to @crew --title Watched"))
+	r.keep("D", "delivery", r.sendToRevoked("alice send reel --to @crew --title Watched"))
 	r.all("dave send reel --to bob", "bob group add clients alice", "bob watch --from @clients --out ingest --mhl --exec ./hook.sh --once",
 		"carol receive $D --out carols", "alice status $D --wait --exec ./hook.sh")
 	r.shape("a hook's input", r.read("events"))

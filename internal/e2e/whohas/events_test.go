@@ -41,11 +41,11 @@ func revokedName(h house, who string) string {
 }
 
 func (p *play) noteEvents() {
-	for _, event := range p.newest().events() {
-		p.couldSay[p.newest().id+event] = true
+	for _, event := range p.current.events() {
+		p.couldSay[p.current.id+event] = true
 	}
-	for _, signer := range p.newest().revokedSigners() {
-		p.couldSay[p.newest().id+"revoked"+signer] = true
+	for _, signer := range p.current.revokedSigners() {
+		p.couldSay[p.current.id+"revoked"+signer] = true
 	}
 }
 
@@ -71,7 +71,7 @@ func (p *play) heard() (events []string) {
 			Recipient             *recipient
 		}
 		switch {
-		case json.Unmarshal([]byte(line), &e) != nil || e.Delivery != p.newest().id: // a stop can cut a line short
+		case json.Unmarshal([]byte(line), &e) != nil || e.Delivery != p.current.id: // a stop can cut a line short
 		case slices.Contains([]string{"safe", "short", "endangered", "unknown"}, e.Event):
 		case e.Recipient == nil:
 			events = append(events, e.Event)
@@ -86,7 +86,7 @@ func (p *play) heard() (events []string) {
 
 // viewEvents runs `status --wait` until it has told all that is so. It must end with the delivery, and not before.
 func (p *play) viewEvents() string {
-	d := p.newest()
+	d := p.current
 	untold := func() []string {
 		heard := p.heard()
 		due := d.events()

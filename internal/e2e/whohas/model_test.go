@@ -64,6 +64,7 @@ type delivery struct {
 	revocations int
 	terms       int
 
+	firstKeep            time.Duration // that its send asked for
 	keep, expires        time.Duration
 	settled, expiresFrom time.Time // no later than when the two terms began
 	cancelled, released  bool
@@ -74,15 +75,14 @@ type delivery struct {
 // A model is all that the sender has done, and what came of it.
 type model struct {
 	deliveries []*delivery
+	current    *delivery         // that the last send made or reported
 	contacts   map[string]string // people by name
 	withdrawn  map[string]bool
 	to         []house       // the send command's
 	keep       time.Duration // likewise
-	cut        int           // counts the edits of the files, which keep their sizes
+	cut        int           // counts the edits of the files
 	now        time.Time     // just before the step
 }
-
-func (m *model) newest() *delivery { return m.deliveries[len(m.deliveries)-1] }
 
 func (m *model) nameOf(who string) string {
 	for name, person := range m.contacts {
@@ -217,38 +217,48 @@ func (d *delivery) due() (at time.Time, soon bool) {
 }
 
 func (m *model) mayReceive(who string) bool {
-	d := m.newest()
+	d := m.current
 	return !d.released && !m.withdrawn[who] && anyGood(d.seatsOf(who))
 }
 
 // Each of the methods below takes a step, and returns the exit code that it must have.
 
-// send is the first send or a rerun. It makes a delivery unless the last one serves.
+// send is the first send or a rerun. It reports a live delivery of the same files and request, changes none, and
+// is refused if they all had other terms. Otherwise it makes a new one, but not for anyone who is revoked in an earlier one.
 func (m *model) send(again bool, keep time.Duration) int {
-	if len(m.deliveries) > 0 && !again {
-		d := m.newest()
-		if d.state() == "in_custody" && d.cut == m.cut && slices.ContainsFunc(m.to, func(h house) bool { return anyGood(d.seatsIn(h)) }) {
-			if keep != m.keep {
-				d.keep, m.keep = keep, keep
-			}
+	differs := false
+	for _, d := range slices.Backward(m.deliveries) {
+		if again || d.state() != "in_custody" || d.cut != m.cut || !anyGood(d.seats) {
+			continue
+		} else if d.firstKeep == keep {
+			m.current, m.keep = d, keep
 			return exitDone
 		}
-		for _, h := range m.to {
-			seats := d.seatsIn(h)
-			if !anyGood(seats) || h.kind == "team" && slices.ContainsFunc(seats, func(s *seat) bool { return !s.good() }) {
-				return exitFailed
-			}
-		}
+		differs = true
+	}
+	if differs {
+		return exitUsage
+	} else if !again && slices.ContainsFunc(m.deliveries, m.namesRevoked) {
+		return exitFailed
 	}
 	if slices.ContainsFunc(m.to, m.namesWithdrawn) {
 		return exitUsage
 	}
 	m.keep = keep
-	m.deliveries = append(m.deliveries, &delivery{cut: m.cut, keep: keep, downloads: map[string]*download{}, withdrawn: m.withdrawn})
+	m.current = &delivery{cut: m.cut, keep: keep, firstKeep: keep, downloads: map[string]*download{}, withdrawn: m.withdrawn}
+	m.deliveries = append(m.deliveries, m.current)
 	for _, h := range m.to {
 		m.add(h)
 	}
 	return exitDone
+}
+
+// namesRevoked reports whether the send command names a person or a link that has only revoked seats in d.
+func (m *model) namesRevoked(d *delivery) bool {
+	revoked := func(seats []*seat) bool { return len(seats) > 0 && !anyGood(seats) }
+	return slices.ContainsFunc(m.to, func(h house) bool {
+		return h.kind == "link" && revoked(d.seatsIn(h)) || slices.ContainsFunc(h.people(), func(who string) bool { return revoked(d.seatsOf(who)) })
+	})
 }
 
 func (m *model) namesWithdrawn(h house) bool {
@@ -256,7 +266,7 @@ func (m *model) namesWithdrawn(h house) bool {
 }
 
 func (m *model) add(h house) int {
-	d := m.newest()
+	d := m.current
 	all := []house{h}
 	for _, s := range d.seats {
 		if all = append(all, s.house); s.house.kind != "link" {
@@ -310,7 +320,7 @@ func (d *delivery) revokedAlone(s *seat) bool {
 
 // revoke takes all that a name means: a contact, a link and a team. Without a name it takes a person.
 func (m *model) revoke(name, who string) int {
-	d := m.newest()
+	d := m.current
 	who = cmp.Or(m.contacts[name], who)
 	meant := d.where(func(s *seat) bool { return name != "" && s.house.name == name || who != "" && s.holder == who })
 	for _, s := range meant { // whoever is revoked in person or with a team also loses the links that they have used
@@ -338,7 +348,7 @@ func (m *model) revoke(name, who string) int {
 }
 
 func (m *model) setTerm(verb string, term time.Duration) int {
-	switch d := m.newest(); {
+	switch d := m.current; {
 	case d.released:
 		return exitFailed
 	case verb == "keep":
@@ -350,14 +360,14 @@ func (m *model) setTerm(verb string, term time.Duration) int {
 }
 
 func (m *model) cancel() int {
-	d := m.newest()
+	d := m.current
 	d.cancelled = d.cancelled || !d.released
 	return exitDone
 }
 
 // useLink gives a link to the first who uses it, and then receives.
 func (m *model) useLink(link *seat, who, how string) int {
-	d := m.newest()
+	d := m.current
 	if link.holder == "" && link.good() && !d.released && !m.withdrawn[who] && !m.withdrawn[sender] {
 		link.holder, link.claimed, d.settled = who, m.now, m.now
 	}
@@ -371,7 +381,7 @@ func (m *model) receive(who, how string) int {
 	if !m.mayReceive(who) {
 		return exitNotYours
 	}
-	d := m.newest()
+	d := m.current
 	if d.downloads[who] == nil {
 		d.downloads[who] = &download{parts: map[string]bool{}}
 	}

@@ -16,9 +16,9 @@ import (
 	"baton/internal/lab/cluster"
 )
 
-// files returns one cut of the package. Each file is a part for --only.
+// files returns one cut of the package. Each file is a part for --only. Every other edit keeps the size.
 func files(cut int) map[string]string {
-	return map[string]string{"a": fmt.Sprintf("picture %03d", cut), "b": "sound"}
+	return map[string]string{"a": fmt.Sprintf("picture %03d", cut) + strings.Repeat("!", (cut+1)/2), "b": "sound"}
 }
 
 // A finding is a way in which the product and the model differ.
@@ -83,7 +83,7 @@ func (p *play) dueNow() (time.Time, bool) {
 	if len(p.deliveries) == 0 {
 		return time.Time{}, true
 	}
-	return p.newest().due()
+	return p.current.due()
 }
 
 func (p *play) setUp() (err error) {
@@ -145,7 +145,7 @@ var edits = []string{"add", "revoke", "keep", "expire"}
 
 // applies reports whether a step can be taken, and has one right result.
 func (p *play) applies(s step) bool {
-	d := p.newest()
+	d := p.current
 	if got := d.downloads[s.who]; s.how == "fails" && got != nil && got.state == "complete" && !p.mayReceive(s.who) {
 		return false // one who has signed may still check a folder
 	}
@@ -163,7 +163,7 @@ func (p *play) applies(s step) bool {
 }
 
 func (p *play) link(s step) *seat {
-	issued := p.newest().seatsIn(house{kind: "link", name: s.name})
+	issued := p.current.seatsIn(house{kind: "link", name: s.name})
 	if len(issued) == 0 {
 		return nil
 	} else if s.verb == "use first link" {
@@ -175,7 +175,7 @@ func (p *play) link(s step) *seat {
 // hurries reports whether the next step is an edit that can come before a release that is pending.
 func (p *play) hurries(rest []step) bool {
 	p.noteEvents()
-	at, soon := p.newest().due()
+	at, soon := p.current.due()
 	return soon && time.Until(at) > short/2 && len(rest) > 0 && slices.Contains(edits, rest[0].verb) && p.applies(rest[0])
 }
 
@@ -230,7 +230,7 @@ func (p *play) command(s step) (args []string, want func() int) {
 		}
 		return args, func() int { return p.send(s.how == "again", keep) }
 	}
-	id := p.newest().id
+	id := p.current.id
 	switch s.verb {
 	case "add":
 		return append([]string{"add", id}, p.flags(s.house)...), func() int { return p.add(s.house) }
@@ -286,7 +286,7 @@ func (p *play) learn(s step, ran cluster.Result, isNew bool) bool {
 		Delivery string
 		Links    []struct{ Name, Link string }
 	}](ran)
-	d := p.newest()
+	d := p.current
 	if isNew && !slices.ContainsFunc(p.deliveries, func(old *delivery) bool { return old.id == said.Delivery }) {
 		d.id = said.Delivery
 	}
@@ -318,7 +318,7 @@ func (p *play) rename(s step) bool {
 
 // fetch has someone try to receive, and compares what arrives.
 func (p *play) fetch(s step) bool {
-	d := p.newest()
+	d := p.current
 	out := filepath.Join(p.dir, "out", d.id, s.who)
 	args := []string{"receive", d.id, "--out", out}
 	if part, only := strings.CutPrefix(s.how, "only "); only {
@@ -368,7 +368,7 @@ func (p *play) look() bool {
 	}
 	p.compareViews()
 	for _, who := range people {
-		got := p.newest().downloads[who]
+		got := p.current.downloads[who]
 		harmless := !p.mayReceive(who) || got != nil && got.state == "complete"
 		if harmless && p.idOf(who) != "" && !p.fetch(step{verb: "a try to receive", who: who}) {
 			return false
@@ -381,7 +381,7 @@ func (p *play) look() bool {
 const downloadHold = 30 * time.Minute / timeScale
 
 func (p *play) awaitRelease() bool {
-	d := p.newest()
+	d := p.current
 	at, soon := d.due()
 	if !soon {
 		return true

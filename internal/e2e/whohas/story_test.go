@@ -57,7 +57,7 @@ func (s step) String() string {
 	return strings.Join(strings.Fields(text), " ")
 }
 
-// A story begins with a send. Its steps are about the newest delivery.
+// A story begins with a send. Its steps are about the delivery that the last send made or reported.
 type story struct {
 	to    []house
 	keep  time.Duration

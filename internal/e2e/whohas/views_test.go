@@ -179,11 +179,11 @@ func (p *play) backdated(got status, d *delivery) string {
 }
 
 func (p *play) viewStatus() string {
-	got, err := cluster.Last[status](p.run(sender, "status", p.newest().id))
+	got, err := cluster.Last[status](p.run(sender, "status", p.current.id))
 	if err != nil {
 		return fails(err)
 	}
-	difference := p.compare(got, p.newest(), true)
+	difference := p.compare(got, p.current, true)
 	for _, line := range got.Recipients {
 		who, pending := p.personWith(line.ID), line.State != "complete" && !line.Revoked
 		if line.Team == nil && pending {
@@ -196,7 +196,7 @@ func (p *play) viewStatus() string {
 	return difference
 }
 
-// listed compares a list of deliveries with those of want. Only the newest is followed, so the others must merely be there.
+// listed compares a list of deliveries with those of want. Only the current one is followed, so the others must merely be there.
 func listed(all []status, want []*delivery) (last status, difference string) {
 	var gotIDs, wantIDs []string
 	for _, s := range all {
@@ -216,7 +216,7 @@ func (p *play) viewSent() string {
 		return fails(err)
 	}
 	got, difference := listed(all, p.deliveries)
-	return cmp.Or(difference, p.compare(got, p.newest(), true))
+	return cmp.Or(difference, p.compare(got, p.current, true))
 }
 
 func (p *play) viewInboxes() string {
@@ -262,18 +262,18 @@ func (p *play) compareSlice(got status, d *delivery, who string) string {
 
 func (p *play) viewProof() string {
 	proof := filepath.Join(p.dir, "proof")
-	if err := p.run(sender, "proof", p.newest().id, "--out", proof).Err(); err != nil {
+	if err := p.run(sender, "proof", p.current.id, "--out", proof).Err(); err != nil {
 		return fails(err)
 	}
 	got, err := cluster.Last[status](p.Operator().JSON(p.ctx, "verify", proof, "--network", p.NetworkFile))
 	if err != nil {
 		return fails(err)
 	}
-	return p.compare(got, p.newest(), false)
+	return p.compare(got, p.current, false)
 }
 
 func (p *play) viewPage() string {
-	d := p.newest()
+	d := p.current
 	var card status
 	var list []status
 	if err := cmp.Or(p.page.get(p.ctx, "/api/deliveries/"+d.id, &card), p.page.get(p.ctx, "/api/deliveries", &list)); err != nil {
@@ -286,7 +286,7 @@ func (p *play) viewPage() string {
 }
 
 func (p *play) viewReport() string {
-	d, path := p.newest(), filepath.Join(p.dir, "report-"+p.newest().id)
+	d, path := p.current, filepath.Join(p.dir, "report-"+p.current.id)
 	if err := p.run(sender, "report", d.id, "--out", path+".html").Err(); err != nil {
 		return fails(err)
 	}

@@ -50,9 +50,8 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 	options.Offered = func(id delivery.ID) { labelling.Go(func() { a.KeepLabel(id, written) }) }
 	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
 	options.Noted = func(sent sender.Result) {
-		if labelling.Wait(); !sent.Retitled {
-			a.KeepLabel(sent.Delivery, written) // if an earlier run made the offer
-		}
+		labelling.Wait()
+		a.KeepLabel(sent.Delivery, written) // if an earlier run made the offer
 		for _, note := range notes {
 			_ = os.Remove(note) // at worst --again is needed once more
 		}

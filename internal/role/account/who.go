@@ -2,14 +2,12 @@ package account
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
@@ -39,11 +37,6 @@ func (who Who) HasGroups() bool {
 		named = slices.Concat(named, team.Members)
 	}
 	return len(who.Lists) > 0 || slices.ContainsFunc(home.Words(named), func(word string) bool { return strings.HasPrefix(word, home.GroupMark) })
-}
-
-// WordsOf is the same for two commands that give their recipients the same names, whatever ids those have.
-func WordsOf(who Who) digest.Hash {
-	return digest.Sum("recipients' names", fmt.Appendf(nil, "%q %q %q", slices.Sorted(slices.Values(home.Words(who.People))), who.Teams, who.Links))
 }
 
 // Address returns whom who stands for.

@@ -1,7 +1,9 @@
 package sender
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -55,8 +57,8 @@ func (a Addressees) people() (people []person) {
 	return people
 }
 
-// distinct returns a without repeats, if a delivery can be for them.
-func (a Addressees) distinct() (d Addressees, _ error) {
+// Distinct returns a without repeats, if a delivery can be for them.
+func (a Addressees) Distinct() (d Addressees, _ error) {
 	houses := map[identity.ID]string{}
 	for _, team := range a.Teams {
 		if len(team.Members) == 0 {
@@ -158,17 +160,39 @@ func (a Addressees) revokedIn(known *record.Record) Addressees {
 	return a.missing(known, true).without(a.missing(known, false))
 }
 
-// revokedSince returns those of a who have a line in known that was revoked at or after a time, in Unix milliseconds
-// by the user's clock.
-func (a Addressees) revokedSince(known *record.Record, since int64) (revoked Addressees) {
-	late := func(line record.Recipient) bool { return line.Revoked && line.RevokedWhen.UnixMilli() >= since }
+// among returns those of a whom others names by id or as a link, in whatever team.
+func (a Addressees) among(others Addressees) (both Addressees) {
 	for _, p := range a.people() {
-		if slices.ContainsFunc(known.Lines(p.id), late) {
-			revoked.add(p)
+		if slices.Contains(others.To, p.id) {
+			both.To = append(both.To, p.id)
 		}
 	}
-	revoked.Links = slices.DeleteFunc(slices.Clone(a.Links), func(name string) bool { return !slices.ContainsFunc(linksOf(known, name), late) })
-	return revoked
+	both.Links = slices.DeleteFunc(slices.Clone(a.Links), func(name string) bool { return !slices.Contains(others.Links, name) })
+	return both
+}
+
+// standingIn returns those whom known is for.
+func standingIn(known *record.Record) (all Addressees) {
+	for _, line := range known.Recipients {
+		switch {
+		case line.Revoked:
+		case line.Link != "":
+			all.Links = append(all.Links, line.Link)
+		default:
+			all.add(person{line.ID, line.Team})
+		}
+	}
+	return all
+}
+
+// describe names a's people and links in the user's words.
+func (a Addressees) describe(h *home.Home) string {
+	contacts, _ := h.Contacts() // ids will do
+	var names []string
+	for _, p := range a.people() {
+		names = append(names, cmp.Or(contacts.NameOf(p.id), p.id.String()))
+	}
+	return printable.Text(strings.Join(append(names, a.Links...), ", "))
 }
 
 // with returns a and others together. Someone may then be in two houses.
@@ -179,17 +203,6 @@ func (a Addressees) with(others Addressees) (all Addressees) {
 	}
 	all.Links = slices.Concat(a.Links, others.Links)
 	return all
-}
-
-// keys returns those under which known names a, or would.
-func (a Addressees) keys(h *home.Home, known *record.Record) (ids []identity.ID) {
-	for _, p := range a.people() {
-		ids = append(ids, p.id)
-	}
-	for _, name := range a.Links {
-		ids = append(ids, linkKey(h, known.ID, known, name).ID())
-	}
-	return ids
 }
 
 // withoutOutcasts takes out of a's teams the members who were revoked alone, and returns them too.

@@ -19,14 +19,6 @@ import (
 
 func (a *attempt) id() delivery.ID { return delivery.ID(a.Offer.Hash()) }
 
-// lastHandedOff returns a, which may be nil, or what it was to replace.
-func (a *attempt) lastHandedOff() *attempt {
-	if a == nil || a.HandedOff {
-		return a
-	}
-	return a.Before
-}
-
 // terms returns the attempt's offer, which this user signed.
 func (a *attempt) terms() statement.Offer {
 	offer, _ := signed.Decode[statement.Offer](a.Offer) // newEncoder reports a damaged one
@@ -37,13 +29,13 @@ func listingHash(encoded []byte) digest.Hash { return digest.Sum("listing", enco
 
 // offer begins a new attempt, with a new key.
 func (s *send) offer(ctx context.Context) error {
-	if s.touched || s.retitled {
-		s.useSource(s.source)
-	}
-	s.earlier, s.unsure, s.tookOver = nil, false, false
+	s.restoreListing()
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
 	if err == nil {
 		err = s.checkHolders(ctx, g)
+	}
+	if err == nil {
+		err = s.leavePassed(ctx, true)
 	}
 	if err != nil {
 		return err
@@ -55,20 +47,21 @@ func (s *send) offer(ctx context.Context) error {
 	rand.Read(offer.Salt[:])
 	key := crypt.PackageKey(s.Home.Key, offer.Salt)
 	offer.PackageKey, offer.ListingKey = key.Commitment(), key.Listing().Commitment()
-	replaces := s.journal.id != delivery.ID{}
-	s.attempt = &attempt{
-		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer),
-		Listing: listingHash(s.listing), Request: s.request(), RealKey: s.realKey(), Choice: s.choice(), Words: s.Words,
-		Again: s.Again, Before: s.attempt.lastHandedOff(),
+	s.serial++
+	a := &attempt{
+		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer), Listing: listingHash(s.listing),
+		Serial: s.serial, Keys: s.keys(), Paths: bytesOf(s.places(s.source)), Choice: s.choice(), Again: s.Again,
 	}
-	if s.attempt.note(s.source); s.Offered != nil {
-		s.Offered(s.attempt.id())
+	a.note(s.source)
+	if a.dir, err = s.newJournalDir(a.id()); err != nil {
+		return err
+	} else if err := s.open(a); err != nil {
+		return err
 	}
-	if replaces {
-		return s.journal.begin(s.attempt)
+	if s.saved = s.journal.begin(a); s.Offered != nil {
+		s.Offered(a.id())
 	}
-	s.saved, err = s.journal.beginFirst(s.attempt)
-	return err
+	return nil
 }
 
 // newEncoder returns the encoder of the present attempt.
@@ -152,7 +145,7 @@ func (s *send) checkSource(ctx context.Context, e *encoder) error {
 			return err
 		}
 		e.contents = s.source
-		if same, err := s.adoptListing(); !same {
+		if then, err := s.adoptListing(); then == nil {
 			return cmp.Or(err, errChanged)
 		}
 		if err := s.matchBytes(compare); err != nil {

@@ -27,7 +27,7 @@ func encoderOf(b *testing.B, path, dir string) *encoder {
 	e.g, err = geometry.Plan(int64(len(e.listing)), files.Listing().ContentBytes())
 	treetest.Must(b, err)
 	e.code = parity.New(e.g)
-	e.journal, err = openJournal(disk.Disk{}, dir, "a benchmark")
+	e.journal, err = openJournal(disk.Disk{}, &attempt{dir: dir}, "a benchmark")
 	treetest.Must(b, err)
 	return e
 }

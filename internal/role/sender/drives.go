@@ -15,7 +15,7 @@ func (s *send) absentDrive() error {
 		return nil
 	}
 	earlier := s.attempt.id().Short()
-	if folder := s.source.Unmounted(s.attempt.mountPoints()); folder != "" {
+	if folder := s.source.Unmounted(stringsOf(s.attempt.Mounts)); folder != "" {
 		return fault.Local.Errorf("no drive is mounted at %s, as one was for delivery %s", printable.Text(folder), earlier)
 	}
 	if isBareFolder(s.source.Listing()) && s.attempt.terms().Geometry.ContentBytes > 0 {

@@ -152,7 +152,7 @@ func sign[T signed.Body](e Editor, body T) signed.Message {
 // A link that is revoked stays so, and its name gets a new one. A team comes back
 // without the members who were revoked alone.
 func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link, error) {
-	to, err := to.distinct()
+	to, err := to.Distinct()
 	if err != nil {
 		return nil, err
 	}
@@ -255,7 +255,7 @@ func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, key
 // Revoke keeps recipients from collecting the key, and their receipts from releasing
 // the data. The owner of a link stands for the link. It warns of those who have the key.
 func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) error {
-	once, err := Addressees{To: to}.distinct()
+	once, err := Addressees{To: to}.Distinct()
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 		if known, err = s.read(ctx); err != nil {
 			return Result{}, err
 		}
-		return Result{}, s.startAnew(ctx, known, otherBytes)
+		return Result{}, s.pass(known, otherBytes)
 	case errors.Is(err, errChanged):
 		s.withdraw(ctx)
 	case errors.Is(err, errArrived), errors.Is(err, quorum.ErrReleased), errors.Is(err, quorum.ErrRefused):
@@ -58,16 +58,11 @@ func (s *send) withdraw(ctx context.Context) {
 	}
 }
 
-// forget drops an attempt that has ended, unless a rerun must learn from its journal who was revoked or added.
+// forget frees the notes of an attempt that has ended before its handoff. Its journal stays, to say who was revoked or added.
 func (s *send) forget(known *record.Record) {
-	if !s.revoked(known).empty() || !s.added(known).empty() {
-		return
-	}
-	if earlier, err := readFormer(s.journal.dir); s.attempt.Before == nil && (len(earlier) > 0 || err != nil) {
-		return
-	}
-	if s.attempt = s.attempt.Before; known.Certificate == nil {
+	if known.Certificate == nil {
 		s.discarded = known.ID
+		_ = s.journal.forgetRows() // what stays means nothing
 	}
 }
 
@@ -86,10 +81,9 @@ func (s *send) explainEnd(ctx context.Context, cause error) (Result, error) {
 		return Result{}, fmt.Errorf("delivery %s was cancelled", known.ID.Short())
 	case record.Expired:
 		if known.Certificate != nil {
-			s.forget(known)
 			return Result{}, fmt.Errorf("delivery %s has expired", known.ID.Short())
 		}
-		return Result{}, s.startAnew(ctx, known, "was dropped after the sender's long silence")
+		return Result{}, s.pass(known, "was dropped after the sender's long silence")
 	default:
 		if known.Certificate != nil {
 			return Result{}, cause
@@ -97,11 +91,6 @@ func (s *send) explainEnd(ctx context.Context, cause error) (Result, error) {
 			return Result{}, fault.WithHint(fmt.Errorf("delivery %s can't be handed off: %w", known.ID.Short(), cause),
 				"its upload is kept; if this lasts, run `baton cancel "+known.ID.Short()+"` and send again")
 		}
-		// The vote to release it is split, and only a withdrawal frees the space.
-		if err := s.editor().Cancel(ctx, known.ID); err != nil {
-			return Result{}, errors.Join(cause, err)
-		}
-		s.forget(known)
-		return Result{}, fault.WithHint(fault.Later.Errorf("delivery %s is withdrawn: %w", known.ID.Short(), cause), "run the same command again")
+		return Result{}, s.pass(known, "was given up by some record nodes after the sender's long silence")
 	}
 }

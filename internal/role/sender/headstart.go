@@ -46,17 +46,17 @@ func (s *send) firstScan(ctx context.Context) error {
 	return s.journal.save(s.attempt)
 }
 
-// headStart uploads until ctx ends, if the command is the same as the last. It certifies nothing, and
+// headStart uploads until ctx ends, if the command is the same as the first. It certifies nothing, and
 // its errors mean nothing: the run meets them again if they last.
 func (s *send) headStart(ctx context.Context) error {
-	last := s.lastRequest()
 	known, err := s.read(ctx)
-	if err != nil || known == nil || known.State != record.Uploading || s.tookOver || s.spares(known) ||
-		s.Copies != known.Admitted.Copies || s.Holders.Key() != last.Holders.Key() {
+	if err != nil || known == nil || known.State != record.Uploading || !s.choosesAs(s.attempt) {
 		return err
 	}
 	encoded, then, err := s.keptListing()
 	if then == nil {
+		return err
+	} else if err := s.checkRequest(s.attempt, then.Title, then.Note); err != nil {
 		return err
 	}
 	if s.source, err = source.Assume(s.Path, s.scanOptions(nil), then); err != nil {

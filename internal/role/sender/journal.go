@@ -24,63 +24,74 @@ import (
 	"baton/internal/system/disk"
 )
 
-// journalVersion adds the fields of an attempt that may be left out to version 1.
-const journalVersion = 2
+// journalVersion is 3 since a journal is of one delivery, and has its paths. migrate.go reads 1 and 2.
+const journalVersion = 3
 
-// An attempt is what a killed send must know to go on under the same offer, and
-// a repeated one to know that it is done.
+// An attempt is what the home knows of one delivery: what a killed send needs to go on under
+// the same offer, a repeated one to know that it is done, and a later one to find its revocations.
 type attempt struct {
 	Version int
 	Offer   signed.Message
 	Listing digest.Hash // of the encoded listing
 	Stamp   digest.Hash // of the source, when the journal's hashes were last known to match it
 
-	Mounts    [][]byte  `cbor:",omitempty"` // the source's mount points, which need not be UTF-8
-	HandedOff bool      `cbor:",omitempty"` // a run has said that it is safe to go offline
-	Bookmark  *bookmark `cbor:",omitempty"` // in place of Stamp, while they are compared with a touched source
-	Request   *request  `cbor:",omitempty"`
+	Serial int         `cbor:",omitempty"` // orders the home's deliveries, whatever its clock has done
+	Keys   []key       `cbor:",omitempty"` // see [Options.keys]
+	Paths  [][]byte    `cbor:",omitempty"` // see [Options.places]; they need not be UTF-8
+	Choice digest.Hash `cbor:",omitzero"`  // see [Options.choice]
+	Again  bool        `cbor:",omitempty"` // it was begun with [Options.Again]
 
-	RealKey string      `cbor:",omitempty"` // see [Options.realKey]
-	Touched digest.Hash `cbor:",omitzero"`  // the source's entries at the handoff, if their times or modes were not the listing's
-	Choice  digest.Hash `cbor:",omitzero"`  // see [Options.choice]
-	Words   digest.Hash `cbor:",omitzero"`  // see [Options.Words]
-	Again   bool        `cbor:",omitempty"` // it was begun with [Options.Again]
-	Before  *attempt    `cbor:",omitempty"` // until the handoff: the last one that the same command handed off
+	Mounts    [][]byte    `cbor:",omitempty"` // the source's mount points
+	Bookmark  *bookmark   `cbor:",omitempty"` // in place of Stamp, while they are compared with a touched source
+	HandedOff bool        `cbor:",omitempty"` // a run has said that it is safe to go offline
+	Touched   digest.Hash `cbor:",omitzero"`  // the source's entries at the handoff, if their times or modes were not the listing's
+
+	// Only a migrated journal has these: the earlier deliveries of its command, and the terms that its last run asked for.
+	Former []delivery.ID `cbor:",omitempty"`
+	Edited *terms        `cbor:",omitempty"`
+
+	dir      string // of its journal
+	released released
 }
 
-func (a *attempt) mountPoints() (folders []string) {
-	for _, folder := range a.Mounts {
-		folders = append(folders, string(folder))
+func bytesOf(paths []string) (all [][]byte) {
+	for _, path := range paths {
+		all = append(all, []byte(path))
 	}
-	return folders
+	return all
+}
+
+func stringsOf(paths [][]byte) (all []string) {
+	for _, path := range paths {
+		all = append(all, string(path))
+	}
+	return all
 }
 
 // note keeps the state of a source that is known to give the attempt's bytes.
 func (a *attempt) note(s *source.Source) {
-	a.Stamp, a.Bookmark, a.Mounts = s.Stamp(), nil, nil
-	for _, folder := range s.MountPoints() {
-		a.Mounts = append(a.Mounts, []byte(folder))
-	}
+	a.Stamp, a.Bookmark, a.Mounts = s.Stamp(), nil, bytesOf(s.MountPoints())
 }
 
-// A journal is the resume state of one send: its attempt, the piece hashes of
+// A journal is the resume state of one delivery: its attempt, the piece hashes of
 // every row that was encrypted, and the relays that were given lots. It holds no
 // key and no ciphertext. Its methods are safe for concurrent use.
 type journal struct {
 	disk   disk.Disk
 	dir    string
 	unlock func()
-	id     delivery.ID // of the attempt; set by load and begin, before any row is noted
-	hashes disk.File   // a checksum and the hashes of each row, at the row's place, and after all rows their sums in the same way
-	relays disk.File   // ids, end to end
+	id     delivery.ID
+	hashes disk.File // a checksum and the hashes of each row, at the row's place, and after all rows their sums in the same way
+	relays disk.File // ids, end to end
 }
 
-func openJournal(d disk.Disk, dir, what string) (*journal, error) {
+func openJournal(d disk.Disk, a *attempt, what string) (*journal, error) {
+	dir := a.dir
 	unlock, err := disk.Lock(lockFile(dir), what)
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{disk: d, dir: dir, unlock: unlock}
+	j := &journal{disk: d, dir: dir, id: a.id(), unlock: unlock}
 	j.hashes, err = d.FS().OpenFile(filepath.Join(dir, "hashes"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err == nil {
 		err = disk.UncachePath(j.hashes.Name())
@@ -110,12 +121,15 @@ func (j *journal) closeFiles() {
 
 // finish notes that a was handed off. Its rows and relays go only after that.
 func (j *journal) finish(a *attempt) error {
-	a.HandedOff, a.Before = true, nil
+	a.HandedOff = true
 	_ = os.Remove(filepath.Join(j.dir, "listing")) // which an earlier version kept
-	return j.begin(a)
+	if err := j.save(a); err != nil {
+		return err
+	}
+	return j.forgetRows()
 }
 
-// remove deletes the journal of a send that has failed for good. The attempt is gone
+// remove deletes the journal of an offer that is not on record. The attempt is gone
 // first: without its hashes it would pass for one that has sent nothing.
 func (j *journal) remove() error {
 	j.closeFiles()
@@ -144,41 +158,21 @@ func readAttempt(dir string) (*attempt, error) {
 	if err == nil && (a.Version < 1 || a.Version > journalVersion) {
 		err = fmt.Errorf("format %d, where this program reads up to format %d", a.Version, journalVersion)
 	}
+	if a.dir = dir; err == nil && a.Version < journalVersion {
+		err = a.readReleased(data)
+	}
 	if err != nil {
-		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", attemptFile(dir), err), "delete that file to start the send anew")
+		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", attemptFile(dir), err),
+			"delete that file to start the send anew, and look whom you have revoked in earlier deliveries of these paths")
 	}
 	return &a, nil
 }
 
-// load returns the attempt of an earlier run, or nil.
-func (j *journal) load() (*attempt, error) {
-	a, err := readAttempt(j.dir)
-	if a == nil {
-		return nil, err
-	}
-	j.id = a.id()
-	return a, fault.Local.Wrap(j.disk.Rewrite(attemptFile(j.dir), 0o600))
-}
-
-// begin saves a in place of any earlier attempt, whose rows then count no more.
-func (j *journal) begin(a *attempt) error {
-	if err := j.save(a); err != nil {
-		return err
-	}
-	j.id = a.id()
-	return j.forgetRows()
-}
-
-// beginFirst is begin where there is no earlier attempt. Rows may be noted at once,
-// and saved waits until a is durable.
-func (j *journal) beginFirst(a *attempt) (saved func() error, err error) {
-	j.id = a.id()
-	if err := j.forgetRows(); err != nil {
-		return nil, err
-	}
+// begin starts to save a new attempt. Rows may be noted at once, and saved waits until a is durable.
+func (j *journal) begin(a *attempt) (saved func() error) {
 	var saving errgroup.Group
 	saving.Go(func() error { return j.save(a) })
-	return saving.Wait, nil
+	return saving.Wait
 }
 
 func (j *journal) forgetRows() error {

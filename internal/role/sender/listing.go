@@ -1,10 +1,8 @@
 package sender
 
 import (
-	"context"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -12,25 +10,32 @@ import (
 	"baton/internal/home/memo"
 )
 
-// adoptListing reports whether the last scan has the attempt's files. It may have another title
-// and note, and before the handoff other times and modes. The send then goes on with the
+// adoptListing returns the attempt's listing if the last scan has the same files, and otherwise nil. The scan may have
+// another title and note, and before the handoff other times and modes. The send then goes on with the
 // attempt's listing, which relays already hold.
-func (s *send) adoptListing() (bool, error) {
+func (s *send) adoptListing() (*listing.Listing, error) {
+	s.restoreListing()
 	if listingHash(s.listing) == s.attempt.Listing {
-		return true, nil
+		return s.source.Listing(), nil
 	}
 	encoded, then, err := s.keptListing()
 	if then == nil {
-		return false, err
+		return nil, err
 	}
 	now := *s.source.Listing()
-	retitled := now.Title != then.Title || now.Note != then.Note
 	touched := !slices.Equal(now.Entries, then.Entries)
 	if now.Title, now.Note = then.Title, then.Note; !then.SameFiles(&now) || touched && s.attempt.HandedOff && s.entriesHash() != s.attempt.Touched {
-		return false, nil
+		return nil, nil //nolint:nilnil // other files are no error
 	}
-	s.listing, s.touched, s.retitled = encoded, touched, retitled
-	return true, nil
+	s.listing, s.adopted, s.touched = encoded, true, touched
+	return then, nil
+}
+
+// restoreListing undoes [send.adoptListing].
+func (s *send) restoreListing() {
+	if s.adopted {
+		s.useSource(s.source)
+	}
 }
 
 // entriesHash names the last scan's entries, with their times and modes.
@@ -65,50 +70,4 @@ func (s *send) hasNamedJunk() (bool, error) {
 	}
 	_, then, err := s.keptListing()
 	return then != nil && slices.ContainsFunc(then.Entries, func(e listing.Entry) bool { return e.Parent == 0 && listing.IsJunk(e.Name) }), err
-}
-
-// leaveOutJunk scans again for a new attempt, if the last scan has taken junk.
-func (s *send) leaveOutJunk(ctx context.Context) error {
-	if !s.namedJunk {
-		return nil
-	}
-	s.namedJunk = false
-	return s.scan(ctx, nil)
-}
-
-// isOtherPackage reports whether the last scan has another size than the attempt, and not just for its junk or for lack of some files.
-func (s *send) isOtherPackage() (bool, error) {
-	if s.source.Listing().ContentBytes() == s.attempt.terms().Geometry.ContentBytes {
-		return false, nil
-	}
-	_, then, err := s.keptListing()
-	return err == nil && (then == nil || !hasOnlyFilesOf(s.source.Listing(), then)), err
-}
-
-// repeats reports whether the last scan has the size of a delivery's package, or only some of its files.
-func (s *send) repeats(f former) (bool, error) {
-	now := s.source.Listing()
-	if now.ContentBytes() >= f.Bytes {
-		return now.ContentBytes() == f.Bytes, nil
-	}
-	encoded, err := s.readListing(f.ID)
-	if encoded == nil {
-		return false, err
-	}
-	then, err := listing.Decode(encoded)
-	return err == nil && hasOnlyFilesOf(now, then), err
-}
-
-// hasOnlyFilesOf goes by paths and sizes, and overlooks junk and empty files.
-func hasOnlyFilesOf(now, then *listing.Listing) bool {
-	sizes := map[string]int64{}
-	for i, e := range then.Entries {
-		sizes[then.Path(i)] = e.Size
-	}
-	for i, e := range now.Entries {
-		if path := now.Path(i); e.Size > 0 && sizes[path] != e.Size && !slices.ContainsFunc(strings.Split(path, "/")[1:], listing.IsJunk) {
-			return false
-		}
-	}
-	return true
 }

@@ -1,122 +1,186 @@
 package sender
 
+// This file decides what a send does about the earlier deliveries of the same paths to the same people:
+//
+//   - It goes on with one that is live and has the same files, if the first request was the same.
+//   - It is refused if such a delivery had another request, unless it has Again.
+//   - Otherwise it makes a new delivery, if revoked.go allows that.
+//
+// It edits nothing. It cancels only an unfinished upload of its own whose files have changed.
+
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
-	"baton/internal/core/fault"
+	"baton/internal/core/delivery"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 )
 
-// errStartAnew means that an attempt is over, and a new offer should follow it.
+// errStartAnew means that the send can't go on with an attempt.
 var errStartAnew = errors.New("the earlier attempt can't go on")
 
 const otherBytes = "has other files: the source has changed"
 
-// resume goes on with the attempt of an earlier run, if the source still gives
-// the same bytes and the delivery is still live.
+// deliver goes on with an earlier delivery, or else makes a new one.
+func (s *send) deliver(ctx context.Context) (Result, error) {
+	if s.Resume != (delivery.ID{}) {
+		if result, finished, err := s.resumeFinished(ctx); finished || err != nil {
+			s.unread = true
+			return result, err
+		}
+	}
+	s.Progress.Phase("scanning", 0)
+	if err := s.firstScan(ctx); err != nil {
+		return Result{}, err
+	}
+	result, err := s.goOn(ctx)
+	for errors.Is(err, errStartAnew) {
+		if err := s.beginNew(ctx); err != nil {
+			return Result{}, err
+		}
+		result, err = s.handOff(ctx, nil)
+		s.Resume = s.attempt.id() // if it must start anew, Again overrides no revocation in this one
+	}
+	return result, err
+}
+
+// goOn resumes or reports the newest earlier delivery that suits the command. It returns errStartAnew if a new one is due.
+func (s *send) goOn(ctx context.Context) (Result, error) {
+	var differs error
+	for i, a := range s.own {
+		if _, ended := (journalled{a.id(), a.dir}).ended(); i > 0 && (ended || a.HandedOff && a.terms().Geometry.ContentBytes != s.source.Listing().ContentBytes()) {
+			continue // that much shows without the network
+		}
+		if err := s.reopen(a); err != nil {
+			return Result{}, err
+		}
+		result, err := s.resume(ctx)
+		if errors.Is(err, ErrDiffers) && a.id() != s.Resume {
+			differs = cmp.Or(differs, err)
+		} else if !errors.Is(err, errStartAnew) {
+			return result, err
+		}
+	}
+	return Result{}, cmp.Or(differs, errStartAnew)
+}
+
+// beginNew offers a new delivery. Nothing is cancelled until nothing can refuse that.
+func (s *send) beginNew(ctx context.Context) error {
+	err := s.checkRevoked(ctx)
+	if err == nil && len(s.own) > 0 { // otherwise both go on beside the offer
+		err = cmp.Or(s.fetched(), s.lookUp(ctx, s.addressees()))
+	}
+	if err == nil {
+		err = s.scanAsNow(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.offer(ctx)
+}
+
+// resume goes on with the present attempt, if it is live and has the command's files and request.
 func (s *send) resume(ctx context.Context) (Result, error) {
 	known, err := s.read(ctx)
 	if err != nil {
 		return Result{}, err
 	}
 	s.earlier = known
-	s.attempt.Request.settle(known)
-	if err := s.checkDrives(known != nil && known.State == record.Uploading); err != nil {
-		return Result{}, err
-	}
-	sameFiles, err := s.adoptListing()
-	if err != nil {
-		return Result{}, err
-	}
-	if err := s.checkAttempt(ctx, known, sameFiles); err != nil {
-		return Result{}, err
-	}
-	s.attempt.Choice, s.attempt.Words = s.choice(), s.Words // the attempt is now this command's
 	e, err := s.newEncoder()
-	if err == nil && known != nil && known.State == record.Uploading && !s.spares(known) {
-		s.unsure = !s.untouched()
-	} else if err == nil {
-		err = s.matchBytes(func() error { return s.compare(ctx, e, known) })
+	if err == nil {
+		err = s.checkAttempt(ctx, known)
+	}
+	switch {
+	case errors.Is(err, ErrDiffers) && s.touched && !s.attempt.HandedOff: // the same sizes may hide other bytes
+		err = cmp.Or(s.compareAll(ctx, e), err)
+	case err == nil && known != nil && known.State == record.Uploading:
+		s.unsure = !s.untouched() // the upload goes on while its rows are compared
+	case err == nil:
+		err = s.matchBytes(func() error { return s.compareBytes(ctx, e, known) })
 	}
 	if errors.Is(err, errChanged) {
-		return Result{}, s.startAnew(ctx, known, otherBytes)
+		return Result{}, s.pass(known, otherBytes)
 	} else if err != nil {
 		return Result{}, err
 	}
-	if err := s.leave(ctx); err != nil {
-		return Result{}, err
+	s.attempt.Choice = s.choice() // other patterns have taken the same files
+	if known == nil {             // so the delivery is still to be made
+		err = s.checkRevoked(ctx)
+	} else if checkLive(known) == nil {
+		err = s.warnOfEdits(ctx, known)
 	}
-	if known != nil && checkLive(known) == nil {
-		if known, err = s.follow(ctx, known); err != nil {
-			return Result{}, err
-		} else if s.inOvertime(ctx, known) {
-			return Result{}, s.startAnew(ctx, known, "has expired, and stays only for a download that is under way")
-		}
+	if err == nil {
+		err = s.leavePassed(ctx, false)
 	}
 	switch {
+	case err != nil:
+		return Result{}, err
 	case s.attempt.HandedOff:
 		return s.repeat(ctx, e, known)
-	case known != nil && known.Arrived():
+	case known != nil && known.Arrived(): // the run that handed it off ended before it could say so
 		result, _, err := s.count(ctx, known)
 		return result, err
 	}
 	return s.handOff(ctx, known)
 }
 
-// resumeBefore goes back to the delivery that an attempt was to replace, once that attempt is over. The
-// source may be as it was again, and whoever was revoked there must not get it anew.
-func (s *send) resumeBefore(ctx context.Context) (Result, error) {
-	before := s.attempt.Before
-	if before == nil || s.Again || s.tookOver || before.Request == nil || !before.Request.isFor(s.addressees()) {
-		return Result{}, errStartAnew
-	}
-	s.attempt, s.unsure = before, false
-	if err := s.journal.begin(before); err != nil {
-		return Result{}, err
-	}
-	s.useSource(s.source)
-	return s.resume(ctx)
-}
-
-// checkAttempt returns nil if the command can go on with the attempt, as far as that shows without its bytes.
-func (s *send) checkAttempt(ctx context.Context, known *record.Record, sameFiles bool) error {
+// checkAttempt returns nil if the command can go on with the present attempt, as far as that shows without its bytes.
+// known is its record, or nil.
+func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 	a := s.attempt
-	switch {
-	case s.Again && (a.HandedOff || s.outlived(known)):
-		return errStartAnew
-	case known == nil: // no relay has signed for anything, and format 1 is no longer admitted
-		if a.HandedOff || a.terms().Format == statement.Format1 || !sameFiles || s.retitled || s.tookOver || !s.offersTheSame() {
-			return errStartAnew
+	s.restoreListing() // for the drives
+	if uploading := known != nil && known.State == record.Uploading; uploading || a == s.own[0] {
+		if err := s.checkDrives(uploading); err != nil {
+			return err
 		}
-		return nil
-	case a.HandedOff && known.Arrived() && !s.tookOver:
-		return s.startAnew(ctx, known, "")
-	case checkLive(known) != nil && (s.tookOver || !known.Arrived()):
-		return s.startAnew(ctx, known, "has ended ("+string(known.State)+")")
-	case s.mayBeCancelled(known.ID):
-		return s.startAnew(ctx, known, halfCancelled)
-	case !sameFiles:
-		return s.startAnew(ctx, known, otherBytes)
-	case s.retitled && s.Again:
-		return s.startAnew(ctx, known, "has another title or note")
-	case a.HandedOff && s.addressees().without(s.revoked(known)).empty():
-		return s.checkRevoked(known)
-	case s.addressees().without(s.revoked(known)).empty() && !slices.ContainsFunc(known.Recipients, func(r record.Recipient) bool { return !r.Revoked }):
-		return s.startAnew(ctx, known, "has no recipient left")
 	}
-	if err := s.checkExact(ctx, known); err != nil {
+	then, err := s.adoptListing()
+	if err != nil {
 		return err
 	}
-	why, err := s.unfit(ctx, known)
-	if why != "" {
-		return s.startAnew(ctx, known, why)
+	var differs error
+	if then != nil {
+		differs = s.checkRequest(a, then.Title, then.Note)
 	}
-	return err
+	switch {
+	case known == nil && a.HandedOff:
+		return errStartAnew
+	case known == nil: // no relay has signed for anything, and format 1 is no longer admitted
+		if then == nil || differs != nil || a.terms().Format == statement.Format1 {
+			return cmp.Or(s.forgetUnoffered(), errStartAnew)
+		}
+		return nil
+	case s.Again && s.isUnfitForAgain(known), known.Arrived() && (a.HandedOff || then == nil || differs != nil):
+		return s.pass(known, "")
+	case checkLive(known) != nil && !known.Arrived():
+		return s.pass(known, "has ended ("+string(known.State)+")")
+	case s.mayBeCancelled(known.ID):
+		return s.pass(known, halfCancelled)
+	case then == nil && s.choosesAs(a):
+		return s.pass(known, otherBytes)
+	case then == nil:
+		return s.pass(known, "has other files, and was sent with another --exclude or choice for links")
+	case s.inOvertime(ctx, known):
+		return s.pass(known, "has expired, and stays only for a download that is under way")
+	case s.addressees().missing(known, false).empty() && !slices.ContainsFunc(known.Recipients, func(r record.Recipient) bool { return !r.Revoked }):
+		return s.pass(known, "has no recipient left")
+	case differs != nil && s.Again && known.ID != s.Resume:
+		return s.pass(known, "was sent with other options")
+	case s.Again && !a.Again && known.ID != s.Resume && !s.addressees().revokedIn(known).empty():
+		return s.pass(known, "is not for those whom you have revoked")
+	}
+	return differs
+}
+
+// isUnfitForAgain reports whether known is handed off, and is not what an interrupted run with [Options.Again] has just made.
+func (s *send) isUnfitForAgain(known *record.Record) bool {
+	a := s.attempt
+	return a.HandedOff || known.Certificate != nil && known.ID != s.Resume && (!a.Again || checkLive(known) != nil)
 }
 
 // inOvertime reports whether known still awaits someone, and may be released at any time.
@@ -124,14 +188,8 @@ func (s *send) inOvertime(ctx context.Context, known *record.Record) bool {
 	return !known.Arrived() && s.editor().pastExpiry(ctx, known)
 }
 
-// outlived reports whether known was handed off by a run that ended before it said so, and can't be
-// the new delivery that [Options.Again] asks for: that run did not ask for one, or the data is gone.
-func (s *send) outlived(known *record.Record) bool {
-	return known != nil && known.Certificate != nil && known.ID != s.Resume && (!s.attempt.Again || checkLive(known) != nil)
-}
-
-// compare returns errChanged unless the source gives the attempt's bytes.
-func (s *send) compare(ctx context.Context, e *encoder, known *record.Record) error {
+// compareBytes returns errChanged unless the source gives the attempt's bytes.
+func (s *send) compareBytes(ctx context.Context, e *encoder, known *record.Record) error {
 	if !s.attempt.HandedOff {
 		return s.compareAll(ctx, e)
 	}
@@ -141,80 +199,73 @@ func (s *send) compare(ctx context.Context, e *encoder, known *record.Record) er
 	return s.matchRoot(ctx, e, known.Certificate.Root)
 }
 
-// startAnew returns errStartAnew if a new delivery may take the place of known, which may be nil,
-// and cancels that if it is not handed off. why says what is wrong with it, unless that is plain.
-// For an upload that the send spares it returns errOccupied.
-func (s *send) startAnew(ctx context.Context, known *record.Record, why string) error {
-	if known == nil {
-		return errStartAnew
+// forgetUnoffered deletes the present attempt, whose offer is not on record.
+func (s *send) forgetUnoffered() error {
+	defer s.closeJournal()
+	if len(s.attempt.Former) > 0 { // whose revocations still count
+		return nil
 	}
-	if err := s.checkRevoked(known); err != nil {
-		return err
-	}
-	if why == "" {
-		return errStartAnew
-	}
-	next := "starting a new one"
-	cancels := known.State == record.Uploading && !s.spares(known)
-	if cancels {
-		next = "cancelling it, and " + next
-	} else if checkLive(known) == nil {
-		next += ", and leaving that until you run `baton cancel " + known.ID.Short() + "`"
-	}
-	if added := s.added(known); !added.empty() {
-		next += "; the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
-	}
-	s.Progress.Warn(fmt.Sprintf("the earlier delivery %s %s; %s", known.ID.Short(), why, next))
-	switch {
-	case cancels:
-		return cmp.Or(s.editor().Cancel(ctx, known.ID), errStartAnew)
-	case s.spares(known):
-		return errOccupied
+	return s.journal.remove()
+}
+
+// A passed is an earlier delivery that the send does not go on with.
+type passed struct {
+	*record.Record
+	why string
+}
+
+// pass notes why the send leaves known, which may be nil, and returns errStartAnew. It need not say
+// a reason that is plain, nor speak of an older delivery that is no upload.
+func (s *send) pass(known *record.Record, why string) error {
+	isOlder := slices.Index(s.own, s.attempt) > 0
+	if known != nil && why != "" && (!isOlder || known.State == record.Uploading) {
+		s.passed = append(s.passed, passed{known, why})
 	}
 	return errStartAnew
 }
 
-// added returns those whom known is for, though neither this command nor the last has named them.
-func (s *send) added(known *record.Record) (added Addressees) {
-	for _, line := range known.Recipients {
-		switch {
-		case line.Revoked:
-		case line.Link != "":
-			added.Links = append(added.Links, line.Link)
-		default:
-			added.add(person{line.ID, line.Team})
+// leavePassed tells the user of the deliveries that the send has passed, and cancels the unfinished
+// uploads whose files have changed. anew says that a new delivery follows.
+func (s *send) leavePassed(ctx context.Context, anew bool) error {
+	for ; len(s.passed) > 0; s.passed = s.passed[1:] {
+		p := s.passed[0]
+		cancels := p.why == otherBytes && p.State == record.Uploading
+		var next []string
+		if cancels {
+			next = append(next, "cancelling it")
+		}
+		if anew {
+			next = append(next, "starting a new one")
+		}
+		if !cancels && checkLive(p.Record) == nil {
+			next = append(next, "leaving that until you run `baton cancel "+p.ID.Short()+"`")
+		}
+		if next == nil {
+			continue
+		}
+		text := fmt.Sprintf("the earlier delivery %s %s; %s", p.ID.Short(), p.why, strings.Join(next, ", and "))
+		if added := standingIn(p.Record).without(s.addressees()); anew && !added.empty() {
+			text += "; the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
+		}
+		if s.Progress.Warn(text); cancels {
+			if err := s.editor().Cancel(ctx, p.ID); err != nil {
+				return err
+			}
 		}
 	}
-	return added.without(s.addressees()).without(s.lastRequest().everyone())
+	return nil
 }
 
-// dropEditedOut revokes those whom an edit no longer names, in a delivery that is handed off and can't be changed to suit it.
-func (s *send) dropEditedOut(ctx context.Context) error {
-	known, dropped := s.earlier, s.lastRequest().everyone().without(s.addressees())
-	if dropped.empty() || known == nil || known.Certificate == nil || checkLive(known) != nil || known.Arrived() {
-		return nil
+// warnOfEdits says where later edits have made known other than the command asks for. They stand.
+func (s *send) warnOfEdits(ctx context.Context, known *record.Record) error {
+	warn := func(differs bool, how string) {
+		if differs {
+			s.Progress.Warn("delivery " + known.ID.Short() + " " + how)
+		}
 	}
-	return s.editor().drop(ctx, known.ID, dropped, s.addressees())
-}
-
-// checkRevoked keeps a rerun from giving a new delivery to those whom the user has revoked in known.
-func (s *send) checkRevoked(known *record.Record) error {
-	revoked := s.revoked(known)
-	if s.Again || revoked.empty() {
-		return nil
-	}
-	err := s.errRevoked(revoked, known)
-	if other, unread := s.isOtherPackage(); unread != nil {
-		return unread
-	} else if other && s.attempt.HandedOff {
-		s.Progress.Warn(err.Error() + "; this is another package, and they get it")
-		return nil
-	}
-	return fault.WithHint(err, revokedHint)
-}
-
-const revokedHint = "leave them out, or add --again to send to them after all"
-
-func (s *send) errRevoked(revoked Addressees, known *record.Record) error {
-	return fmt.Errorf("you have revoked %s in delivery %s, which this command made before", revoked.describe(s.Home), known.ID.Short())
+	revoked, first := s.addressees().revokedIn(known), known.Admitted
+	warn(!revoked.empty(), "is not for "+revoked.describe(s.Home)+", whom you have revoked; `baton add` undoes that")
+	warn(known.Expires != s.Expires || known.Keep != s.Keep && known.Keep != first.Keep, "keeps the terms that you have given it since it was sent")
+	warn(known.Holders.Key() != s.Holders.Key(), fmt.Sprintf("is held on %s", known.Holders))
+	return s.editor().warnOfWithdrawn(ctx, known, s.addressees())
 }

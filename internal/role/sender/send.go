@@ -2,8 +2,8 @@
 // afterwards.
 //
 // The decisions are those of [upload.Machine]. run.go does its jobs on this computer,
-// and calls.go and survey.go those on the network. rerun.go decides what a command
-// that is run again goes on with, request.go edits that to suit it, and repeat.go counts its copies.
+// and calls.go and survey.go those on the network. rerun.go decides whether a send
+// goes on with an earlier delivery, and revoked.go whether it may make a new one.
 package sender
 
 import (
@@ -25,7 +25,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
-	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
@@ -58,21 +57,12 @@ type Options struct {
 	Holders     roster.Filter // where it may be held, for life
 	Expires     time.Duration // from the handoff; 0 is never
 	Keep        time.Duration // after the last recipient signs
-	// Groups says that the recipients come from groups or lists, so the same command may have had others before.
-	Groups bool
-	// Words, if set, stands for the names by which the user gave the recipients, which may have had other ids before.
-	Words digest.Hash
 	// KeepByDefault says that the user left Keep to the program.
 	KeepByDefault bool
-	// Again makes a new delivery, though an earlier one is still in custody.
+	// Again makes a new delivery, though an earlier one is still in custody, had another request, or has revoked someone.
 	Again bool
 	// Resume, if set, is the delivery of an earlier try. No new one is made if that is finished or cancelled.
 	Resume delivery.ID
-	// Edits, if set, is the delivery of an earlier try with other options, whose upload this one takes over.
-	Edits delivery.ID
-	// Exact refuses to go on with a delivery that would keep another title, or whose terms would change, unless it is that of Edits.
-	// It cancels no upload but that of Resume or Edits.
-	Exact bool
 
 	// Afterwards, if not nil, is work that follows the handoff. It may take hours, so the copies are then counted again.
 	Afterwards func(context.Context, Result) error
@@ -86,12 +76,7 @@ type Options struct {
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
-	earlierKind string // of an earlier version's journal, whose attempt it may finish; it begins none
-	key         string // of its journal
-	namedJunk   bool   // see [send.hasNamedJunk]
-	tookOver    bool   // the journal was another command's, and the recipients are still to be edited
-	moved       bool   // to the journal of an [elsewhereError]
-	leaves      bool   // the upload of Edits is of no use, and is still to be cancelled
+	namedJunk, linksKept bool // see [send.scanAsBefore]
 }
 
 // A Result names a delivery that was handed off.
@@ -103,7 +88,6 @@ type Result struct {
 	Safe      bool // every lot has all its copies now
 	Delivered bool // every recipient has signed
 	Repeated  bool // an earlier run handed it off
-	Retitled  bool // it keeps an earlier title or note
 	Links     []Link
 	Expires   time.Time // zero if it does not, or the record could not be read
 
@@ -113,20 +97,24 @@ type Result struct {
 // A send is one run of [Send].
 type send struct {
 	Options
-	records *quorum.Client
-	memo    *memoWriter // during an upload
-	journal *journal
-	source  *source.Source
-	listing []byte
-	// The listing may have the times and modes of an earlier scan, or its title and note.
-	touched, retitled bool
-	unscanned         bool // the source is only assumed, for a head start
-	unread            bool // the delivery was found finished, with no look at the source
-	unsure            bool // the source was touched between two runs, and is still to be read back
-	attempt           *attempt
-	earlier           *record.Record              // the attempt's, if a run before this one put it on record
-	discarded         delivery.ID                 // an attempt that has ended before its handoff
-	cancelling        atomic.Pointer[delivery.ID] // see mayBeCancelled
+	records   *quorum.Client
+	memo      *memoWriter // during an upload
+	journal   *journal
+	source    *source.Source
+	listing   []byte
+	adopted   bool // the listing is that of an earlier scan
+	touched   bool // whose times or modes were others
+	unscanned bool // the source is only assumed, for a head start
+	unread    bool // the delivery was found finished, with no look at the source
+	unsure    bool // the source was touched between two runs, and is still to be read back
+
+	own        []*attempt                  // of the same paths to the same people, in the order in which they are tried
+	serial     int                         // the highest of the home's attempts
+	passed     []passed                    // of which the user is still to be told
+	attempt    *attempt                    // the present one, whose journal is open
+	earlier    *record.Record              // the attempt's, if a run before this one put it on record
+	discarded  delivery.ID                 // an attempt that has ended before its handoff
+	cancelling atomic.Pointer[delivery.ID] // see mayBeCancelled
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
 	saved func() error
 
@@ -145,79 +133,40 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 	if err := opts.normalize(); err != nil {
 		return Result{}, err
 	}
-	result, err := sendAnyVersion(ctx, opts)
+	result, err := sendOnce(ctx, opts)
 	if err == nil && opts.Noted != nil {
 		opts.Noted(result)
 	}
 	first := result
-	opts.Resume, opts.Edits, opts.Afterwards = first.Delivery, delivery.ID{}, nil
+	opts.Resume, opts.Afterwards = first.Delivery, nil
 	for err == nil && result.Safe && wait.Since(result.lapses) > 0 { // a pause, or a slow disk under the home
-		if result, err = sendAnyVersion(ctx, opts); result.Delivery == first.Delivery {
-			result.Repeated, result.Retitled = first.Repeated, first.Retitled
+		if result, err = sendOnce(ctx, opts); result.Delivery == first.Delivery {
+			result.Repeated = first.Repeated
 		}
 	}
 	return result, err
 }
 
-func sendAnyVersion(ctx context.Context, opts Options) (Result, error) {
-	earlier, err := opts.locate()
+func sendOnce(ctx context.Context, opts Options) (Result, error) {
+	unlock, err := opts.lock()
 	if err != nil {
 		return Result{}, err
 	}
-	for _, then := range earlier {
-		if result, err := sendWith(ctx, then); !errors.Is(err, errStartAnew) && !errors.Is(err, errOccupied) {
-			return result, err
-		}
-	}
-	for {
-		var result Result
-		if err = opts.takeOver(ctx); err == nil {
-			result, err = sendWith(ctx, opts)
-		}
-		if elsewhere, is := errors.AsType[elsewhereError](err); is {
-			opts.key, opts.moved = elsewhere.key, true
-		} else if errors.Is(err, errOccupied) {
-			opts.key = keyBeside(opts.key)
-		} else {
-			return result, err
-		}
-	}
-}
-
-func sendWith(ctx context.Context, opts Options) (Result, error) {
-	dir, err := opts.Home.WorkDir(workKind, opts.key)
-	if err != nil {
-		return Result{}, err
-	}
+	defer unlock()
 	s := &send{Options: opts, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
-	if s.journal, err = openJournal(opts.Home.Disk, dir, "send "+printable.Text(opts.Path)); err != nil {
-		return Result{}, err
-	}
-	defer s.journal.close()
+	defer s.closeJournal()
 	defer s.closeSource()
-	if s.attempt, err = s.journal.load(); err != nil {
+	if err := s.findEarlier(); err != nil {
 		return Result{}, err
-	}
-	if a := s.attempt; a != nil {
-		a.RealKey = s.realKey()
-		s.tookOver = s.tookOver || a.Request != nil && !a.Request.isFor(s.addressees()) // by a run that was interrupted
-		if s.namedJunk, err = s.hasNamedJunk(); err != nil {
-			return Result{}, err
-		}
+	} else if err := s.openFirst(); err != nil {
+		return Result{}, err
 	}
 	result, err := s.run(ctx)
-	if err == nil {
-		result.Links, result.Retitled = s.goodLinks(ctx, result.Delivery), s.retitled
+	if err != nil {
+		return result, err
 	}
-	switch {
-	case errors.Is(err, errStartAnew) || s.attempt == nil:
-		err = errors.Join(err, s.journal.remove())
-	case s.attempt.id() != s.journal.id: // the one before is back
-		err = errors.Join(err, s.journal.begin(s.attempt))
-	case err == nil && result.Delivery == s.attempt.id():
-		err = s.finish()
-	}
-	return result, err
+	result.Links = s.goodLinks(ctx, result.Delivery)
+	return result, s.finish()
 }
 
 // finish notes a handoff. It writes nothing after a mere count, so that a slow disk can't outdate every one.
@@ -253,7 +202,7 @@ func (o *Options) normalize() (err error) {
 	if o.Home.Guest() {
 		return fault.WithHint(errors.New("this home has only received by link, and can't send"), "ask the network's operator for an invite, and run `baton join`")
 	}
-	to, err := o.addressees().distinct()
+	to, err := o.addressees().Distinct()
 	if err != nil {
 		return err
 	}
@@ -299,8 +248,12 @@ func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, 
 }
 
 func (o *Options) scanOptions(warn func(string)) source.Options {
+	links := o.Links
+	if o.linksKept {
+		links = source.KeepLinks
+	}
 	return source.Options{
-		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: o.Links, NamedJunk: o.namedJunk, Home: o.Home.Dir, Warn: warn,
+		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: links, NamedJunk: o.namedJunk, Home: o.Home.Dir, Warn: warn,
 		Advance: func() { o.Progress.Advance(0) },
 	}
 }
@@ -309,7 +262,7 @@ func (o *Options) scanOptions(warn func(string)) source.Options {
 func (s *send) run(ctx context.Context) (result Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var fetching errgroup.Group
-	resumed := s.attempt != nil
+	resumed := len(s.own) > 0
 	fetching.Go(func() error {
 		err := s.fetchPeers(ctx, resumed)
 		if err != nil {
@@ -323,18 +276,15 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 	}
 	cancel(nil)
 	defer s.caching.Wait()
-	if fault.Usage.Has(s.fetched()) && !resumed {
-		s.attempt = nil // its offer was never confirmed, and lapses
+	if fault.Usage.Has(s.fetched()) && !resumed && s.attempt != nil {
+		err = errors.Join(err, s.forgetUnoffered()) // its offer was never confirmed, and lapses
 	}
 	return result, err
 }
 
 // conclude returns a result that is true when it returns.
 func (s *send) conclude(ctx context.Context) (Result, error) {
-	result, err := s.attempts(ctx)
-	if err == nil {
-		err = s.leave(ctx)
-	}
+	result, err := s.deliver(ctx)
 	if err != nil || s.Afterwards == nil {
 		return result, err
 	}
@@ -346,77 +296,10 @@ func (s *send) conclude(ctx context.Context) (Result, error) {
 	if err := s.Afterwards(ctx, result); err != nil {
 		return result, err
 	}
-	s.Resume = result.Delivery
-	recounted, err := s.attempts(ctx)
+	s.Resume, s.own = result.Delivery, []*attempt{s.attempt}
+	recounted, err := s.deliver(ctx)
 	recounted.Repeated = result.Repeated
 	return recounted, err
-}
-
-func (s *send) attempts(ctx context.Context) (Result, error) {
-	if s.Resume != (delivery.ID{}) {
-		if err := s.checkResumedPaths(s.Resume); err != nil {
-			return Result{}, err
-		}
-		if result, finished, err := s.finishedElsewhere(ctx); finished || err != nil {
-			s.unread = true
-			return result, err
-		}
-	}
-	s.Progress.Phase("scanning", 0)
-	if err := s.firstScan(ctx); err != nil {
-		return Result{}, err
-	}
-	if err := s.checkOthers(ctx); err != nil {
-		return Result{}, err
-	}
-	if s.attempt != nil {
-		result, err := s.resume(ctx)
-		if errors.Is(err, errStartAnew) {
-			result, err = s.resumeBefore(ctx)
-		}
-		if !errors.Is(err, errStartAnew) {
-			return result, err
-		}
-		if err := s.retire(ctx); err != nil {
-			return Result{}, err
-		}
-	}
-	if err := s.checkOtherMembers(ctx); err != nil {
-		return Result{}, err
-	}
-	if err := s.leave(ctx); err != nil {
-		return Result{}, err
-	}
-	for s.earlierKind == "" {
-		if err := s.leaveOutJunk(ctx); err != nil {
-			return Result{}, err
-		}
-		if err := s.offer(ctx); err != nil {
-			return Result{}, err
-		}
-		result, err := s.handOff(ctx, nil)
-		if !errors.Is(err, errStartAnew) {
-			return result, err
-		}
-	}
-	return Result{}, errStartAnew
-}
-
-// retire does what must come before a new attempt replaces the journal's.
-func (s *send) retire(ctx context.Context) error {
-	if err := s.fetched(); err != nil {
-		return err
-	}
-	if err := s.checkBeforeEnded(ctx); err != nil {
-		return err
-	}
-	if err := s.lookUp(ctx, s.addressees()); err != nil {
-		return err
-	}
-	if err := s.dropEditedOut(ctx); err != nil {
-		return err
-	}
-	return s.keepFormer()
 }
 
 // fetchPeers leaves the recipients of a resumed send until it has to name them. One who is on record
@@ -479,7 +362,7 @@ func (s *send) scan(ctx context.Context, warn func(string)) error {
 }
 
 func (s *send) useSource(found *source.Source) {
-	s.source, s.listing, s.touched, s.retitled = found, found.Listing().Encode(), false, false
+	s.source, s.listing, s.adopted, s.touched = found, found.Listing().Encode(), false, false
 }
 
 func (s *send) closeSource() {

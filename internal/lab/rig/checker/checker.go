@@ -33,7 +33,7 @@ const (
 	Edit      Rule = "edit"       // an edit that exited with 0 was not in effect
 	Verdict   Rule = "verdict"    // a verdict was better or worse than the disks allow
 	Handoff   Rule = "handoff"    // a send claimed copies that the disks lacked
-	Repeat    Rule = "repeat"     // a repeated send made a second delivery beside a sound one, or the page took a form with outdated terms
+	Repeat    Rule = "repeat"     // a repeated send made a second delivery beside a sound one, or for someone who is revoked
 	Standing  Rule = "standing"   // a status, a CSV or the page's count was wrong about who has signed
 	Event     Rule = "event"      // a hook was told what was not so
 	Untold    Rule = "untold"     // a hook or a verdict never told what was so
@@ -113,7 +113,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkStamps(d)
 		c.checkGrace(d)
 		c.checkEdits(d)
-		c.checkForms(d)
+		c.checkRegrants(d)
 		c.checkVerdicts(d)
 		c.checkHandoffs(d)
 		c.checkStandings(d)

@@ -92,7 +92,7 @@ func (c *checker) allowed(cmd command) bool {
 	case cmd.Code == exitUsage:
 		return c.absent(cmd)
 	case d == nil:
-		return c.refusesOutdatedForm(cmd)
+		return false
 	case (cmd.Code == exitNotFound || cmd.Code == exitOther && cmd.Way == history.ByPage) && d.tooLate(cmd): // a failed row has no code
 		return true
 	case cmd.Verb == history.Receive:

@@ -35,6 +35,20 @@ func (c *checker) checkHandoffs(d *delivery) {
 	}
 }
 
+// checkRegrants wants no repeat of d's send to make another delivery once one of its recipients is revoked.
+func (c *checker) checkRegrants(d *delivery) {
+	for _, send := range d.sends {
+		if send.Code != 0 || len(send.Results) == 0 || send.Results[0].Delivery == d.id || !d.handedOff().Before(send.start) {
+			continue
+		}
+		for _, who := range d.To {
+			if succeeded(d.runs(history.Revoke, who)).Before(send.start) && !began(d.runs(history.Add, who)).Before(send.end) {
+				c.broke(Repeat, "%s made %.12s for %s, who is revoked from %.12s", send, send.Results[0].Delivery, who, d.id)
+			}
+		}
+	}
+}
+
 // awaited reports whether one of d's first recipients can't have signed by then.
 func (d *delivery) awaited(at time.Time) bool {
 	for _, who := range d.To {

@@ -105,6 +105,10 @@ func TestEverySendIsHeldAgainstTheDisks(t *testing.T) {
 		"delivered before any receipt":  {repeat(0, history.Result{Delivery: "d", Delivered: true}), []Rule{Handoff}},
 		"another beside a sound one":    {repeat(0, history.Result{Delivery: "e"}), []Rule{Lost, Proof, Repeat}}, // the story has no more of e
 		"another, as the first is lost": {repeat(3, history.Result{Delivery: "e"}), []Rule{Lost, Proof}},
+		"another, for one who is revoked": {func(s story) {
+			repeat(3, history.Result{Delivery: "e"})(s)
+			s.run("revoke", 4, history.Command{Verb: history.Revoke, User: "ana", Target: "bo", Results: []history.Result{{Delivery: "d"}}})
+		}, []Rule{Edit, Lost, Proof, Repeat, Revoked, Stale, Standing}}, // the rest of the story takes no note of it
 	})
 }
 

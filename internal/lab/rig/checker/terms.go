@@ -1,9 +1,7 @@
 package checker
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"baton/internal/lab/rig/history"
@@ -49,38 +47,6 @@ func (c *checker) checkEdits(d *delivery) {
 			return edit.end.Before(r.start) && (edit.Target == "" || d.sees(r, edit.Target)) && !c.shows(r, edit)
 		}); i >= 0 {
 			c.broke(Edit, "%s exited with 0, and %s shows %+v", edit, d.reads[i].command, d.reads[i].Result)
-		}
-	}
-}
-
-// postsForm reports whether c is a send by a new form of the page. A rerun presses Resume instead.
-func (c command) postsForm() bool {
-	return c.Verb == history.Send && c.Way == history.ByPage && !c.Rerun
-}
-
-// refusesOutdatedForm reports whether the page refused a form for the terms of a delivery of
-// the same job, which an expire can have changed by then. docs/guide.md asks for that.
-func (c *checker) refusesOutdatedForm(send command) bool {
-	if !send.postsForm() || send.Code != exitOther {
-		return false
-	}
-	for _, d := range c.deliveries {
-		refusal := fmt.Sprintf("delivery %.12s has the same files for the same people, but has other terms", d.id)
-		if d.job == c.jobs[send.Job] && strings.Contains(send.Stderr, refusal) && began(d.runs(history.Expire, "")).Before(send.end) {
-			c.Counts["forms refused for their outdated terms"]++
-			return true
-		}
-	}
-	return false
-}
-
-// checkForms wants that refusal of every form that was posted after an expire had exited with 0.
-// A job's forms all have its first terms, and no expire sets those.
-func (c *checker) checkForms(d *delivery) {
-	changed := succeeded(d.runs(history.Expire, ""))
-	for _, send := range d.runs(history.Send, "") {
-		if send.postsForm() && send.Code == 0 && changed.Before(send.start) {
-			c.broke(Repeat, "%s went on with %.12s, which had had other terms than its form since %s", send, d.id, clock(changed))
 		}
 	}
 }

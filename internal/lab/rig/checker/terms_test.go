@@ -71,8 +71,8 @@ func TestEditsAreInEffect(t *testing.T) {
 }
 
 // An expire runs from second 12 to 17, and a send is repeated before, beside or after it.
-func TestThePageRefusesAFormOnlyAndAlwaysOnceTheTermsHaveChanged(t *testing.T) {
-	const refusal = "delivery d has the same files for the same people, but has other terms"
+func TestARepeatedSendGoesOnAndUndoesNoEdit(t *testing.T) {
+	const refusal = "delivery d has the same files for the same people, but was sent with --keep 1d"
 	repeat := func(second int, way, problem string, keepShown float64) func(story) {
 		return func(s story) {
 			s.run("expire", 12, history.Command{Verb: history.Expire, User: "ana", Keep: time.Hour, Results: []history.Result{{Delivery: "d"}}})
@@ -87,16 +87,16 @@ func TestThePageRefusesAFormOnlyAndAlwaysOnceTheTermsHaveChanged(t *testing.T) {
 		}
 	}
 	wantCaught(t, map[string]plant{
-		"taken before":             {repeat(6, history.ByPage, "", 3600), nil},
-		"refused before":           {repeat(6, history.ByPage, refusal, 3600), []Rule{ExitCode}},
-		"taken beside":             {repeat(14, history.ByPage, "", 3600), nil},
-		"refused beside":           {repeat(14, history.ByPage, refusal, 3600), nil},
-		"taken, and undoing it":    {repeat(14, history.ByPage, "", 0), []Rule{Edit}},
-		"taken after":              {repeat(18, history.ByPage, "", 3600), []Rule{Repeat}},
-		"refused after":            {repeat(18, history.ByPage, refusal, 3600), nil},
-		"failed for another cause": {repeat(18, history.ByPage, "no such file", 3600), []Rule{ExitCode}},
-		"the command goes on":      {repeat(18, history.ByCommand, "", 3600), nil},
-		"the command is refused":   {repeat(18, history.ByCommand, refusal, 3600), []Rule{ExitCode}},
+		"taken before":            {repeat(6, history.ByPage, "", 3600), nil},
+		"refused before":          {repeat(6, history.ByPage, refusal, 3600), []Rule{ExitCode}},
+		"taken beside":            {repeat(14, history.ByPage, "", 3600), nil},
+		"refused beside":          {repeat(14, history.ByPage, refusal, 3600), []Rule{ExitCode}},
+		"taken, and undoing it":   {repeat(14, history.ByPage, "", 0), []Rule{Edit}},
+		"taken after":             {repeat(18, history.ByPage, "", 3600), nil},
+		"taken after, undoing it": {repeat(18, history.ByPage, "", 0), []Rule{Edit}},
+		"refused after":           {repeat(18, history.ByPage, refusal, 3600), []Rule{ExitCode}},
+		"the command goes on":     {repeat(18, history.ByCommand, "", 3600), nil},
+		"the command is refused":  {repeat(18, history.ByCommand, refusal, 3600), []Rule{ExitCode}},
 	})
 }
 

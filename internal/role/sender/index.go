@@ -1,0 +1,178 @@
+package sender
+
+// A home keeps one journal for each delivery that it has begun, and keeps it for good.
+// This file finds the journals that bear on a send.
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/printable"
+	"baton/internal/system/disk"
+)
+
+// workKind is the home's folder for journals. Each is named KEY-DELIVERY.
+const workKind = "send"
+
+// A key is the same for two commands that send the same paths to the same people.
+type key = string
+
+// keys returns the command's key by where its paths lead, and by how they were typed.
+func (o *Options) keys() []key { return []key{o.resolved().key(), o.key()} }
+
+func (o *Options) key() key {
+	what, to := o.pathsAndPeople()
+	return digest.Sum("send 3", what, to).String()[:32]
+}
+
+func (o *Options) pathsAndPeople() (what, to []byte) {
+	to = codec.Encode(slices.SortedFunc(slices.Values(o.To), identity.Compare))
+	var houses []string
+	for _, p := range (Addressees{Teams: o.Teams}).people() {
+		houses = append(houses, p.team+","+p.id.String())
+	}
+	if houses = append(houses, o.ToLinks...); len(houses) > 0 {
+		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
+	}
+	return []byte(strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00")), to
+}
+
+// resolved returns the same command with no symbolic link on the way to its paths.
+func (o *Options) resolved() *Options {
+	resolve := func(path string) string {
+		resolved, err := disk.RealPath(path)
+		if err != nil { // so the scan fails
+			return path
+		} else if name := filepath.Base(path); name != filepath.Base(resolved) { // under which it arrives
+			return resolved + "\x00" + name
+		}
+		return resolved
+	}
+	direct := *o
+	direct.Parts = nil
+	for _, part := range o.Parts {
+		direct.Parts = append(direct.Parts, resolve(part))
+	}
+	if len(o.Parts) == 0 {
+		direct.Path = resolve(o.Path)
+	}
+	return &direct
+}
+
+// lock keeps a second command with the same key from running beside this one.
+func (o *Options) lock() (unlock func(), _ error) {
+	dir, err := o.Home.WorkDir(workKind, "locks")
+	if err != nil {
+		return nil, err
+	}
+	return disk.Lock(filepath.Join(dir, o.keys()[0]), o.what())
+}
+
+func (o *Options) what() string { return "send " + printable.Text(o.Path) }
+
+// newJournalDir makes the folder for the journal of a new delivery.
+func (o *Options) newJournalDir(id delivery.ID) (string, error) {
+	return o.Home.WorkDir(workKind, o.keys()[0]+"-"+id.String())
+}
+
+// An index is what the home's journals say.
+type index struct {
+	attempts []*attempt       // the newest first
+	unread   map[string]error // by the journal's folder
+}
+
+func (o *Options) readIndex() (index, error) {
+	top := o.Home.WorkPath(workKind, "")
+	entries, err := os.ReadDir(top)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return index{}, fault.Local.Wrap(err)
+	}
+	all := index{unread: map[string]error{}}
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			continue
+		}
+		dir := filepath.Join(top, entry.Name())
+		if a, err := readAttempt(dir); err != nil {
+			all.unread[dir] = err
+		} else if a != nil {
+			all.attempts = append(all.attempts, a)
+		}
+	}
+	slices.SortFunc(all.attempts, func(a, b *attempt) int {
+		return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(b.terms().Time, a.terms().Time))
+	})
+	return all, nil
+}
+
+// parseJournalDir returns what the name of a journal's folder says. An earlier release's has no delivery.
+func parseJournalDir(dir string) (_ key, _ delivery.ID, hasID bool) {
+	k, text, _ := strings.Cut(filepath.Base(dir), "-")
+	id, err := delivery.ParseID(text)
+	return k, id, err == nil
+}
+
+// findEarlier sets s.own to the attempts with the command's paths and people, the newest first.
+// It fails if one of those can't be read. A damaged journal of other files stops no send.
+func (s *send) findEarlier() error {
+	all, err := s.readIndex()
+	if err != nil {
+		return err
+	}
+	keys := s.keys()
+	for dir, err := range all.unread {
+		if k, _, _ := parseJournalDir(dir); slices.Contains(keys, k) {
+			return err
+		}
+	}
+	for _, a := range all.attempts {
+		s.serial = max(s.serial, a.Serial)
+		if a.Version < journalVersion {
+			if err := s.migrate(a); err != nil {
+				return err
+			}
+		}
+		if slices.ContainsFunc(a.Keys, func(k key) bool { return slices.Contains(keys, k) }) {
+			s.own = append(s.own, a)
+		}
+	}
+	return nil
+}
+
+// open makes a the send's present attempt, and opens its journal.
+func (s *send) open(a *attempt) (err error) {
+	if s.attempt == a {
+		return nil
+	}
+	s.closeJournal()
+	s.attempt, s.earlier, s.unsure, s.saved = a, nil, false, nil
+	s.journal, err = openJournal(s.Home.Disk, a, s.what())
+	return err
+}
+
+// reopen is [send.open] for the attempt of an earlier run.
+func (s *send) reopen(a *attempt) error {
+	if s.attempt == a {
+		return nil
+	} else if err := s.open(a); err != nil {
+		return err
+	}
+	return fault.Local.Wrap(s.Home.Disk.Rewrite(attemptFile(a.dir), 0o600)) // that run may have been killed before its sync
+}
+
+func (s *send) closeJournal() {
+	if s.journal != nil {
+		s.journal.close()
+	}
+	s.attempt, s.journal = nil, nil
+}

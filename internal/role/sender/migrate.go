@@ -1,0 +1,128 @@
+package sender
+
+// Releases up to b613c1b kept no paths. They named a journal by a hash of the command, and used it for one
+// delivery after another. A hash can't be undone, so such a journal is migrated by the first send that has its command.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/printable"
+	"baton/internal/core/statement"
+	"baton/internal/files/source"
+	"baton/internal/home/label"
+	"baton/internal/system/disk"
+)
+
+// released has the fields of an attempt that only those releases wrote.
+type released struct {
+	RealKey key
+	Before  *attempt // the delivery that this one was to replace
+	Request *struct {
+		terms
+		To, Unsure Addressees // the latter are those whom an interrupted run was adding or dropping
+	}
+}
+
+// readReleased fills in a from data, which such a release wrote, and from the list of former deliveries beside it.
+func (a *attempt) readReleased(data []byte) (err error) {
+	if a.released, err = codec.Decode[released](data); err != nil {
+		return err
+	}
+	if a.released.Before != nil {
+		a.Former = append(a.Former, a.released.Before.id())
+	}
+	if data, err = disk.ReadFile(filepath.Join(a.dir, "former")); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	former, err := codec.Decode[[]struct{ ID delivery.ID }](data)
+	for _, f := range former {
+		a.Former = append(a.Former, f.ID)
+	}
+	return err
+}
+
+// hadJournal reports whether such a release gave this command the journal of a.
+func (o *Options) hadJournal(a *attempt) bool {
+	offer, names := a.terms(), o.keys()
+	for _, way := range []*Options{o, o.resolved()} {
+		what, to := way.pathsAndPeople()
+		if !offer.Holders.IsZero() {
+			to = append(to, codec.Encode(offer.Holders)...)
+		}
+		for _, kind := range []string{"send", "send 2"} { // of 3108eda and 2609d00, which hashed the terms too
+			names = append(names, digest.Sum(kind, what, to, digest.Number(offer.Copies), digest.Number(offer.Expires), digest.Number(offer.Keep)).String()[:32])
+		}
+	}
+	return slices.Contains(names, filepath.Base(a.dir)) || slices.Contains(names, a.released.RealKey)
+}
+
+// migrate gives a the command's keys and paths, if it is the command's.
+func (s *send) migrate(a *attempt) error {
+	last, to := a.released.Request, s.addressees()
+	if !s.hadJournal(a) {
+		return nil
+	} else if last != nil {
+		if !last.Unsure.empty() || !last.To.without(to).empty() || !to.without(last.To).empty() {
+			return nil // its page was stopped while it changed the recipients, so the record may name others
+		}
+		a.Edited = &last.terms
+	}
+	a.Version, a.Keys, a.Paths = journalVersion, s.keys(), bytesOf(s.places(nil))
+	j, err := openJournal(s.Home.Disk, a, s.what())
+	if err != nil {
+		return err
+	}
+	defer j.close()
+	return j.save(a)
+}
+
+// mayOverlap stands in for [overlap] where a has no paths. It goes by the name of a's package, which may
+// be that of anything in the source or of a folder above it.
+func (s *send) mayOverlap(a *attempt, places []string) bool {
+	then := s.Options
+	if last := a.released.Request; last != nil {
+		then.To, then.Teams, then.ToLinks = last.To.To, last.To.Teams, last.To.Links
+	}
+	if then.hadJournal(a) {
+		return true
+	}
+	name, files := label.Of(s.Home, a.id()).Name, s.source.Listing()
+	for i := range files.Entries {
+		if name != "" && printable.Text(files.Base(i)) == name {
+			return true
+		}
+	}
+	for _, path := range places {
+		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+			if printable.Text(filepath.Base(path)) == name {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// scanAsBefore has scans take what the release that began the present attempt took, or the source would seem to have changed.
+func (s *send) scanAsBefore() (err error) {
+	s.linksKept = s.attempt.terms().Format == statement.Format1 && s.Links == source.RefuseLinks
+	s.namedJunk, err = s.hasNamedJunk()
+	return err
+}
+
+// scanAsNow undoes that for a new attempt.
+func (s *send) scanAsNow(ctx context.Context) error {
+	if !s.namedJunk && !s.linksKept {
+		return nil
+	}
+	s.namedJunk, s.linksKept = false, false
+	return s.scan(ctx, nil)
+}

@@ -1,0 +1,210 @@
+package sender
+
+// Someone who is revoked from a delivery gets no new one of overlapping paths, whatever the files now hold.
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/unicode/norm"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/record"
+	"baton/internal/files/source"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
+)
+
+// A RevokedError refuses a new delivery for those who are revoked from earlier ones.
+type RevokedError struct {
+	Delivery delivery.ID // the newest of those
+	Who      Addressees  // in all of them
+	text     string
+}
+
+func (e *RevokedError) Error() string { return e.text }
+
+// CheckRevoked returns the [*RevokedError] that a new delivery of found would get, or nil.
+// It calls the record nodes only if the home has sent overlapping paths before.
+func CheckRevoked(ctx context.Context, opts Options, found *source.Source) error {
+	if err := opts.normalize(); err != nil {
+		return err
+	}
+	s := &send{Options: opts, source: found, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
+	return s.checkRevoked(ctx)
+}
+
+// checkRevoked refuses a new delivery for anyone who is revoked from an earlier one of overlapping paths.
+func (s *send) checkRevoked(ctx context.Context) error {
+	earlier, err := s.overlapping()
+	if err != nil {
+		return err
+	}
+	if s.Again { // which was given before the delivery of Resume was made, and so before any revocation in it
+		earlier = slices.DeleteFunc(earlier, func(d journalled) bool { return d.id != s.Resume })
+	}
+	revoked := make([]Addressees, len(earlier))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for i, d := range earlier {
+		group.Go(func() (err error) {
+			revoked[i], err = s.revokedFrom(ctx, d)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var refusal RevokedError
+	var clauses []string
+	for i, d := range earlier {
+		if more := s.addressees().among(revoked[i]).without(refusal.Who); !more.empty() {
+			if clauses == nil {
+				refusal.Delivery = d.id
+			}
+			refusal.Who, clauses = refusal.Who.with(more), append(clauses, more.describe(s.Home)+" in delivery "+d.id.Short())
+		}
+	}
+	if clauses == nil {
+		return nil
+	}
+	refusal.text = fmt.Sprintf("you have revoked %s, which may have had some of these files", strings.Join(clauses, ", and "))
+	return fault.WithHint(&refusal, "leave them out, or add --again to send to them after all")
+}
+
+// A journalled is a delivery, and the folder of the journal that names it.
+type journalled struct {
+	id  delivery.ID
+	dir string
+}
+
+// overlapping returns the home's deliveries whose paths overlap those of the last scan, the newest first.
+// One whose journal can't be read may do so.
+func (s *send) overlapping() (found []journalled, _ error) {
+	all, err := s.readIndex()
+	places := s.places(s.source)
+	for _, a := range all.attempts {
+		if a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places) {
+			for _, id := range append([]delivery.ID{a.id()}, a.Former...) {
+				found = append(found, journalled{id, a.dir})
+			}
+		}
+	}
+	for dir := range all.unread {
+		if _, id, named := parseJournalDir(dir); named {
+			found = append(found, journalled{id, dir})
+		}
+	}
+	return found, err
+}
+
+// places returns the command's paths as they were typed and as they are on disk, and the
+// folders outside them to which a scan, which may be nil, has followed symbolic links.
+func (o *Options) places(found *source.Source) (all []string) {
+	typed := o.Parts
+	if len(typed) == 0 {
+		typed = []string{o.Path}
+	}
+	for _, path := range typed {
+		if all = append(all, path); path != "" {
+			if resolved, err := disk.RealPath(path); err == nil && resolved != path {
+				all = append(all, resolved)
+			}
+		}
+	}
+	if found != nil && o.Links == source.FollowLinks {
+		for folder := range found.Folders() {
+			if !slices.ContainsFunc(all, func(top string) bool { return within(folder, top) }) {
+				all = append(all, folder)
+			}
+		}
+	}
+	return all
+}
+
+// overlap reports whether a path of one list is, or lies in, a path of the other.
+func overlap(a, b []string) bool { return anyWithin(a, b) || anyWithin(b, a) }
+
+func anyWithin(paths, tops []string) bool {
+	isTop := make(map[string]bool, len(tops))
+	for _, top := range tops {
+		isTop[spelling(top)] = true
+	}
+	return slices.ContainsFunc(paths, func(path string) bool {
+		for path = spelling(path); !isTop[path] && path != filepath.Dir(path); {
+			path = filepath.Dir(path)
+		}
+		return isTop[path]
+	})
+}
+
+func within(path, top string) bool { return anyWithin([]string{path}, []string{top}) }
+
+// spelling is the same for two paths that this system's usual file system takes for one.
+func spelling(path string) string {
+	if runtime.GOOS == "darwin" || runtime.GOOS == "windows" {
+		return strings.ToLower(norm.NFC.String(path))
+	}
+	return path
+}
+
+// revokedFrom returns the people and the names of links that a delivery has revoked. A released record is final,
+// so its answer is kept beside the journal, and a folder that is sent each day costs no query for each earlier day.
+func (s *send) revokedFrom(ctx context.Context, d journalled) (Addressees, error) {
+	if kept, ended := d.ended(); ended {
+		return kept, nil
+	}
+	known, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.records.Read(ctx, d.id) })
+	if fault.NotFound.Has(err) {
+		return Addressees{}, nil
+	} else if err != nil {
+		return Addressees{}, err
+	}
+	s.Progress.Advance(0)
+	revoked := allRevokedIn(known)
+	if known.Release != nil {
+		_ = s.Home.Disk.WriteFile(d.endedFile(), codec.Encode(revoked), 0o600) // without it, the next send asks again
+		if _, id, _ := parseJournalDir(d.dir); id == d.id && known.Certificate == nil {
+			_ = os.Remove(filepath.Join(d.dir, "hashes")) // of an upload that was abandoned
+		}
+	}
+	return revoked, nil
+}
+
+func (d journalled) endedFile() string { return filepath.Join(d.dir, "ended-"+d.id.String()) }
+
+// ended returns what [send.revokedFrom] has kept of a delivery that is released.
+func (d journalled) ended() (revoked Addressees, kept bool) {
+	data, err := disk.ReadFile(d.endedFile())
+	if err == nil {
+		revoked, err = codec.Decode[Addressees](data)
+	}
+	return revoked, err == nil
+}
+
+// allRevokedIn returns the people, as To, and the names of links for which known has only revoked lines.
+// The owner of a link is one of the people.
+func allRevokedIn(known *record.Record) (revoked Addressees) {
+	stands := func(line record.Recipient) bool { return !line.Revoked }
+	for _, line := range known.Recipients {
+		if stands(line) {
+			continue
+		}
+		if who := line.Signer(); !slices.ContainsFunc(known.Lines(who), stands) {
+			revoked.To = append(revoked.To, who)
+		}
+		if line.Link != "" && !slices.ContainsFunc(linksOf(known, line.Link), stands) {
+			revoked.Links = append(revoked.Links, line.Link)
+		}
+	}
+	return revoked
+}

@@ -1,0 +1,72 @@
+# A send never edits, and a revocation holds for its paths
+
+This replaces the three-way comparison of [reruns-and-edits](reruns-and-edits.md). That page's rules for the word "safe" still hold.
+
+## The problem
+
+At commit b613c1b a rerun guessed what the user meant, and each wrong guess had been given another rule. It merged the command, the last
+command and the record. It remembered 64 earlier deliveries for each journal, chained journals beside each other, and judged by size
+whether a package was "the same". About 59 scripts each showed one way in which that had gone wrong.
+
+It was still wrong. Revoke Carol, change a file and send again: at the same size the send refused, and with one byte more she got the files.
+A send of the same folder to her alone, or of a file inside it, was never checked at all.
+
+## The two rules
+
+1. A send that would make a new delivery is refused if it names someone who is revoked from an earlier delivery of overlapping paths. `--again` overrides that.
+2. A rerun is compared with the first request. If they are the same, it resumes or reports. Otherwise it is refused. It cancels only its own unfinished upload of files that have changed.
+
+| Option for revocations | Verdict |
+|---|---|
+| Compare the files, more cleverly | Rejected. Every threshold has an input one step beyond it, and most of the scripts were such inputs |
+| `revoke` blocks that id in the whole home | Rejected. A house that is taken off one job is still a client for the others. It also needs a new command to lift the block |
+| Go by paths | Chosen. The user can predict it, and it needs no look at the contents |
+
+| Option for other terms | Verdict |
+|---|---|
+| Apply them, as before | Rejected. A run can't tell a new wish from an old script, and an interrupted edit needed a history of each term |
+| Make a new delivery | Rejected. One mistyped flag would upload 6 TB again |
+| Refuse, and name the first values and the command that changes them | Chosen |
+
+## One journal for each delivery
+
+A journal used to belong to a command, and each new delivery overwrote the last. Most of the lost revocations came from that.
+Now each delivery has its own journal of about 1 kB, with its paths, and nothing deletes it once its offer is on record.
+Both rules are then a filter over one list. The revocations themselves are read from the record, so one made on the page or from another computer counts too.
+
+The sender's package lost 1,610 lines and gained about 1,100. The decision is `rerun.go` and `revoked.go`.
+
+A folder that is sent every day would cost one query for each earlier day. A released record is final, so its revocations are noted beside the journal after one read.
+
+## Choices inside the rules
+
+- **`--again` overrides one send.** Before, it also overruled the revocation for later sends, and several scripts were about when that should lapse again.
+  The price is that a person who is revoked from an ended delivery needs `--again` on each later send of those paths.
+- **`--again` does not cover a revocation that came after it.** The page and Go callers repeat their options with `Resume`, and a run starts anew by itself if
+  its upload was dropped. In both cases a revocation in that very delivery still refuses.
+- **Another `--exclude` cancels nothing.** The files have not changed, so the earlier upload stays, and the warning names `baton cancel`.
+  Patterns are not compared as text: if they take the same files, the upload resumes.
+- **A split vote to release an abandoned upload** made the send cancel it. Now the send starts a new delivery and names `baton cancel`.
+- **A delivery that everyone has signed for is over**, as the manual already said. The same command makes a new one.
+
+## Journals of earlier releases
+
+My first plan was to rename them all at the first start. That can't be done: their names are hashes of the command, and they hold no paths.
+So the first send whose command gives that hash migrates the journal, and writes its paths. Until then a journal counts for revocations if its package's name
+is that of something in the source, or of a folder above it. That can refuse a send of an unrelated folder with the same name, which `--again` cures.
+Recovering the paths exactly, by hashing candidates, would have missed every send that had been typed through a symbolic link.
+
+## What is not covered
+
+- Files that are moved or copied to another path, and a send from another home.
+- A followed symbolic link to a single file outside the package. Followed links to folders count.
+- An earlier release's send of several paths under one `--name`, if one of them is later sent under another name before the journal is migrated.
+
+## How it was checked
+
+Before they were deleted, 36 of the 39 scripts that went with the old rules were run against the new code. 28 gave the right result as they were. Seven could not set up,
+since they need a send that edits, or one that gives the files to a revoked person. One wanted `--again` to last.
+The cases that remain are tables in `internal/e2e/sending`, and the model in `internal/e2e/whohas` follows the new rules.
+
+One wrong guess: I expected only tests of reruns to notice the second rule. Two tests of slow shares had rerun a send without its `--keep` by accident, and were refused.
+That is the slip that users will make, so the message quotes the first values.
