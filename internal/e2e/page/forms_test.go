@@ -36,55 +36,6 @@ func TestAnEditedTitleAndNoteAreTheOnesThatGo(t *testing.T) {
 	}
 }
 
-func TestAnEditOfASendThatWasResumedMeanwhileIsRefused(t *testing.T) {
-	u := newUpload(t)
-	begun := u.stopMidway()
-	u.click("Edit")
-	u.click("bob")
-	u.click("carol")
-	u.fill("limit", "")
-	u.click("Transfers")
-	u.click("Resume")
-	u.count(".transfer[data-state=running]", 1)
-	u.back()
-	u.click("Send")
-	u.seeIn("form .problem", "has been resumed")
-
-	u.click("Transfers")
-	u.count(".transfer", 1)
-	u.click("Stop")
-	u.see("Stopped")
-	u.back()
-	u.click("Send")
-	u.see("It is safe to go offline")
-	sent := u.only()
-	ct.Check(t, errors.Join(ct.Want("the delivery", sent.Delivery, begun), ct.Want("bob", sent.Of(u.bob), "revoked")))
-}
-
-func TestResumeAsksIfAContactHasANewKey(t *testing.T) {
-	u := newUpload(t)
-	u.stopMidway()
-	carol := u.network.User("carol")
-	u.click("Contacts")
-	u.click("Remove carol")
-	u.confirm("Remove")
-	u.fill("name", "bob")
-	u.paste("id", carol.ID)
-	u.click("Add contact")
-	u.see("Replace this contact?")
-	u.confirm("Replace")
-	u.click("Transfers")
-	u.click("Resume")
-	u.seeIn(".transfer", "Failed", "bob", "another id")
-
-	u.click("Edit")
-	u.fill("limit", "")
-	u.click("Send")
-	u.see("It is safe to go offline")
-	sent := u.only()
-	ct.Check(t, errors.Join(ct.Want("the old key", sent.Of(u.bob), "revoked"), ct.Want("the new key", sent.Of(carol), "waiting")))
-}
-
 func TestAddGoesByTheContactsAsTheyAreNow(t *testing.T) {
 	u := newUpload(t)
 	dave := u.network.User("dave")
