@@ -30,8 +30,8 @@ var inFakeTime sync.Map // the tests that are inside [InFakeTime]
 // still. Call t.Parallel, t.Run and [Quick] outside.
 func InFakeTime(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	Reserve(t, fewestNodes)
-	debug.SetGCPercent(400) // the collector otherwise takes a seventh of such a test's time
+	Reserve(t, nodesPerCore) // it keeps about one core busy
+	debug.SetGCPercent(400)  // the collector otherwise takes a seventh of such a test's time
 	memnet.InFakeTime(t, func(t *testing.T) {
 		inFakeTime.Store(t, true)
 		t.Cleanup(func() { inFakeTime.Delete(t) })
