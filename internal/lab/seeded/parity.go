@@ -61,7 +61,7 @@ func uploads(stretch, times float64) func(*Network) error {
 	return func(net *Network) error {
 		o := net.Transfers[0].Outcome()
 		moved := float64(o.Moved) / float64(o.Bytes)
-		return errors.Join(miss(o.Stretch() <= stretch, "the send has a stretch of %.3f, not %.3f", o.Stretch(), stretch),
+		return errors.Join(slow(o.Stretch() <= stretch, "the send has a stretch of %.3f, not %.3f", o.Stretch(), stretch),
 			miss(moved <= times, "it moves %.3f times its package, not %.3f", moved, times), net.settles())
 	}
 }

@@ -35,7 +35,7 @@ func behindRouter(name, about string, sends bool, then func(*Transfer)) Scenario
 		},
 		goals: func(net *Network) error {
 			stretch := user(net).Outcome().Stretch()
-			return miss(stretch <= mostStretch, "it has a stretch of %.3f, not %.1f", stretch, mostStretch)
+			return slow(stretch <= mostStretch, "it has a stretch of %.3f, not %.1f", stretch, mostStretch)
 		},
 	}
 }

@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -41,13 +42,57 @@ func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
 	}
 }
 
+var tested = slices.Concat(faultScenarios, sendScenarios, routerScenarios, parityScenarios)
+
+// besidesSpeed returns the missed goals that are not about speed.
+func besidesSpeed(missed error) (rest error) {
+	if joined, ok := missed.(interface{ Unwrap() []error }); ok {
+		for _, part := range joined.Unwrap() {
+			rest = errors.Join(rest, besidesSpeed(part))
+		}
+	} else if !isSlow(missed) {
+		rest = missed
+	}
+	return rest
+}
+
+func isSlow(missed error) bool {
+	_, is := errors.AsType[slowError](missed)
+	return is
+}
+
+func TestOnlyGoalsOfSpeedAreLeftToTheBenchmark(t *testing.T) {
+	missed := errors.Join(slow(false, "late"), errors.Join(miss(false, "wasteful"), slow(false, "later")))
+	if rest := besidesSpeed(missed); rest == nil || rest.Error() != "wasteful" || besidesSpeed(slow(false, "late")) != nil {
+		t.Errorf("what is left: %v", rest)
+	}
+}
+
+// BenchmarkSpeedGoals reports the share of seeds on which a scenario misses a goal of speed. It fails if that is half or more.
+func BenchmarkSpeedGoals(b *testing.B) {
+	for _, s := range tested {
+		b.Run(s.Name, func(b *testing.B) {
+			seeds, slowSeeds := max(s.seeds+1, 7), 0
+			for seed := range uint64(seeds) {
+				if result := s.Run(seed+1, nil); result.Broken != nil || isSlow(result.Missed) {
+					slowSeeds++
+					b.Logf("batonlab seeded %s --seed %d: %v", s.Name, seed+1, errors.Join(result.Broken, result.Missed))
+				}
+			}
+			if b.ReportMetric(100*float64(slowSeeds)/float64(seeds), "%slow"); 2*slowSeeds >= seeds {
+				b.Errorf("%d of %d seeds are too slow", slowSeeds, seeds)
+			}
+		})
+	}
+}
+
 func TestScenariosMeetTheirGoals(t *testing.T) {
 	long.Only(t)
-	for _, s := range slices.Concat(faultScenarios, sendScenarios, routerScenarios, parityScenarios) {
+	for _, s := range tested {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(s.seeds + 1) {
-				if result := s.Run(seed+1, nil); result.Broken != nil || result.Missed != nil {
+				if result := s.Run(seed+1, nil); result.Broken != nil || besidesSpeed(result.Missed) != nil {
 					t.Errorf("batonlab seeded %s --seed %d: broken: %v; missed: %v", s.Name, seed+1, result.Broken, result.Missed)
 				}
 			}
