@@ -20,6 +20,7 @@ import (
 	"baton/internal/files/tree"
 	"baton/internal/role/account"
 	"baton/internal/role/sender"
+	"baton/internal/system/awake"
 	"baton/internal/system/disk"
 )
 
@@ -153,6 +154,7 @@ func linksOf(issued []sender.Link) (links []Link) {
 // lacks. It never edits one: other terms get a [*DiffersError], and later edits stand. A new delivery for
 // someone who is revoked from an earlier one of overlapping paths gets a [*RevokedError].
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
+	defer awake.Hold()()
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
 		return Handoff{DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires, linksOf(sent.Links)}, err

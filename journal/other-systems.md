@@ -66,3 +66,14 @@ Searching the raw bytes fails for what people really save: mail is encoded, and 
 
 The old reader found a link's end by trying the checksum at each of the text's last 500 words, so a long footer made it call a good link mistyped. It also took five quotes of one link for several links.
 The link's own encoding gives its length, which removed both limits.
+
+## Smaller things on Windows and macOS
+
+| Fault | Fix, and the option that lost | What ran |
+|---|---|---|
+| Since Go 1.23 a junction or mounted folder is neither a link nor a folder, and a path through one can't be resolved | The program is built with Go's `winsymlink=0`, which makes it a link. Resolving paths with `GetFinalPathNameByHandle` would also turn a mapped drive into its server's name, and so change the paths by which a rerun finds its earlier send. A program that uses the Go package needs the same setting | Under Wine, a linked folder in the source is refused without the setting and sent with it. Wine shows it as a folder, so a true junction has not been tried |
+| The last rename fails while a virus scanner has a file open, and the rerun reads everything again | The receive says so, and tries for ten minutes. Windows gives the same error for a lack of rights, so the wait can't be endless | A Go test on a mock, and under Wine a file that was held open for 9 s. A held folder has not been tried |
+| `--overwrite` can't replace a read-only file | The attribute is lifted first, and put back if the rename fails | Under Wine, but as root, which may hide the fault |
+| A small file can't be read while another command replaces it | It is opened with the right to share a delete, so no retry is needed | Under Wine, a Go test failed 23 reads in three runs before, and none after |
+| The top of a drive has no name, so a camera card can't be sent | It takes the volume's label, or else the drive's letter | Both under Wine |
+| The computer sleeps during a night's transfer | `SetThreadExecutionState` on Windows, and `caffeinate` on macOS, whose own call needs cgo. Linux desktops are left out | The Windows call ran under Wine, where it has no effect to see. The macOS code is only compiled |

@@ -1,3 +1,7 @@
+// On Windows, this makes a junction or a mounted folder a symbolic link. By default Go takes it for
+// a special file, and can't resolve a path that leads through it.
+//go:debug winsymlink=0
+
 // Baton hands huge files to volunteer relays, so that recipients can fetch
 // them after the sender has gone offline. It also runs the network's nodes.
 package main

@@ -3,6 +3,7 @@
 package dest
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -252,5 +253,26 @@ func TestAnRcloneMountIsRefusedByName(t *testing.T) {
 		_, err = Open(t.Context(), out, p.listing, Options{})
 		refused(t, err, "fuse.rclone")
 		expect(t, behind, nil)
+	}
+}
+
+// scanned fails renames as Windows does while a virus scanner has a file open.
+type scanned struct{ spy }
+
+func (scanned) mayBeHeld(err error) bool { return errors.Is(err, syscall.EBUSY) }
+
+func TestTheLastRenameWaitsForAProgramThatHoldsAFile(t *testing.T) {
+	p, out := pack(t, files{"film/a": "1"}), t.TempDir()
+	var waits []string
+	v := scanned{spy{before: func(call, name string) error {
+		if call == "rename" && name == "film" && len(waits) < 2 {
+			return syscall.EBUSY
+		}
+		return nil
+	}}}
+	p.mustReceive(t, out, Options{Wait: func(why string) { waits = append(waits, why) }}, v)
+	expect(t, out, p.files)
+	if len(waits) != 3 || !strings.Contains(waits[0], "another program") || waits[2] != "" {
+		t.Errorf("it said %q", waits)
 	}
 }

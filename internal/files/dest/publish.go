@@ -7,10 +7,14 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"time"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/core/printable"
 	"baton/internal/files/tree"
 	system "baton/internal/system/disk"
+	"baton/internal/system/wait"
 )
 
 // compareBytes is how much of two files is compared at a time.
@@ -83,8 +87,8 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := d.move(i, found); err != nil {
-			return tree.Failure("create", d.final.tree.Path(i), err)
+		if err := d.moveOnceFree(ctx, i, found); err != nil {
+			return err
 		}
 		moved = append(moved, i)
 	}
@@ -136,6 +140,29 @@ func (d *Dest) syncMoves(moved []int) error {
 		}
 	}
 	return d.area.clear(readyMark, sealedMark, unsyncedMark)
+}
+
+// A virus scanner may hold a large file for minutes. After hours of reading back, that wait is cheap.
+const heldPatience, heldPause = 10 * time.Minute, 250 * time.Millisecond
+
+// moveOnceFree waits for other programs, since Windows moves no file that is open, nor a folder above one.
+func (d *Dest) moveOnceFree(ctx context.Context, i int, found finding) error {
+	began, path := time.Now(), d.final.tree.Path(i)
+	err := d.move(i, found)
+	if d.volume.mayBeHeld(err) {
+		defer d.wait("")
+	}
+	for ; d.volume.mayBeHeld(err); err = d.move(i, found) {
+		if time.Since(began) > heldPatience {
+			return fault.WithHint(tree.Failure("create", path, err),
+				"close any program that has these files open, check that you may change that folder, and run the same command again")
+		}
+		d.wait(printable.Text(path) + " can't be put in place yet: another program, such as a virus scanner, may have files open")
+		if err := wait.Sleep(ctx, heldPause); err != nil {
+			return err
+		}
+	}
+	return tree.Failure("create", path, err)
 }
 
 func (d *Dest) move(i int, found finding) error {

@@ -27,6 +27,7 @@ type volume interface {
 	chtimes(folder *os.Root, name string, modTime time.Time) error
 	replace(dir *os.Root, from, to string) error
 	renameNew(dir *os.Root, from, to string) error // fails if to exists
+	mayBeHeld(renameErr error) bool                // whether a rename may have failed only because some program has a file open
 
 	trySize(f *os.File, size int64) error // fails with EFBIG if f could never be this long
 	resize(f *os.File, size int64) error
@@ -73,8 +74,6 @@ func (disk) chmod(folder *os.Root, name string, mode fs.FileMode) error {
 func (disk) chtimes(folder *os.Root, name string, modTime time.Time) error {
 	return folder.Chtimes(name, time.Now(), modTime)
 }
-
-func (disk) replace(dir *os.Root, from, to string) error { return dir.Rename(from, to) }
 
 func (disk) resize(f *os.File, size int64) error { return f.Truncate(size) }
 

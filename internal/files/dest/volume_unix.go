@@ -35,6 +35,10 @@ func (disk) symlink(folder *os.Root, target, name string, _ bool) error {
 // isFileLink is false here, where any link may lead to a folder.
 func isFileLink(fs.FileInfo) bool { return false }
 
+func (disk) mayBeHeld(error) bool { return false }
+
+func (disk) replace(dir *os.Root, from, to string) error { return dir.Rename(from, to) }
+
 func (disk) renameNew(dir *os.Root, from, to string) error {
 	fromFolder, err := dir.Open(filepath.Dir(from))
 	if err != nil {

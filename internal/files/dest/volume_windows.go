@@ -44,6 +44,23 @@ func isFileLink(info fs.FileInfo) bool {
 	return data.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY == 0
 }
 
+// mayBeHeld can't tell an open file below a folder from a lack of rights: both deny access.
+func (disk) mayBeHeld(err error) bool {
+	return errors.Is(err, windows.ERROR_SHARING_VIOLATION) || errors.Is(err, windows.ERROR_ACCESS_DENIED)
+}
+
+// replace lifts the read-only attribute of the file in the way, which Windows would not replace.
+func (disk) replace(dir *os.Root, from, to string) error {
+	old, err := dir.Lstat(to)
+	if err != nil || !old.Mode().IsRegular() || old.Mode()&0o200 != 0 || dir.Chmod(to, old.Mode()|0o200) != nil {
+		return dir.Rename(from, to)
+	}
+	if err = dir.Rename(from, to); err != nil {
+		_ = dir.Chmod(to, old.Mode())
+	}
+	return err
+}
+
 func (disk) renameNew(dir *os.Root, from, to string) error { return renameIfFree(dir, from, to) }
 
 // syncFile lifts a file's read-only attribute meanwhile, since only a file

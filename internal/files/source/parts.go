@@ -69,6 +69,9 @@ func findPart(path string) (p part, err error) {
 		p.name = filepath.Base(p.path)
 	}
 	if p.name == string(filepath.Separator) {
+		p.name = disk.DriveName(p.path)
+	}
+	if p.name == "" {
 		return p, fault.Usage.Errorf("%s has no name to arrive under; send a folder in it", printable.Text(path))
 	}
 	info, err := os.Lstat(p.path)

@@ -11,6 +11,7 @@ import (
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/files/dest"
+	"baton/internal/system/awake"
 )
 
 // maxRechecks bounds the race with a program that keeps changing the files.
@@ -23,6 +24,7 @@ const maxRechecks = 2
 //
 // A part that makes the folder whole is followed by a check of all of it, and the receipt.
 func Receive(ctx context.Context, opts Options) (Result, error) {
+	defer awake.Hold()()
 	part, err := receiveChosen(ctx, opts)
 	if err != nil || !part.looksWhole {
 		return part, err

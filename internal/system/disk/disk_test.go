@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"baton/internal/system/disk"
 )
@@ -54,5 +55,29 @@ func TestALockThatCannotBeLookedAtIsNotFree(t *testing.T) {
 	}
 	if disk.CheckUnlocked(path) == nil {
 		t.Error("a lock that can't be opened passes for free")
+	}
+}
+
+func TestAFileCanBeReadWhileItIsReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	write := func() error { return disk.WriteFile(path, []byte("whole"), 0o600) }
+	if err := write(); err != nil {
+		t.Fatal(err)
+	}
+	written := make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; i < 100 && err == nil; i++ {
+			err = write()
+		}
+		written <- err
+	}()
+	for ; len(written) == 0; time.Sleep(time.Millisecond) {
+		if data, err := disk.ReadFile(path); err != nil || string(data) != "whole" {
+			t.Errorf("read %q: %v", data, err)
+		}
+	}
+	if err := <-written; err != nil {
+		t.Error(err)
 	}
 }

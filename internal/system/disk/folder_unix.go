@@ -43,3 +43,5 @@ func unsupported(err error) bool {
 
 // Rename is [os.Rename]. It is durable once its folder is synced.
 func Rename(from, to string) error { return os.Rename(from, to) }
+
+func openToRead(path string) (*os.File, error) { return os.Open(path) }

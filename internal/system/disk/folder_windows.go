@@ -45,6 +45,11 @@ func open(path string, access, flags uint32) (*os.File, error) {
 	return os.NewFile(uintptr(handle), path), nil
 }
 
+// openToRead is [os.Open] for a file that another command may be replacing, which that call would clash with.
+func openToRead(path string) (*os.File, error) {
+	return open(path, windows.GENERIC_READ, windows.FILE_FLAG_BACKUP_SEMANTICS)
+}
+
 // Rename is [os.Rename], but returns only once the move is on the disk.
 func Rename(from, to string) error {
 	source, sourceErr := windows.UTF16PtrFromString(from)

@@ -20,3 +20,6 @@ func mountPoint(path string) (string, error) {
 	}
 	return path, nil
 }
+
+// DriveName is empty here, where every drive but the system's own has a folder with a name.
+func DriveName(string) string { return "" }

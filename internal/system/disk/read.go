@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 )
 
 // SmallBytes is more than any file of keys, settings or notes holds. The largest
@@ -16,7 +15,7 @@ func ReadFile(path string) ([]byte, error) { return ReadAtMost(path, SmallBytes)
 
 // ReadAtMost is [os.ReadFile] for a file, pipe or device that must end within maxBytes.
 func ReadAtMost(path string, maxBytes int64) ([]byte, error) {
-	f, err := os.Open(path)
+	f, err := openToRead(path)
 	if err != nil {
 		return nil, err
 	}
