@@ -176,7 +176,8 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 			merged = merged.stamp([]digest.Hash{hash}, key, signedAt)
 		}
 	}
-	for _, it := range fresh { // a claim needs a date of its own only if its owner had signed by then
+	due = append(due, merged.claimsBehind(due)...)
+	for _, it := range fresh { // a claim that comes after its owner's receipt is stamped by itself
 		if it.kind() == kindLinkClaim && !it.isBid() && s.rival(it) == nil && s.receiptOf(it.owner) != nil {
 			due = append(due, it.slot)
 		}
@@ -184,8 +185,23 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 	return merged.stamp(due, key, now)
 }
 
-// signedSince returns the date of the receipt of a claim's owner, if node has stamped that and not the claim.
-// It then had the claim first, and so gives it no later date, whenever it is asked for one.
+// claimsBehind returns the undated claims to links whose owners signed the receipts among statements.
+// A node stamps them together with the receipt, since no later node can know that they came first.
+func (s *Set) claimsBehind(statements []digest.Hash) (claims []digest.Hash) {
+	for _, hash := range statements {
+		for _, receipt := range s.receipts.group(hash) {
+			for _, link := range s.frame().links[receipt.author] {
+				if claim := slotOf(kindLinkClaim, link, receipt.author[:]); s.dateOf(claim).IsZero() {
+					claims = append(claims, claim)
+				}
+			}
+		}
+	}
+	return claims
+}
+
+// signedSince returns the date of the receipt of a claim's owner, if node has stamped that and not the claim, as
+// earlier releases did. It then had the claim first, and so gives it no later date, whenever it is asked for one.
 func (s *Set) signedSince(claim digest.Hash, node identity.ID) time.Time {
 	it := s.outline.get(claim, claim)
 	if it == nil || it.kind() != kindLinkClaim {
@@ -280,7 +296,7 @@ func (s *Set) date(r *Record) {
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-// claimDate returns when a link got its owner, or zero unless an honest node had that owner's receipt before.
+// claimDate returns by when a link had its owner, or zero unless an honest node has stamped the claim.
 func (s *Set) claimDate(link *Recipient) time.Time {
 	if link.Link == "" {
 		return time.Time{}

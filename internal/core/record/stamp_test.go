@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/core/custody"
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -109,5 +110,33 @@ func TestAProofOfFormat1CannotPassForOneWithStamps(t *testing.T) {
 	proof[len("baton proof ")] = '2'
 	if _, err := record.VerifyProof(proof, newScene(5, statement.Offer{}).Net); !fault.Integrity.Has(err) {
 		t.Fatal(err)
+	}
+}
+
+// Earlier releases stamped a receipt, and not the claim that had come before it.
+func TestAClaimThatWasStoredWithNoStampKeepsItsReceiptsDate(t *testing.T) {
+	s := newScene(5, statement.Offer{})
+	link, receipt := s.User("link", 0), s.Complete(s.bob)
+	claim, linkID, bobID := s.Claim(link, s.bob, 1, true), link.ID(), s.bob.ID()
+	stored := s.after(append(s.stamps(receipt, 0, 0, 0), s.NameAs(link, statement.Recipients{Link: "South"}), claim, receipt)...)
+	slot := digest.Sum("slot", []byte(claim.Kind), linkID[:], bobID[:])
+	if stored.Learn(stored, []digest.Hash{slot}, s.Nodes[0], noon.AddDate(0, 1, 0)) != stored {
+		t.Error("an old claim is dated anew")
+	}
+	// One node had the claim late, and another lies.
+	var late []signed.Message
+	for _, node := range s.Nodes[3:] {
+		late = append(late, s.Sign(node, statement.Stamp{Delivery: s.ID, For: slot, Time: noon.AddDate(1, 0, 0).UnixMilli()}))
+	}
+	set, err := stored.Add(s.Entries(late...)...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	asked := set
+	for _, node := range s.Nodes[:2] {
+		set = set.Merge(asked.Learn(asked, asked.ToDate(), node, noon.AddDate(0, 1, 0)))
+	}
+	if line, _ := set.Record().Recipient(linkID); !line.Time.Equal(noon) {
+		t.Errorf("the link is dated %s", line.Time)
 	}
 }
