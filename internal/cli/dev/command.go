@@ -79,16 +79,19 @@ func addCommand(dir *string) *cobra.Command {
 }
 
 func replaceCommand(dir *string) *cobra.Command {
-	return &cobra.Command{
+	var rescue bool
+	cmd := &cobra.Command{
 		Use: "replace --dir DIR NODE", Short: "Replace a record node, alive or dead, by the operators' own steps", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			c, err := Replace(cmd.Context(), *dir, args[0])
+			c, err := Replace(cmd.Context(), *dir, args[0], rescue)
 			if err != nil {
 				return err
 			}
 			return report(cmd, c)
 		},
 	}
+	cmd.Flags().BoolVar(&rescue, "rescue", false, "go on though two record nodes are dead, as record approve --rescue does")
+	return cmd
 }
 
 func downCommand(dir *string) *cobra.Command {

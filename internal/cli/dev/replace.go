@@ -21,7 +21,7 @@ import (
 // Replace puts a new record node in the place of the one with a name, id or address,
 // which may be dead. It runs the operators' own commands, and returns once the new
 // node serves. If it was cut short, running it again finishes that change.
-func Replace(ctx context.Context, dir, name string) (*Cluster, error) {
+func Replace(ctx context.Context, dir, name string, rescue bool) (*Cluster, error) {
 	unlock, err := lockExisting(dir, "replace")
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func Replace(ctx context.Context, dir, name string) (*Cluster, error) {
 		return nil, err
 	}
 	defer ports.release()
-	r := replacement{Options: options, old: c.Nodes[at], present: c.WithRole(nodedir.Record)}
+	r := replacement{Options: options, old: c.Nodes[at], present: c.WithRole(nodedir.Record), rescue: rescue}
 	if err := r.makeNode(ctx, ports.take()); err != nil {
 		return nil, err
 	}
@@ -62,6 +62,7 @@ type replacement struct {
 	Options
 	old, fresh Node
 	present    []Node
+	rescue     bool
 }
 
 func (r *replacement) run(ctx context.Context, args ...string) error {
@@ -132,7 +133,7 @@ func (r *replacement) propose(ctx context.Context, operator *authority.Authority
 		if _, err := nodedir.Inspect(node.Dir); err != nil || !operator.Network.IsRecordNode(node.ID) {
 			continue
 		}
-		if err := r.run(ctx, "record", "approve", "--dir", node.Dir, filepath.Join(r.Dir, authority.DraftFile)); err != nil {
+		if err := r.run(ctx, "record", "approve", "--dir", node.Dir, filepath.Join(r.Dir, authority.DraftFile), fmt.Sprint("--rescue=", r.rescue)); err != nil {
 			return err
 		}
 	}

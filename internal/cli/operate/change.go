@@ -183,19 +183,30 @@ func changesOf(n *network.Network, draft network.Epoch) (changes []string) {
 }
 
 func approveCommand(f *folder) *cobra.Command {
-	return &cobra.Command{
-		Use: "approve --dir DIR FILE", Short: "Approve a draft of the network's next epoch", Args: cobra.ExactArgs(1),
+	var rescue bool
+	cmd := &cobra.Command{
+		Use: "approve --dir DIR FILE [--rescue]", Short: "Approve a draft of the network's next epoch", Args: cobra.ExactArgs(1),
 		Long: `Approve the draft that ` + "`baton network change`" + ` wrote to FILE. First make sure, by a
 channel that you trust, that the network's operator signed it: the nodes that it
-adds may then copy the record. The node goes on until enough others have approved.`,
+adds may then copy the record. The node goes on until enough others have approved.
+
+The change also waits until four of five present nodes can hand the record over,
+or six of seven. If two are gone for good, approve with --rescue on the others.
+The change then goes on with three, or five. If one of those lies and another is
+on an old disk, it can lose a receipt or an edit, or delete promised data.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			node, err := f.inspect()
-			if err != nil {
+			if errors.Is(err, nodedir.ErrKeyErased) {
+				return approveRetired(cmd, f.dir, args[0], err)
+			} else if err != nil {
 				return err
 			}
 			after, draft, err := draftFor(node, args[0])
 			if err != nil {
 				return err
+			}
+			if err := node.SetRescue(draft.Hash(), rescue); err != nil {
+				return fault.Local.Wrap(err)
 			}
 			if node.Network.Newest().Epoch > after.Epoch { // and an approval of the next draft stays
 				return reportDraft(cmd, after, *draft, args[0], "It has taken effect already.")
@@ -206,6 +217,21 @@ adds may then copy the record. The node goes on until enough others have approve
 			return reportDraft(cmd, after, *draft, args[0], "This node has approved it. `baton network status` shows what it still waits for.")
 		},
 	}
+	cmd.Flags().BoolVar(&rescue, "rescue", false, "go on though two of the present nodes are gone, and accept the risk described above")
+	return cmd
+}
+
+// approveRetired answers a late approval of the draft that has removed the node. Any other fails with erased.
+func approveRetired(cmd *cobra.Command, dir, file string, erased error) error {
+	known, err := authority.ReadNetwork((&nodedir.Node{Dir: dir}).NetworkPath())
+	if err != nil {
+		return erased
+	}
+	after, draft, err := authority.ReadDraft(file)
+	if err != nil || draft == nil || draft.Hash() != known.Newest().Hash() {
+		return erased
+	}
+	return reportDraft(cmd, after, *draft, file, "It has taken effect already, and this node has erased its key.")
 }
 
 // draftFor returns the draft in file, if node has a say on it.

@@ -3,6 +3,7 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -57,7 +58,10 @@ func recordRunCommand(f *folder) *cobra.Command {
 	d := newDaemon(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := f.open()
-		if err != nil {
+		if errors.Is(err, nodedir.ErrKeyErased) && *networkFile == "" { // no failure, or its service would start it again for ever
+			output.For(cmd).Warn("this record node has nothing to do: " + nodedir.ErrKeyErased.Error())
+			return nil
+		} else if err != nil {
 			return err
 		}
 		defer node.Close()

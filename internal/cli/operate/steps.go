@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
@@ -119,6 +120,20 @@ func at(stage wire.Stage) func(wire.NodeState) bool {
 	return func(s wire.NodeState) bool { return s.Stage == stage }
 }
 
+func answers(s wire.NodeState) bool { return s.Stage != "" }
+
+// awaitedHandover returns the step to take if too few nodes of an epoch are able to hand the record over to a draft.
+func (r rollCall) awaitedHandover(from *network.Network, draft digest.Hash, able func(wire.NodeState) bool) []string {
+	size, left := from.Size(), r.those(from.Records, able)
+	rescuers := r.those(from.Records, func(s wire.NodeState) bool { return s.Rescue == draft })
+	need := size.Handover(false).Least
+	if len(left) >= need || need == size.Handover(true).Least || size.IsRescue(len(rescuers)) {
+		return nil
+	}
+	return []string{fmt.Sprintf("the change waits until %d of the %d nodes of epoch %d can hand the record over, and %d can. "+
+		"If no more will come back, run `baton record approve --rescue` on those that are left; its help states the risk", need, size.Nodes, from.Epoch, len(left))}
+}
+
 // steps returns what operators must do next.
 func (r rollCall) steps() []string {
 	steps := []string{}
@@ -140,6 +155,7 @@ func (r rollCall) steps() []string {
 			add(r.those(nodes, func(s wire.NodeState) bool { return !approved(s) }),
 				fmt.Sprintf("the draft %.16s of epoch %d needs `baton record approve` on %d more of %%s", r.draft.Hash(), r.next.Number, lacking))
 		}
+		steps = append(steps, r.awaitedHandover(r.net, r.draft.Hash(), wire.NodeState.CanHandOver)...)
 		add(r.those(slices.Concat(nodes, r.outside(r.next.Records)), func(s wire.NodeState) bool { return s.Trouble != "" && approved(s) }),
 			"mend the disk of %s: until a node can write, neither it nor its approval counts for the change")
 		for _, peer := range r.astray {
@@ -152,13 +168,16 @@ func (r rollCall) steps() []string {
 		add(r.those(r.outside(r.next.Records), at(wire.Copying)), "wait while %s copies the record from the nodes that have approved")
 	}
 	serving := r.those(nodes, func(s wire.NodeState) bool { return s.Stage == wire.Serving && s.Epoch == r.net.Epoch })
-	running := r.those(r.former(), func(s wire.NodeState) bool { return s.Stage != "" })
 	if len(serving) >= r.net.Quorum() {
-		add(running, "switch off %s, and destroy its key and the backups of that")
+		add(r.those(r.former(), func(s wire.NodeState) bool { return s.KeyErased }), "switch off %s, which has erased its key, and destroy the backups of that key")
+		add(r.those(r.former(), func(s wire.NodeState) bool { return answers(s) && !s.KeyErased }), "switch off %s, and destroy its key and the backups of that")
 	} else {
-		add(running, "keep %s running until a quorum has taken over")
+		add(r.those(r.former(), answers), "keep %s running until a quorum has taken over")
 		if len(r.those(nodes, at(wire.Starting))) > 0 {
 			add(r.those(r.former(), at("")), "start the former node %s if you can: the others may still need its record")
+			if before := r.net.Previous(); before != nil && len(serving) <= r.net.Faulty { // or the rest take over from those
+				steps = append(steps, r.awaitedHandover(before, r.net.Hash(), answers)...)
+			}
 		}
 	}
 	versions := map[string]bool{}

@@ -32,6 +32,8 @@ func findNetwork(ctx context.Context, dir, file string) (*network.Network, *iden
 		if node, err := inspectAsOwner(dir); err == nil && node.Network != nil {
 			followEpochs(node)
 			return node.Network, node.Key, nil
+		} else if errors.Is(err, nodedir.ErrKeyErased) {
+			return nil, nil, err
 		}
 		if operator, err := authority.Open(dir); err == nil {
 			return operator.Network, operator.Key, nil

@@ -44,7 +44,20 @@ func (s Size) CatchUp() Need {
 
 // Handover returns what a node of the next epoch needs of this one's, once they are
 // closed. With all that it wants, the liars' word alone binds it to nothing.
-func (s Size) Handover() Need { return Need{min(s.Witnesses()+s.Faulty, s.Nodes), s.Witnesses()} }
+//
+// The least is one more than [Size.Witnesses], so that the liars and a node on an old disk can't hide
+// a write. It never takes every node, since a dead one must be replaceable.
+// In a rescue, the operators accept that risk to go on with fewer nodes.
+func (s Size) Handover(rescue bool) Need {
+	least := s.Witnesses()
+	if !rescue && least < s.Nodes-1 {
+		least++
+	}
+	return Need{max(least, min(s.Witnesses()+s.Faulty, s.Nodes)), least}
+}
+
+// IsRescue reports whether a change is a rescue, if so many of the nodes say that their operators want one.
+func (s Size) IsRescue(wanting int) bool { return wanting > s.Faulty }
 
 // Latecomer returns what a node needs instead of those of its own epoch that have taken over.
 func (s Size) Latecomer() Need { return Need{2*s.Faulty + 1, s.Faulty + 1} }

@@ -14,10 +14,10 @@ var large = flag.Bool("large", false, "also explore the changes that take minute
 
 var four, five, seven = epoch.Size{Nodes: 4, Faulty: 1}, epoch.Size{Nodes: 5, Faulty: 1}, epoch.Size{Nodes: 7, Faulty: 2}
 
-// Changes of five nodes, with a liar in each epoch.
+// Changes of five nodes, with a liar in each epoch. They are rescues, in which a node may also hear more than the fewest.
 var (
-	replaceOne = change{sizes: [2]epoch.Size{five, five}, liars: [2]int{1, 1}, stay: 3, hasty: true}
-	replaceAll = change{sizes: [2]epoch.Size{five, five}, liars: [2]int{1, 1}, hasty: true}
+	replaceOne = change{sizes: [2]epoch.Size{five, five}, liars: [2]int{1, 1}, stay: 3, hasty: true, rescue: true}
+	replaceAll = change{sizes: [2]epoch.Size{five, five}, liars: [2]int{1, 1}, hasty: true, rescue: true}
 )
 
 func ofFour(c *change)  { c.sizes = [2]epoch.Size{four, four} }
@@ -25,6 +25,7 @@ func lapses(c *change)  { c.lapses = true }
 func claims(c *change)  { c.claims = true }
 func oldDisk(c *change) { c.oldDisk = true }
 func patient(c *change) { c.hasty = false }
+func usual(c *change)   { c.rescue = false }
 func noLiars(c *change) { c.liars = [2]int{} }
 
 func (c change) with(edits ...func(*change)) change {
@@ -40,17 +41,17 @@ func TestNoChangeOfEpochBreaksAPromise(t *testing.T) {
 	changes := map[string]change{
 		"one replaced":                 replaceOne,
 		"all replaced":                 replaceAll,
-		"the liar replaced by another": {sizes: replaceOne.sizes, liars: replaceOne.liars, stay: 4, hasty: true},
+		"the liar replaced by another": {sizes: replaceOne.sizes, liars: replaceOne.liars, stay: 4, hasty: true, rescue: true},
 		"two claims":                   replaceOne.with(claims),
 		"all that is wanted":           replaceOne.with(patient),
 		"lapses":                       replaceAll.with(ofFour, lapses),
-		"an old disk and a liar":       replaceAll.with(oldDisk, patient),
+		"an old disk and a liar":       replaceAll.with(oldDisk, usual),
 		"an old disk":                  replaceAll.with(ofFour, oldDisk, noLiars),
 	}
 	if *large {
 		maps.Copy(changes, map[string]change{
-			"five to seven":          {sizes: [2]epoch.Size{five, seven}, liars: [2]int{1, 2}, stay: 4, hasty: true},
-			"seven to five":          {sizes: [2]epoch.Size{seven, five}, liars: [2]int{2, 1}, stay: 4, hasty: true},
+			"five to seven":          {sizes: [2]epoch.Size{five, seven}, liars: [2]int{1, 2}, stay: 4, hasty: true, rescue: true},
+			"seven to five":          {sizes: [2]epoch.Size{seven, five}, liars: [2]int{2, 1}, stay: 4, hasty: true, rescue: true},
 			"one of seven":           {sizes: [2]epoch.Size{seven, seven}, liars: [2]int{2, 2}, stay: 4},
 			"lapses among five":      replaceAll.with(lapses),
 			"an old disk among five": replaceAll.with(oldDisk, noLiars),
@@ -77,6 +78,7 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 	fewer := func(need func(epoch.Size) epoch.Need) func(epoch.Size) epoch.Need {
 		return func(s epoch.Size) epoch.Need { return epoch.Need{Least: need(s).Least - 1} }
 	}
+	fewerClosed := func(s epoch.Size, rescue bool) epoch.Need { return epoch.Need{Least: s.Handover(rescue).Least - 1} }
 	mostSay := func(s epoch.Size, pledged, _ int) bool { return pledged > s.Faulty }
 	mostPledge := func(s epoch.Size, e epoch.Ending) bool { return mostSay(s, e.Pledged, e.Asked) }
 	unsounded := func(s epoch.Size, e epoch.Ending) bool { return s.MayHaveQuorum(e.Pledged, e.Asked) }
@@ -84,7 +86,7 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 		change
 		plant func(*rules)
 	}{
-		"one closed state fewer":           {replaceAll, func(r *rules) { r.handover = fewer(r.handover) }},
+		"one closed state fewer":           {replaceAll, func(r *rules) { r.handover = fewerClosed }},
 		"one peer fewer for a latecomer":   {replaceAll, func(r *rules) { r.latecomer = fewer(r.latecomer) }},
 		"open states count as closed":      {replaceAll, func(r *rules) { r.onlyFromMute = false }},
 		"a closer still acknowledges":      {replaceAll, func(r *rules) { r.closedIsMute = false }},
@@ -108,7 +110,7 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 	}
 }
 
-// Expected to fail, if it asked for safety: with two nodes of five out of reach, a liar and a node on an old disk
+// This marks a stated limit. In a rescue with two nodes of five out of reach, a liar and a node on an old disk
 // can hide a write or a release. The next epoch then has the word of one sound node, which was left out of that quorum.
 func TestModelFindsTheLimit(t *testing.T) {
 	long.Only(t)
@@ -160,8 +162,16 @@ func TestNoTwoDraftsBothCount(t *testing.T) {
 
 func TestNodesStartWithoutTheFaultyOnes(t *testing.T) {
 	for s := range sizes {
-		if up := s.Nodes - s.Faulty; s.CatchUp().Least >= up || s.Handover().Least > up {
-			t.Errorf("%+v: %+v, %+v", s, s.CatchUp(), s.Handover())
+		if up := s.Nodes - s.Faulty; s.CatchUp().Least >= up || s.Handover(true).Least > up {
+			t.Errorf("%+v: %+v, %+v", s, s.CatchUp(), s.Handover(true))
+		}
+	}
+}
+
+func TestAChangeWaitsForOneNodeMoreThanARescue(t *testing.T) {
+	for size, want := range map[epoch.Size][2]int{{Nodes: 1}: {1, 1}, {Nodes: 3}: {2, 2}, four: {3, 3}, five: {4, 3}, seven: {6, 5}} {
+		if got := [2]int{size.Handover(false).Least, size.Handover(true).Least}; got != want {
+			t.Errorf("%+v waits for %v nodes, want %v", size, got, want)
 		}
 	}
 }

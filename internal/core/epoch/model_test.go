@@ -43,7 +43,7 @@ func (n node) pledged(side int) bool { return n.has((voted0 | inherited0) << sid
 // rules are the product's, unless a test plants a mistake.
 type rules struct {
 	closers       func(epoch.Size) int
-	handover      func(epoch.Size) epoch.Need
+	handover      func(size epoch.Size, rescue bool) epoch.Need
 	latecomer     func(epoch.Size) epoch.Need
 	binds         func(size epoch.Size, pledged, asked int) bool
 	bindsLate     func(size epoch.Size, pledged, asked int) bool
@@ -75,6 +75,7 @@ type change struct {
 	lapses  bool // an open promise may lapse
 	oldDisk bool // of the first honest node
 	hasty   bool // nodes make do with the least that they need
+	rescue  bool // the operators go on with the fewest old nodes
 }
 
 // A world has those who stay, those who leave, and those who come.
@@ -245,7 +246,7 @@ func (m *model) rule(e int, claims func(epoch.Size, int, int) bool, releases fun
 
 func (m *model) takeOvers(w *world, i int, yield func(node)) {
 	for from, asked := range m.subsets(w, m.members[0], 0, func(peer node) bool { return peer.has(closed) || !m.onlyFromMute }) {
-		if asked >= m.need(m.handover(m.sizes[0])) {
+		if asked >= m.need(m.handover(m.sizes[0], m.rescue)) {
 			yield(m.takeOver(w, i, from, asked, m.rule(0, m.binds, m.releases)))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -68,7 +69,16 @@ type NodeState struct {
 	Unreached bool `cbor:",omitempty"`
 	// Unproven says, to the node's own key only, that it is too early to tell that.
 	Unproven bool `cbor:",omitempty"`
+	// Lacking says that it has not yet merged the record, and so could not hand it over.
+	Lacking bool `cbor:",omitempty"`
+	// Rescue names the draft that its operator has approved as a rescue.
+	Rescue digest.Hash `cbor:",omitzero"`
+	// KeyErased says that it has retired, and has erased its key from its disk.
+	KeyErased bool `cbor:",omitempty"`
 }
+
+// CanHandOver reports whether the next epoch could take the record from a node in this state.
+func (s NodeState) CanHandOver() bool { return s.Stage != "" && s.Trouble == "" && !s.Lacking }
 
 // Pledges are the votes that a node has given or inherited, of which it knows no outcome.
 type Pledges struct {
@@ -77,6 +87,7 @@ type Pledges struct {
 	Soundings codec.List[statement.Sounding] `cbor:",omitempty"` // of those
 	Claims    codec.List[Claim]              `cbor:",omitempty"`
 	Draws     codec.List[record.RankQuorum]  `cbor:",omitempty"`
+	Rescue    digest.Hash                    `cbor:",omitzero"`  // as in [NodeState]
 	Next      []byte                         `cbor:",omitempty"` // where they go on, unless this is the last page
 }
 

@@ -204,7 +204,25 @@ func TestANetworkThatLostItsQuorumRecovers(t *testing.T) {
 	for _, node := range old[2:] { // which can't catch up
 		ct.Check(t, node.Restart(t.Context()))
 	}
-	ct.Must(n.Replace(t.Context(), old[0]))(t)
+	ct.Must(n.Replace(t.Context(), old[0], "--rescue"))(t)
+	n.works()
+}
+
+func TestAChangeWithTwoNodesGoneWaitsForARescue(t *testing.T) {
+	n := start(t, 5)
+	old, fresh := n.Records(), ct.Must(n.NewRecordNode(t.Context(), draftIn(n.Dir)))(t)
+	ct.Check(t, errors.Join(old[0].Kill(), old[1].Kill()))
+	n.run("network", "change", "--dir", n.Dir, "--remove", old[0].Addr, "--add", fresh.Card())
+	ct.Check(t, fresh.Restart(t.Context()))
+	n.approve(n.Dir, old[2:]...)
+	ct.Eventually(t, patience, func() error { // with no quorum the status fails, and still says what to do
+		said := n.try("network", "status", "--dir", n.Dir).Stdout
+		return ct.Want(said+"says that it waits", strings.Contains(said, "until 4 of the 5 nodes of epoch 0 can hand the record over, and 3 can"), true)
+	})
+	for _, node := range old[2:] {
+		n.run("record", "approve", "--dir", node.Dir, draftIn(n.Dir), "--rescue")
+	}
+	n.await(n.Dir, 1, 4, "start "+old[1].ID[:8])
 	n.works()
 }
 
@@ -215,8 +233,12 @@ func TestANewNodeAtAnOldAddressIsFound(t *testing.T) {
 	n.run("network", "change", "--dir", n.Dir, "--remove", old.Addr, "--add", fresh.Card())
 	ct.Check(t, fresh.Restart(t.Context()))
 	n.approve(n.Dir, old)
-	n.await(n.Dir, 1, 1, "switch off "+old.ID[:8])
+	n.await(n.Dir, 1, 1, "switch off "+old.ID[:12]+", which has erased its key")
 	ct.Check(t, old.Kill())
+	ct.Fails(t, n.try("network", "status", "--dir", old.Dir), 5, "has erased its key")
+	ct.Fails(t, n.try("record", "run", "--dir", old.Dir, "--network", draftIn(n.Dir)), 5, "has erased its key")
+	ct.Check(t, ct.Want("a restart says why it ends", strings.Contains(n.run("record", "run", "--dir", old.Dir).Stderr, "has erased its key"), true))
+	n.approve(n.Dir, old) // as a late organisation does
 
 	back := filepath.Join(n.Dir, "record-9")
 	card := strings.TrimSpace(n.run("record", "init", "--dir", back, "--addr", old.Addr).Stdout)

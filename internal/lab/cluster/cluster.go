@@ -134,11 +134,11 @@ func (c *Cluster) AddRelays(ctx context.Context, n int, flags ...string) ([]*Nod
 }
 
 // Replace puts a new record node in the place of one that may be dead, and returns it.
-func (c *Cluster) Replace(ctx context.Context, old *Node) (*Node, error) {
+func (c *Cluster) Replace(ctx context.Context, old *Node, flags ...string) (*Node, error) {
 	if c.runner != nil {
 		return nil, errors.New("`baton dev replace` needs real processes")
 	}
-	err := c.dev(ctx, "replace", old.Name)
+	err := c.dev(ctx, "replace", append(flags, old.Name)...)
 	return c.Node(old.Name), err
 }
 

@@ -43,17 +43,15 @@ func (c *caucus) hear(peer network.Peer, state wire.NodeState, err error) {
 	}
 }
 
-// ripe reports whether the pause would be short: enough operators have approved, and
-// the next epoch's nodes answer at its addresses. One that can't write counts for neither. Once an honest node has found so, all follow.
+// ripe reports whether the pause would be short: enough operators have approved, enough nodes can hand the record over,
+// and the next epoch's nodes answer at its addresses. One that can't write counts for none of these. Once an honest node has found so, all follow.
 func (c *caucus) ripe() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	approvals, present := map[identity.ID]bool{}, 0
-	for node, state := range c.states {
-		if c.net.IsRecordNode(node.ID) && state.Trouble == "" && state.Draft != nil && state.Draft.Hash() == c.draft.signed.Hash() {
-			approvals[node.ID] = true
-		}
-	}
+	size, draft, present := c.net.Size(), c.draft.signed.Hash(), 0
+	approvals := c.count(func(s wire.NodeState) bool { return s.Trouble == "" && s.Draft != nil && s.Draft.Hash() == draft })
+	rescue := size.IsRescue(c.count(func(s wire.NodeState) bool { return s.Rescue == draft }))
+	handsOver := rescue || c.count(wire.NodeState.CanHandOver) >= size.Handover(false).Least // in a rescue the approvers are enough
 	prepared := true
 	for _, node := range c.draft.Records {
 		state, up := c.states[node]
@@ -62,7 +60,18 @@ func (c *caucus) ripe() bool {
 		}
 	}
 	return len(c.closings) > c.net.Faulty ||
-		prepared && len(approvals) >= c.net.Size().Closers(c.draft.Rival) && present >= c.draft.Size().Quorum()
+		prepared && handsOver && approvals >= size.Closers(c.draft.Rival) && present >= c.draft.Size().Quorum()
+}
+
+// count returns of how many of the epoch's nodes something holds, at any of their addresses.
+func (c *caucus) count(holds func(wire.NodeState) bool) int {
+	nodes := map[identity.ID]bool{}
+	for node, state := range c.states {
+		if c.net.IsRecordNode(node.ID) && holds(state) {
+			nodes[node.ID] = true
+		}
+	}
+	return len(nodes)
 }
 
 // link returns the next epoch, once enough have closed for it.
@@ -106,7 +115,7 @@ func (n *node) convene(ctx context.Context, t *term, d *draft) {
 		}
 	}
 	for read := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, stateEvery/2) {
-		c.hear(self, wire.NodeState{Draft: &d.signed, Closing: t.closed.Load(), Trouble: n.troubleText()}, nil)
+		c.hear(self, n.stateIn(t), nil)
 		var err error
 		if link, whole := c.link(); whole {
 			err = t.net.Follow(link)
@@ -179,6 +188,9 @@ func addresses(present, next []network.Peer) []network.Peer {
 // in copies the record, so that the pause need not wait for that. Any other only tells
 // those who still call it where the network has gone.
 func (n *node) standBy(ctx context.Context, t *term) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { n.retire(ctx, t) })
 	for n.stage(t) == wire.Retired {
 		chain.Seek(ctx, n.client, t.net)
 		if wait.Sleep(ctx, max(n.net.Timers.Gossip, tick)) != nil {
@@ -186,8 +198,6 @@ func (n *node) standBy(ctx context.Context, t *term) {
 		}
 		t.adopt(n.dir.Approved())
 	}
-	var group sync.WaitGroup
-	defer group.Wait()
 	group.Go(func() { n.recheckStore(ctx) })
 	merged, copied := make(chan merge), map[identity.ID]bool{}
 	for _, peer := range addresses(t.net.Records, t.draft.Load().Records) {

@@ -75,6 +75,7 @@ type node struct {
 	hearsay    hearsay
 	unreadable *rate.Limiter // of warnings
 	badItems   atomic.Int64  // that peers have shown
+	keyErased  atomic.Bool
 	metrics    *metrics
 	large      *budget // bytes of large requests in memory
 }

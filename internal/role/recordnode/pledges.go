@@ -67,8 +67,9 @@ func (n *node) morePledges(_ context.Context, _ identity.ID, from []byte) (wire.
 	if n.store.surveyed() < indexed {
 		return wire.Pledges{}, errNotIndexed
 	}
+	rescue := n.dir.Rescue()
 	return query(n.store, func(tx *bolt.Tx) (p wire.Pledges, err error) {
-		p.Taken = epoch.Number(takenIn(tx))
+		p.Taken, p.Rescue = epoch.Number(takenIn(tx)), rescue
 		if len(from) == 0 {
 			from = []byte{0}
 			for _, id := range mayBeEnding(tx, nil) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
@@ -15,9 +16,30 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
+	"baton/internal/system/wait"
 )
 
-// The keys of an epoch's nodes may be stolen once it is over, and sign a release for it.
+// retire erases the key of a node that has been removed, once a quorum of the newest epoch has taken
+// over and so needs nothing more from it. The node keeps the key in memory until it is switched off.
+func (n *node) retire(ctx context.Context, t *term) {
+	if !t.net.Ever(func(in *network.Network) bool { return in.IsRecordNode(n.key.ID()) }) {
+		return
+	}
+	for ; ctx.Err() == nil && !n.keyErased.Load(); _ = wait.Sleep(ctx, tick) {
+		// A node answers this only once it has taken over.
+		if _, _, err := n.quorum.Survey(ctx, make([]delivery.ID, 1)); err != nil || n.now() != t.net || n.stage(t) != wire.Retired {
+			continue
+		}
+		if err := n.dir.EraseKey(); err != nil {
+			n.log.Error("this node has retired, and can't erase its key: destroy it by hand", "err", err)
+			return
+		}
+		n.keyErased.Store(true)
+		n.log.Info("this node has retired, and has erased its key: it can be switched off")
+	}
+}
+
+// The keys of an epoch's nodes may be stolen once it is over, as from a backup, and sign a release for it.
 // The present nodes would then vote for that anew. So one counts only if those before it handed it over.
 
 var (

@@ -13,6 +13,7 @@ import (
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/epoch"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -153,7 +154,9 @@ func (n *node) takeOverIfAble(ctx context.Context, t *term, s *start) (err error
 		return err
 	}
 	before := t.net.Previous()
-	closers, need := takenBy(before, s.pledges), before.Size().Handover()
+	closers := takenBy(before, s.pledges)
+	rescuers := counted(closers, func(p wire.Pledges) []digest.Hash { return []digest.Hash{p.Rescue} })[t.net.Hash()]
+	need := before.Size().Handover(before.Size().IsRescue(rescuers))
 	if slices.ContainsFunc(closers, func(p wire.Pledges) bool { return len(p.Soundings) > 0 }) {
 		need.Wanted = len(before.Records) // the last one may show that a vote had no quorum
 	}

@@ -152,13 +152,22 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 	if err := n.Insider(from); err != nil && !t.admits(from) {
 		return wire.NodeState{}, err
 	}
-	state := wire.NodeState{Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load(), Trouble: n.troubleText()}
+	state := n.stateIn(t)
 	state.Unreached = state.Stage == wire.Serving && !n.reached() && !n.cutOff(t)
 	state.Unproven = from == n.key.ID() && state.Stage == wire.Serving && !state.Unreached && !n.called(t) && !n.cutOff(t)
+	return state, nil
+}
+
+// stateIn returns what the node tells every asker of itself.
+func (n *node) stateIn(t *term) wire.NodeState {
+	state := wire.NodeState{
+		Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load(), Trouble: n.troubleText(),
+		Lacking: n.store.taken() < t.net.Epoch, Rescue: n.dir.Rescue(), KeyErased: n.keyErased.Load(),
+	}
 	if d := t.draft.Load(); d != nil {
 		state.Draft = &d.signed
 	}
-	return state, nil
+	return state
 }
 
 // admits reports whether id may merge from the node: a draft's nodes only by its operator's word.

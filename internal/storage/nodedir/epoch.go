@@ -2,8 +2,10 @@ package nodedir
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/epoch"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
@@ -15,6 +17,9 @@ const (
 	approvedFile = "approved.json"
 	closedFile   = "closed.json"
 )
+
+// rescueFile has the hash of the draft that was last approved as a rescue.
+const rescueFile = "rescue"
 
 // places returns where the node keeps what it must never forget of an epoch: either
 // its identity or its store may come back from a backup.
@@ -65,6 +70,24 @@ func (n *Node) Approve(after *network.Network, draft signed.Message) error {
 
 // Approved returns the approved draft of the next epoch, or nil.
 func (n *Node) Approved() *signed.Message { return n.read(identityPath(n.Dir, approvedFile)) }
+
+// SetRescue notes whether the node's operator wants the change to draft to go on with the fewest nodes.
+func (n *Node) SetRescue(draft digest.Hash, wanted bool) error {
+	path := identityPath(n.Dir, rescueFile)
+	if wanted {
+		return disk.WriteFile(path, []byte(draft.String()), 0o644)
+	} else if n.Rescue() == draft {
+		return os.Remove(path)
+	}
+	return nil
+}
+
+// Rescue returns the hash of the draft that was last approved as a rescue, or zero.
+func (n *Node) Rescue() digest.Hash {
+	text, _ := disk.ReadFile(identityPath(n.Dir, rescueFile))
+	draft, _ := digest.Parse(string(text)) // a note that can't be read allows nothing
+	return draft
+}
 
 // CloseFor notes for good that a record node has left the epoch after, for draft.
 func (n *Node) CloseFor(after *network.Network, draft signed.Message) error {

@@ -160,6 +160,8 @@ func load(dir string, data []byte) (*Node, error) {
 	secret, err := disk.ReadFile(identityPath(dir, keyFile))
 	if err != nil {
 		return nil, err
+	} else if isErased(secret) {
+		return nil, ErrKeyErased
 	}
 	if n.Key, err = identity.ParseSecret(string(secret)); err != nil {
 		return nil, fmt.Errorf("%s: %w", keyFile, err)

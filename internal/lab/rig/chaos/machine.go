@@ -15,6 +15,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/history"
+	"baton/internal/storage/nodedir"
 )
 
 const (
@@ -166,6 +167,9 @@ func (m *machine) watch(cmd *exec.Cmd, ended chan struct{}) {
 			return
 		}
 	}
+	if code := cmd.ProcessState.ExitCode(); code >= 0 && code != 2 && m.hasRetired() { // neither a signal nor a panic
+		return
+	}
 	log := m.log()
 	log = log[strings.LastIndex(log, "--- started by the lab"):]
 	if at := max(strings.Index(log, "\npanic:"), strings.Index(log, "\nfatal error:")); at >= 0 {
@@ -177,6 +181,12 @@ func (m *machine) watch(cmd *exec.Cmd, ended chan struct{}) {
 	}})
 	time.Sleep(restartPause)
 	m.locked(m.start)
+}
+
+// hasRetired reports whether the machine's record node has erased its key, after which it has nothing to run.
+func (m *machine) hasRetired() bool {
+	_, err := nodedir.Inspect(m.dir)
+	return errors.Is(err, nodedir.ErrKeyErased)
 }
 
 // signal takes no lock, so that many nodes can be stopped in one instant.

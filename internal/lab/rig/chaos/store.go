@@ -36,6 +36,9 @@ func (m *machine) goBack() error {
 
 // empty loses the store, and does what the operators' guide says to do then.
 func (m *machine) empty(ctx context.Context) error {
+	if m.hasRetired() {
+		return nil
+	}
 	return errors.Join(m.setFull(false), os.RemoveAll(m.store), os.Mkdir(m.store, 0o700),
 		run(ctx, "", m.lab.Baton, m.role, "restore", "--dir", m.dir), m.sync())
 }
