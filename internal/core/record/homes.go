@@ -21,7 +21,7 @@ func (s *Set) elsewhere(it *item) bool {
 	})
 }
 
-// home gives all the programs that set no mark one home. A step that verifies nothing is no download's, and has none.
+// home gives all progress without a mark, as earlier releases signed it, one home. A step that verifies nothing is no download's, and has none.
 func (it *item) home() (mark statement.HomeMark, ok bool) {
 	progress, is := it.body.(statement.Progress)
 	if own, marked := progress.Home(); marked {

@@ -52,19 +52,6 @@ func (r *Record) Readers(withdrawn func(identity.ID) bool) Readers {
 	return readers
 }
 
-// WithLinks returns a closed list with the keys of its owners' links, for a relay that knows a link's
-// owner by no other. Such a relay can't tell that owner from the withdrawn sender.
-func (rs Readers) WithLinks(r *Record) Readers {
-	marks := slices.Clone(rs.Marks)
-	for _, line := range r.Recipients {
-		if line.Link != "" && !line.Revoked && rs.Vouches(r.ID, line.Owner) {
-			marks = append(marks, markOf(r.ID, line.ID))
-		}
-	}
-	slices.SortFunc(marks, compareMarks)
-	return Readers{Closed: rs.Closed, Marks: marks[:min(len(marks), MaxMarks)]}
-}
-
 // Void reports whether a withdrawal leaves nobody who may fetch for a line. A link comes
 // from the sender's key, so until it has an owner it goes with that.
 func (r *Record) Void(line Recipient, withdrawn func(identity.ID) bool) bool {

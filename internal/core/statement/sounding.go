@@ -17,7 +17,7 @@ type Due struct {
 // Kind implements [signed.Body].
 func (Due) Kind() signed.Kind { return "due" }
 
-// DueIn returns what m claims is due. A vote to release says that too.
+// DueIn returns what m claims is due. A vote to release says that too, and soundings that earlier releases stored may have one.
 func DueIn(m signed.Message) Due {
 	if vote, err := signed.Decode[ReleaseVote](m); err == nil {
 		return Due{Delivery: vote.Delivery, Epoch: vote.Epoch}

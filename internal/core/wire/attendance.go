@@ -10,9 +10,6 @@ import (
 // MaxAbsences is how many relays an answer to [AttendanceWithin] names.
 const MaxAbsences = 16
 
-// Attendance returns only the time of the last absence in [AttendanceWithin]. Users who have yet to upgrade ask for it.
-var Attendance = Call[None, int64]{"/v2/roster/attendance", 64, 64}
-
 // AttendanceWithin returns the relays that a filter allows, that last left a record node's view, and may come back. It is for members only.
 var AttendanceWithin = Call[Allowed, Absences]{"/v2/roster/attendance-within", 4 << 10, MaxAbsences * 1024}
 

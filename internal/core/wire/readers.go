@@ -18,12 +18,12 @@ const Withdrawn Code = "withdrawn"
 // A ReadersRequest names at most [MaxReadersIDs] deliveries.
 type ReadersRequest struct {
 	Deliveries codec.List[delivery.ID]
-	Owners     bool `cbor:",omitempty"` // the relay can serve a link's owner under its own key
+	Owners     bool `cbor:",omitempty"` // always set: without it, a record node that is not upgraded lets a withdrawn sender's links in
 }
 
 // A ReadersReply has one answer for each delivery, in order.
 type ReadersReply struct {
 	Readers codec.List[record.Readers]
-	// MostCopies, in the answer about no delivery, is the most that any one in custody has asked for. An earlier release gives none.
+	// MostCopies, in the answer about no delivery, is the most that any one in custody has asked for. No answer is not zero.
 	MostCopies *int `cbor:",omitempty"`
 }

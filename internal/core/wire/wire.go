@@ -52,23 +52,6 @@ type Refusal struct {
 	Unlisted   codec.List[identity.ID] `cbor:",omitempty"` // of a short roll call: some holders that the node does not count
 }
 
-// FormerPrefix starts the paths that programs of the first version call.
-const FormerPrefix = "/v1/"
-
-// Outdated answers their call of path. They take it for an outage, so they wait
-// and delete nothing. Such a relay logs the reason only if its check-in is
-// forbidden, and a busy answer to its watch makes it check in.
-func Outdated(path string) *Refusal {
-	code := Unavailable
-	switch path {
-	case FormerPrefix + "roster/watch":
-		code = Busy
-	case FormerPrefix + "roster/check-in":
-		code = Forbidden
-	}
-	return code.Refuse("this network runs a newer baton: upgrade yours, and run the same command again")
-}
-
 // Refuse returns a refusal with this code.
 func (c Code) Refuse(reason string) *Refusal { return &Refusal{Code: c, Reason: reason} }
 

@@ -56,7 +56,7 @@ func (c *Client) MostCopies(ctx context.Context) (int, error) {
 	c = c.now()
 	var answers []int
 	err := gather(ctx, c, round[wire.ReadersReply]{
-		what: "ask for how many copies senders have asked", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{Owners: true}),
+		what: "ask for how many copies senders have asked", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{}),
 		take: func(_ network.Peer, reply wire.ReadersReply) error {
 			if reply.MostCopies == nil {
 				return errors.New("it does not say; upgrade it")

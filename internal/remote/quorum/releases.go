@@ -67,9 +67,6 @@ func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[de
 func (c *Client) Release(ctx context.Context, id delivery.ID) error {
 	c = c.now()
 	sounding, err := c.askToRelease(ctx, "sound out a release", wire.ReleaseRequest{Delivery: id}, func(m signed.Message, node identity.ID) error {
-		if m.Kind == (statement.ReleaseVote{}).Kind() { // all that a node of an earlier release signs
-			return record.CheckReleaseVote(c.net, m, node, id)
-		}
 		return record.CheckVote(c.net, m, node, statement.Due{Delivery: id, Epoch: c.net.Epoch})
 	})
 	if err != nil {

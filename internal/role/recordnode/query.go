@@ -78,7 +78,7 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 		return b, nil
 	}
 	names := func(sum digest.Hash) bool { return bytes.Equal(sum[:], indexed) }
-	if !names(b.Set.Sum()) && !names(b.Set.Digest()) { // an earlier version knew only the second
+	if !names(b.Set.Sum()) && !names(b.Set.Digest()) { // earlier releases stored the second
 		return b, errors.New("its statements don't give their digest")
 	}
 	b.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))

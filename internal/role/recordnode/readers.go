@@ -22,15 +22,7 @@ func (n *node) readers(_ context.Context, from identity.ID, request wire.Readers
 		reply.MostCopies = new(n.live.mostCopies())
 	}
 	for _, id := range request.Deliveries {
-		readers := n.live.readers(id)
-		if readers.Closed && !request.Owners {
-			b, err := n.store.ballot(id)
-			if err != nil {
-				return reply, err
-			}
-			readers = readers.WithLinks(b.Set.Record())
-		}
-		reply.Readers = append(reply.Readers, readers)
+		reply.Readers = append(reply.Readers, n.live.readers(id))
 	}
 	return reply, nil
 }

@@ -30,13 +30,6 @@ func (s *Service) noteDeparture(relay roster.Relay, drained bool) {
 	}
 }
 
-// attendance serves [wire.Attendance].
-func (s *Service) attendance(ctx context.Context, from identity.ID, _ wire.None) (int64, error) {
-	away, err := s.attendanceWithin(ctx, from, wire.Allowed{})
-	away.Cut(0)
-	return away.Since, err
-}
-
 // attendanceWithin serves [wire.AttendanceWithin].
 func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed wire.Allowed) (wire.Absences, error) {
 	if err := s.config.Members.Insider(from); err != nil {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"baton/internal/connect/transport"
@@ -55,8 +56,8 @@ func TestWhoIsAway(t *testing.T) {
 		t.Errorf("the list begins at %d, after a handoff in the same second", away.Since)
 	}
 	asReleased := wire.Call[wire.None, int64]{Path: "/v2/roster/attendance", MaxRequestBytes: 64, MaxReplyBytes: 64}
-	if last, err := transport.Do(t.Context(), user, first, asReleased, wire.None{}); err != nil || last != away.Latest[len(away.Latest)-1].At {
-		t.Errorf("an earlier program is told %d (%v) of %+v", last, err, away)
+	if last, err := transport.Do(t.Context(), user, first, asReleased, wire.None{}); !wire.Unavailable.Has(err) || !strings.Contains(err.Error(), "upgrade yours") {
+		t.Errorf("an earlier program is told %d (%v)", last, err)
 	}
 
 	for _, emptied := range [][]*recordNode{w.records[:2], w.records[2:4]} { // only the last node never loses its list

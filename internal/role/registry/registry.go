@@ -131,7 +131,6 @@ func (s *Service) Mount(mux *http.ServeMux) {
 		return sourceOf(ctx).String(), nil
 	})
 	transport.Handle(mux, wire.Clock, follow.TellTime)
-	transport.Handle(mux, wire.Attendance, s.attendance)
 	transport.Handle(mux, wire.AttendanceWithin, s.attendanceWithin)
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
