@@ -246,6 +246,8 @@ func draftFor(node *nodedir.Node, file string) (*network.Network, *signed.Messag
 		return nil, nil, err
 	case draft == nil:
 		return nil, nil, fault.WithHint(fault.Usage.Errorf("%s has no draft", file), "`baton network change` writes one to "+authority.DraftFile)
+	case signed.CheckKnown(*draft) != nil: // its operator could not be shown all that it changes
+		return nil, nil, signed.CheckKnown(*draft)
 	case now.Epoch > after.Epoch:
 		if next, _ := now.At(after.Epoch + 1); next.Hash() != draft.Hash() {
 			return nil, nil, fault.Usage.Errorf("the draft is out of date: the network is in epoch %d", now.Epoch)

@@ -52,6 +52,22 @@ func First(data []byte) []byte {
 	return first
 }
 
+// Raw is one encoded item of any type.
+type Raw = cbor.RawMessage
+
+// Cut returns the first item in data, and the bytes after it.
+func Cut(data []byte) (first, rest []byte, err error) {
+	if rest, err = decoder.UnmarshalFirst(data, new(skipped)); err != nil {
+		return nil, nil, fmt.Errorf("malformed message: %w", err)
+	}
+	return data[:len(data)-len(rest)], rest, nil
+}
+
+// skipped decodes any item, and keeps nothing of it.
+type skipped struct{}
+
+func (*skipped) UnmarshalCBOR([]byte) error { return nil }
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

@@ -36,6 +36,9 @@ type Epoch struct {
 // Kind implements [signed.Body].
 func (Epoch) Kind() signed.Kind { return "epoch" }
 
+// Extensible implements [signed.Extensible].
+func (Epoch) Extensible() {}
+
 // Size returns the numbers from which the epoch's rules follow.
 func (e Epoch) Size() epoch.Size { return epoch.Size{Nodes: len(e.Records), Faulty: e.Faulty} }
 
@@ -72,6 +75,9 @@ func (n *Network) Root() identity.ID { return cmp.Or(n.body.Root, n.ID) }
 
 // Spare returns the other key that may sign the next epoch, or the zero id.
 func (n *Network) Spare() identity.ID { return n.body.Spare }
+
+// CheckKnown reports whether this program knows all fields of the epoch, so that its [Network.Draft] would drop none.
+func (n *Network) CheckKnown() error { return signed.CheckKnown(n.link.Epoch) }
 
 // Draft returns a next epoch that changes nothing, for the root key to edit and sign.
 func (n *Network) Draft() Epoch {

@@ -156,7 +156,7 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 	spent := spendingOf(b.known())
 	b.Open = slices.Clone(b.Open)
 	for _, m := range proposals {
-		if _, err := parse(Entry{Statement: m}); err != nil {
+		if _, err := parseForVote(m); err != nil {
 			continue // of a later version, for which this one never voted
 		}
 		if bid, err := b.claimed(m); err == nil {
@@ -191,11 +191,19 @@ func (b Ballot) proposed(m signed.Message) (*item, error) {
 	if _, votable := budgets[m.Kind]; !votable {
 		return nil, fault.Integrity.Errorf("a %.32q message is not put to the vote", m.Kind)
 	}
-	it, err := parse(Entry{Statement: m})
+	it, err := parseForVote(m)
 	if err != nil {
 		return nil, err
 	}
 	return it, b.Set.checkStatement(it)
+}
+
+// parseForVote refuses the optional fields that a reader would skip, since a node votes only for what it understands.
+func parseForVote(m signed.Message) (*item, error) {
+	if err := signed.CheckKnown(m); err != nil {
+		return nil, err
+	}
+	return parse(Entry{Statement: m})
 }
 
 // known returns the outline's statements, and then the open ones.

@@ -105,7 +105,7 @@ func (b Ballot) claimed(m signed.Message) (*item, error) {
 	if m.Kind != kindLinkClaim {
 		return nil, fault.Integrity.Errorf("a %.32q message is no claim to a link", m.Kind)
 	}
-	it, err := parse(Entry{Statement: m})
+	it, err := parseForVote(m)
 	if err != nil {
 		return nil, err
 	}

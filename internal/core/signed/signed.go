@@ -65,17 +65,21 @@ func (m Message) Verify(network identity.ID) error {
 }
 
 // Decode returns the body of a message that was verified earlier. It accepts
-// only the canonical encoding, so that a body has one hash.
+// only the canonical encoding, so that a body has one hash. It skips the optional fields of an [Extensible] body.
 func Decode[T Body](m Message) (T, error) {
 	var none T
 	if m.Kind != none.Kind() {
 		return none, fault.Integrity.Errorf("got a %.32q message where a %q was due", m.Kind, none.Kind())
 	}
-	body, err := codec.Decode[T](m.Body)
+	encoded := m.Body
+	if _, ok := Body(none).(Extensible); ok {
+		encoded = withoutOptional(encoded)
+	}
+	body, err := codec.Decode[T](encoded)
 	if err != nil {
 		return none, fault.Integrity.Errorf("%s: %w", m.Kind, err)
 	}
-	if !bytes.Equal(codec.Encode(body), m.Body) {
+	if !bytes.Equal(codec.Encode(body), encoded) {
 		return none, fault.Integrity.Errorf("%s: not in canonical form", m.Kind)
 	}
 	return body, nil

@@ -6,6 +6,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/identity"
 	"baton/internal/core/signed"
+	"baton/internal/lab/kit/recordtest"
 )
 
 type note struct{ Text string }
@@ -47,5 +48,39 @@ func TestOnlyCanonicalBodiesDecode(t *testing.T) {
 	m.Body = codec.Encode(struct{ Text, Extra string }{})
 	if _, err := signed.Decode[note](m); err == nil {
 		t.Error("a body with an unknown field decoded")
+	}
+}
+
+type memo note
+
+func (memo) Kind() signed.Kind { return "memo" }
+func (memo) Extensible()       {}
+
+func TestOptionalFieldsAreSkipped(t *testing.T) {
+	plain, fields := signed.Sign(author, network, memo{"pay 10"}), codec.Encode(map[uint]string{1: "in gold", 7: "by noon"})
+	m := recordtest.WithOptional(author, network, plain, fields)
+	if got, err := signed.Open[memo](m, network); err != nil || got.Text != "pay 10" {
+		t.Errorf("got %v, %v", got, err)
+	}
+	if signed.CheckKnown(m) == nil || signed.CheckKnown(plain) != nil {
+		t.Error("a voter can't tell the two apart")
+	}
+	if m.Body = plain.Body; m.Verify(network) == nil {
+		t.Error("the fields can be taken off")
+	}
+	if _, err := signed.Decode[note](recordtest.WithOptional(author, network, signed.Sign(author, network, note{}), fields)); err == nil {
+		t.Error("a body that is not extensible has optional fields")
+	}
+	for name, rest := range map[string][]byte{
+		"no map": codec.Encode("text"), "an empty map": {0xa0}, "a null": {0xf6}, "two maps": append(fields, fields...),
+		"keys out of order": {0xa2, 2, 0, 1, 0}, "a map that is cut short": fields[:len(fields)-1],
+	} {
+		if _, err := signed.Decode[memo](recordtest.WithOptional(author, network, plain, rest)); err == nil {
+			t.Errorf("%s may follow a body", name)
+		}
+	}
+	m.Body = append(codec.Encode(struct{ Text, Extra string }{}), fields...)
+	if _, err := signed.Decode[memo](m); err == nil {
+		t.Error("an unknown field in the body itself is skipped")
 	}
 }

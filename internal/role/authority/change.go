@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -121,7 +122,7 @@ func (a *Authority) Sign(draft network.Epoch, spareDir string) (signed.Message, 
 	if draft.Rival = a.Pending() != nil; spareDir != "" {
 		draft.Spare = spare.ID()
 	}
-	if err := a.Network.CheckDraft(draft); err != nil {
+	if err := cmp.Or(a.Network.CheckKnown(), a.Network.CheckDraft(draft)); err != nil {
 		return signed.Message{}, err
 	}
 	m := signed.Sign(a.Key, a.Network.ID, draft)

@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ const leastHold = 3 * time.Second
 func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRequest) (wire.Votes, error) {
 	id := delivery.ID(request.Offer.Hash())
 	offer, invite, err := record.OpenOffer(n.net, request.Offer)
-	if err != nil {
+	if err := cmp.Or(err, signed.CheckKnown(request.Offer)); err != nil {
 		return wire.Votes{}, err
 	}
 	if request.Offer.Author.ID() != from {
