@@ -49,7 +49,7 @@ func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
 	// recipients, and a low download limit stops the relay from building parity. Set them where other traffic
 	// must never wait. See journal/operating.md.
 	flags.Var((*units.Rate)(&r.UploadLimit), "upload-limit", "never send faster than this")
-	flags.Var((*units.Rate)(&r.DownloadLimit), "download-limit", "never receive faster than this")
+	flags.Var((*units.Rate)(&r.DownloadLimit), "download-limit", "the most that it receives on average; a new connection may begin faster")
 	// The limit and the hours bound a volunteer's bill. They are off since each lowers the disk that the
 	// network can use. Set them on a metered link, or one that is free only at night. See journal/volunteer-limits.md.
 	flags.Var((*units.Size)(&r.MonthlyLimit), "monthly-limit", "the most to send and receive, together, in any month; 0 is no limit")
