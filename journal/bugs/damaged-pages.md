@@ -19,3 +19,4 @@ It now tries for 10 s to end in order, and then exits all the same.
 
 **Open.** The same tester damaged a page's count of further pages, and a branch, while the node ran. The next commit then fills the memory, or a read overflows the stack. The next start names the damage, and no wrong answer was seen.
 No fix was built. bbolt does not tell which pages a read or a commit will use, so the node would have to walk to every key itself first, and a goroutine that allocates without end can't be stopped.
+The packaged unit therefore limits the node to 75% of the memory and no swap, and restarts it. That was checked only with `systemd-analyze verify`, not under a running systemd.

@@ -1,7 +1,6 @@
 # Beside record nodes of an earlier release, a needed open port could drain
 - Rows: A10 (a lead)
-- Scripts: old-nodes-let-a-needed-port-drain
-- Tests: its scripts
+- Tests: TestNodesThatNameNoCopiesAreToldToUpgrade
 - State: mended
 - Cost: an open port's drain waits until a quorum of the record nodes is upgraded
 

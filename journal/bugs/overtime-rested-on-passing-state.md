@@ -1,6 +1,6 @@
 # The data was deleted under a download that advanced
 - Rows: A12
-- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, other-home-ends-a-second-download, cloned-home-ends-a-download, old-program-has-no-mark, old-program-signs-with-no-progress, outage-drops-the-handover
+- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, other-home-ends-a-second-download, cloned-home-ends-a-download, outage-drops-the-handover
 - Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne, TestOneHomeEndsNoOtherHomesDownload
 - State: mended
 - Cost: A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. A receipt after progress comes with one more statement.

@@ -1,6 +1,6 @@
 # A withdrawn sender fetched as a link that it had made
 - Rows: A21
-- Scripts: withdrawn-sender-poses-as-link, upgrade-cuts-off-link-of-withdrawn-sender
+- Scripts: withdrawn-sender-poses-as-link
 - Tests: TestAWithdrawnSendersKeyOpensNothing, TestADownloadByALinkOutlastsItsSendersWithdrawal
 - State: mended
 - Cost: A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it is served only by relays of its own version.
@@ -15,5 +15,5 @@
 
 **Not taken.** An owner could always show its own key, with a signature of the link's. That changes three messages, and no older relay would serve any link.
 
-**The upgrade cut such links off.** A tester showed that the new list, which has no link's key, left relays that were not upgraded with nobody to serve. A relay now says that it knows owners, and any other gets the links' keys too, as before.
+**The upgrade cut such links off.** A tester showed that the new list, which has no link's key, left relays that were not upgraded with nobody to serve. In b613c1b such a relay was given the links' keys too. That was deleted with the [code for old programs](../old-programs.md).
 An owner's older program at a new relay shows only the link's key, exactly as the thief does, so no rule can serve one and refuse the other. It has to upgrade.

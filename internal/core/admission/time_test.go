@@ -280,7 +280,7 @@ func TestAnOfferOfAnotherShapeLetsNoBurstPassItsLimit(t *testing.T) {
 	handOffAllButTheLast(t, gates, offers, uneven)
 }
 
-// Expected to fail, if it asked for a turn: offers for any relay fill half of the network before they leave room.
+// This marks a stated limit: offers for any relay fill half of the network before they leave room.
 func TestARestrictedOfferOfMostOfItsRelaysIsPassed(t *testing.T) {
 	gate, restricted := gateWith(), offer(1, 600e6)
 	restricted.Holders.Volunteers = []string{"0", "1", "2", "3"}

@@ -114,6 +114,9 @@ func (l *legacy) allOpens() {
 	ct.Check(t, ct.Want("alice's deliveries", len(ct.Must(l.alice.Sent(t.Context()))(t)), len(l.records)))
 	inbox := ct.Must(l.User("carol").Inbox(t.Context()))(t)
 	ct.Check(t, ct.Want("carol's deliveries", len(inbox), 2))
+	// This marks a stated limit: format 1 names all recipients in one signed statement.
+	seen := ct.Must(l.User("carol").Status(t.Context(), l.waiting.id))(t)
+	ct.Check(t, ct.Want("what carol sees of bob", seen.Of(l.bob), "waiting"))
 	ct.Check(t, ct.Want("the contacts and groups", l.readBook(), l.book))
 	ct.Check(t, ct.Want("the old proof", l.verify(l.proof).State, "delivered"))
 	ct.Check(t, ct.Want("the title shows", strings.Contains(l.run(l.bob, "show", l.waiting.id).Stdout, "Reel 1"), true))
