@@ -107,6 +107,8 @@ These are gone, but their lessons shaped the present one.
 - [links](links.md): one owner for a link, and teams.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
 - [epochs](epochs.md): replacing record nodes and the root key.
+- [four-of-five](four-of-five.md): how many old nodes a change waits for, and erasing a retired key.
+- [old-programs](old-programs.md): deleting the code for old programs, and optional fields in signed statements.
 - [valid-now](valid-now.md): what a former key can no longer do, and the types that say so.
 - [merges](merges.md): no record or standing stops a merge, and the search for those that could.
 - [record-store-damage](record-store-damage.md): checksums for every row, and a change of epoch that ignores age.

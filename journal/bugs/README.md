@@ -9,12 +9,13 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | partly: with `--follow-links`, or a pattern that leads into it, an excluded share is touched, so a dead one fails the send | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; `**` finds no link on a share that is not sent |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
-| K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is listed below | a signature for each node and release. While the nodes are of two versions, a release can wait for a merge. A change waits 3 s for a dead node if a release is half voted |
+| K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is a stated limit | a signature for each node and release. A change waits 3 s for a dead node if a release is half voted |
 | K6 | [In simulation, doubled churn on a full network loses deliveries](doubled-churn-loses.md) | open: it takes twice the churn that the network is built for, or lots 32 times too large; two attempts failed | none |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
+| none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | mended, for links that are signed for from now on | a new term ends up to a second later. Each node signs one more stamp for a link. Commit 2609d00 can't read a record in which a link's owner has signed |
 | K8 | [A proof with files gave its key to whoever could guess 32 ranges](proof-opens-for-other-files.md) | mended; proofs that were already given out stay as they are | `verify --files` reads the files twice, and earlier programs can't read the new proofs; a send that is resumed after the upgrade reads again what it had read; a sender's home from before it must name the files once |
 | K9, X13 | [A few members could use up what all share](a-few-use-it-up.md) | partly: a recipient can spend a relay's month | a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB |
-| K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | open: the first lies in signed bytes, and the second in a program that is released | none |
+| K10 | [What version 1 signed lacks protections, and commit 2609d00 can't read one new record](format-1-and-old-readers.md) | stated limits: the first lies in signed bytes, and the second in a program that must be upgraded | none |
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
@@ -22,8 +23,7 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
 | new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | a stated limit: refused by name | none |
-| none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | partly: after most record nodes are replaced, a liar can move a link's time once, if its claim and its receipt raced | a new term ends up to a second later. A read takes one more round trip if one node alone has stamped a claim |
-| O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | partly: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
+| O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | a stated limit: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
 | new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | partly: a copy of a running relay whose lots were always on the disk of its folder passes if it is mounted over them | six more calls to the system for each look at the store; three small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
