@@ -21,6 +21,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/role/authority"
 	"baton/internal/role/relay"
+	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 )
@@ -29,7 +30,7 @@ import (
 const maxBackupBytes = 1 << 30
 
 // nodeFiles are what a node can't get from the others.
-var nodeFiles = []string{"identity/key", "identity/*.json", "identity/" + nodedir.MountFile, relay.TrafficFile}
+var nodeFiles = []string{"identity/key", "identity/*.json", "identity/" + lotstore.LedgerFile, relay.TrafficFile}
 
 // storeApart names an empty entry of a backup, which says that the node's store may not go with its folder.
 const storeApart = "store-apart"

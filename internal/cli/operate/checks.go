@@ -183,6 +183,8 @@ func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 	if node.Role == nodedir.Relay && running {
 		if status, err := queryRelay(ctx, node); err == nil && status.Trouble != "" {
 			return finding{"disk", problem, status.Trouble, "the relay takes no new lots until that is mended"}
+		} else if err == nil && status.Missing > 0 {
+			return finding{"disk", problem, missingText(status), missingHint}
 		} else if err == nil {
 			need = node.Relay.Capacity - status.Used
 		}

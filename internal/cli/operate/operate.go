@@ -4,8 +4,6 @@ package operate
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -15,9 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/cli/output"
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/files/letter"
 	"baton/internal/role/recordnode"
@@ -134,54 +130,3 @@ func listenFor(addr string) string {
 }
 
 const storeUsage = "the `folder` for the node's data, if not in its own folder"
-
-// sinceBackup says what a node's backup lacks, and the network can't give back.
-var sinceBackup = map[nodedir.Role]string{
-	nodedir.Relay:  "the backup has the settings, the store's place and the count of traffic of its day. If the whole folder was lost, so are a drain and the traffic since",
-	nodedir.Record: "a draft that this node approved after the backup must be approved again",
-}
-
-func restoreCommand(f *folder) *cobra.Command {
-	var from string
-	cmd := &cobra.Command{
-		Use: "restore --dir DIR [--from FILE]", Short: "Declare the node's data gone, so that it starts empty", Args: cobra.NoArgs,
-		Long: `Declare that the node's data is gone for good, so that it starts empty and
-catches up. DIR/identity must be in place, or come --from a backup. Nothing is
-deleted. If the data's disk is only not mounted, mount it instead. A damaged
-marker is written again.`,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			apart, stale := false, false // stale settings may name a place that the store has left
-			if from != "" {
-				if err := nodedir.ActAsOwner(f.dir); err != nil {
-					return err
-				}
-				stale = nodedir.HasLostSettings(f.dir)
-				if apart, err = unpack(from, f.dir, nodeFiles, output.For(cmd).Warn); err != nil {
-					return err
-				}
-				output.For(cmd).Warn(sinceBackup[f.role])
-			}
-			node, err := f.inspect()
-			if err != nil {
-				return err
-			}
-			restored, text := false, "The store in %s is in place, and is left as it is."
-			if from != "" && (apart || stale || node.StoreLiesApart()) && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
-				text = "The key and the settings are back, but the store in %s has no marker. Mount its disk, or name it with `set --store` if it was moved since the backup; if its data is gone too, run `restore` again without --from."
-				if f.role == nodedir.Relay {
-					text += " If only its folder lots had a disk of its own, put that back first, and then do the same."
-				}
-			} else if restored, err = node.Restore(); err != nil {
-				return err
-			} else if restored {
-				text = "The store in %s has a new marker. The node keeps what is there, and catches up when it runs."
-			}
-			return output.For(cmd).Result("restore", struct {
-				ID       identity.ID `json:"id"`
-				Restored bool        `json:"restored"`
-			}{node.Key.ID(), restored}, fmt.Sprintf(text, node.StoreDir))
-		},
-	}
-	cmd.Flags().StringVar(&from, "from", "", "first put back the backup in this `file`")
-	return cmd
-}

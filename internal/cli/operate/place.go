@@ -26,11 +26,6 @@ func nameStore(node *nodedir.Node, dir string) (err error) {
 	if _, running := nodedir.Running(node.Dir); running && node.StoreDir != former {
 		return fault.WithHint(fault.Local.Errorf("the node is running, and goes on writing to %s", former), "stop it, and then move its store")
 	}
-	if formerErr != nil {
-		if err := node.AdoptMount(); err != nil {
-			return err
-		}
-	}
 	if err := node.CheckStore(); err != nil {
 		return fault.WithHint(err, "stop the node and move its whole store there first, with the file "+nodedir.MarkerFile)
 	}

@@ -95,6 +95,9 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	if s.Trouble != "" {
 		line("Disk", "%s", s.Trouble)
 	}
+	if s.Missing > 0 {
+		line("Missing", "%s; %s", missingText(s), missingHint)
+	}
 	line("Lots", "%d signed for, of %s; %d filling, %d mending, %d damaged, %d lost", s.Lots, units.Count(s.Deliveries, "delivery"), s.Filling, s.Mending, s.Damaged, s.Lost)
 	line("Keeper", "of %s, with %s short of copies", units.Count(s.Kept, "delivery"), units.Count(s.Backlog, "lot"))
 	line("Traffic", "%s sent, %s received since its start", units.Size(s.SentBytes), units.Size(s.ReceivedBytes))
@@ -108,6 +111,12 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 		line("Drain", "%s", drainText(s))
 	}
 	return text.String()
+}
+
+const missingHint = "stop the relay, and mount the right disk or copy all of the store again; if they are gone for good, run `baton relay restore`"
+
+func missingText(s relay.Status) string {
+	return fmt.Sprintf("its store is not as the relay left it, and lacks %s that it signed for", units.Count(s.Missing, "lot"))
 }
 
 func drainText(s relay.Status) string {
@@ -191,6 +200,9 @@ func drain(ctx context.Context, node *nodedir.Node, tracker *progress.Tracker) (
 			}
 			if now.Trouble != "" && now.Trouble != last.Trouble {
 				tracker.Warn(now.Trouble)
+			}
+			if now.Missing > 0 && last.Missing == 0 {
+				tracker.Warn(missingText(now) + "; the drain waits until others hold those too. If they don't, " + missingHint)
 			}
 			if last = now; now.Resting != "" {
 				tracker.Wait("the relay is resting: " + now.Resting)

@@ -19,7 +19,8 @@ type RelayStatus struct {
 	Deliveries int `json:"deliveries"`
 	Lots       int `json:"lots"` // signed for
 	Filling    int `json:"filling"`
-	Damaged    int `json:"damaged"` // withdrawn, and not healed yet
+	Damaged    int `json:"damaged"` // withdrawn and not healed yet, or missing
+	Missing    int `json:"missing"` // signed for, and not in the store
 	Lost       int `json:"lost"`    // found deleted or damaged since the start
 	Mending    int `json:"mending"`
 

@@ -55,7 +55,8 @@ type drain struct {
 
 	// These are [relay.awaitDrain]'s.
 	began, advanced time.Time
-	unproved        map[holderOf]time.Time // since when a holder has failed to prove a lot to this relay
+	grants          map[delivery.ID]*statement.Admitted // of deliveries with missing lots
+	unproved        map[holderOf]time.Time              // since when a holder has failed to prove a lot to this relay
 }
 
 type holderOf struct {
@@ -64,7 +65,7 @@ type holderOf struct {
 }
 
 func newDrain() *drain {
-	d := &drain{begun: make(chan struct{}), unproved: map[holderOf]time.Time{}}
+	d := &drain{begun: make(chan struct{}), grants: map[delivery.ID]*statement.Admitted{}, unproved: map[holderOf]time.Time{}}
 	d.begin = sync.OnceFunc(func() { close(d.begun) })
 	return d
 }
@@ -111,7 +112,7 @@ func toldToDrain(node *nodedir.Node) bool {
 
 func (r *relay) beginDrain() {
 	usage := r.store.Usage()
-	r.drain.left.Store(int64(usage.Signed + usage.Damaged))
+	r.drain.left.Store(int64(usage.Signed + usage.Damaged + usage.Missing))
 	r.drain.begin()
 	r.reserveLimit(r.standing.Load().ForLimit)
 }
@@ -162,10 +163,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 	d, policy := r.drain, repair.NewPolicy(r.net.Timers)
 	d.began, d.advanced = time.Now(), time.Now()
 	for interval := leastDrainInterval; wait.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
-		left := 0
-		for _, id := range r.store.Deliveries() {
-			left += r.stillNeeded(ctx, id, policy)
-		}
+		left := r.lotsLeft(ctx, policy)
 		if d.left.Swap(int64(left)) > int64(left) {
 			d.advanced = time.Now()
 		}
@@ -173,9 +171,6 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		if d.portNeeded.Store(left == 0 && d.ordered.Load() && r.portIsNeeded(ctx)); left == 0 && !d.portNeeded.Load() {
 			if r.diskIsNew() {
 				return errShiftOver
-			}
-			if d.ordered.Load() && r.hasUnlistedDisk() {
-				continue
 			}
 			if d.ordered.Load() { // one that only rests keeps its lots, and comes back
 				r.sayDrained(ctx)
@@ -211,9 +206,38 @@ func (r *relay) portIsNeeded(ctx context.Context) bool {
 	return err != nil || placement.CheckAnsweringPorts(copies, r.follower.Roster(), r.silence(ctx)) != nil
 }
 
-// stillNeeded returns how many of the relay's lots of a delivery lack k other
-// copies that count. Damaged ones count too, as their sound rows may be the last.
-// After a while any k copies will do: keepers make no others where a window is full.
+// lotsLeft returns how many lots the drain still waits for. Missing ones count if the relay leaves
+// for good, since they may be on a disk that its volunteer would then erase.
+func (r *relay) lotsLeft(ctx context.Context, policy repair.Policy) (left int) {
+	for _, id := range r.store.Deliveries() {
+		left += r.stillNeeded(ctx, id, policy)
+	}
+	if !r.drain.ordered.Load() {
+		return left
+	}
+	for id, lots := range r.store.Missing() { // after the others, since a lot may be found missing meanwhile
+		if r.drain.grants[id] == nil {
+			r.drain.grants[id] = r.grantOf(ctx, id)
+		}
+		if a := r.drain.grants[id]; a != nil {
+			left += r.lackingCopies(ctx, a, lots, policy)
+		} else {
+			left += lots.Len()
+		}
+	}
+	return left
+}
+
+// grantOf returns a delivery's grant from the store, or else from its keepers, or nil.
+func (r *relay) grantOf(ctx context.Context, id delivery.ID) *statement.Admitted {
+	if _, a, err := r.shelf(id); err == nil {
+		return a
+	}
+	return r.askForGrant(ctx, id)
+}
+
+// stillNeeded returns how many of the stored lots of a delivery the drain waits for.
+// Damaged ones count too, as their sound rows may be the last.
 func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.Policy) (left int) {
 	shelf, a, err := r.shelf(id)
 	if wire.Released.Has(err) || errors.Is(err, lotstore.ErrAbsent) {
@@ -223,10 +247,16 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 	}
 	left = len(shelf.Filling())                                                     // those that are being synced
 	mine := indexes(slices.Concat(shelf.Signed(), shelf.Damaged(), shelf.Signed())) // a lot may change between the two
+	return left + r.lackingCopies(ctx, a, mine, policy)
+}
+
+// lackingCopies returns how many of the lots mine lack k other copies that count.
+// After a while any k copies will do: keepers make no others where a window is full.
+func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine delivery.LotSet, policy repair.Policy) (left int) {
 	if mine.Len() == 0 {
-		return left
+		return 0
 	}
-	relays := r.follower.Roster()
+	id, relays := a.ID, r.follower.Roster()
 	found, err := r.finder(a).Find(ctx, relays)
 	r.refused(id, err)
 	holdings, unproved := make([]placement.Holding, len(found.All())), make([]bool, len(found.All()))
@@ -266,6 +296,9 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 	counter := placement.NewCounter(r.doubtTerms(a), relays)
 	counts := counter.Exposed(counter.Count(holdings), func(id identity.ID) bool { return !vouched[id] && silent(id) })
 	for lot := range mine.All() {
+		if lot >= len(counts) { // a stray file's name
+			continue
+		}
 		if n := counts[lot]; n.Unreached || n.Copies < a.Copies && (!anywhere || n.Anywhere < a.Copies) {
 			left++
 		}

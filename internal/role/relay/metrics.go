@@ -101,6 +101,7 @@ func (r *relay) collectors() []prometheus.Collector {
 		gauge("signed_lots", "Lots signed for.", func() int64 { return int64(r.store.Usage().Signed) }),
 		gauge("filling_lots", "Lots reserved and not yet signed for.", func() int64 { return int64(r.store.Usage().Filling) }),
 		gauge("damaged_lots", "Lots withdrawn and not yet healed.", func() int64 { return int64(r.store.Usage().Damaged) }),
+		gauge("missing_lots", "Lots signed for that the store has no file of.", func() int64 { return int64(r.store.Usage().Missing) }),
 		gauge("mending_lots", "Mends queued or running.", func() int64 { return int64(r.counts().Mending) }),
 		total("lost_lots_total", "Signed lots found deleted or damaged.", func() int64 { return int64(r.store.Usage().Lost) }),
 		total("built_rows_total", "Rows whose parity was made here for their senders.", func() int64 { return r.counts().Built }),

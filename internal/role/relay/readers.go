@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,7 +74,7 @@ func (r *relay) askReaders(ctx context.Context, ids []delivery.ID) {
 		r.log.Debug("could not ask who may read", "err", err)
 		r.releases.doubt(ids...)
 	}
-	kept, mounted := r.keeper.Deliveries(), r.node.CheckStore() == nil
+	kept, mounted := slices.AppendSeq(r.keeper.Deliveries(), maps.Keys(r.store.Missing())), r.node.CheckStore() == nil
 	gone := func(id delivery.ID) bool { return mounted && r.store.Shelf(id) == nil && !slices.Contains(kept, id) }
 	if rows, changed := r.barred.learn(learnt, gone); changed {
 		err := disk.WriteFile(filepath.Join(r.node.Dir, readersFile), codec.Encode(rows), 0o600)

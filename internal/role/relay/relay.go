@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,7 +143,7 @@ func (r *relay) serve(ctx context.Context) error {
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.host.Run, r.follower.Run, r.reach.Run, r.announcer.Run, r.keeper.Run,
-		r.followReleases, r.watchDisk, r.stampLots, r.tidy, r.trim, r.checkHeaders, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.followWidenings, r.giveWay,
+		r.followReleases, r.watchDisk, r.tidy, r.trim, r.checkHeaders, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.followWidenings, r.giveWay,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {
@@ -160,9 +159,9 @@ func (r *relay) serve(ctx context.Context) error {
 }
 
 func open(s *shifts) (*relay, error) {
-	config, node := s.Config, s.Node
+	node := s.Node
 	r := &relay{
-		shifts: s, node: node, net: node.Network, log: config.Log, pool: buffer.NewPool(poolBytes),
+		shifts: s, node: node, net: node.Network, log: s.Log, pool: buffer.NewPool(poolBytes),
 		audits: newGate(auditBytes), passed: newGate(maxPassed),
 		tickets: cache.New[ticketKey, struct{}](maxTickets), placed: cache.New[delivery.ID, time.Time](maxUploads), releases: newReleases(),
 		fetched: make(chan []byte, 1), damaged: wait.NewSignal(), drain: newDrain(), widenings: newWidenings(), placements: newPlacements(), metrics: newMetrics(),
@@ -174,16 +173,7 @@ func open(s *shifts) (*relay, error) {
 	r.client.KeepIdle(idleOutbound)
 	r.peers = r.client.Sparing()
 	r.records = quorum.New(r.net, node.Key, r.client)
-	if config.FS == nil {
-		config.FS = lotstore.Dir(filepath.Join(node.StoreDir, LotsFolder), node.CheckStore)
-	}
-	r.lotsDisk, _ = node.LotsDisk()
-	var err error
-	r.store, err = lotstore.Open(lotstore.Config{
-		FS: config.FS, Network: r.net, Capacity: lotCapacity(node.Relay.Capacity),
-		Changed: r.changed, Log: r.log, Alone: r.isListed,
-	})
-	if err != nil {
+	if err := r.openStore(); err != nil {
 		return nil, err
 	}
 	tally, now := s.meter.read()

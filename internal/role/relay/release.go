@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -122,7 +123,9 @@ func (r *relay) refused(id delivery.ID, err error) {
 // followReleases asks the record nodes about the deliveries that the relay holds
 // or keeps: at the start, on their hints, and now and then in case hints were lost.
 func (r *relay) followReleases(ctx context.Context) error {
-	held := func() []delivery.ID { return append(r.store.Deliveries(), r.keeper.Deliveries()...) }
+	held := func() []delivery.ID {
+		return slices.AppendSeq(append(r.store.Deliveries(), r.keeper.Deliveries()...), maps.Keys(r.store.Missing()))
+	}
 	swept := time.Now()
 	for {
 		sweep := time.Since(swept) > max(r.net.Timers.Audit, leastSweep)

@@ -110,7 +110,7 @@ func (r *relay) scrubTurn(ctx context.Context, lots []*lotstore.Lot, end time.Ti
 		left += lot.Bytes()
 	}
 	for _, lot := range lots {
-		g := lot.Admitted().Geometry
+		g, first := lot.Admitted().Geometry, time.Now()
 		for row, all := 0, g.LotRows(lot.Index()); row < all && lot.IsSigned(); {
 			began, unread := time.Now(), lot.Bytes()*int64(all-row)/int64(all)
 			bytes := min(unread, scrubBytes)
@@ -123,7 +123,9 @@ func (r *relay) scrubTurn(ctx context.Context, lots []*lotstore.Lot, end time.Ti
 			span := min(end.Sub(began), r.net.Timers.Scrub/scrubTurns) // the clock may have been put back
 			pause := time.Duration(float64(bytes) * max(float64(span)/float64(left-lot.Bytes()+unread), float64(time.Second)/fastest))
 			if err == nil {
-				row += rows
+				if row += rows; row == all {
+					lot.NoteRead(first)
+				}
 				r.metrics.scrubbedBytes.Add(float64(rows * g.SealedBytes()))
 			} else if lot.IsSigned() {
 				began, pause = time.Now(), idleInterval

@@ -149,9 +149,6 @@ func (s *shifts) whyAway() string {
 // rest answers only the relay's operator, until it may work again.
 func (s *shifts) rest(ctx context.Context) error {
 	s.Log.Info("resting", "why", s.whyAway())
-	if err := s.Node.NoteDisks(); err != nil { // the first shift may have ended before it did
-		s.Log.Debug("could not note which disks the store is on", "err", err)
-	}
 	listener, err := transport.Listen(ctx, s.Node.Local().Addr)
 	if err != nil {
 		return fmt.Errorf("listen for the operator: %w", err)
@@ -192,9 +189,9 @@ func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.
 	if from != s.Node.Key.ID() {
 		return Status{}, errNotOperator
 	}
-	status := Status{ID: s.last.ID, Capacity: s.last.Capacity, Used: s.last.Used, Deliveries: s.last.Deliveries, Lots: s.last.Lots}
+	status := Status{ID: s.last.ID, Capacity: s.last.Capacity, Used: s.last.Used, Deliveries: s.last.Deliveries, Lots: s.last.Lots, Damaged: s.last.Damaged, Missing: s.last.Missing}
 	if status.Resting, status.Draining = cmp.Or(s.whyAway(), "it is about to work again"), toldToDrain(s.Node); status.Draining {
-		status.DrainLeft, status.PortNeeded = status.Lots, s.last.PortNeeded // it can't ask who else has them
+		status.DrainLeft, status.PortNeeded = status.Lots+status.Damaged, s.last.PortNeeded // it can't ask who else has them
 	}
 	status.Trouble = s.folderTrouble()
 	if err := s.Node.CheckStore(); err != nil {

@@ -21,9 +21,6 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	var before error
 	for {
 		began := time.Now()
-		if err := r.node.NoteDisks(); err != nil {
-			r.log.Debug("could not note which disks the store is on", "err", err)
-		}
 		r.store.Probe()
 		if r.diskIsNew() {
 			return errShiftOver
@@ -52,26 +49,6 @@ func (r *relay) diskIsNew() bool {
 		r.log.Info("the lots are on another disk now, and are read anew", "disk", now)
 	}
 	return isNew
-}
-
-// hasUnlistedDisk reports whether lots are in the store's place, on a disk that was mounted since they were listed.
-func (r *relay) hasUnlistedDisk() bool {
-	now, err := r.node.LotsDisk()
-	return err == nil && r.lotsDisk != "" && now != r.lotsDisk && r.node.HasLots()
-}
-
-// stampLots keeps a copy of the lots from passing for them once they have changed, up to the shift's end.
-// It is apart from [relay.watchDisk], which must notice a disk on which its write hangs.
-func (r *relay) stampLots(ctx context.Context) error {
-	stamp := func() {
-		if err := r.node.StampLots(ctx.Err() != nil); err != nil { // a slow copy may have read the last token and not the last lots
-			r.log.Debug("could not stamp the lots", "err", err)
-		}
-	}
-	for stamp(); ctx.Err() == nil; stamp() {
-		_ = wait.Sleep(ctx, probeInterval)
-	}
-	return nil
 }
 
 // tidy forgets the deliveries of which every lot was lost, once their keepers have had time to hear of it.

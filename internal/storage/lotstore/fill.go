@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"time"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
@@ -167,12 +168,27 @@ func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery
 	return delivery.RowSet{}, l.sign(h, root)
 }
 
+// list puts a lot that is about to be signed for on the ledger, durably.
+func (l *Lot) list() error {
+	s := l.shelf.store
+	s.mu.Lock()
+	if l.state == filling {
+		l.noteRead(time.Now())
+	}
+	s.mu.Unlock()
+	return s.ledger.save()
+}
+
 // sign makes a whole lot durable. The rename comes after the sync, so a file with the final name is whole.
+// The ledger comes last, so a power cut leaves no lot on it that the store lacks.
 func (l *Lot) sign(h *header, root digest.Hash) error {
 	s := l.shelf.store
 	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())
 	if err == nil {
 		err = l.rename(signedFile)
+	}
+	if err == nil {
+		err = l.list()
 	}
 	s.mu.Lock()
 	switch {

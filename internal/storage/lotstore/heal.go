@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/merkle"
@@ -22,7 +23,10 @@ func (l *Lot) withdraw(next state, cause error) {
 		s.Log.Warn("withdrew a lot", "delivery", l.shelf.ID.Short(), "lot", l.Index(), "err", cause)
 	}
 	switch {
-	case was == filling, was != gone && next == gone:
+	case was == filling:
+		l.drop()
+	case was != gone && next == gone:
+		s.miss(l.listedAs())
 		l.drop()
 	case was == held:
 		l.become(damaged)
@@ -80,6 +84,7 @@ func (l *Lot) Heal(sealed []byte, from Source) error {
 	s.mu.Lock()
 	if l.state == damaged {
 		l.become(held)
+		l.noteRead(time.Now())
 		s.remember(l, healed)
 	}
 	s.mu.Unlock()

@@ -42,6 +42,8 @@ func (h *health) err() error {
 	switch {
 	case h.hanging > 0:
 		return errReadsHang
+	case errors.Is(h.trouble, ErrLedger):
+		return h.trouble
 	case disk.Full(h.trouble):
 		return fmt.Errorf("%w: the disk is full: %w", ErrFull, cause(h.trouble))
 	case errors.Is(h.trouble, syscall.EROFS):
@@ -88,7 +90,7 @@ func cause(err error) error {
 func (s *Store) noteFailure(l *Lot, err error) {
 	h := &s.health
 	h.trouble = err
-	if disk.Passing(err) {
+	if disk.Passing(err) || errors.Is(err, ErrLedger) {
 		return
 	}
 	h.failedBytes = max(h.failedBytes, l.name.bytes)
@@ -119,7 +121,7 @@ func (s *Store) Free() int64 {
 
 func (s *Store) free() int64 {
 	h := &s.health
-	if s.usage.Signed+s.usage.Filling+s.usage.Damaged >= share.MaxLots {
+	if s.usage.Signed+s.usage.Filling+s.usage.Damaged+s.usage.Missing >= share.MaxLots {
 		return 0
 	}
 	free := min(s.Capacity-s.usage.Bytes, h.diskFree-h.claimed)
@@ -157,6 +159,7 @@ func (s *Store) Probe() {
 	if err = cmp.Or(s.FS.Present(), err); err == nil && !isIdle {
 		err = s.tryWrite(bytes)
 	}
+	err = cmp.Or(err, s.ledger.compact())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := &s.health

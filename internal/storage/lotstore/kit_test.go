@@ -24,8 +24,14 @@ func check(t testing.TB, err error) {
 
 func open(t testing.TB, w *lotkit.World, fs lotstore.FS, capacity int64) *lotstore.Store {
 	t.Helper()
+	return openBeside(t, w, fs, lotkit.NewDisk(), capacity)
+}
+
+// openBeside opens a store whose ledger is in identity.
+func openBeside(t testing.TB, w *lotkit.World, fs, identity lotstore.FS, capacity int64) *lotstore.Store {
+	t.Helper()
 	s, err := lotstore.Open(lotstore.Config{
-		FS: fs, Network: w.Network, Capacity: capacity,
+		FS: fs, Identity: identity, Network: w.Network, Capacity: capacity,
 		Changed: func(delivery.ID, int) {}, Log: slog.New(slog.DiscardHandler),
 	})
 	check(t, err)

@@ -32,14 +32,15 @@ type Lot struct {
 	writer   File
 	fetching sync.Mutex // see [ahead.fetch]
 
-	state  state
-	aside  bool             // see [Lot.SetAside]
-	warm   bool             // see [Lot.KeepWarm]; set only under the file lock too
-	former *Lot             // the damaged copy whose place it took; kept until this one is signed for
-	fill   *fill            // while filling
-	root   digest.Hash      // zero until known
-	bad    *delivery.RowSet // of a damaged lot, once [Lot.Survey] has looked
-	served int64            // bytes read since the start
+	state   state
+	aside   bool             // see [Lot.SetAside]
+	warm    bool             // see [Lot.KeepWarm]; set only under the file lock too
+	former  *Lot             // the damaged copy whose place it took; kept until this one is signed for
+	fill    *fill            // while filling
+	root    digest.Hash      // zero until known
+	bad     *delivery.RowSet // of a damaged lot, once [Lot.Survey] has looked
+	checked time.Time        // when all of it was last read, or zero if that is not known
+	served  int64            // bytes read since the start
 }
 
 // Index returns the lot's index in its delivery.
@@ -169,6 +170,9 @@ func (l *Lot) become(next state) {
 		s.version++
 		l.shelf.seq, l.shelf.changed = s.version, time.Now()
 	}
+	if next == held {
+		s.unmiss(l.listedAs())
+	}
 	if next == held && l.former != nil {
 		s.discard(l.former)
 		l.former = nil
@@ -192,6 +196,9 @@ func (l *Lot) shelve(as state) {
 func (l *Lot) drop() {
 	former := l.former
 	l.former = nil
+	if s := l.shelf.store; l.state == filling && former == nil && !s.missing[l.shelf.ID][l.Index()] {
+		s.ledger.strike(l.listedAs()) // it may have been listed a moment ago, and was never signed for
+	}
 	l.shelf.store.drop([]*Lot{l})
 	if former != nil {
 		l.shelf.lots[l.Index()] = former
@@ -219,6 +226,7 @@ func (s *Store) discard(lots ...*Lot) {
 		}
 	}
 	s.background(func() {
+		_ = s.ledger.save() // first, or after a power cut a struck lot would seem to be missing; a full disk must still be freed
 		for _, lot := range lots {
 			keep := lot.hasUnknownVersion()
 			lot.file.Lock()

@@ -3,7 +3,8 @@
 // A lot is reserved, filled with checked pieces, and counted as signed once it
 // matches the sender's root and its file and folder are synced. Reserved and
 // stored bytes together never exceed the capacity. There is no index to lose:
-// a start lists the folder and opens files only as they are needed.
+// a start lists the folder and opens files only as they are needed. A ledger in
+// another folder names the lots that were signed for, so that absent ones are missed.
 //
 // Everything here is safe for concurrent use.
 package lotstore
@@ -42,6 +43,7 @@ const maxOfferBytes, maxVoteBytes = 2<<10 + roster.MaxFilterBytes, 256
 // Config is what [Open] needs.
 type Config struct {
 	FS       FS
+	Identity FS // the folder of the relay's key, for [LedgerFile]
 	Network  *network.Network
 	Capacity int64
 	// Changed is called, with no lock held, after a lot was signed for, withdrawn or lost.
@@ -57,10 +59,13 @@ type Store struct {
 	workers sync.WaitGroup
 	renames renames
 	ahead   ahead
+	ledger  *ledger
+	opened  time.Time
 
 	mu      sync.Mutex // guards the store, its shelves and their lots; never held over I/O
 	closed  bool
 	shelves map[delivery.ID]*Shelf
+	missing map[delivery.ID]map[int]bool
 	headers map[*Lot]*header // of signed lots that were read lately
 	readers map[reader]File
 	reading []*Lot     // those that have one, oldest first
@@ -80,6 +85,7 @@ type Store struct {
 type Usage struct {
 	Bytes                    int64 // stored, partial and reserved
 	Signed, Filling, Damaged int   // lots
+	Missing                  int   // lots that were signed for, and have no file
 	Lost                     int   // signed lots found deleted or damaged since the start
 }
 
@@ -87,14 +93,18 @@ type Usage struct {
 // unless they are whole. It succeeds on a disk that is full or read-only.
 func Open(config Config) (*Store, error) {
 	s := &Store{
-		Config: config, version: 1, ahead: ahead{rows: cache.New[rowOf, rowState](aheadRows)},
+		Config: config, version: 1, opened: time.Now(), missing: map[delivery.ID]map[int]bool{}, ahead: ahead{rows: cache.New[rowOf, rowState](aheadRows)},
 		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, readers: map[reader]File{},
 	}
 	names, err := s.FS.List()
 	if err != nil {
 		return nil, fmt.Errorf("list the stored lots: %w", err)
 	}
+	if s.ledger, err = openLedger(s.Identity); err != nil {
+		return nil, fmt.Errorf("%w can't be read: %w", ErrLedger, err)
+	}
 	s.adoptAll(names)
+	s.compareWithLedger()
 	if slices.Contains(names, hintsFile) {
 		s.takeHints()
 	}
@@ -104,7 +114,7 @@ func Open(config Config) (*Store, error) {
 			s.health.trouble = err
 		}
 	}
-	s.health.trouble = cmp.Or(s.health.trouble, s.measureDisk())
+	s.health.trouble = cmp.Or(s.health.trouble, s.measureDisk(), s.ledger.compact())
 	return s, nil
 }
 
@@ -115,7 +125,8 @@ func (s *Store) Close() {
 	s.mu.Unlock()
 	s.workers.Wait()
 	s.closeReaders()
-	_ = s.saveHints() // without them the next start is only slower
+	_ = s.ledger.save() // without it lots only seem to have been read longer ago
+	_ = s.saveHints()   // without them the next start is only slower
 	for _, id := range s.Deliveries() {
 		if shelf := s.Shelf(id); shelf != nil {
 			for _, lot := range shelf.Filling() {
@@ -220,7 +231,14 @@ func (s *Store) admit(id delivery.ID, size int64, rows int) error {
 func (s *Store) Release(id delivery.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for lot := range s.missing[id] {
+		s.ledger.strike(lotName{id, lot})
+		s.unmiss(lotName{id, lot})
+	}
 	if shelf := s.shelves[id]; shelf != nil {
+		for _, lot := range shelf.lots {
+			s.ledger.strike(lot.listedAs())
+		}
 		s.drop(slices.Collect(maps.Values(shelf.lots)))
 		delete(s.shelves, id)
 	}

@@ -17,7 +17,12 @@ func (l *Lot) turnAside(aside bool) bool {
 }
 
 // DropSurplus deletes a lot, if it has been set aside and nothing has happened to it since.
-func (l *Lot) DropSurplus() bool { return l.ifHeld(true, l.drop) }
+func (l *Lot) DropSurplus() bool {
+	return l.ifHeld(true, func() {
+		l.shelf.store.ledger.strike(l.listedAs())
+		l.drop()
+	})
+}
 
 // ifHeld calls do with the store's lock if the lot is signed for, and aside or not as given.
 func (l *Lot) ifHeld(aside bool, do func()) bool {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"time"
 
 	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
@@ -82,9 +81,8 @@ type Node struct {
 	Listen   string
 	Relay    RelaySettings
 
-	former  []string  // see [Node.LocalAddrs]
-	stamped time.Time // when the lots' folder had last changed, at [Node.StampLots]
-	unlock  func()
+	former []string // see [Node.LocalAddrs]
+	unlock func()
 }
 
 type settings struct {
@@ -99,6 +97,9 @@ type settings struct {
 }
 
 func identityPath(dir, name string) string { return filepath.Join(dir, "identity", name) }
+
+// IdentityDir returns the folder of the node's key.
+func (n *Node) IdentityDir() string { return identityPath(n.Dir, "") }
 
 // NetworkPath returns where the node keeps its network's file.
 func (n *Node) NetworkPath() string { return identityPath(n.Dir, networkFile) }

@@ -34,17 +34,22 @@ func (n *Node) mark() error {
 	if err := disk.MkdirAll(n.StoreDir, 0o700); err != nil {
 		return err
 	}
-	if err := n.checkLotsDisk(); errors.Is(err, errOthersLots) {
-		return err
-	} else if err != nil {
-		if err := os.Remove(n.lotsDiskPath()); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(forget(n.notedMountPath()), forget(n.notedStampPath())); err != nil {
+	if err := n.DropDiskNotes(); err != nil {
 		return err
 	}
 	return disk.WriteFile(n.markerPath(), []byte(n.marker()), 0o600)
+}
+
+// Unmark has the store count as missing, until its disk is mounted over it or [Node.Restore] is called.
+func (n *Node) Unmark() error { return fault.Local.Wrap(forget(n.markerPath())) }
+
+func forget(path string) error {
+	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
 }
 
 // checkLink fails if path is a link to nothing, as one into an unmounted disk is.
@@ -67,7 +72,7 @@ func (n *Node) HasOwnStore() bool {
 
 // StoreLiesApart reports whether the store or its lots are, or may be, on another disk than the node's folder.
 func (n *Node) StoreLiesApart() bool {
-	if noted, _ := disk.ReadFile(n.notedMountPath()); len(noted) > 0 || !n.HasOwnStore() {
+	if !n.HasOwnStore() {
 		return true
 	}
 	for path := n.lotsPath(); len(path) > len(filepath.Clean(n.Dir)); path = filepath.Dir(path) {
@@ -88,7 +93,7 @@ func (n *Node) CheckStore() error {
 	case err != nil:
 		return fault.Local.Errorf("read the store's marker: %w", err)
 	case string(found) == n.marker():
-		return cmp.Or(n.checkMount(), n.checkLotsDisk(), n.checkStamp())
+		return cmp.Or(checkLink(n.lotsPath()), n.checkDiskNotes())
 	case isMarker(string(found)):
 		return fault.WithHint(fault.Local.Errorf("%s is not this node's store: its marker says %.120q", n.StoreDir, found),
 			"mount the right disk, or move this folder aside and restore the node")

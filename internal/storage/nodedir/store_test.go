@@ -10,7 +10,8 @@ import (
 
 func TestRestoringADamagedMarkerGivesUpNoDisk(t *testing.T) {
 	n := markedNode(t)
-	must(t, os.WriteFile(n.lotsDiskPath(), nil, 0o600), os.WriteFile(n.markerPath(), []byte("damaged"), 0o600))
+	noteDisk(t, n, "token")
+	must(t, os.WriteFile(n.markerPath(), []byte("damaged"), 0o600))
 	if _, err := n.Restore(); !errors.Is(err, ErrNoStore) || !errors.Is(n.CheckStore(), ErrNoStore) {
 		t.Errorf("without the lots' disk a restore gives %v, and then the check %v", err, n.CheckStore())
 	}

@@ -1,0 +1,110 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/cli/units"
+	"baton/internal/core/identity"
+	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
+)
+
+// sinceBackup says what a node's backup lacks, and the network can't give back.
+var sinceBackup = map[nodedir.Role]string{
+	nodedir.Relay:  "the backup has the settings, the store's place, the list of signed lots and the count of traffic of its day. If the whole folder was lost, so are a drain and the traffic since",
+	nodedir.Record: "a draft that this node approved after the backup must be approved again",
+}
+
+func restoreCommand(f *folder) *cobra.Command {
+	var from string
+	cmd := &cobra.Command{
+		Use: "restore --dir DIR [--from FILE]", Short: "Declare the node's data gone, so that it starts empty", Args: cobra.NoArgs,
+		Long: `Declare that the node's data is gone for good, so that it starts empty and
+catches up. DIR/identity must be in place, or come --from a backup. Nothing is
+deleted. If the data's disk is only not mounted, mount it instead. A damaged
+marker is written again. A relay gives up the lots that its store lacks, so
+that a drain no longer waits for them.`,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			mayBeElsewhere := false
+			if from != "" {
+				if mayBeElsewhere, err = unpackNode(cmd, f, from); err != nil {
+					return err
+				}
+			}
+			node, err := f.inspect()
+			if err != nil {
+				return err
+			}
+			restored, text := false, ""
+			if mayBeElsewhere && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
+				text = fmt.Sprintf("The key and the settings are back, but the store in %s has no marker. Mount its disk, or name it with `set --store` if it was moved since the backup; if its data is gone too, run `restore` again without --from.", node.StoreDir)
+				if f.role == nodedir.Relay {
+					text += " If only its folder lots had a disk of its own, put that back first, and then do the same."
+				}
+			} else if restored, text, err = restoreStore(node, from == ""); err != nil {
+				return err
+			}
+			return output.For(cmd).Result("restore", struct {
+				ID       identity.ID `json:"id"`
+				Restored bool        `json:"restored"`
+			}{node.Key.ID(), restored}, text)
+		},
+	}
+	cmd.Flags().StringVar(&from, "from", "", "first put back the backup in this `file`")
+	return cmd
+}
+
+// unpackNode puts a node's backup back, and reports whether its store may be on a disk that is not mounted yet.
+func unpackNode(cmd *cobra.Command, f *folder, backup string) (mayBeElsewhere bool, _ error) {
+	if err := nodedir.ActAsOwner(f.dir); err != nil {
+		return false, err
+	}
+	stale := nodedir.HasLostSettings(f.dir) // the backup's may name a place that the store has left
+	_, lost := nodedir.Inspect(f.dir)
+	apart, err := unpack(backup, f.dir, nodeFiles, output.For(cmd).Warn)
+	if err != nil {
+		return false, err
+	}
+	output.For(cmd).Warn(sinceBackup[f.role])
+	node, err := f.inspect()
+	if err != nil {
+		return false, err
+	}
+	apartNow := node.StoreLiesApart()
+	if f.role == nodedir.Relay && lost != nil && apart && !apartNow && node.CheckStore() == nil {
+		// This is the folder beneath the mount point. The backup's list is too old to show what it lacks.
+		err = node.Unmark()
+	}
+	return apart || stale || apartNow, err
+}
+
+// restoreStore marks the store anew if it needs that. A relay then gives up its missing lots, as it does for
+// a sound store if the operator has declared them gone. A marker that is only damaged says nothing of the lots.
+func restoreStore(node *nodedir.Node, declared bool) (restored bool, text string, err error) {
+	before := node.CheckStore()
+	if restored, err = node.Restore(); err != nil {
+		return false, "", err
+	}
+	givenUp := 0
+	if node.Role == nodedir.Relay && (errors.Is(before, nodedir.ErrNoStore) || before == nil && declared) {
+		if givenUp, err = relay.GiveUpMissing(node); err != nil {
+			return false, "", err
+		}
+	}
+	switch {
+	case restored:
+		text = fmt.Sprintf("The store in %s has a new marker. The node keeps what is there, and catches up when it runs.", node.StoreDir)
+	case givenUp > 0:
+		text = fmt.Sprintf("The store in %s is in place.", node.StoreDir)
+	default:
+		text = fmt.Sprintf("The store in %s is in place, and is left as it is.", node.StoreDir)
+	}
+	if givenUp > 0 {
+		text += fmt.Sprintf(" The relay has given up %s that it had signed for, and that the store lacks.", units.Count(givenUp, "lot"))
+	}
+	return restored || givenUp > 0, text, nil
+}

@@ -1,0 +1,45 @@
+package lotstore
+
+import "time"
+
+// NoteRead says that the scrub has read all of a signed lot, and found it sound. It began to at that time.
+func (l *Lot) NoteRead(began time.Time) {
+	l.shelf.store.mu.Lock()
+	defer l.shelf.store.mu.Unlock()
+	if l.state == held {
+		l.noteRead(began)
+	}
+}
+
+// noteRead also puts the lot on the ledger. The lock is held.
+func (l *Lot) noteRead(at time.Time) {
+	l.checked = at
+	l.shelf.store.ledger.note(l.listedAs(), at)
+}
+
+// A ReadAge says how long ago the signed lot of a shelf that has waited longest was checked in full:
+// as it was stored or healed, or by the scrub.
+type ReadAge struct {
+	// Age is known unless some lot has not been read since an earlier release stored it, or the clock was put back.
+	Age   time.Duration
+	Known bool
+	// Running leaves out the time before the store was opened, and is measured by a clock that can't be set.
+	Running time.Duration
+}
+
+// ReadAge returns that of the shelf's signed lots.
+func (h *Shelf) ReadAge() ReadAge {
+	s := h.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	oldest, now := ReadAge{Known: true}, time.Now()
+	for _, lot := range h.lots {
+		if lot.state != held {
+			continue
+		}
+		age := now.Round(0).Sub(lot.checked) // by the wall clock, which goes on while the machine sleeps
+		oldest.Age, oldest.Known = max(oldest.Age, age), oldest.Known && !lot.checked.IsZero() && age >= 0
+		oldest.Running = max(oldest.Running, min(now.Sub(lot.checked), now.Sub(s.opened)))
+	}
+	return oldest
+}

@@ -1,0 +1,211 @@
+package lotstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/system/buffer"
+)
+
+// LedgerFile lists the lots that a relay has signed for. It lies beside the relay's key and not in the
+// store, so that an old copy of the store, or a folder whose disk is not mounted, can't pass for a whole one.
+//
+// It is a log of pages, and each write adds new ones, so a power cut can't tear an earlier entry. A page has a
+// checksum of the rest, a count, and that many entries. An entry is a delivery, a lot, and when the
+// lot was last read in full. The last entry for a lot counts. docs/formats.md has the layout.
+const LedgerFile = "signed-lots"
+
+const (
+	newLedgerFile  = LedgerFile + ".new"
+	pageHeadBytes  = crc32.Size + 2
+	entryBytes     = digest.Size + 4 + 8
+	entriesPerPage = (buffer.PageBytes - pageHeadBytes) / entryBytes
+	// The file is written anew once it has twice the pages that it needs, and sparePages more.
+	sparePages = 16
+	// maxLedgerBytes is a hundred times what the fullest relay needs.
+	maxLedgerBytes = 1 << 30
+)
+
+// These stand in an entry in place of a time in Unix seconds.
+const (
+	notRead = 0  // as far as is known, as for a lot that an earlier release stored
+	struck  = -1 // the relay no longer answers for the lot
+)
+
+// ErrLedger says that the list of signed lots can't be read or written.
+var ErrLedger = errors.New("the list of signed lots beside the relay's key")
+
+type lotName struct {
+	delivery delivery.ID
+	lot      int
+}
+
+// A ledger is [LedgerFile], with the changes that are not saved yet.
+type ledger struct {
+	fs FS
+
+	turn  sync.Mutex // held while the file is written; guards pages
+	pages int64      // in the file, or -1 if it must be written anew
+
+	mu      sync.Mutex
+	readAt  map[lotName]int64 // of every listed lot
+	unsaved map[lotName]int64
+}
+
+// openLedger skips pages that fail their checksum. The store then lists their lots again, if it has them.
+func openLedger(folder FS) (*ledger, error) {
+	l := &ledger{fs: folder, pages: -1, readAt: map[lotName]int64{}, unsaved: map[lotName]int64{}}
+	size, err := folder.Size(LedgerFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	} else if err != nil {
+		return nil, err
+	} else if size > maxLedgerBytes {
+		return nil, fmt.Errorf("it has %d bytes, which is too many", size)
+	}
+	f, err := folder.Open(LedgerFile, Cached)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	page := buffer.New(buffer.PageBytes)
+	for l.pages = 0; l.pages*buffer.PageBytes < size; l.pages++ {
+		clear(page)
+		if _, err := f.ReadAt(page, l.pages*buffer.PageBytes); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		l.takePage(page)
+	}
+	return l, nil
+}
+
+func (l *ledger) takePage(page []byte) {
+	count := int(binary.BigEndian.Uint16(page[crc32.Size:]))
+	if count > entriesPerPage || binary.BigEndian.Uint32(page) != crc32.Checksum(page[crc32.Size:], castagnoli) {
+		return
+	}
+	for entry := range slices.Chunk(page[pageHeadBytes:][:count*entryBytes], entryBytes) {
+		name := lotName{delivery.ID(entry[:digest.Size]), int(binary.BigEndian.Uint32(entry[digest.Size:]) % delivery.MaxLots)}
+		l.apply(name, int64(binary.BigEndian.Uint64(entry[digest.Size+4:])))
+	}
+}
+
+func encodePages(entries map[lotName]int64) []byte {
+	pages, count := buffer.New(pagesFor(len(entries))*buffer.PageBytes), 0
+	for name, readAt := range entries {
+		page, place := pages[count/entriesPerPage*buffer.PageBytes:], count%entriesPerPage
+		entry := page[pageHeadBytes+place*entryBytes:]
+		copy(entry, name.delivery[:])
+		binary.BigEndian.PutUint32(entry[digest.Size:], uint32(name.lot))
+		binary.BigEndian.PutUint64(entry[digest.Size+4:], uint64(readAt))
+		binary.BigEndian.PutUint16(page[crc32.Size:], uint16(place+1))
+		count++
+	}
+	for page := range slices.Chunk(pages, buffer.PageBytes) {
+		binary.BigEndian.PutUint32(page, crc32.Checksum(page[crc32.Size:], castagnoli))
+	}
+	return pages
+}
+
+func pagesFor(entries int) int { return max(1, (entries+entriesPerPage-1)/entriesPerPage) }
+
+func (l *ledger) apply(name lotName, readAt int64) {
+	if readAt == struck {
+		delete(l.readAt, name)
+	} else {
+		l.readAt[name] = readAt
+	}
+}
+
+// note lists a lot that was last read in full at that time, or at an unknown one if it is zero.
+func (l *ledger) note(name lotName, readAt time.Time) {
+	if readAt.IsZero() {
+		l.set(name, notRead)
+	} else {
+		l.set(name, max(readAt.Unix(), notRead))
+	}
+}
+
+// strike takes a lot off the list.
+func (l *ledger) strike(name lotName) { l.set(name, struck) }
+
+func (l *ledger) set(name lotName, readAt int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, listed := l.readAt[name]; listed || readAt != struck {
+		l.apply(name, readAt)
+		l.unsaved[name] = readAt
+	}
+}
+
+// listed returns every lot, and when it was last read in full if that is known.
+func (l *ledger) listed() map[lotName]time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	lots := make(map[lotName]time.Time, len(l.readAt))
+	for name, readAt := range l.readAt {
+		if lots[name] = (time.Time{}); readAt != notRead {
+			lots[name] = time.Unix(readAt, 0)
+		}
+	}
+	return lots
+}
+
+// save makes all changes so far durable. Callers that wait for their turn together share one append and one sync.
+func (l *ledger) save() error { return l.write(false) }
+
+// compact is [ledger.save], but writes the file anew if most of it is out of date.
+func (l *ledger) compact() error { return l.write(true) }
+
+func (l *ledger) write(mayCompact bool) (err error) {
+	l.turn.Lock()
+	defer l.turn.Unlock()
+	l.mu.Lock()
+	anew := l.pages < 0 || mayCompact && l.pages > int64(2*pagesFor(len(l.readAt))+sparePages)
+	var pages []byte
+	if anew {
+		pages = encodePages(l.readAt)
+	} else if len(l.unsaved) > 0 {
+		pages = encodePages(l.unsaved)
+	}
+	clear(l.unsaved)
+	l.mu.Unlock()
+	switch {
+	case anew:
+		l.pages, err = 0, l.replace(pages)
+	case pages != nil:
+		err = l.put(LedgerFile, pages, l.pages*buffer.PageBytes)
+	}
+	if l.pages += int64(len(pages) / buffer.PageBytes); err != nil {
+		l.pages = -1 // nobody knows what a failed sync has left
+		return fmt.Errorf("%w can't be saved: %w", ErrLedger, err)
+	}
+	return nil
+}
+
+func (l *ledger) replace(pages []byte) error {
+	if err := l.fs.Create(newLedgerFile, 0, int64(len(pages))); err != nil {
+		return err
+	}
+	if err := l.put(newLedgerFile, pages, 0); err != nil {
+		return err
+	}
+	return l.fs.SyncAfter(func() error { return l.fs.Rename(newLedgerFile, LedgerFile) })
+}
+
+func (l *ledger) put(name string, pages []byte, offset int64) error {
+	f, err := l.fs.Open(name, WriteWarm)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(f, pages, offset, true), f.Close())
+}

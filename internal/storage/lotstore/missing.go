@@ -1,0 +1,91 @@
+package lotstore
+
+import (
+	"maps"
+
+	"baton/internal/core/delivery"
+)
+
+// A lot is missing if the ledger lists it and the store has no file of it. Its file may be on a disk that is not
+// mounted, so the relay answers for it until its delivery ends, it is stored again, or [GiveUpMissing] is called.
+
+// compareWithLedger runs as the store opens. It finds the missing lots, and lists those that the ledger
+// lacks: all of them in a store of an earlier release, and the last few after a power cut.
+func (s *Store) compareWithLedger() {
+	listed := s.ledger.listed()
+	for _, shelf := range s.shelves {
+		for _, lot := range shelf.lots {
+			var isListed bool
+			if lot.checked, isListed = listed[lot.listedAs()]; !isListed {
+				s.ledger.note(lot.listedAs(), lot.checked)
+			}
+			delete(listed, lot.listedAs())
+		}
+	}
+	for name := range listed {
+		s.miss(name)
+	}
+}
+
+func (l *Lot) listedAs() lotName { return lotName{l.shelf.ID, l.Index()} }
+
+// Missing returns the missing lots of each delivery that has some.
+func (s *Store) Missing() map[delivery.ID]delivery.LotSet {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	missing := map[delivery.ID]delivery.LotSet{}
+	for id, lots := range s.missing {
+		missing[id] = delivery.CollectLots(maps.Keys(lots))
+	}
+	return missing
+}
+
+// miss notes that a listed lot has no file. The lock is held.
+func (s *Store) miss(name lotName) {
+	if s.missing[name.delivery] == nil {
+		s.missing[name.delivery] = map[int]bool{}
+	}
+	if lots := s.missing[name.delivery]; !lots[name.lot] {
+		lots[name.lot] = true
+		s.usage.Missing++
+	}
+}
+
+// unmiss undoes [Store.miss]. The lock is held.
+func (s *Store) unmiss(name lotName) {
+	if lots := s.missing[name.delivery]; lots[name.lot] {
+		s.usage.Missing--
+		if delete(lots, name.lot); len(lots) == 0 {
+			delete(s.missing, name.delivery)
+		}
+	}
+}
+
+// GiveUpMissing takes the missing lots of a stopped relay off its ledger, and returns how many
+// they were. A ledger that can't be read is removed, and the next start lists what the store has.
+func GiveUpMissing(lots, identity FS) (int, error) {
+	l, err := openLedger(identity)
+	if err != nil {
+		return 0, identity.SyncAfter(func() error { return identity.Remove(LedgerFile) })
+	}
+	files, err := lots.List()
+	if err != nil {
+		return 0, err
+	}
+	missing := l.listed()
+	for _, file := range files {
+		if name, ok := parseName(file); ok && name.kind != partialFile {
+			delete(missing, lotName{name.delivery, name.lot})
+		}
+	}
+	if len(missing) == 0 {
+		return 0, nil
+	}
+	for name := range missing {
+		l.strike(name)
+	}
+	return len(missing), l.save()
+}
+
+// IsListed reports whether the ledger on the disk has every signed lot.
+func (s *Store) IsListed() bool { return s.ledger.save() == nil }
