@@ -1,9 +1,11 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: late-second-drive-is-refused, restore-bars-a-moved-store, set-store-takes-half-a-move, resting-relay-notes-no-disk, full-store-disk-is-never-noted, copied-store-passes-for-its-disk, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-takes-another-relays-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, new-disk-leaves-a-marker-beneath, doctor-looks-at-the-wrong-disk, read-only-lots-drive-unmounted, damaged-marker-forgets-the-lots-disk, late-drive-is-never-read, restore-takes-the-earlier-store, bound-folder-passes-for-its-drive, first-move-takes-an-earlier-copy, slow-copy-takes-the-latest-stamp, full-system-disk-bars-a-move, copy-of-a-running-relay-mounted-over-it
-- Tests: TestABareMountPointIsNotStamped, TestACopyWithALotCutShortIsRefused, TestAnOldCopyOfTheStorePassesOnlyOnItsDisk, TestOnlyTheLatestCopyOfTheLotsPassesOnAnotherDisk, TestRestoringADamagedMarkerGivesUpNoDisk
-- State: partly: a copy of a running relay whose lots were always on the disk of its folder passes if it is mounted over them
-- Cost: six more calls to the system for each look at the store; three small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again
+- Scripts: late-second-drive-is-refused, restore-bars-a-moved-store, set-store-takes-half-a-move, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, doctor-looks-at-the-wrong-disk, late-drive-is-never-read, restore-takes-the-earlier-store, first-move-takes-an-earlier-copy, slow-copy-takes-the-latest-stamp
+- Tests: TestACopyWithALotCutShortIsRefused, TestRestoringADamagedMarkerGivesUpNoDisk, TestLotsThatAStoreLacksShowAndHoldUpADrain, TestADrainEndsOnceItsMissingLotsAreAccountedFor, TestMendingAMarkerOrRestoringABackupGivesUpNoLot, TestTheLotsOfAnotherRelayDoNotPassForItsOwn, TestPowerCutAtEveryOperationOnTheLedger
+- State: mended: the relay lists its signed lots beside its key
+- Cost: one synced append for each batch of signings; a relay whose folder takes no writes takes no lots; one without the drive of its lots runs, and reports them missing
+
+[A list of signed lots](../signed-lots.md) has replaced the second marker, the mount notes and the tokens that this page describes.
 
 A model that read the storage code left this as a lead. With a drive mounted on `store/lots`, the store's marker is on another disk. Without the drive the relay started empty, and a drain said "safe to delete its folder" with the only copy on that drive.
 

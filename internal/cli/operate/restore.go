@@ -39,7 +39,8 @@ that a drain no longer waits for them.`,
 			if err != nil {
 				return err
 			}
-			restored, text := false, ""
+			var restored bool
+			var text string
 			if mayBeElsewhere && errors.Is(node.CheckStore(), nodedir.ErrNoStore) {
 				text = fmt.Sprintf("The key and the settings are back, but the store in %s has no marker. Mount its disk, or name it with `set --store` if it was moved since the backup; if its data is gone too, run `restore` again without --from.", node.StoreDir)
 				if f.role == nodedir.Relay {

@@ -65,11 +65,12 @@ type ledger struct {
 func openLedger(folder FS) (*ledger, error) {
 	l := &ledger{fs: folder, pages: -1, readAt: map[lotName]int64{}, unsaved: map[lotName]int64{}}
 	size, err := folder.Size(LedgerFile)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return l, nil
-	} else if err != nil {
+	case err != nil:
 		return nil, err
-	} else if size > maxLedgerBytes {
+	case size > maxLedgerBytes:
 		return nil, fmt.Errorf("it has %d bytes, which is too many", size)
 	}
 	f, err := folder.Open(LedgerFile, Cached)

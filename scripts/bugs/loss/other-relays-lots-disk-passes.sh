@@ -11,7 +11,7 @@ $B dev up --dir $N --relays 3 --time-scale 20 >/dev/null || exit 2; pid=($(jq -r
 for i in 0 1 2; do mkdir drive$i && mount -t tmpfs none drive$i || exit 2; done
 for i in 0 1; do mount --bind drive$i $N/relay-$i/store/lots || exit 2; done
 start 1; stop 1; start 0; sleep 3; head -c 1000000 /dev/urandom > f
-id=$(as alice send f --to bob --copies 1 --json --timeout 60s 2>/dev/null | tail -1 | jq -r 'select(.safe).delivery'); [ -n "$id" -a -e drive1/baton-store ] || exit 2
+id=$(as alice send f --to bob --copies 1 --json --timeout 60s 2>/dev/null | tail -1 | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 stop 0; umount $N/relay-{0,1}/store/lots || exit 2
 wrong=drive1; [ -z "$CONTROL" ] || wrong=drive2; mount --bind $wrong $N/relay-0/store/lots || exit 2
 start 0 2; echo "status: $(as alice status $id --json 2>/dev/null | jq -r .custody)"

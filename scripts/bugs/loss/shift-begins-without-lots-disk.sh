@@ -14,7 +14,7 @@ export TZ=UTC
 $B dev up --dir $N --relays 2 --time-scale 20 >/dev/null || exit 2; stop relay-0 relay-1
 mkdir -p drive $R/store/lots && mount -t tmpfs none drive && mount --bind drive $R/store/lots || exit 2
 start relay-0; relay .reachable || exit 2; head -c 1000000 /dev/urandom > f
-id=$(ask alice send f --to bob --copies 1 | jq -r 'select(.safe).delivery'); [ -n "$id" -a -e $R/store/lots-apart ] || exit 2
+id=$(ask alice send f --to bob --copies 1 | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 start relay-1 # another open port
 stop relay-0; opens=$(($(date +%s) + 12))
 $B relay set --dir $R --hours $(date -d @$opens +%T)-$(date -d @$((opens + 36000)) +%T) >/dev/null || exit 2

@@ -1,0 +1,160 @@
+package disks
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
+)
+
+// A staleScene is a relay that holds a delivery, and a copy of its store that was made before, while it ran.
+type staleScene struct {
+	*cluster.Cluster
+	t           *testing.T
+	relay       *cluster.Node
+	store, copy string
+	id          string
+	want        sample.Manifest
+	lots        int
+}
+
+func newStaleScene(t *testing.T, copies int) *staleScene {
+	t.Parallel()
+	s := &staleScene{Cluster: ct.Start(t, cluster.Options{Relays: copies, Records: 1, TimeScale: 60}), t: t}
+	s.relay = s.Relays()[0]
+	s.store, s.copy = filepath.Join(s.relay.Dir, "store"), filepath.Join(s.relay.Dir, "copy")
+	ct.Check(t, os.CopyFS(s.copy, os.DirFS(s.store)))
+	var path string
+	path, s.want = ct.Package(t, 0, 1_000_000, 6)
+	s.id = send(t, s.Cluster, path, "--copies", strconv.Itoa(copies))
+	s.lots = len(s.relay.SignedLots())
+	return s
+}
+
+// swap stops the relay, and exchanges a part of its store with that of the copy, as a mount would.
+func (s *staleScene) swap(part string) {
+	s.t.Helper()
+	ct.Check(s.t, s.relay.Kill())
+	here, there := filepath.Join(s.store, part), filepath.Join(s.copy, part)
+	ct.Check(s.t, os.MkdirAll(there, 0o700))
+	for _, move := range [][2]string{{here, here + ".aside"}, {there, here}, {here + ".aside", there}} {
+		ct.Check(s.t, os.Rename(move[0], move[1]))
+	}
+}
+
+func (s *staleScene) operate(args ...string) cluster.Result {
+	return s.Operator().Run(s.t.Context(), append(args, "--dir", s.relay.Dir)...)
+}
+
+func (s *staleScene) restart() { ct.Check(s.t, s.relay.Restart(s.t.Context())) }
+
+func (s *staleScene) wantMissing(lots int) {
+	s.t.Helper()
+	type counts struct{ Damaged, Missing int }
+	ct.Eventually(s.t, patience, func() error {
+		got, err := cluster.Last[counts](s.operate("--json", "relay", "status"))
+		return cmp.Or(err, ct.Want("the damaged and missing lots", got, counts{lots, lots}))
+	})
+}
+
+// wantDrainWaits gives the network another open port, so that only the lots can hold the drain up.
+func (s *staleScene) wantDrainWaits() {
+	s.t.Helper()
+	ct.Must(s.AddRelays(s.t.Context(), 1))(s.t)
+	ct.Fails(s.t, s.operate("relay", "drain", "--timeout", "8s"), 75, "not as the relay left it", "still lack other holders")
+}
+
+func TestLotsThatAStoreLacksShowAndHoldUpADrain(t *testing.T) {
+	t.Parallel()
+	for name, part := range map[string]string{"an old copy of the store": "", "a bare mount point for the lots": "lots"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStaleScene(t, 1)
+			s.swap(part)
+			s.restart()
+			s.wantMissing(s.lots)
+			for _, run := range []cluster.Result{s.operate("relay", "status"), s.operate("doctor")} {
+				if !strings.Contains(run.Stdout, "not as the relay left it") {
+					t.Errorf("the operator is told:\n%s", run.Stdout)
+				}
+			}
+			s.wantDrainWaits()
+			s.swap(part)
+			ct.Check(t, s.operate("relay", "drain", "--cancel").Err())
+			s.restart()
+			s.wantMissing(0)
+			ct.Receive(t, s.User("bob"), s.id, s.want)
+		})
+	}
+}
+
+func TestADrainEndsOnceItsMissingLotsAreAccountedFor(t *testing.T) {
+	t.Parallel()
+	t.Run("others hold them", func(t *testing.T) {
+		s := newStaleScene(t, 2)
+		s.swap("")
+		ct.Check(t, os.WriteFile(filepath.Join(s.relay.Dir, "draining"), nil, 0o600)) // or it would take them back
+		s.restart()
+		s.wantMissing(s.lots)
+		ct.Fails(t, s.operate("relay", "drain", "--timeout", "4s"), 75, "still lack other holders")
+		added := ct.Must(s.AddRelays(t.Context(), 1))(t)[0]
+		ct.Eventually(t, patience, func() error { return ct.Want("whether the relay still drains", s.relay.Alive(), false) })
+		ct.Check(t, ct.Want("the new relay's lots", len(added.SignedLots()), s.lots))
+	})
+	t.Run("the delivery ends", func(t *testing.T) {
+		s := newStaleScene(t, 1)
+		s.swap("")
+		s.restart()
+		s.wantMissing(s.lots)
+		ct.Check(t, s.User("alice").Run(t.Context(), "cancel", s.id).Err())
+		s.wantMissing(0)
+		ct.Check(t, s.operate("relay", "drain", "--timeout", patience.String()).Err())
+	})
+	t.Run("the operator gives them up", func(t *testing.T) {
+		s := newStaleScene(t, 1)
+		s.swap("")
+		if run := s.operate("relay", "restore"); run.Code != 0 || !strings.Contains(run.Stdout, "has given up") {
+			t.Fatalf("restore says: %s%s", run.Stdout, run.Stderr)
+		}
+		s.restart()
+		s.wantMissing(0)
+		ct.Must(s.AddRelays(t.Context(), 1))(t)
+		ct.Check(t, s.operate("relay", "drain", "--timeout", patience.String()).Err())
+	})
+}
+
+func TestMendingAMarkerOrRestoringABackupGivesUpNoLot(t *testing.T) {
+	s := newStaleScene(t, 1)
+	backup := filepath.Join(t.TempDir(), "relay.backup")
+	ct.Check(t, s.operate("relay", "backup", "--out", backup).Err())
+	s.swap("lots")
+	ct.Check(t, os.WriteFile(filepath.Join(s.store, "baton-store"), []byte("damaged"), 0o600))
+	ct.Check(t, s.operate("relay", "restore").Err())
+	s.restart()
+	s.wantMissing(s.lots)
+
+	ct.Check(t, s.relay.Kill())
+	ct.Check(t, os.RemoveAll(filepath.Join(s.relay.Dir, "identity")))
+	ct.Check(t, s.operate("relay", "restore", "--from", backup).Err())
+	s.restart()
+	s.wantMissing(s.lots)
+	s.wantDrainWaits()
+}
+
+func TestTheLotsOfAnotherRelayDoNotPassForItsOwn(t *testing.T) {
+	s := newStaleScene(t, 1)
+	other := ct.Must(s.AddRelays(t.Context(), 1))(t)[0]
+	ct.Check(t, s.relay.Kill())
+	path, _ := ct.Package(t, 0, 1_000_000, 7)
+	send(t, s.Cluster, path, "--copies", "1")
+	ct.Check(t, os.CopyFS(filepath.Join(s.copy, "lots"), os.DirFS(filepath.Join(other.Dir, "store", "lots"))))
+	s.swap("lots")
+	s.restart()
+	s.wantMissing(s.lots)
+	s.wantDrainWaits()
+}
