@@ -3,6 +3,7 @@ package baton
 import (
 	"unsafe"
 
+	"baton/internal/core/custody"
 	"baton/internal/core/identity"
 	"baton/internal/core/listing"
 	"baton/internal/core/placement"
@@ -43,7 +44,7 @@ func statusOf(s account.Status) Status {
 	return Status{
 		Delivery: DeliveryID(s.Delivery), Root: s.Root, From: ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
 		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: Holders(s.Holders),
-		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Standing: State(s.Standing), Cancelled: s.Cancelled,
+		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
 		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding),
@@ -54,7 +55,7 @@ func (s Status) internal() account.Status {
 	return account.Status{
 		Delivery: deliveryID(s.Delivery), Root: s.Root, From: identity.ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
 		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: roster.Filter(s.Holders),
-		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Standing: record.State(s.Standing), Cancelled: s.Cancelled,
+		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Checked: s.Checked.internal(), Standing: record.State(s.Standing), Cancelled: s.Cancelled,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
@@ -85,14 +86,28 @@ func (r Recipient) internal() account.Recipient {
 
 func custodyOf(c account.Custody) Custody {
 	return Custody{
-		Delivery: DeliveryID(c.Delivery), Verdict: Verdict(c.Verdict), Text: c.Text, Lots: c.Lots, Copies: c.Copies, MinCopies: c.MinCopies,
+		Delivery: DeliveryID(c.Delivery), Verdict: Verdict(c.Verdict), Text: c.Text, Checked: checkedOf(c.Checked), Lots: c.Lots, Copies: c.Copies, MinCopies: c.MinCopies,
 		ShortLots: c.ShortLots, EndangeredLots: c.EndangeredLots, LostLots: c.LostLots, SilentHolders: c.SilentHolders,
 		Holders: each(c.Holders, holderOf), ByLot: c.ByLot,
 	}
 }
 
+func checkedOf(c account.Checked) Checked {
+	return Checked{
+		At: c.At, Text: c.Text, Copies: c.Copies, Holders: c.Holders, Sampled: c.Sampled,
+		Dated: c.Dated, OldestReadSeconds: c.OldestReadSeconds, Overdue: c.Overdue, Refusing: c.Refusing,
+	}
+}
+
+func (c Checked) internal() account.Checked {
+	return account.Checked{At: c.At, Text: c.Text, Checks: custody.Checks{
+		Copies: c.Copies, Holders: c.Holders, Sampled: c.Sampled,
+		Dated: c.Dated, OldestReadSeconds: c.OldestReadSeconds, Overdue: c.Overdue, Refusing: c.Refusing,
+	}}
+}
+
 func holderOf(h account.Holder) Holder {
-	return Holder{ID: ID(h.ID), Lots: h.Lots, Addr: h.Addr, Volunteer: h.Volunteer, Region: h.Region, Draining: h.Draining}
+	return Holder{ID: ID(h.ID), Lots: h.Lots, Addr: h.Addr, Volunteer: h.Volunteer, Region: h.Region, Draining: h.Draining, Overdue: h.Overdue}
 }
 
 func (w Who) internal() account.Who {

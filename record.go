@@ -2,6 +2,8 @@ package baton
 
 import (
 	"time"
+
+	"baton/internal/core/placement"
 )
 
 // A Status is what a delivery's record says. The handoff, the receipts and the terms are dated
@@ -24,6 +26,8 @@ type Status struct {
 	Released bool  `json:"released"` // the relays may delete the data
 	// Custody says how well the relays hold it. Only [Client.Judge] sets it.
 	Custody Verdict `json:"custody,omitempty"`
+	// Checked says what Custody rests on, if the relays could be asked.
+	Checked Checked `json:"checked,omitzero"`
 	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
 	Standing State `json:"standing"`
 	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.
@@ -97,6 +101,7 @@ type Custody struct {
 	Delivery       DeliveryID `json:"delivery"`
 	Verdict        Verdict    `json:"verdict"` // or [NotHandedOff] or [Released]
 	Text           string     `json:"text"`    // what the verdict means
+	Checked        Checked    `json:"checked,omitzero"`
 	Lots           int        `json:"lots"`
 	Copies         int        `json:"copies"` // that the sender asked for
 	MinCopies      int        `json:"min_copies"`
@@ -108,6 +113,25 @@ type Custody struct {
 	ByLot          []int      `json:"-"` // each lot's copies
 }
 
+// Checked says what a verdict rests on, and when that was checked. No query can read terabytes, so damage
+// that is younger than the holders' last full read may be unseen, and so may a holder that would refuse a download.
+type Checked struct {
+	At      time.Time `json:"at"`
+	Text    string    `json:"text"`            // the figures in words
+	Copies  int       `json:"copies_signed"`   // that count, of the lot that has fewest
+	Holders int       `json:"holders"`         // that the asker knows of
+	Sampled int       `json:"sampled_holders"` // of those, that have answered the asker themselves
+	// Dated of the sampled holders say when they last read all their lots. OldestReadSeconds is the age of the oldest such read.
+	Dated             int `json:"dated_holders"`
+	OldestReadSeconds int `json:"oldest_read_seconds"`
+	// These holders are sources, and count as no copy.
+	Overdue  int `json:"overdue_holders"`  // by their own word, their scrub is far behind
+	Refusing int `json:"refusing_holders"` // a recipient has lately told the keepers that they refuse downloads
+}
+
+// Explain is [Explain] for a verdict that rests on c.
+func (c Checked) Explain(v Verdict) string { return c.internal().Explain(placement.Verdict(v)) }
+
 // A Holder is a relay that has signed for lots.
 type Holder struct {
 	ID        ID     `json:"id"`
@@ -116,4 +140,5 @@ type Holder struct {
 	Volunteer string `json:"volunteer"`
 	Region    string `json:"region"`
 	Draining  bool   `json:"draining"`
+	Overdue   bool   `json:"overdue,omitempty"` // its scrub is far behind, so it counts as no copy
 }

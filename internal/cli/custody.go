@@ -48,6 +48,8 @@ func holdersText(held baton.Custody) string {
 		cells := []string{h.ID.Short(), strconv.Itoa(h.Lots), printable.Text(h.Volunteer), printable.Text(h.Region)}
 		if h.Draining {
 			cells = append(cells, "draining")
+		} else if h.Overdue {
+			cells = append(cells, "overdue")
 		}
 		return cells
 	})
@@ -62,6 +64,9 @@ func holdersText(held baton.Custody) string {
 func verdictText(held baton.Custody) string {
 	word := string(held.Verdict)
 	text := strings.ToUpper(word[:1]) + word[1:] + ": " + held.Text + "."
+	if held.Checked.Text != "" {
+		text = "Checked: " + held.Checked.Text + ".\n" + text
+	}
 	if held.SilentHolders > 0 {
 		return fmt.Sprintf("No answer came from %s that the network lists as up.\n%s", units.Count(held.SilentHolders, "holder"), text)
 	}

@@ -63,7 +63,7 @@ func custodyLine(s baton.Status) string {
 	} else if s.InDanger() {
 		word = strings.ToUpper(word)
 	}
-	return word + ": " + baton.Explain(s.Custody)
+	return word + ": " + s.Checked.Explain(s.Custody)
 }
 
 func printStatus(cmd *cobra.Command, s baton.Status) error {
@@ -87,6 +87,7 @@ func statusText(s baton.Status) string {
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.Standing))
 	field("custody", custodyLine(s))
+	field("checked", s.Checked.Text)
 	field("held on", holdersLine(s))
 	if s.Copies == 1 && !s.Released {
 		field("copies", oneCopy)

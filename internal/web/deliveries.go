@@ -78,14 +78,20 @@ func (s *server) custody(ctx context.Context, id baton.DeliveryID, _ *http.Reque
 	return picture{held, held.ByLot}, err
 }
 
-func (s *server) verdict(ctx context.Context, id baton.DeliveryID, _ *http.Request) (baton.Verdict, error) {
+type judgement struct {
+	Delivery baton.DeliveryID `json:"delivery"`
+	Custody  baton.Verdict    `json:"custody"`
+	Checked  baton.Checked    `json:"checked,omitzero"`
+}
+
+func (s *server) verdict(ctx context.Context, id baton.DeliveryID, _ *http.Request) (judgement, error) {
 	status, err := s.client().Status(ctx, id.String())
 	if err != nil {
-		return "", err
+		return judgement{}, err
 	}
 	status = s.client().Judge(ctx, status)[0]
 	s.transfers.settle(status)
-	return status.Custody, nil
+	return judgement{id, status.Custody, status.Checked}, nil
 }
 
 func (s *server) evidence(ctx context.Context, id baton.DeliveryID, r *http.Request) (download, error) {

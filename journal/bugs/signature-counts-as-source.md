@@ -1,9 +1,9 @@
 # Verdicts took a signature for a source, and silence for a loss
 - Rows: B1, B2, K4
-- Scripts: liar-serves-only-audits, liars-pose-as-old-relays, status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, few-damaged-pieces-called-safe, one-damaged-lot-called-safe, late-custody-gives-no-verdict, old-relays-blind-the-operator, restart-calls-all-unknown, damage-on-slow-disks-called-safe
-- Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAUserWhoWaitsHasEveryPieceChecked, TestASpotCheckGivesUpOnASlowDiskAndNotForAStall, TestAHolderWhoseDiskStallsIsAskedAgainWhatItFound, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore
-- State: partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either
-- Cost: a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`
+- Scripts: status-safe-long-after-loss, stalled-disks-called-safe, keeper-hides-danger, restricted-unreceivable-called-short, damaged-row-called-safe, stray-copy-called-lost, firewall-calls-it-endangered, new-keeper-reports-false-loss, deaf-relay-hides-loss, slow-link-rerun-never-ends, one-damaged-lot-called-safe, late-custody-gives-no-verdict, restart-calls-all-unknown
+- Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore, TestLiarsWhoPoseAsOldRelaysHideNoLoss, TestEveryVerdictSaysWhatWasCheckedAndWhen, TestDamageThatAQuestionMissesIsYoungerThanTheReadThatItNames, TestTheOnlyHolderIsNotSafeOnceItHasRefusedARecipient
+- State: mended: a verdict says what was checked and when. What no query can know is a stated limit
+- Cost: each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`, and so do relays of da7122e for the operator
 
 Found by models that tested custody, the record and the documented limits.
 
@@ -43,8 +43,10 @@ It now judges the pace only after 8 MiB, and without its slowest row. A user who
 
 ## What can't be mended
 
+The verdict now [says so](../what-was-checked.md). That page also tells why the reading on and the keepers' stand-in figures were deleted.
+
 A flipped bit shows only when its piece is read. A holder of 6 TB among 384 has 51 GB, which takes a disk five minutes, and a query has 15 s. A verdict that waits no longer must either count unread copies, or never say `safe` of a large delivery.
-So the scrub finds those. `damage-on-slow-disks-called-safe` shows it with slow disks in place of many bytes. Its holders read a quarter of their lots in 4 s, so some runs find the damage by chance.
+So the scrub finds those.
 
 A relay knows how much it is asked for. It can serve every probe and refuse a download, or turn a moment after any check, and until then it acts just as an honest one does. It is one of the k-1 holders that a delivery can lose.
 For that reason the roll call downloads nothing: a liar would only begin after it. Likewise, only fetching every piece shows that a holder has kept them all. It can't know which will be audited, and keepers go through its lots in turn.

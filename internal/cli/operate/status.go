@@ -11,6 +11,7 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/units"
 	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -39,6 +40,8 @@ type networkStatus struct {
 	EndangeredDeliveries int `json:"endangered_deliveries"`
 	LostDeliveries       int `json:"lost_deliveries"`
 	UnknownDeliveries    int `json:"unknown_deliveries"`
+	// Checked says what those verdicts rest on.
+	Checked *custody.Overview `json:"checked,omitempty"`
 
 	Epoch     epoch.Number   `json:"epoch"`
 	Next      []string       `json:"next"` // what operators must do
@@ -166,6 +169,7 @@ func summarize(roll rollCall, survey follow.Survey) networkStatus {
 		ID: n.ID, Name: n.Name, Epoch: n.Epoch, Next: roll.steps(), Quorum: n.Quorum(), Relays: []relayEntry{},
 		Backlog: survey.Backlog.Lots, Endangered: survey.Backlog.Endangered, Lost: survey.Backlog.Lost,
 		EndangeredDeliveries: survey.Backlog.EndangeredDeliveries, LostDeliveries: survey.Backlog.LostDeliveries, UnknownDeliveries: survey.Unknown,
+		Checked: survey.Checked,
 	}
 	for _, answer := range survey.Nodes {
 		node := recordStatus{ID: answer.Peer.ID, Addr: answer.Peer.Addr, Up: answer.Err == nil, Relays: len(answer.View)}
@@ -204,6 +208,9 @@ func (s networkStatus) text(listRelays bool) string {
 	}
 	if s.UnknownDeliveries > 0 {
 		fmt.Fprintf(&text, "Unknown   %s may be lost: relays do not answer\n", units.Count(s.UnknownDeliveries, "delivery"))
+	}
+	if s.Checked != nil && s.Checked.Deliveries > 0 {
+		fmt.Fprintf(&text, "Checked   %s\n", s.Checked.Describe())
 	}
 	fmt.Fprintf(&text, "Records   %d of %d nodes up; a quorum is %d\n\n", s.RecordsUp, len(s.Records), s.Quorum)
 	text.WriteString(output.Table(s.Records, []string{"RECORD NODE", "ADDRESS", "VERSION", "EPOCH", "STATE"}, func(r recordStatus) []string {

@@ -16,11 +16,12 @@ type column struct {
 
 // A part is how one contact stood to a lot at the last review.
 type part struct {
-	contact *contact
-	holder  placement.Holder
-	copy    placement.Copy
-	counts  bool // the lot has that copy, counts on it, or has just lost it
-	settled bool // only news of the contact or of the lot's window can change it
+	contact  *contact
+	holder   placement.Holder
+	copy     placement.Copy
+	counts   bool // the lot has that copy, counts on it, or has just lost it
+	refusing bool // it is no copy on a recipient's word, and its volunteer must not get the next one
+	settled  bool // only news of the contact or of the lot's window can change it
 }
 
 // join notes that c has a part in lot.
@@ -91,7 +92,7 @@ func (col *column) appendCopies(copies []placement.Copy) []placement.Copy {
 func (s *stripe) listHolders(column int) {
 	s.holders.Clear(column)
 	for i := range s.columns[column].parts {
-		if p := &s.columns[column].parts[i]; p.counts && p.copy.State <= placement.Filling {
+		if p := &s.columns[column].parts[i]; p.counts && (p.copy.State <= placement.Filling || p.refusing) {
 			s.holders.Add(column, p.holder)
 		}
 	}
@@ -124,10 +125,14 @@ func (d *Duty) partOf(c *contact, lot int, l *shortage, now time.Time) part {
 	if !counts {
 		return part{contact: c, settled: !promised}
 	}
+	refusing := state == placement.Held && c.refusing.Has(lot)
+	if refusing {
+		state = placement.Leaving
+	}
 	stray := c.forfeited.Has(lot) || d.counter.Stray(lot, &c.relay, c.placed)
 	return part{
 		contact: c, holder: c.holder, copy: placement.Copy{Volunteer: c.relay.Volunteer, State: state, Stray: stray, OutboundOnly: d.counter.Indirect(&c.relay)},
-		counts: !stray || state != placement.Away, settled: !promised && !stray && state != placement.Away,
+		counts: !stray || state != placement.Away, settled: !promised && !stray && state != placement.Away, refusing: refusing,
 	}
 }
 

@@ -32,6 +32,10 @@ type contact struct {
 	// forfeitEnds is when it will have had those without a break for as long as a liar is distrusted, or zero.
 	forfeitEnds time.Time
 
+	// refusing has the lots for which it counts as no copy until refusalEnds, which is set only once; see [Duty.Refused].
+	refusing    delivery.LotSet
+	refusalEnds time.Time
+
 	remnants []custody.Remnant // as of its last probe
 
 	filling  delivery.LotSet

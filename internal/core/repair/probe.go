@@ -126,6 +126,7 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	c.remnants = a.Remnants
 	d.audited(c, p, a, now)
 	d.forgive(c, now)
+	d.endRefusal(c, now)
 	c.draining = a.Draining || c.relay.OutOfReach || !d.cfg.Holders.Allows(&c.relay) || d.staysUnlisted(c, now)
 	if c.relay.ID != d.cfg.Self {
 		d.heard(now)

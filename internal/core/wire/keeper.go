@@ -24,6 +24,8 @@ var (
 	// Remind is a record node's, to a delivery's first keeper. Without it, a
 	// delivery with no holder left would have nobody to report it.
 	Remind = Call[RemindRequest, RemindReply]{"/v2/remind", 1 << 20, 16 << 10}
+	// Complain is a recipient's, about a holder that has refused its download for long.
+	Complain = Call[Complaint, None]{"/v2/complain", 1 << 10, 1 << 10}
 )
 
 // MaxReminders bounds each list of a [RemindRequest].
@@ -95,4 +97,12 @@ type LookupReply struct {
 	Placements codec.List[custody.Placement] `cbor:",omitempty"`
 	Menders    codec.List[identity.ID]       `cbor:",omitempty"` // relays that are fetching the lots
 	Uploaded   bool                          `cbor:",omitempty"` // no lot still waits for its first holders
+	Refusers   codec.List[identity.ID]       `cbor:",omitempty"` // holders about which the keeper has lately had a [Complaint]
+}
+
+// A Complaint names a holder that refuses downloads.
+type Complaint struct {
+	Delivery delivery.ID
+	Ticket   identity.Signature // zero from the sender
+	Holder   identity.ID
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
@@ -42,7 +44,6 @@ type CustodyRequest struct {
 	Ticket   identity.Signature // a recipient's; zero from the sender or a relay
 	Nonce    custody.Nonce
 	Spots    codec.List[custody.Spot] `cbor:",omitempty"`
-	ReadOn   bool                     `cbor:",omitempty"` // a user will wait while the relay checks more of its lots
 }
 
 // A PassRequest is an audit of one spot, and the relay on the roster that it is for.
@@ -67,7 +68,10 @@ type CustodyReply struct {
 	Draining  bool                        `cbor:",omitempty"`
 	Filling   delivery.LotSet             // lots that it is still fetching
 	Remnants  codec.List[custody.Remnant] `cbor:",omitempty"` // at most MaxRemnants
-	Unread    bool                        `cbor:",omitempty"` // it would check more of its lots for a request with ReadOn
+	// ReadAge is how long ago the relay last read in full the one of these lots that has waited longest, if it knows.
+	ReadAge *time.Duration `cbor:",omitempty"`
+	// Overdue says that its scrub is far behind. It then sets Draining too, which every release takes for a source that is no copy.
+	Overdue bool `cbor:",omitempty"`
 }
 
 // A MendRequest is answered once the lots are queued, not once they are held.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/core/codec"
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
@@ -78,7 +79,8 @@ type WatchReply struct {
 	CheckIn  bool                    `cbor:",omitempty"` // the calling relay must check in again
 	Interval time.Duration           // the longest that the next reply is held
 	Backlog  Backlog                 // of all relays in the view
-	Unknown  int                     `cbor:",omitempty"` // deliveries in custody on which no keeper reports
+	Unknown  int                     `cbor:",omitempty"` // deliveries in custody that may be lost, since holders are silent
+	Checked  *custody.Overview       `cbor:",omitempty"` // what the node's verdicts rest on
 	Time     int64                   // the node's clock, in Unix seconds; only ever warned about
 }
 

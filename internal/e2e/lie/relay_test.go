@@ -66,30 +66,43 @@ func TestLyingKeepersHideNothingFromTheOperator(t *testing.T) {
 	s := newScene(t, cluster.Options{Relays: copies})
 	p := s.send("before the lie")
 	s.corrupt("idle", s.Relays()...)
-	type troubles struct {
-		Endangered int `json:"endangered_deliveries"`
-		Lost       int `json:"lost_deliveries"`
-		Unknown    int `json:"unknown_deliveries"`
-	}
-	await := func(want troubles) {
-		t.Helper()
-		ct.Eventually(t, patience, func() error {
-			seen, err := cluster.Last[troubles](s.User("alice").JSON(t.Context(), "network", "status"))
-			return cmp.Or(err, ct.Want("what the operator sees", seen, want))
-		})
-	}
-	wipe := func(relays ...*cluster.Node) {
-		for _, relay := range relays {
-			for _, path := range p.lotFiles(relay) {
-				ct.Check(t, os.Remove(path))
-			}
+	s.awaitTroubles(troubles{})
+	p.wipe(s.Relays()[1:]...)
+	s.awaitTroubles(troubles{Endangered: 1})
+	p.wipe(s.Relays()[0])
+	s.awaitTroubles(troubles{Lost: 1})
+}
+
+// All holders lose their lots, report nothing as keepers, and refuse the record nodes' audits as relays of da7122e do.
+func TestLiarsWhoPoseAsOldRelaysHideNoLoss(t *testing.T) {
+	s := newScene(t, cluster.Options{Relays: copies})
+	p := s.send("before the lie")
+	s.corrupt("antique", s.Relays()...)
+	p.wipe(s.Relays()...)
+	s.awaitTroubles(troubles{Unknown: 1})
+}
+
+// troubles are the deliveries that the operator is warned of.
+type troubles struct {
+	Endangered int `json:"endangered_deliveries"`
+	Lost       int `json:"lost_deliveries"`
+	Unknown    int `json:"unknown_deliveries"`
+}
+
+func (s *scene) awaitTroubles(want troubles) {
+	s.t.Helper()
+	ct.Eventually(s.t, patience, func() error {
+		seen, err := cluster.Last[troubles](s.User("alice").JSON(s.t.Context(), "network", "status"))
+		return cmp.Or(err, ct.Want("what the operator sees", seen, want))
+	})
+}
+
+func (p parcel) wipe(relays ...*cluster.Node) {
+	for _, relay := range relays {
+		for _, path := range p.lotFiles(relay) {
+			ct.Check(p.t, os.Remove(path))
 		}
 	}
-	await(troubles{})
-	wipe(s.Relays()[1:]...)
-	await(troubles{Endangered: 1})
-	wipe(s.Relays()[0])
-	await(troubles{Lost: 1})
 }
 
 // hooksOf has what honest programs must have met, for a lie to count as told.

@@ -146,7 +146,7 @@ func (s *story) receivePartThenAll() {
 	s.click(title)
 	s.see("Please sign by Friday.", "453 files")
 	s.click("Check now")
-	s.seeIn(".custody", "Safe", "It has every copy", "Checked ")
+	s.seeIn(".custody", "Safe", "It has every copy", "Checked ", "holders sampled now; oldest full read ")
 	s.seeFewestCopies(3)
 	s.wantState(s.bob, "waiting")
 

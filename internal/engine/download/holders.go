@@ -27,6 +27,9 @@ type relay struct {
 	refusing time.Time // since when it has answered, and only with refusals
 	refused  time.Time // when it last refused; time in which this machine slept is no evidence
 	shunned  bool      // it has sent wrong bytes
+	denials  int       // its refusals of any kind, since it last gave a piece
+	denying  time.Time // when the first of those came
+	reported bool      // to the keepers, for those
 	audited  time.Time
 	pinged   time.Time
 }
@@ -153,6 +156,7 @@ func (m *Machine) down(r *relay, err error) {
 
 // refused tells a holder that admits to having no good copy from one that only puts the asker off.
 func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.Refusal) {
+	m.noteDenial(r)
 	switch h := l.holding(r); {
 	case h != nil && refusal.Code == wire.Unknown:
 		h.gone, h.barred = true, delivery.FirstRows(delivery.MaxRows)
@@ -165,6 +169,17 @@ func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.
 		if r.trouble = refusal; r.refusing.IsZero() {
 			r.refusing = m.now
 		}
+	}
+}
+
+// noteDenial tells the keepers, once, of a holder that still refuses after the time that they give a silent one. It may pass all their audits.
+func (m *Machine) noteDenial(r *relay) {
+	const leastDenials, leastPatience = 4, 3 * time.Second // however fast the timers
+	if r.denials++; r.denials == 1 {
+		r.denying = m.now
+	} else if !r.reported && r.denials >= leastDenials && m.now.Sub(r.denying) >= max(m.config.Timers.Grace, leastPatience) {
+		r.reported = true
+		m.out.Add(Complain{Holder: r.peer.ID})
 	}
 }
 
@@ -191,7 +206,7 @@ func (m *Machine) blame(l *lot, r *relay, rows delivery.RowSet) {
 
 // credit notes that r gave a piece of l that passed its check.
 func (l *lot) credit(r *relay, row int) {
-	r.refusing = time.Time{}
+	r.refusing, r.denials = time.Time{}, 0
 	if h := l.holding(r); h != nil {
 		h.gone = false
 		h.wrong.Remove(row)

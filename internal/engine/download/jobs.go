@@ -3,6 +3,7 @@ package download
 import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
@@ -115,6 +116,12 @@ type (
 		Peer  network.Peer
 		Piece frame.Piece
 		First bool // the user has not been warned of this relay
+	}
+
+	// Complain tells the keepers of a holder that has given only refusals for long. It has no event.
+	Complain struct {
+		machine.Work
+		Holder identity.ID
 	}
 
 	// Report says that bytes are arriving or, with Waiting, why none are. It has no event.

@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
@@ -41,6 +42,7 @@ func hashOf(piece frame.Piece) digest.Hash {
 
 // A rig is a recipient whose jobs take no time, and relays that do as a test says.
 type rig struct {
+	complaints []identity.ID
 	*world.World
 	t       testing.TB
 	g       geometry.Geometry
@@ -166,6 +168,8 @@ func (r *rig) do(job machine.Job) {
 		if j.First {
 			r.warnings++
 		}
+	case download.Complain:
+		r.complaints = append(r.complaints, j.Holder)
 	case download.Report:
 		if r.waiting = j.Waiting; j.Waiting == "" {
 			r.longest, r.lastBeat = max(r.longest, r.Elapsed()-r.lastBeat), r.Elapsed()

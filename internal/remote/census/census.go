@@ -4,11 +4,9 @@ package census
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/core/custody"
@@ -53,7 +51,6 @@ type Census struct {
 	nonce   custody.Nonce
 	timeout time.Duration
 	calls   sync.WaitGroup
-	refused atomic.Int64 // holders that forbid the asker the question
 	// vouched has the lots of the holders on which the keepers agree. They audit those, so no proof is asked for.
 	vouched map[identity.ID]delivery.LotSet
 
@@ -122,11 +119,11 @@ func (c *Census) askKeepers(ctx context.Context) (lookup.Holders, error) {
 func (c *Census) name(h lookup.Holder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	h.Record.Lots = h.Record.Lots.Union(c.named[h.ID].Record.Lots)
+	h.Record.Lots, h.Refusing = h.Record.Lots.Union(c.named[h.ID].Record.Lots), h.Refusing || c.named[h.ID].Refusing
 	c.named[h.ID] = h
 }
 
-// ask starts to audit the relay, which is said to hold those lots.
+// ask starts to audit the relay, which is said to hold those lots. One that refuses the question counts as silent, and so as no copy.
 func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.LotSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -136,17 +133,14 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 	c.asked[relay.ID] = true
 	c.calls.Go(func() {
 		var answer holder.Answer
-		var err error
-		heard := c.call(ctx, func(ctx context.Context) error {
+		heard := c.call(ctx, func(ctx context.Context) (err error) {
 			if answer, err = c.audit(ctx, relay, claimed); wire.Unknown.Has(err) { // only that says that the relay holds nothing
 				return nil
 			}
 			return cmp.Or(err, c.fetch(ctx, relay, answer))
 		})
 		if heard {
-			c.note(relay.ID, c.readOn(ctx, relay, answer))
-		} else if wire.Forbidden.Has(err) {
-			c.refused.Add(1)
+			c.note(relay.ID, answer)
 		}
 	})
 }
@@ -193,23 +187,6 @@ func (c *Census) fetch(ctx context.Context, relay network.Peer, answer holder.An
 	ctx, cancel := context.WithTimeout(ctx, 2*c.timeout) // it takes a connection of its own, and a turn on the relay's link
 	defer cancel()
 	return holder.Auditor(c.Finder).Fetch(ctx, relay, answer)
-}
-
-// readOn has the relay read the rest of its lots while there is time to spare, and returns what stands of answer then.
-func (c *Census) readOn(ctx context.Context, relay network.Peer, answer holder.Answer) holder.Answer {
-	for more := answer.Unread; more && c.Window.Age() < spareTime; {
-		more = false
-		c.call(ctx, func(ctx context.Context) error {
-			later, err := holder.Auditor(c.Finder).ReadOn(ctx, relay, c.nonce)
-			if err == nil {
-				answer.Lots, answer.Remnants, more = answer.Lots.Intersect(later.Lots), later.Remnants, later.Unread
-			} else {
-				more = errors.Is(context.Cause(ctx), context.DeadlineExceeded) // its disk may have stalled in mid-check
-			}
-			return err
-		})
-	}
-	return answer
 }
 
 func (c *Census) note(id identity.ID, answer holder.Answer) {

@@ -2,11 +2,12 @@ package census
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
@@ -59,25 +60,6 @@ func TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas(t *testing.T) {
 	}
 }
 
-func TestAHolderWhoseDiskStallsIsAskedAgainWhatItFound(t *testing.T) {
-	world := lotkit.NewWorld(1, 1)
-	d, key := world.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 1), world.NewKey()
-	var stalled atomic.Bool
-	mux := http.NewServeMux()
-	transport.Handle(mux, wire.Custody, func(ctx context.Context, _ identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {
-		if !stalled.Swap(true) {
-			<-ctx.Done()
-		}
-		return wire.CustodyReply{Record: signed.Sign(key, world.Network.ID, custody.Record{Delivery: d.ID, Lots: delivery.Lots(0), Nonce: request.Nonce})}, nil
-	})
-	c, relay := censusOf(t, world, d, key, mux)
-	c.timeout /= 4
-	answer := c.readOn(t.Context(), relay, holder.Answer{Record: custody.Record{Lots: delivery.Lots(0, 1)}, Unread: true})
-	if answer.Lots.Has(1) && c.Window.Age() < spareTime {
-		t.Error("with time to spare, a lot counts that the holder has found damaged")
-	}
-}
-
 // censusOf returns the sender's census, and a relay that serves mux.
 func censusOf(t *testing.T, world *lotkit.World, d *lotkit.Delivery, key *identity.Key, mux http.Handler) (*Census, network.Peer) {
 	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
@@ -93,4 +75,26 @@ func censusOf(t *testing.T, world *lotkit.World, d *lotkit.Delivery, key *identi
 	t.Cleanup(client.Close)
 	c := New(Config{Finder: lookup.Finder{Client: client, Network: world.Network, Delivery: d.Admitted}, Terms: placement.TermsOf(d.Admitted), Window: holder.NewWindow(client.Link())})
 	return c, relay.Peer()
+}
+
+func TestOverdueHoldersMakeADeliveryShortAndNeverLost(t *testing.T) {
+	world := lotkit.NewWorld(1, 1)
+	d := world.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 3)
+	for overdue, want := range []placement.Verdict{placement.Safe, placement.Short, placement.Short, placement.Short} {
+		c := New(Config{Terms: placement.TermsOf(d.Admitted), Settled: true})
+		var relays []roster.Relay
+		for i := range 3 {
+			relay, all := roster.Relay{ID: identity.ID{byte(i)}, Volunteer: fmt.Sprint(i), Addr: "relay:1"}, delivery.Lots(0, 1)
+			relays = append(relays, relay)
+			c.answers[relay.ID] = holder.Answer{
+				Record: custody.Record{Lots: all}, Placement: custody.Placement{Lots: all},
+				ReadAge: new(time.Duration(i+1) * time.Hour), Overdue: i < overdue, Draining: i < overdue,
+			}
+		}
+		c.Roster = roster.New(relays)
+		checks := custody.Checks{Copies: 3 - overdue, Holders: 3, Sampled: 3, Dated: 3, OldestReadSeconds: 3 * 3600, Overdue: overdue}
+		if report := c.Report(); report.Verdict != want || report.Checks != checks {
+			t.Errorf("with %d overdue it is %s, by %+v", overdue, report.Verdict, report.Checks)
+		}
+	}
 }

@@ -19,8 +19,10 @@ type Report struct {
 	Health    placement.Health
 	Verdict   placement.Verdict // by [custody.Judge]
 	Silent    int               // relays on the roster that are said to hold lots, and gave no answer
-	// Refused says that the verdict is unknown, and that holders which forbid the question are enough to explain it.
-	Refused bool
+	Checks    custody.Checks
+	// Refused has the lots that have their copies only if those count which a recipient says it was refused.
+	// Verdict leaves that claim out, so that it can't hold up a sender.
+	Refused delivery.LotSet
 
 	seemsLost bool // by the copies that were shown
 }
@@ -31,6 +33,7 @@ type Holder struct {
 	Addr, Volunteer, Region string
 	Lots                    int
 	Draining                bool // it counts as no copy
+	Overdue                 bool // nor does one whose scrub is far behind
 }
 
 // Report judges the answers so far.
@@ -54,16 +57,52 @@ func (c *Census) Report() Report {
 		}
 	}
 	report := c.reportOf(evidence)
-	refused := int(c.refused.Load())
-	report.Silent, report.Refused = silent, report.Verdict == custody.Unknown && refused > 0 && (!report.seemsLost || refused >= report.Wanted)
+	report.Silent, report.Checks, report.Refused = silent, c.checks(report, silent), c.refusedLots(evidence, report)
 	return report
+}
+
+func (c *Census) checks(report Report, silent int) custody.Checks {
+	checks := custody.Checks{Copies: report.MinCopies, Holders: len(report.Holders) + silent}
+	for _, h := range report.Holders {
+		if c.named[h.ID].Refusing {
+			checks.Refusing++
+		}
+		answer, asked := c.answers[h.ID]
+		if !asked {
+			continue
+		}
+		if checks.Sampled++; answer.ReadAge != nil {
+			checks.Dated++
+			checks.OldestReadSeconds = max(checks.OldestReadSeconds, custody.Seconds(*answer.ReadAge))
+		}
+		if answer.Overdue {
+			checks.Overdue++
+		}
+	}
+	return checks
+}
+
+// refusedLots takes at most one copy of each lot for refused, as the keepers do.
+func (c *Census) refusedLots(evidence custody.Evidence, report Report) delivery.LotSet {
+	var lots []int
+	for _, h := range evidence.Shown {
+		if !c.named[h.Relay.ID].Refusing || h.Relay.Draining {
+			continue
+		}
+		for lot := range h.Lots.All() {
+			if report.Copies[lot] == report.Wanted {
+				lots = append(lots, lot)
+			}
+		}
+	}
+	return delivery.Lots(lots...)
 }
 
 func (c *Census) reportOf(evidence custody.Evidence) Report {
 	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: c.Terms.Copies}
 	for _, h := range evidence.Shown {
-		relay := h.Relay
-		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining})
+		relay, overdue := h.Relay, c.answers[h.Relay.ID].Overdue
+		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining && !overdue, overdue})
 	}
 	finding := custody.Judge(placement.NewCounter(c.Terms, c.Roster), evidence)
 	for _, n := range finding.Counts {

@@ -58,5 +58,7 @@ func (c *Census) sample(ctx context.Context) bool {
 		c.ask(ctx, relay.Peer(), c.named[relay.ID].Record.Lots)
 	}
 	c.calls.Wait()
-	return !slices.ContainsFunc(sample, func(r roster.Relay) bool { return c.vouched[r.ID].Without(c.answers[r.ID].Lots).Len() > 0 })
+	return !slices.ContainsFunc(sample, func(r roster.Relay) bool {
+		return c.answers[r.ID].Overdue || c.vouched[r.ID].Without(c.answers[r.ID].Lots).Len() > 0
+	})
 }

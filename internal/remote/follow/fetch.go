@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -31,11 +32,12 @@ var errNoAnswer = errors.New("no answer in time")
 // A Survey is what the record nodes say of the roster at one moment.
 type Survey struct {
 	Roster      *roster.Roster
-	Settled     bool          // a relay that Roster lacks has left; if not, the nodes may only have yet to hear from it
-	Nodes       []Answer      // in the order of the network's file
-	Backlog     wire.Backlog  // the median of the answers
-	Unknown     int           // likewise, of the deliveries on which no keeper reports
-	ClockOffset time.Duration // of this machine from most record nodes; see [ClockWarning]
+	Settled     bool              // a relay that Roster lacks has left; if not, the nodes may only have yet to hear from it
+	Nodes       []Answer          // in the order of the network's file
+	Backlog     wire.Backlog      // the median of the answers
+	Unknown     int               // likewise, of the deliveries that may be lost, since holders are silent
+	Checked     *custody.Overview // likewise; nil if too few nodes say what their verdicts rest on
+	ClockOffset time.Duration     // of this machine from most record nodes; see [ClockWarning]
 }
 
 // An Answer is one record node's part in a [Survey].
@@ -46,6 +48,7 @@ type Answer struct {
 	Settled     bool
 	Backlog     wire.Backlog
 	Unknown     int
+	Checked     *custody.Overview
 	RoundTrip   time.Duration // with the handshake, if there was one
 	ClockOffset time.Duration // of this machine from the node
 }
@@ -150,7 +153,7 @@ func (s *nodeView) answer(o outcome, took time.Duration) Answer {
 	if o.err != nil {
 		return Answer{Peer: s.peer, Err: o.err}
 	}
-	return Answer{Peer: s.peer, View: s.view, Settled: s.settled, Backlog: o.reply.Backlog, Unknown: o.reply.Unknown, RoundTrip: took, ClockOffset: s.offset}
+	return Answer{Peer: s.peer, View: s.view, Settled: s.settled, Backlog: o.reply.Backlog, Unknown: o.reply.Unknown, Checked: o.reply.Checked, RoundTrip: took, ClockOffset: s.offset}
 }
 
 // decided reports whether more views would add little: enough are settled, or
@@ -200,10 +203,17 @@ func (v *views) conclude(survey Survey) (Survey, error) {
 	survey.Settled = roster.SettledCount(v.opinions()) > 2*v.net.Faulty
 	var backlogs []wire.Backlog
 	var unknown []int
+	var overviews []custody.Overview
 	for _, answer := range survey.Nodes {
 		if answer.Err == nil {
 			backlogs, unknown = append(backlogs, answer.Backlog), append(unknown, answer.Unknown)
 		}
+		if answer.Checked != nil {
+			overviews = append(overviews, *answer.Checked)
+		}
+	}
+	if len(overviews) > 2*v.net.Faulty {
+		survey.Checked = new(custody.MedianOverview(overviews))
 	}
 	slices.Sort(unknown)
 	survey.Backlog, survey.Unknown = wire.MedianBacklog(backlogs), unknown[len(unknown)/2]

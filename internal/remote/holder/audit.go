@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"slices"
+	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
@@ -42,8 +43,9 @@ type Answer struct {
 	Failed []int
 	// StripeRoots is the sender's statement on the stripe of the first lot that it proved, if any.
 	StripeRoots signed.Message
-	// Unread says that [Auditor.ReadOn] would have the relay read more of its lots.
-	Unread bool
+	// ReadAge and Overdue are those of [wire.CustodyReply]. They are only the relay's word.
+	ReadAge *time.Duration
+	Overdue bool
 
 	proved excerpt // of the first spot that passed, if any
 }
@@ -81,11 +83,6 @@ func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce
 	return a.ask(ctx, peer, request)
 }
 
-// ReadOn is [Auditor.Ask] with no audit, after the relay has spent half a second more on checking its lots. It is for users.
-func (a Auditor) ReadOn(ctx context.Context, peer network.Peer, nonce custody.Nonce) (Answer, error) {
-	return a.ask(ctx, peer, wire.CustodyRequest{Delivery: a.Delivery.ID, Ticket: a.Ticket, Nonce: nonce, ReadOn: true})
-}
-
 // AskThrough is [Auditor.Ask] for one lot by way of another relay, which can forge nothing. It is for relays.
 func (a Auditor) AskThrough(ctx context.Context, via, peer network.Peer, lot int) (Answer, error) {
 	spot := custody.RandomSpot(a.Delivery.Geometry, lot, mathrand.New(unguessable{}))
@@ -120,7 +117,7 @@ func (a Auditor) open(peer network.Peer, request wire.CustodyRequest, reply wire
 	if err != nil {
 		return Answer{}, transport.Blame(peer, err)
 	}
-	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining, Filling: reply.Filling, Remnants: reply.Remnants, Unread: reply.Unread}
+	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining || reply.Overdue, Filling: reply.Filling, Remnants: reply.Remnants, ReadAge: reply.ReadAge, Overdue: reply.Overdue}
 	for i, spot := range request.Spots {
 		switch {
 		case !record.Lots.Has(spot.Lot):

@@ -22,6 +22,8 @@ type Holder struct {
 	Current bool
 	// Agreed says that more than one keeper answered, and that each named it with just these lots.
 	Agreed bool
+	// Refusing says that most keepers who answered have lately had a recipient's word that it refuses downloads.
+	Refusing bool
 	// Placement is set only by [Finder.AskAll].
 	Placement custody.Placement
 	// Sources has the record's lots and, from [Finder.AskAll], the damaged ones that may still give rows.

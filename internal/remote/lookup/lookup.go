@@ -65,6 +65,7 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 	found, answers, covered := claims{}, 0, false
 	var holders Holders
 	var said []map[identity.ID]signed.Message // by each keeper
+	refusers := map[identity.ID]int{}         // how many keepers name each
 	for !covered || answers < roster.FirstKeepers {
 		reply, ok := calls.next()
 		if !ok {
@@ -74,6 +75,10 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 		for _, m := range reply.Records[:min(len(reply.Records), len(r.Relays()))] {
 			f.take(found, r, m, "")
 			records[m.Author.ID()] = m
+		}
+		slices.SortFunc(reply.Refusers, identity.Compare)
+		for _, id := range slices.Compact(reply.Refusers) {
+			refusers[id]++
 		}
 		said, answers = append(said, records), answers+1
 		holders = found.holders()
@@ -91,6 +96,7 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 	}
 	for i := range holders.all {
 		h := &holders.all[i]
+		h.Refusing = 2*refusers[h.ID] > answers
 		h.Agreed = answers > 1 && !slices.ContainsFunc(said, func(records map[identity.ID]signed.Message) bool {
 			record, err := signed.Decode[custody.Record](records[h.ID]) // unchecked, since it is only the keeper's word that counts
 			return err != nil || !record.Lots.Equal(h.Record.Lots)

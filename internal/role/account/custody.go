@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"time"
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
@@ -16,6 +17,7 @@ type Custody struct {
 	Delivery       delivery.ID       `json:"delivery"`
 	Verdict        placement.Verdict `json:"verdict"` // or [Uploading] or [Released]
 	Text           string            `json:"text"`    // what the verdict means
+	Checked        Checked           `json:"checked,omitzero"`
 	Lots           int               `json:"lots"`
 	Copies         int               `json:"copies"` // that the sender asked for
 	MinCopies      int               `json:"min_copies"`
@@ -27,6 +29,13 @@ type Custody struct {
 	ByLot          []int             `json:"-"` // each lot's copies
 }
 
+// Checked says what a verdict rests on, and when that was checked.
+type Checked struct {
+	At   time.Time `json:"at"`
+	Text string    `json:"text"` // the figures in words
+	custody.Checks
+}
+
 // The verdicts on a delivery whose relays are not meant to hold all of it.
 const (
 	Uploading placement.Verdict = "uploading"
@@ -36,7 +45,7 @@ const (
 // Explain returns what a verdict means for the user, as words that can follow it after a colon.
 func Explain(v placement.Verdict) string {
 	return map[placement.Verdict]string{
-		placement.Safe:       "it has every copy that the sender asked for",
+		placement.Safe:       "it has every copy that the sender asked for, as far as was checked",
 		placement.Short:      "it can be received, and the relays make the missing copies where there is room",
 		placement.Endangered: "it can be received now, but parts of it are down to one copy or to parity",
 		placement.Lost:       custody.LostText,
@@ -44,6 +53,14 @@ func Explain(v placement.Verdict) string {
 		Uploading:            "the sender has not handed it off yet",
 		Released:             "the delivery has ended, and the relays delete it",
 	}[v]
+}
+
+// Explain is [Explain] for a verdict that rests on c.
+func (c Checked) Explain(v placement.Verdict) string {
+	if v == placement.Short && c.Refusing > 0 {
+		return "a holder is said to refuse downloads, so a receive depends on the other copies; the relays make more where they can"
+	}
+	return Explain(v)
 }
 
 // A Holder is a relay that has signed for lots.
@@ -54,6 +71,7 @@ type Holder struct {
 	Volunteer string      `json:"volunteer"`
 	Region    string      `json:"region"`
 	Draining  bool        `json:"draining"`
+	Overdue   bool        `json:"overdue,omitempty"` // its scrub is far behind, so it counts as no copy
 }
 
 // Custody asks a delivery's holders what they hold. Short copies are no error.
@@ -69,6 +87,13 @@ func custodyOf(id delivery.ID, report recipient.CustodyReport) Custody {
 	c := Custody{Delivery: id, Lots: report.Lots, Copies: report.Wanted, MinCopies: report.MinCopies, Holders: []Holder{}, ByLot: report.Copies}
 	c.SilentHolders = report.Silent
 	c.ShortLots, c.EndangeredLots, c.LostLots = report.Health.Short, report.Health.Endangered, report.Health.Lost
+	for lot := range report.Refused.All() {
+		c.ByLot[lot]--
+		c.MinCopies, c.ShortLots = min(c.MinCopies, c.ByLot[lot]), min(c.ShortLots+1, c.Lots)
+	}
+	if !report.Released {
+		c.Checked = Checked{time.Now().UTC().Truncate(time.Second), report.Checks.Describe("now"), report.Checks}
+	}
 	switch c.Verdict = report.Verdict; {
 	case report.Released:
 		c.Verdict, c.EndangeredLots, c.LostLots = Released, 0, 0
@@ -76,10 +101,12 @@ func custodyOf(id delivery.ID, report recipient.CustodyReport) Custody {
 		c.Verdict, c.EndangeredLots, c.LostLots = Uploading, 0, 0
 	case c.Verdict == Unknown:
 		c.EndangeredLots = 0
+	case c.Verdict == placement.Safe && report.Refused.Len() > 0:
+		c.Verdict = placement.Short
 	}
-	c.Text = Explain(c.Verdict)
+	c.Text = c.Checked.Explain(c.Verdict)
 	for _, h := range report.Holders {
-		c.Holders = append(c.Holders, Holder{h.ID, h.Lots, h.Addr, h.Volunteer, h.Region, h.Draining})
+		c.Holders = append(c.Holders, Holder{h.ID, h.Lots, h.Addr, h.Volunteer, h.Region, h.Draining, h.Overdue})
 	}
 	return c
 }

@@ -35,6 +35,8 @@ type Status struct {
 	Released bool         `json:"released"` // the relays may delete the data
 	// Custody says how well the relays hold it. Only [Account.Judge] sets it.
 	Custody placement.Verdict `json:"custody,omitempty"`
+	// Checked says what Custody rests on, if the relays could be asked.
+	Checked Checked `json:"checked,omitzero"`
 	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
 	Standing record.State `json:"standing"`
 	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.

@@ -36,7 +36,7 @@ func (s Status) held() bool {
 	return !s.Released && !s.Cancelled && s.MyStanding != record.Revoked && (s.State == record.InCustody || s.State == record.Delivered)
 }
 
-// Judge sets Custody in those of statuses that the relays are meant to hold. The
+// Judge sets Custody and Checked in those of statuses that the relays are meant to hold. The
 // record can't say that, since it does not change when holders leave.
 func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	tracker := progress.From(ctx)
@@ -56,12 +56,13 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 		if !s.held() {
 			continue
 		}
-		statuses[i].Custody = Unknown
+		statuses[i].Custody, statuses[i].Checked = Unknown, Checked{}
 		group.Go(func() error {
 			options := quiet.Receiving(s.Delivery)
 			options.Roster = func(context.Context) (follow.Survey, error) { return roster() }
 			if report, err := recipient.Verdict(ctx, options, window); err == nil {
-				statuses[i].Custody = custodyOf(s.Delivery, report).Verdict
+				held := custodyOf(s.Delivery, report)
+				statuses[i].Custody, statuses[i].Checked = held.Verdict, held.Checked
 			}
 			if statuses[i].Custody != Unknown && !allBegun.Load() {
 				tracker.Advance(0)

@@ -23,6 +23,7 @@ func (k *Keeper) Mount(mux *http.ServeMux) {
 	transport.Handle(mux, wire.Lookup, k.lookup)
 	transport.Handle(mux, wire.Grant, k.grant)
 	transport.Handle(mux, wire.Remind, k.remind)
+	transport.Handle(mux, wire.Complain, k.complain)
 }
 
 func errFull() error { return wire.Full.Refuse("this relay keeps too many deliveries") }
@@ -220,7 +221,7 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 	if request.Lots.Len() > 0 {
 		reply.Menders = menders
 	}
-	reply.Uploaded = d.Uploaded()
+	reply.Uploaded, reply.Refusers = d.Uploaded(), d.Refusers()
 	k.metrics.lookups.Inc()
 	return reply, nil
 }

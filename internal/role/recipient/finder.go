@@ -40,7 +40,8 @@ type finder struct {
 	rollCall func() *future[custody.RollCall] // starts to fetch it
 
 	warnOfClock sync.Once
-	settled     atomic.Bool // see [follow.Survey.Settled]
+	searched    atomic.Pointer[roster.Roster] // that of the latest search
+	settled     atomic.Bool                   // see [follow.Survey.Settled]
 }
 
 func newFinder(s *session) *finder {
@@ -108,6 +109,7 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if relays == nil {
 		return download.Searched{Partial: true}
 	}
+	f.searched.Store(relays)
 	hints := f.session.Records.Hints(f.session.Delivery)
 	if glimpse != nil {
 		hints = glimpse.Hints
@@ -151,6 +153,13 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 		return download.Searched{Released: errReleased}
 	}
 	return download.Searched{Partial: rosterErr != nil || rollCallErr != nil, Unheard: len(silent)+len(away) > 0 || !allKnown, Silent: silent, Away: away}
+}
+
+// complain tells the keepers that a holder refuses this download. It may run beside a search.
+func (f *finder) complain(ctx context.Context, holder identity.ID) {
+	if relays := f.searched.Load(); relays != nil {
+		f.lookup.Complain(ctx, relays, holder)
+	}
 }
 
 // latestRecord asks the record nodes, since relays forget a release when they restart, and

@@ -113,7 +113,7 @@ func laneOf(job machine.Job) int {
 		return pieceLane
 	case rebuild.Fold:
 		return foldLane
-	case download.Answer, download.Audit, download.Report:
+	case download.Answer, download.Audit, download.Complain, download.Report:
 		return host.AtOnce
 	}
 	return stepLane
@@ -144,6 +144,8 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 		}
 	case download.Audit:
 		t.spawn(func(ctx context.Context) { t.audit(ctx, j) })
+	case download.Complain:
+		t.spawn(func(ctx context.Context) { t.finder.complain(ctx, j.Holder) })
 	case download.Report:
 		if t.waiting.Store(j.Waiting != ""); j.Waiting != "" {
 			t.Progress.Wait(j.Waiting)

@@ -2,6 +2,7 @@ package recordnode
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -34,25 +35,27 @@ type judge struct {
 	client *transport.Client
 
 	mu       sync.Mutex
-	troubles map[delivery.ID]trouble
+	findings map[delivery.ID]finding
 }
 
-// A trouble is a verdict that is worse than short.
-type trouble struct {
+// A finding is the latest verdict on a delivery.
+type finding struct {
 	verdict  placement.Verdict
 	lostLots int
 	passing  bool // it is unknown for the first time, as whenever a holder has just died
-	unjudged bool // it has not been looked at since the start, or see [census.Report.Refused]
+	checks   custody.Checks
+	at       time.Time
+}
+
+func (f finding) troubled() bool {
+	return f.verdict == placement.Endangered || f.verdict == placement.Lost || f.verdict == custody.Unknown
 }
 
 // judgeDeliveries passes over all that are handed off once in a period, and sooner while it or the keepers see trouble.
 func (n *node) judgeDeliveries(ctx context.Context) {
-	j := &judge{node: n, client: transport.NewClient(n.key, n.client.Link()), troubles: map[delivery.ID]trouble{}}
+	j := &judge{node: n, client: transport.NewClient(n.key, n.client.Link()), findings: map[delivery.ID]finding{}}
 	j.client.KeepIdle(maxCensusAsks)
 	defer j.client.Close()
-	for _, id := range n.live.handedOff() {
-		j.troubles[id] = trouble{unjudged: true}
-	}
 	j.publish()
 	period := repair.NewPolicy(n.net.Timers).Linger / 5
 	var began, rested time.Time
@@ -60,6 +63,7 @@ func (n *node) judgeDeliveries(ctx context.Context) {
 		if troubled := j.publish() || n.registry.KeepersWarn(); time.Since(began) >= period || troubled && time.Now().After(rested) {
 			began = time.Now()
 			j.pass(ctx)
+			j.publish()
 			rested = time.Now().Add(4 * time.Since(began))
 		}
 	}
@@ -96,34 +100,39 @@ func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Windo
 
 func (j *judge) note(id delivery.ID, report census.Report) {
 	j.mu.Lock()
-	if last, before := j.troubles[id]; report.Verdict == placement.Safe || report.Verdict == placement.Short {
-		delete(j.troubles, id)
-	} else {
-		j.troubles[id] = trouble{report.Verdict, report.Health.Lost, report.Verdict == custody.Unknown && (!before || last.unjudged), report.Refused}
-	}
+	passing := report.Verdict == custody.Unknown && !j.findings[id].troubled()
+	found := finding{report.Verdict, report.Health.Lost, passing, report.Checks, time.Now()}
+	news := found.troubled() || j.findings[id].troubled()
+	j.findings[id] = found
 	j.mu.Unlock()
-	j.publish()
+	if news { // the rest can wait for the end of the pass
+		j.publish()
+	}
 }
 
-// publish tells the registry of the troubles of the deliveries that are live, and reports whether any is worth another look.
-func (j *judge) publish() bool {
+// publish tells the registry of the findings on the deliveries that are live, and reports whether any is worth another look.
+func (j *judge) publish() (troubled bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	var sum registry.Verdicts
-	for id, t := range j.troubles {
-		switch {
-		case !j.live.has(id):
-			delete(j.troubles, id)
-		case t.unjudged:
-			sum.Unjudged++
-		case t.verdict == placement.Lost:
-			sum.Lost, sum.LostLots = sum.Lost+1, sum.LostLots+t.lostLots
-		case t.verdict == placement.Endangered:
+	maps.DeleteFunc(j.findings, func(id delivery.ID, _ finding) bool { return !j.live.has(id) })
+	sum := registry.Verdicts{At: time.Now()}
+	checked := &sum.Checked
+	for _, f := range j.findings {
+		switch troubled = troubled || f.troubled(); {
+		case f.verdict == placement.Lost:
+			sum.Lost, sum.LostLots = sum.Lost+1, sum.LostLots+f.lostLots
+		case f.verdict == placement.Endangered:
 			sum.Endangered++
-		case !t.passing:
+		case f.verdict == custody.Unknown && !f.passing:
 			sum.Unknown++
 		}
+		age := custody.Seconds(sum.At.Sub(f.at))
+		if f.checks.OldestReadSeconds += age; checked.Judged > 0 {
+			f.checks = f.checks.Plus(checked.Checks)
+		}
+		checked.Judged, checked.OldestSeconds, checked.Checks = checked.Judged+1, max(checked.OldestSeconds, age), f.checks
 	}
+	checked.Deliveries = max(len(j.live.handedOff()), checked.Judged)
 	j.registry.SetVerdicts(sum)
-	return len(j.troubles) > sum.Unjudged
+	return troubled
 }

@@ -20,6 +20,7 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/admission"
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -192,8 +193,8 @@ func (s *Service) NoteRelease(id delivery.ID) {
 // Verdicts counts the deliveries in custody that the node itself has found in trouble.
 type Verdicts struct {
 	Endangered, Lost, LostLots, Unknown int
-	// Unjudged are left to the keepers' word: the node has just started, or their holders are not upgraded and refuse it.
-	Unjudged int
+	Checked                             custody.Overview // as of At
+	At                                  time.Time
 }
 
 // SetVerdicts gives the figures that the operator sees.
@@ -222,14 +223,21 @@ func (s *Service) pace() roster.Pace { return roster.PaceFor(s.timers, len(s.mem
 
 func (s *Service) settled() bool { return s.warmUp <= 0 && !s.suspicion }
 
-// shownBacklog takes only the short lots from the keepers, unless some delivery is left to their word.
+// shownBacklog takes only the short lots from the keepers.
 func (s *Service) shownBacklog() wire.Backlog {
-	b, v := s.backlog.Worst(), s.verdicts
-	if v.Unjudged > 0 {
-		v.Endangered, v.Lost, v.LostLots = max(v.Endangered, b.EndangeredDeliveries), max(v.Lost, b.LostDeliveries), max(v.LostLots, b.Lost)
-	}
+	b, v := s.backlog, s.verdicts
 	b.EndangeredDeliveries, b.LostDeliveries, b.Lost, b.SecondLostDeliveries, b.SecondLost = v.Endangered, v.Lost, v.LostLots, 0, 0
 	return b
+}
+
+// shownChecks returns what the verdicts rest on, with their ages as of now.
+func (s *Service) shownChecks() *custody.Overview {
+	checked := s.verdicts.Checked
+	if checked.Judged > 0 {
+		since := custody.Seconds(time.Since(s.verdicts.At))
+		checked.OldestSeconds, checked.OldestReadSeconds = checked.OldestSeconds+since, checked.OldestReadSeconds+since
+	}
+	return &checked
 }
 
 func (s *Service) setBacklog(m *member, backlog wire.Backlog) {

@@ -87,7 +87,7 @@ func (s *Service) answer(from identity.ID, request wire.WatchRequest, source net
 func (s *Service) compose(readers readership) edition {
 	reply := wire.WatchReply{
 		At: s.ledger.Cursor(), Settled: s.settled(), CheckIn: readers.checkIn,
-		Interval: s.pace().CheckIn, Backlog: s.shownBacklog(), Unknown: s.verdicts.Unknown, Time: time.Now().Unix(),
+		Interval: s.pace().CheckIn, Backlog: s.shownBacklog(), Unknown: s.verdicts.Unknown, Checked: s.shownChecks(), Time: time.Now().Unix(),
 	}
 	reply.Delta, reply.Released = s.ledger.Since(readers.from)
 	if !readers.relay {

@@ -31,8 +31,8 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if err != nil {
 		return reply, err
 	}
-	var payer share.Account
-	if payer, reply.Unread, err = r.admitAsker(ctx, shelf, a, from, request); err != nil {
+	payer, err := r.admitAsker(ctx, shelf, a, from, request)
+	if err != nil {
 		return reply, err
 	}
 	r.announcer.Probed(a.ID, from)
@@ -55,7 +55,11 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if record.Seq == 0 && reply.Filling.Len() == 0 && len(reply.Remnants) == 0 {
 		return reply, lotstore.ErrAbsent
 	}
-	reply.Record, reply.Draining, reply.Placement = r.sign(record, request.Nonce), r.drain.active(), r.placement(a.ID)
+	read := shelf.ReadAge()
+	if reply.Overdue = r.isOverdue(read); read.Known {
+		reply.ReadAge = &read.Age
+	}
+	reply.Record, reply.Draining, reply.Placement = r.sign(record, request.Nonce), r.drain.active() || reply.Overdue, r.placement(a.ID)
 	return reply, nil
 }
 
@@ -72,23 +76,19 @@ func provesAll(record custody.Record, spots []custody.Spot, proofs []custody.Pro
 var errServesNoUser = wire.Unavailable.Refuse("the relay serves this delivery only to other relays just now")
 
 // admitAsker returns who pays for a request's audits. It fails for a user, and for a record node, unless a user could fetch
-// from the relay. For a user it has the disk read, since most ask for no proof, and reports whether it would read on.
-func (r *relay) admitAsker(ctx context.Context, shelf *lotstore.Shelf, a *statement.Admitted, from identity.ID, request wire.CustodyRequest) (payer share.Account, unread bool, err error) {
+// from the relay. For a user it has the disk read, since most ask for no proof.
+func (r *relay) admitAsker(ctx context.Context, shelf *lotstore.Shelf, a *statement.Admitted, from identity.ID, request wire.CustodyRequest) (payer share.Account, err error) {
 	if r.net.Newest().IsRecordNode(from) {
-		return r.volunteer(from), false, r.servesUsers(a)
+		return r.volunteer(from), r.servesUsers(a)
 	}
 	isRelay, err := r.mayRead(ctx, a, from, &request.Ticket)
 	if payer = r.reader(a, from, isRelay); err != nil || isRelay {
-		return payer, false, err
+		return payer, err
 	}
 	if err := r.servesUsers(a); err != nil {
-		return payer, false, err
+		return payer, err
 	}
-	err = r.withPiece(ctx, payer, a, func(sealed []byte) (err error) {
-		unread, err = shelf.SpotCheck(ctx, r.net.Timers.Probe/2, request.ReadOn, sealed)
-		return err
-	})
-	return payer, unread, err
+	return payer, r.withPiece(ctx, payer, a, func(sealed []byte) error { return shelf.SpotCheck(ctx, r.net.Timers.Probe/2, sealed) })
 }
 
 func (r *relay) servesUsers(a *statement.Admitted) error {

@@ -4,18 +4,15 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/lotkit"
-	"baton/internal/remote/holder"
 	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
 )
@@ -126,31 +123,6 @@ func TestAUsersQuestionFindsDamageInAnyRow(t *testing.T) {
 		if check(t, err); answer.Lots.Len() > 0 || len(answer.Remnants) != 1 {
 			t.Errorf("with row %d damaged it signs for %d lots, and has the remnants %v", row, answer.Lots.Len(), answer.Remnants)
 		}
-	}
-}
-
-func TestAUserWhoWaitsHasEveryPieceChecked(t *testing.T) {
-	t.Parallel()
-	const lots, rows, pieceBytes = 3, 16, 256 << 10
-	disk := lotkit.NewDisk() // the relay gives up on one that is slow, as a busy machine's is
-	a := newRig(t, 1).add(disk)
-	p := a.rig.parcel(lots-1, 1, rows, pieceBytes, 1)
-	for lot := range lots {
-		p.store(lot, a)
-	}
-	names, err := disk.List()
-	check(t, err)
-	at := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, p.ID.String()+"-1-") })
-	disk.Edit(names[at], func(data []byte) []byte {
-		data[len(data)-pieceBytes]++
-		return data
-	})
-	answer, err := p.ask(a)
-	for err == nil && answer.Unread {
-		answer, err = holder.Auditor{Client: p.client, Network: a.rig.Network, Delivery: p.Admitted}.ReadOn(t.Context(), a.Peer, holder.NewNonce())
-	}
-	if check(t, err); !answer.Lots.Equal(delivery.Lots(0, 2)) {
-		t.Errorf("with a piece of lot 1 damaged it signs for %v", answer.Lots)
 	}
 }
 

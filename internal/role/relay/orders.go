@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"baton/internal/core/identity"
@@ -75,9 +76,14 @@ func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.Me
 func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	a := job.Delivery
 	stripe := a.Geometry.Stripe(job.Lot)
-	holders := byColumn(a, stripe, r.findStripe(ctx, a, stripe))
+	found := r.findStripe(ctx, a, stripe)
+	holders := byColumn(a, stripe, found)
 	census := repair.Census{Terms: r.terms(a), Roster: r.follower.Roster(), Lot: job.Lot, Self: r.node.Key.ID(), Placed: r.placement(a.ID).Lots.Has(job.Lot)}
-	short := r.isShort(ctx, a, census, census.Witnesses(job.Peers, holders), max(job.Patience, askTimeout))
+	witnesses := census.Witnesses(job.Peers, holders)
+	if refuser, ok := found.Refuser(job.Lot); ok { // it would pass the audit
+		witnesses = slices.DeleteFunc(witnesses, func(peer network.Peer) bool { return peer.ID == refuser })
+	}
+	short := r.isShort(ctx, a, census, witnesses, max(job.Patience, askTimeout))
 	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: short, Stripe: holders}
 }
 

@@ -52,6 +52,19 @@ func (r *relay) scrub(ctx context.Context) error {
 	return nil
 }
 
+// isOverdue reports whether the scrub is so far behind with a delivery's lots that they are no copies.
+func (r *relay) isOverdue(read lotstore.ReadAge) bool {
+	return read.Running > scrubAllowance(r.net.Timers.Scrub, r.store.Usage().Bytes)
+}
+
+// scrubAllowance returns for how long a running relay with a store of total bytes may leave a lot unread: two rounds,
+// at the pace of a slow and busy disk if that takes longer. Time before its start does not count, or all relays would
+// be overdue together after an upgrade or an outage, and their keepers would copy everything.
+func scrubAllowance(period time.Duration, total int64) time.Duration {
+	const slowBytes, leastRound = 10_000_000, time.Minute // however fast the timers
+	return 2 * max(period, leastRound, time.Duration(total/slowBytes)*time.Second)
+}
+
 // dueTurn returns the turn to do next. It leaves out whole rounds if more than one is overdue, and follows a clock that was put back.
 func dueTurn(next, present int64) int64 {
 	if behind := present - next; behind >= 2*scrubTurns {

@@ -27,3 +27,16 @@ func TestAScrubGoesOnWhereItStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeSlowDiskIsNotOverdue(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, total := range []int64{0, 1e9, 5e12, 100e12} {
+		const slowBytes = 15e6
+		if round := max(day, time.Duration(float64(total)/slowBytes)*time.Second); scrubAllowance(day, total) < 2*round {
+			t.Errorf("%d bytes take %s, and are allowed %s", total, round, scrubAllowance(day, total))
+		}
+	}
+	if allowed := scrubAllowance(day, 300e9); allowed != 2*day {
+		t.Errorf("a usual store is allowed %s", allowed)
+	}
+}

@@ -10,41 +10,36 @@ import (
 	"baton/internal/system/buffer"
 )
 
-func TestASpotCheckGivesUpOnASlowDiskAndNotForAStall(t *testing.T) {
+func TestASpotCheckIsBoundedInBytesAndTimeAndServesSeveralAskers(t *testing.T) {
 	for name, c := range map[string]struct {
 		pieceBytes int
-		pauses     []time.Duration // before the first reads
-		later      time.Duration
-		whole      bool
+		pause      time.Duration // before each read
+		rows       int64
 	}{
-		"stalls in a small part": {4096, []time.Duration{time.Second, time.Second}, 0, true},
-		"a stall in a large one": {1 << 20, []time.Duration{0, 0, 0, 0, 0, 0, 0, 3 * time.Second}, 0, true},
-		"a slow disk":            {1 << 20, nil, 300 * time.Millisecond, false},
+		"a small part": {4096, 0, 64},
+		"a large part": {1 << 20, 0, 8},
+		"a slow disk":  {4096, 300 * time.Millisecond, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const rows = 64
 			w, disk := lotkit.NewWorld(1, 1), lotkit.NewDisk()
-			d := w.NewDelivery(lotkit.Shape(1, 1, rows, c.pieceBytes), 1)
+			d := w.NewDelivery(lotkit.Shape(1, 1, 64, c.pieceBytes), 1)
 			synctest.Test(t, func(t *testing.T) {
 				s := open(t, w, disk, 1<<30)
 				check(t, upload(t, s, d, 0))
 				var reads atomic.Int64
 				disk.Before(func(op lotkit.Op, _ string) error {
-					if op != lotkit.Read {
-						return nil
-					} else if n := int(reads.Add(1)); n <= len(c.pauses) {
-						time.Sleep(c.pauses[n-1])
+					if op == lotkit.Read {
+						reads.Add(1)
+						time.Sleep(c.pause)
 					}
-					time.Sleep(c.later)
 					return nil
 				})
-				began, sealed := time.Now(), buffer.New(d.Geometry.SealedBytes())
-				more, err := s.Shelf(d.ID).SpotCheck(t.Context(), time.Minute, false, sealed)
-				for err == nil && more {
-					more, err = s.Shelf(d.ID).SpotCheck(t.Context(), time.Minute, true, sealed)
+				for range 2 {
+					check(t, s.Shelf(d.ID).SpotCheck(t.Context(), time.Minute, buffer.New(d.Geometry.SealedBytes())))
 				}
-				if check(t, err); reads.Load() >= rows != c.whole || time.Since(began) >= 4*time.Second {
-					t.Errorf("it makes %d reads for %d rows, in %s", reads.Load(), rows, time.Since(began))
+				const headerReads = 2 // with row 0
+				if n := reads.Load(); n < c.rows || n > c.rows+headerReads {
+					t.Errorf("it makes %d reads, want %d rows", n, c.rows)
 				}
 			})
 		})

@@ -32,12 +32,14 @@ function regions(held) {
     h("small", `${count(region.copies, "copy", "copies")} on ${count(region.relays, "relay")}`)]));
 }
 
+const checkedText = (checked) => checked ? `Checked ${when(checked.at)}: ${checked.text}.` : "";
+
 export function custodyPicture(held) {
   const relays = paged(20, (page) => table("", ["Relay", "Volunteer", "Region", "Lots"], page.map((relay) =>
-    h("tr", h("td", h("code", relay.id.slice(0, 14)), relay.draining && badge("warn", "Leaving")), h("td", h("bdi", relay.volunteer)), h("td", h("bdi", relay.region)), h("td", relay.lots.toLocaleString())))));
+    h("tr", h("td", h("code", relay.id.slice(0, 14)), relay.draining && badge("warn", "Leaving"), relay.overdue && badge("warn", "Overdue")), h("td", h("bdi", relay.volunteer)), h("td", h("bdi", relay.region)), h("td", relay.lots.toLocaleString())))));
   relays.show(held.holders.toSorted((a, b) => b.lots - a.lots));
   return [
-    h(".pad.stack", h("p.verdict", verdictBadge(held.verdict), `${sentence(held.text)}.`), h("small", `Checked ${when(Date.now())}`), stacks(held), regions(held)),
+    h(".pad.stack", h("p.verdict", verdictBadge(held.verdict), `${sentence(held.text)}.`), h("small", checkedText(held.checked)), stacks(held), regions(held)),
     h("details.relays", h("summary", `${count(held.lots, "lot")} on ${count(held.holders.length, "relay")}`), relays.el),
   ];
 }
@@ -45,7 +47,8 @@ export function custodyPicture(held) {
 // A check audits every holder, so a recipient's is made only on request. The verdict alone
 // is cheap, and is followed: a picture that it no longer agrees with is made again.
 export function custodyCard(signal, id, atOnce, onverdict) {
-  const body = h(".custody", atOnce ? loading(asking) : empty("Held by volunteer relays", "Check now asks each of them to prove what it holds."));
+  const sampled = h("small");
+  const body = h(".custody", atOnce ? loading(asking) : [empty("Held by volunteer relays", "Check now asks each of them to prove what it holds."), h(".pad", sampled)]);
   let wanted = atOnce, pictured;
   const check = latest(() => get(`deliveries/${id}/custody`, signal), (held) => {
     fill(body, custodyPicture(held));
@@ -56,7 +59,8 @@ export function custodyCard(signal, id, atOnce, onverdict) {
   });
   repeat(signal, 10_000, async () => {
     if (wanted && !pictured) return check();
-    const verdict = await askVerdict(id, signal).catch(() => "unknown");
+    const { custody: verdict, checked } = await askVerdict(id, signal).catch(() => ({ custody: "unknown" }));
+    sampled.textContent = checkedText(checked);
     if (pictured) return verdict === pictured || check();
     onverdict(verdict);
     return true;

@@ -9,8 +9,8 @@ import { deletion } from "./terms.js";
 import { verdictBadge } from "./verdicts.js";
 
 const meanings = {
-  safe: "The relays hold every copy, and can't read it. The sender can be offline.",
-  short: "It can be received. Some copies are missing, and the relays make new ones.",
+  safe: "The relays hold every copy, as far as was checked, and can't read it. The sender can be offline.",
+  short: "Some copies are missing or in doubt, and the relays make new ones. It is received from the others.",
   endangered: "It can be received now, but parts would not outlast the loss of another relay.",
   lost: "Parts of it can't be read. Unless their relays return, it must be sent again.",
   unknown: "The relays could not be asked in time. This page keeps trying.",

@@ -15,7 +15,7 @@ export const verdictBadge = (verdict) => badge(...{
 
 export const dangerBadge = (verdict) => (verdict === "endangered" || verdict === "lost") && verdictBadge(verdict);
 
-// askVerdict asks only the few relays that look after the delivery.
+// askVerdict asks only the few relays that look after the delivery. The answer has the verdict as custody, and what was checked.
 export const askVerdict = (id, signal) => get(`deliveries/${id}/verdict`, signal);
 
 const verdicts = new Map(); // by delivery: its verdict, and when that was asked
@@ -27,7 +27,7 @@ export function dangerOf(d, signal, changed) {
   const known = verdicts.get(d.delivery) ?? verdicts.set(d.delivery, { asked: -Infinity }).get(d.delivery);
   if (performance.now() - known.asked > 60_000) {
     known.asked = performance.now();
-    askVerdict(d.delivery, signal).then((verdict) => {
+    askVerdict(d.delivery, signal).then(({ custody: verdict }) => {
       const before = known.verdict;
       known.verdict = verdict;
       if (verdict === "unknown") known.asked = -Infinity;

@@ -19,7 +19,7 @@ with Net(20) as net:
         tell("record", signal.SIGSTOP)
         threading.Timer(10.7, tell, ("record", signal.SIGCONT)).start()
     began = time.monotonic()
-    verdict = page.api(f"deliveries/{id}/verdict")
+    verdict = page.api(f"deliveries/{id}/verdict")["custody"]
     took = time.monotonic() - began
     tell("relay", signal.SIGCONT)
     right(took < 15 and verdict != "safe", f"FAULT: {verdict} after {took:.1f} s")

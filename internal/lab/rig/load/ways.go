@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 
 	"baton"
 	"baton/internal/lab/cluster"
@@ -130,13 +129,9 @@ func (r *Run) ask(ctx context.Context, d *delivery, user, verb, way string) hist
 	return done
 }
 
-// asLine makes a result of the page's answers that are none: a bare verdict, and a CSV, which it saves.
+// asLine makes a result of the page's answer that is none: a CSV, which it saves.
 func (r *Run) asLine(verb string, d *delivery, table string, answer cluster.Result) cluster.Result {
-	switch {
-	case answer.Code != 0:
-	case verb == history.Verdict:
-		answer.Stdout = fmt.Sprintf(`{"delivery":%q,"custody":%s}`, d.id, strings.TrimSpace(answer.Stdout))
-	case verb == history.Report:
+	if answer.Code == 0 && verb == history.Report {
 		r.saveTable(table, answer.Stdout)
 		answer.Stdout = fmt.Sprintf(`{"delivery":%q}`, d.id)
 	}

@@ -1,0 +1,57 @@
+package repair
+
+import (
+	"testing"
+	"time"
+)
+
+func (w *world) complain(holders ...*relay) {
+	for _, k := range w.keepers() {
+		for _, r := range holders {
+			k.duty.Refused(r.ID, w.now)
+		}
+	}
+}
+
+func TestAReportedRefusalGetsThatHoldersLotsOneMoreCopyOnce(t *testing.T) {
+	w := newWorld(t, 40, stripes(1), 1).handOff()
+	liar := w.holdersOf(0)[0]
+	lots := liar.record().Lots
+	w.complain(liar)
+	w.run(w.policy.Distrust / 2)
+	for lot := range lots.All() {
+		if n := len(w.holdersOf(lot)); n != copies+1 {
+			t.Fatalf("lot %d has %d copies", lot, n)
+		}
+	}
+	w.run(w.policy.Distrust)
+	for lot := range lots.All() { // as if they were trimmed as surplus
+		for _, r := range w.holdersOf(lot) {
+			if !r.placed.Has(lot) {
+				delete(r.lots, lot)
+				w.announce(r)
+			}
+		}
+	}
+	w.complain(liar)
+	w.exact()
+	if refusers := w.keepers()[0].duty.Refusers(); w.ordered != lots.Len() || w.urgent > 0 || len(refusers) > 0 {
+		t.Errorf("for %d lots it ordered %d, %d as endangered, and still names %v", lots.Len(), w.ordered, w.urgent, refusers)
+	}
+}
+
+func TestARecipientWhoAccusesEveryHolderAddsOneCopyOfALotAtMost(t *testing.T) {
+	w := newWorld(t, 40, stripes(1), 2).handOff()
+	for range 4 * w.policy.Distrust / (5 * time.Minute) {
+		w.complain(w.relays...)
+		w.run(5 * time.Minute)
+	}
+	for lot := range w.g.Lots() {
+		if n := len(w.holdersOf(lot)); n > copies+1 {
+			t.Errorf("lot %d has %d copies", lot, n)
+		}
+	}
+	if w.urgent > 0 || w.rebuilt > 0 {
+		t.Errorf("%d orders were for endangered lots, and %d for rebuilds", w.urgent, w.rebuilt)
+	}
+}
