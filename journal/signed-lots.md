@@ -26,6 +26,7 @@ Each write adds whole pages, so a torn write can't damage an earlier entry, and 
 A relay holds at most 131,072 lots, missing ones included, so the list needs 5.8 MB at most.
 
 A listed lot without a file is **missing**. The relay runs and serves the rest, keepers replace the lot as any lost copy, and a drain waits for it. It stays missing until it is stored again, its delivery ends, or `relay restore` gives it up.
+While lots are missing, the relay looks for their files every 10 s, and keeps their placements. The first version did neither, so a drive that was away for a moment came back with lots that counted for nothing.
 
 ## Choices on the way
 

@@ -113,7 +113,7 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	return text.String()
 }
 
-const missingHint = "stop the relay, and mount the right disk or copy all of the store again; if they are gone for good, run `baton relay restore`"
+const missingHint = "mount the right disk, or stop the relay and copy all of its store again; if they are gone for good, stop it and run `baton relay restore`"
 
 func missingText(s relay.Status) string {
 	return fmt.Sprintf("its store is not as the relay left it, and lacks %s that it signed for", units.Count(s.Missing, "lot"))

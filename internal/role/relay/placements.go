@@ -180,7 +180,7 @@ func (r *relay) writePlacement(id delivery.ID, p custody.Placement) error {
 }
 
 func (r *relay) tidyPlacements() {
-	ps, gone := r.placements, func(id delivery.ID) bool { return r.store.Shelf(id) == nil }
+	ps, gone := r.placements, func(id delivery.ID) bool { return !r.answersFor(id) }
 	ps.mu.Lock()
 	maps.DeleteFunc(ps.kept, func(id delivery.ID, _ custody.Placement) bool { return gone(id) })
 	maps.DeleteFunc(ps.several, func(id delivery.ID, _ custody.Placements) bool { return gone(id) })

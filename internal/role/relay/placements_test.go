@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/engine/frame"
 	"baton/internal/lab/kit/long"
+	"baton/internal/role/relay"
 )
 
 func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
@@ -46,6 +47,18 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 	if check(t, err); answer.Placement.Signature != both.Signature {
 		t.Fatalf("after a restart the relay shows a placement of %d lots", answer.Placement.Lots.Len())
 	}
+	lots := filepath.Join(a.StoreDir, relay.LotsFolder)
+	a.stop()
+	check(t, os.Rename(lots, lots+".away"))
+	a.start()
+	stray := filepath.Join(a.StoreDir, "placements", "stray")
+	check(t, os.WriteFile(stray, nil, 0o600))
+	eventually(t, "the placements are tidied", func() bool { _, err := os.Stat(stray); return err != nil })
+	check(t, os.Rename(lots+".away", lots))
+	eventually(t, "the lots that were missing are back, with their placement", func() bool {
+		answer, _ := p.ask(a)
+		return answer.Lots.Len() == 2 && answer.Placement.Signature == both.Signature
+	})
 	r.ended.Store(p.ID, p.Release())
 	eventually(t, "the placement is removed", func() bool {
 		left, err := os.ReadDir(filepath.Join(a.StoreDir, "placements"))

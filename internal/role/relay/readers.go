@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,8 +73,8 @@ func (r *relay) askReaders(ctx context.Context, ids []delivery.ID) {
 		r.log.Debug("could not ask who may read", "err", err)
 		r.releases.doubt(ids...)
 	}
-	kept, mounted := slices.AppendSeq(r.keeper.Deliveries(), maps.Keys(r.store.Missing())), r.node.CheckStore() == nil
-	gone := func(id delivery.ID) bool { return mounted && r.store.Shelf(id) == nil && !slices.Contains(kept, id) }
+	kept, mounted := r.keeper.Deliveries(), r.node.CheckStore() == nil
+	gone := func(id delivery.ID) bool { return mounted && !r.answersFor(id) && !slices.Contains(kept, id) }
 	if rows, changed := r.barred.learn(learnt, gone); changed {
 		err := disk.WriteFile(filepath.Join(r.node.Dir, readersFile), codec.Encode(rows), 0o600)
 		if r.barred.unsaved = err != nil; err != nil {

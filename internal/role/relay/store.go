@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
@@ -42,6 +43,11 @@ func (r *relay) openStore() (err error) {
 		r.log.Error("the store lacks lots that the relay signed for; it may be an old copy, or its disk may not be mounted", "lots", missing, "store", r.node.StoreDir)
 	}
 	return nil
+}
+
+// answersFor reports whether the relay has lots of a delivery, or misses some that may come back with their disk.
+func (r *relay) answersFor(id delivery.ID) bool {
+	return r.store.Shelf(id) != nil || r.store.Misses(id)
 }
 
 // GiveUpMissing has a stopped relay no longer answer for the signed lots that its store lacks, and returns how many they were.

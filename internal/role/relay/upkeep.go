@@ -22,7 +22,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	for {
 		began := time.Now()
 		r.store.Probe()
-		if r.diskIsNew() {
+		if r.diskIsNew() || r.store.MissingAreBack() {
 			return errShiftOver
 		}
 		trouble, interval := r.store.Trouble(), min(probeInterval, max(r.net.Timers.CheckIn, idleInterval))

@@ -2,6 +2,7 @@ package lotstore
 
 import (
 	"maps"
+	"slices"
 
 	"baton/internal/core/delivery"
 )
@@ -38,6 +39,33 @@ func (s *Store) Missing() map[delivery.ID]delivery.LotSet {
 		missing[id] = delivery.CollectLots(maps.Keys(lots))
 	}
 	return missing
+}
+
+// Misses reports whether some lot of a delivery is missing.
+func (s *Store) Misses(id delivery.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.missing[id]) > 0
+}
+
+// MissingAreBack reports whether the folder shows the whole file of a missing lot. Only a store that is opened anew takes it.
+func (s *Store) MissingAreBack() bool {
+	if s.Usage().Missing == 0 {
+		return false
+	}
+	files, _ := s.FS.List() // without them, nothing is back
+	return slices.ContainsFunc(files, func(file string) bool {
+		name, ok := parseName(file)
+		s.mu.Lock()
+		shelf := s.shelves[name.delivery]
+		missed := ok && name.kind != partialFile && s.missing[name.delivery][name.lot] && (shelf == nil || shelf.lots[name.lot] == nil)
+		s.mu.Unlock()
+		if !missed {
+			return false
+		}
+		size, err := s.FS.Size(file)
+		return err == nil && size == name.bytes
+	})
 }
 
 // miss notes that a listed lot has no file. The lock is held.
