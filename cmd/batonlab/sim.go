@@ -61,11 +61,16 @@ func addWorldFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f.Float64Var(&s.Shape, "shape", s.Shape, "Weibull shape of a relay's stay, such as 0.5 for a heavy tail")
 	f.Float64Var(&s.Returns, "returns", s.Returns, "with --shape, the share of leavers that come back with their disks")
 	f.Var((*units.Duration)(&s.DoublesAt), "doubles-at", "time from which the churn is twice as high")
+	f.Float64Var(&s.Surge, "surge", s.Surge, "with --doubles-at, multiply the churn by this and not by 2")
+	f.Var((*units.Duration)(&s.SurgeFor), "surge-for", "with --doubles-at, time after which the churn falls back")
 	f.Var((*units.Duration)(&s.History), "history", "time for which the record nodes have watched the churn before the start")
 	f.Float64Var(&s.Limited, "limited", s.Limited, "share of the relays that have a monthly limit or hours")
+	f.Float64Var(&s.Outbound, "outbound", s.Outbound, "share of the honest relays that are outbound-only")
 	f.Float64Var(&s.Largest, "largest", s.Largest, "share of the relays that the largest volunteer runs")
 	f.IntVar(&s.Copies, "copies", s.Copies, "copies of each lot")
 	f.IntVar(&s.Keepers, "keepers", s.Keepers, "how many of each delivery's 8 keepers do their work")
+	// With --keepers 1, that one then orders as much repair as eight, at an eighth of the cost. It is off since
+	// it hides what keepers do to each other. Turn it on for runs of a month. See journal/doubled-churn.md.
 	f.BoolVar(&s.StandIn, "stand-in", s.StandIn, "let those keepers also take the turns and budgets of the others")
 }
 
@@ -76,6 +81,8 @@ func addLoadFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f.Var((*units.Size)(&s.Smallest), "smallest", "size of the smallest package")
 	f.Var((*units.Size)(&s.Biggest), "biggest", "size of the biggest package")
 	f.BoolVar(&s.Empty, "empty", s.Empty, "offer all deliveries to a new, empty network")
+	// This makes a run about so many times quicker. It is off since larger lots take longer to mend, which
+	// overstates the risk. Turn it on for runs of weeks at the peak. See journal/simulator.md.
 	f.IntVar(&s.Coarse, "coarse", s.Coarse, "make pieces this many times as large, for a quicker run with fewer lots")
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")
 }

@@ -1,9 +1,11 @@
-# In simulation, doubled churn on a full network loses deliveries
+# In simulation, doubled churn on a full network lost deliveries
 - Rows: K6
-- Scripts: doubled-churn-loses
-- Tests: its scripts
-- State: open: it takes twice the churn that the network is built for, or lots 32 times too large; two attempts failed
-- Cost: none
+- Scripts: none; doubled-churn-loses became the first of these tests
+- Tests: `TestADayOfDoubledChurnOnAFullNetworkLosesNothing`, `TestLastCopiesOvertakeRoutineRepairOnAFullLink`
+- State: mended
+- Cost: while a relay fetches a last copy, its repair uses at most 90% of its declared link
+
+[Another page](../doubled-churn.md) has the cause and the cure. This one has the two earlier attempts, which failed. All its runs had one working keeper.
 
 Earlier pages called this a close call, and put it down to coarse lots. A model ran it again at commit 0cd4c06, one seed each, and it is worse than they say.
 
@@ -41,7 +43,7 @@ These changes to the product's rules were run alone and together, on that row's 
 
 None comes near zero, and one seed can't tell 6 from 8, so none was kept. Not tried: rebuilding all of a stripe's missing lots from one reading, and moving lots off full, fast relays.
 
-**Why it stays.** The network is built for 5% churn an hour, and admission promises what repair can keep at the churn that it has measured. Nothing takes a promise back. To bear a doubling with no warning, it would have to admit about 30% less at all times.
+**What we concluded then, wrongly.** To bear a doubling with no warning, the network would have to admit about 30% less at all times. It now bears one with the same admission.
 
 **Long attacks.** `blockade --coarse 32 --tick 4m` lost 50 deliveries in its week, and none without the attackers. At that size a staller is believed for over four hours, and with true lots for 13 minutes. Earlier runs at `--coarse 8` lost none; they were not repeated.
 With `--relays 200 --deliveries 30 --colluders 2 --largest 0`, lots 32, 8 and 2 times too large all lost nothing, and no stripe lacked more than 2 lots. No run has had true lots among 2,000 relays.

@@ -317,8 +317,8 @@ func TestColludersCountForNoMoreThanParity(t *testing.T) {
 
 func TestBusyFollowsTheLink(t *testing.T) {
 	const lot, slow, fast = 256 << 20, 12_500_000, 125_000_000
-	if placement.Busy(0, 1, false) || !placement.Busy(8*lot, slow, false) || placement.Busy(8*lot, slow, true) || placement.Busy(8*lot, fast, false) {
-		t.Error("want an idle relay to take any lot, and 8 lots to fill only a slow link's routine queue")
+	if placement.Busy(0, 1) || !placement.Busy(8*lot, slow) || placement.Busy(8*lot, fast) {
+		t.Error("want an idle relay to take any lot, and 8 lots to fill only a slow link's queue")
 	}
 }
 

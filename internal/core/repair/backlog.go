@@ -28,12 +28,12 @@ func (d *Duty) Backlog(now time.Time) (b wire.Backlog) {
 		return b
 	}
 	var whole placement.Health
-	d.eachOverdue(now, func(lot int, l *shortage, count placement.Count) {
+	d.eachOverdue(now, func(l *shortage, count placement.Count) {
 		endangered := count.Endangered(d.cfg.Copies)
 		if endangered {
 			whole.Endangered++
 		}
-		if now.Before(l.restUntil) || d.ahead(lot) > 0 {
+		if now.Before(l.restUntil) || d.ahead(l) > 0 {
 			return
 		}
 		if b.Lots++; endangered {
@@ -100,7 +100,7 @@ func (d *Duty) remnantsMaySave() bool {
 
 // eachOverdue visits the short lots that repair is behind with. It leaves out those that
 // are being uploaded, wait for a reboot, have their copies anywhere, or are lost.
-func (d *Duty) eachOverdue(now time.Time, visit func(lot int, l *shortage, count placement.Count)) {
+func (d *Duty) eachOverdue(now time.Time, visit func(l *shortage, count placement.Count)) {
 	for _, s := range d.troubled {
 		if s.young {
 			continue
@@ -109,7 +109,7 @@ func (d *Duty) eachOverdue(now time.Time, visit func(lot int, l *shortage, count
 			count := s.Counts[d.cfg.Geometry.Column(l.lot)]
 			inGrace := l.turns != nil && !l.turns.parked && now.Before(l.turns.from)
 			if !inGrace && !l.housed && (count.Sources > 0 || s.Lost == 0) {
-				visit(l.lot, l, count)
+				visit(l, count)
 			}
 		}
 	}
@@ -129,9 +129,9 @@ func (d *Duty) Weigh(s *Strain, now time.Time) {
 	}
 	g := d.cfg.Geometry
 	s.Kept += g.UploadBytes()
-	d.eachOverdue(now, func(lot int, l *shortage, count placement.Count) {
+	d.eachOverdue(now, func(l *shortage, count placement.Count) {
 		if count.Anywhere < min(d.cfg.Copies, strainCopies) && !now.Before(l.restUntil) {
-			s.Overdue += g.LotBytes(lot)
+			s.Overdue += g.LotBytes(l.lot)
 		}
 	})
 }
@@ -148,6 +148,10 @@ func (d *Duty) lost() (lots int) {
 	return lots
 }
 
-func (d *Duty) ahead(lot int) int {
-	return Turn(d.cfg.Delivery, lot, d.keepers, &d.keepers[d.self])
+// ahead returns how many keepers come before this one for a short lot.
+func (d *Duty) ahead(l *shortage) int {
+	if l.ranked != d.ranked {
+		l.ahead, l.ranked = Turn(d.cfg.Delivery, l.lot, d.keepers, &d.keepers[d.self]), d.ranked
+	}
+	return l.ahead
 }

@@ -37,26 +37,28 @@ type Duty struct {
 	keepers []roster.Relay // the best in rank that answer; their free space is out of date
 	self    int            // this keeper's place among them, or -1
 	rerank  bool
+	ranked  int // counts the rankings
 
 	contacts map[identity.ID]*contact
 	down     map[identity.ID]*contact
 	queue    probeQueue
 	link     link
 
-	stripes   []*stripe // nil until a lot of it is heard of
-	dirty     []*stripe
-	troubled  map[int]*stripe // with short lots
-	seen      int             // stripes that were signed for
-	seenAt    time.Time       // when the last of them was
-	reviewAt  time.Time       // the earliest of the troubled stripes', or zero
-	whole     int             // stripes that once had all their copies
-	uploaded  bool
-	attended  bool      // some holder has had the sender at work since this keeper began
-	activeAt  time.Time // no turn starts before this
-	ordered   []*order  // this keeper's, under way
-	budget    Budget
-	cohort    *cohort   // the latest
-	nextCheck time.Time // before which no gap is due, unless a stripe changes
+	stripes     []*stripe // nil until a lot of it is heard of
+	dirty       []*stripe
+	troubled    map[int]*stripe // with short lots
+	seen        int             // stripes that were signed for
+	seenAt      time.Time       // when the last of them was
+	reviewAt    time.Time       // the earliest of the troubled stripes', or zero
+	whole       int             // stripes that once had all their copies
+	uploaded    bool
+	attended    bool      // some holder has had the sender at work since this keeper began
+	activeAt    time.Time // no turn starts before this
+	ordered     []*order  // this keeper's, under way
+	budget      Budget
+	triesFullAt time.Time // see tries.go
+	cohort      *cohort   // the latest
+	nextCheck   time.Time // before which no gap is due, unless a stripe changes
 }
 
 // NewDuty returns a duty that knows of no holder yet.
@@ -162,7 +164,7 @@ func (d *Duty) rank(now time.Time) {
 		return
 	}
 	wasKeeper := d.Keeping()
-	d.rerank, d.nextCheck = false, time.Time{}
+	d.rerank, d.ranked, d.nextCheck = false, d.ranked+1, time.Time{}
 	d.keepers = d.roster.Ranked(d.cfg.Delivery, roster.KeeperCount, func(r roster.Relay) bool {
 		return d.down[r.ID] == nil || r.ID == d.cfg.Self
 	})
@@ -231,26 +233,36 @@ func (d *Duty) Short(now time.Time) bool {
 // those that are fetching one. No lots means all. It leaves out relays that fail
 // their probes or audits.
 func (d *Duty) Holders(lots delivery.LotSet) (holders, menders []identity.ID) {
-	overlaps := func(own delivery.LotSet) bool {
-		for lot := range own.All() {
-			if lots.Len() == 0 || lots.Has(lot) {
-				return true
+	return d.named(lots, func(c *contact) delivery.LotSet { return c.lots }), d.Menders(lots)
+}
+
+// Menders returns the second result of [Duty.Holders].
+func (d *Duty) Menders(lots delivery.LotSet) []identity.ID {
+	return d.named(lots, func(c *contact) delivery.LotSet { return c.filling })
+}
+
+// named returns the relays in good standing for which own has one of lots, by id.
+func (d *Duty) named(lots delivery.LotSet, own func(*contact) delivery.LotSet) (ids []identity.ID) {
+	name := func(c *contact, has bool) {
+		if has && !c.isDown() && !c.distrusted() {
+			ids = append(ids, c.relay.ID)
+		}
+	}
+	if lots.Len() == 0 {
+		for _, c := range d.contacts {
+			name(c, own(c).Len() > 0)
+		}
+	}
+	g := d.cfg.Geometry
+	for lot := range lots.All() {
+		if lot < g.Lots() && d.stripes[g.Stripe(lot)] != nil {
+			for _, p := range d.stripes[g.Stripe(lot)].columns[g.Column(lot)].parts {
+				name(p.contact, own(p.contact).Has(lot))
 			}
 		}
-		return false
 	}
-	for _, c := range slices.SortedFunc(maps.Values(d.contacts), byID) {
-		if c.isDown() || c.distrusted() {
-			continue
-		}
-		if overlaps(c.lots) {
-			holders = append(holders, c.relay.ID)
-		}
-		if overlaps(c.filling) {
-			menders = append(menders, c.relay.ID)
-		}
-	}
-	return holders, menders
+	slices.SortFunc(ids, identity.Compare)
+	return slices.Compact(ids)
 }
 
 // Watched returns how many relays this keeper probes, and the least time between two

@@ -1,6 +1,12 @@
 package repair
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"baton/internal/core/roster"
+	"baton/internal/lab/kit/long"
+)
 
 // A rebuild moves as much as 64 copies, so after a wide outage it comes last.
 func TestCopiesComeBeforeRebuilds(t *testing.T) {
@@ -23,7 +29,7 @@ func TestCopiesComeBeforeRebuilds(t *testing.T) {
 
 // Urgent orders go before all others on every link, so each that could wait delays one that can't.
 func TestOnlyWhatCannotWaitIsUrgent(t *testing.T) {
-	for _, c := range []struct{ lots, holdersLeft, ordered, urgent int }{{1, 1, 2, 1}, {1, 0, 1, 0}, {5, 0, 5, 5}} {
+	for _, c := range []struct{ lots, holdersLeft, ordered, urgent int }{{1, 1, 1, 1}, {1, 0, 1, 0}, {5, 0, 5, 5}} {
 		w := newWorld(t, 2000, stripes(1), 1).handOff()
 		w.copyTime = 5 * w.policy.Probe
 		for lot := range c.lots {
@@ -34,4 +40,54 @@ func TestOnlyWhatCannotWaitIsUrgent(t *testing.T) {
 		}
 		w.mended(w.policy.Distrust)
 	}
+}
+
+// Every stripe then has many lots that need a copy, as it has for as long as churn is high.
+func TestALotThatIsLostOutsideAWaveIsRebuiltAtOnce(t *testing.T) {
+	w := newWorld(t, 2000, stripes(4), 1).handOff()
+	w.copyTime = 5 * w.policy.Probe
+	w.kill(w.holdersOf(0)...)
+	for lot := 1; lot <= 2*w.g.Parity; lot++ {
+		w.kill(w.holdersOf(lot)[0])
+	}
+	if w.run(w.copyTime); w.rebuilt != 1 {
+		t.Errorf("%d rebuilds were ordered", w.rebuilt)
+	}
+	w.mended(w.policy.Distrust)
+}
+
+// Each mender takes half as long again as a keeper waits for it.
+func TestALateCopyIsNotOrderedByEveryKeeper(t *testing.T) {
+	w := newWorld(t, 2000, stripes(1), 1).handOff()
+	w.copyTime = 3 * w.policy.Patience(w.g) / 2
+	w.kill(w.holdersOf(0)[1:]...)
+	for len(w.holdersOf(0)) == 1 {
+		w.run(tick)
+	}
+	if w.urgent > 2 {
+		t.Errorf("the second copy was ordered %d times", w.urgent)
+	}
+}
+
+func TestKeepersAskLessWhileAllRelaysRefuse(t *testing.T) {
+	long.Only(t)
+	w := newWorld(t, 200, stripes(8), 1).handOff()
+	for _, r := range w.relays {
+		r.refuses = true
+	}
+	for _, leaver := range w.relays[:10] {
+		w.kill(leaver)
+		w.run(w.policy.Grace)
+	}
+	before := w.refused
+	const lasted = time.Hour
+	w.run(lasted)
+	each := w.policy.InFlight(w.g) * int(1+lasted/w.policy.Turn/triesTurns+1)
+	if refused := w.refused - before; refused == 0 || refused > roster.KeeperCount*each {
+		t.Errorf("%d routine orders were refused, where each keeper has %d tries", refused, each)
+	}
+	for _, r := range w.relays {
+		r.refuses = false
+	}
+	w.mended(w.policy.Distrust)
 }

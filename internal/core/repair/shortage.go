@@ -13,17 +13,21 @@ const maxRebuilds = 3
 type shortage struct {
 	lot   int
 	turns *wait // nil while no copy is to be ordered
+	// ahead is how many keepers come before this one, as of the ranking numbered ranked.
+	ahead, ranked int
 
 	// Relays' word that they are fetching the lot is believed until trustUntil. The
-	// first such word sets it. Only a count above best, the most so far, clears it.
-	trustUntil time.Time
-	best       int
+	// first such word sets it. Only a count below worst, the least so far, clears it, or one above
+	// best, the most since then. So a holder that comes and goes can't renew it without end.
+	trustUntil  time.Time
+	best, worst int
 
 	sources int     // at the last count
 	waved   bool    // an earlier cohort of it was a wave
 	cohort  *cohort // in which it last lost one
 
 	orders    []*order  // this keeper's, under way
+	tried     int       // how often this keeper has looked for a relay for a routine copy
 	failed    []string  // volunteers whose orders came to nothing
 	rebuilds  int       // of those orders
 	restUntil time.Time // after maxRebuilds
@@ -103,4 +107,15 @@ func (d *Duty) fail(l *shortage, o *order, now time.Time) {
 	if l.rebuilds++; l.rebuilds >= max(maxRebuilds, d.cfg.Copies) {
 		l.rebuilds, l.restUntil = 0, now.Add(d.cfg.Policy.GiveUp)
 	}
+}
+
+// trust returns for how long this keeper believes relays that other keepers have ordered to fetch a lot.
+// Each keeper waits one period more than the one before it, whose own order needs that time.
+// Otherwise a lot that was late once would be ordered by all eight.
+func (d *Duty) trust(l *shortage) time.Duration {
+	patience := d.cfg.Policy.Patience(d.cfg.Geometry)
+	if !d.Keeping() {
+		return patience
+	}
+	return patience * time.Duration(1+d.ahead(l))
 }

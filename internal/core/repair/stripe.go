@@ -31,6 +31,9 @@ type Gap struct {
 	Patient    bool // it may wait out the grace for a holder that is away
 }
 
+// isRoutine reports whether the gap is for a plain copy of a lot that can lose a holder.
+func (g *Gap) isRoutine() bool { return !g.Endangered && g.Sources > 0 }
+
 // An Assessment is the health of one stripe.
 type Assessment struct {
 	placement.Health

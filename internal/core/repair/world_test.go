@@ -268,10 +268,10 @@ func (w *world) second(k *relay) {
 func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 	target := w.byID[o.Target.ID]
 	for _, mend := range o.Lots {
-		if target.refuses || !k.reaches(target) {
-			break
+		if !k.reaches(target) || target.refuses && mend.Endangered {
+			continue
 		}
-		if target.swamped && mend.InWave {
+		if target.refuses || target.swamped && mend.InWave {
 			w.refused++
 			continue
 		}

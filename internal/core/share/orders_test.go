@@ -127,3 +127,22 @@ func TestASlowLinkSendsRoutineOrdersElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestALastCopyWaitsForNoRebuildAndNoRoutineCopy(t *testing.T) {
+	o := share.NewOrders(capacity, 10*link, time.Hour)
+	for o.Take(mendBy("keeper"), capacity, start) {
+	}
+	for o.Start(start) != nil {
+	}
+	rebuild, last := mendBy("keeper"), mendBy("keeper")
+	rebuild.TurnToRebuild(64)
+	last.Endangered = true
+	for _, m := range []*share.Mend{rebuild, last} {
+		if !o.Take(m, capacity, start) || o.Start(start) != m {
+			t.Errorf("a mend of precedence %d waits behind %d others", m.Precedence(), o.Len())
+		}
+	}
+	if last.TurnToRebuild(64); last.Recount(1, 3) || last.Precedence() != share.Rebuild {
+		t.Error("a copy keeps its urgency as a rebuild")
+	}
+}

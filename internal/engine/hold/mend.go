@@ -27,6 +27,7 @@ type mends struct {
 	stale    bool          // one may be able to start
 	final    []frame.Lot   // whose rebuild missed the signed root, oldest first
 	rebuilds []*rebuilding // the first one runs
+	overtaking
 }
 
 func newMends(config Config) mends {
@@ -35,7 +36,7 @@ func newMends(config Config) mends {
 		link = min(link, config.Downlink)
 	}
 	hour := time.Hour / time.Duration(max(config.Network.TimeScale, 1))
-	return mends{orders: share.NewOrders(config.Capacity, link, hour), of: map[*share.Mend]*fill{}}
+	return mends{orders: share.NewOrders(config.Capacity, link, hour), of: map[*share.Mend]*fill{}, overtaking: newOvertaking(link)}
 }
 
 // A mend is an order whose lot is reserved. It takes nobody's word that the lot is short.
@@ -173,9 +174,16 @@ func (m *Machine) surveyed(e Surveyed) {
 		m.join(f, peer)
 	}
 	m.watchMend(f)
+	m.judgeMends()
 }
 
-func (d *mend) charge() charge { return charge{d.By, d.order.Priority()} }
+func (d *mend) charge() charge {
+	c := charge{account: d.By, priority: d.order.Priority(), precedence: d.Precedence()}
+	if c.precedence > share.Routine {
+		c.priority = wire.Endangered
+	}
+	return c
+}
 
 // watchMend turns a copy into a rebuild, which reads a stripe for one lot, only while
 // nothing else will do. A holder that is merely busy or slow is waited for, unless the
@@ -202,8 +210,9 @@ func (m *Machine) watchMend(f *fill) {
 		m.survey(f)
 	case m.hearsSender(f.shelf): // which puts the lot again, and so moves a lot and not a stripe
 	default:
+		d.TurnToRebuild(f.shelf.admitted.Geometry.Data)
 		d.rebuild = m.beginRebuild(f.lot, d.stripe, d.charge())
-		d.rebuild.fill, d.Fetch = f, d.Bytes*int64(f.shelf.admitted.Geometry.Data)
+		d.rebuild.fill = f
 	}
 }
 
@@ -262,5 +271,8 @@ func (m *Machine) endMend(f *fill, outcome Outcome) {
 	delete(m.mends.of, &d.Mend)
 	m.mends.orders.End(&d.Mend, share.Outcome{Stored: stored, Read: d.read}, m.now)
 	f.mend, m.mends.stale = nil, true
+	if d.Precedence() > share.Routine {
+		m.findForemost()
+	}
 	m.out.Add(Mended{Lot: f.name(), Outcome: outcome})
 }

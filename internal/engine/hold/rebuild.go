@@ -103,9 +103,12 @@ func (m *Machine) input(name frame.Lot) (*rebuilding, int) {
 
 func (m *Machine) advanceRebuild() {
 	for r := m.running(); r != nil && r.stale; r = m.running() {
-		r.stale = false
-		if r.since.IsZero() {
+		yields := m.yields(r.fill)
+		if r.stale = yields; r.since.IsZero() || yields { // that wait does not make its row late
 			r.since = m.now
+		}
+		if yields {
+			return
 		}
 		switch own := &r.columns[r.own()]; {
 		case r.fill == nil && !own.lost():
@@ -205,10 +208,11 @@ func (m *Machine) pullInput(r *rebuilding, column, row int) {
 		return
 	}
 	c.pulling = true
+	m.mends.asked(r.fill, r.lot.shelf.pieceBytes(), m.now)
 	for _, peer := range c.peers {
 		m.sched.Offer(name, sched.Source{Peer: peer, Rows: delivery.OneRow(row)})
 	}
-	m.sched.Pull(sched.Pull{Lot: name, Rows: delivery.OneRow(row), Bytes: r.lot.shelf.pieceBytes(), Priority: r.priority, Single: true})
+	m.sched.Pull(sched.Pull{Lot: name, Rows: delivery.OneRow(row), Bytes: r.lot.shelf.pieceBytes(), Rank: r.rank(), Priority: r.priority, Single: true})
 }
 
 func (m *Machine) stopInput(r *rebuilding, column int) {

@@ -8,9 +8,10 @@ import (
 )
 
 // restless is a new network of 150 relays with slow links, which is offered far more than it can keep.
+// One keeper stands in for all, since these runs test admission.
 func restless(churn float64) Scenario {
 	s := Peak(150)
-	s.Classes = []RelayClass{{1, 20 * mbit, tb}}
+	s.Keepers, s.Classes = 1, []RelayClass{{1, 20 * mbit, tb}}
 	s.Churn, s.Largest, s.Empty, s.StandIn, s.Tick, s.Duration = churn, 0, true, true, 2*time.Minute, 16*time.Hour
 	s.Deliveries, s.Smallest, s.Biggest, s.Coarse = 60, 20*gb, 40*gb, 4
 	return s
@@ -43,5 +44,19 @@ func TestLimitedRelaysLoseNothingAndKeepTheirLimits(t *testing.T) {
 	s.Empty, s.Limited, s.Duration = false, 0.33, 26*time.Hour
 	if r := run(t, s); r.Lost > 0 || r.MostSpent == 0 || r.MostSpent > 1 {
 		t.Error(r)
+	}
+}
+
+// With the rules of commit b613c1b this network loses its first delivery in the twentieth hour.
+func TestADayOfDoubledChurnOnAFullNetworkLosesNothing(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	s := Peak(100)
+	s.Seed, s.Deliveries, s.Largest, s.Coarse, s.Tick = 1002, 19, 0, 8, time.Minute
+	s.History, s.DoublesAt, s.Duration = 30*day, 2*time.Hour, 26*time.Hour
+	r := run(t, s)
+	surge := r.Samples[len(r.Samples)/4]
+	if r.Lost > 0 || r.MostLost > 4 || r.Refusals > 5*r.Repairs || surge.Promised < surge.Bearable*6/5 {
+		t.Errorf("%s were promised where the relays could bear %s:\n%s", size(surge.Promised), size(surge.Bearable), r)
 	}
 }

@@ -34,7 +34,7 @@ func (d *job) appendShown(shown []placement.Copy, s *stripe, c lotCopy) []placem
 		return shown
 	}
 	stray := d.counter().Stray(d.g.Lot(s.index, int(c.column)), &r.Relay, d.holdings[c.relay].placed)
-	return append(shown, placement.Copy{Volunteer: r.Volunteer, Stray: stray})
+	return append(shown, placement.Copy{Volunteer: r.Volunteer, Stray: stray, OutboundOnly: r.outbound})
 }
 
 // needless is the mender's own check that the lot lacks its copy.

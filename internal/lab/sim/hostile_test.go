@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/core/roster"
 	"baton/internal/lab/kit/long"
 )
 
@@ -23,9 +22,11 @@ func smallCollusion(seed uint64, tactics ...Tactic) Scenario {
 func TestColludersDestroyNothing(t *testing.T) {
 	long.Only(t)
 	t.Parallel()
-	everyKeeper := smallCollusion(4)
-	everyKeeper.Keepers = roster.KeeperCount
-	scenarios := []Scenario{smallCollusion(1), smallCollusion(2, Hoard), smallCollusion(3, Stall, Blink), everyKeeper}
+	scenarios := []Scenario{smallCollusion(1), smallCollusion(2, Hoard), smallCollusion(3, Stall, Blink), smallCollusion(4)}
+	for _, s := range scenarios[:3] {
+		s.Keepers = 1
+		scenarios = append(scenarios, s)
+	}
 	reports, err := RunAll(t.Context(), scenarios, func(*Report) {})
 	if err != nil {
 		t.Fatal(err)

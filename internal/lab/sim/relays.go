@@ -29,6 +29,7 @@ func indexOf(id identity.ID) relayIndex {
 type relay struct {
 	alive, listed, colludes bool
 	returns                 bool // it is away
+	outbound                bool // see [roster.Relay.OutboundOnly], which is too slow to ask for each byte
 	roster.Relay
 	up, down link
 	// noticeAt is when the roster and the keepers learn that it is gone.
@@ -88,6 +89,10 @@ func (f *fleet) join() {
 	r.down = r.up
 	if share := f.scenario.Limited; share > 0 && !r.colludes && f.rng.Float64() < share {
 		f.limit(&r)
+	}
+	if share := f.scenario.Outbound; share > 0 && !r.colludes && f.rng.Float64() < share {
+		r.SetReach(roster.Reach{Middles: [roster.MiddleCount]string{"192.0.2.1:1"}})
+		r.outbound = true
 	}
 	f.all = append(f.all, r)
 	f.checkIn(index)

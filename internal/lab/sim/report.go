@@ -33,6 +33,9 @@ type Report struct {
 	MostOwned   int    `json:"most_owned"` // lots of one stripe for which colluders' copies alone were enough
 	Fetch       Spread `json:"fetch_seconds"`
 
+	// ReachableRepair is the part of RepairBytes that went over the uplinks of reachable relays.
+	ReachableRepair int64 `json:"reachable_repair"`
+
 	// MostSpent is the largest share of its monthly limit that a relay has used.
 	MostSpent float64 `json:"most_spent,omitempty"`
 	// Braked is for how long most keepers told admission that repair was behind.
@@ -131,7 +134,8 @@ type Sample struct {
 	Lost      int           `json:"lost"`      // so far
 	MostLost  int           `json:"most_lost"` // so far; see [Report.MostLost]
 	Stored    int64         `json:"stored"`
-	Limit     int64         `json:"limit"` // of what admission promises
+	Outbound  int64         `json:"outbound,omitempty"` // of Stored, on outbound-only relays
+	Limit     int64         `json:"limit"`              // of what admission promises
 	Promised  int64         `json:"promised"`
 	Colluding int           `json:"colluding"` // copies that colluders hold
 	Usable    int64         `json:"usable"`

@@ -72,7 +72,6 @@ func TestLossesShow(t *testing.T) {
 func TestRebuildFromParity(t *testing.T) {
 	s := small()
 	s.Duration, s.Outages, s.Hold = 3*time.Hour, []Outage{{At: time.Minute, Share: 0.2}}, 1000*day
-	s.Keepers = 8 // a lone one waits up to seven turns, so under churn the backlog is seldom empty
 	if r := run(t, s); r.Lost > 0 || r.Rebuilds == 0 || r.Outages[0].Recovery == 0 || r.Outages[0].Recovery > 30*time.Minute {
 		t.Errorf("20%% of the relays vanished:\n%s", r)
 	}
@@ -98,6 +97,7 @@ func TestBadScenario(t *testing.T) {
 	for _, spoil := range []func(*Scenario){
 		func(s *Scenario) { s.Tick = 0 }, func(s *Scenario) { s.Relays = 2 }, func(s *Scenario) { s.Churn = math.NaN() },
 		func(s *Scenario) { s.Deliveries = 0 }, func(s *Scenario) { s.Keepers = 9 }, func(s *Scenario) { s.Coarse = 0 },
+		func(s *Scenario) { s.Outbound = 1 }, func(s *Scenario) { s.Surge = 3 },
 		func(s *Scenario) { s.Colluders = s.Relays }, func(s *Scenario) { s.Tactics = []Tactic{"sulk"} }, func(s *Scenario) { s.Classes[0].Link = 0 },
 	} {
 		s := small()
@@ -159,5 +159,15 @@ func TestEverySizeKeepsTheLossBound(t *testing.T) {
 	t.Logf("narrow stripes: churn %.1e, outage %.1e; 6 TB: %.1e, %.1e", worstChurn, worstOutage, churn(master), master.Outage(0.1))
 	if worstChurn > churn(master) || worstOutage > master.Outage(0.1) {
 		t.Error("a narrow stripe is less safe than 6 TB in full ones")
+	}
+}
+
+func TestOutboundOnlyRelaysHoldAndRepairTheirPart(t *testing.T) {
+	s := small()
+	s.Duration, s.Outages, s.Outbound = 3*time.Hour, nil, 0.5
+	r := run(t, s)
+	last := r.Samples[len(r.Samples)-1]
+	if r.Lost > 0 || last.Outbound < last.Stored/5 || r.ReachableRepair == 0 || r.ReachableRepair >= r.RepairBytes {
+		t.Error(r)
 	}
 }

@@ -79,6 +79,10 @@ func (r *Report) loadRows(row rowFunc) {
 	row("admitted", "%s of honest senders; braked for %s", size(r.Admitted), r.Braked)
 	row("mean traffic", "repair %s, recipients %s, of %s of uplink", rate(mean.Repair), rate(mean.Served), rate(float64(mean.Uplink)))
 	row("repair", "%d copies, %s, %d refusals; mean backlog %d, %d endangered", r.Repairs, size(r.RepairBytes), r.Refusals, mean.Backlog/n, mean.Endangered/n)
+	if r.Scenario.Outbound > 0 {
+		row("reachable uplinks", "carried %s of that repair, or %.1f%%; the other relays have %.1f%% of what is stored",
+			size(r.ReachableRepair), 100*float64(r.ReachableRepair)/float64(max(r.RepairBytes, 1)), 100*float64(last.Outbound)/float64(max(last.Stored, 1)))
+	}
 	row("seconds to fetch", "%s", r.Fetch)
 	row("provider records", "%d at most, for %d per piece: 1 to %d", peak.Records, peak.Pieces, peak.Pieces/int64(max(peak.Records, 1)))
 	row("announcements/s", "%.0f from churn (per piece %.0f), %.0f from uploads, %.0f repeats", m.Repaired+m.NewKeeper, m.PerPiece, m.Uploaded, m.Repeated)

@@ -132,6 +132,7 @@ func (w *world) sample() Sample {
 	for _, i := range w.live[w.staying:] {
 		r := &w.all[i].Relay
 		s.Stored, s.Usable, s.Uplink = s.Stored+r.Capacity-r.Free, s.Usable+placement.Usable(r), s.Uplink+r.Uplink
+		s.Outbound += (r.Capacity - r.Free) * int64(one(w.all[i].outbound))
 		bearable := placement.UsableFor(r, time.Duration(float64(time.Hour)/max(w.churnAt(w.now), 0.001)))
 		s.Bearable, s.Spread = s.Bearable+bearable, s.Spread+bearable*int64(one(r.Volunteer != largestVolunteer))
 	}

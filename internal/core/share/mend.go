@@ -1,0 +1,74 @@
+package share
+
+import "time"
+
+// A Mend is an order that a relay has taken.
+type Mend struct {
+	By    Account
+	Bytes int64 // of the lot
+	Fetch int64 // to download: for a rebuild, a whole stripe. The relay keeps it up to date.
+	// Endangered is the orderer's word, until the relay has counted; see [Mend.Recount].
+	Endangered bool
+	InWave     bool // it is ahead of no mend that is not
+
+	taken   time.Time
+	due     time.Time // by when it ends, if its sources keep the link half busy
+	started time.Time
+}
+
+// A Precedence orders the mends on a relay's downlink, the most pressing last.
+type Precedence int
+
+// The precedences. A last copy goes before a rebuild, since a lot that loses it needs a rebuild too.
+const (
+	Routine Precedence = iota
+	Rebuild
+	LastCopy // and the rebuilds of a stripe that is close to loss
+)
+
+// Precedence returns m's place on the link.
+func (m *Mend) Precedence() Precedence {
+	switch {
+	case m.Endangered:
+		return LastCopy
+	case m.Fetch > m.Bytes && !m.InWave:
+		return Rebuild
+	default:
+		return Routine
+	}
+}
+
+// Recount takes how many holders of the lot the relay itself still finds, and reports whether that
+// has changed m's precedence. So a copy moves up when the lot loses a holder while it waits, and no
+// keeper has to order a second one.
+func (m *Mend) Recount(holders, copies int) (changed bool) {
+	last := holders == 1 && copies > 1
+	if holders == 0 || m.Fetch > m.Bytes || last == m.Endangered {
+		return false
+	}
+	m.Endangered, m.InWave = last, m.InWave && !last
+	return true
+}
+
+// TurnToRebuild says that the lot will be made from so many others. If it was ordered as a
+// last copy, that urgency ends: it would now keep dozens of other last copies waiting.
+func (m *Mend) TurnToRebuild(inputs int) {
+	m.Endangered = m.Endangered && m.Fetch > m.Bytes
+	m.Fetch = m.Bytes * int64(inputs)
+}
+
+// before reports whether m starts before other, of the same volunteer's mends.
+func (m *Mend) before(other *Mend) bool {
+	if m.InWave != other.InWave {
+		return other.InWave
+	}
+	return m.Precedence() > other.Precedence()
+}
+
+// delays reports whether next has to wait for m.
+func (m *Mend) delays(next *Mend) bool {
+	return m.Precedence() >= next.Precedence() && (!m.InWave || next.InWave)
+}
+
+// presses reports whether m may start however many routine mends are running.
+func (m *Mend) presses() bool { return m.Precedence() > Routine }
