@@ -54,7 +54,11 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 	stray := filepath.Join(a.StoreDir, "placements", "stray")
 	check(t, os.WriteFile(stray, nil, 0o600))
 	eventually(t, "the placements are tidied", func() bool { _, err := os.Stat(stray); return err != nil })
-	check(t, os.Rename(lots+".away", lots))
+	files, err := os.ReadDir(lots + ".away")
+	check(t, errors.Join(err, os.MkdirAll(lots, 0o700)))
+	for _, file := range files {
+		check(t, os.Rename(filepath.Join(lots+".away", file.Name()), filepath.Join(lots, file.Name())))
+	}
 	eventually(t, "the lots that were missing are back, with their placement", func() bool {
 		answer, _ := p.ask(a)
 		return answer.Lots.Len() == 2 && answer.Placement.Signature == both.Signature
