@@ -2,88 +2,177 @@ package listing
 
 import (
 	"path"
+	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+
+	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/unicode/norm"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 )
 
-// A Pattern picks entries, in a shell's syntax.
-// Without a slash it is matched against names at any depth. With one it is matched against
-// whole paths, with or without the package's name in front. A name or path always
-// matches itself, whatever characters it holds.
+// A Pattern picks paths below a folder, with a shell's *, ?, [...] and **. Without a slash it picks names at any depth.
+// A name always matches itself, whatever characters it holds, and however its accents are composed.
 type Pattern struct {
-	steps    []step
-	whole    spelling // all of them, for [path.Match]
-	anchored bool
-	inner    bool
+	steps  []step
+	glob   string // all steps, for doublestar
+	dotted bool   // it was typed with "./" in front
 }
 
-// A step is a part of a pattern between slashes, as it was typed and for [path.Match].
-type step struct {
-	name string
-	glob spelling
-}
+// A step is a part of a pattern between slashes, as it was typed and for doublestar.
+type step struct{ text, glob string }
 
-// ParsePattern returns an error of class [fault.Usage] for an empty pattern.
+const anyFolders = "**"
+
+var (
+	namedClass = regexp.MustCompile(`\[:[a-z]+:\]`)
+	// A token is an escaped character, a class, a run of stars, or a character that doublestar takes for a part of {a,b}.
+	token         = regexp.MustCompile(`(?s)\\.|\[[!^]?\]?(?:\\.|[^\]\\])*\]|\*+|[{},]`)
+	metacharacter = regexp.MustCompile(`[\\*?\[{},]`)
+)
+
+// ParsePattern returns an error of class [fault.Usage] for a pattern that is empty, or that a shell would read otherwise.
 func ParsePattern(text string) (Pattern, error) {
-	text = strings.TrimRight(text, "/")
-	glob := strings.TrimPrefix(path.Clean(text), "/")
-	if glob == "." || glob == "" {
-		return Pattern{}, fault.Usage.Errorf("the pattern \"%s\" names no file", printable.Text(text))
+	text = strings.TrimRight(norm.NFC.String(text), "/")
+	clean := strings.TrimPrefix(path.Clean(text), "/")
+	holdsSlash := func(found string) bool {
+		return strings.Contains(found, "/") || found[0] == '[' && doublestar.MatchUnvalidated(classOf(found), "/")
 	}
-	p := Pattern{whole: spell(glob), anchored: strings.Contains(text, "/")}
-	for name := range strings.SplitSeq(glob, "/") {
-		p.steps = append(p.steps, step{name, spell(name)})
+	switch shown := printable.Text(text); {
+	case clean == "." || clean == "":
+		return Pattern{}, fault.Usage.Errorf("the pattern \"%s\" names no file", shown)
+	case namedClass.MatchString(clean):
+		return Pattern{}, fault.WithHint(fault.Usage.Errorf("the pattern \"%s\" has a named class", shown), "list the characters, as in [0-9] or [A-Z]")
+	case slices.ContainsFunc(token.FindAllString(clean, -1), holdsSlash):
+		return Pattern{}, fault.WithHint(fault.Usage.Errorf("the pattern \"%s\" has a slash after a backslash, between brackets, or in their range", shown), "a slash only parts folders; write [[] for a bracket, and \\\\ for a backslash")
+	case !strings.Contains(text, "/"):
+		clean = anyFolders + "/" + clean
 	}
+	var steps []step
+	for name, rest, more := "", clean, true; more; {
+		if name, rest, more = strings.Cut(rest, "/"); name == anyFolders && more {
+			steps = append(steps, step{name, name})
+		} else {
+			steps = append(steps, step{name, globOf(name)})
+		}
+	}
+	p := patternOf(steps)
+	p.dotted = strings.HasPrefix(text, "./")
 	return p, nil
 }
 
-// Inner returns p for a path that is known to begin below the package's name.
-func (p Pattern) Inner() Pattern {
-	p.inner = true
+// globOf writes a step for doublestar. Braces stay plain characters, and the step also matches a name that is spelled like it.
+func globOf(text string) string {
+	literal := metacharacter.ReplaceAllString(text, `\$0`)
+	glob := token.ReplaceAllStringFunc(text, func(found string) string {
+		switch found[0] {
+		case '*':
+			return "*"
+		case '[':
+			return classOf(found)
+		case '\\':
+			return found
+		}
+		return `\` + found
+	})
+	switch {
+	case !doublestar.ValidatePattern(glob):
+		return literal
+	case strings.ContainsAny(text, `[\`):
+		return "{" + glob + "," + literal + "}"
+	}
+	return glob
+}
+
+// classOf keeps a negated class from matching a slash, as doublestar would let it.
+func classOf(text string) string {
+	start, members := "[", text[1:]
+	if members == "!]" || members == "^]" {
+		return `[\` + members
+	} else if members[0] == '!' || members[0] == '^' {
+		start, members = "[!/", members[1:]
+	}
+	if members[0] == ']' || members[0] == '-' {
+		start += `\`
+	}
+	return start + members
+}
+
+func patternOf(steps []step) Pattern {
+	globs := make([]string, len(steps))
+	for i, s := range steps {
+		globs[i] = s.glob
+	}
+	return Pattern{steps: steps, glob: strings.Join(globs, "/")}
+}
+
+// String returns p as it can be typed after a folder's name and a slash.
+func (p Pattern) String() string {
+	texts := make([]string, len(p.steps))
+	for i, s := range p.steps {
+		texts[i] = s.text
+	}
+	return strings.Join(texts, "/")
+}
+
+// In returns p for the paths inside a package. It may begin with the package's name, unless it begins with "./".
+func (p Pattern) In(name string) Pattern {
+	name = norm.NFC.String(name)
+	if first := p.steps[0].text; !p.dotted && len(p.steps) > 1 && first != anyFolders && (first == name || first == Literal(name)) {
+		return patternOf(p.steps[1:])
+	}
 	return p
 }
 
-// Matches reports whether p picks the entry with this [Listing.Path].
-func (p Pattern) Matches(entryPath string) bool {
-	if !p.anchored {
-		return p.matches(path.Base(entryPath))
+// Matches reports whether p picks a path, such as one from [Listing.Inner].
+func (p Pattern) Matches(path string) bool {
+	return doublestar.MatchUnvalidated(p.glob, norm.NFC.String(path))
+}
+
+// Covers reports whether p picks a path, or a folder on it.
+func (p Pattern) Covers(path string) bool {
+	return p.Matches(path) || doublestar.MatchUnvalidated(p.glob+"/**", norm.NFC.String(path))
+}
+
+// Below returns the patterns that pick inside a folder what p picks there. If it is a link, ** does not stand for it, as in a shell.
+func (p Pattern) Below(folder string, isLink bool) (rests []Pattern) {
+	for i, last := range p.steps[:len(p.steps)-1] {
+		if last.glob != anyFolders && patternOf(p.steps[:i+1]).Matches(folder) {
+			rests = append(rests, patternOf(p.steps[i+1:]))
+		} else if last.glob == anyFolders && !isLink && patternOf(append(p.steps[:i+1:i+1], step{glob: "*"})).Matches(folder) {
+			rests = append(rests, patternOf(p.steps[i:]))
+		}
 	}
-	_, inner, _ := strings.Cut(entryPath, "/")
-	return !p.inner && p.matches(entryPath) || inner != "" && p.matches(inner)
+	return rests
 }
 
-// matches takes each step of a path as a pattern or as a name, so that one with brackets can lead to a pattern.
-func (p Pattern) matches(text string) bool {
-	return p.whole.matches(text) || matchSteps(p.steps, text) // its brackets may hold a slash
-}
-
-func matchSteps(steps []step, text string) bool {
-	first, goesOn := steps[0], len(steps) > 1
-	name, moreNames, deeper := strings.Cut(text, "/")
-	if first.name == "**" && goesOn { // any number of folders
-		return matchSteps(steps[1:], text) || deeper && matchSteps(steps, moreNames)
+// AnyCase returns p for a drive that ignores case. As in a shell there, that holds only for the steps with no * or ?.
+func (p Pattern) AnyCase() Pattern {
+	steps := slices.Clone(p.steps)
+	for i, s := range steps {
+		if strings.ContainsAny(s.text, "*?") {
+			continue
+		}
+		var folded strings.Builder
+		for _, r := range s.text {
+			if unicode.SimpleFold(r) == r {
+				folded.WriteString(metacharacter.ReplaceAllString(string(r), `\$0`))
+				continue
+			}
+			folded.WriteString("[" + string(r))
+			for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
+				folded.WriteRune(other)
+			}
+			folded.WriteString("]")
+		}
+		if steps[i].glob = folded.String(); strings.ContainsAny(s.text, `[\`) {
+			steps[i].glob = "{" + s.glob + "," + folded.String() + "}"
+		}
 	}
-	return (first.glob.matches(name) || first.name == name) && goesOn == deeper && (!goesOn || matchSteps(steps[1:], moreNames))
-}
-
-// IsPartial reports whether a receive keeps unfinished data under such a name.
-func IsPartial(name string) bool {
-	name = strings.ToLower(name)
-	return strings.HasPrefix(name, ".baton-") && strings.HasSuffix(name, ".partial")
-}
-
-// IsJunk reports whether a file manager or an editing program keeps its own
-// notes under this name. They change without the user's doing, so they are
-// neither sent nor counted in a received folder.
-func IsJunk(name string) bool { return slices.Contains(Junk, name) }
-
-// Junk are the names for which [IsJunk] holds.
-var Junk = []string{
-	".DS_Store", ".Spotlight-V100", ".fseventsd", ".Trashes", ".TemporaryItems", ".fcpcache",
-	"Thumbs.db", "desktop.ini", "Desktop.ini", "$RECYCLE.BIN", "System Volume Information",
+	return patternOf(steps)
 }
 
 var globEscapes = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)

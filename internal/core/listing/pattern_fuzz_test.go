@@ -17,7 +17,7 @@ func FuzzPattern(f *testing.F) {
 			return
 		}
 		pattern.Matches(entry)
-		if own := "master/" + strings.TrimPrefix(path.Clean(text), "/"); !pattern.Matches(own) {
+		if own := strings.TrimPrefix(path.Clean(text), "/"); !pattern.Matches(own) {
 			t.Fatalf("%q does not match %q", text, own)
 		}
 	})

@@ -3,7 +3,6 @@ package listing
 import (
 	"slices"
 	"sort"
-	"strings"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -56,27 +55,30 @@ func (l *Listing) Select(patterns []string, entries ...int) (Selection, error) {
 }
 
 func (l *Listing) match(texts []string) ([]byte, error) {
-	patterns := make([]Pattern, len(texts))
+	picked := make([]byte, len(l.Entries))
+	typed, patterns, used := make([]Pattern, len(texts)), make([]Pattern, len(texts)), make([]bool, len(texts))
 	for j, text := range texts {
 		var err error
-		if patterns[j], err = ParsePattern(text); err != nil {
+		if typed[j], err = ParsePattern(text); err != nil {
 			return nil, err
 		}
-		if strings.HasPrefix(text, "./") && len(l.Entries) > 1 {
-			patterns[j] = patterns[j].Inner()
-		}
+		patterns[j] = typed[j].In(l.Name)
 	}
-	picked, used := make([]byte, len(l.Entries)), make([]bool, len(patterns))
-	for i := range slices.Backward(l.Entries) {
-		path := l.Path(i)
+	for i := 1; i < len(l.Entries); i++ {
+		path := l.Inner(i)
 		for j, p := range patterns {
-			if (i > 0 || !used[j]) && p.Matches(path) { // files are often named after their package
+			if p.Matches(path) {
 				picked[i], used[j] = 1, true
 			}
 		}
 	}
-	if j := slices.Index(used, false); j >= 0 {
-		return nil, fault.Usage.Errorf("nothing in the package matches \"%s\"", printable.Text(texts[j]))
+	for j, p := range typed {
+		if used[j] { // files are often named after their package
+			continue
+		} else if p.dotted && len(l.Entries) > 1 || !p.Matches(l.Name) {
+			return nil, fault.Usage.Errorf("nothing in the package matches \"%s\"", printable.Text(texts[j]))
+		}
+		picked[0] = 1
 	}
 	return picked, nil
 }

@@ -14,7 +14,12 @@ func TestAPathThatIsExcludedStaysBehind(t *testing.T) {
 	reel := s.folder(treetest.Files{"cut": "x", "budget": "y", "notes/fees.xls": "z", "notes/budget": "w"})
 	s.alice.Dir = filepath.Dir(filepath.Dir(reel))
 	typed := ct.Must(filepath.Rel(s.alice.Dir, reel))(t)
-	sent := s.send(typed, "--exclude", filepath.Join(reel, "budget"), "--exclude", typed+"/notes/*.xls")
+	ct.Fails(t, s.try(s.alice, "send", typed, "--to", "bob", "--exclude", filepath.Join(reel, "budget")), 2, `write "reel/budget"`)
+	ct.Fails(t, s.try(s.alice, "send", typed, "--to", "bob", "--exclude", typed+"/notes/*.xls"), 2, `write "reel/notes/*.xls"`)
+	ct.Fails(t, s.try(s.alice, "send", typed, "--to", "bob", "--exclude", "note/*.xls"), 2, "matches nothing")
+	s.wantNothingSent()
+	sent := s.send(typed, "--exclude", "reel/budget", "--exclude", "notes/*.xls", "--exclude", "secrets")
+	ct.Fails(t, sent.Run, 0, `"secrets" matches nothing`)
 	got := ct.Must(s.bob.Receive(t.Context(), sent.Delivery, t.TempDir()))(t)
 	treetest.Expect(t, got.Path, treetest.Files{"cut": "x", "notes": treetest.Folder, "notes/budget": "w"})
 }

@@ -19,7 +19,7 @@ func TestSeveralPathsGoAsOneFolder(t *testing.T) {
 	s := newScene(t)
 	mix := filepath.Join(s.folder(treetest.Files{"mix/a.wav": "left", "mix/scratch": "no", "mix/first": treetest.Link("a.wav")}), "mix")
 	master, notes := s.file("master.mov", "picture"), s.file("Notes", "n")
-	flags := line(notes, mix, "--name", "Reel 1", "--exclude", filepath.Join(mix, "scratch"))
+	flags := line(notes, mix, "--name", "Reel 1", "--exclude", filepath.Base(mix)+"/scratch")
 
 	dry := s.alice.JSON(t.Context(), append(line("send", master, "--dry-run"), flags...)...)
 	planned := ct.Must(cluster.Last[struct{ Files, Bytes int }](dry))(t)

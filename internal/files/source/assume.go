@@ -15,24 +15,16 @@ func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error
 		return nil, err
 	}
 	s.listing.Entries, s.layout = earlier.Entries, earlier.Layout()
-	atFolder := map[int32]routes{0: s.walker.parts[0].routes}
 	for i := 1; i < len(earlier.Entries); i++ {
-		var at routes
-		e := earlier.Entries[i]
-		if e.Parent == 0 && s.walker.gathered() {
+		if e := earlier.Entries[i]; e.Parent == 0 && s.walker.gathered() {
 			named := slices.IndexFunc(s.walker.parts, func(p part) bool { return p.name == e.Name })
 			if named < 0 {
 				return nil, errChanged
 			}
 			s.tree.Graft(i, s.walker.parts[named].path)
-			at = s.walker.parts[named].routes
-		} else if len(opts.Exclude) > 0 {
-			at = append(atFolder[e.Parent].through(s.tree.Path(int(e.Parent)), e.Name), s.walker.onDisk[s.tree.Path(i)]...)
 		}
-		if at.pick() || len(opts.Exclude) > 0 && s.walker.excludes(earlier.Path(int(e.Parent)), e.Name) {
+		if len(opts.Exclude) > 0 && len(s.walker.exclude.matching(earlier.Inner(i), s.tree.RealPath(i))) > 0 {
 			return nil, errChanged
-		} else if e.Kind == listing.Folder {
-			atFolder[int32(i)] = at
 		}
 	}
 	return s, nil

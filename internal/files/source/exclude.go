@@ -1,138 +1,136 @@
 package source
 
-// An --exclude has two readings: in the package, and as a path on this computer. Each becomes routes that a walk follows.
-
 import (
 	"os"
-	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
+	"baton/internal/core/fault"
 	"baton/internal/core/listing"
-	"baton/internal/system/disk"
+	"baton/internal/core/printable"
 )
 
-// parse returns a pattern for paths whose accents are composed, since a keyboard can't tell the ways apart.
-func parse(text string) (listing.Pattern, error) {
-	pattern, err := listing.ParsePattern(norm.NFC.String(text))
-	if strings.HasPrefix(text, "./") {
-		pattern = pattern.Inner()
-	}
-	return pattern, err
+// An exclusion is a pattern of [Options.Exclude]. It is read from the package's top, and in no other way.
+type exclusion struct {
+	text           string // with slashes between folders
+	typed          listing.Pattern
+	inner, anyCase listing.Pattern // for paths below the top
 }
 
-func (w walker) excludes(folderPath, name string) bool {
-	if len(w.exclude) == 0 {
+type exclusions []exclusion
+
+func (w walker) readExclusions(texts []string) (all exclusions, _ error) {
+	for _, text := range texts {
+		if runtime.GOOS == "windows" && (strings.Contains(text, `\[`) || strings.Contains(text, `\]`)) {
+			return nil, refusal(text, "has a backslash that may part folders or escape a bracket", "write / between folders, and [[] for a bracket")
+		}
+		e := exclusion{text: filepath.ToSlash(text)}
+		if strings.HasPrefix(e.text, "/") || filepath.VolumeName(text) != "" || slices.Contains(strings.Split(e.text, "/"), "..") {
+			return nil, refusal(text, "is a path on this computer, but patterns are read from the package's top", w.howToWrite(text))
+		}
+		var err error
+		if e.typed, err = listing.ParsePattern(e.text); err != nil {
+			return nil, err
+		}
+		e.inner = e.typed.In(w.name)
+		e.anyCase = e.inner.AnyCase()
+		all = append(all, e)
+	}
+	return all, nil
+}
+
+// matching returns those that leave out the entry with a path below the package's top, and a path on this computer.
+func (all exclusions) matching(inner, path string) (by exclusions) {
+	for _, e := range all {
+		if e.anyCase.Matches(inner) && (e.inner.Matches(inner) || ignoresCase(path)) {
+			by = append(by, e)
+		}
+	}
+	return by
+}
+
+// ignoresCase reports whether the drive finds the last name with letters on a path in another case too.
+func ignoresCase(path string) bool {
+	folder, name := filepath.Dir(path), filepath.Base(path)
+	other := strings.ToUpper(name)
+	if other == name {
+		other = strings.ToLower(name)
+	}
+	if other == name {
+		return folder != path && ignoresCase(folder)
+	}
+	if _, err := os.Lstat(filepath.Join(folder, other)); err != nil {
 		return false
 	}
-	path := norm.NFC.String(folderPath + "/" + name)
-	return slices.ContainsFunc(w.exclude, func(p listing.Pattern) bool { return p.Matches(path) })
+	entries, err := os.ReadDir(folder)
+	return err == nil && len(slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() != name && e.Name() != other })) < 2
 }
 
-// readExclusions sets what the walk leaves out. It needs the parts.
-func (w *walker) readExclusions(texts []string) error {
-	w.onDisk = starts{}
-	for _, text := range texts {
-		pattern, err := parse(text)
-		if err != nil {
-			return err
-		}
-		w.exclude = append(w.exclude, pattern)
-		slashed := filepath.ToSlash(text)
-		for i, p := range w.parts {
-			inner := w.inPackage(slashed, p)
-			if around := filepath.Dir(p.given); w.gathered() {
-				inner = append(inner, below(around, slashed).through(around, p.name)...)
-			}
-			w.parts[i].routes = slices.Concat(p.routes, inner, below(p.path, slashed))
-		}
-	}
-	links, onlyInside := newLinkSearch(*w), starts{}
-	for _, text := range texts {
-		slashed := filepath.ToSlash(text)
-		for _, p := range w.parts {
-			for _, r := range w.inPackage(slashed, p) {
-				links.follow(w.onDisk, p.path, r, trail{inner: true})
+// checkExclusions refuses a pattern that does not leave out what the user may have meant. It needs the texts of those
+// that have matched, and the real paths of the links that the walk has met.
+func (s *Source) checkExclusions(matched map[string]bool, links []string, warn func(string)) error {
+	w := s.walker
+	for _, e := range w.exclude {
+		hasSlash := strings.Contains(e.text, "/")
+		if hasSlash {
+			if err := s.checkOtherReadings(e, links); err != nil {
+				return err
 			}
 		}
-		if w.namesAnotherEntry(text) {
-			w.addAsPath(onlyInside, slashed, links)
-		} else {
-			w.addAsPath(w.onDisk, slashed, links)
-		}
-	}
-	for i, p := range w.parts {
-		around, _ := disk.RealPath(filepath.Dir(p.given)) // findPart has come through it
-		for _, path := range slices.Compact([]string{p.given, filepath.Join(around, filepath.Base(p.given)), p.path}) {
-			w.parts[i].routes = slices.Concat(w.parts[i].routes, w.onDisk.along(path), onlyInside.along(path).going())
+		switch {
+		case matched[e.text]:
+		case hasSlash && !strings.HasPrefix(e.text, "**/"):
+			return refusal(e.text, "matches nothing in "+printable.Text(w.name),
+				w.fromTheTop()+`. Start it with **/ if it may match nothing. What lies in a folder that is left out needs no pattern`)
+		default:
+			warn("the pattern \"" + printable.Text(e.text) + "\" matches nothing, so it leaves nothing out")
 		}
 	}
 	return nil
 }
 
-// inPackage returns the routes at p of a pattern that begins at the package's top, or with its name.
-func (w walker) inPackage(text string, p part) routes {
-	if !strings.Contains(strings.TrimRight(text, "/"), "/") {
-		text = "**/" + text
-	} else if strings.HasPrefix(path.Clean(text), "../") {
-		return nil
+// howToWrite advises on a pattern that is a path on this computer.
+func (w walker) howToWrite(text string) string {
+	full, _ := filepath.Abs(text) // without it, the advice is general
+	for _, p := range w.parts {
+		for _, top := range []string{p.given, p.path} {
+			if rest, inside := below(top, full); inside && (rest != "" || w.gathered()) {
+				return writeAs(w.pathOf(p), rest)
+			}
+		}
 	}
-	at := routesOf(strings.TrimPrefix(path.Clean(text), "/"))
-	around := filepath.Dir(p.given)
-	switch named := !strings.HasPrefix(text, "./"); {
-	case named && w.gathered():
-		at = append(at, at.through("", w.name).going()...)
-	case named:
-		at = append(at, at.through(around, w.name).going()...)
+	if rest, rooted := strings.CutPrefix(filepath.ToSlash(text), "/"); rooted && !strings.Contains(strings.TrimRight(rest, "/"), "/") {
+		return writeAs(w.name, rest)
 	}
+	return w.fromTheTop()
+}
+
+func (w walker) fromTheTop() string {
+	return "write it from the package's top, as in \"" + printable.Text(w.name) + "/FOLDER/*.tmp\"; a dry run lists the paths"
+}
+
+// pathOf returns a part's path in the package.
+func (w walker) pathOf(p part) string {
 	if w.gathered() {
-		return at.through(around, p.name)
+		return w.name + "/" + p.name
 	}
-	return at
+	return w.name
 }
 
-// addAsPath adds the routes of a pattern as a path, with and without the links in it.
-func (w walker) addAsPath(to starts, text string, links *linkSearch) {
-	start, rest := ".", text
-	if volume := filepath.VolumeName(text); strings.HasPrefix(text[len(volume):], "/") {
-		start, rest = volume+"/", text[len(volume)+1:]
+// below returns a full path from a folder on, with slashes, if it is that folder or lies in it.
+func below(folder, path string) (rest string, inside bool) {
+	if !within(folder, path) {
+		return "", false
 	}
-	typed, unknown := filepath.Abs(text)
-	start, err := disk.RealPath(start)
-	if err != nil || unknown != nil || !strings.Contains(text, "/") { // no path leads from a folder that is gone
-		return
-	}
-	inSource := slices.ContainsFunc(w.parts, func(p part) bool { return within(p.path, start) })
-	loose := strings.IndexAny(text, wildcards) == 0
-	r := route{stepsOf(rest), inSource || loose}
-	to[""] = append(to[""], route{stepsOf(filepath.ToSlash(typed)), r.doubtful})
-	to[start] = append(to[start], r)
-	links.follow(to, start, r, trail{loose: loose})
+	return strings.TrimPrefix(filepath.ToSlash(path[len(folder):]), "/"), true
 }
 
-// namesAnotherEntry reports whether a pattern names something from the package's top, which is not where it
-// begins as a path. As a path it then reaches nothing around the parts.
-func (w walker) namesAnotherEntry(text string) bool {
-	here, _ := disk.RealPath(".")
-	return (filepath.IsAbs(text) || !w.gathered() && filepath.IsLocal(text) && here != w.top) && slices.ContainsFunc(w.parts, func(p part) bool {
-		inner, within := text, true
-		if w.gathered() {
-			inner, within = strings.CutPrefix(text+"/", "/"+p.name+"/")
-		}
-		return within && exists(filepath.Join(p.path, inner))
-	})
+func writeAs(folder, rest string) string {
+	return "to leave that out, write \"" + printable.Text(strings.TrimSuffix(folder+"/"+rest, "/")) + "\""
 }
 
-// below returns the route of what follows the longest start of text that leads to top, as it may by another mount.
-func below(top, text string) routes {
-	source, err := os.Stat(top)
-	for end := strings.LastIndex(strings.TrimRight(text, "/"), "/"); err == nil && end > 0; end = strings.LastIndex(text[:end], "/") {
-		if start, err := os.Stat(text[:end]); err == nil && os.SameFile(start, source) {
-			return routesOf(path.Clean(text[end+1:])).going()
-		}
-	}
-	return nil
+func refusal(text, why, hint string) error {
+	return fault.WithHint(fault.Usage.Errorf("the pattern \"%s\" %s", printable.Text(text), why), hint)
 }

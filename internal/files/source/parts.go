@@ -21,7 +21,6 @@ type part struct {
 	path, name string // its real path, and the name that it arrives under
 	given      string // the full path by which it was named
 	mode       os.FileMode
-	routes     routes // of --exclude
 }
 
 // gather returns the walker of a folder called name that holds the paths.
@@ -46,15 +45,6 @@ func gather(name string, paths []string) (walker, error) {
 
 // gathered reports whether the top of the package exists only there.
 func (w walker) gathered() bool { return w.top == "" }
-
-func (w walker) eachPart(visit func(part) error) (err error) {
-	for _, p := range w.parts {
-		if err == nil && !w.excludes(w.name, p.name) && !p.routes.surelyPick() {
-			err = visit(p)
-		}
-	}
-	return err
-}
 
 // findPart follows a link at path, since the user named it.
 func findPart(path string) (p part, err error) {

@@ -21,10 +21,13 @@ type Options struct {
 	Title, Note string
 	Exclude     []string // see [listing.Pattern]
 	Links       Links
-	NamedJunk   bool         // junk among the parts is taken, as earlier releases did
-	Home        string       // if set, the folder with the user's key, of which nothing is sent
-	Warn        func(string) // gets printable lines: what is skipped, and the listing's warnings
-	Advance     func()       // is called from any goroutine for each entry that is found, examined or read
+	// Earlier is the listing of the delivery that this scan is for, if that has been begun. Junk that it has is taken, since
+	// earlier releases skipped less, and a file that is in the package always counts.
+	Earlier *listing.Listing
+	Rescan  bool         // the send has begun, so the patterns are not checked again: what they matched may be gone
+	Home    string       // if set, the folder with the user's key, of which nothing is sent
+	Warn    func(string) // gets printable lines: what is skipped, and the listing's warnings
+	Advance func()       // is called from any goroutine for each entry that is found, examined or read
 }
 
 // Scan lists the file or folder at path, and opens each file once to see that
@@ -101,22 +104,18 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	if w.advance = opts.Advance; w.advance == nil {
 		w.advance = func() {}
 	}
-	if w.links, w.namedJunk = opts.Links, opts.NamedJunk; opts.Home != "" {
+	if w.links, w.earlier = opts.Links, opts.Earlier; opts.Home != "" {
 		if w.home, err = os.Stat(opts.Home); err != nil {
 			return w, fault.Local.Wrap(err)
 		}
 	}
-	if err := w.readExclusions(opts.Exclude); err != nil {
+	if w.exclude, err = w.readExclusions(opts.Exclude); err != nil || w.gathered() {
 		return w, err
 	}
-	if w.gathered() {
-		return w, nil
-	}
-	// A folder's mere name is no entry of the package, and a pattern may mean one like it below.
 	top := w.parts[0]
-	if why := w.skipsPart(top); why != "" {
+	if why := w.skipsPart(top); why != "" && (why != isJunk || w.earlier == nil) {
 		return w, fault.Usage.Errorf("%s is never sent: %s", printable.Text(path), why)
-	} else if top.routes.pick() || !top.mode.IsDir() && w.excludes("", top.name) {
+	} else if !top.mode.IsDir() && len(w.exclude.matching(top.name, top.given)) > 0 { // a pattern with a folder's name may mean one like it below
 		return w, fault.Usage.Errorf("%s is excluded, so there is nothing to send", printable.Text(path))
 	}
 	return w, nil
@@ -133,11 +132,10 @@ func findParts(path string, parts []string) (w walker, err error) {
 
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
-	if l.Entries[0].Kind != listing.Folder {
-		return nil
-	}
 	var skipped skipTally
-	err := s.walker.walk(ctx, visitor{
+	var links []string
+	matched := map[string]bool{}
+	v := visitor{
 		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
 				return tree.Failure("send", cmp.Or(s.walker.top, s.walker.name),
@@ -154,13 +152,30 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 			return nil
 		},
 		skip: skipped.add,
-	})
-	if err != nil {
-		return err
+		link: func(path string) { links = append(links, path) },
+		exclude: func(by exclusions) {
+			for _, e := range by {
+				matched[e.text] = true
+			}
+		},
+	}
+	if l.Entries[0].Kind == listing.Folder {
+		if err := s.walker.walk(ctx, v); err != nil {
+			return err
+		}
+	}
+	if !opts.Rescan {
+		if err := s.checkExclusions(matched, links, opts.Warn); err != nil {
+			return err
+		}
 	}
 	skipped.report(opts.Warn)
+	s.keptJunk = skipped.hasKept() || !s.walker.gathered() && s.walker.skipsPart(s.walker.parts[0]) != ""
 	return nil
 }
+
+// KeptJunk reports whether the listing has junk, which it took since [Options.Earlier] has it.
+func (s *Source) KeptJunk() bool { return s.keptJunk }
 
 // examine fills in entry i.
 func (s *Source) examine(i int) (err error) {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
+	"strings"
 
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
@@ -16,12 +18,15 @@ import (
 type reason string
 
 const (
-	isJunk    reason = "programs keep their own notes there"
+	isJunk    reason = "programs keep their own notes, or deleted files, there"
 	isPartial reason = "baton keeps an unfinished download there"
 	isHome    reason = "baton keeps your key and its notes there"
 
-	isExcluded reason = "--exclude names the place that it leads to, or lies in"
+	isKept reason = "an earlier release began this delivery with it; a new one would skip it"
 )
+
+// homeTrash is a Linux desktop's wastebasket in the user's own folder. Its name alone is too common for [listing.Junk].
+const homeTrash = "/.local/share/Trash"
 
 func skipsName(name string) reason {
 	switch {
@@ -35,8 +40,12 @@ func skipsName(name string) reason {
 
 // skips returns why the entry at a real path is never sent, or "". The walk has judged the folders above it.
 func (w walker) skips(path string, mode fs.FileMode) reason {
-	if why := skipsName(filepath.Base(path)); why != "" || !mode.IsDir() || w.home == nil {
+	if why := skipsName(filepath.Base(path)); why != "" || !mode.IsDir() {
 		return why
+	} else if strings.HasSuffix(path, homeTrash) {
+		return isJunk
+	} else if w.home == nil {
+		return ""
 	}
 	if info, err := os.Lstat(path); err == nil && os.SameFile(info, w.home) { // the scan reports an error
 		return isHome
@@ -56,40 +65,53 @@ func (w walker) skipsTarget(path string, mode fs.FileMode) reason {
 }
 
 func (w walker) skipsPart(p part) reason {
-	if why := cmp.Or(w.skipsTarget(p.path, p.mode), skipsName(p.name)); why != isJunk || !w.namedJunk {
-		return why
-	}
-	return ""
+	return cmp.Or(w.skipsTarget(p.path, p.mode), skipsName(p.name))
 }
 
-// A skipTally notes how often each name was skipped for each reason, and where first.
+// hadEarlier reports whether [Options.Earlier] has an entry at a path below its top.
+func (w walker) hadEarlier(inner string) bool {
+	if w.earlier == nil {
+		return false
+	}
+	names := strings.Split(inner, "/")
+	_, found := sort.Find(len(w.earlier.Entries)-1, func(i int) int { return slices.Compare(names, strings.Split(w.earlier.Inner(i+1), "/")) })
+	return found
+}
+
+// A skipTally notes how often each kind of name was skipped for each reason, and where first.
 type skipTally []skipped
 
 type skipped struct {
-	first string
-	why   reason
-	more  int
+	first, kind string
+	why         reason
+	more        int
 }
 
 func (t *skipTally) add(path string, why reason) {
-	like := func(s skipped) bool {
-		return s.why == why && (why == isExcluded || filepath.Base(s.first) == filepath.Base(path))
+	kind := listing.JunkKind(filepath.Base(path))
+	if why != isJunk && why != isKept {
+		kind = filepath.Base(path)
 	}
-	if at := slices.IndexFunc(*t, like); at >= 0 {
+	if at := slices.IndexFunc(*t, func(s skipped) bool { return s.why == why && s.kind == kind }); at >= 0 {
 		(*t)[at].more++
 	} else {
-		*t = append(*t, skipped{first: path, why: why})
+		*t = append(*t, skipped{first: path, kind: kind, why: why})
 	}
+}
+
+func (t *skipTally) hasKept() bool {
+	return slices.ContainsFunc(*t, func(s skipped) bool { return s.why == isKept })
 }
 
 func (t *skipTally) report(warn func(string)) {
 	for _, s := range *t {
-		what := printable.Text(s.first)
-		if s.more > 0 && s.why == isExcluded {
-			what += fmt.Sprintf(" and %d more", s.more)
-		} else if s.more > 0 {
-			what += fmt.Sprintf(" and %d more of that name", s.more)
+		verb, what := "skipped ", printable.Text(s.first)
+		if s.why == isKept {
+			verb = "kept "
 		}
-		warn("skipped " + what + ": " + string(s.why))
+		if s.more > 0 {
+			what += fmt.Sprintf(" and %d more like it", s.more)
+		}
+		warn(verb + what + ": " + string(s.why))
 	}
 }

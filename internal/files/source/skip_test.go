@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/files/source"
 	"baton/internal/lab/kit/treetest"
 )
@@ -24,7 +25,7 @@ func TestWhatIsNeverSentStaysOutHoweverItIsReached(t *testing.T) {
 	must(t, os.Symlink("config", at("../alias")))
 	options := source.Options{
 		Links: source.FollowLinks, Home: at("../alias/baton"),
-		Exclude: []string{at("cut [2]/fees [net].xls"), "cut [2]/b.*", at("../alias/fees"), "*.tmp"},
+		Exclude: []string{"fees [net].xls", "**/cut [2]/b.*", "fee", "fees", "*.tmp"},
 	}
 	named := []string{at("a"), at("Thumbs.db"), at("$RECYCLE.BIN"), at(partial), at("cut [2]"), at("key"), at("settings"), at("../config/baton")}
 	for _, parts := range [][]string{nil, named} {
@@ -51,70 +52,43 @@ func TestWhatIsNeverSentStaysOutHoweverItIsReached(t *testing.T) {
 	}
 }
 
-func TestAPathLeavesOutOnlyWhatItNames(t *testing.T) {
-	dir := film(t, treetest.Files{"cache/keep": "1", "film/cache/junk": "x", "mix.wav": "2", "reel/scratch.wav": "x", "Prive\u0301/fees": "x"})
-	s, _ := scan(t, dir, dir+"/*/*.wav", dir+"/film/cache", "Priv\u00e9")
-	if got, err := contents(s); got != "12" {
-		t.Errorf("it sends %q, %v", got, err)
+func TestWastebasketsAndUnaskedFilesAreSkippedAndAreNoChange(t *testing.T) {
+	dir := film(t, treetest.Files{
+		"a": "2", "Trash/b": "1", "._a": "x", "Trash/._b": "x", ".Trash-1000/files/old": "x", "#recycle/old": "x", "@Recycle/old": "x", ".local/share/Trash/files/old": "x",
+	})
+	s, warnings := scan(t, dir)
+	if got, err := contents(s); got != "12" || strings.Count(warnings, "skipped") != 5 || !strings.Contains(warnings, "._a and 1 more") {
+		t.Errorf("it sends %q, %v, and warns:\n%s", got, err, warnings)
+	}
+	treetest.Write(t, dir, treetest.Files{"._a": "xx", "._Trash": "x", "Trash/@eaDir/b/thumb.jpg": "x", ".@__thumb/a": "x"})
+	if same, err := s.Unchanged(t.Context()); !same {
+		t.Errorf("it has changed: %v", err)
 	}
 }
 
-func TestAPatternMeansWhatItWouldToTheShell(t *testing.T) {
-	dir := film(t, treetest.Files{"day1/A.mov": "1", "day1/fees.txt": "x", "day1/private/fees": "y", "day2/B.mov": "2"})
-	t.Chdir(filepath.Dir(dir))
-	named := []string{"film/day1/A.mov", "film/day1/fees.txt", "film/day1/private", "film/day2/B.mov"}
-	for _, c := range []struct {
-		path, pattern, want string
-		parts               []string
-	}{
-		{"film/day1", "*/day1/fees.txt", "1y", nil},
-		{"film/day1", "*/*/private/", "1x", nil},
-		{".", "**/private/fees", "1x2", nil},
-		{"film/day1", "**/fees*", "1", nil},
-		{"film/day1", "**/film/**/fees*", "1", nil},
-		{"film/day1", filepath.Dir(dir) + "/**/film/**/fees", "1x", nil},
-		{"rushes", "./**/film/**/private", "12x", named},
-		{"film/day1", "[!A]*", "1", nil},
-		{"film/day1", "fees[-_.]txt", "1y", nil},
-		{"film/day1", "[]a-f-]*", "1", nil},
-		{"film/day1", "[[:upper:]_].*", "xy", nil},
-		{"film/day1", "[![:upper:]]*", "1", nil},
-		{"film/day1", "[x[!]*", "1xy", nil},
-		{"rushes", "*/*1/*.txt", "12y", named},
-		{"rushes", "?ilm/day1/private/*", "12x", named},
-		{"rushes", "*/day1", "2", named},
-		{"rushes", "film/day2/", "1xy", named},
-		{"rushes", dir + "/day2", "1xy", named},
-	} {
-		s, err := source.Scan(t.Context(), c.path, source.Options{Parts: c.parts, Exclude: []string{c.pattern}})
+func TestJunkThatADeliveryWasBegunWithStillCounts(t *testing.T) {
+	dir := film(t, treetest.Files{"._a": "1", "._b": "x", "@eaDir/a/thumb": "2", "@eaDir/b/thumb": "x", "@eaDir.txt": "3", "a": "4"})
+	earlier := &listing.Listing{Name: "film", Entries: []listing.Entry{
+		{Kind: listing.Folder}, {Name: "._a"}, {Name: "@eaDir"}, {Name: "a", Parent: 2}, {Name: "thumb", Parent: 3}, {Name: "@eaDir.txt"}, {Name: "a"},
+	}}
+	named, err := filepath.Glob(filepath.Join(dir, "*"))
+	must(t, err)
+	for path, parts := range map[string][]string{dir: nil, "film": named} {
+		var warnings string
+		s, err := source.Scan(t.Context(), path, source.Options{Parts: parts, Earlier: earlier, Warn: func(w string) { warnings += w }})
 		must(t, err)
-		if got, err := contents(s); got != c.want {
-			t.Errorf("%s without %s is %q, %v", c.path, c.pattern, got, err)
+		if got, err := contents(s); got != "1234" || !s.KeptJunk() || !strings.Contains(warnings, "kept ") {
+			t.Errorf("%s sends %q, %v, and warns: %s", path, got, err, warnings)
 		}
-		must(t, s.Close())
-	}
-	if _, err := source.Scan(t.Context(), named[1], source.Options{Exclude: named[1:2]}); !fault.Usage.Has(err) {
-		t.Errorf("a send of only what is excluded gives %v", err)
-	}
-}
-
-func TestAPathIsLeftOutByWhateverWayItIsTyped(t *testing.T) {
-	dir := film(t, treetest.Files{"cut.mov": "1", "v3/fee.pdf": "x", "v3/notes": "2"})
-	must(t, os.Symlink("v3", filepath.Join(dir, "latest")))
-	for _, c := range []struct{ from, path, pattern, want string }{
-		{"v3", "..", "./fee.pdf", "12"},
-		{"v3", dir, "../v3/fee.pdf", "12"},
-		{"..", "film", "film/latest/fee.pdf", "12"},
-		{"..", "film", "latest/fee.pdf", "12"},
-		{"..", "film", dir + "/l*/fee.pdf", "12"},
-		{"..", "film", "film/latest", "1x2"},
-	} {
-		t.Chdir(filepath.Join(dir, c.from))
-		s, err := source.Scan(t.Context(), c.path, source.Options{Exclude: []string{c.pattern}})
-		must(t, err)
-		if got, err := contents(s); got != c.want {
-			t.Errorf("from %s, %s without %s is %q, %v", c.from, c.path, c.pattern, got, err)
+		treetest.Write(t, dir, treetest.Files{"@eaDir/a/more": "x"})
+		if same, err := s.Unchanged(t.Context()); !same {
+			t.Errorf("%s has changed by junk that it does not have: %v", path, err)
 		}
+		treetest.Write(t, dir, treetest.Files{"._a": "11"})
+		if same, _ := s.Unchanged(t.Context()); same {
+			t.Errorf("%s has not changed with its own file", path)
+		}
+		treetest.Write(t, dir, treetest.Files{"._a": "1"})
 		must(t, s.Close())
 	}
 }

@@ -27,6 +27,7 @@ type Source struct {
 	mounts       []string
 	mounting     digest.Hash // see [mounting]
 	sideData     tree.Problems
+	keptJunk     bool
 
 	volumes   volumes
 	unsettled atomic.Bool
@@ -139,7 +140,6 @@ func (s *Source) compareNames(ctx context.Context) error {
 			}
 			return tree.Failure("read", path, err)
 		},
-		skip: func(string, reason) {},
 	})
 	if err == nil && count < len(entries) {
 		return errChanged

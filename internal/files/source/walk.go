@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,110 +24,148 @@ var errSpecial = errors.New("only files, folders and links can be sent")
 type walker struct {
 	top, name string // top is "" if the parts are gathered
 	parts     []part
-	exclude   []listing.Pattern
-	onDisk    starts // of the patterns as paths, and of their ways through links
+	exclude   exclusions
 	links     Links
-	namedJunk bool
-	home      fs.FileInfo // or nil
+	earlier   *listing.Listing // see [Options.Earlier]
+	home      fs.FileInfo      // or nil
 	advance   func()
 }
 
-// A visitor is told what a walk finds. An error from it ends the walk.
+// A visitor is told what a walk finds. An error from it ends the walk. Only entry and problem must be set.
 type visitor struct {
 	// entry gets only Name, Parent and Kind, and the real path if a link was followed.
 	entry   func(e listing.Entry, followed string) error
 	problem func(path string, err error) error
 	skip    func(path string, why reason)
+	// exclude gets the patterns that match an entry, and link each symbolic link, also if that is left out.
+	exclude func(by exclusions)
+	link    func(path string)
 }
 
 // A spot is a folder that a walk has come to.
 type spot struct {
-	folder    string   // its real path
-	entryPath string   // its path in the package
-	depth     int      // below the top, or the last link that was followed
-	left      []string // the folders of the links that were followed to it
-	routes    routes
+	folder string   // its real path
+	inner  string   // its path below the package's top
+	depth  int      // below the top, or the last link that was followed
+	left   []string // the folders of the links that were followed to it
+	inJunk bool     // it is junk that an earlier listing has
 }
 
-func (in spot) enter(name, followed string, at routes) spot {
-	if followed != "" {
-		return spot{followed, in.entryPath + "/" + name, 0, append(slices.Clip(in.left), in.folder), at}
+// innerPath returns the path below the package's top of an entry here.
+func (in spot) innerPath(name string) string {
+	if in.inner == "" {
+		return name
 	}
-	return spot{filepath.Join(in.folder, name), in.entryPath + "/" + name, in.depth + 1, in.left, at}
+	return in.inner + "/" + name
+}
+
+func (in spot) enter(name, followed string, junk bool) spot {
+	if followed != "" {
+		return spot{followed, in.innerPath(name), 0, append(slices.Clip(in.left), in.folder), junk}
+	}
+	return spot{filepath.Join(in.folder, name), in.innerPath(name), in.depth + 1, in.left, junk}
+}
+
+// A walk is one pass of a walker.
+type walk struct {
+	walker
+	visitor
+	last int32 // the index of the last entry
 }
 
 func (w walker) walk(ctx context.Context, v visitor) error {
-	var last int32
-	var descend func(in spot) error
-	take := func(in spot, e listing.Entry, followed string, at routes) error {
-		last++
-		w.advance()
-		if err := v.entry(e, followed); err != nil || e.Kind != listing.Folder {
+	k := &walk{walker: w, visitor: v}
+	if !w.gathered() {
+		return k.descend(ctx, spot{folder: w.top})
+	}
+	for _, p := range w.parts {
+		why := w.skipsPart(p)
+		if k.excludes(p.name, p.given) || k.skipped(p.name, p.path, why) {
+			continue
+		}
+		if err := k.take(ctx, spot{}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path, why); err != nil {
 			return err
 		}
-		return descend(in.enter(e.Name, followed, at))
 	}
-	visit := func(in spot, parent int32, name string, mode fs.FileMode) error {
-		path := filepath.Join(in.folder, name)
-		at := append(in.routes.through(in.folder, name), w.onDisk[path]...)
-		if at.surelyPick() || w.excludes(in.entryPath, name) {
-			return nil
-		}
-		followed, mode, why, err := w.resolve(in, name, mode)
-		if followed != "" {
-			at = append(at, w.onDisk.along(followed).doubted()...)
-		}
-		if why == "" && at.pick() {
-			why = isExcluded
-		}
-		if why != "" {
-			v.skip(path, why)
-			return nil
-		}
-		kind := tree.KindOf(mode)
-		if err == nil && kind == 0 {
-			err = special(mode)
-		}
-		if err != nil {
-			return v.problem(path, err)
-		}
-		return take(in, listing.Entry{Name: name, Parent: parent, Kind: kind}, followed, at)
+	return nil
+}
+
+func (k *walk) descend(ctx context.Context, in spot) error {
+	children, err := k.readFolder(ctx, in.folder)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return k.problem(in.folder, err)
 	}
-	descend = func(in spot) error {
-		children, err := w.readFolder(ctx, in.folder)
-		if ctx.Err() != nil {
-			return ctx.Err()
-		} else if err != nil {
-			return v.problem(in.folder, err)
+	parent := k.last
+	for _, child := range children {
+		if err := k.visit(ctx, in, parent, child.Name(), child.Type()); err != nil {
+			return err
 		}
-		parent := last
-		for _, child := range children {
-			if err := visit(in, parent, child.Name(), child.Type()); err != nil {
-				return err
-			}
-		}
+	}
+	return nil
+}
+
+// visit does not touch an entry that is excluded, since that may be a share which does not answer.
+func (k *walk) visit(ctx context.Context, in spot, parent int32, name string, mode fs.FileMode) error {
+	path, inner := filepath.Join(in.folder, name), in.innerPath(name)
+	if mode == fs.ModeSymlink && k.link != nil {
+		k.link(path)
+	}
+	if k.excludes(inner, path) {
 		return nil
 	}
-	if !w.gathered() {
-		return descend(spot{folder: w.top, entryPath: w.name, routes: w.parts[0].routes})
+	followed, mode, why, err := k.resolve(in, name, mode)
+	if why == "" && in.inJunk {
+		why = isJunk
 	}
-	return w.eachPart(func(p part) error {
-		if why := w.skipsPart(p); why != "" {
-			v.skip(p.path, why)
-			return nil
-		} else if p.routes.pick() {
-			v.skip(p.given, isExcluded)
-			return nil
-		}
-		return take(spot{entryPath: w.name}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path, p.routes)
-	})
+	if k.skipped(inner, path, why) {
+		return nil
+	}
+	kind := tree.KindOf(mode)
+	if err == nil && kind == 0 {
+		err = special(mode)
+	}
+	if err != nil {
+		return k.problem(path, err)
+	}
+	return k.take(ctx, in, listing.Entry{Name: name, Parent: parent, Kind: kind}, followed, why)
+}
+
+func (k *walk) take(ctx context.Context, in spot, e listing.Entry, followed string, despite reason) error {
+	k.last++
+	k.advance()
+	if err := k.entry(e, followed); err != nil || e.Kind != listing.Folder {
+		return err
+	}
+	return k.descend(ctx, in.enter(e.Name, followed, despite != ""))
+}
+
+func (k *walk) excludes(inner, path string) bool {
+	by := k.walker.exclude.matching(inner, path)
+	if len(by) > 0 && k.visitor.exclude != nil {
+		k.visitor.exclude(by)
+	}
+	return len(by) > 0
+}
+
+// skipped reports whether an entry stays out for a reason, which may be "". Junk that the earlier listing has does not.
+func (k *walk) skipped(inner, path string, why reason) bool {
+	if why == isJunk && k.hadEarlier(inner) {
+		why = isKept
+	}
+	if why != "" && k.skip != nil {
+		k.skip(path, why)
+	}
+	return why != "" && why != isKept
 }
 
 // resolve is [spot.follow] for any entry, and also returns why that is never sent.
 func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string, _ fs.FileMode, why reason, err error) {
-	if why = w.skips(filepath.Join(in.folder, name), mode); why == "" && mode == fs.ModeSymlink && w.links == FollowLinks {
+	why = w.skips(filepath.Join(in.folder, name), mode)
+	if mode == fs.ModeSymlink && w.links == FollowLinks && (why == "" || why == isJunk && w.hadEarlier(in.innerPath(name))) {
 		if followed, mode, err = in.follow(name); followed != "" {
-			why = w.skipsTarget(followed, mode)
+			why = cmp.Or(w.skipsTarget(followed, mode), why)
 		}
 	}
 	return followed, mode, why, err

@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"path/filepath"
 	"slices"
 
 	"baton/internal/core/delivery"
@@ -60,14 +59,4 @@ func (s *send) readListing(id delivery.ID) ([]byte, error) {
 		return nil, err
 	}
 	return kept.ReadListing()
-}
-
-// hasNamedJunk reports whether an earlier release has put junk in the attempt, since it was among the
-// named paths. Scans then take it too, or the source would seem to have changed.
-func (s *send) hasNamedJunk() (bool, error) {
-	if !slices.ContainsFunc(s.Parts, func(path string) bool { return listing.IsJunk(filepath.Base(path)) }) {
-		return false, nil
-	}
-	_, then, err := s.keptListing()
-	return then != nil && slices.ContainsFunc(then.Entries, func(e listing.Entry) bool { return e.Parent == 0 && listing.IsJunk(e.Name) }), err
 }

@@ -114,15 +114,15 @@ func (s *send) mayOverlap(a *attempt, places []string) bool {
 // scanAsBefore has scans take what the release that began the present attempt took, or the source would seem to have changed.
 func (s *send) scanAsBefore() (err error) {
 	s.linksKept = s.attempt.terms().Format == statement.Format1 && s.Links == source.RefuseLinks
-	s.namedJunk, err = s.hasNamedJunk()
+	_, s.begunWith, err = s.keptListing()
 	return err
 }
 
 // scanAsNow undoes that for a new attempt.
 func (s *send) scanAsNow(ctx context.Context) error {
-	if !s.namedJunk && !s.linksKept {
+	if s.begunWith = nil; !s.source.KeptJunk() && !s.linksKept {
 		return nil
 	}
-	s.namedJunk, s.linksKept = false, false
+	s.linksKept = false
 	return s.scan(ctx, nil)
 }

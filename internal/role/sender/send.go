@@ -25,6 +25,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
+	"baton/internal/core/listing"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
@@ -76,7 +77,9 @@ type Options struct {
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
-	namedJunk, linksKept bool // see [send.scanAsBefore]
+	// These are set by [send.scanAsBefore].
+	begunWith *listing.Listing
+	linksKept bool
 }
 
 // A Result names a delivery that was handed off.
@@ -236,7 +239,7 @@ func (o *Options) normalize() (err error) {
 	return fault.Local.Wrap(err)
 }
 
-// Scan lists what a send with these options takes.
+// Scan lists what a send with these options takes. Only a send's later scans have no warn.
 func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, error) {
 	found, err := source.Scan(ctx, o.Path, o.scanOptions(warn))
 	if err == nil && o.Scanned != nil {
@@ -253,7 +256,8 @@ func (o *Options) scanOptions(warn func(string)) source.Options {
 		links = source.KeepLinks
 	}
 	return source.Options{
-		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: links, NamedJunk: o.namedJunk, Home: o.Home.Dir, Warn: warn,
+		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: links, Earlier: o.begunWith, Home: o.Home.Dir,
+		Warn: warn, Rescan: warn == nil,
 		Advance: func() { o.Progress.Advance(0) },
 	}
 }

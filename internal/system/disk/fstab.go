@@ -17,23 +17,6 @@ func Due() func(folder string) bool {
 	return func(folder string) bool { return listed[folder] && !IsMountPoint(folder) }
 }
 
-// Shares returns where the file systems of servers and of programs are mounted. It touches none, since they may not answer.
-func Shares() []string {
-	table, _ := os.ReadFile("/proc/self/mounts") // only Linux has it
-	return shares(string(table))
-}
-
-func shares(table string) (folders []string) {
-	for line := range strings.Lines(table) {
-		if fields := strings.Fields(line); len(fields) >= 3 {
-			if kind, _, _ := strings.Cut(fields[2], "."); slices.Contains([]string{"nfs", "nfs4", "cifs", "smb3", "9p", "ceph", "lustre", "fuse"}, kind) {
-				folders = append(folders, fstabEscapes.Replace(fields[1]))
-			}
-		}
-	}
-	return folders
-}
-
 func readTable() string {
 	table, _ := ReadFile("/etc/fstab") // a system without one awaits none
 	return string(table)

@@ -1,0 +1,43 @@
+package listing
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// Junk has a pattern for each name under which desktops, NAS boxes and indexers write unasked. They change without the user's
+// doing, and wastebaskets hold what the user has deleted. So they are not sent, and count only in a package that has them.
+var Junk = []string{
+	// macOS, and file servers for it
+	".DS_Store", "._*", ".Spotlight-V100", ".fseventsd", ".Trashes", ".TemporaryItems", ".DocumentRevisions-V100", ".apdisk", ".fcpcache",
+	".AppleDouble", ".AppleDB", ".AppleDesktop", "Network Trash Folder",
+	// Windows
+	"Thumbs.db", "ehthumbs.db", "desktop.ini", "Desktop.ini", "$RECYCLE.BIN", "$Recycle.Bin", "System Volume Information",
+	// Linux desktops
+	".Trash", ".Trash-[0-9]*", ".directory",
+	// Synology, QNAP, and other NAS boxes
+	"#recycle", "#snapshot", "@eaDir", "*@SynoEAStream", "*@SynoResource",
+	"@Recycle", "@Recently-Snapshot", ".@__*", ".streams",
+	".recycle", ".snapshot", "~snapshot", ".wdmc",
+	// files that were deleted on a share while they were open
+	".nfs????????????????????????", ".smbdelete*", ".fuse_hidden*",
+}
+
+// JunkKind returns the pattern in [Junk] that matches name, or "".
+func JunkKind(name string) string {
+	if at := slices.IndexFunc(Junk, func(glob string) bool { return doublestar.MatchUnvalidated(glob, name) }); at >= 0 {
+		return Junk[at]
+	}
+	return ""
+}
+
+// IsJunk reports whether a pattern in [Junk] matches name.
+func IsJunk(name string) bool { return JunkKind(name) != "" }
+
+// IsPartial reports whether a receive keeps unfinished data under such a name.
+func IsPartial(name string) bool {
+	name = strings.ToLower(name)
+	return strings.HasPrefix(name, ".baton-") && strings.HasSuffix(name, ".partial")
+}

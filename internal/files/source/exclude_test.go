@@ -1,0 +1,141 @@
+//go:build linux
+
+package source_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/core/fault"
+	"baton/internal/files/source"
+	"baton/internal/lab/kit/treetest"
+)
+
+// outcome returns the contents that a scan takes and then its warnings, or "!" and its error and hint.
+func outcome(t *testing.T, path string, opts source.Options) string {
+	t.Helper()
+	var warnings string
+	opts.Warn = func(w string) { warnings += " " + w }
+	s, err := source.Scan(t.Context(), path, opts)
+	if fault.Usage.Has(err) {
+		return fmt.Sprint("!", err, "; ", fault.Hint(err))
+	}
+	must(t, err)
+	defer s.Close()
+	got, err := contents(s)
+	must(t, err)
+	return got + warnings
+}
+
+func TestAPatternIsReadFromThePackagesTopOrRefused(t *testing.T) {
+	dir := film(t, treetest.Files{
+		"Prive\u0301/fees": "p", "a.tmp": "t", "latest": treetest.Link("now"), "now": treetest.Link("v3"), "reel/b.tmp": "u", "reel/cut": "c", "v3/dcp.key": "k",
+		"../mix.wav": "m", "../alias": treetest.Link("film/v3"),
+	})
+	named := []string{"film/a.tmp", "film/reel/cut", "film/v3", "mix.wav"}
+	for _, c := range []struct {
+		from, path, patterns, want string // want is whole, or else a part of the error after "!"
+		parts                      []string
+	}{
+		{".", "film", "*.tmp", "pck", nil},
+		{".", "film", "./*.tmp", "puck", nil},
+		{".", "film", "reel/*.tmp", "ptck", nil},
+		{".", "film", "film/reel/", "ptk", nil},
+		{"film/v3", "..", "reel/cut", "ptuk", nil},
+		{".", "film", "Priv\u00e9", "tuck", nil},
+		{".", "film", "**/v3/*.key *.key", "ptuc", nil},
+		{".", "film", "film/*/*.tmp", "ptck", nil},
+		{".", "film", "*/*.tmp ./*.tmp", "pck", nil},
+		{".", "film", "latest", "ptuck", nil},
+		{".", "rushes", "v3/*.key rushes/a.tmp", "cm", named},
+
+		{".", "film", "secrets", `ptuck the pattern "secrets" matches nothing, so it leaves nothing out`, nil},
+		{".", "film", "**/cache/*.tmp", `ptuck the pattern "**/cache/*.tmp" matches nothing, so it leaves nothing out`, nil},
+		{".", "film", "REEL", `ptuck the pattern "REEL" matches nothing, so it leaves nothing out`, nil},
+		{".", "film", "reels/*.tmp", "!matches nothing in film", nil},
+		{".", "film", "reels/", "!matches nothing in film", nil},
+		{".", "film", "reel reel/cut", "!needs no pattern", nil},
+		{".", "mix.wav", "film/*", "!matches nothing", nil},
+		{".", "mix.wav", "*.wav", "!nothing to send", nil},
+
+		// Paths on this computer.
+		{".", "film", dir + "/reel/*.tmp", `!write "film/reel/*.tmp"`, nil},
+		{".", "film", "/reel", `!write "film/reel"`, nil},
+		{".", "film", filepath.Dir(dir) + "/**/*.key", `!as in "film/FOLDER/*.tmp"`, nil},
+		{"film/v3", "..", "../reel/cut", `!write "film/reel/cut"`, nil},
+		{".", "film", "v3/../reel", `!is a path on this computer`, nil},
+		{".", "rushes", dir + "/v3/dcp.key", `!write "rushes/v3/dcp.key"`, named},
+
+		// The shell would read these otherwise, though some match something.
+		{".", "film", "*/*.tmp", `!write "film/*.tmp"`, nil},
+		{".", "film", "**/film/reel", `!write "film/reel"`, nil},
+		{".", "film/reel", "**/film/**/*.tmp", `!write "reel/**/*.tmp"`, nil},
+		{".", "film/reel", "**/film", "!all of the package", nil},
+		{"film/reel", "..", "./*.tmp", `!film/reel/b.tmp`, nil},
+		{".", "rushes", "**/reel/*", `!write "rushes/cut"`, named},
+		{".", "rushes", "film/", `!rushes/a.tmp`, named},
+		{".", "film", "**/latest/*.key", `!write "film/v3/*.key"`, nil},
+		{".", "film", "now **/now/*.key", `!write "film/v3/*.key"`, nil},
+		{"..", dir, "**/alias/*.key", `!write "film/v3/*.key"`, nil},
+		{"film/v3", "rushes", "**/*/dcp.key", `!write "rushes/dcp.key"`, []string{"dcp.key", "../reel"}},
+		{".", "film", "**/alias/*.key", `!write "film/v3/*.key"`, nil},
+	} {
+		t.Chdir(filepath.Join(dir, "..", c.from))
+		got := outcome(t, c.path, source.Options{Parts: c.parts, Exclude: strings.Fields(c.patterns)})
+		if cause, refused := strings.CutPrefix(c.want, "!"); got != c.want && (!refused || got[0] != '!' || !strings.Contains(got, cause)) {
+			t.Errorf("from %s, %s without %s gives %s, want %s", c.from, c.path, c.patterns, got, c.want)
+		}
+	}
+}
+
+func TestAFollowedLinkDoesNotBringBackAnExcludedFile(t *testing.T) {
+	dir := film(t, treetest.Files{"cut": "c", "media": treetest.Link("../raid"), "selects/one": treetest.Link("../../raid/take"), "../raid/take": "x"})
+	opts := source.Options{Links: source.FollowLinks, Exclude: []string{"media/take"}}
+	if got := outcome(t, dir, opts); !strings.Contains(got, `write "film/selects/one"`) {
+		t.Error(got)
+	}
+	opts.Exclude = append(opts.Exclude, "film/selects/one")
+	if got := outcome(t, dir, opts); got != "c" {
+		t.Error(got)
+	}
+}
+
+func TestAnExcludedFolderIsNeverOpened(t *testing.T) {
+	dir := film(t, treetest.Files{"cut": "c", "reel/c/a.tmp": "x", "mounts/nas/c/a.tmp": "x", "stock": treetest.Link("mounts/nas/c")})
+	t.Chdir(dir)
+	events, err := unix.InotifyInit1(unix.IN_NONBLOCK)
+	must(t, err)
+	defer unix.Close(events)
+	_, err = unix.InotifyAddWatch(events, "mounts/nas", unix.IN_ALL_EVENTS)
+	must(t, err)
+	for _, folder := range []string{"nas", "mounts/nas", "film/mounts/nas/", "./mounts"} {
+		for _, links := range []source.Links{source.RefuseLinks, source.FollowLinks} {
+			if got := outcome(t, dir, source.Options{Links: links, Exclude: []string{folder, "**/c/*.tmp", "*/*/*.tmp"}}); got != "c" {
+				t.Errorf("without %s it gives %s", folder, got)
+			}
+		}
+	}
+	if n, _ := unix.Read(events, make([]byte, 4096)); n > 0 {
+		t.Error("the folder was opened")
+	}
+}
+
+func TestAPatternNeedsNoWorkingFolder(t *testing.T) {
+	dir := film(t, treetest.Files{"cut": "c", "cache/a.tmp": "x", "../gone": treetest.Folder})
+	t.Chdir(filepath.Join(dir, "../gone"))
+	must(t, os.Remove(filepath.Join(dir, "../gone")))
+	if got := outcome(t, dir, source.Options{Exclude: []string{"**/cache/*.tmp"}}); got != "c" {
+		t.Error(got)
+	}
+}
+
+func TestASendGoesOnOnceWhatItLeftOutIsGone(t *testing.T) {
+	if got := outcome(t, film(t, treetest.Files{"cut": "c"}), source.Options{Exclude: []string{"render/*.tmp"}, Rescan: true}); got != "c" {
+		t.Error(got)
+	}
+}

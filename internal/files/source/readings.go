@@ -1,0 +1,193 @@
+package source
+
+// A user may mean a pattern as the shell would read it: from the working folder, with a wildcard for the package's name, or through
+// a link. No such reading leaves anything out. But if one picks a file that would be sent, the send is refused.
+// The check goes by the names that the walk has found, so it enters no folder that is left out.
+
+import (
+	"cmp"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/system/disk"
+)
+
+// outside stands for the folder that holds the package. No real path begins with it.
+const outside = "\x00"
+
+// readings are the patterns that start in each folder, by its full path.
+type readings map[string][]reading
+
+type reading struct{ exact, anyCase listing.Pattern }
+
+// A way leads from one full path to the real path of what is there.
+type way struct {
+	from, to string
+	isLink   bool // and the walk has not gone through it
+}
+
+func (s *Source) checkOtherReadings(e exclusion, links []string) error {
+	w, all := s.walker, readings{}
+	top := cmp.Or(w.top, filepath.Join(outside, w.name))
+	all.add(top, e.inner)
+	all.add(top, e.typed)
+	if !strings.HasPrefix(e.text, "./") && strings.Contains(strings.TrimRight(e.text, "/"), "/") {
+		all.add(outside, e.typed)
+	}
+	if here, err := os.Getwd(); err == nil { // no path leads from a folder that is gone
+		asPath, _ := listing.ParsePattern("./" + e.text) // it has been parsed without the dot
+		all.add(here, asPath)
+		if resolved, err := disk.RealPath(here); err == nil {
+			all.add(resolved, asPath)
+			links = append(w.linksFrom(resolved), links...)
+		}
+	}
+	all.spread(s.ways(links))
+	for i := range s.listing.Entries {
+		if i == 0 && w.gathered() {
+			continue
+		}
+		w.advance()
+		if hint := s.pickedBy(all, i); hint != "" {
+			return refusal(e.text, "is read from the package's top and through no link, so it does not leave out "+printable.Text(s.listing.Path(i))+", which it may be meant for", hint)
+		}
+	}
+	return nil
+}
+
+// pickedBy returns advice if a reading picks entry i, or else "".
+func (s *Source) pickedBy(all readings, i int) string {
+	for _, path := range s.pathsTo(i) {
+		for rest, r := range all.above(path) {
+			if !r.anyCase.Covers(rest) || !r.exact.Covers(rest) && !ignoresCase(path) {
+				continue
+			}
+			inPackage := s.listing.Path(i)
+			if folder, starts := strings.CutSuffix(inPackage, "/"+rest); starts {
+				return writeAs(folder, r.exact.String())
+			} else if i == 0 {
+				return "that is all of the package: " + s.walker.fromTheTop()
+			}
+			return writeAs(inPackage, "")
+		}
+	}
+	return ""
+}
+
+// pathsTo returns entry i's real path, and those of any link or name by which the walk has come to it.
+func (s *Source) pathsTo(i int) []string {
+	w, e, paths := s.walker, s.listing.Entries[i], []string{s.tree.RealPath(i)}
+	switch {
+	case i == 0:
+		return append(paths, w.parts[0].given)
+	case e.Parent == 0 && w.gathered():
+		at, _ := slices.BinarySearchFunc(w.parts, e.Name, func(p part, name string) int { return strings.Compare(p.name, name) })
+		return append(paths, w.parts[at].given, filepath.Join(outside, w.name, e.Name))
+	case s.tree.Grafted(i) != "":
+		return append(paths, filepath.Join(s.tree.RealPath(int(e.Parent)), e.Name))
+	}
+	return paths
+}
+
+// ways returns those to the parts, and through the links.
+func (s *Source) ways(links []string) (ways []way) {
+	for i, e := range s.listing.Entries {
+		if s.tree.Grafted(i) != "" && e.Kind == listing.Folder {
+			paths := s.pathsTo(i)
+			for _, from := range paths[1:] {
+				ways = append(ways, way{from: from, to: paths[0]})
+			}
+		}
+	}
+	if w := s.walker; !w.gathered() {
+		ways = append(ways, way{from: filepath.Join(outside, w.name), to: w.top})
+	}
+	targets := map[string]string{}
+	for _, link := range links {
+		if target, err := os.Readlink(link); err == nil && filepath.IsAbs(target) {
+			targets[link] = filepath.Clean(target)
+		} else if err == nil {
+			targets[link] = filepath.Join(filepath.Dir(link), target)
+		}
+	}
+	for link, target := range targets {
+		ways = append(ways, way{link, resolve(target, targets), true})
+	}
+	return ways
+}
+
+// resolve replaces the known links on a path by their targets. It does not touch the path, which may lie on a share that does not answer.
+func resolve(path string, targets map[string]string) string {
+	const maxLinks = 40
+	for folder, n := path, 0; n < maxLinks && folder != filepath.Dir(folder); {
+		if target, isLink := targets[folder]; isLink {
+			path = target + path[len(folder):]
+			folder, n = path, n+1
+		} else {
+			folder = filepath.Dir(folder)
+		}
+	}
+	return path
+}
+
+// linksFrom returns the links in a real folder, and in those that lie between it and a part.
+func (w walker) linksFrom(start string) (links []string) {
+	folders := map[string]bool{start: true}
+	for _, p := range w.parts {
+		for _, path := range []string{p.given, p.path} {
+			for folder := filepath.Dir(path); within(start, folder) && !folders[folder]; folder = filepath.Dir(folder) {
+				folders[folder] = true
+			}
+		}
+	}
+	for folder := range folders {
+		entries, _ := os.ReadDir(folder) // no wildcard leads through a folder that can't be read
+		for _, e := range entries {
+			if e.Type() == os.ModeSymlink {
+				links = append(links, filepath.Join(folder, e.Name()))
+			}
+		}
+	}
+	return links
+}
+
+// add reports whether p is new in the folder.
+func (all readings) add(folder string, p listing.Pattern) bool {
+	if slices.ContainsFunc(all[folder], func(r reading) bool { return r.exact.String() == p.String() }) {
+		return false
+	}
+	all[folder] = append(all[folder], reading{p, p.AnyCase()})
+	return true
+}
+
+// spread starts what is left of each reading at the end of every way that it leads through.
+func (all readings) spread(ways []way) {
+	for grown := true; grown; {
+		grown = false
+		for _, w := range ways {
+			for rest, r := range all.above(w.from) {
+				for _, p := range r.exact.Below(rest, w.isLink) {
+					grown = all.add(w.to, p) || grown
+				}
+			}
+		}
+	}
+}
+
+// above yields the readings that start in the folders above a path, the nearest first, each with the path from there on.
+func (all readings) above(path string) iter.Seq2[string, reading] {
+	return func(yield func(string, reading) bool) {
+		for at, folder := path, filepath.Dir(path); folder != at; at, folder = folder, filepath.Dir(folder) {
+			for _, r := range all[folder] {
+				if rest, _ := below(folder, path); !yield(rest, r) {
+					return
+				}
+			}
+		}
+	}
+}
