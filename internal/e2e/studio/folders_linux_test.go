@@ -138,6 +138,7 @@ func TestTheFindersNotesAreNeitherSentNorChecked(t *testing.T) {
 	send := s.start(s.alice, "send", "--json", reel, "--to", "bob", "--limit", "2MB")
 	for running := true; running; {
 		ct.Check(t, os.WriteFile(filepath.Join(reel, ".DS_Store"), []byte(time.Now().String()), 0o644))
+		treetest.Write(t, reel, treetest.Files{fmt.Sprint("._", time.Now().UnixNano()): "attributes", "@eaDir/00.dpx/thumb": time.Now().String()})
 		select {
 		case <-send.Done():
 			running = false
@@ -148,7 +149,8 @@ func TestTheFindersNotesAreNeitherSentNorChecked(t *testing.T) {
 	delivery, got := ct.Must(cluster.Last[cluster.Transfer](send.Wait()))(t).Delivery, filepath.Join(out, "reel")
 	s.run(s.bob, line("receive", delivery, "--out", out))
 	treetest.Expect(t, got, files)
-	treetest.Write(t, got, treetest.Files{".DS_Store": "another view"})
+	treetest.Write(t, got, treetest.Files{".DS_Store": "another view", "._00.dpx": "attributes", "ascmhl/@eaDir/index": "x", ".Trash-1000/files/old": "x"})
+	s.run(s.bob, line("receive", delivery, "--out", out))
 	s.run(s.bob, line("check", delivery, got), "matches")
 	ct.Fails(t, s.try(s.bob, "check", delivery, got+"-unmounted"), 5, "no such file")
 	ct.Fails(t, s.try(s.bob, "check", delivery, out), 4, "did you mean "+got)

@@ -88,7 +88,7 @@ func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected
 	defer v.tree.Release()
 	children := v.children()
 	err = v.eachFolder(ctx, func(i int) error {
-		if !lookIn(i) {
+		if !lookIn(i) || slices.ContainsFunc(strings.Split(v.listing.Inner(i), "/"), listing.IsJunk) { // earlier releases sent some junk
 			return nil
 		}
 		names, err := v.tree.Names(i, 0)

@@ -71,6 +71,20 @@ type hash struct {
 
 func (l List) has(i int) bool { return l.Listing.Entries[i].Kind == listing.File && l.Only.Has(i) }
 
+// ignored returns the patterns of the junk that a checker is to pass over. A kind of which the package has a name counts.
+func (l List) ignored() (patterns []string) {
+	sent := map[string]bool{}
+	for _, entry := range l.Listing.Entries {
+		sent[listing.JunkKind(entry.Name)] = true
+	}
+	for _, pattern := range listing.Junk {
+		if !sent[pattern] {
+			patterns = append(patterns, strings.ReplaceAll(pattern, "#", `\#`)) // as in .gitignore, a # starts a comment
+		}
+	}
+	return patterns
+}
+
 // path returns a file's path from the package's folder, or the name of a lone file.
 func (l List) path(i int) string {
 	if i == 0 {
@@ -153,7 +167,7 @@ func (l List) write(to io.Writer, sums Hashes, now time.Time) error {
 	host, _ := os.Hostname() // the field may be empty
 	err := errors.Join(
 		encoder.Encode(creator{Date: date(now), Host: host, Tool: tool{l.Version, "baton"}, Comment: l.Comment}),
-		encoder.Encode(process{Process: "transfer", Ignore: listing.Junk}))
+		encoder.Encode(process{Process: "transfer", Ignore: l.ignored()}))
 	hashes, started := xml.StartElement{Name: xml.Name{Local: "hashes"}}, false
 	for i, entry := range l.Listing.Entries {
 		if err != nil || !l.has(i) {

@@ -2,6 +2,7 @@ package mhl
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,5 +33,12 @@ func TestAHashListHasItsCheckerIgnoreWhatASendSkips(t *testing.T) {
 	treetest.Must(t, list.Store(filepath.Join(dir, "list.mhl"), Hashes{0}))
 	if text := treetest.Read(t, dir)["list.mhl"]; !strings.Contains(text, "<pattern>Thumbs.db</pattern>") {
 		t.Error(text)
+	}
+}
+
+func TestAHashListHasItsCheckerIgnoreNothingThatWasSent(t *testing.T) {
+	old := List{Listing: &listing.Listing{Name: "film", Entries: []listing.Entry{{Kind: listing.Folder}, {Kind: listing.File, Name: "._a"}}}}
+	if ignored := old.ignored(); slices.Contains(ignored, "._*") || !slices.Contains(ignored, `\#recycle`) {
+		t.Error(ignored)
 	}
 }

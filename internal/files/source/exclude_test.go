@@ -5,6 +5,7 @@ package source_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -123,6 +124,33 @@ func TestAnExcludedFolderIsNeverOpened(t *testing.T) {
 	if n, _ := unix.Read(events, make([]byte, 4096)); n > 0 {
 		t.Error("the folder was opened")
 	}
+}
+
+func TestANameMatchesInAnotherCaseOnlyOnADriveThatIgnoresCase(t *testing.T) {
+	files := treetest.Files{"Reel1/Private/fee": "x", "Reel1/cut": "c"}
+	if got := outcome(t, film(t, treetest.Files{"Private/fee": "f", "private/fee": "x"}), source.Options{Exclude: []string{"private"}}); got != "f" {
+		t.Error(got)
+	}
+	dir := treetest.Write(t, filepath.Join(mountExFAT(t), "film"), files)
+	for _, pattern := range []string{"private", "reel1/PRIVATE", "*/private/fee", "**/private"} {
+		if got := outcome(t, dir, source.Options{Exclude: []string{pattern}}); got != "c" {
+			t.Errorf("without %s it gives %s", pattern, got)
+		}
+	}
+}
+
+func mountExFAT(t *testing.T) string {
+	t.Helper()
+	dir := t.TempDir()
+	script := `truncate -s 20M image && mkfs.exfat image && mkdir drive && loop=$(losetup -f --show image) || exit; mount.exfat-fuse $loop drive; r=$?; losetup -d $loop; exit $r`
+	mount := exec.Command("sh", "-c", script)
+	mount.Dir = dir
+	if err := mount.Run(); err != nil {
+		t.Skip("it needs root, exfatprogs and exfat-fuse: ", err)
+	}
+	drive := filepath.Join(dir, "drive")
+	t.Cleanup(func() { must(t, unix.Unmount(drive, unix.MNT_DETACH)) })
+	return drive
 }
 
 func TestAPatternNeedsNoWorkingFolder(t *testing.T) {

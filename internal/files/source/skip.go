@@ -22,7 +22,7 @@ const (
 	isPartial reason = "baton keeps an unfinished download there"
 	isHome    reason = "baton keeps your key and its notes there"
 
-	isKept reason = "an earlier release began this delivery with it; a new one would skip it"
+	isKept reason = "only in the delivery that an earlier release began with it; any new delivery skips it"
 )
 
 // homeTrash is a Linux desktop's wastebasket in the user's own folder. Its name alone is too common for [listing.Junk].

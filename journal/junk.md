@@ -1,0 +1,26 @@
+# Files that programs write unasked
+
+## The problem
+
+Commit b613c1b skipped eleven names, all of macOS and Windows. A model showed two results in runs. A send of a share's top folder delivered `#recycle` and `.Trash-1000`, with files that the sender had deleted.
+And one new `._NAME` file, as a Mac writes on exFAT, made a rerun throw its upload away, and made `check` exit 4 on a sound copy.
+
+## The options
+
+| Option | Against |
+|---|---|
+| Send such files, but overlook changes to them | a package is one stream of bytes, so a file that changes under the upload can't be overlooked |
+| Skip `._NAME` only beside a `NAME`, or by its first bytes | whether a file counts would then depend on other files, or on a read |
+| **Skip them by name, with a warning** | a `._NAME` can hold a resource fork, and no longer travels. On a Mac's own disk such forks never did |
+
+There is one list, `listing.Junk`, for sends, checks and hash lists. Its names come from a model's knowledge and from other projects' ignore lists; no NAS box was tried.
+`lost+found` is not on it, since it can hold the only copy of a user's file. Nor is `.localized`, which is part of signed applications.
+
+## Deliveries that were begun with such files
+
+A longer list changes what a scan finds, so every half-done send with a `._NAME` in it would have started from zero. That [had happened before](bugs/upgrade-skips-more.md), and the fix then covered only named paths.
+Now a scan gets the listing that its delivery was begun with, and takes exactly the junk that is in it, at any depth. So the list can grow again with no more code.
+
+Such an upload may hold a wastebasket. Starting anew would cost up to days, so it goes on, and a warning names what it keeps.
+
+A trial with an upload of b613c1b showed one gap: a new thumbnail in an `@eaDir` that was part of the package counted as an extra file. Nothing is extra in such a folder now.
