@@ -17,7 +17,7 @@ One thing could not be given up. A pattern that kept a file at home must not com
 | **As the second, and refuse a pattern if the shell's reading picks a file that would be sent** | chosen |
 
 So the other readings live on as a check (`files/source/readings.go`). It leaves nothing out, so a mistake in it can't drop a file. It works on the names that the walk has found, and resolves links as text, so it enters no excluded folder.
-Its price is about 190 lines, so the matcher and its checks together are about as long as before. The gain is in what can go wrong, not in size.
+Its price is about 190 lines, so the matcher and its checks together went only from 569 lines to 510. The gain is in what can go wrong, not in size.
 
 The package's name may still lead a pattern, since `show`, a dry run and the shell's completion all write paths so. It is taken off, and is no second reading: in a package `film`, a folder `film` is `film/film` or `./film`.
 

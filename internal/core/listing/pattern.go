@@ -51,12 +51,11 @@ func ParsePattern(text string) (Pattern, error) {
 	case !strings.Contains(text, "/"):
 		clean = anyFolders + "/" + clean
 	}
-	var steps []step
-	for name, rest, more := "", clean, true; more; {
-		if name, rest, more = strings.Cut(rest, "/"); name == anyFolders && more {
-			steps = append(steps, step{name, name})
-		} else {
-			steps = append(steps, step{name, globOf(name)})
+	names := strings.Split(clean, "/")
+	steps := make([]step, len(names))
+	for i, name := range names {
+		if steps[i] = (step{name, name}); name != anyFolders || i == len(names)-1 {
+			steps[i].glob = globOf(name)
 		}
 	}
 	p := patternOf(steps)
