@@ -108,7 +108,7 @@ func (w walker) howToWrite(text string) string {
 }
 
 func (w walker) fromTheTop() string {
-	return "write it from the package's top, as in \"" + printable.Text(w.name) + "/FOLDER/*.tmp\"; a dry run lists the paths"
+	return "write it from the package's top, as in \"" + printable.Text(w.name) + "/FOLDER/*.tmp\""
 }
 
 // pathOf returns a part's path in the package.
