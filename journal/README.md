@@ -16,6 +16,8 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [format-2](format-2.md): how signed bodies gain fields without changing old bytes.
 - [files-on-disk](files-on-disk.md): turning a folder into one stream and back, safe against a kill.
 - [lists-of-recipients](lists-of-recipients.md): two forms of list, and no reading of prose.
+- [one-reading-of-exclude](one-reading-of-exclude.md): patterns are read from the package's top, and refused where the shell would read them otherwise.
+- [junk](junk.md): one list of the files that programs write unasked, which can grow under a half-done send.
 - [unknown-errors](unknown-errors.md): listing the harmless errors, and distrusting the rest.
 - [storage-errors](storage-errors.md): trusting nothing that a run with a failed write left behind.
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.

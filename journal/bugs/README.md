@@ -6,7 +6,6 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | partly: with `--follow-links`, or a pattern that leads into it, an excluded share is touched, so a dead one fails the send | the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; `**` finds no link on a share that is not sent |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
 | K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is a stated limit | a signature for each node and release. A change waits 3 s for a dead node if a release is half voted |
@@ -192,3 +191,4 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | new | [A rerun and `add` said nothing of a withdrawn recipient](withdrawn-recipient-unsaid.md) | mended | one more round trip to the record nodes in a rerun, and in an `add` of someone who is awaited already |
 | new | [After the release, `status` no longer said that the sender is withdrawn](ended-delivery-hid-a-withdrawn-sender.md) | mended | one more round trip in a recipient's `status` of an ended delivery |
 | B10 | [A list's row that began with # was dropped in silence](import-skips-hash-row.md) | mended, by [two forms of list](../lists-of-recipients.md) | a list in any other form must be rewritten |
+| A2 | [A send took along the key, partial downloads, junk and excluded files](send-takes-what-it-must-not.md) | mended, by [one reading of patterns](../one-reading-of-exclude.md) | one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; patterns that are paths on the disk must be rewritten |

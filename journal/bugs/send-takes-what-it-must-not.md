@@ -1,9 +1,9 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: exclude-with-a-last-slash-touches-the-share, exclude-by-star-enters-the-share, exclude-by-path-touches-the-share, exclude-searches-a-share-with-followed-links, exclude-searches-an-excluded-share, exclude-waits-for-a-share-beside-the-source, exclude-by-another-mount-misses-a-named-path, named-class-slows-the-scan, exclude-over-many-links-never-ends, deleted-working-folder-excludes-everything, globstar-exclude-misses-a-link, package-name-in-another-case-drops-files, exact-exclude-misses-a-followed-link, exclude-from-inside-the-source, exclude-by-relative-path-misses-a-link, exclude-misses-case-above-or-behind-a-wildcard, second-globstar-excludes-only-the-top, globstar-then-folder-name-excludes-nothing, globstar-above-the-top-excludes-nothing, dash-in-class-excludes-nothing, exclude-misses-a-lone-folder, exclude-misses-folder-of-named-paths, negated-class-is-inverted, exclude-wildcard-misses-named-path, follow-links-sends-key, send-takes-partial-data-along, named-paths-escape-filters, exclude-drops-other-files, exclude-misses-case-and-accents, exclude-with-wildcard-for-the-source, anchored-exclude-drops-linked-files, exclude-wildcard-over-a-link
-- Tests: TestOnlyAShareThatIsLeftOutGoesUnsearched, TestAPathIsLeftOutByWhateverWayItIsTyped, TestANamedClassHasTheLettersOfEveryLanguage, TestAPatternMeansWhatItWouldToTheShell, TestWhatIsNeverSentStaysOutHoweverItIsReached, TestAPathLeavesOutOnlyWhatItNames
-- State: partly: with `--follow-links`, or a pattern that leads onto it, an excluded share is touched, so a dead one fails the send
-- Cost: the folders that a wildcard in the middle of a pattern stands in are listed twice, which with `**/NAME/…` is all of them; one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; `**` finds no link on a share that is not sent
+- Scripts: follow-links-sends-key, send-takes-partial-data-along
+- Tests: TestAPatternIsReadFromThePackagesTopOrRefused, TestWhatAPatternPicksInAPackageCalledFilm, TestAnExcludedFolderIsNeverOpened, TestWhatIsNeverSentStaysOutHoweverItIsReached
+- State: mended, by [one reading of patterns](../one-reading-of-exclude.md)
+- Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; patterns that are paths on the disk must be rewritten
 
 Models that tested files, connectors and the sender's filters found it. A recipient got the sender's secret key through `--follow-links`, another delivery's plaintext from a partial folder,
 `$RECYCLE.BIN` from `send drive/*`, and a file that `--exclude` named. A full path with `*` also left out files that it did not name.
