@@ -24,6 +24,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [other-systems](other-systems.md): what ZFS, macOS and Windows do otherwise, URLs as paths, and a link in a file.
 - [proxies](proxies.md): sparing a password that a proxy has refused, and naming a refusal once.
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
+- [what-was-checked](what-was-checked.md): verdicts that say what they rest on, overdue scrubs, and reports of refused downloads.
 - [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.
 - [page-rows](page-rows.md): rows that follow the record and the disk, and consent to named files only.
 - [the-same-send](the-same-send.md): when a second run continues the first.
@@ -31,6 +32,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [send-never-edits](send-never-edits.md): the two rules that replaced the guesses about reruns and revoked recipients.
 - [reruns-and-edits](reruns-and-edits.md): why a rerun keeps its upload, undoes no edit, and counts before it says "safe".
 - [lot-store](lot-store.md): one self-describing file for each lot, and no index.
+- [signed-lots](signed-lots.md): a list beside the key, in place of guesses about disks and mounts.
 - [spinning-disks](spinning-disks.md): whole pieces and bands, a quick start, and what could not be deleted.
 
 ## The transfer engine

@@ -6,7 +6,6 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 
 | Rows | Cause | State | Cost |
 |---|---|---|---|
-| B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | partly: damage is missed where a holder cannot read its part within a query, or is not in the sample; and a liar can serve audits and no download. No fix is possible for either | a verdict takes up to 4 s longer, in which its holders read; each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown` |
 | K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
 | K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is a stated limit | a signature for each node and release. A change waits 3 s for a dead node if a release is half voted |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
@@ -23,7 +22,8 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | a stated limit: refused by name | none |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | a stated limit: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
-| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | partly: a copy of a running relay whose lots were always on the disk of its folder passes if it is mounted over them | six more calls to the system for each look at the store; three small synced writes in 10 s while the lots on such a disk change; a volunteer who empties such a disk must run `relay restore`, and one who copies it while the relay runs must copy again |
+| B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | mended: a verdict says what was checked and when. What no query can know is a stated limit | each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`, and so do relays of da7122e for the operator |
+| new, like A8 | [A relay took its unmounted lots for none](lots-on-their-own-disk.md) | mended: the relay lists its signed lots beside its key | one synced append for each batch of signings; a relay whose folder takes no writes takes no lots; one without the drive of its lots runs, and reports them missing |
 | T1 | [Under a limit no row was whole for a builder](rows-out-of-order.md) | mended | none without a limit, where the order is as it was |
 | T2 | [A cancel of a delivered one left no trace](cancel-leaves-no-trace.md) | mended | none |
 | A10, C3 | ["Safe" behind one open port, and no end with few](open-ports.md) | mended | a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, which may take it past its monthly limit by 1 MiB at each start, or by 1% of a limit that it has passed already |
