@@ -59,7 +59,6 @@ Recovering the paths exactly, by hashing candidates, would have missed every sen
 ## What is not covered
 
 - Files that are moved or copied to another path, and a send from another home.
-- A followed symbolic link to a single file outside the package. Followed links to folders count.
 - An earlier release's send of several paths under one `--name`, if one of them is later sent under another name before the journal is migrated.
 
 ## How it was checked

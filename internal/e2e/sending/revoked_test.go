@@ -35,6 +35,9 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 		"a link to the path": func(r resend, _ string) []string { return toCarol(link(r, r.path)) },
 		"a link on the way":  func(r resend, _ string) []string { return toCarol(filepath.Join(link(r, r.path), "sound")) },
 		"a followed link":    func(r resend, _ string) []string { return toCarol(filepath.Dir(link(r, r.path)), "--follow-links") },
+		"a followed link to a file": func(r resend, _ string) []string {
+			return toCarol(filepath.Dir(link(r, filepath.Join(r.path, "contract.pdf"))), "--follow-links")
+		},
 		"among several paths": func(r resend, _ string) []string {
 			other, _ := ct.Package(r.T, 0, 1e3, 2)
 			return toCarol(other, filepath.Join(r.path, "contract.pdf"), "--name", "papers")

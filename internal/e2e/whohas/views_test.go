@@ -196,18 +196,18 @@ func (p *play) viewStatus() string {
 	return difference
 }
 
-// listed compares a list of deliveries with those of want. Only the current one is followed, so the others must merely be there.
-func listed(all []status, want []*delivery) (last status, difference string) {
+// listed compares a list of deliveries with those of want. Only one is followed, so the others must merely be there.
+func listed(all []status, want []*delivery, followed *delivery) (its status, difference string) {
 	var gotIDs, wantIDs []string
 	for _, s := range all {
-		if gotIDs = append(gotIDs, s.Delivery); len(want) > 0 && s.Delivery == want[len(want)-1].id {
-			last = s
+		if gotIDs = append(gotIDs, s.Delivery); followed != nil && s.Delivery == followed.id {
+			its = s
 		}
 	}
 	for _, d := range want {
 		wantIDs = append(wantIDs, d.id)
 	}
-	return last, differ("deliveries", sorted(gotIDs), sorted(wantIDs))
+	return its, differ("deliveries", sorted(gotIDs), sorted(wantIDs))
 }
 
 func (p *play) viewSent() string {
@@ -215,7 +215,7 @@ func (p *play) viewSent() string {
 	if err != nil {
 		return fails(err)
 	}
-	got, difference := listed(all, p.deliveries)
+	got, difference := listed(all, p.deliveries, p.current)
 	return cmp.Or(difference, p.compare(got, p.current, true))
 }
 
@@ -229,9 +229,15 @@ func (p *play) viewInboxes() string {
 			return fails(err)
 		}
 		want := slices.DeleteFunc(slices.Clone(p.deliveries), func(d *delivery) bool { return len(d.seatsOf(who)) == 0 })
-		got, difference := listed(all, want)
-		if difference == "" && len(want) > 0 {
-			difference = p.compareSlice(got, want[len(want)-1], who)
+		var followed *delivery
+		if slices.Contains(want, p.current) {
+			followed = p.current
+		} else if len(want) > 0 {
+			followed = want[len(want)-1]
+		}
+		got, difference := listed(all, want, followed)
+		if difference == "" && followed != nil {
+			difference = p.compareSlice(got, followed, who)
 		}
 		if difference != "" {
 			return difference + ", to " + who
@@ -279,7 +285,7 @@ func (p *play) viewPage() string {
 	if err := cmp.Or(p.page.get(p.ctx, "/api/deliveries/"+d.id, &card), p.page.get(p.ctx, "/api/deliveries", &list)); err != nil {
 		return fails(err)
 	}
-	row, difference := listed(list, p.deliveries)
+	row, difference := listed(list, p.deliveries, p.current)
 	count := fmt.Sprint(d.count())
 	return cmp.Or(difference, differ("count", fmt.Sprint(card.Signed, card.Named), count), differ("count", fmt.Sprint(row.Signed, row.Named), count),
 		p.compare(card, d, true), differIfSaid("standing", row.Standing, d.state()))

@@ -107,8 +107,8 @@ func (s *send) overlapping() (found []journalled, _ error) {
 	return found, err
 }
 
-// places returns the command's paths as they were typed and as they are on disk, and the
-// folders outside them to which a scan, which may be nil, has followed symbolic links.
+// places returns the command's paths as they were typed and as they are on disk, and
+// those to which a scan, which may be nil, has followed symbolic links.
 func (o *Options) places(found *source.Source) (all []string) {
 	typed := o.Parts
 	if len(typed) == 0 {
@@ -121,14 +121,10 @@ func (o *Options) places(found *source.Source) (all []string) {
 			}
 		}
 	}
-	if found != nil && o.Links == source.FollowLinks {
-		for folder := range found.Folders() {
-			if !slices.ContainsFunc(all, func(top string) bool { return within(folder, top) }) {
-				all = append(all, folder)
-			}
-		}
+	if found != nil {
+		all = append(all, found.Roots()...)
 	}
-	return all
+	return slices.Compact(slices.Sorted(slices.Values(all)))
 }
 
 // overlap reports whether a path of one list is, or lies in, a path of the other.
@@ -146,8 +142,6 @@ func anyWithin(paths, tops []string) bool {
 		return isTop[path]
 	})
 }
-
-func within(path, top string) bool { return anyWithin([]string{path}, []string{top}) }
 
 // spelling is the same for two paths that this system's usual file system takes for one.
 func spelling(path string) string {

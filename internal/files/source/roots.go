@@ -1,0 +1,11 @@
+package source
+
+// Roots returns the real paths that the user named, and those of the files and folders that followed links lead to.
+func (s *Source) Roots() (paths []string) {
+	for i := range s.listing.Entries {
+		if path := s.tree.Grafted(i); path != "" {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
