@@ -72,7 +72,7 @@ func (r resend) begin(flags ...string) (running *cluster.Process, delivery strin
 	r.Helper()
 	before := len(ct.Must(r.alice.Sent(r.Context()))(r))
 	running = r.alice.Start(r.Context(), r.line(append([]string{"--limit", "100kB"}, flags...)...)...)
-	ct.Eventually(r, rerunPatience, func() error {
+	ct.Eventually(r.T, rerunPatience, func() error {
 		sent := ct.Must(r.alice.Sent(r.Context()))(r)
 		if len(sent) == before || sent[before].Of(r.c.User("bob")) == "" {
 			return errors.New("no upload is on record")
