@@ -46,6 +46,9 @@ func statusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if status.TimesClaimed && status.Mine == "" && status.Standing == baton.InCustody { // only its sender can mend that
+				output.For(cmd).Warn("this delivery is of format 1, whose recipients see each other: send the files again with --again, leaving out anyone whom you have revoked, and then cancel this one")
+			}
 			return printStatus(cmd, status)
 		},
 	}

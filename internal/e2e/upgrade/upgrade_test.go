@@ -117,6 +117,11 @@ func (l *legacy) allOpens() {
 	// This marks a stated limit: format 1 names all recipients in one signed statement.
 	seen := ct.Must(l.User("carol").Status(t.Context(), l.waiting.id))(t)
 	ct.Check(t, ct.Want("what carol sees of bob", seen.Of(l.bob), "waiting"))
+	advised := func(user *cluster.User, p parcel) bool {
+		return strings.Contains(user.Run(t.Context(), "status", p.id, "--timeout", patience.String()).Stderr, "send the files again")
+	}
+	ct.Check(t, ct.Want("the sender is told to send again", advised(l.alice, l.waiting), true))
+	ct.Check(t, ct.Want("a recipient is, or the sender of one that has ended", advised(l.bob, l.waiting) || advised(l.alice, l.delivered), false))
 	ct.Check(t, ct.Want("the contacts and groups", l.readBook(), l.book))
 	ct.Check(t, ct.Want("the old proof", l.verify(l.proof).State, "delivered"))
 	ct.Check(t, ct.Want("the title shows", strings.Contains(l.run(l.bob, "show", l.waiting.id).Stdout, "Reel 1"), true))

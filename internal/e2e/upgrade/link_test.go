@@ -1,0 +1,34 @@
+package upgrade
+
+import (
+	"path/filepath"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+// Upgraded record nodes stamp a link's claim, which commit 2609d00 can't read. Its relays must still serve the delivery.
+func TestRelaysThatAreNotUpgradedServeADeliveryWhoseLinkIsSignedFor(t *testing.T) {
+	t.Parallel()
+	for release, statusCode := range map[string]int{format2: 75, format2Additions: 0, format2Fixes: 0} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			c := ct.Start(t, cluster.Options{Binary: buildRelease(t, release), Relays: 3})
+			l := &legacy{Cluster: c, t: t, alice: c.User("alice"), bob: c.User("bob")}
+			late := *l.alice
+			path, manifest := ct.Package(t, 3, 1e5, 1)
+			sent := ct.Must(cluster.Last[struct {
+				Delivery string
+				Links    []struct{ Link string }
+			}](l.run(l.alice, "send", path, "--to", "bob", "--to-link", "North")))(t)
+
+			l.Install(ct.Binary(t))
+			ct.Check(t, l.Upgrade(t.Context(), l.Records()...))
+			ct.Receive(t, &cluster.User{Binary: l.Binary, Home: filepath.Join(t.TempDir(), "north")}, sent.Links[0].Link, manifest)
+			ct.Check(t, ct.Want("the exit code of the old status", late.Run(t.Context(), "status", sent.Delivery).Code, statusCode))
+			ct.Receive(t, l.bob, sent.Delivery, manifest)
+			ct.Check(t, ct.Want("the state", l.status(sent.Delivery).State, "delivered"))
+		})
+	}
+}
