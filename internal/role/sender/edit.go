@@ -193,7 +193,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 		return err
 	}
 	keys := missing.namings(e.Home, id, known.Record, users)
-	named, err := nameOnce(e.Home, known.Admitted, known.open.NextSeq, keys)
+	named, err := nameOnce(e.Home, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
 	if err != nil {
 		return err
 	}
@@ -329,17 +329,27 @@ func restated(known *record.Record, to, active []identity.ID) (keys []identity.I
 	return keys
 }
 
+// now dates a naming or a revocation. After the handoff those restart the time to keep, whose end is
+// shown by their date. So that is taken from the record nodes' clocks, if they answer.
+func (e Editor) now(ctx context.Context, known *record.Record) time.Time {
+	if known.Certificate == nil {
+		return time.Now()
+	}
+	return (&follow.Clock{Network: e.Home.Network, Client: e.Client}).Now(ctx)
+}
+
 // revoke keeps the date of one who is revoked already.
 func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, to []identity.ID) error {
 	a, parties := known.Admitted, make([]string, len(to))
 	for i, who := range to {
 		parties[i] = who.String()
 	}
+	now := e.now(ctx, known)
 	revocations, _ := signOnce(e.Home, a.ID, statement.Revoke{}.Kind(), parties, next, func(p *proposal) error {
 		for revoked := range apart(a, to) {
-			at := time.Now()
-			if line, _ := known.Line(revoked[0]); line.State == record.Revoked && len(revoked) == 1 {
-				at = line.Time
+			at := now
+			if line, _ := known.Line(revoked[0]); line.Revoked && len(revoked) == 1 {
+				at = line.RevokedWhen
 			}
 			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: at.UnixMilli(), Revoked: revoked}))
 		}

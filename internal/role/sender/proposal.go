@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
@@ -52,13 +53,13 @@ func proposalName(kind signed.Kind, seq int, parties []string) digest.Hash {
 }
 
 // nameOnce is [name] through [signOnce].
-func nameOnce(h *home.Home, a *statement.Admitted, next ranking, recipients []naming) (proposal, error) {
+func nameOnce(h *home.Home, a *statement.Admitted, next ranking, recipients []naming, now time.Time) (proposal, error) {
 	parties := make([]string, len(recipients))
 	for i, r := range recipients {
 		parties[i] = strings.Join([]string{r.Card().ID().String(), r.team, r.link}, "\n")
 	}
 	return signOnce(h, a.ID, statement.Recipients{}.Kind(), parties, next, func(p *proposal) (err error) {
-		p.Statements, p.Attachments, err = name(h, a, p.Seq, recipients)
+		p.Statements, p.Attachments, err = name(h, a, p.Seq, recipients, now)
 		return err
 	})
 }

@@ -74,7 +74,7 @@ func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
 
 // name returns the statements that name recipients, and the wrapped keys that
 // are their attachments.
-func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming) (namings []signed.Message, wrapped [][]byte, err error) {
+func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming, now time.Time) (namings []signed.Message, wrapped [][]byte, err error) {
 	key := crypt.PackageKey(h.Key, a.Salt)
 	var all []statement.Recipient
 	for _, public := range recipients {
@@ -93,9 +93,8 @@ func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming) (na
 			ListingKey: statement.AttachmentHash(wrapped[len(wrapped)-1]),
 		})
 	}
-	now := time.Now().UnixMilli()
 	for named := range apart(a, all) {
-		body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now, Named: named}
+		body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now.UnixMilli(), Named: named}
 		if a.Format != statement.Format1 {
 			one := recipients[len(namings)]
 			body.From, body.Member, body.Team, body.Link = h.Member.Name, one.Member, one.team, one.link
