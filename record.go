@@ -33,13 +33,14 @@ type Status struct {
 	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.
 	Cancelled bool `json:"cancelled,omitempty"`
 
-	Offered      time.Time `json:"offered"`
-	HandedOff    time.Time `json:"handed_off,omitzero"`
-	Expires      time.Time `json:"expires,omitzero"`
-	KeepSeconds  float64   `json:"keep_seconds"`
-	KeepFrom     time.Time `json:"keep_from,omitzero"`      // once it is delivered: the last receipt, naming or revocation
-	KeptUntil    time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
-	TimesClaimed bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
+	Offered        time.Time `json:"offered"`
+	HandedOff      time.Time `json:"handed_off,omitzero"`
+	Expires        time.Time `json:"expires,omitzero"`
+	ExpiresSeconds float64   `json:"expires_seconds,omitempty"` // the term that gives Expires, also before the handoff
+	KeepSeconds    float64   `json:"keep_seconds"`
+	KeepFrom       time.Time `json:"keep_from,omitzero"`      // once it is delivered: the last receipt, naming or revocation
+	KeptUntil      time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
+	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
 	// Partial says that Recipients has only the reader's own, and that there may be others.
 	Partial    bool           `json:"partial,omitempty"`

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"baton"
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 )
@@ -36,14 +35,20 @@ type earlierForm struct {
 	Place place `json:"place"`
 }
 
-// formOf returns what a transfer was started with, for the user to edit.
+// formOf returns how a transfer stands, for the user to edit.
 func (s *server) formOf(r *http.Request) (earlierForm, error) {
-	j, err := s.transfers.job(transferNumber(r))
-	f := earlierForm{Place: placeOf(string(j.Path))}
-	if j.Send != nil {
-		var contacts map[string]baton.ID
-		contacts, err = s.client().Contacts()
-		f.sendForm = new(j.sendForm(contacts))
+	t, err := s.transfers.atRest(transferNumber(r))
+	f := earlierForm{Place: placeOf(string(t.Job.Path))}
+	if err != nil || t.Job.Send == nil {
+		return f, err
 	}
-	return f, err
+	status, _, err := s.upload(r.Context(), t)
+	was := t.Job.Send.plan()
+	if status.Standing != "" {
+		was = t.Job.Send.planIn(status)
+	}
+	contacts, contactsErr := s.client().Contacts()
+	f.sendForm = new(t.Job.sendForm(was, contacts))
+	f.Again = f.Again && t.Delivery == "" // it has made its delivery, and overrides no later revocation
+	return f, cmp.Or(err, contactsErr)
 }

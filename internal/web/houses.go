@@ -32,22 +32,23 @@ func (h houses) who() baton.Who {
 }
 
 // fix puts h into s with ids for its people, so that a later change of the contacts does not change a send.
-func (h houses) fix(s *sendJob, client *baton.Client) (err error) {
-	if s.To, err = client.People(h.People...); err != nil {
-		return err
-	}
-	for _, t := range h.Teams {
-		members, err := client.People(t.Members...)
-		if err != nil {
-			return err
+func (h houses) fix(s *sendJob, client *baton.Client) error {
+	recipients, err := client.Recipients(h.who())
+	for _, r := range recipients {
+		switch {
+		case r.Link:
+			s.ToLinks = append(s.ToLinks, r.Name)
+		case r.Team == nil:
+			s.To = append(s.To, r.ID)
+		default:
+			t := team{Name: r.Name}
+			for _, member := range r.Team {
+				t.Members = append(t.Members, member.ID.String())
+			}
+			s.Teams = append(s.Teams, t)
 		}
-		s.Teams = append(s.Teams, team{t.Name, textOf(members)})
 	}
-	s.Grouped = h.who().HasGroups()
-	if s.ToLinks = h.Links; len(s.To)+len(s.Teams)+len(s.ToLinks) == 0 {
-		return fault.Usage.Errorf("no recipients are named")
-	}
-	return nil
+	return err
 }
 
 // noteContacts keeps the names that the page has shown for s's people.
@@ -104,9 +105,9 @@ func (s *sendJob) checkContacts(client *baton.Client) error {
 	return err
 }
 
-// currentHouses returns s's houses with the ids that their names stand for now.
-func (s *sendJob) currentHouses(contacts map[string]baton.ID) houses {
-	h, names := s.houses(), s.rekeyed(contacts)
+// current returns h with the ids that the names of s's people stand for now.
+func (s *sendJob) current(h houses, contacts map[string]baton.ID) houses {
+	h, names := housesOf(h.namings()), s.rekeyed(contacts)
 	for _, id := range h.people() {
 		if name, has := names[*id]; has {
 			*id = contacts[name].String()

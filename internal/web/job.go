@@ -1,7 +1,9 @@
 package web
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"baton"
@@ -14,7 +16,8 @@ type job struct {
 	Send    *sendJob    `json:"send,omitempty"`
 	Receive *receiveJob `json:"receive,omitempty"`
 
-	begun string // the delivery of an earlier run, if any
+	begun  string // the delivery of an earlier run, if any
+	former string // the delivery of the row that it has taken over, if any
 }
 
 type sendJob struct {
@@ -28,7 +31,6 @@ type sendJob struct {
 	To      []baton.ID `json:"to"`
 	Teams   []team     `json:"teams,omitempty"`
 	ToLinks []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
-	Grouped bool       `json:"grouped,omitempty"`  // the form named some of them by a group
 	// Called has the contacts that stood for its people when the form was sent.
 	Called map[string]baton.ID `json:"called,omitzero"`
 	// Unnamed has its people whose names an earlier version did not keep.
@@ -39,9 +41,8 @@ type sendJob struct {
 	Expires time.Duration `json:"expires"`
 	Keep    time.Duration `json:"keep"`
 	Again   bool          `json:"again,omitempty"`
-	Edits   string        `json:"edits,omitempty"` // the delivery of the row that was edited into this one
-	// Inherited says that an earlier version has gone on with an upload that may have another title, note or number of copies.
-	Inherited bool `json:"inherited,omitempty"`
+	// Amended is the delivery that its form has changed since this request.
+	Amended string `json:"amended,omitempty"`
 }
 
 type receiveJob struct {
@@ -69,16 +70,36 @@ type outcome struct {
 
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	if j.Send != nil {
-		if err := j.Send.checkContacts(client); err != nil {
-			return outcome{}, err
-		}
-		sent, err := client.Send(ctx, j.sendOptions())
+		sent, err := j.send(ctx, client)
 		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies}, err
 	}
 	r := j.Receive
 	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Limit: j.Limit})
 	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete}, err
 }
+
+func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, error) {
+	if err := j.Send.checkContacts(client); err != nil {
+		return baton.Handoff{}, err
+	}
+	o := j.sendOptions()
+	sent, err := client.Send(ctx, o)
+	if first, differs := errors.AsType[*baton.DiffersError](err); differs && first.Delivery.String() == cmp.Or(j.begun, j.former) { // earlier releases stored the edited request
+		o.Title, o.Note, o.Copies, o.Holders, o.Expires, o.Keep = first.Title, first.Note, first.Copies, first.Holders, first.Expires, &first.Keep
+		sent, err = client.Send(ctx, o)
+	}
+	if refusal, is := errors.AsType[*baton.RevokedError](err); is && refusal.Delivery.String() == j.begun {
+		return sent, cannotGoOn{err}
+	} else if err != nil {
+		return sent, err
+	}
+	return sent, j.Send.carryOver(ctx, client, sent.Delivery)
+}
+
+// cannotGoOn is the error of a send that would need a new delivery, and whose request names someone who is revoked from its own.
+type cannotGoOn struct{ error }
+
+func (e cannotGoOn) Unwrap() error { return e.error }
 
 func (j job) paths() []string {
 	paths := []string{string(j.Path)}

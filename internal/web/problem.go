@@ -2,6 +2,7 @@ package web
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 
 	"baton"
@@ -14,6 +15,7 @@ type problem struct {
 	Error  string `json:"error"`
 	Hint   string `json:"hint,omitempty"`
 	Remedy string `json:"remedy,omitempty"` // the button that the page offers
+	Other  string `json:"other,omitempty"`  // the earlier delivery that is the cause
 	Outage bool   `json:"outage,omitempty"`
 
 	inTheWay []int // the entries that Error names or counts
@@ -25,7 +27,9 @@ const overwrite, addBeside = "overwrite", "beside"
 // abandon is the remedy for partial data that keeps its row in the list.
 const abandon = "abandon"
 
-const differsHint = "That one stays as it is. Under Edit, match it to go on with it, or tick Make a new delivery to send this one too."
+// The remedies for a send: the user agrees to lose an upload, wants a second delivery, wants one for
+// someone who is revoked, or has to send the form anew.
+const discard, second, despiteRevocation, restart = "discard", "second", "revoked", "restart"
 
 // An outage is a query that got no answer in time.
 type outage struct{ error }
@@ -42,8 +46,7 @@ var advice = []struct{ names, hint, remedy string }{
 	{"--exclude", "Fix these, or name them under Leave out.", ""},
 	{"--name", "Give the folder a name.", ""},
 	{"--only", "Make room and resume, choose another folder under Edit, or receive only some of the files.", ""},
-	{"leave them out, or add --again", "Under Edit, leave them out, or tick Make a new delivery to send to them after all.", ""},
-	{"--again", "Mount the drive and resume. To send what is there now, cancel the unfinished upload, and tick Make a new delivery under Edit.", ""},
+	{"--again", "Mount the drive and resume. To send what is there now, tick Make a new delivery under Edit.", ""},
 	{"--copies", "Under Edit, allow more relays or ask for fewer copies. Or try later.", ""},
 	{"`baton receive", "Paste the link again under Receive by link.", ""},
 	{"`baton join", "Ask the network's operator for an invite.", ""},
@@ -54,15 +57,31 @@ var advice = []struct{ names, hint, remedy string }{
 
 var rerun = strings.NewReplacer("run the same command again", "resume", "run the same command", "resume", "run this again to resume", "resume here")
 
+// commands matches where a send's warnings name a command that the delivery's page has a button for.
+var commands = regexp.MustCompile("(run )?`baton (add|cancel)[^`]*`")
+
+// inPageWords returns a warning as the page shows it.
+func inPageWords(warning string) string {
+	return commands.ReplaceAllStringFunc(warning, func(command string) string {
+		button := "Add"
+		if strings.Contains(command, "cancel") {
+			button = "Cancel delivery"
+		}
+		if strings.HasPrefix(command, "run ") {
+			return "choose " + button + " on its page"
+		}
+		return button + " on its page"
+	})
+}
+
 func problemOf(err error) *problem {
 	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(fault.Hint(err))), Outage: errors.As(err, new(outage))}
 	if blocking, is := errors.AsType[*baton.InTheWay](err); is {
 		return p.about(blocking)
 	}
-	switch {
-	case errors.Is(err, baton.ErrDiffers):
-		p.Hint = differsHint
-	case errors.Is(err, errLeftover):
+	if p.aboutSend(err) {
+		return p
+	} else if errors.Is(err, errLeftover) {
 		p.Remedy = abandon
 	}
 	for _, known := range advice {
@@ -72,6 +91,29 @@ func problemOf(err error) *problem {
 		}
 	}
 	return p
+}
+
+// aboutSend reports whether err refuses a send for the sake of an earlier delivery, and then gives p the next step.
+func (p *problem) aboutSend(err error) bool {
+	differs, isDiffers := errors.AsType[*baton.DiffersError](err)
+	refusal, isRevoked := errors.AsType[*baton.RevokedError](err)
+	switch {
+	case errors.As(err, new(needsNewUpload)):
+		p.Remedy = discard
+	case errors.As(err, new(cannotGoOn)):
+		p.Error = "this send can't go on with its delivery: the files have changed, or it has ended"
+		p.Hint, p.Remedy = "Choose Edit, check the recipients, and send it anew.", restart
+	case isDiffers:
+		p.Error = "you have already sent these files to these people, with another title, note or terms"
+		p.Hint = "That delivery stays as it is, and its page can change its terms. Or make a second one beside it."
+		p.Remedy, p.Other = second, differs.Delivery.String()
+	case isRevoked:
+		p.Hint = "Nothing was sent. Under Edit, leave them out. Or send to them after all."
+		p.Remedy, p.Other = despiteRevocation, refusal.Delivery.String()
+	default:
+		return false
+	}
+	return true
 }
 
 // about gives p the remedy for what is in the way, if there is one.

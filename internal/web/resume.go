@@ -24,8 +24,7 @@ func (j job) work() job {
 	if j.Send != nil {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), func(a, b baton.ID) int { return bytes.Compare(a[:], b[:]) })
-		send.Symlinks, send.Again, send.Edits, send.Called, send.Unnamed = baton.RefuseSymlinks, false, "", nil, nil
-		send.Inherited, send.Grouped = false, false
+		send.Again, send.Amended, send.Called, send.Unnamed = false, "", nil, nil
 		j.Send = &send
 	}
 	if j.Receive != nil {

@@ -93,17 +93,17 @@ func (s *sendJob) terms() terms {
 type sendForm struct {
 	form
 	contents
-	terms
-	To      houses        `json:"to"`
-	Title   string        `json:"title"`
-	Note    string        `json:"note"`
-	Holders baton.Holders `json:"holders"`
-	Copies  int           `json:"copies"`
-	Again   bool          `json:"again"`
+	plan
+	Was     *plan  `json:"was,omitempty"`     // what the form of an earlier send began with
+	Discard bool   `json:"discard,omitempty"` // the user agrees to cancel that send's delivery, if it can't go on
+	Title   string `json:"title"`
+	Note    string `json:"note"`
+	Copies  int    `json:"copies"`
+	Again   bool   `json:"again"`
 }
 
 // send queues a send, unless the form has a fault that shows at once.
-func (s *server) send(_ context.Context, f sendForm) (transferView, error) {
+func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 	j, err := f.job()
 	if err != nil {
 		return transferView{}, err
@@ -122,12 +122,15 @@ func (s *server) send(_ context.Context, f sendForm) (transferView, error) {
 	names := send.names(contacts)
 	row := transferView{
 		Sending: true, Heading: j.label().Heading(), Place: placeOf(string(j.Path)).Text,
-		To: names[:min(len(names), shownNames)], Named: len(names), Links: len(send.ToLinks),
+		To: names[:min(len(names), shownNames)], Named: len(names), Links: len(send.ToLinks), Holders: send.Holders,
 	}
 	if len(send.More) > 0 {
 		row.Place += fmt.Sprintf(" and %d more", len(send.More))
 	}
-	return s.transfers.add(j, row, f.Replaces)
+	if f.Replaces != 0 {
+		return s.resend(ctx, f, j, row)
+	}
+	return s.transfers.add(j, row, 0)
 }
 
 // shownNames is how many recipients a transfer's row names.
@@ -137,12 +140,12 @@ func (j job) label() baton.Label {
 	return baton.Label(label.New(cmp.Or(j.Send.Name, string(j.Path)), j.Send.Title, j.Send.Note))
 }
 
-// sendForm returns the form that would make j, with the contacts as they are now.
-func (j job) sendForm(contacts map[string]baton.ID) sendForm {
+// sendForm returns the form of j with the plan that its delivery has, and the contacts as they are now.
+func (j job) sendForm(was plan, contacts map[string]baton.ID) sendForm {
 	s := j.Send
 	f := sendForm{
-		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks}, terms: s.terms(),
-		To: s.currentHouses(contacts), Title: s.Title, Note: s.Note, Holders: s.Holders, Copies: s.Copies, Again: s.Again,
+		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks},
+		plan:     plan{was.terms, s.current(was.To, contacts), was.Holders}, Was: &was, Title: s.Title, Note: s.Note, Copies: s.Copies, Again: s.Again,
 	}
 	for _, path := range j.paths() {
 		f.Places = append(f.Places, placeOf(path))

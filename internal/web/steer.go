@@ -57,7 +57,7 @@ func (ts *transfers) job(number int) (job, error) {
 	return t.Job, nil
 }
 
-// steer stops, resumes, removes or abandons a transfer, or lets a receive past what its failure has named.
+// steer stops, resumes, removes or abandons a transfer, or lets it past what its failure has named.
 func (ts *transfers) steer(number int, action string) error {
 	return ts.update(func() (*transfer, error) {
 		t, err := ts.find(number)
@@ -69,10 +69,14 @@ func (ts *transfers) steer(number int, action string) error {
 			t.State = stopped
 		case action == "resume":
 			t.resume()
-		case (action == overwrite || action == addBeside) && t.State.idle() && t.Job.Receive != nil && t.Problem != nil && t.Problem.Remedy == action:
+		case (action == overwrite || action == addBeside) && t.offers(action) && t.Job.Receive != nil:
 			r := *t.Job.Receive // others may be reading it
 			r.replace, r.addBeside = slices.Concat(r.replace, t.InTheWay), true
 			t.Job.Receive = &r
+			t.resume()
+		case (action == second || action == despiteRevocation) && t.offers(action) && t.Job.Send != nil:
+			s := *t.Job.Send // others may be reading it
+			s.Again, t.Job.Send = true, &s
 			t.resume()
 		case action == "remove" && t.Leftover:
 			err = errLeftover
@@ -83,6 +87,10 @@ func (ts *transfers) steer(number int, action string) error {
 		}
 		return t, err
 	})
+}
+
+func (t *transfer) offers(remedy string) bool {
+	return t.State.idle() && t.Problem != nil && t.Problem.Remedy == remedy
 }
 
 func (ts *transfers) setLimit(number int, limit int64) error {

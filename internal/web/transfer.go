@@ -43,7 +43,6 @@ type transferView struct {
 	To      []string      `json:"to,omitempty"` // the first few of Named
 	Named   int           `json:"named,omitempty"`
 	Links   int           `json:"links,omitempty"` // how many of them are links that are not used yet
-	Terms   *terms        `json:"terms,omitempty"`
 	Copies  int           `json:"copies,omitempty"`
 	Holders baton.Holders `json:"holders,omitzero"`
 
@@ -91,7 +90,7 @@ type transfer struct {
 func (t *transfer) view() transferView {
 	v := t.transferView
 	if v.Limit = t.Job.Limit; t.Job.Send != nil {
-		v.Terms, v.Copies, v.Holders = new(t.Job.Send.terms()), t.Job.Send.Copies, t.Job.Send.Holders
+		v.Copies = t.Job.Send.Copies
 	}
 	return v
 }

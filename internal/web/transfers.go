@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -61,9 +60,7 @@ func openTransfers(user *seat) (*transfers, error) {
 			t.State = stopped
 		}
 		if send := t.Job.Send; send != nil && send.Called == nil {
-			if send.recallContacts(t.To); send.Edits == t.Delivery { // an edit kept its upload whatever the title, and Resume must not cancel that
-				send.Edits, send.Inherited = "", true
-			}
+			send.recallContacts(t.To)
 		}
 		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version kept none, so Resume asks again
 			t.Problem.Remedy = ""
@@ -139,10 +136,6 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 		if err != nil {
 			return nil, err
 		}
-		if old != nil && old.State.idle() && old.Sending && row.Sending {
-			j.Send.Edits = old.editedBy(j)
-			j.Send.Grouped = j.Send.Grouped || old.Job.Send.Grouped // its form shows the group's members
-		}
 		t, err := ts.entry(j, row)
 		if err != nil {
 			return nil, err
@@ -157,14 +150,6 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 		return t, nil
 	})
 	return added, err
-}
-
-// editedBy returns the delivery that j takes over with t's row.
-func (t *transfer) editedBy(j job) string {
-	if j.Send.Again && t.Problem != nil && t.Problem.Hint == differsHint { // t's own is the one that stays
-		return t.Job.Send.Edits
-	}
-	return cmp.Or(t.Delivery, t.Job.Send.Edits)
 }
 
 // edited returns the transfer that a form takes the place of, if any. It must still be at rest,
@@ -188,21 +173,9 @@ func (ts *transfers) edited(number int) (*transfer, error) {
 func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
-		switch sameLinks := !t.Sending || t.Job.Send.Symlinks == j.Send.Symlinks; {
-		case t.State == running && !sameLinks:
-			return nil, fault.WithHint(fault.Usage.Errorf("the same send is running with another choice for shortcuts"), "Stop it under Transfers, and then send this form.")
-		case t.State == running && t.Sending && j.Send.Edits != "":
-			return nil, fault.WithHint(fault.Usage.Errorf("another send with just this form is running, and can't take over the upload that you edit"), "Stop it under Transfers, and then send this form.")
-		case t.Sending && t.Job.Send.Inherited && sameLinks && !j.Send.Again && cmp.Or(j.Send.Edits, t.Delivery) == t.Delivery:
-			j.Send.Edits, j.Send.Inherited = "", true // as an edit, it could cancel the upload
-			t.change(j)
-			return t, nil
-		}
-		if t.Sending && t.State != running { // its upload would be left with no row
-			j.Send.Edits = cmp.Or(j.Send.Edits, t.editedBy(j))
-		}
 		if t.change(j); t.Sending && t.State != running {
-			t.Delivery, t.To = "", row.To // the user asks anew, whatever became of it
+			t.Job.former, t.Delivery = t.Delivery, "" // the user asks anew, whatever became of it
+			t.To, t.Named, t.Links, t.Holders = row.To, row.Named, row.Links, row.Holders
 		}
 		return t, nil
 	}
@@ -252,7 +225,7 @@ func (ts *transfers) warn(t *transfer, message string) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if len(t.Warnings) < maxWarnings {
-		t.Warnings = append(t.Warnings, message)
+		t.Warnings = append(t.Warnings, inPageWords(message))
 		ts.announce()
 	}
 }

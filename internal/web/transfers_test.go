@@ -147,26 +147,3 @@ func TestARowThatKeptNoNamesAsksIfAContactHasANewKey(t *testing.T) {
 	}
 	want(true, true, false)
 }
-
-func TestANewDeliveryTakesOverNoneThatWasSaidToStay(t *testing.T) {
-	for hint, want := range map[string]string{differsHint: "", "Try again.": "half-done"} {
-		ts, err := openTransfers(&seat{dir: t.TempDir()})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer ts.close()
-		first, err := ts.add(job{Path: []byte("/reel"), Send: &sendJob{}}, transferView{Sending: true}, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		row := ts.list[0]
-		row.State, row.Delivery, row.Problem = failed, "half-done", &problem{Hint: hint}
-		again := job{Path: []byte("/reel"), Send: &sendJob{Again: true}}
-		if _, err := ts.add(again, transferView{Sending: true}, first.Number); err != nil {
-			t.Fatal(err)
-		}
-		if again.Send.Edits != want {
-			t.Errorf("after %q the new delivery takes over %q, want %q", hint, again.Send.Edits, want)
-		}
-	}
-}

@@ -23,8 +23,9 @@ func TestAnEditedTitleAndNoteAreTheOnesThatGo(t *testing.T) {
 	u.click("carol")
 	u.fill("title", "For South")
 	u.fill("note", "Welcome")
-	u.fill("limit", "")
-	u.click("Send")
+	u.finishEdit()
+	u.see("Throw the upload away?")
+	u.confirm("Cancel it and begin anew")
 	u.see("It is safe to go offline")
 
 	carol := u.network.User("carol")
@@ -34,6 +35,55 @@ func TestAnEditedTitleAndNoteAreTheOnesThatGo(t *testing.T) {
 	if !strings.Contains(shown, "For South") || !strings.Contains(shown, "Welcome") || strings.Contains(shown, "North") {
 		t.Fatalf("carol is shown:\n%s", shown)
 	}
+}
+
+func TestAnEditOfASendThatWasResumedMeanwhileIsRefused(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	u.click("Edit")
+	u.click("bob")
+	u.click("carol")
+	u.fill("limit", "")
+	u.click("Transfers")
+	u.click("Resume")
+	u.count(".transfer[data-state=running]", 1)
+	u.back()
+	u.click("Send")
+	u.seeIn("form .problem", "has been resumed")
+
+	u.click("Transfers")
+	u.count(".transfer", 1)
+	u.click("Stop")
+	u.see("Stopped")
+	u.back()
+	u.click("Send")
+	u.see("It is safe to go offline")
+	sent := u.only()
+	ct.Check(t, errors.Join(ct.Want("the delivery", sent.Delivery, begun), ct.Want("bob", sent.Of(u.bob), "revoked")))
+}
+
+func TestResumeAsksIfAContactHasANewKey(t *testing.T) {
+	u := newUpload(t)
+	u.stopMidway()
+	carol := u.network.User("carol")
+	u.click("Contacts")
+	u.click("Remove carol")
+	u.confirm("Remove")
+	u.fill("name", "bob")
+	u.paste("id", carol.ID)
+	u.click("Add contact")
+	u.see("Replace this contact?")
+	u.confirm("Replace")
+	u.click("Transfers")
+	u.click("Resume")
+	u.seeIn(".transfer", "Failed", "bob", "another id")
+
+	u.click("Edit")
+	u.fill("limit", "")
+	u.click("Send")
+	u.see("It is safe to go offline")
+	sent := u.only()
+	ct.Check(t, errors.Join(ct.Want("the old key", sent.Of(u.bob), "revoked"), ct.Want("the new key", sent.Of(carol), "waiting")))
 }
 
 func TestAddGoesByTheContactsAsTheyAreNow(t *testing.T) {
@@ -78,7 +128,7 @@ func TestTheSameFilesWithOtherTermsLeaveTheFirstDelivery(t *testing.T) {
 	u.see("It is safe to go offline")
 	first := u.only()
 	u.begin("")
-	u.seeIn(".transfer", "Failed", "other terms", "Make a new delivery")
+	u.seeIn(".transfer", "Failed", "another title, note or terms", "Make a second delivery")
 	u.click("Edit")
 	u.click("again")
 	u.click("Send")

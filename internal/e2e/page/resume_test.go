@@ -40,6 +40,7 @@ func (u upload) stopMidway() string {
 	u.begin("500kB")
 	u.until(`document.querySelector(".transfer progress")?.value > 0`)
 	awaitOnRecord(u.t, u.alice)
+	ct.Eventually(u.t, time.Minute, func() error { return ct.Want("its recipients are on record", len(u.only().Recipients) > 0, true) })
 	u.click("Stop")
 	u.see("Stopped")
 	return u.only().Delivery

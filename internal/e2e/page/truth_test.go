@@ -202,9 +202,13 @@ func TestACancelledDownloadSaysThatItsFilesHaveArrived(t *testing.T) {
 func TestASendSaysWhichRelaysItLacks(t *testing.T) {
 	u := newUpload(t)
 	u.click("New delivery")
-	u.fill("copies", "4")
+	u.click("europe")
+	u.fill("copies", "1")
+	for _, relay := range u.network.Relays() {
+		ct.Check(t, relay.Kill())
+	}
 	u.begin("")
-	u.seeIn(".transfer", "Held up", "It needs 4 copies, each with another volunteer")
+	u.seeIn(".transfer", "Held up", "It needs 1 copy, each with another volunteer, on relays in europe")
 	u.shoot("too-few-relays")
 }
 

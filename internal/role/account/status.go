@@ -42,13 +42,14 @@ type Status struct {
 	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.
 	Cancelled bool `json:"cancelled,omitempty"`
 
-	Offered      time.Time `json:"offered"`
-	HandedOff    time.Time `json:"handed_off,omitzero"`
-	Expires      time.Time `json:"expires,omitzero"`
-	KeepSeconds  float64   `json:"keep_seconds"`
-	KeepFrom     time.Time `json:"keep_from,omitzero"`      // once it is delivered: the last receipt, naming or revocation
-	KeptUntil    time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
-	TimesClaimed bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
+	Offered        time.Time `json:"offered"`
+	HandedOff      time.Time `json:"handed_off,omitzero"`
+	Expires        time.Time `json:"expires,omitzero"`
+	ExpiresSeconds float64   `json:"expires_seconds,omitempty"` // the term that gives Expires, also before the handoff
+	KeepSeconds    float64   `json:"keep_seconds"`
+	KeepFrom       time.Time `json:"keep_from,omitzero"`      // once it is delivered: the last receipt, naming or revocation
+	KeptUntil      time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
+	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
 	// Partial says that Recipients has only the reader's own, and that there may be others.
 	Partial    bool                  `json:"partial,omitempty"`
@@ -100,7 +101,7 @@ func (v Viewer) Status(r *record.Record) Status {
 		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r),
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
-		Holders: r.Holders, KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
+		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r),
 	}
 	if r.Seal != nil {

@@ -1,8 +1,8 @@
 // The form for a new delivery.
 import { events, get, me, post, setMe } from "./api.js";
 import { button, card, empty, fill, h, icon, latest, notice, problem } from "./dom.js";
-import { count, lines, size } from "./format.js";
-import { choice, field, form, input, limitField, textarea, tickBox } from "./forms.js";
+import { count, lines, sentence, size } from "./format.js";
+import { ask, choice, field, form, input, limitField, textarea, tickBox } from "./forms.js";
 import { regionPicker, volunteerPicker } from "./holders.js";
 import { housePicker } from "./houses.js";
 import { sourcePicker } from "./sources.js";
@@ -61,7 +61,7 @@ function newDraft(first = {}, replaces = 0, from = first) {
     card("Terms", null, h(".pad.stack",
       h(".columns", termFields(from.keep ?? 86400, from.expires ?? 0),
         field("Copies on relays", input("copies", from.copies ?? 3, { type: "number", min: 1, max: 16, required: true })), limitField(from.limit_bytes, from.limit)),
-      tickBox("again", "Make a new delivery, even if the relays still hold the same files for the same people", from.again))),
+      tickBox("again", "Make a new delivery, even if the relays still hold the same files for these people, or I have revoked one of them from such files", from.again))),
   ];
   const clear = button("", "Start over", () => el.replaceWith(newDraft(first, replaces).el));
   function shown() {
@@ -72,9 +72,19 @@ function newDraft(first = {}, replaces = 0, from = first) {
     };
   }
   const el = form(".page", content, [scale.tally, clear, h("button.primary", icon("up"), "Send")], async () => {
-    await post("send", { ...shown(), to: await houses.chosen(), replaces });
-    drafts.delete(replaces);
-    location.hash = "#/transfers";
+    const asked = { ...shown(), to: await houses.chosen(), replaces, was: first.was };
+    async function send(discard, signal) {
+      await post("send", { ...asked, discard }, signal);
+      drafts.delete(replaces);
+      location.hash = "#/transfers";
+    }
+    await send(false).catch((error) => {
+      if (error.remedy !== "discard") throw error;
+      ask({
+        title: "Throw the upload away?", verb: "Cancel it and begin anew", tone: ".danger", submit: (_, signal) => send(true, signal),
+        content: [h("p", `${sentence(error.message)}.`), h("p", error.hint)],
+      });
+    });
   });
   scale.check();
   return drafts.set(replaces, { el, first, shown, refresh: houses.refresh }).get(replaces);

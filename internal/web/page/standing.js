@@ -48,5 +48,5 @@ export function standing(d, verdict, edit) {
   return h("dl.card.standing",
     part(edit ? "Is it safe?" : "On the relays", safety(d, verdict, upload), may && d.held_only_on && button(inDanger ? ".small.primary" : ".small", "Allow more relays", () => edit.widen(d))),
     part("Waiting for", waiting(d, upload)),
-    part("When the data goes", deletion(d, upload), may && button(".small", "Change", () => edit.terms(d), { "aria-label": "Change when it is deleted" })));
+    part("When the data goes", deletion(d), may && button(".small", "Change", () => edit.terms(d), { "aria-label": "Change when it is deleted" })));
 }

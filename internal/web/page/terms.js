@@ -28,16 +28,15 @@ function planned(keep, deadline) {
   return `The relays delete it ${signed}${deadline ? `, and at the latest ${deadline}.` : ". There is no deadline for that."}`;
 }
 
-// deletion says when the data goes. The terms of an upload are not on record yet.
-export function deletion(d, upload) {
+// deletion says when the data goes.
+export function deletion(d) {
   if (d.cancelled) return "It was cancelled, so the relays delete it. The record stays.";
   if (d.standing === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
   if (d.released) return "All have signed, so the relays no longer keep it. The record stays.";
   if (d.kept_until && d.partial) return `The relays delete it on ${when(d.kept_until)} or later.`;
   if (d.kept_until) return Date.parse(d.kept_until) > Date.now() ? `The relays delete it on ${when(d.kept_until)}.` : "Its time is up, so the relays delete it as soon as no download runs.";
   if (d.handed_off) return planned(d.keep_seconds, d.expires && `on ${when(d.expires)}`);
-  if (upload?.terms) return planned(upload.terms.keep, upload.terms.expires && `${duration(upload.terms.expires)} after the handoff`);
-  return "That is set at the handoff. The relays drop an upload that is left unfinished.";
+  return `${planned(d.keep_seconds, d.expires_seconds && `${duration(d.expires_seconds)} after the handoff`)} They drop an upload that is left unfinished.`;
 }
 
 // afterKeep says when the data of a delivery for which all have signed goes, if it is kept that many seconds from a time.

@@ -89,14 +89,21 @@ function tools(t) {
     title: "Remove it, and leave its partial data?", verb: "Remove", submit: () => steer("abandon"),
     content: h("p", "What has arrived stays in a hidden folder in ", h("bdi", t.place), ". Receiving into that folder again goes on from there."),
   });
+  const despiteRevocation = () => ask({
+    title: "Send to someone whom you have revoked?", verb: "Send to them", tone: ".danger", submit: () => steer("revoked"),
+    content: h("p", `${sentence(withNames(t.problem.error))}. The new delivery would be for them too.`),
+  });
   const remove = () => steer("remove").catch((error) => (error.remedy === "abandon" ? abandon() : toast(error.message)));
   if (isActive(t)) return [act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
   return [
     t.state === "done" && t.links > 0 && !t.since?.closed && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
     isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
     isIdle(t) && t.problem?.remedy === "beside" && act("Add beside", () => steer("beside")),
+    isIdle(t) && t.problem?.other && h("a.button.small", { href: `#/sent/${t.problem.other}` }, "Show that delivery"),
+    isIdle(t) && t.problem?.remedy === "second" && act("Make a second delivery", () => steer("second")),
+    isIdle(t) && t.problem?.remedy === "revoked" && act("Send after all", despiteRevocation),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
-    (isIdle(t) || (t.sending && t.terms && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
+    (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
     t.leftover && act(t.arrived ? "Clean up" : "Delete partial data", discard),
     act("Remove", remove),
   ];
@@ -114,7 +121,7 @@ function build(t) {
       h("p.summary"),
       t.state === "running" && holdUp(t),
       t.problem && problem({ ...t.problem, error: withNames(t.problem.error) }),
-      t.warnings && h("details.warnings", h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", withNames(w)))))),
+      t.warnings && h("details.warnings", { open: t.sending && t.warnings.length <= 3 }, h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", withNames(w)))))),
     h(".tools", tools(t)),
   ];
 }

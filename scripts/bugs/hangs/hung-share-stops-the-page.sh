@@ -25,7 +25,8 @@ ui || bad page
 api receive "{\"delivery\":\"$D\",\"place\":{\"text\":\"$W/share/in\"},\"limit\":\"1MB\"}" >/dev/null; start; stop || bad stop
 hang; api deliveries | grep -q $D || fail "with a stopped row on the share, the inbox gives no answer in 20 s"
 kill -CONT $S; api transfers/1/resume '{}' >/dev/null; start
-hang; stop || fail "8 s after Stop the row is $(row state)"
+hang; [ -n "${CONTROL:-}" ] || { sleep 4; [ "$(row silent)" = true ] || fail "after 6 s the row does not say that its folder is silent"; }
+stop || fail "8 s after Stop the row is $(row state)"
 ends || fail "baton ui still runs 8 s after SIGTERM"
 kill -CONT $S; sleep 2; hang
 ui || { fail "started again, baton ui prints no address in 15 s, and says: $(cat err)"; }

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-# On the page, a film is handed off to Carol with a deadline. A send of it to Bob is stopped, and edited to go to Carol. The edit is refused ("has other terms"), but it has
-# already cancelled the stopped upload, with no word or warning. Edit back to Bob uploads everything again.
-# Breaks guide.md, Use the web page ("Edit keeps a stopped upload unless you change its files, title, note or copies, or untick a region").
-# Right: a refused edit cancels nothing. CONTROL=1 has no earlier delivery to Carol.
+# As upgraded-page-resume-cancels-upload, but after the upgrade the user fills in the same form again, in place of Resume. That cancels the half-done upload with no question.
+# Right: it resumes the same delivery, as it does if the edit changed only the term (CONTROL=1).
 import json, os, shutil, subprocess as sp, sys, tempfile, time, urllib.request, atexit
-B, W, CONTROL = os.environ['BATON'], tempfile.mkdtemp(), os.environ.get('CONTROL') == '1'
+NEW, B, W, CONTROL = os.environ['BATON'], os.environ['BATON_DA7122E'], tempfile.mkdtemp(), os.environ.get('CONTROL') == '1'
 def bad(why): print('setup failed:', why); sys.exit(2)
 def home(who): return dict(os.environ, BATON_HOME=f'{W}/net/users/{who}')
 def cli(who, *args): return sp.run([B, *args], env=home(who), capture_output=True, text=True)
@@ -33,14 +31,15 @@ class Page:
         bad(row)
     def over(s, number): return s.until(number, lambda t: t['state'] not in ('running', 'queued'))
     def stop(s, number): s.api(f'transfers/{number}/stop', {}); return s.over(number)
-    def begun(s, number): s.until(number, lambda t: t.get('delivery') and t['done'] > 0); return s.stop(number)
-    def standings(s, d): return {r.get('name'): r['standing'] for r in s.api('deliveries/' + d)['recipients']}
-p = Page('alice'); open(W + '/master', 'wb').write(os.urandom(3000000))
-form = {'places': [{'text': W + '/master'}], 'keep': 86400, 'copies': 3}
-if not CONTROL and p.over(p.api('send', dict(form, to={'people': ['carol']}, expires=86400))['number'])['state'] != 'done': bad('the first send')
-first = p.begun(p.api('send', dict(form, to={'people': ['bob']}, limit='4Mbit'))['number'])
-if first['state'] != 'stopped': bad(first)
-row = p.over(p.api('send', dict(form, to={'people': ['carol']}, replaces=first['number']))['number'])
+p = Page('alice'); open(W + '/master', 'wb').write(os.urandom(24000000))
+form = {'places': [{'text': W + '/master'}], 'keep': 86400, 'copies': 3, 'title': 'Reel 1', 'to': {'people': ['bob']}, 'limit': '8Mbit'}
+number = p.api('send', form)['number']; p.until(number, lambda t: t.get('delivery')); time.sleep(5); first = p.stop(number)
+number = p.api('send', dict(form, replaces=first['number'], **({'keep': 172800} if CONTROL else {'title': 'Reel One'})))['number']
+time.sleep(6); edited = p.stop(number)
+if edited['state'] != 'stopped' or edited['delivery'] != first['delivery']: bad(edited)
+p.ui.terminate(); p.ui.wait(); cli('alice', 'dev', 'down', '--dir', W + '/net'); B = NEW
+if cli('alice', 'dev', 'up', '--dir', W + '/net').returncode: bad('the upgrade')
+p = Page('alice'); row = p.over(p.api('send', dict(form, limit='', **({'keep': 172800} if CONTROL else {'title': 'Reel One'})))['number'])
 standing = p.api('deliveries/' + first['delivery'])['standing']
-print(f'the edit is {row["state"]}, {row.get("problem")}, warnings {row.get("warnings")}; the stopped upload is {standing}')
-sys.exit(1 if row['state'] == 'failed' and standing == 'cancelled' else 0)
+print(f'The form is {row["state"]}, with the warnings {row.get("warnings")}; the upload is {standing}')
+sys.exit(0 if row['state'] == 'done' and row['delivery'] == first['delivery'] else 1)

@@ -1,0 +1,189 @@
+package page
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+func (u upload) status(id string) cluster.Status {
+	return ct.Must(u.alice.Status(u.t.Context(), id))(u.t)
+}
+
+func (u upload) run(args ...string) { ct.Check(u.t, u.alice.Run(u.t.Context(), args...).Err()) }
+
+// other returns the one delivery beside id.
+func (u upload) other(id string) cluster.Status {
+	u.t.Helper()
+	sent := slices.DeleteFunc(ct.Must(u.alice.Sent(u.t.Context()))(u.t), func(s cluster.Status) bool { return s.Delivery == id })
+	ct.Check(u.t, ct.Want("the number of other deliveries", len(sent), 1))
+	return sent[0]
+}
+
+// finishEdit sends the open form at full speed.
+func (u upload) finishEdit() {
+	u.fill("limit", "")
+	u.click("Send")
+}
+
+func (u upload) changeSource() {
+	ct.Check(u.t, os.WriteFile(filepath.Join(u.source, "late.txt"), []byte("late"), 0o600))
+}
+
+func TestAnEditAsksBeforeItThrowsAnUploadAway(t *testing.T) {
+	u := newUpload(t)
+	team := mishaps{tab: u.tab}.addTeam
+	u.click("New delivery")
+	team("Lab", "carol")
+	begun := u.stopMidway()
+	for _, c := range []struct {
+		edit func()
+		why  string
+	}{
+		{func() { u.click("europe") }, "regions or volunteers"},
+		{func() { u.fill("title", "Reel 2") }, "the title"},
+		{func() { u.click("Remove Lab"); u.click("bob"); team("Lab", "bob", "carol") }, "names bob already"},
+		{func() { u.click("Remove Lab"); team("Grade", "carol") }, "names carol already"},
+	} {
+		u.click("Transfers")
+		u.click("Edit")
+		u.see("Edit a send")
+		c.edit()
+		u.finishEdit()
+		u.seeIn("dialog", "Throw the upload away?", c.why, "would be cancelled")
+		u.shoot("needs-a-new-upload")
+		u.confirm("Close")
+		ct.Check(t, ct.Want("the upload", u.only().State, "uploading"))
+	}
+	u.click("Send")
+	u.see("Throw the upload away?")
+	u.confirm("Cancel it and begin anew")
+	u.see("It is safe to go offline")
+	u.count(".transfer", 1)
+	ct.Check(t, ct.Want("the first upload", u.status(begun).State, "cancelled"))
+	ct.Must(u.network.User("carol").Receive(t.Context(), u.other(begun).Delivery, t.TempDir()))(t)
+}
+
+func TestAnEditChangesOnlyWhatTheUserHasChanged(t *testing.T) {
+	u := newUpload(t)
+	u.click("New delivery")
+	u.click("carol")
+	u.fill("expires", "In 1 day")
+	begun := u.stopMidway()
+	u.click("Edit")
+	u.see("Edit a send")
+	u.run("revoke", begun, "--to", "carol") // while the form shows her
+	u.run("expire", begun, "--expires", "0")
+	u.click("dave")
+	u.fill("keep", "Keep for 7 days")
+	u.fill("limit", "200kB")
+	u.click("Send")
+	u.seeIn(".transfer[data-state=running]", "Uploading")
+
+	u.click("Stop")
+	u.click("Edit")
+	ct.Check(t, ct.Want("the form's terms", u.value("keep")+" "+u.value("expires"), "604800 0"))
+	u.click("dave")
+	u.finishEdit()
+	u.see("It is safe to go offline")
+	sent := u.only()
+	ct.Check(t, errors.Join(ct.Want("the delivery", sent.Delivery, begun), ct.Want("its keep", sent.KeepSeconds, 7*86400), ct.Want("bob", sent.Of(u.bob), "waiting"),
+		ct.Want("carol", sent.Of(u.network.User("carol")), "revoked"), ct.Want("dave", sent.Of(u.network.User("dave")), "revoked")))
+	u.click(filepath.Base(u.source))
+	u.seeIn(".standing", "There is no deadline")
+}
+
+func TestAGroupInAnEditUndoesNoRevocation(t *testing.T) {
+	u := newUpload(t)
+	u.run("group", "add", "crew", "carol", "dave")
+	u.click("New delivery")
+	u.click("carol")
+	begun := u.stopMidway()
+	u.run("revoke", begun, "--to", "carol")
+	u.click("Edit")
+	u.click("@crew")
+	u.finishEdit()
+	u.seeIn(".problem", "have revoked carol, who is in a group")
+	ct.Check(t, ct.Want("carol", u.only().Of(u.network.User("carol")), "revoked"))
+	u.click("carol")
+	u.click("Send")
+	u.see("It is safe to go offline")
+	ct.Check(t, ct.Want("carol, once she is ticked", u.only().Of(u.network.User("carol")), "waiting"))
+}
+
+func TestAnEditOutlastsAChangeOfTheFiles(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	u.changeSource()
+	u.click("Edit")
+	u.click("carol")
+	u.fill("keep", "Keep for 7 days")
+	u.finishEdit()
+	u.see("It is safe to go offline")
+	now := u.other(begun)
+	ct.Check(t, errors.Join(ct.Want("the first upload", u.status(begun).State, "cancelled"),
+		ct.Want("the keep", now.KeepSeconds, 7*86400), ct.Want("carol", now.Of(u.network.User("carol")), "waiting")))
+}
+
+func TestChangedFilesDoNotGoToOneWhoWasEditedOut(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	u.changeSource()
+	u.click("Edit")
+	u.click("bob")
+	u.click("carol")
+	u.finishEdit()
+	u.seeIn(".problem", "can't go on with its delivery")
+	u.click("Edit")
+	u.finishEdit()
+	u.see("Throw the upload away?")
+	u.confirm("Cancel it and begin anew")
+	u.see("It is safe to go offline")
+	now := u.other(begun)
+	ct.Check(t, errors.Join(ct.Want("its recipients", len(now.Recipients), 1), ct.Want("carol", now.Of(u.network.User("carol")), "waiting")))
+}
+
+func TestARefusedSendOffersTheNextStep(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	u.click("New delivery")
+	u.fill("title", "Reel 2")
+	u.begin("")
+	u.seeIn(".problem", "already sent these files to these people")
+	u.lack("--title")
+	u.count(`a.button[href="#/sent/`+begun+`"]`, 1)
+	u.shoot("other-terms")
+	u.click("Make a second delivery")
+	u.see("It is safe to go offline", "until you choose Cancel delivery on its page")
+	ct.Check(t, ct.Want("the stopped upload", u.status(begun).State, "uploading"))
+
+	u.run("revoke", u.other(begun).Delivery, "--to", "bob")
+	u.click("New delivery")
+	u.click("carol")
+	u.begin("")
+	u.seeIn(".problem", "have revoked bob", "Nothing was sent")
+	u.shoot("revoked-before")
+	ct.Check(t, ct.Want("the number of deliveries", len(ct.Must(u.alice.Sent(t.Context()))(t)), 2))
+	u.click("Send after all")
+	u.confirm("Send to them")
+	u.count(".transfer[data-state=done]", 2)
+}
+
+func TestTheFormRefusesRecipientsThatNoDeliveryCanHave(t *testing.T) {
+	u := newUpload(t)
+	u.click("New delivery")
+	mishaps{tab: u.tab}.addTeam("Lab", "bob")
+	u.begin("")
+	u.seeIn(".problem", "bob is named alone and for the team")
+	u.click("bob")
+	u.fill("links", "Acme, Inc.")
+	u.click("Send")
+	u.seeIn(".problem", "has a comma")
+	u.click("Transfers")
+	u.see("No transfers")
+}

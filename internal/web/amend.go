@@ -1,0 +1,173 @@
+package web
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"baton"
+	"baton/internal/core/fault"
+)
+
+// A send never edits its delivery, and resumes only with its first request. So a job keeps that request,
+// and what the user changes in its form goes onto the record, by the same calls as any other change.
+
+// A plan is the part of a form that the record can be changed to follow.
+type plan struct {
+	terms
+	To      houses        `json:"to"`
+	Holders baton.Holders `json:"holders"`
+}
+
+func (s *sendJob) plan() plan { return plan{s.terms(), s.houses(), s.Holders} }
+
+// A naming is one person, alone or in a team, or one link.
+type naming struct{ id, team, link string }
+
+func (h houses) namings() (all []naming) {
+	for _, t := range append([]team{{Members: h.People}}, h.Teams...) {
+		for _, id := range t.Members {
+			all = append(all, naming{id: id, team: t.Name})
+		}
+	}
+	for _, name := range h.Links {
+		all = append(all, naming{link: name})
+	}
+	return all
+}
+
+func housesOf(namings []naming) (h houses) {
+	for _, n := range namings {
+		switch at := slices.IndexFunc(h.Teams, func(t team) bool { return t.Name == n.team }); {
+		case n.link != "":
+			h.Links = append(h.Links, n.link)
+		case n.team == "":
+			h.People = append(h.People, n.id)
+		case at < 0:
+			h.Teams = append(h.Teams, team{n.team, []string{n.id}})
+		default:
+			h.Teams[at].Members = append(h.Teams[at].Members, n.id)
+		}
+	}
+	return h
+}
+
+// namingsIn returns all whom a record has named, and those of them who are not revoked.
+func namingsIn(status baton.Status) (all, good []naming) {
+	add := func(n naming, r baton.Recipient) {
+		if all = append(all, n); !r.Revoked {
+			good = append(good, n)
+		}
+	}
+	for _, r := range status.Recipients {
+		if r.Link {
+			add(naming{link: r.Name}, r)
+		} else if r.Team == nil {
+			add(naming{id: r.ID.String()}, r)
+		}
+		for _, member := range r.Team {
+			add(naming{id: member.ID.String(), team: r.Name}, member)
+		}
+	}
+	return all, good
+}
+
+func without[T comparable](all, others []T) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(item T) bool { return slices.Contains(others, item) })
+}
+
+// planIn returns how the delivery of s stands. Those whom s has yet to put on record belong to it.
+func (s *sendJob) planIn(status baton.Status) plan {
+	all, good := namingsIn(status)
+	to := housesOf(append(good, without(s.houses().namings(), all)...))
+	return plan{terms{seconds(status.ExpiresSeconds), seconds(status.KeepSeconds)}, to, status.Holders}
+}
+
+// An amendment is what the user has changed in a form. It leaves all else as the record has it,
+// so a form that has been open for long undoes no revocation or term that was given meanwhile.
+type amendment struct{ from, to plan }
+
+func (a amendment) added() []naming   { return without(a.to.To.namings(), a.from.To.namings()) }
+func (a amendment) dropped() []naming { return without(a.from.To.namings(), a.to.To.namings()) }
+
+// obstacle returns what the delivery of first can't be changed to follow, or "".
+func (a amendment) obstacle(first *sendJob, status baton.Status) string {
+	widens := func(from, to []string) bool { return (len(from) == 0) == (len(to) == 0) && len(without(from, to)) == 0 }
+	if from, to := a.from.Holders, a.to.Holders; !widens(from.Regions, to.Regions) || !widens(from.Volunteers, to.Volunteers) {
+		return "a list of regions or volunteers can be added to, but not begun, shortened or lifted"
+	}
+	onRecord, _ := namingsIn(status)
+	named := append(first.houses().namings(), onRecord...)
+	for _, n := range a.added() {
+		if slices.ContainsFunc(named, func(old naming) bool { return n.id != "" && old.id == n.id && old.team != n.team }) {
+			return "the delivery names " + n.id + " already, and nobody can move into a team, out of one, or to one of another name"
+		}
+	}
+	if len(without(a.dropped(), onRecord)) > 0 { // the first request would name them when it resumes
+		return "it was stopped before its recipients were on record, so none can be taken off it"
+	}
+	return ""
+}
+
+// checkComebacks keeps a group from bringing back someone who is revoked. typed is the form's own list, before its groups were expanded.
+func (a amendment) checkComebacks(typed houses, status baton.Status) error {
+	onRecord, good := namingsIn(status)
+	revoked, direct := without(onRecord, good), typed.namings()
+	for _, n := range a.added() {
+		if n.id != "" && slices.Contains(revoked, n) && !slices.Contains(direct, n) {
+			return fault.WithHint(fault.Usage.Errorf("you have revoked %s, who is in a group or a list of this form", n.id),
+				"Tick that person too, to undo the revocation. Or tick the others in place of the group.")
+		}
+	}
+	return nil
+}
+
+// apply makes the changes to a delivery. It adds before it revokes, since one with nobody to wait for may be deleted.
+func (a amendment) apply(ctx context.Context, client *baton.Client, status baton.Status) (_ baton.Status, err error) {
+	id := status.Delivery.String()
+	onRecord, _ := namingsIn(status)
+	newcomers := without(a.added(), onRecord)
+	batches := [][]naming{newcomers}
+	for _, n := range without(a.added(), newcomers) { // one who is revoked comes back only if named alone
+		batches = append(batches, []naming{n})
+	}
+	for _, batch := range batches {
+		if len(batch) > 0 && err == nil {
+			status, _, err = client.Add(ctx, id, housesOf(batch).who())
+		}
+	}
+	if t := (baton.Terms{Expires: changed(a.from.Expires, a.to.Expires), Keep: changed(a.from.Keep, a.to.Keep)}); t != (baton.Terms{}) && err == nil {
+		status, err = client.SetTerms(ctx, id, t)
+	}
+	more := baton.Holders{Regions: without(a.to.Holders.Regions, a.from.Holders.Regions), Volunteers: without(a.to.Holders.Volunteers, a.from.Holders.Volunteers)}
+	if !more.IsZero() && err == nil {
+		status, err = client.Widen(ctx, id, more)
+	}
+	if dropped := a.dropped(); len(dropped) > 0 && err == nil {
+		status, err = client.Revoke(ctx, id, housesOf(dropped).who())
+	}
+	return status, err
+}
+
+func changed(from, to seconds) *time.Duration {
+	if from == to {
+		return nil
+	}
+	return new(to.duration())
+}
+
+// carryOver gives a delivery that s has had to begin anew the changes that its form made to the first one.
+func (s *sendJob) carryOver(ctx context.Context, client *baton.Client, id baton.DeliveryID) error {
+	if s.Amended == "" || s.Amended == id.String() {
+		return nil
+	}
+	first, err := client.Status(ctx, s.Amended)
+	if err != nil {
+		return err
+	}
+	now, err := client.Status(ctx, id.String())
+	if err == nil {
+		_, err = amendment{s.planIn(now), s.planIn(first)}.apply(ctx, client, now)
+	}
+	return err
+}

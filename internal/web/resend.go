@@ -1,0 +1,133 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton"
+	"baton/internal/cli/units"
+	"baton/internal/core/fault"
+)
+
+// What follows is the form of a send that did not finish. Its upload goes on, or the user is asked first.
+
+// A needsNewUpload refuses a form until the user agrees to cancel the delivery that it edits.
+type needsNewUpload struct{ error }
+
+func (e needsNewUpload) Unwrap() error { return e.error }
+
+// upload returns the record of a row's delivery, if it has one. live says that it has not ended.
+func (s *server) upload(ctx context.Context, t transfer) (status baton.Status, live bool, _ error) {
+	if t.Delivery == "" {
+		return status, false, nil
+	}
+	status, err := query(ctx, func(ctx context.Context) (baton.Status, error) { return s.client().Status(ctx, t.Delivery) })
+	if errors.Is(err, baton.ErrNotFound) {
+		return status, false, nil
+	}
+	return status, err == nil && !status.Cancelled && !status.Released, err
+}
+
+// resend queues j, which is what the user has made of the form of an earlier send.
+func (s *server) resend(ctx context.Context, f sendForm, j job, row transferView) (transferView, error) {
+	old, err := s.transfers.atRest(f.Replaces)
+	if err != nil {
+		return row, err
+	} else if old.Job.Send == nil {
+		return row, errGone
+	}
+	status, live, err := s.upload(ctx, old)
+	if err != nil {
+		return row, err
+	} else if !live {
+		return s.transfers.add(j, row, f.Replaces)
+	}
+	changes := amendment{old.Job.Send.planIn(status), j.Send.plan()}
+	if f.Was != nil {
+		changes.from = *f.Was
+	}
+	if err := changes.checkComebacks(f.To, status); err != nil {
+		return row, err
+	}
+	obstacle := old.obstacle(j)
+	if obstacle == "" {
+		obstacle = changes.obstacle(old.Job.Send, status)
+	}
+	switch {
+	case obstacle == "":
+		if _, err := observed(ctx, nil, func(ctx context.Context) (baton.Status, error) { return changes.apply(ctx, s.client(), status) }); err != nil {
+			return row, err
+		}
+		return s.transfers.goOn(f.Replaces, j, row)
+	case !f.Discard:
+		return row, needsNewUpload{fault.WithHint(fault.Usage.Errorf("this needs a new upload: %s", obstacle), old.loss(status))}
+	}
+	if _, err := s.client().DryRun(ctx, j.sendOptions()); err != nil { // a form that can't be sent costs nothing
+		return row, err
+	}
+	if _, err := observed(ctx, nil, func(ctx context.Context) (baton.Status, error) { return s.client().Cancel(ctx, old.Delivery) }); err != nil {
+		return row, err
+	}
+	return s.transfers.add(j, row, f.Replaces)
+}
+
+// obstacle returns why t's upload can't become j's, whatever their plans are, or "".
+func (t *transfer) obstacle(j job) string {
+	old, now := t.Job.Send, j.Send
+	switch {
+	case t.Problem != nil && t.Problem.Remedy == restart:
+		return "the stopped one can't go on"
+	case !slices.Equal(t.Job.paths(), j.paths()) || old.Name != now.Name || !slices.Equal(old.Exclude, now.Exclude) || old.Symlinks != now.Symlinks:
+		return "you have chosen other files"
+	case old.Title != now.Title || old.Note != now.Note:
+		return "the title and the note are uploaded with the files"
+	case old.Copies != now.Copies:
+		return "a delivery keeps its number of copies"
+	case now.Again:
+		return "you have ticked Make a new delivery"
+	}
+	return ""
+}
+
+// loss says what a cancel of t's delivery throws away.
+func (t *transfer) loss(status baton.Status) string {
+	const otherwise = " To keep it too, use New delivery instead."
+	switch {
+	case !status.HandedOff.IsZero():
+		return "The earlier delivery is handed off. It would be cancelled, and its recipients could no longer fetch it." + otherwise
+	case t.Total > 0:
+		return fmt.Sprintf("The stopped upload would be cancelled, with the %s of %s that it has done.%s", units.Size(t.Done), units.Size(t.Total), otherwise)
+	}
+	return "The stopped upload would be cancelled, with all that it has done." + otherwise
+}
+
+// goOn resumes a send whose delivery has been changed to follow j.
+func (ts *transfers) goOn(number int, j job, row transferView) (resumed transferView, err error) {
+	err = ts.update(func() (*transfer, error) {
+		t, err := ts.edited(number)
+		if err != nil {
+			return nil, err
+		}
+		first := *t.Job.Send // others may be reading it
+		first.Amended, first.Called, first.Unnamed = t.Delivery, j.Send.Called, nil
+		t.Job.Send, t.Job.Limit = &first, j.Limit
+		t.To, t.Named, t.Links, t.Holders = row.To, row.Named, row.Links, row.Holders
+		t.resume()
+		resumed = t.view()
+		return t, nil
+	})
+	return resumed, err
+}
+
+// atRest returns a copy of the transfer that a form edits.
+func (ts *transfers) atRest(number int) (transfer, error) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t, err := ts.edited(number)
+	if err != nil {
+		return transfer{}, err
+	}
+	return *t, nil
+}
