@@ -54,19 +54,6 @@ func (c *Client) Join(ctx context.Context, invite string) error {
 	return public(err)
 }
 
-// Visit is [Open] for one who has a link. If dir holds no home it makes a guest's,
-// which can receive and sign, but not send. It does not use the link.
-func Visit(dir, link string) (*Client, error) {
-	parsed, err := network.ParseDeliveryLink(link)
-	if err != nil {
-		return nil, public(err)
-	}
-	return open(dir, func(dir string) (*home.Home, error) { return home.PeekOrVisit(dir, parsed) })
-}
-
-// IsLink reports whether text is meant as a link, be it a whole one or not.
-func IsLink(text string) bool { return network.IsDeliveryLink(text) }
-
 func open(dir string, read func(dir string) (*home.Home, error)) (_ *Client, err error) {
 	c := &Client{}
 	if dir == "" {

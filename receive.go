@@ -9,11 +9,9 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
-	"baton/internal/core/network"
 	"baton/internal/files/dest"
 	"baton/internal/files/mhl"
 	"baton/internal/files/tree"
-	"baton/internal/home"
 	"baton/internal/home/label"
 	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
@@ -121,24 +119,6 @@ func (c *Client) Hold(ctx context.Context, id DeliveryID) {
 		defer user.Close()
 		recipient.Hold(ctx, user.Receiving(deliveryID(id)))
 	}
-}
-
-// UseLink makes the user the owner of a link, with no download. Its delivery is then in the inbox.
-// It fails with [ErrNotFound] if another home was first, or the sender has revoked it.
-func (c *Client) UseLink(ctx context.Context, link string) (DeliveryID, error) {
-	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) { return useLink(ctx, user, link) })
-}
-
-func useLink(ctx context.Context, user *account.Account, text string) (DeliveryID, error) {
-	link, err := network.ParseDeliveryLink(text)
-	if err == nil {
-		_, err = home.PeekOrVisit(user.Home.Dir, link) // which refuses another network's
-	}
-	if err != nil {
-		return DeliveryID{}, err
-	}
-	id, err := user.UseLink(ctx, link)
-	return DeliveryID(id), err
 }
 
 // Files returns a delivery's title, note and files to a recipient. That does not count as collecting the key.

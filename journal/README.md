@@ -110,6 +110,7 @@ These are gone, but their lessons shaped the present one.
 - [slices](slices.md): a recipient sees only its own part.
 - [barred-keys](barred-keys.md): how nodes refuse revoked and withdrawn keys.
 - [links](links.md): one owner for a link, and teams.
+- [short-links](short-links.md): links and invites that don't grow with the network's history.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
 - [epochs](epochs.md): replacing record nodes and the root key.
 - [four-of-five](four-of-five.md): how many old nodes a change waits for, and erasing a retired key.

@@ -6,6 +6,7 @@ import (
 	"regexp"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"baton"
 	"baton/internal/core/fault"
@@ -25,12 +26,12 @@ func readLink(cmd *cobra.Command, arg string) (string, error) {
 	case idLike.MatchString(arg):
 		return "", nil
 	case arg == "-":
-		data, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), letter.MaxBytes))
+		data, err := readInput(cmd)
 		return linkIn("on standard input", data, err)
 	}
 	if info, err := os.Stat(arg); err == nil && !info.IsDir() {
 		data, err := disk.ReadAtMost(arg, letter.MaxBytes)
-		return linkIn("in "+printable.Text(arg), data, err)
+		return linkIn("in "+printable.Text(arg), data, fault.Local.Wrap(err))
 	} else if baton.IsLink(arg) {
 		return arg, nil
 	}
@@ -39,9 +40,17 @@ func readLink(cmd *cobra.Command, arg string) (string, error) {
 		"`baton inbox` lists your deliveries, and a link starts with baton-link-")
 }
 
+func readInput(cmd *cobra.Command) ([]byte, error) {
+	if file, is := cmd.InOrStdin().(*os.File); is && term.IsTerminal(int(file.Fd())) {
+		return askForLink(cmd.Context(), file, cmd.ErrOrStderr())
+	}
+	data, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), letter.MaxBytes))
+	return data, fault.Local.Wrap(err)
+}
+
 func linkIn(where string, data []byte, readErr error) (string, error) {
 	if readErr != nil {
-		return "", fault.Local.Wrap(readErr)
+		return "", readErr
 	}
 	words := letter.Words(data)
 	if !baton.IsLink(words) {

@@ -29,7 +29,7 @@ It needs no invite: if you were given a link to a delivery, paste that into the 
 			if err != nil {
 				return err
 			}
-			client, err := openClient(cmd, "")
+			client, err := openClient(cmd, "", 0)
 			if err != nil && !errors.Is(err, baton.ErrNotJoined) {
 				return err
 			}

@@ -39,9 +39,11 @@ func unlock(cmd *cobra.Command, with func(secret string) error) (secret string, 
 }
 
 // openClient opens the user's home with its key. If link is one, a guest's will do.
-func openClient(cmd *cobra.Command, link string) (client *baton.Client, err error) {
+func openClient(cmd *cobra.Command, link string, patience time.Duration) (client *baton.Client, err error) {
 	if link != "" {
-		client, err = baton.Visit(home.DirFrom(cmd.Context()), link)
+		client, err = program.Track(cmd, patience, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
+			return baton.VisitContext(ctx, home.DirFrom(ctx), link)
+		})
 	} else {
 		client, err = baton.Open(home.DirFrom(cmd.Context()))
 	}
@@ -58,7 +60,7 @@ func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context
 
 // asUserOrGuest is [asUser] for one who may have only a link.
 func asUserOrGuest[T any](cmd *cobra.Command, link string, patience time.Duration, work func(context.Context, *baton.Client) (T, error)) (none T, _ error) {
-	client, err := openClient(cmd, link)
+	client, err := openClient(cmd, link, patience)
 	if err != nil {
 		return none, err
 	}

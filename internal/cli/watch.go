@@ -50,7 +50,7 @@ restarted at any time.`,
 }
 
 func watch(cmd *cobra.Command, options baton.WatchOptions) error {
-	client, err := openClient(cmd, "")
+	client, err := openClient(cmd, "", 0)
 	if err != nil {
 		return err
 	}

@@ -1,15 +1,15 @@
 package home
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
-	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/remote/chain"
 	"baton/internal/remote/follow"
 	"baton/internal/system/disk"
 )
@@ -20,37 +20,60 @@ func (h *Home) Guest() bool { return h.Member.Invite.Kind == "" }
 
 // PeekOrVisit is [Peek] for work on the network that a link names. If dir holds
 // no home, it makes a guest's.
-func PeekOrVisit(dir string, link network.DeliveryLink) (*Home, error) {
-	net := link.Network
+func PeekOrVisit(ctx context.Context, dir string, link network.DeliveryLink) (*Home, error) {
 	h, err := Peek(dir)
 	if errors.Is(err, ErrNotJoined) {
-		if err := visit(dir, net); err != nil {
-			return nil, err
+		if link.Network, err = networkOf(ctx, link, foretold(dir)); err == nil {
+			err = visit(dir, link.Network)
 		}
-		h, err = Peek(dir)
+		if err == nil {
+			h, err = Peek(dir)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	if h.Network.First().Hash() != net.First().Hash() {
-		return nil, fault.WithHint(fmt.Errorf("the link is for another network than %q, which %s is on", h.Network.Name, dir), "set "+Variable+" to another folder")
-	}
-	if err := h.Network.Follow(net.Links(epoch.First)...); err != nil {
-		return nil, fmt.Errorf("the link's record nodes: %w", err)
-	}
-	h.Network, h.linkRelays = h.Network.Newest(), link.Relays
-	return h, nil
+	err = h.Heed(ctx, link)
+	h.Network = h.Network.Newest()
+	return h, err
 }
 
-// knownRelays returns the cached roster, and the relays of a link that it lacks.
-func (h *Home) knownRelays() *roster.Roster {
-	known := follow.Cached(h.Network, h.RosterFile())
-	for _, relay := range h.linkRelays {
-		if _, listed := known.Get(relay.ID); !listed {
-			known = roster.New(append(slices.Clone(known.Relays()), roster.Relay{ID: relay.ID, Addr: relay.Addr}))
-		}
+// networkOf returns the network that a link carries or names. It fetches that unless it is known, which may be nil.
+func networkOf(ctx context.Context, link network.DeliveryLink, known *network.Network) (*network.Network, error) {
+	switch {
+	case link.Network != nil:
+		return link.Network, nil
+	case known != nil && known.FileHash() == link.File:
+		return known, nil
 	}
-	return known
+	return chain.Fetch(ctx, link.Locator, epoch.First)
+}
+
+// Heed refuses a link of another network. Otherwise it takes up what the link says of later epochs, and of whom to ask for them.
+func (h *Home) Heed(ctx context.Context, link network.DeliveryLink) error {
+	net, err := networkOf(ctx, link, h.Network)
+	if err != nil {
+		return err
+	}
+	if h.Network.First().Hash() != net.First().Hash() {
+		return fault.WithHint(fmt.Errorf("the link is for another network than %q, which %s is on", h.Network.Name, h.Dir), "set "+Variable+" to another folder")
+	}
+	if err := h.Network.Follow(net.Links(epoch.First)...); err != nil {
+		return fmt.Errorf("the link's record nodes: %w", err)
+	}
+	h.linked.Store(&link.Locator)
+	return nil
+}
+
+// others returns whom to ask for epochs: the cached roster's relays, and whoever is at a link's addresses.
+func (h *Home) others() (peers []network.Peer) {
+	for _, relay := range follow.Cached(h.Network, h.RosterFile()).Relays() {
+		peers = append(peers, relay.Peer())
+	}
+	if linked := h.linked.Load(); linked != nil {
+		peers = append(peers, linked.Peers()...)
+	}
+	return peers
 }
 
 func visit(dir string, net *network.Network) error {

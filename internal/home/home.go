@@ -11,13 +11,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
-	"baton/internal/remote/follow"
+	"baton/internal/remote/chain"
 	"baton/internal/system/disk"
 )
 
@@ -50,7 +51,7 @@ type Home struct {
 	Member  network.Membership
 	Disk    disk.Disk
 
-	linkRelays []network.Peer // of the link that it was opened for
+	linked atomic.Pointer[network.Locator] // of the last link that it was given
 }
 
 type dirKey struct{}
@@ -126,11 +127,10 @@ func Peek(dir string) (*Home, error) {
 
 // followEpochs has the home keep its network's file up to date.
 func (h *Home) followEpochs() {
-	h.Network.Hold(follow.Holder(
-		func(newest *network.Network) error {
-			return h.Disk.WriteFile(h.path(networkFile), newest.Marshal(), privateFile)
-		},
-		h.knownRelays))
+	h.Network.Hold(chain.Holder{Relays: h.others, Save: func(newest *network.Network) error {
+		_ = h.Disk.WriteFile(h.path(networkFile), newest.Marshal(), privateFile) // or else the epoch is asked for again
+		return nil
+	}})
 }
 
 // ID returns the user's id, also while the key is locked.

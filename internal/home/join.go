@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/remote/chain"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/disk"
@@ -39,6 +40,10 @@ func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, t
 // A guest's whose key is locked gives [ErrProtected].
 func (h *Home) Join(ctx context.Context, token network.Token, tracker *progress.Tracker) (*Home, error) {
 	d, dir, unlocked := h.Disk, h.Dir, h.Key
+	token, err := complete(ctx, token, foretold(dir))
+	if err != nil {
+		return nil, err
+	}
 	if err := d.FS().MkdirAll(dir, privateFolder); err != nil {
 		return nil, fault.Local.Wrap(err)
 	}
@@ -93,11 +98,25 @@ func Foretell(dir string, net *network.Network) error {
 	return fault.Local.Wrap(disk.WriteFile(h.path(networkFile), net.Newest().Marshal(), privateFile))
 }
 
+// foretold returns the network whose file is in dir, or nil.
+func foretold(dir string) *network.Network {
+	known, _ := parseFile(filepath.Join(dir, networkFile), network.Parse)
+	return known
+}
+
+// complete is [chain.Complete], which needs no node if the token's epoch is known. known may be nil.
+func complete(ctx context.Context, token network.Token, known *network.Network) (network.Token, error) {
+	if token.Network == nil && known != nil && known.FileHash() == token.Locator.File && known.Epoch >= token.Epoch {
+		return token.On(known)
+	}
+	return chain.Complete(ctx, token)
+}
+
 // takeUpEpochs adds the epochs of h's network that its folder knows from [Foretell], or as a guest's.
 func (h *Home) takeUpEpochs() error {
-	known, err := parseFile(h.path(networkFile), network.Parse)
-	if err != nil || known.First().Hash() != h.Network.First().Hash() {
-		return nil //nolint:nilerr // the invite has all that is needed, as a rule
+	known := foretold(h.Dir)
+	if known == nil || known.First().Hash() != h.Network.First().Hash() {
+		return nil // the invite has all that is needed, as a rule
 	}
 	return h.Network.Follow(known.Links(epoch.First)...)
 }

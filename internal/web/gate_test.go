@@ -10,12 +10,17 @@ import (
 
 	"baton"
 	"baton/internal/core/network"
+	"baton/internal/home"
 	"baton/internal/lab/kit/recordtest"
 )
 
 // newHome returns a client whose network does not exist.
 func newHome(t *testing.T) *baton.Client {
-	client, err := baton.Visit(t.TempDir(), network.DeliveryLink{Network: recordtest.NewWorld(5).Net}.Secret())
+	dir := t.TempDir()
+	if _, err := home.PeekOrVisit(t.Context(), dir, network.DeliveryLink{Network: recordtest.NewWorld(5).Net}); err != nil {
+		t.Fatal(err)
+	}
+	client, err := baton.Open(dir)
 	if err != nil {
 		t.Fatal(err)
 	}

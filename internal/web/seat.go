@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -24,12 +25,14 @@ func (s *seat) client() *baton.Client {
 }
 
 // visit makes a guest's home for the network of link, unless there is a home.
-func (s *seat) visit(link string) (err error) {
+func (s *seat) visit(ctx context.Context, link string) error {
+	if s.client() != nil {
+		return nil
+	}
+	guest, err := baton.VisitContext(ctx, s.dir, link)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.user == nil {
-		s.user, err = baton.Visit(s.dir, link)
-	}
+	s.user = cmp.Or(s.user, guest)
 	return err
 }
 
@@ -52,7 +55,7 @@ func (s *seat) taken(next http.Handler) http.Handler {
 
 // claim makes the user the owner of link.
 func (s *seat) claim(ctx context.Context, link string) (baton.DeliveryID, error) {
-	if err := s.visit(link); err != nil {
+	if err := s.visit(ctx, link); err != nil {
 		return baton.DeliveryID{}, err
 	}
 	return s.client().UseLink(ctx, link)

@@ -18,8 +18,10 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/remote/chain"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/progress"
 )
 
 const defaultRelayAddr = ":7440"
@@ -72,6 +74,12 @@ func relayInitCommand(f *folder) *cobra.Command {
 		}
 		if token.Terms().Role != network.Relay {
 			return fault.WithHint(fault.Usage.Errorf("that invite is for a user, not a relay"), "use it with `baton join`")
+		}
+		token, err = program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (network.Token, error) {
+			return chain.Complete(ctx, token)
+		})
+		if err != nil {
+			return err
 		}
 		node := &nodedir.Node{
 			Role: nodedir.Relay, Dir: f.dir, StoreDir: *store, Key: identity.NewKey(), Network: token.Network,

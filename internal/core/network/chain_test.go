@@ -63,7 +63,7 @@ func TestAnEpochNeedsTheRootKeyAndEnoughClosers(t *testing.T) {
 	<-n.Retired()
 }
 
-func TestFilesAndInvitesCarryTheChain(t *testing.T) {
+func TestFilesCarryTheChainAndInvitesNameIt(t *testing.T) {
 	n := changed(t)
 	draft := link(10, n.Draft()).Epoch
 	parsed, next, err := network.ParseWithDraft(n.MarshalWithDraft(&draft))
@@ -72,7 +72,13 @@ func TestFilesAndInvitesCarryTheChain(t *testing.T) {
 	}
 	terms := network.Invite{Role: network.User, Issuer: key(10).ID()}
 	token, err := network.ParseToken(network.NewToken(n, key(10), terms, key(9)).String())
-	if err != nil || token.Network.Hash() != n.Hash() {
+	if err != nil || token.Locator.File != n.FileHash() || token.Epoch != n.Epoch {
+		t.Fatal(err)
+	}
+	if _, err := token.On(sample()); err == nil {
+		t.Error("an invite of the new root key is valid without its epoch")
+	}
+	if token, err = token.On(parsed); err != nil || token.Network.Hash() != n.Hash() {
 		t.Fatal(err)
 	}
 	if _, err := sampleToken().Claim(key(20).ID()).Check(n, key(20).ID(), network.Relay); err != nil || n.MayInvite(sampleToken().Terms()) {
@@ -105,7 +111,10 @@ func TestAnInviterKeepsToItsLimits(t *testing.T) {
 	relay := network.Invite{Role: network.Relay, Volunteer: "club/ana", Issuer: other.Key, Inviter: "club", Serial: other.Serial, Seats: 1}
 	signers := map[identity.ID]*identity.Key{inviter.Key: key(12), other.Key: key(13)}
 	parses := func(terms network.Invite) bool {
-		_, err := network.ParseToken(network.NewToken(n.Newest(), signers[terms.Issuer], terms, key(9)).String())
+		token, err := network.ParseToken(network.NewToken(n.Newest(), signers[terms.Issuer], terms, key(9)).String())
+		if err == nil {
+			_, err = token.On(n)
+		}
 		return err == nil
 	}
 	admits := func(terms network.Invite, seat int, name string) bool {

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -10,38 +11,91 @@ import (
 	"baton/internal/core/identity"
 )
 
-const maxLinkRelays = 16
+// The formats of a link. Each one's body is a single CBOR item, so a link shows where it ends.
+const (
+	longLink  = "1" // has the network's file; earlier releases issued it
+	shortLink = "2" // has a [Locator]
+)
+
+const (
+	// MaxLinkChars bounds a link, unless every record node has a name of more than 90 characters.
+	MaxLinkChars = 300
+	// LinkLockBytes of that are left for encrypting the link.
+	LinkLockBytes = 28
+
+	maxLinkRelays = 16
+)
 
 // A DeliveryLink is all that someone who has not joined needs to receive one delivery.
 // It is a secret, since whoever uses it first becomes the recipient.
 type DeliveryLink struct {
-	Network  *Network      `cbor:"1,keyasint"`
-	Delivery delivery.ID   `cbor:"2,keyasint"`
-	Seed     identity.Seed `cbor:"3,keyasint"` // of the key that the sender has named
-	// Relays can say who the record nodes are, should all of the network's have been replaced.
-	Relays codec.List[Peer] `cbor:"4,keyasint,omitempty"`
+	Locator
+	Delivery delivery.ID
+	Seed     identity.Seed // of the key that the sender has named
+	Network  *Network      // nil, unless the link is a long one
+}
+
+type longLinkBody struct {
+	Network  *Network         `cbor:"1,keyasint"`
+	Delivery delivery.ID      `cbor:"2,keyasint"`
+	Seed     identity.Seed    `cbor:"3,keyasint"`
+	Relays   codec.List[Peer] `cbor:"4,keyasint,omitempty"`
 }
 
 // IsDeliveryLink reports whether text is meant as a link.
 func IsDeliveryLink(text string) bool { return linkForm.isIn(text) }
 
+// HasWholeLink reports whether text holds a link whose checksum is right.
+func HasWholeLink(text string) bool {
+	_, _, err := linkForm.read(text)
+	return err == nil
+}
+
 // ParseDeliveryLink is [ParseToken] for a link.
 func ParseDeliveryLink(text string) (DeliveryLink, error) {
-	body, err := linkForm.read(text)
+	format, body, err := linkForm.read(text)
 	if err != nil {
 		return DeliveryLink{}, fault.Usage.Wrap(err)
 	}
-	link, err := codec.Decode[DeliveryLink](body)
-	if err != nil || link.Network == nil {
+	decode := decodeShortLink
+	if format == longLink {
+		decode = decodeLongLink
+	}
+	link, err := decode(body)
+	if err != nil {
 		return DeliveryLink{}, fault.Usage.Errorf("the link names no valid network")
 	}
-	link.Network = link.Network.Newest()
-	link.Relays = slices.DeleteFunc(link.Relays[:min(len(link.Relays), maxLinkRelays)], func(relay Peer) bool { return link.Network.CheckAddr(relay.Addr) != nil })
 	return link, nil
 }
 
-// Secret returns the link as one word.
-func (l DeliveryLink) Secret() string { return linkForm.write("1", codec.Encode(l)) }
+func decodeShortLink(body []byte) (l DeliveryLink, _ error) {
+	packed, err := codec.Decode[[]byte](body)
+	if err != nil {
+		return l, err
+	}
+	packed = packed[copy(l.Delivery[:], packed):]
+	l.Locator, err = unpackLocator(packed[copy(l.Seed[:], packed):])
+	return l, err
+}
+
+func decodeLongLink(body []byte) (DeliveryLink, error) {
+	long, err := codec.Decode[longLinkBody](body)
+	if err != nil || long.Network == nil {
+		return DeliveryLink{}, errors.New("it has no network")
+	}
+	link := DeliveryLink{Locator{File: long.Network.FileHash()}, long.Delivery, long.Seed, long.Network.Newest()}
+	for _, relay := range long.Relays[:min(len(long.Relays), maxLinkRelays)] {
+		if link.Network.CheckAddr(relay.Addr) == nil {
+			link.Addrs = append(link.Addrs, Addrs(relay.Addr)...)
+		}
+	}
+	return link, nil
+}
+
+// Secret returns the link as one word. Its locator is from [Network.Locate].
+func (l DeliveryLink) Secret() string {
+	return linkForm.write(shortLink, codec.Encode(slices.Concat(l.Delivery[:], l.Seed[:], l.pack())))
+}
 
 func (l DeliveryLink) String() string { return "a link to delivery " + l.Delivery.Short() }
 

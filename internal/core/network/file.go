@@ -18,7 +18,7 @@ import (
 const (
 	MaxRecords   = 32
 	MaxTimeScale = 3600
-	// MaxFileBytes bounds the file, and an invite or a link, which carry all its epochs.
+	// MaxFileBytes bounds the file, and the invites and links of earlier releases, which carry all its epochs.
 	MaxFileBytes = 2 * MaxEpochs * MaxLinkBytes
 )
 

@@ -30,8 +30,8 @@ type secretForm struct {
 }
 
 var (
-	inviteForm = secretForm{"invite", "an invite", []string{"1", "2"}}
-	linkForm   = secretForm{"link", "a link", []string{"1"}}
+	inviteForm = secretForm{"invite", "an invite", []string{"1", "2", shortInvite}}
+	linkForm   = secretForm{"link", "a link", []string{longLink, shortLink}}
 )
 
 // IsToken reports whether text is meant as an invite or a link, and so must not be shown.
@@ -51,30 +51,31 @@ func (f secretForm) write(format string, body []byte) string {
 }
 
 // read allows any text around a secret, and what mail and chat put between its lines. Its errors never repeat text.
-func (f secretForm) read(text string) (body []byte, _ error) {
+func (f secretForm) read(text string) (format string, body []byte, _ error) {
 	for _, rest := range strings.Split(visible(text), f.prefix())[1:] {
 		if !numbered.MatchString(rest) {
 			continue
 		}
-		one, err := f.readFirst(rest)
+		its, rest, _ := strings.Cut(rest, ".")
+		format = notBase64.ReplaceAllString(its, "")
+		one, err := f.readFirst(format, rest)
 		if err != nil {
-			return nil, err
+			return "", nil, err
 		} else if body != nil && !bytes.Equal(one, body) {
-			return nil, fmt.Errorf("that holds several %ss: give only your own", f.noun)
+			return "", nil, fmt.Errorf("that holds several %ss: give only your own", f.noun)
 		}
 		body = one
 	}
 	if body == nil {
-		return nil, errors.New("that is not " + f.withArticle + ": one starts with " + f.prefix() + ", a number and a dot")
+		return "", nil, errors.New("that is not " + f.withArticle + ": one starts with " + f.prefix() + ", a number and a dot")
 	}
-	return body, nil
+	return format, body, nil
 }
 
-// readFirst takes the text after a prefix. The body's own encoding shows where the secret ends.
-func (f secretForm) readFirst(text string) ([]byte, error) {
-	format, text, _ := strings.Cut(text, ".")
-	if !slices.Contains(f.formats, notBase64.ReplaceAllString(format, "")) {
-		return nil, fmt.Errorf("the %s is of a format that this program can't read", f.noun)
+// readFirst takes the text after a format and its dot. The body's own encoding shows where the secret ends.
+func (f secretForm) readFirst(format, text string) ([]byte, error) {
+	if !slices.Contains(f.formats, format) {
+		return nil, fmt.Errorf("the %s is of a format that this program can't read: upgrade baton", f.noun)
 	}
 	text = notBase64.ReplaceAllString(text, "")
 	raw, _ := base64.RawURLEncoding.DecodeString(text) // the words after the secret may leave a character over

@@ -16,6 +16,8 @@ import (
 
 // The calls by which a network goes from one epoch to the next.
 var (
+	// FirstEpoch asks for the network's file without its later epochs. Record nodes and relays answer anyone.
+	FirstEpoch = Call[None, []byte]{"/v2/network", 16, network.MaxLinkBytes}
 	// Epochs asks for the first few epochs after one. Record nodes and relays answer anyone.
 	Epochs = Call[epoch.Number, Chain]{"/v2/epochs", 16, (MaxLinks + 1) * network.MaxLinkBytes}
 	// RecordEpoch gives a record node up to one epoch, which may come from anyone, and asks which is its newest.

@@ -63,7 +63,7 @@ func TestALinkIsForTheFirstHomeThatUsesIt(t *testing.T) {
 	ct.Fails(t, north.Run(ctx, "send", source, "--to", alice.ID), 1, "can't send")
 
 	said := refused.Stderr
-	for _, args := range [][]string{{"receive", link[:200], "--out", t.TempDir()}, {"receive", link, link}, {"join", link}, {"status", link[:200]}, {"send", link, "--to", "bob"}, {"send", source, "--to", link}, {"send", source, "--to-link", link}, {link}} {
+	for _, args := range [][]string{{"receive", link[:120], "--out", t.TempDir()}, {"receive", link, link}, {"join", link}, {"status", link[:120]}, {"send", link, "--to", "bob"}, {"send", source, "--to", link}, {"send", source, "--to-link", link}, {link}} {
 		failed := alice.Run(ctx, args...)
 		if said += failed.Stderr; failed.Code == 0 {
 			t.Errorf("%.20s took it", args[0])
@@ -157,7 +157,7 @@ func TestALinkIsTakenFromAFile(t *testing.T) {
 	text := "Save this as " + file + ".\n" + strings.Repeat("> "+link[:70]+"\n> "+link[70:]+"\n", 6) + strings.Repeat("This mail is confidential. ", 2000)
 	for name, content := range map[string]string{
 		file:        "Content-Type: text/plain\nContent-Transfer-Encoding: base64\n\n" + base64.StdEncoding.EncodeToString([]byte(text)),
-		"notes.txt": "The link follows tomorrow.", "both.txt": link + "\n" + other, "cut.txt": link[:200], sent.Delivery: other,
+		"notes.txt": "The link follows tomorrow.", "both.txt": link + "\n" + other, "cut.txt": link[:120], sent.Delivery: other,
 	} {
 		ct.Check(t, os.WriteFile(filepath.Join(north.Dir, name), []byte(content), 0o600))
 	}

@@ -73,8 +73,9 @@ func Tell(ctx context.Context, client *transport.Client, net *network.Network, n
 	return nil
 }
 
-// Serve answers [wire.Epochs] on mux.
+// Serve answers [wire.FirstEpoch] and [wire.Epochs] on mux.
 func Serve(mux *http.ServeMux, net *network.Network) {
+	transport.Handle(mux, wire.FirstEpoch, func(context.Context, identity.ID, wire.None) ([]byte, error) { return net.First().Marshal(), nil })
 	transport.Handle(mux, wire.Epochs, func(_ context.Context, _ identity.ID, after epoch.Number) (wire.Chain, error) {
 		links := net.Newest().Links(after)
 		return wire.Chain{Links: links[:min(len(links), wire.MaxLinks)]}, nil
@@ -99,18 +100,25 @@ func seek(ctx context.Context, client *transport.Client, net *network.Network, r
 		}
 		return err
 	}
+	askWhoever := func(addr string) {
+		if id, err := client.Identify(ctx, network.Addrs(addr)[0]); err == nil {
+			_ = ask(network.Peer{ID: id, Addr: addr})
+		}
+	}
 	for _, node := range net.Records {
 		group.Go(func() {
 			if errors.Is(ask(node), transport.ErrWrongKey) { // a successor may have the address
-				if id, err := client.Identify(ctx, network.Addrs(node.Addr)[0]); err == nil {
-					_ = ask(network.Peer{ID: id, Addr: node.Addr})
-				}
+				askWhoever(node.Addr)
 			}
 		})
 	}
 	others := net.Others()
 	for _, i := range rand.Perm(len(others))[:min(len(others), relays)] {
-		group.Go(func() { _ = ask(others[i]) })
+		if others[i].ID == (identity.ID{}) { // a link has only addresses
+			group.Go(func() { askWhoever(others[i].Addr) })
+		} else {
+			group.Go(func() { _ = ask(others[i]) })
+		}
 	}
 	group.Wait()
 }

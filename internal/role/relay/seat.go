@@ -19,6 +19,9 @@ func (s *shifts) takeSeat(ctx context.Context) error {
 		return nil
 	}
 	token, err := network.ParseToken(node.Relay.SharedInvite)
+	if err == nil {
+		token, err = token.On(node.Network)
+	}
 	if err != nil {
 		return err
 	}

@@ -279,10 +279,11 @@ func links(h *home.Home, id delivery.ID, known *record.Record, names []string) (
 	if len(names) == 0 {
 		return nil
 	}
-	link := network.DeliveryLink{Network: h.Network.Newest(), Delivery: id}
+	var keepers []network.Peer
 	for _, keeper := range follow.Cached(h.Network, h.RosterFile()).Keepers(id) {
-		link.Relays = append(link.Relays, keeper.Peer())
+		keepers = append(keepers, keeper.Peer())
 	}
+	link := network.DeliveryLink{Locator: h.Network.Newest().Locate(keepers), Delivery: id}
 	for _, name := range names {
 		key, owner := linkKey(h, id, known, name), identity.ID{}
 		if known != nil {

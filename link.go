@@ -1,0 +1,57 @@
+package baton
+
+import (
+	"context"
+	"time"
+
+	"baton/internal/core/network"
+	"baton/internal/home"
+	"baton/internal/role/account"
+)
+
+// IsLink reports whether text is meant as a link, be it a whole one or not.
+func IsLink(text string) bool { return network.IsDeliveryLink(text) }
+
+// visitTime is how long [Visit] tries to fetch a network's file.
+const visitTime = 15 * time.Second
+
+// Visit is [VisitContext] that gives up after 15 s.
+func Visit(dir, link string) (*Client, error) {
+	ctx, stop := Observe(context.Background(), Observer{Timeout: visitTime})
+	defer stop()
+	return VisitContext(ctx, dir, link)
+}
+
+// VisitContext is [Open] for one who has a link. If dir holds no home, it fetches the network's file
+// and makes a guest's, which can receive and sign, but not send. It does not use the link.
+func VisitContext(ctx context.Context, dir, link string) (*Client, error) {
+	parsed, err := network.ParseDeliveryLink(link)
+	if err != nil {
+		return nil, public(err)
+	}
+	return open(dir, func(dir string) (*home.Home, error) { return home.PeekOrVisit(ctx, dir, parsed) })
+}
+
+// UseLink makes the user the owner of a link, with no download. Its delivery is then in the inbox.
+// It fails with [ErrNotFound] if another home was first, or the sender has revoked it.
+func (c *Client) UseLink(ctx context.Context, link string) (DeliveryID, error) {
+	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) { return useLink(ctx, user, link) })
+}
+
+func useLink(ctx context.Context, user *account.Account, text string) (DeliveryID, error) {
+	link, err := linkFor(ctx, user, text)
+	if err != nil {
+		return DeliveryID{}, err
+	}
+	id, err := user.UseLink(ctx, link)
+	return DeliveryID(id), err
+}
+
+// linkFor returns the link in text, if that is of the user's network.
+func linkFor(ctx context.Context, user *account.Account, text string) (network.DeliveryLink, error) {
+	link, err := network.ParseDeliveryLink(text)
+	if err != nil {
+		return link, err
+	}
+	return link, user.Home.Heed(ctx, link)
+}
