@@ -1,7 +1,7 @@
 # A burst of offers was promised more room than the limit
 - Rows: K6 (admission)
-- Scripts: later-send-blocks-an-admitted-handoff
-- Tests: TestABurstIsNotHandedOffBeyondTheLimit, TestAnOfferOfAnotherShapeLetsNoBurstPassItsLimit
+- Scripts: none
+- Tests: TestALaterSendDoesNotBlockAnAdmittedHandoff, TestABurstIsNotHandedOffBeyondTheLimit, TestAnOfferOfAnotherShapeLetsNoBurstPassItsLimit
 - State: mended, but for handoffs within one round trip of each other
 - Cost: a handoff can wait for room after its upload, if a burst was granted too much
 

@@ -1,7 +1,7 @@
 # Scattered damage that parity could bear was never healed
 - Rows: A9
-- Scripts: scattered-damage-lost-for-good
-- Tests: TestDamagedLotsHealEachOther
+- Scripts: none
+- Tests: TestScatteredDamageOnTheLastHolderIsRebuilt, TestDamagedLotsHealEachOther
 - State: mended
 - Cost: a damaged lot is read once more; a relay that can't heal from what the keepers know asks every relay, at most once a round for each delivery
 

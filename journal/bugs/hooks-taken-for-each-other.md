@@ -1,7 +1,7 @@
 # One hook was taken for another
 - Rows: new, partly made by the mend of B11
-- Scripts: other-function-takes-a-watchs-events, wait-takes-another-program-for-told
-- Tests: TestAWatchAccountsForEveryDelivery, TestEachProgramThatWaitsHearsAll
+- Scripts: none
+- Tests: TestAnotherFunctionDoesNotTakeAWatchsEvents, TestProgramsOfOneNameInTwoFoldersAreEachTold, TestAWatchAccountsForEveryDelivery, TestEachProgramThatWaitsHearsAll
 - State: mended
 - Cost: a Go watch with a `Func` takes over no events from another folder, and only warns of them
 

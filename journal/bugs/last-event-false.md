@@ -1,7 +1,7 @@
 # A hook's last event was false
 - Rows: B12
-- Scripts: team-stays-signed-for-hooks, reopened-never-told-delivered, signer-added-again-stays-revoked, second-revocation-not-told, ended-though-files-are-here, wait-tells-short-at-once, repeat-has-the-last-word, taken-received-is-repeated-for-ever, ended-names-a-stray-file
-- Tests: TestATeamsSignatureIsToldAndTakenBack, TestWhatIsSoAgainIsToldAgain
+- Scripts: signer-added-again-stays-revoked, ended-though-files-are-here, ended-names-a-stray-file
+- Tests: TestAWaitThatStartsAgainTellsOfAShortageOnlyAfterTenMinutes, TestAWatchTellsOfASecondRevocation, TestAWaitTellsDeliveredAgainAfterTheDeliveryWasReopened, TestAWaitTakesBackATeamsReceiptWhenItsSignerIsRevoked, TestARepeatedEventIsNotAHooksLastWord, TestOnePassingFailureDoesNotFailEveryLaterRun, TestATeamsSignatureIsToldAndTakenBack, TestWhatIsSoAgainIsToldAgain
 - State: mended
 - Cost: after a repeat, a hook gets the events that undid it once more
 

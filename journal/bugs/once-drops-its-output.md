@@ -1,7 +1,7 @@
 # `watch --once` exited 0 though it could print no event
 - Rows: new
-- Scripts: once-exits-0-with-its-output-lost
-- Tests: TestOnceFailsIfItsEventsCannotBePrinted
+- Scripts: none
+- Tests: TestOnceDoesNotExitWith0IfItsEventsAreLost, TestOnceFailsIfItsEventsCannotBePrinted
 - State: mended
 - Cost: with `--once`, such a run exits 1 or 141, also if its hooks were told
 

@@ -1,7 +1,7 @@
 # `watch --once` failed for what the sender took back as it ran
 - Rows: new
-- Scripts: once-fails-for-what-is-taken-back
-- Tests: TestOnceMissesNothingThatIsTakenBackAsItRuns
+- Scripts: none
+- Tests: TestOnceDoesNotFailForWhatIsTakenBackWhileItFetchesAnother, TestOnceMissesNothingThatIsTakenBackAsItRuns
 - State: mended
 - Cost: one more read of the record after a refusal
 

@@ -1,7 +1,7 @@
 # A restricted send gave up while one of its relays was away
 - Rows: K2
-- Scripts: restricted-send-awaits-drained-relay
-- Tests: TestASendWaitsForAnAllowedRelayThatHasLeft, TestASendWaitsForAnAllowedRelayThatLeftBeforeManyOthers
+- Scripts: none
+- Tests: TestARestrictedSendStopsWaitingForARelayThatHasDrained, TestASendWaitsForAnAllowedRelayThatHasLeft, TestASendWaitsForAnAllowedRelayThatLeftBeforeManyOthers
 - State: mended
 - Cost: two optional fields in the list of absent relays, and one more call, without which older record nodes still answer
 

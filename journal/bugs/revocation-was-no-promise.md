@@ -1,7 +1,7 @@
 # A revocation exited 0, and the data was deleted on the revoked receipt
 - Rows: A14
-- Scripts: revoke-loses-to-release
-- Tests: TestNoPromiseIsReleased, TestVotesThatANodeNeverGives, TestWhenAReleaseIsDue
+- Scripts: none
+- Tests: TestARevocationThatSucceedsKeepsTheData, TestNoPromiseIsReleased, TestVotesThatANodeNeverGives, TestWhenAReleaseIsDue
 - State: mended
 - Cost: A `revoke` that is killed between its two round trips delays a `delivered` release by 72 hours.
 

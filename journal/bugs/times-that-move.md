@@ -1,7 +1,7 @@
 # A liar could date a link, and an expiry went back and forth
 - Rows: none
-- Scripts: expiry-moves-later
-- Tests: TestALiarDoesNotDateAClaim, TestAClaimThatWasStoredWithNoStampKeepsItsReceiptsDate
+- Scripts: none
+- Tests: TestNoLaterReadShowsALaterExpiry, TestALiarDoesNotDateAClaim, TestAClaimThatWasStoredWithNoStampKeepsItsReceiptsDate
 - State: mended, for links that are signed for from now on
 - Cost: a new term ends up to a second later. Each node signs one more stamp for a link. Commit 2609d00 can't read a record in which a link's owner has signed
 

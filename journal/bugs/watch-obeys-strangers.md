@@ -1,7 +1,7 @@
 # A watch signed for a sender that it no longer trusted, and passed on a sender's words
 - Rows: B13
-- Scripts: distrusted-sender-still-received, event-text-by-sender
-- Tests: its scripts
+- Scripts: distrusted-sender-still-received
+- Tests: TestAnEventsTextHoldsNothingThatTheSenderWrote, and its scripts
 - State: mended
 - Cost: none
 

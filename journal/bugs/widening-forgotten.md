@@ -1,7 +1,7 @@
 # Without record nodes, repair did not know that a delivery was widened
 - Rows: B3
-- Scripts: widening-forgotten-no-repair
-- Tests: its scripts
+- Scripts: none
+- Tests: TestAWideningOutlastsTheRestartOfTheLastHolder
 - State: mended
 - Cost: one new call among relays; if all keepers restart while the record nodes are down, the widening waits for those
 

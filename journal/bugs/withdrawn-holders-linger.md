@@ -1,7 +1,7 @@
 # Keepers counted a withdrawn relay's copies for ten minutes
 - Rows: B3
-- Scripts: withdrawn-holders-not-repaired
-- Tests: TestAHolderThatAnswersOffTheRosterIsReplaced
+- Scripts: none
+- Tests: TestTheLotsOfWithdrawnHoldersAreRepairedFirst, TestAHolderThatAnswersOffTheRosterIsReplaced
 - State: mended
 - Cost: a holder that only the record nodes can't reach is replaced after 15 s off the roster, where it had ten minutes
 

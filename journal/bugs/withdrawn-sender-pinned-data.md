@@ -1,7 +1,7 @@
 # A withdrawn sender's delivery for nobody stayed for good
 - Rows: new
-- Scripts: withdrawn-sender-pins-data-for-nobody
-- Tests: TestAWithdrawnSenderPinsNothingForThoseItRevoked
+- Scripts: none
+- Tests: TestAWithdrawnSenderKeepsNoDataAliveForNobody, TestAWithdrawnSenderPinsNothingForThoseItRevoked
 - State: mended
 - Cost: none
 

@@ -144,8 +144,9 @@ func NeedUnitFilter(t testing.TB) {
 // cluster's files, and so the whole logs.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
+	parent := ""
 	if isInFakeTime(t) {
-		options.Binary = cluster.InProcess
+		options.Binary, parent = cluster.InProcess, memoryFolder()
 	} else {
 		options.Binary = cmp.Or(options.Binary, Binary(t))
 		if prefix, err := confine(); err == nil {
@@ -153,7 +154,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 		}
 		Reserve(t, cmp.Or(options.Relays, 8)+cmp.Or(options.Records, 5))
 	}
-	options.Dir = Must(os.MkdirTemp("", "baton-cluster-"))(t)
+	options.Dir = Must(os.MkdirTemp(parent, "baton-cluster-"))(t)
 	t.Cleanup(func() {
 		if t.Failed() && os.Getenv("BATON_TEST_KEEP") != "" {
 			t.Logf("the cluster's files are kept in %s", options.Dir)
@@ -269,4 +270,16 @@ func Receive(t testing.TB, user *cluster.User, delivery string, want sample.Mani
 	got := Must(user.Receive(t.Context(), delivery, t.TempDir(), flags...))(t)
 	Check(t, want.Check(got.Path))
 	return got
+}
+
+// Volunteers writes a file for --volunteers, with those of a cluster's relays that have these numbers.
+func Volunteers(t testing.TB, numbers ...int) string {
+	t.Helper()
+	var list []byte
+	for _, n := range numbers {
+		list = fmt.Appendf(list, "volunteer-%d\n", n)
+	}
+	path := filepath.Join(t.TempDir(), "volunteers")
+	Check(t, os.WriteFile(path, list, 0o600))
+	return path
 }

@@ -15,6 +15,7 @@ import (
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/kit/memnet"
+	"baton/internal/system/disk"
 )
 
 // fakeStart is when a test in fake time begins: a Monday morning, and later than any file's real time.
@@ -44,6 +45,16 @@ func InFakeTime(t *testing.T, test func(*testing.T)) {
 func isInFakeTime(t testing.TB) bool {
 	_, is := inFakeTime.Load(t)
 	return is
+}
+
+// memoryFolder returns a folder in memory if there is one with room for many clusters, or else "".
+// Fake time waits for each sync in turn, and on a disk those take a third of a test's time.
+func memoryFolder() string {
+	const folder, leastBytes = "/dev/shm", 32 << 30
+	if free, err := disk.Free(folder); err != nil || free < leastBytes {
+		return ""
+	}
+	return folder
 }
 
 // Client opens user's home with the public package, until the test ends.

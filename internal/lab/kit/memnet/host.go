@@ -26,6 +26,7 @@ type Host struct {
 
 	mu               sync.Mutex // also guards its programs and listeners
 	cutOff           bool
+	firewall         func(caller *Host) Verdict // or nil
 	line             Line
 	upFree, downFree time.Time // when the line has carried all that it was given
 	ports            uint16    // how many it has picked
@@ -56,6 +57,29 @@ func (h *Host) CutOff() { h.change(func() { h.cutOff = true }) }
 
 // Reconnect undoes [Host.CutOff]. The connections that both ends have kept go on, and have lost nothing.
 func (h *Host) Reconnect() { h.change(func() { h.cutOff = false }) }
+
+// A Verdict is what a firewall does with a dial.
+type Verdict int
+
+// A rejected dial is refused at once, and a dropped one gets no answer.
+const (
+	Admit Verdict = iota
+	Reject
+	Drop
+)
+
+// SetFirewall has judge decide on each new dial to h. Nil admits all.
+func (h *Host) SetFirewall(judge func(caller *Host) Verdict) { h.change(func() { h.firewall = judge }) }
+
+func (h *Host) verdict(caller *Host) Verdict {
+	h.mu.Lock()
+	judge := h.firewall
+	h.mu.Unlock()
+	if judge == nil {
+		return Admit
+	}
+	return judge(caller)
+}
 
 // change makes an edit, and has whoever waits on a connection of h look again.
 func (h *Host) change(edit func()) {

@@ -120,3 +120,20 @@ func TestAPausedProgramTakesCallsAndAKilledOneHangsUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirewallJudgesEachCaller(t *testing.T) {
+	InFakeTime(t, func(t *testing.T) {
+		host, admitted, rejected, dropped := NewHost(), NewHost(), NewHost(), NewHost()
+		host.SetFirewall(func(caller *Host) Verdict { return map[*Host]Verdict{rejected: Reject, dropped: Drop}[caller] })
+		if _, err := transport.Listen(t.Context(), host.Addr(1)); err != nil {
+			t.Fatal(err)
+		}
+		for caller, want := range map[*Host]error{admitted: nil, rejected: syscall.ECONNREFUSED, dropped: context.DeadlineExceeded} {
+			ctx, cancel := context.WithTimeout(caller.NewProgram().Context(t.Context()), time.Minute)
+			if _, err := transport.Sockets.Dial(ctx, host.Addr(1)); !errors.Is(err, want) {
+				t.Errorf("a dial gives %v, want %v", err, want)
+			}
+			cancel()
+		}
+	})
+}

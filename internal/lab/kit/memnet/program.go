@@ -82,7 +82,7 @@ func tcpAddr(ip netip.Addr, port uint16) *net.TCPAddr {
 
 func (p *Program) dial(ctx context.Context, to *Host, port uint16) (net.Conn, error) {
 	kernel := to.NewProgram() // which is never paused
-	for between(p, kernel).stalled {
+	for between(p, kernel).stalled || to.verdict(p.host) == Drop {
 		if err := wait.Sleep(ctx, redialTime); err != nil {
 			return nil, failure("dial", err)
 		}
@@ -93,7 +93,7 @@ func (p *Program) dial(ctx context.Context, to *Host, port uint16) (net.Conn, er
 	to.mu.Lock()
 	l := to.listeners[port]
 	to.mu.Unlock()
-	if l == nil {
+	if l == nil || to.verdict(p.host) == Reject {
 		return nil, failure("dial", syscall.ECONNREFUSED)
 	}
 	near := &conn{in: newPipe(l.owner, p), out: newPipe(p, l.owner), remote: l.Addr()}
