@@ -21,7 +21,7 @@ import (
 // fakeStart is when a test in fake time begins: a Monday morning, and later than any file's real time.
 var fakeStart = time.Date(2040, time.March, 5, 9, 0, 0, 0, time.UTC)
 
-var inFakeTime sync.Map // the tests that are inside [InFakeTime]
+var inFakeTime sync.Map // the names of the tests that are inside [InFakeTime]
 
 // InFakeTime runs test on a clock that advances only while everything waits, so that neither a
 // busy machine nor a slow disk changes what happens when. [Start] then gives it a cluster that is
@@ -34,8 +34,8 @@ func InFakeTime(t *testing.T, test func(*testing.T)) {
 	Reserve(t, nodesPerCore) // it keeps about one core busy
 	debug.SetGCPercent(400)  // the collector otherwise takes a seventh of such a test's time
 	memnet.InFakeTime(t, func(t *testing.T) {
-		inFakeTime.Store(t, true)
-		t.Cleanup(func() { inFakeTime.Delete(t) })
+		inFakeTime.Store(t.Name(), true)
+		t.Cleanup(func() { inFakeTime.Delete(t.Name()) })
 		time.Sleep(time.Until(fakeStart))
 		defer func() { t.Logf("%s of fake time have passed", time.Since(fakeStart).Round(time.Second)) }()
 		test(t)
@@ -43,7 +43,7 @@ func InFakeTime(t *testing.T, test func(*testing.T)) {
 }
 
 func isInFakeTime(t testing.TB) bool {
-	_, is := inFakeTime.Load(t)
+	_, is := inFakeTime.Load(t.Name())
 	return is
 }
 
