@@ -127,6 +127,15 @@ func TestASendersPageSaysNothingFalseOfItsRecipients(t *testing.T) {
 			m.fill("exclude", "*.dpx\n*.tmp")
 			m.click("carol")
 			m.see("1 file, 1 B")
+			m.fill("exclude", "*.dxp")
+			m.click("carol")
+			m.seeIn("form .notice", "*.dxp")
+			m.see("3 files, 3 B · 1 warning")
+			m.shoot("exclude-warning")
+			m.fill("exclude", "proxy/*.mov")
+			m.click("carol")
+			m.seeIn("form .problem", "proxy/*.mov")
+			m.shoot("exclude-error")
 		},
 		"a reload": func(m mishaps) {
 			m.click("New delivery")
@@ -192,6 +201,7 @@ func TestACancelledDownloadSaysThatItsFilesHaveArrived(t *testing.T) {
 	ct.Check(t, m.c.Records()[0].Restart(t.Context()))
 	m.edit("cancel", id)
 	m.seeIn(".transfer[data-state=cancelled]", "All files have arrived", "The sender has cancelled")
+	m.see("It can no longer be received")
 	m.lack("partial data")
 	m.shoot("arrived-and-cancelled")
 	m.click("Clean up")
