@@ -26,6 +26,8 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
 - [what-was-checked](what-was-checked.md): verdicts that say what they rest on, overdue scrubs, and reports of refused downloads.
 - [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.
+- [page-edit](page-edit.md): how Edit keeps an upload, now that a send never edits, and when it asks.
+- [after-a-revocation](after-a-revocation.md): true times and receipts after a revocation, used links, and one consent to replace.
 - [page-rows](page-rows.md): rows that follow the record and the disk, and consent to named files only.
 - [the-same-send](the-same-send.md): when a second run continues the first.
 - [reading-the-source](reading-the-source.md): one read or many, and a resume that does not wait for the disk.

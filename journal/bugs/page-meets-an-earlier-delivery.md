@@ -1,8 +1,8 @@
 # A new delivery on the page met an earlier one
 - Rows: P5, P6
-- Scripts: page-edit-undoes-expire, send-beside-forgets-its-revocations, orphaned-upload-holds-the-quota, page-hint-cancels-what-stays, page-new-delivery-keeps-other-changes, upgraded-page-resume-cancels-upload, upgraded-page-form-cancels-upload, page-new-delivery-keeps-changed-terms, page-new-delivery-cancels-stopped-upload, page-refused-edit-cancels-upload
-- Tests: TestAnExactSendEndsNothingButItsOwn, TestANewDeliveryTakesOverNoneThatWasSaidToStay
-- State: mended
+- Scripts: orphaned-upload-holds-the-quota, page-hint-cancels-what-stays, upgraded-page-resume-cancels-upload, upgraded-page-form-cancels-upload, page-new-delivery-cancels-stopped-upload
+- Tests: TestARefusedSendOffersTheNextStep, TestAnEditChangesOnlyWhatTheUserHasChanged
+- State: mended; the rules below have since given way to [simpler ones](../page-edit.md)
 - Cost: a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads
 
 **Found** by a model that tried the page's fixes in Chromium. The last three rows were its leads, and the test repeated them.
