@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+
+	"baton/internal/system/wait"
 )
 
 // spliceBytes is the most that a splice holds in each direction.
@@ -20,7 +22,7 @@ type splices struct {
 }
 
 type spliceCaller struct {
-	turn    sync.Mutex
+	turn    wait.Mutex
 	splices int
 }
 
