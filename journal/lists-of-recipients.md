@@ -34,6 +34,10 @@ A title that names a stranger, with no id, can't be told from any other title. T
 The first draft let any line with an id heading replace the header just above it, so that the title `IDs` would work. Then `Zed,ID?` as a table's first row became the header, and Zed was dropped.
 Now only a line with headings for both ids and names replaces it. A test also showed that an id after three backticks passed for a code fence.
 
+A second model ran the cases that b613c1b refused through the new parser, and two of them passed: `ann #was <ID>`, and the row `Cat,ask Ben <ID>`. Any words before `<ID>` had become a name, also `// Ben`, and a comment that a spreadsheet had put in quotes.
+So a name with a `#` or a leading mark now needs quotes, and a row's two names must contain one another. It also found that of two tables side by side, the second was dropped in silence unless it held a raw id. Such a header is now refused.
+`ann and Cat <ID>` still reads as one name. Refusing every name that mentions a contact would refuse `Bob Smith <ID>` for anyone who has a contact `bob`.
+
 ## Checks
 
 `TestLists` has the cases of the deleted scripts. A tool rewrote three sample lists in 94 ways, as people and spreadsheets save them. 75 gave the same people. The other 19 were refused: they were empty, held a NUL, or had other text in place of an id. None was misread.

@@ -133,12 +133,21 @@ func (b Book) loneEntry(line string) (string, error) {
 // nameAndID matches `Bob <id>` and `"Lee, Bob" <id>`.
 var nameAndID = regexp.MustCompile(`^(?:"([^"<>]*)"\s*|([^"<>]*))<([^<>]*)>$`)
 
+// remark matches a name that may be a remark, or a line that is struck out: it has a #, or begins with a mark.
+var remark = regexp.MustCompile(`#|^[^\pL\pN]`)
+
 // readEntry returns the people whom an id, a contact, a @group or "Name <id>" stands for. A table's row may give them a name.
 func (b Book) readEntry(line int, entry, name string) (people []Listed, _ error) {
 	_, isContact := b.Contacts[entry]
 	label := ""
 	if parts := nameAndID.FindStringSubmatch(entry); parts != nil && !isContact && hasID(parts[3]) {
+		if remark.MatchString(trim(parts[2])) {
+			return nil, errors.New(`is that a comment or a name? Start the line with # and a space, or write the name in quotes, as "Name" <id>`)
+		}
 		label, entry = trim(parts[1]+parts[2]), parts[3]
+	}
+	if name != "" && label != "" && !mentions(name, label) && !mentions(label, name) {
+		return nil, fmt.Errorf("it has two names for one id, %.80q and %.80q", name, label)
 	}
 	if hasID(label) || !isContact && hasID(entry) && !looksLikeID(entry) {
 		return nil, errors.New(`it has an id among other words: write the id alone, or as "Name <id>"`)

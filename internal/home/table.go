@@ -48,7 +48,7 @@ func readLines(text string) ([]string, error) {
 	if strings.ContainsRune(text, 0) {
 		return nil, fault.WithHint(fault.Usage.Errorf("it is not text"), "save it as CSV UTF-8")
 	}
-	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(composed(text)), "\n")
+	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u0085", "\n", "\u2028", "\n", "\u2029", "\n").Replace(composed(text)), "\n")
 	for i, line := range lines {
 		if isSecret(line) {
 			return nil, fault.Usage.Errorf("line %d: that is a secret, not an id: keep it private, and share what `baton id` prints", i+1)
@@ -88,6 +88,10 @@ func readTable(lines []string) (t table, err error) {
 	case 1:
 		t.titles = append(t.titles, t.header) // it may be a contact's name
 	default:
+		at := t.header.column(idHeadings...)
+		if heading := t.header.cell(at); (row{cells: t.header.cells[at+1:]}).column(plain(heading)) >= 0 {
+			return t, fault.Usage.Errorf("line %d: two columns are headed %q: put everyone in one of them", t.header.line, heading)
+		}
 		t.rows, err = readRows(lines, t.header.line, separator)
 	}
 	t.rows = slices.DeleteFunc(t.rows, func(r row) bool { return slices.Equal(r.cells, t.header.cells) }) // two exports, joined
@@ -159,10 +163,13 @@ func words(cell string) []string {
 	return strings.FieldsFunc(cell, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !isInvisible(r) })
 }
 
+// plain returns a heading without its spaces and marks.
+func plain(cell string) string { return strings.Join(words(cell), "") }
+
 // column returns the index of the cell with the first of headings that r has, or -1.
 func (r row) column(headings ...string) int {
 	for _, heading := range headings {
-		at := slices.IndexFunc(r.cells, func(cell string) bool { return strings.EqualFold(strings.Join(words(cell), ""), heading) })
+		at := slices.IndexFunc(r.cells, func(cell string) bool { return strings.EqualFold(plain(cell), heading) })
 		if at >= 0 {
 			return at
 		}
