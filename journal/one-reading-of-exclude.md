@@ -49,3 +49,6 @@ The two matchers alone differed on 39 of 7.8 million random pairs of a pattern a
 
 A pattern that starts with `**/` and leads through a link *inside an excluded folder*, back into what is sent, used to leave files out. To see that link, the folder would have to be entered. The same goes for a link that lies off the way from the working folder to the source.
 Such a pattern now draws only the warning that it matches nothing, or none if it also matches elsewhere.
+
+A second model reproduced this with `--exclude links --exclude '**/current/*.key'`, where `links/current` leads to `v3`, and looked for a rule that closes it. Without entering the folder, baton would have to suppose that any name in a pattern may be an unseen link.
+That refuses `**/cache/*.tmp` whenever some other `.tmp` file is sent, which is the very case that the pattern is for. So the gap stays, and the changelog names it.

@@ -9,6 +9,7 @@ import (
 
 // Junk has a pattern for each name under which desktops, NAS boxes and indexers write unasked. They change without the user's
 // doing, and wastebaskets hold what the user has deleted. So they are not sent, and count only in a package that has them.
+// A send does take a ._NAME that holds a resource fork.
 var Junk = []string{
 	// macOS, and file servers for it
 	".DS_Store", "._*", ".Spotlight-V100", ".fseventsd", ".Trashes", ".TemporaryItems", ".DocumentRevisions-V100", ".apdisk", ".fcpcache",
@@ -19,7 +20,7 @@ var Junk = []string{
 	".Trash", ".Trash-[0-9]*", ".directory",
 	// Synology, QNAP, and other NAS boxes
 	"#recycle", "#snapshot", "@eaDir", "*@SynoEAStream", "*@SynoResource",
-	"@Recycle", "@Recently-Snapshot", ".@__*", ".streams",
+	"@Recycle", "#Recycle", "@Recently-Snapshot", ".@__*", ".streams",
 	".recycle", ".snapshot", "~snapshot", ".wdmc",
 	// files that were deleted on a share while they were open
 	".nfs????????????????????????", ".smbdelete*", ".fuse_hidden*",

@@ -3,13 +3,18 @@
 package source_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	fusefs "github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"baton/internal/core/fault"
@@ -123,6 +128,90 @@ func TestAnExcludedFolderIsNeverOpened(t *testing.T) {
 	}
 	if n, _ := unix.Read(events, make([]byte, 4096)); n > 0 {
 		t.Error("the folder was opened")
+	}
+}
+
+// A watchedShare counts the questions that a share which has stopped would never answer.
+type watchedShare struct {
+	fusefs.Inode
+	asked atomic.Int32
+}
+
+func (s *watchedShare) Getattr(context.Context, fusefs.FileHandle, *fuse.AttrOut) syscall.Errno {
+	return s.refuse()
+}
+
+func (s *watchedShare) Lookup(context.Context, string, *fuse.EntryOut) (*fusefs.Inode, syscall.Errno) {
+	return nil, s.refuse()
+}
+
+func (s *watchedShare) Opendir(context.Context) syscall.Errno { return s.refuse() }
+
+func (s *watchedShare) Statfs(context.Context, *fuse.StatfsOut) syscall.Errno { return s.refuse() }
+
+func (s *watchedShare) refuse() syscall.Errno {
+	s.asked.Add(1)
+	return syscall.EIO
+}
+
+func TestAShareThatIsNotSentIsAskedNothing(t *testing.T) {
+	dir := film(t, treetest.Files{"cut": "c", "a.tmp": "x", "reel/c/a.tmp": "x", "mounts/nas": treetest.Folder, "../nas": treetest.Folder, "stock": treetest.Link("../nas/c")})
+	t.Chdir(filepath.Dir(dir))
+	shares := map[string]*watchedShare{"film/mounts/nas": {}, "nas": {}}
+	for path, share := range shares {
+		path = filepath.Join(filepath.Dir(dir), path)
+		server, err := fusefs.Mount(path, share, &fusefs.Options{MountOptions: fuse.MountOptions{DirectMount: true}})
+		if err != nil {
+			t.Skip("no FUSE:", err)
+		}
+		t.Cleanup(func() { must(t, server.Unmount()) })
+		share.asked.Store(0)
+	}
+	for _, folder := range []string{"nas", "mounts", "mounts/nas", "film/mounts/nas/", "**/mounts/n*"} {
+		for links, link := range map[source.Links]string{source.KeepLinks: "*.tmp", source.FollowLinks: "stock"} {
+			s, err := source.Scan(t.Context(), "film", source.Options{Links: links, Exclude: []string{folder, link, "./*.tmp", "**/c/*.tmp", "**/*/*.tmp"}})
+			must(t, err)
+			if same, err := s.Unchanged(t.Context()); !same {
+				t.Errorf("without %s it has changed: %v", folder, err)
+			}
+			must(t, s.Close())
+		}
+	}
+	for path, share := range shares {
+		if n := share.asked.Load(); n > 0 {
+			t.Errorf("%s was asked %d times", path, n)
+		}
+	}
+}
+
+// Each of these patterns left files out in commit b613c1b.
+func TestAPatternThatWorkedLeavesTheSameOutOrIsRefused(t *testing.T) {
+	dir := film(t, treetest.Files{"day1/A.mov": "1", "day1/fees.txt": "x", "day1/private/fees": "y", "day2/B.mov": "2"})
+	t.Chdir(filepath.Dir(dir))
+	named := []string{"film/day1/A.mov", "film/day1/fees.txt", "film/day1/private", "film/day2/B.mov"}
+	for _, c := range []struct {
+		path, pattern, want string // want is "!" for a refusal
+		parts               []string
+	}{
+		{".", "**/private/fees", "1x2", nil},
+		{"film/day1", "**/fees*", "1", nil},
+		{"film/day1", "[!A]*", "1", nil},
+		{"film/day1", "fees[-_.]txt", "1y", nil},
+		{"film/day1", "[]a-f-]*", "1", nil},
+		{"film/day1", "*/day1/fees.txt", "!", nil},
+		{"film/day1", "*/*/private/", "!", nil},
+		{"film/day1", "**/film/**/fees*", "!", nil},
+		{"film/day1", "[[:upper:]_].*", "!", nil},
+		{"film/day1", "[![:upper:]]*", "!", nil},
+		{"rushes", "./**/film/**/private", "!", named},
+		{"rushes", "*/*1/*.txt", "!", named},
+		{"rushes", "?ilm/day1/private/*", "!", named},
+		{"rushes", "*/day1", "!", named},
+		{"rushes", "film/day2/", "!", named},
+	} {
+		if got := outcome(t, c.path, source.Options{Parts: c.parts, Exclude: []string{c.pattern}}); got != c.want && got[:1]+c.want != "!!" {
+			t.Errorf("%s without %s gives %s, want %s", c.path, c.pattern, got, c.want)
+		}
 	}
 }
 

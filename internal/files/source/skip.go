@@ -28,8 +28,11 @@ const (
 // homeTrash is a Linux desktop's wastebasket in the user's own folder. Its name alone is too common for [listing.Junk].
 const homeTrash = "/.local/share/Trash"
 
-func skipsName(name string) reason {
+// skipsName judges the entry at a real path by a name that it has.
+func skipsName(name, path string, mode fs.FileMode) reason {
 	switch {
+	case strings.HasPrefix(name, macNotePrefix) && !isMacNote(path, mode):
+		return ""
 	case listing.IsPartial(name):
 		return isPartial
 	case listing.IsJunk(name):
@@ -40,7 +43,7 @@ func skipsName(name string) reason {
 
 // skips returns why the entry at a real path is never sent, or "". The walk has judged the folders above it.
 func (w walker) skips(path string, mode fs.FileMode) reason {
-	if why := skipsName(filepath.Base(path)); why != "" || !mode.IsDir() {
+	if why := skipsName(filepath.Base(path), path, mode); why != "" || !mode.IsDir() {
 		return why
 	} else if strings.HasSuffix(path, homeTrash) {
 		return isJunk
@@ -65,7 +68,7 @@ func (w walker) skipsTarget(path string, mode fs.FileMode) reason {
 }
 
 func (w walker) skipsPart(p part) reason {
-	return cmp.Or(w.skipsTarget(p.path, p.mode), skipsName(p.name))
+	return cmp.Or(w.skipsTarget(p.path, p.mode), skipsName(p.name, p.path, p.mode))
 }
 
 // hadEarlier reports whether [Options.Earlier] has an entry at a path below its top.

@@ -3,6 +3,7 @@
 package source_test
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,15 +55,50 @@ func TestWhatIsNeverSentStaysOutHoweverItIsReached(t *testing.T) {
 
 func TestWastebasketsAndUnaskedFilesAreSkippedAndAreNoChange(t *testing.T) {
 	dir := film(t, treetest.Files{
-		"a": "2", "Trash/b": "1", "._a": "x", "Trash/._b": "x", ".Trash-1000/files/old": "x", "#recycle/old": "x", "@Recycle/old": "x", ".local/share/Trash/files/old": "x",
+		"a": "2", "Trash/b": "1", "._a": "x", "Trash/._b": "x", ".Trash-1000/files/old": "x", "#recycle/old": "x", "Trash/#Recycle/old": "x", "@Recycle/old": "x", ".local/share/Trash/files/old": "x",
 	})
 	s, warnings := scan(t, dir)
-	if got, err := contents(s); got != "12" || strings.Count(warnings, "skipped") != 5 || !strings.Contains(warnings, "._a and 1 more") {
+	if got, err := contents(s); got != "12" || strings.Count(warnings, "skipped") != 6 || !strings.Contains(warnings, "._a and 1 more") {
 		t.Errorf("it sends %q, %v, and warns:\n%s", got, err, warnings)
 	}
 	treetest.Write(t, dir, treetest.Files{"._a": "xx", "._Trash": "x", "Trash/@eaDir/b/thumb.jpg": "x", ".@__thumb/a": "x"})
 	if same, err := s.Unchanged(t.Context()); !same {
 		t.Errorf("it has changed: %v", err)
+	}
+}
+
+// macNote returns a ._NAME file as macOS lays it out: the Finder's notes, and then a resource fork of some length.
+func macNote(forkBytes uint32) string {
+	const forkAt = 3810
+	note := append([]byte("\x00\x05\x16\x07\x00\x02\x00\x00Mac OS X        "), 0, 2)
+	for _, n := range []uint32{9, 50, forkAt - 50, 2, forkAt, forkBytes} {
+		note = binary.BigEndian.AppendUint32(note, n)
+	}
+	return string(note) + strings.Repeat("\x00", forkAt+int(forkBytes)-len(note))
+}
+
+func TestAResourceForkIsSentLikeAnyFile(t *testing.T) {
+	blank, fork := macNote(286), macNote(5000)
+	dir := film(t, treetest.Files{"._cut": blank, "._font": fork, "._half": fork[:30], "._none": macNote(0), "._old/mine": "1", "cut": "2", "font": ""})
+	s, warnings := scan(t, dir)
+	if got, err := contents(s); got != fork+"12" || !strings.Contains(warnings, "._cut and 2 more") {
+		t.Errorf("it sends %d bytes, %v, and warns:\n%s", len(got), err, warnings)
+	}
+	if got := outcome(t, dir, source.Options{Exclude: []string{"font"}}); !strings.HasPrefix(got, "12 ") {
+		t.Errorf("without the font it gives %.200q", got)
+	}
+	treetest.Write(t, dir, treetest.Files{"._cut": macNote(0), "._new": blank})
+	if same, err := s.Unchanged(t.Context()); !same {
+		t.Errorf("notes with no fork have changed it: %v", err)
+	}
+	treetest.Write(t, dir, treetest.Files{"._cut": fork})
+	if same, _ := s.Unchanged(t.Context()); same {
+		t.Error("a new fork is no change")
+	}
+	for _, links := range []source.Links{source.RefuseLinks, source.FollowLinks} {
+		if got := outcome(t, "fonts", source.Options{Links: links, Parts: []string{dir + "/._font", dir + "/font"}}); got != fork {
+			t.Errorf("named among several paths, it gives %.200q", got)
+		}
 	}
 }
 

@@ -116,7 +116,7 @@ func (k *walk) visit(ctx context.Context, in spot, parent int32, name string, mo
 		return nil
 	}
 	followed, mode, why, err := k.resolve(in, name, mode)
-	if why == "" && in.inJunk {
+	if why == "" && (in.inJunk || k.isForkOfExcluded(in, name, mode)) {
 		why = isJunk
 	}
 	if k.skipped(inner, path, why) {
@@ -130,6 +130,12 @@ func (k *walk) visit(ctx context.Context, in spot, parent int32, name string, mo
 		return k.problem(path, err)
 	}
 	return k.take(ctx, in, listing.Entry{Name: name, Parent: parent, Kind: kind}, followed, why)
+}
+
+// isForkOfExcluded reports whether an entry is the ._NAME of a NAME that is left out.
+func (w walker) isForkOfExcluded(in spot, name string, mode fs.FileMode) bool {
+	owner, isFork := strings.CutPrefix(name, macNotePrefix)
+	return isFork && mode.IsRegular() && len(w.exclude.matching(in.innerPath(owner), filepath.Join(in.folder, owner))) > 0
 }
 
 func (k *walk) take(ctx context.Context, in spot, e listing.Entry, followed string, despite reason) error {
