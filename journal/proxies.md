@@ -32,5 +32,6 @@ A warning at the first refusal would be noise where the proxy refuses one relay 
 
 So the dial leaves the cause with the command's progress tracker. The tracker puts it first, with its hint, only when the work waits or gives up, and forgets it at the next progress.
 The cause names no node, so five record nodes that fail alike show it once. An answer of 500 or more is not blamed on the proxy, since proxies answer so for a node that is down.
+A receive used to go on with the verdict `unknown`, which speaks of damaged copies and so pointed away from the proxy. It now gives no verdict while a relay is silent, and only names the relays that it tried.
 
 baton still speaks only Basic. It now says so when a proxy offers nothing else.

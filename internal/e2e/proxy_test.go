@@ -176,7 +176,7 @@ func TestAProxysRefusalIsNamedOnce(t *testing.T) {
 				})
 				run := behindProxy(c, "bob", addr).Run(t.Context(), append(args, "--timeout", "8s")...)
 				_, last, _ := strings.Cut(run.Stderr, "baton: no progress")
-				if ct.Fails(t, run, 75, "whoever runs the proxy"); strings.Count(last, "the proxy "+addr+" refuses") != 1 {
+				if ct.Fails(t, run, 75, "whoever runs the proxy"); strings.Count(last, "the proxy "+addr+" refuses") != 1 || strings.Contains(last, "custody") {
 					t.Errorf("it says:\n%s", run.Stderr)
 				}
 			})

@@ -161,16 +161,14 @@ func (m *Machine) whereElse(l *lot, row int) string {
 	return l.account(row)
 }
 
-// verdict returns the words of `status` for a row that the relays which answer can't give, or none.
+// verdict returns the words of `status` for a row that no relay on the roster can give, or none.
+// Silent relays get no verdict, since the cause may be on this side, as with a proxy.
 func (m *Machine) verdict(l *lot, row int) string {
 	given := func(l *lot) bool {
 		return l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row) || m.works(l, row)
 	}
-	switch s := &m.search; {
-	case !s.unheard || given(l) || len(slices.DeleteFunc(slices.Clone(l.stripe.lots), given)) <= m.g.Parity:
+	if s := &m.search; !s.unheard || len(s.silent) > 0 || given(l) || len(slices.DeleteFunc(slices.Clone(l.stripe.lots), given)) <= m.g.Parity {
 		return ""
-	case len(s.silent) > 0:
-		return fmt.Sprintf("the delivery's custody is %s: %s; ", custody.Unknown, custody.UnknownText)
 	}
 	return fmt.Sprintf("the delivery is %s: %s; ", placement.Lost, custody.LostText)
 }
