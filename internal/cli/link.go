@@ -34,6 +34,8 @@ func readLink(cmd *cobra.Command, arg string) (string, error) {
 		return linkIn("in "+printable.Text(arg), data, fault.Local.Wrap(err))
 	} else if baton.IsLink(arg) {
 		return arg, nil
+	} else if err := disk.RefuseURL(arg); err != nil {
+		return "", err
 	}
 	// The argument is not repeated, since it may be a link that has lost its beginning.
 	return "", fault.WithHint(fault.NotFound.Errorf("no such delivery: that is not an id, a link, or the name of a file that is there"),

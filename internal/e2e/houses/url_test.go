@@ -21,7 +21,7 @@ func TestAURLIsNeverTakenForALocalPlace(t *testing.T) {
 	id, link := sent.Delivery, sent.Links[0].Link
 
 	for _, args := range [][]string{
-		{"receive", link, "--out", url}, {"receive", id, "--out", url}, {"receive", link, "--out", "in", "--mhl", url},
+		{"receive", url, "--out", "in"}, {"receive", link, "--out", url}, {"receive", id, "--out", url}, {"receive", link, "--out", "in", "--mhl", url},
 		{"watch", "--from", "alice", "--once", "--out", url}, {"send", source, "--to", "alice", "--mhl", url},
 		{"proof", id, "--out", url}, {"report", id, "--out", url}, {"key", "backup", "--out", url},
 		{"dev", "up", "--dir", url}, {"record", "init", "--dir", "node", "--addr", "127.0.0.1:1", "--store", url},
