@@ -37,6 +37,9 @@ func JunkKind(name string) string {
 // IsJunk reports whether a pattern in [Junk] matches name.
 func IsJunk(name string) bool { return JunkKind(name) != "" }
 
+// IsHomeTrash reports whether path is a Linux desktop's wastebasket in a user's own folder. Its name alone is too common for [Junk].
+func IsHomeTrash(path string) bool { return strings.HasSuffix(path, "/.local/share/Trash") }
+
 // IsPartial reports whether a receive keeps unfinished data under such a name.
 func IsPartial(name string) bool {
 	name = strings.ToLower(name)

@@ -12,9 +12,10 @@ import (
 
 func TestJunkCountsOnlyIfThePackageHasIt(t *testing.T) {
 	l := &listing.Listing{Name: "film", Entries: []listing.Entry{
-		{Kind: listing.Folder}, {Kind: listing.File, Name: "._a", Size: 1}, {Kind: listing.Folder, Name: "@eaDir"},
+		{Kind: listing.Folder}, {Kind: listing.File, Name: "._a", Size: 1},
+		{Kind: listing.Folder, Name: ".local"}, {Kind: listing.Folder, Name: "share", Parent: 2}, {Kind: listing.Folder, Name: "@eaDir"},
 	}}
-	top := treetest.Write(t, t.TempDir(), treetest.Files{"._a": "1", "._b": "x", "@eaDir/new": "x", "#recycle/old": "x", "mine": "x"})
+	top := treetest.Write(t, t.TempDir(), treetest.Files{"._a": "1", "._b": "x", "@eaDir/new": "x", "#recycle/old": "x", ".local/share/Trash/old": "x", "mine": "x"})
 	view, err := Inspect(t.Context(), top, l)
 	treetest.Must(t, err)
 	defer view.Close()

@@ -94,7 +94,9 @@ func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected
 		names, err := v.tree.Names(i, 0)
 		listed := slices.DeleteFunc(children[int32(i)], func(child int32) bool { return !expected.Has(int(child)) })
 		for _, name := range v.unlisted(names, listed, v.opens) {
-			extra = append(extra, filepath.Join(v.tree.Path(i), name))
+			if path := filepath.Join(v.tree.Path(i), name); !listing.IsHomeTrash(path) {
+				extra = append(extra, path)
+			}
 		}
 		return tree.Failure("read", v.tree.Path(i), err)
 	})

@@ -25,9 +25,6 @@ const (
 	isKept reason = "only in the delivery that an earlier release began with it; any new delivery skips it"
 )
 
-// homeTrash is a Linux desktop's wastebasket in the user's own folder. Its name alone is too common for [listing.Junk].
-const homeTrash = "/.local/share/Trash"
-
 // skipsName judges the entry at a real path by a name that it has.
 func skipsName(name, path string, mode fs.FileMode) reason {
 	switch {
@@ -45,7 +42,7 @@ func skipsName(name, path string, mode fs.FileMode) reason {
 func (w walker) skips(path string, mode fs.FileMode) reason {
 	if why := skipsName(filepath.Base(path), path, mode); why != "" || !mode.IsDir() {
 		return why
-	} else if strings.HasSuffix(path, homeTrash) {
+	} else if listing.IsHomeTrash(path) {
 		return isJunk
 	} else if w.home == nil {
 		return ""
