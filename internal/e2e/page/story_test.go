@@ -214,6 +214,9 @@ func (s *story) follow() {
 	s.seeIn(".custody", "Safe", "It has every copy", "europe")
 	s.seeIn(".standing", "Safe", "carol", "erin", "1 day after the last recipient signs, and at the latest on")
 	s.click("Add")
+	s.paste("others", s.c.User("dave").ID+"\tbob\n") // a spreadsheet's row, with a contact in another column
+	s.click("Add")
+	s.see("is not an id")
 	s.paste("others", s.c.User("dave").ID+"\n"+s.bob.ID+"\n")
 	s.confirm("Add")
 	s.see("1 of 4")

@@ -20,7 +20,7 @@ export function nameKeeper() {
   };
 }
 
-// peoplePicker's chosen() returns the ticked ids and groups, and the pasted ids.
+// peoplePicker's chosen() returns the ticked ids and groups, and the pasted lines. A spreadsheet's row stays whole, and so is refused: its other cells may name other people.
 // refresh() shows the contacts as they are now, and unticks nobody.
 export function peoplePicker({ ticked = [], leaveOut = new Set() } = {}) {
   const known = new Set([...Object.values(me.contacts), ...Object.keys(me.groups ?? {}).map((name) => `@${name}`)]), picked = new Set(ticked.filter((id) => known.has(id)));
@@ -54,5 +54,5 @@ export function peoplePicker({ ticked = [], leaveOut = new Set() } = {}) {
     filter();
   }
   refresh();
-  return { el: h(".stack.close", bar, list, others), refresh, chosen: () => [...picked, ...lines(others.value)] };
+  return { el: h(".stack.close", bar, list, others), refresh, chosen: () => [...picked, ...lines(others.value, "\n")] };
 }
