@@ -74,6 +74,12 @@ func ExampleClient_Receive() {
 	}
 	defer house.Close()
 
+	seen, err := house.Look(context.Background(), string(link)) // which neither uses the link nor signs
+	if err != nil {
+		log.Panic(err)
+	}
+	fmt.Printf("%s sends %d files\n", seen.FromMember, seen.Listing.Files())
+
 	got, err := house.Receive(context.Background(), string(link), baton.ReceiveOptions{Out: "downloads"})
 	if err != nil {
 		log.Panic(err)

@@ -2,9 +2,13 @@ package baton
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/files/dest"
+	"baton/internal/files/tree"
 	"baton/internal/home"
 	"baton/internal/role/account"
 )
@@ -35,12 +39,44 @@ func VisitContext(ctx context.Context, dir, link string) (*Client, error) {
 // UseLink makes the user the owner of a link, with no download. Its delivery is then in the inbox.
 // It fails with [ErrNotFound] if another home was first, or the sender has revoked it.
 func (c *Client) UseLink(ctx context.Context, link string) (DeliveryID, error) {
-	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) { return useLink(ctx, user, link) })
+	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) {
+		parsed, err := linkFor(ctx, user, link)
+		if err != nil {
+			return DeliveryID{}, err
+		}
+		id, err := user.UseLink(ctx, parsed)
+		return DeliveryID(id), err
+	})
 }
 
-func useLink(ctx context.Context, user *account.Account, text string) (DeliveryID, error) {
+// UseLinkFor is [Client.UseLink], unless a receive with o would fail on its destination. It then fails
+// with [ErrLocal], and the link stays unused. Files that are there are judged by their sizes and times.
+func (c *Client) UseLinkFor(ctx context.Context, link string, o ReceiveOptions) (DeliveryID, error) {
+	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) {
+		if o.Out == "" {
+			return DeliveryID{}, errNoFolder
+		}
+		return tree.Abandonable(ctx, user.Progress, o.Out, func() (DeliveryID, error) {
+			if err := resolve(&o.Out, &o.HashList); err != nil {
+				return DeliveryID{}, err
+			}
+			return useLinkFor(ctx, user, link, o)
+		})
+	})
+}
+
+func useLinkFor(ctx context.Context, user *account.Account, text string, o ReceiveOptions) (DeliveryID, error) {
 	link, err := linkFor(ctx, user, text)
 	if err != nil {
+		return DeliveryID{}, err
+	}
+	options, _ := o.receiving(user, link.Delivery)
+	if err = dest.CheckWritable(o.Out); err == nil { // which needs no listing
+		err = user.Rehearse(ctx, link, options)
+	}
+	if fault.Local.Has(err) {
+		return DeliveryID{}, fmt.Errorf("%w\nthis try has not used the link", err)
+	} else if err != nil {
 		return DeliveryID{}, err
 	}
 	id, err := user.UseLink(ctx, link)

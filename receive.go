@@ -56,11 +56,11 @@ type Receipt struct {
 }
 
 // Receive downloads a delivery, which may be given as a link, and signs for it. It returns once every
-// byte is verified and synced under its final name and, for a whole package, the receipt is on record.
+// byte is verified and synced under its final name and, for a whole package, the receipt is on record. It uses a link as [Client.UseLinkFor] does.
 func (c *Client) Receive(ctx context.Context, delivery string, o ReceiveOptions) (Receipt, error) {
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (got Receipt, err error) {
 		if o.Out == "" {
-			return got, fault.Usage.Errorf("no folder is named to receive into")
+			return got, errNoFolder
 		}
 		got, err = tree.Abandonable(ctx, user.Progress, o.Out, func() (Receipt, error) { return findAndReceive(ctx, user, delivery, o) })
 		if errors.Is(err, quorum.ErrWithdrawn) { // no delivery is this key's any more
@@ -70,14 +70,14 @@ func (c *Client) Receive(ctx context.Context, delivery string, o ReceiveOptions)
 	})
 }
 
+var errNoFolder = fault.Usage.Errorf("no folder is named to receive into")
+
 func findAndReceive(ctx context.Context, user *account.Account, delivery string, o ReceiveOptions) (got Receipt, err error) {
 	if err := resolve(&o.Out, &o.HashList); err != nil {
 		return got, err
 	}
 	if IsLink(delivery) {
-		if err := dest.CheckWritable(o.Out); err != nil {
-			return got, fmt.Errorf("%w\nthis try has not used the link", err)
-		} else if _, err := useLink(ctx, user, delivery); err != nil {
+		if _, err := useLinkFor(ctx, user, delivery, o); err != nil {
 			return got, err
 		}
 		defer func() {
@@ -94,7 +94,8 @@ func findAndReceive(ctx context.Context, user *account.Account, delivery string,
 	return got, err
 }
 
-func receive(ctx context.Context, user *account.Account, id deliveryID, o ReceiveOptions) (Receipt, error) {
+// receiving returns o for the recipient's role, and the hash list that a receive with it fills in.
+func (o ReceiveOptions) receiving(user *account.Account, id deliveryID) (recipient.Options, *mhl.List) {
 	options := user.Receiving(id)
 	options.Out, options.Only, options.Entries = o.Out, o.Only, o.Entries
 	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
@@ -105,9 +106,14 @@ func receive(ctx context.Context, user *account.Account, id deliveryID, o Receiv
 			return list.CheckPlace(o.HashList, filepath.Join(o.Out, files.Name))
 		}
 	}
+	return options, &list
+}
+
+func receive(ctx context.Context, user *account.Account, id deliveryID, o ReceiveOptions) (Receipt, error) {
+	options, list := o.receiving(user, id)
 	got, err := user.Receive(ctx, options)
 	if err == nil && o.HashList != "" {
-		err = saveHashList(ctx, user, list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
+		err = saveHashList(ctx, user, *list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
 	}
 	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
 }

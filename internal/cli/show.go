@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
@@ -16,12 +15,11 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
-	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 )
 
 type preview struct {
-	Delivery baton.DeliveryID `json:"delivery"`
+	baton.Preview
 	output.Path
 	Title string `json:"title"`
 	Note  string `json:"note"`
@@ -38,15 +36,14 @@ type entry struct {
 	Target   *output.Path `json:"target,omitempty"`
 }
 
-var errLinkNotOwned = fault.WithHint(
-	fault.NotFound.Errorf("`show` lists a link's files only in the home that has used the link, and only while the sender offers them"),
-	"`baton receive LINK --out DIR` uses the link, and needs no invite")
-
 func showCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:               "show DELIVERY",
-		Short:             "List a delivery's title, note and files without downloading it",
-		Long:              "List a delivery's files, then its title and note. Looking does not count as collecting the key.",
+		Use:   "show DELIVERY|LINK|FILE",
+		Short: "List a delivery's sender, title, note and files without downloading it",
+		Long: `List a delivery's files, then its sender, title and note. Looking signs nothing.
+
+A LINK needs no invite, and is not used up. You can also give a FILE that holds it,
+such as the saved e-mail, or - for standard input.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -54,24 +51,21 @@ func showCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var found baton.DeliveryID
-			list, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (list *baton.Listing, err error) {
-				found, list, err = client.Files(ctx, cmp.Or(link, args[0]))
-				return list, err
+			seen, err := asUserOrGuest(cmd, link, program.Query, func(ctx context.Context, client *baton.Client) (baton.Preview, error) {
+				return client.Look(ctx, cmp.Or(link, args[0]))
 			})
-			if link != "" && (errors.Is(err, baton.ErrNotJoined) || errors.Is(err, baton.ErrNotFound)) {
-				return errLinkNotOwned
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
-			return printListing(output.For(cmd), found, list)
+			return printListing(output.For(cmd), seen)
 		},
 	}
 }
 
 // printListing streams the entries, since there may be a million. The summary
 // comes last, where a terminal still shows it.
-func printListing(p output.Printer, id baton.DeliveryID, list *baton.Listing) error {
+func printListing(p output.Printer, seen baton.Preview) error {
+	list := seen.Listing
 	buffered := bufio.NewWriter(p.Out)
 	p.Out = buffered
 	for i := range list.Entries {
@@ -80,7 +74,7 @@ func printListing(p output.Printer, id baton.DeliveryID, list *baton.Listing) er
 			return err
 		}
 	}
-	summary := preview{id, output.NewPath(list.Name), list.Title, list.Note, list.Files(), list.ContentBytes()}
+	summary := preview{seen, output.NewPath(list.Name), list.Title, list.Note, list.Files(), list.ContentBytes()}
 	if err := p.Result("package", summary, summary.text()); err != nil {
 		return err
 	}
@@ -114,11 +108,18 @@ func (e entry) text() string {
 func (p preview) text() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\nfiles  %d, %s\n", p.Files, units.Size(p.Bytes))
+	fmt.Fprintf(&text, "from   %s\n", strings.TrimSpace(p.From.String()+" "+printable.Text(p.FromName)))
+	if p.FromMember != "" {
+		fmt.Fprintf(&text, "member %s\n", printable.Text(p.FromMember))
+	}
 	if p.Title != "" {
 		fmt.Fprintf(&text, "title  %s\n", printable.Text(p.Title))
 	}
 	for line := range strings.Lines(p.Note) {
 		fmt.Fprintf(&text, "note   %s\n", printable.Text(strings.TrimRight(line, "\r\n")))
+	}
+	if p.Unused {
+		text.WriteString("\nThe link is still unused, and nothing is signed. `baton receive` with it and --out DIR gets the files.\n")
 	}
 	return text.String()
 }

@@ -44,6 +44,18 @@ func (s *listCache) get(ctx context.Context, client *baton.Client, id baton.Deli
 	return s.tree, nil
 }
 
+// put has the cache hold a list that was read in another way, or none.
+func (s *listCache) put(ctx context.Context, id baton.DeliveryID, t *tree) error {
+	select {
+	case s.turn <- struct{}{}:
+		s.id, s.tree = id, t
+		<-s.turn
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // label reads the title of a delivery that has none in the home yet.
 func (s *server) label(ctx context.Context, id baton.DeliveryID, _ *http.Request) (baton.Label, error) {
 	_, err := s.lists.get(ctx, s.client(), id)

@@ -102,7 +102,7 @@ func TestOnlyASessionDrivesThePage(t *testing.T) {
 	s.want(400, "POST /api/session", `{"key":"`+strings.Repeat("x", 2000)+`"}`)
 	s.want(401, "GET /api/me", "", "Authorization", "Bearer "+s.key)
 	bearer := s.signIn()
-	for _, line := range []string{"GET /api/me", "POST /api/folder", "POST /api/send", "POST /api/receive", "POST /api/link", "POST /api/folder/new", "GET /api/transfers", "GET /api/deliveries"} {
+	for _, line := range []string{"GET /api/me", "POST /api/folder", "POST /api/send", "POST /api/receive", "POST /api/link", "POST /api/link/look", "POST /api/folder/new", "GET /api/transfers", "GET /api/deliveries"} {
 		s.want(401, line, "{}")
 		s.want(401, line, "{}", "Authorization", "Bearer ")
 	}

@@ -76,7 +76,9 @@ func inPageWords(warning string) string {
 
 func problemOf(err error) *problem {
 	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(fault.Hint(err))), Outage: errors.As(err, new(outage))}
-	if blocking, is := errors.AsType[*baton.InTheWay](err); is {
+	if p.aboutLink(err) {
+		return p
+	} else if blocking, is := errors.AsType[*baton.InTheWay](err); is {
 		return p.about(blocking)
 	}
 	if p.aboutSend(err) {

@@ -6,7 +6,6 @@ import (
 
 	"baton"
 	"baton/internal/core/fault"
-	"baton/internal/files/dest"
 )
 
 // A destination has the fields of every receive.
@@ -54,27 +53,6 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 
 func (s *server) fileList(ctx context.Context, id baton.DeliveryID) (*tree, error) {
 	return query(ctx, func(ctx context.Context) (*tree, error) { return s.lists.get(ctx, s.client(), id) })
-}
-
-type linkForm struct {
-	destination
-	Link string `json:"link"`
-}
-
-// receiveByLink uses the link, and queues a receive that has only the delivery's id.
-func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, error) {
-	j, err := f.job()
-	if err != nil {
-		return transferView{}, err
-	}
-	if err := dest.CheckWritable(string(j.Path)); err != nil {
-		return transferView{}, fault.WithHint(err, "The link is still unused. Choose another folder.")
-	}
-	j.Receive.Delivery, err = observed(ctx, nil, func(ctx context.Context) (baton.DeliveryID, error) { return s.claim(ctx, f.Link) })
-	if err != nil {
-		return transferView{}, err
-	}
-	return s.queueReceive(ctx, j, 0)
 }
 
 // untitled is the heading of a receive whose title is not known yet.

@@ -52,11 +52,3 @@ func (s *seat) taken(next http.Handler) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
-
-// claim makes the user the owner of link.
-func (s *seat) claim(ctx context.Context, link string) (baton.DeliveryID, error) {
-	if err := s.visit(ctx, link); err != nil {
-		return baton.DeliveryID{}, err
-	}
-	return s.client().UseLink(ctx, link)
-}

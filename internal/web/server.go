@@ -103,6 +103,7 @@ func (s *server) routes() http.Handler {
 	api.Handle("GET /api/me", answer(s.me))
 	api.Handle("POST /api/folder", change(browse))
 	api.Handle("POST /api/folder/new", change(makeFolder))
+	api.Handle("POST /api/link/look", change(s.look))
 	api.Handle("POST /api/link", change(s.receiveByLink))
 	api.Handle("GET /api/transfers", answer(s.watch))
 	api.Handle("/api/", s.taken(joined))

@@ -18,8 +18,8 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
 | C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
-| D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | partly: a destination that is too small or in the way still uses the link, and the error says so | none |
 | new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
+| D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | mended | a look, and a second preparation of the folder, for each receive by link |
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | a stated limit: refused by name | none |
 | O1 | [A download limit was passed several times over on the wire](download-limit-on-the-wire.md) | a stated limit: each connection's first window, about 128 kB, still comes before the limit holds it back | more system calls for each byte under a download limit; not measured |
 | B1, B2, K4 | [Verdicts took a signature for a source, and silence for a loss](signature-counts-as-source.md) | mended: a verdict says what was checked and when. What no query can know is a stated limit | each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`, and so do relays of da7122e for the operator |

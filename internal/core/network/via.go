@@ -1,6 +1,9 @@
 package network
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 const viaPrefix = "via "
 
@@ -13,3 +16,12 @@ func Middle(addr string) (string, bool) { return strings.CutPrefix(addr, viaPref
 
 // OutboundOnly reports whether a list of addresses leads through middle relays.
 func OutboundOnly(list string) bool { return strings.Contains(list, viaPrefix) }
+
+// CheckRelayAddr is [Network.CheckAddr] for a relay, which may be reached through middle relays.
+func (n *Network) CheckRelayAddr(list string) (err error) {
+	for _, addr := range Addrs(list) {
+		addr, _ = Middle(addr)
+		err = cmp.Or(err, n.checkOneAddr(addr))
+	}
+	return err
+}

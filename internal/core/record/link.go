@@ -78,11 +78,11 @@ func (b Ballot) VoteForClaim(m signed.Message, caller identity.ID, now time.Dura
 	case len(m.Body) > maxClaimBytes:
 		return b, fmt.Errorf("%w: the name and the invite in the claim are too long", ErrConflict)
 	case link.Revoked:
-		return b, fmt.Errorf("%w: the sender has revoked the link", ErrConflict)
+		return b, errLinkRevoked
 	case link.Owner == it.owner:
 		return b, nil
 	case link.Owner != identity.ID{}:
-		return b, fmt.Errorf("%w: the link was already used by someone else", ErrConflict)
+		return b, errLinkUsed
 	case r.Release != nil || r.Cancelled:
 		return b, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
 	}

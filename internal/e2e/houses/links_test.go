@@ -169,9 +169,7 @@ func TestALinkIsTakenFromAFile(t *testing.T) {
 		ct.Fails(t, failed, code, phrase)
 		said += failed.Stderr
 	}
-	fails(north, 3, "baton receive LINK", "show", link)
-	fails(north, 3, "baton receive LINK", "show", file)
-	fails(c.User("bob"), 3, "baton receive LINK", "show", link)
+	ct.Check(t, north.Run(ctx, "show", file).Err())
 	fails(north, 2, "no link in notes.txt", "receive", "notes.txt", "--out", "in")
 	fails(north, 2, "several links", "receive", "both.txt", "--out", "in")
 	fails(north, 2, "cut short", "receive", "cut.txt", "--out", "in")

@@ -49,6 +49,7 @@ func TestAnotherModuleRunsTheExamples(t *testing.T) {
 	const want = `it is safe to go offline; pass on the link for North Post
 there is no such delivery
 Final grade is safe, and 0 of 2 have signed
+alice sends 6 files
 signed for Final
 Final grade from alice has 2 entries
 Final is delivered to 2 houses

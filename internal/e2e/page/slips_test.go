@@ -107,6 +107,8 @@ func TestASendersPageCatchesSlips(t *testing.T) {
 			m.confirm("Close")
 			m.click("Receive by link")
 			m.paste("link", link)
+			m.click("Look")
+			m.see("You are only looking")
 			m.paste("place", filepath.Join(m.folder(treetest.Files{"reel": "a file"}), "in"))
 			m.click("Receive")
 			m.seeIn(".problem", "Choose another folder")

@@ -369,6 +369,9 @@ func (m *model) cancel() int {
 func (m *model) useLink(link *seat, who, how string) int {
 	d := m.current
 	if link.holder == "" && link.good() && !d.released && !m.withdrawn[who] && !m.withdrawn[sender] {
+		if how == "fails" {
+			return exitFiles // and the link stays unused
+		}
 		link.holder, link.claimed, d.settled = who, m.now, m.now
 	}
 	if link.holder != who || !link.good() {

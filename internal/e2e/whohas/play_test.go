@@ -334,7 +334,7 @@ func (p *play) fetch(s step) bool {
 	}
 	had := arrived(out)
 	ran := p.run(s.who, args...)
-	if user := p.users[s.who]; user.ID == "" && want != exitNotYours {
+	if user := p.users[s.who]; user.ID == "" && want != exitNotYours && p.link(s).holder == s.who {
 		me, _ := cluster.Last[struct{ ID string }](p.run(s.who, "id")) // the views show if that fails
 		user.ID = me.ID
 	}

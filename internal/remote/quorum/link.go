@@ -2,10 +2,7 @@ package quorum
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -40,15 +37,10 @@ func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, 
 			return stopped
 		}
 	}
-	switch {
-	case errors.Is(err, ErrRefused):
-		_, reason, _ := strings.Cut(err.Error(), record.ErrConflict.Error()+": ")
-		reason, _, _ = strings.Cut(reason, ";")
-		return fault.NotFound.Errorf("the link can't be used: %s", reason)
-	case err == nil && b.bid.OwnerID() != c.key.ID():
+	if err == nil && b.bid.OwnerID() != c.key.ID() {
 		return errTaken
 	}
-	return err
+	return unusable(err)
 }
 
 // A claimant bids for its own client, until it sees that another's bid has had a
@@ -96,17 +88,8 @@ func lagging(err error) error {
 func (b *claimant) vote(ctx context.Context, claim statement.LinkClaim) (record.Entry, error) {
 	c := b.client
 	decided := record.Entry{Statement: signed.Sign(b.link, c.net.ID, claim)}
-	ask := calling(c, wire.RecordLink, wire.LinkRequest{Claim: decided.Statement, Lock: b.lock})
-	var unknown atomic.Int32
-	err := gather(ctx, c, round[wire.LinkReply]{
-		what: "claim the link",
-		ask: func(ctx context.Context, node network.Peer) (wire.LinkReply, error) {
-			reply, err := ask(ctx, node)
-			if wire.Unknown.Has(err) {
-				unknown.Add(1)
-			}
-			return reply, lagging(err)
-		},
+	err := gatherForLink(ctx, c, round[wire.LinkReply]{
+		what: "claim the link", ask: calling(c, wire.RecordLink, wire.LinkRequest{Claim: decided.Statement, Lock: b.lock}),
 		take: func(node network.Peer, reply wire.LinkReply) error {
 			if len(reply.Votes.Votes) == 0 {
 				b.learn(reply.Contest)
@@ -119,9 +102,6 @@ func (b *claimant) vote(ctx context.Context, claim statement.LinkClaim) (record.
 			return err
 		},
 	})
-	if int(unknown.Load()) >= c.net.Quorum() {
-		return decided, fault.NotFound.Errorf("the network knows no such link")
-	}
 	return decided, err
 }
 

@@ -10,7 +10,6 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
-	"baton/internal/home/memo"
 )
 
 // UseLink makes the user the owner of link, and returns its delivery, which is then
@@ -34,16 +33,17 @@ func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (deliv
 			_ = a.putProgress(ctx, *again) // else the release is only late
 		}
 		return err
-	}); fault.NotFound.Has(err) {
-		return delivery.ID{}, fault.WithHint(err, "a link works only where it was first used; if that was not you, tell the sender, who can revoke it and give you a new one")
-	} else if err != nil {
-		return delivery.ID{}, err
+	}); err != nil {
+		return delivery.ID{}, withLinkHint(err)
 	}
-	kept, err := memo.Open(a.Home, link.Delivery)
-	if err == nil && kept.Link(key.ID()) == nil {
-		err = kept.KeepLink(key)
+	return link.Delivery, a.keepLink(link.Delivery, key)
+}
+
+func withLinkHint(err error) error {
+	if !fault.NotFound.Has(err) {
+		return err
 	}
-	return link.Delivery, err
+	return fault.WithHint(err, "a link works only where it was first used; if that was not you, tell the sender, who can revoke it and give you a new one")
 }
 
 // beforeClaim refuses the sender, who would use up a house's link. It also says

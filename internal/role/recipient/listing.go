@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
@@ -62,11 +63,15 @@ func (s *session) newPackage() (p *knownPackage, err error) {
 	case s.released():
 		return nil, ended(s.record)
 	case g.ListingBytes > listing.MaxEncodedBytes:
-		return nil, fault.Integrity.Errorf("the sender's file list has %d bytes; the limit is %d", g.ListingBytes, listing.MaxEncodedBytes)
+		return nil, errLongListing(g)
 	default:
 		p.encoded = make([]byte, g.ListingBytes)
 	}
 	return p, nil
+}
+
+func errLongListing(g geometry.Geometry) error {
+	return fault.Integrity.Errorf("the sender's file list has %d bytes; the limit is %d", g.ListingBytes, listing.MaxEncodedBytes)
 }
 
 func (p *knownPackage) storeListing(ctx context.Context, index int, sealed []byte) error {

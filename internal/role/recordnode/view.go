@@ -86,11 +86,8 @@ func (n *node) delivered(ctx context.Context, whole, slice *record.Set, check bo
 	if !check {
 		return slice.Record().Done() && whole.Summary().State == record.Delivered, nil
 	}
-	r, err := n.quorum.Refresh(ctx, whole)
-	if err != nil { // its text may be about other recipients
-		return false, wire.Unavailable.Refuse("the record node can't reach a quorum")
-	}
-	return r.State == record.Delivered, nil
+	r, err := n.refresh(ctx, whole)
+	return err == nil && r.State == record.Delivered, err
 }
 
 func (n *node) views(ctx context.Context, from identity.ID, request wire.ViewsRequest) (reply wire.ViewsReply, _ error) {

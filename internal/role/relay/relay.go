@@ -202,6 +202,7 @@ func (r *relay) routes() http.Handler {
 	mux := http.NewServeMux()
 	transport.Handle(mux, wire.Custody, r.serveCustody)
 	transport.Handle(mux, wire.PassCustody, r.servePassCustody)
+	transport.Handle(mux, wire.ListingPiece, r.serveListing)
 	transport.Handle(mux, wire.Mend, r.serveMend)
 	transport.Handle(mux, wire.Widenings, r.serveWidenings)
 	transport.Handle(mux, wire.Status, r.serveStatus)

@@ -1,11 +1,11 @@
 // The frame of the page, and its routes.
 import { events, get, me, setMe, signIn } from "./api.js";
 import { board, isActive, watchTransfers } from "./board.js";
+import { linkView } from "./bylink.js";
 import { contactsView } from "./contacts.js";
 import { deliveryView } from "./delivery.js";
 import { fill, h, icon } from "./dom.js";
 import { listView } from "./list.js";
-import { linkView } from "./receive.js";
 import { editView, sendView } from "./send.js";
 import { transfersView } from "./transfers.js";
 

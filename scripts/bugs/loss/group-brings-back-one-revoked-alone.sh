@@ -10,13 +10,13 @@ bad(){ echo "setup failed: $1"; exit 2; }
 as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}"; }
 "$B" dev up --dir net --relays 3 --users alice,bob,carol,dave >/dev/null 2>&1 || bad "no network"
 as alice group add crew bob carol >/dev/null || bad group; back=
-send(){ echo secret > "$1"; as alice send "$@" --timeout 60s --json 2>/dev/null > sent || bad send; D=$(jq -r .delivery sent); }
+send(){ mkdir "$1"; echo secret | tee "$1/a" > "$1/b"; as alice send "$@" --timeout 60s --json 2>/dev/null > sent || bad send; D=$(jq -r .delivery sent); }
 edit(){ as alice "$1" "$D" "${@:2}" --timeout 60s >/dev/null || bad "$*"; }
 look(){ as bob receive "$D" --out "out-$1" --timeout 60s >/dev/null 2>&1; case $? in 0) back+=" $1" ;; 3) ;; *) bad receive ;; esac; }
 send paused --to @crew,dave; [ -n "${CONTROL:-}" ] && edit revoke --to bob
 edit revoke --to @crew; edit revoke --to bob; edit add --to @crew; look paused
 send last --to @crew,dave; [ -n "${CONTROL:-}" ] && edit revoke --to bob
 edit revoke --to carol; edit revoke --to bob; edit add --to @crew; look last
-send link --to dave --to-link North; as bob receive "$(jq -r '.links[0].link' sent)" --only nothing --out claimed >/dev/null 2>&1 # it takes the link, and no key
+send link --to dave --to-link North; as bob receive "$(jq -r '.links[0].link' sent)" --only a --out claimed >/dev/null 2>&1 || bad "the link" # it takes the link, and signs no receipt
 edit revoke --to bob; if [ -n "${CONTROL:-}" ]; then edit add --to @crew; else edit add --to-any Crew=@crew; fi; look link
 [ -z "$back" ] && { echo "Bob stayed out"; exit 0; }; echo "FAULT: Bob was revoked alone, and a group brought him the files:$back"; exit 1

@@ -96,6 +96,7 @@ func withhold(l *liar) {
 // callers the truth. The others get an old record, deliveries that don't exist,
 // false attachments, a huge backlog, and relays that are made up or moved.
 func twoFaced(l *liar) {
+	l.misleadLookers()
 	votes := func(id delivery.ID, proposals ...signed.Message) (reply wire.Votes) {
 		for _, m := range proposals {
 			reply.Votes = append(reply.Votes, sign(l, statement.Vote{Delivery: id, For: m.Hash(), Epoch: l.epoch()}))

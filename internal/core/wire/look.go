@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"baton/internal/core/codec"
+	"baton/internal/core/digest"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+)
+
+// The calls of one who has a link, and has not used it.
+var (
+	// RecordLook asks a record node for what it takes to read a listing.
+	RecordLook = Call[LookRequest, LookReply]{"/v2/record/look", 2 << 10, record.MaxAttachmentBytes + 64<<10}
+	// ListingPiece asks a relay for a piece of a listing.
+	ListingPiece = Call[ListingRequest, ListingReply]{"/v2/listing", 2 << 10, 5 << 20}
+)
+
+// MaxReferrals is the most holders in a [ListingReply].
+const MaxReferrals = 4
+
+// A LookRequest has a statement.Look of the link's key.
+type LookRequest struct {
+	Look     signed.Message
+	LotRoots bool `cbor:",omitempty"` // are wanted too
+}
+
+// A LookReply leaves out the link's naming, whose ticket would open all of the package's ciphertext.
+type LookReply struct {
+	Pass       signed.Message           // the same statement.Look
+	Entries    codec.List[record.Entry] // see [record.Set.Cover]
+	From       network.Name             // the sender's
+	ListingKey []byte                   // wrapped for the link
+	Keepers    codec.List[network.Peer]
+	LotRoots   []byte `cbor:",omitempty"`
+}
+
+// A ListingRequest names a piece by its place in the package.
+type ListingRequest struct {
+	Pass  signed.Message
+	Index int
+}
+
+// A ListingReply has the piece, or else a keeper's word on who holds it.
+type ListingReply struct {
+	Lead    []byte                   `cbor:",omitempty"` // the sealed piece without its padding and its tag
+	Hashes  codec.List[digest.Hash]  `cbor:",omitempty"` // of its lot's pieces
+	Holders codec.List[network.Peer] `cbor:",omitempty"`
+}

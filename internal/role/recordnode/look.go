@@ -1,0 +1,65 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// look gives whoever has an unused link the listing's key, and a pass for its pieces. It stores nothing.
+func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequest) (reply wire.LookReply, _ error) {
+	look, err := signed.Open[statement.Look](request.Look, n.net.ID)
+	if err != nil || look.Link != request.Look.Author.ID() || look.Looker != from {
+		return reply, wire.Malformed.Refuse("the link's key has not signed that for this caller")
+	}
+	b, err := n.store.ballot(look.Delivery)
+	if err != nil {
+		return reply, err
+	}
+	if _, err := n.unused(b.Set.Record(), look); err != nil { // so a stranger can't set five nodes to work
+		return reply, err
+	}
+	r, err := n.refresh(ctx, b.Set) // a claim or a revocation may be on a quorum without this node
+	if err != nil {
+		return reply, err
+	}
+	line, err := n.unused(r, look)
+	if err != nil {
+		return reply, err
+	} else if r.Certificate == nil {
+		return reply, wire.Busy.Refuse("the sender is still uploading")
+	}
+	reply.Pass = signed.Sign(n.key, n.net.ID, look)
+	reply.Entries, reply.From = b.Set.Cover(look.Link)
+	for _, keeper := range n.registry.Roster().Keepers(look.Delivery) {
+		reply.Keepers = append(reply.Keepers, keeper.Peer())
+	}
+	if reply.ListingKey, err = n.store.attachment(look.Delivery, line.ListingKey); err == nil && request.LotRoots {
+		reply.LotRoots, err = n.store.attachment(look.Delivery, r.Seal.LotRoots)
+	}
+	return reply, err
+}
+
+func (n *node) unused(r *record.Record, look statement.Look) (record.Recipient, error) {
+	line, err := r.Unused(look.Link)
+	if errors.Is(err, record.ErrContext) {
+		return line, errNotYours
+	} else if err != nil {
+		return line, err
+	}
+	return line, n.checkClaim(r, look.Link, look.Looker)
+}
+
+// refresh reads the whole record from a quorum.
+func (n *node) refresh(ctx context.Context, own *record.Set) (*record.Record, error) {
+	r, err := n.quorum.Refresh(ctx, own)
+	if err != nil { // its text may be about other recipients
+		return nil, wire.Unavailable.Refuse("the record node can't reach a quorum")
+	}
+	return r, nil
+}

@@ -1,0 +1,96 @@
+package web
+
+import (
+	"context"
+	"errors"
+
+	"baton"
+	"baton/internal/home/label"
+)
+
+// A pastedLink is whatever text the user has pasted. It is kept nowhere.
+type pastedLink struct {
+	Link string `json:"link"`
+}
+
+// open returns the link, and the user's client. In an empty home it makes a guest's.
+func (s *seat) open(ctx context.Context, pasted pastedLink) (*baton.Client, string, error) {
+	err := s.visit(ctx, pasted.Link)
+	return s.client(), pasted.Link, err
+}
+
+// A sight is what a link is for.
+type sight struct {
+	baton.Preview
+	label.Label
+	tally
+}
+
+// look does not use the link. The page then browses the files as those of any delivery.
+func (s *server) look(ctx context.Context, pasted pastedLink) (sight, error) {
+	return query(ctx, func(ctx context.Context) (sight, error) {
+		client, link, err := s.open(ctx, pasted)
+		if err != nil {
+			return sight{}, err
+		}
+		seen, err := client.Look(ctx, link)
+		if err != nil {
+			return sight{}, err
+		}
+		t := newTree(seen.Listing)
+		return sight{seen, label.New(t.Name, t.Title, t.Note), tally{Files: t.spans[0].Files, Bytes: t.spans[0].Bytes}}, s.lists.put(ctx, seen.Delivery, t)
+	})
+}
+
+type linkForm struct {
+	destination
+	pastedLink
+	Anyway bool `json:"anyway"` // though files are in the way, about which the download then asks
+}
+
+// receiveByLink uses the link unless the folder is unfit, and queues a receive that has only the delivery's id.
+func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, error) {
+	j, err := f.job()
+	if err != nil {
+		return transferView{}, err
+	}
+	j.Receive.Delivery, err = observed(ctx, nil, func(ctx context.Context) (id baton.DeliveryID, _ error) {
+		client, link, err := s.open(ctx, f.pastedLink)
+		if err != nil {
+			return id, err
+		}
+		id, err = client.UseLinkFor(ctx, link, baton.ReceiveOptions{Out: string(j.Path)})
+		if _, inTheWay := errors.AsType[*baton.InTheWay](err); inTheWay && f.Anyway {
+			return client.UseLink(ctx, link)
+		} else if errors.Is(err, baton.ErrLocal) {
+			err = unspent{err}
+		}
+		return id, err
+	})
+	if err == nil {
+		err = s.lists.put(ctx, j.Receive.Delivery, nil) // a list that was only looked at has left no label in the home
+	}
+	if err != nil {
+		return transferView{}, err
+	}
+	return s.queueReceive(ctx, j, 0)
+}
+
+// An unspent is a failure of the destination, before the link was used.
+type unspent struct{ error }
+
+func (u unspent) Unwrap() error { return u.error }
+
+// aboutLink gives p the page's next step for a link, if err is about one.
+func (p *problem) aboutLink(err error) bool {
+	_, inTheWay := errors.AsType[*baton.InTheWay](err)
+	switch unused := errors.As(err, new(unspent)); {
+	case unused && inTheWay:
+		p.Hint, p.Remedy = "Choose another folder, or go on and decide about those files next.", "anyway"
+	case unused:
+		p.Hint = "Choose another folder, or use the link on another computer."
+	default:
+		return false
+	}
+	return true
+}

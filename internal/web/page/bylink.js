@@ -1,0 +1,49 @@
+// All that a house needs: look at what a link is for, and then receive it. The
+// link goes to baton in requests' bodies, and is kept nowhere.
+import { get, me, post, setMe } from "./api.js";
+import { button, card, fill, h, icon } from "./dom.js";
+import { filesCard } from "./files.js";
+import { count, heading, senderOf, size } from "./format.js";
+import { field, form, textarea, tickBox } from "./forms.js";
+import { destination, signs } from "./receive.js";
+import { isStranger, strangerBadge, strangerNotice } from "./stranger.js";
+
+function receiveForm(signal, pasted, back) {
+  const to = destination(), anyway = h("", { hidden: true }, tickBox("anyway", "Go on with this folder"));
+  const fields = h(".pad.stack", to.el, anyway, h("p.dim", signs, " The link then works on this computer only."));
+  return form(".narrow", card("Download and sign", null, fields), [button("", "Another link", back), h("button.primary", icon("down"), "Receive")], async (values) => {
+    const { delivery } = await to.post("link", values, { ...pasted, anyway: Boolean(values.anyway) }, signal).catch((error) => {
+      if (error.remedy === "anyway") anyway.hidden = false;
+      throw error;
+    });
+    location.hash = `#/inbox/${delivery}`;
+  });
+}
+
+function sightOf(signal, d) {
+  const fact = (name, ...value) => h("", h("dt", name), h("dd", value));
+  return [
+    h("header.top", h("", h("h1", h("bdi", heading(d))), h("p.dim", d.unused ? "You are only looking: the link is not used, and nothing is signed." : "This computer has used the link already."))),
+    strangerNotice(d), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note),
+    h("dl.facts", fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)]), fact("Size", `${size(d.bytes)} in ${count(d.files, "file")}`)),
+    filesCard(signal, d.delivery, null, () => {}).el,
+  ];
+}
+
+export function linkView(signal) {
+  const view = h(".stack");
+  function start() {
+    const link = textarea("link", "", { required: true, rows: 5, dir: null, placeholder: "Paste the link, or the whole message" });
+    const top = h("header.top", h("", h("h1", "Receive by link"), h("p.dim", me.id ? "For a link that a sender has passed to you." : "You need no account: only the link that the sender has passed to you.")));
+    const fields = h(".pad.stack", field("The link", link, "You see who sent what before you download or sign."));
+    fill(view, top, form(".narrow", card("Look first", null, fields), h("button.primary", "Look"), async (pasted) => {
+      const d = await post("link/look", pasted, signal);
+      setMe(await get("me"));
+      history.replaceState(null, "", "#/link");
+      const seeing = new AbortController();
+      fill(view, sightOf(AbortSignal.any([signal, seeing.signal]), d), receiveForm(signal, pasted, () => { seeing.abort(); start(); }));
+    }));
+  }
+  start();
+  return view;
+}

@@ -1,0 +1,71 @@
+package baton
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/role/account"
+)
+
+// A Preview is who sent a delivery, and its [Listing].
+type Preview struct {
+	Delivery DeliveryID `json:"delivery"`
+	From     ID         `json:"from"`
+	FromName string     `json:"from_name,omitempty"` // the user's name for that contact
+	// FromMember is the name under which the network admitted the sender.
+	FromMember string `json:"from_member,omitempty"`
+	// Unused says that the delivery was given as a link that nobody has used.
+	Unused  bool     `json:"unused,omitempty"`
+	Listing *Listing `json:"-"`
+}
+
+// Look shows a delivery, which may be given as a link, and signs nothing. It does not use
+// the link, and fails with [ErrNotFound] once that is another home's or is revoked.
+func (c *Client) Look(ctx context.Context, delivery string) (Preview, error) {
+	if IsLink(delivery) {
+		seen, err := call(ctx, c.query, func(user *account.Account) (Preview, error) { return lookByLink(ctx, user, delivery) })
+		if !errors.Is(err, errOwnLink) {
+			return seen, err
+		}
+	}
+	id, list, err := c.Files(ctx, delivery)
+	if err != nil {
+		return Preview{}, err
+	}
+	return call(ctx, c.query, func(user *account.Account) (Preview, error) {
+		known, err := user.Read(ctx, deliveryID(id), "")
+		if err != nil {
+			return Preview{}, err
+		}
+		return Preview{Delivery: id, Listing: list}.from(user, known.Sender, known.SenderName)
+	})
+}
+
+// errOwnLink means that the user has used a link, whose delivery is then shown as any other.
+var errOwnLink = errors.New("the link is this home's")
+
+func lookByLink(ctx context.Context, user *account.Account, text string) (Preview, error) {
+	link, err := linkFor(ctx, user, text)
+	if err != nil {
+		return Preview{}, err
+	}
+	look, list, err := user.Look(ctx, link)
+	if fault.NotFound.Has(err) {
+		if owns, trouble := user.Owns(ctx, link); owns || trouble != nil {
+			err = cmp.Or(trouble, errOwnLink)
+		}
+	}
+	if err != nil {
+		return Preview{}, err
+	}
+	return Preview{Delivery: DeliveryID(link.Delivery), Unused: true, Listing: listingOf(list)}.from(user, look.Admitted.Sender, look.SenderName)
+}
+
+func (p Preview) from(user *account.Account, sender identity.ID, member string) (Preview, error) {
+	contacts, err := user.Home.Contacts()
+	p.From, p.FromName, p.FromMember = ID(sender), contacts.NameOf(sender), member
+	return p, err
+}
