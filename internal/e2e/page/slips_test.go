@@ -118,6 +118,23 @@ func TestASendersPageCatchesSlips(t *testing.T) {
 			house := &cluster.User{Binary: m.c.Binary, Home: filepath.Join(m.t.TempDir(), "home")}
 			ct.Must(house.Receive(m.t.Context(), link, m.t.TempDir()))(m.t)
 		},
+		"a link into a folder where a name is in the way": func(m mishaps) {
+			source, out := m.folder(treetest.Files{"reel": "theirs"}), filepath.Dir(m.folder(treetest.Files{"reel": "my own file"}))
+			sent := m.c.User("carol").JSON(m.t.Context(), "send", source, "--to-link", "North")
+			link := ct.Must(cluster.Last[struct{ Links []struct{ Link string } }](sent))(m.t).Links[0].Link
+			m.click("Receive by link")
+			m.paste("link", link)
+			m.click("Look")
+			m.see("You are only looking")
+			m.paste("place", out)
+			m.click("Receive")
+			m.seeIn(".problem", "has not used the link")
+			ct.Check(m.t, m.c.User("bob").Run(m.t.Context(), "show", link).Err())
+			m.click("anyway")
+			m.click("Receive")
+			m.seeIn(".transfer", "Replace them")
+			ct.Fails(m.t, m.c.User("bob").Run(m.t.Context(), "show", link), 3, "already used")
+		},
 		"other recipients after the handoff": func(m mishaps) {
 			id := m.sendFromPage("Reel 2", func() { m.click("bob") })
 			m.edit("add", id, "--to", "carol")
