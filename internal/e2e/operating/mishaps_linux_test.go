@@ -82,7 +82,8 @@ func TestTheTrueCauseIsToldWhileRecordNodesChange(t *testing.T) {
 	for _, node := range d.Nodes() {
 		ct.Check(t, node.Kill())
 	}
-	if said := d.await("doctor --dir "+leaving.Dir, "network update"); strings.Contains(said, "firewall") {
+	// The removed node soon erases its key, and its doctor then asks nobody.
+	if said := d.await("doctor --dir "+d.Records()[1].Dir, "network update"); strings.Contains(said, "firewall") {
 		t.Error(said)
 	}
 }
