@@ -73,7 +73,7 @@ The tests in fake time can't run an old build, so they have not been seen to fai
 | The builds, the tests and the scripts run side by side, on 16 cores or more | Most of the time of the last two is waiting. They took 348 s, 690 s and 460 s, with 1,060 s, 5,070 s and 1,120 s of CPU |
 | The quick run notes each test that it skips or shortens, and the long run does only those | Running only the long tag would never run the README's command. Choosing by package would still repeat most tests |
 | A script with no result gets three tries, and then fails the run | Of 253 scripts one gave none. It ran a Go test that had been renamed, and nobody would have noticed |
-| Modelled goals of speed are a benchmark, on seven seeds or more | A change to a machine deals every seed anew. The same scenarios' promises and their goals for bytes stay in CI |
+| Modelled goals of speed are a benchmark, on seven seeds or more | A change to a machine deals every seed anew. The same scenarios' promises and their goals for bytes stay in CI. All 45 scenarios pass the benchmark, and five of them miss on one seed of seven |
 
 That run took 691 s. It is a lower bound: nine packages failed to link because the build cache was trimmed under it. Other changes had also deleted about a hundred scripts, so the gain is not all from these changes.
 One test failed in it, because it waited for a state that passes: it asked a removed record node for advice, just before that node erased its key. It now asks a node that stays.

@@ -74,9 +74,11 @@ func BenchmarkSpeedGoals(b *testing.B) {
 		b.Run(s.Name, func(b *testing.B) {
 			seeds, slowSeeds := max(s.seeds+1, 7), 0
 			for seed := range uint64(seeds) {
-				if result := s.Run(seed+1, nil); result.Broken != nil || isSlow(result.Missed) {
+				if result := s.Run(seed+1, nil); result.Broken != nil {
+					b.Errorf("batonlab seeded %s --seed %d: %v", s.Name, seed+1, result.Broken)
+				} else if isSlow(result.Missed) {
 					slowSeeds++
-					b.Logf("batonlab seeded %s --seed %d: %v", s.Name, seed+1, errors.Join(result.Broken, result.Missed))
+					b.Logf("batonlab seeded %s --seed %d: %v", s.Name, seed+1, result.Missed)
 				}
 			}
 			if b.ReportMetric(100*float64(slowSeeds)/float64(seeds), "%slow"); 2*slowSeeds >= seeds {
