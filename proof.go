@@ -18,6 +18,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/files/tree"
+	"baton/internal/home/memo"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
 	"baton/internal/role/report"
@@ -178,15 +179,17 @@ type Report struct {
 }
 
 // Report returns the report of p. If maker is not nil and is on the proof's network,
-// the report has its title for the delivery, and its names for people.
+// the report has its title for the delivery, its names for people, and the files if it has sent or received them.
 func (p *Proof) Report(maker *Client) (_ Report, err error) {
 	var viewer account.Viewer
 	var title string
+	var files report.Files
 	if maker != nil && maker.home.Network.ID == p.net.ID {
 		viewer.ID, title = identity.ID(maker.Identity().ID), maker.Label(DeliveryID(p.record.ID)).Heading()
+		files.Listing = memo.Files(maker.home, p.record.ID)
 		viewer.Contacts, err = maker.home.Contacts()
 	}
-	made := report.New(p.record, p.net, viewer, title, time.Now())
+	made := report.New(p.record, p.net, viewer, title, files, time.Now())
 	return Report{statusOf(made.Status), made}, public(err)
 }
 

@@ -12,7 +12,6 @@ import (
 	"baton/internal/files/dest"
 	"baton/internal/files/mhl"
 	"baton/internal/files/tree"
-	"baton/internal/home/label"
 	"baton/internal/remote/quorum"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
@@ -127,14 +126,12 @@ func (c *Client) Hold(ctx context.Context, id DeliveryID) {
 	}
 }
 
-// Files returns a delivery's title, note and files to a recipient. That does not count as collecting the key.
+// Files returns a delivery's title, note and files. For a recipient, that does not count as collecting the key.
+// The sender gets them from the home that sent it, also after the data is gone.
 func (c *Client) Files(ctx context.Context, delivery string) (id DeliveryID, _ *Listing, _ error) {
 	list, err := onPackage(ctx, c, delivery, func(user *account.Account, found deliveryID) (*Listing, error) {
 		id = DeliveryID(found)
-		list, err := recipient.Preview(ctx, user.Receiving(found))
-		if err == nil {
-			user.KeepLabel(found, label.New(list.Name, list.Title, list.Note))
-		}
+		list, err := user.Files(ctx, found)
 		return listingOf(list), err
 	})
 	return id, list, err

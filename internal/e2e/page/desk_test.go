@@ -106,6 +106,7 @@ func (d *desk) sendAndReissue() (link string) {
 
 	d.click(deskTitle)
 	d.seeIn(".facts", "in americas, europe", "0 of 5")
+	d.seeIn(".files", "notes.txt")
 	d.seeIn(".regions", "americas", "europe")
 	d.lack("asia")
 	d.see("2 links are not used yet")

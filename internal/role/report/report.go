@@ -27,15 +27,16 @@ type Report struct {
 	Network *network.Network
 	Title   string    // not part of the proof; may be empty
 	Made    time.Time // by the maker's clock
+	Files   Files     // from the maker's home, and not part of the proof
 	proof   []byte
 }
 
 // New returns the report of a record that a quorum vouched for.
-func New(r *record.Record, net *network.Network, viewer account.Viewer, title string, now time.Time) Report {
+func New(r *record.Record, net *network.Network, viewer account.Viewer, title string, files Files, now time.Time) Report {
 	if r.Signers != nil {
 		net = r.Signers
 	}
-	return Report{viewer.Status(r), net, title, now, r.Proof()}
+	return Report{viewer.Status(r), net, title, now, files, r.Proof()}
 }
 
 // Proof returns the proof that the report rests on.
@@ -60,6 +61,7 @@ var page = template.Must(template.New("report").Funcs(template.FuncMap{
 	"when":    when,
 	"outcome": outcome,
 	"called":  called,
+	"comma":   humanize.Comma,
 	"size": func(n int64) string {
 		return fmt.Sprintf("%s (%s bytes)", humanize.Bytes(uint64(n)), humanize.Comma(n))
 	},

@@ -30,7 +30,7 @@ function facts(d) {
 const withRecipients = (text, d) => d.recipients.flatMap((r) => r.team ?? r).reduce((text, r) => text.replaceAll(r.id, () => called(r)), text);
 
 export function deliveryView(signal, id, box) {
-  const top = h("", loading("Reading the record…")), state = h(""), trouble = h(""), warned = h(".stack"), files = h(""), pair = h(".pair"), last = h("");
+  const top = h("", loading("Reading the record…")), state = h(""), trouble = h(""), warned = h(".stack"), files = h(""), pair = h(".pair"), last = h(".stack");
   const edit = changes(id, (d, warnings) => {
     fill(warned, warnings.map((text) => notice(h("p", { role: "alert" }, `${withRecipients(text, d)}.`))));
     show(d);
@@ -56,10 +56,10 @@ export function deliveryView(signal, id, box) {
     const until = AbortSignal.any([signal, (leaveStage = new AbortController()).signal]);
     const onlabel = ({ name, title, note }) => show({ ...shown, name, title, note });
     const onverdict = (now) => verdict !== (verdict = now) && drawTop();
-    list = (canReceive(d) || d.my_state === "complete") && filesCard(until, id, canReceive(d) && ((chosen) => askReceive(shown, chosen)), onlabel);
-    fill(files, list.el);
+    list = (canReceive(d) || d.my_state === "complete" || d.from === me.id) && filesCard(until, id, canReceive(d) && ((chosen) => askReceive(shown, chosen)), onlabel);
+    fill(files, d.from !== me.id && list.el);
     fill(pair, recipients.el, isHeld(d) && custodyCard(until, id, d.from === me.id, onverdict));
-    fill(last, evidence.el);
+    fill(last, d.from === me.id && list.el, evidence.el); // a sender looks at its recipients first
   }
 
   function show(d) {
