@@ -15,13 +15,9 @@ import (
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
 	"baton/internal/core/allowance"
-	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
-	"baton/internal/remote/chain"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
-	"baton/internal/system/progress"
 )
 
 const defaultRelayAddr = ":7440"
@@ -32,13 +28,13 @@ func relayCommand() *cobra.Command {
 	return cmd
 }
 
-// relayFlags are the settings that both init and set take.
+// relayFlags are the settings that init, set and run take.
 type relayFlags struct {
 	nodedir.RelaySettings
-	listen string
+	listen, store string
 }
 
-func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
+func newRelayFlags(flags *pflag.FlagSet, addr, storeUsage string) *relayFlags {
 	r := new(relayFlags)
 	flags.StringVar(&r.Addr, "addr", addr, "the `address` at which others call the relay, or IPV4:PORT,[IPV6]:PORT; with no host, it finds out by itself")
 	flags.StringVar(&r.listen, "listen", "", "the `address` to listen on, if not the port of --addr")
@@ -56,6 +52,7 @@ func newRelayFlags(flags *pflag.FlagSet, addr string) *relayFlags {
 	// network can use. Set them on a metered link, or one that is free only at night. See journal/volunteer-limits.md.
 	flags.Var((*units.Size)(&r.MonthlyLimit), "monthly-limit", "the most to send and receive, together, in any month; 0 is no limit")
 	flags.Var(&r.Hours, "hours", "use the network only in this part of the day, such as 22-8")
+	flags.StringVar(&r.store, "store", "", storeUsage)
 	return r
 }
 
@@ -64,42 +61,11 @@ func relayInitCommand(f *folder) *cobra.Command {
 		Use: "init INVITE --dir DIR --capacity SIZE --uplink RATE", Short: "Make a relay's folder and key", Args: cobra.ExactArgs(1),
 		Long: "Make a relay's folder and key. INVITE is the invite itself, a file that holds it,\nor - for standard input.",
 	}
-	given := newRelayFlags(cmd.Flags(), defaultRelayAddr)
-	store := cmd.Flags().String("store", "", storeUsage)
+	given := newRelayFlags(cmd.Flags(), defaultRelayAddr, storeUsage)
 	require(errors.Join(cmd.MarkFlagRequired("capacity"), cmd.MarkFlagRequired("uplink")))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		token, err := ReadInvite(cmd.InOrStdin(), args[0])
+		node, _, err := given.makeRelay(cmd, f.dir, args[0])
 		if err != nil {
-			return err
-		}
-		if token.Terms().Role != network.Relay {
-			return fault.WithHint(fault.Usage.Errorf("that invite is for a user, not a relay"), "use it with `baton join`")
-		}
-		token, err = program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (network.Token, error) {
-			return chain.Complete(ctx, token)
-		})
-		if err != nil {
-			return err
-		}
-		node := &nodedir.Node{
-			Role: nodedir.Relay, Dir: f.dir, StoreDir: *store, Key: identity.NewKey(), Network: token.Network,
-			Listen: cmp.Or(given.listen, listenFor(given.Addr)), Relay: given.RelaySettings,
-		}
-		if node.Relay.Member = token.Claim(node.Key.ID()); token.Terms().Shared() {
-			node.Relay.SharedInvite = token.String()
-		}
-		if token.Terms().Apart {
-			output.For(cmd).Warn("use this invite for one relay only: a second would pass for another volunteer's, and could hold a lot's other copy")
-		}
-		if err := pinZone(&node.Relay.Terms); err != nil {
-			return err
-		}
-		if given.OutboundOnly && node.Listen == defaultRelayAddr {
-			if node.Listen, err = operatorPort(cmd.Context()); err != nil {
-				return err
-			}
-		}
-		if err := nodedir.Init(node); err != nil {
 			return err
 		}
 		return reportSettings(cmd, node, "Start it with `baton relay run --dir "+node.Dir+"`.")
@@ -109,10 +75,9 @@ func relayInitCommand(f *folder) *cobra.Command {
 
 func relaySetCommand(f *folder) *cobra.Command {
 	cmd := &cobra.Command{Use: "set --dir DIR", Short: "Change a relay's settings, from its next start on", Args: cobra.NoArgs}
-	given := newRelayFlags(cmd.Flags(), "")
-	store := cmd.Flags().String("store", "", movedStoreUsage)
+	given := newRelayFlags(cmd.Flags(), "", movedStoreUsage)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error { return given.apply(cmd, node, *store) })
+		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error { return given.apply(cmd, node) })
 		if err != nil {
 			return err
 		}
@@ -125,7 +90,7 @@ func relaySetCommand(f *folder) *cobra.Command {
 }
 
 // apply gives node the settings whose flags cmd was given.
-func (r *relayFlags) apply(cmd *cobra.Command, node *nodedir.Node, store string) error {
+func (r *relayFlags) apply(cmd *cobra.Command, node *nodedir.Node) error {
 	if r.Addr != "" && node.Listen == listenFor(node.Relay.Addr) {
 		node.Listen = listenFor(r.Addr)
 	}
@@ -145,8 +110,8 @@ func (r *relayFlags) apply(cmd *cobra.Command, node *nodedir.Node, store string)
 			return err
 		}
 	}
-	if store != "" {
-		if err := nameStore(node, store); err != nil {
+	if r.store != "" {
+		if err := nameStore(node, r.store); err != nil {
 			return err
 		}
 	}
@@ -206,9 +171,17 @@ func reportSettings(cmd *cobra.Command, node *nodedir.Node, next string) error {
 }
 
 func relayRunCommand(f *folder) *cobra.Command {
-	cmd := &cobra.Command{Use: "run --dir DIR", Short: "Run a relay in the foreground", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use: "run --dir DIR [--invite FILE --capacity SIZE --uplink RATE]", Short: "Run a relay in the foreground", Args: cobra.NoArgs,
+		Long: "Run a relay in the foreground. With --invite, first set it up as `init` does, if DIR holds none yet.\nSettings that are given here are saved, as by `set`.",
+	}
 	d := newDaemon(cmd)
+	invite := cmd.Flags().String("invite", "", "the `invite` for the first start: a file that holds it, the invite itself, or - for standard input")
+	given := newRelayFlags(cmd.Flags(), "", storeUsage)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := given.prepare(cmd, f, *invite); err != nil {
+			return err
+		}
 		node, err := f.open()
 		if err != nil {
 			return err

@@ -32,6 +32,9 @@ var ErrInterrupted = errors.New("interrupted")
 // code. SIGINT or SIGTERM ends the command's context: it should clean up and
 // return, with nil if that is its normal way to stop. A second signal kills it.
 func Run(root *cobra.Command) int {
+	if code, supervised := superviseAsInit(); supervised {
+		return code
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
