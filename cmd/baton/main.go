@@ -13,4 +13,9 @@ import (
 	"baton/internal/cli/program"
 )
 
-func main() { os.Exit(program.Run(cli.Root())) }
+func main() {
+	if program.DoubleClicked() {
+		os.Exit(program.RunInOwnWindow(cli.Root(), "ui", "--open"))
+	}
+	os.Exit(program.Run(cli.Root()))
+}

@@ -8,6 +8,7 @@ import (
 	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/home"
+	"baton/internal/system/desktop"
 	"baton/internal/web"
 )
 
@@ -17,6 +18,7 @@ type pageLink struct {
 
 func uiCommand() *cobra.Command {
 	var port uint16
+	var open bool
 	cmd := &cobra.Command{
 		Use:   "ui",
 		Short: "Send, receive and follow deliveries in your browser",
@@ -36,22 +38,34 @@ It needs no invite: if you were given a link to a delivery, paste that into the 
 			fitRuntime(cmd, web.MaxRunning, receiveThreads)
 			printer := output.Unattended(cmd)
 			lead := "Paste this link into your browser. It works once. Keep this command running; Ctrl-C ends it."
+			if open {
+				lead = "baton opens in your browser. If it does not, paste this link there. Keep this window open until your transfers are done."
+			}
 			var door web.Door
 			defer door.Close()
 			return web.Run(cmd.Context(), web.Config{Home: dir, Client: client, Port: int(port), Link: func(url string) {
 				printer.Notef("%s", lead)
 				lead = "A browser has signed in. For another one, use this link:"
 				shown := url
-				if !printer.JSON {
+				if !printer.JSON || open {
 					var err error
 					if shown, err = door.Show(url); err != nil {
 						printer.Warn("do not click the link, or another user of this computer could be first to use it: " + err.Error())
 					}
 				}
 				_ = printer.Result("link", pageLink{url}, shown) // a closed output must not end the transfers
+				if open {
+					open = false // the later links are for other browsers
+					go func() {
+						if err := desktop.Open(shown); err != nil {
+							printer.Warn("no browser could be opened, so paste the link into one: " + err.Error())
+						}
+					}()
+				}
 			}})
 		},
 	}
 	cmd.Flags().Uint16Var(&port, "port", 0, "listen on this `PORT` of 127.0.0.1; by default any free one")
+	cmd.Flags().BoolVar(&open, "open", false, "also open the page in your default browser")
 	return cmd
 }

@@ -60,6 +60,8 @@ type folder struct {
 	Trail []localEntry `json:"trail"` // from the top down to the folder itself
 	Rows  []localEntry `json:"rows"`
 	Total int          `json:"total"`
+	// Drives are the tops of all drives, on a system where no folder lies above them.
+	Drives []localEntry `json:"drives,omitempty"`
 }
 
 type localEntry struct {
@@ -96,6 +98,9 @@ func browse(_ context.Context, q folderQuery) (folder, error) {
 		}
 	}
 	found := folder{Trail: trail(dir), Rows: []localEntry{}, Total: len(folders) + len(files)}
+	for _, top := range disk.DriveTops() { // none is looked at, since a lost share or an empty reader would hold up the list
+		found.Drives = append(found.Drives, localEntry{Name: filepath.VolumeName(top), Place: placeOf(top), Folder: true})
+	}
 	for _, e := range pageOf(append(folders, files...), q.Offset) {
 		found.Rows = append(found.Rows, describe(filepath.Join(dir, e.Name())))
 	}

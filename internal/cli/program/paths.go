@@ -2,6 +2,7 @@ package program
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -49,6 +50,15 @@ func resolvePaths(cmd *cobra.Command, args []string) (err error) {
 		}
 	}
 	return err
+}
+
+// expandPaths stands in for the shell on Windows, which leaves wildcards to the program.
+// It applies to a command that takes any number of paths.
+func expandPaths(cmd *cobra.Command, args []string) ([]string, error) {
+	if runtime.GOOS != "windows" || !slices.Equal(argumentWords(cmd.Use), []string{"PATH..."}) {
+		return args, nil
+	}
+	return disk.ExpandWildcards(args)
 }
 
 // argumentWords returns what a usage line calls the arguments that are not flags.

@@ -91,6 +91,10 @@ func prepare(cmd *cobra.Command, started *bool) {
 			if err := resolvePaths(cmd, args); err != nil {
 				return err
 			}
+			args, err := expandPaths(cmd, args)
+			if err != nil {
+				return err
+			}
 			return run(cmd, args)
 		}
 	} else if cmd.Run == nil {

@@ -58,8 +58,11 @@ func (l *Listing) match(texts []string) ([]byte, error) {
 	picked := make([]byte, len(l.Entries))
 	typed, patterns, used := make([]Pattern, len(texts)), make([]Pattern, len(texts)), make([]bool, len(texts))
 	for j, text := range texts {
-		var err error
-		if typed[j], err = ParsePattern(text); err != nil {
+		slashed, err := WithSlashes(text)
+		if err == nil {
+			typed[j], err = ParsePattern(slashed)
+		}
+		if err != nil {
 			return nil, err
 		}
 		patterns[j] = typed[j].In(l.Name)

@@ -83,7 +83,7 @@ func (n *Network) CheckIP(ip netip.Addr) error {
 
 // CheckLabel reports why text can't be a network's, volunteer's or region's name.
 func CheckLabel(what, text string) error {
-	if len(text) > maxLabelBytes || printable.Text(text) != text {
+	if len(text) > maxLabelBytes || !printable.Plain(text) {
 		return fault.Usage.Errorf("the %s %.80q must be at most %d bytes of plain text", what, text, maxLabelBytes)
 	}
 	return nil

@@ -3,6 +3,7 @@ package printable
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -11,13 +12,21 @@ import (
 // Text returns s as valid UTF-8 that stays on one line and holds no control,
 // direction or formatting character. Those, and bytes that are not UTF-8, are
 // escaped as in a Go string. So is the backslash, which keeps different inputs
-// different: apply Text once.
-func Text(s string) string {
+// different: apply Text once. On Windows a backslash stays single, since it
+// parts the folders of every path there, and no file's name can hold one.
+func Text(s string) string { return escape(s, runtime.GOOS == "windows") }
+
+// Plain reports whether s has no backslash and nothing else to escape. All systems agree on that.
+func Plain(s string) bool { return escape(s, false) == s }
+
+func escape(s string, keepBackslashes bool) string {
 	var out strings.Builder
 	out.Grow(len(s))
 	for len(s) > 0 {
 		r, width := utf8.DecodeRuneInString(s)
 		switch short := strings.IndexRune("\\\n\r\t", r); {
+		case r == '\\' && keepBackslashes:
+			out.WriteRune(r)
 		case short >= 0:
 			out.WriteString([]string{`\\`, `\n`, `\r`, `\t`}[short])
 		case width == 1 && (r == utf8.RuneError || !visible(r)):

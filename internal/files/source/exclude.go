@@ -3,7 +3,6 @@ package source
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -23,14 +22,14 @@ type exclusions []exclusion
 
 func (w walker) readExclusions(texts []string) (all exclusions, _ error) {
 	for _, text := range texts {
-		if runtime.GOOS == "windows" && (strings.Contains(text, `\[`) || strings.Contains(text, `\]`)) {
-			return nil, refusal(text, "has a backslash that may part folders or escape a bracket", "write / between folders, and [[] for a bracket")
+		slashed, err := listing.WithSlashes(text)
+		if err != nil {
+			return nil, err
 		}
-		e := exclusion{text: filepath.ToSlash(text)}
+		e := exclusion{text: slashed}
 		if strings.HasPrefix(e.text, "/") || filepath.VolumeName(text) != "" || slices.Contains(strings.Split(e.text, "/"), "..") {
 			return nil, refusal(text, "is a path on this computer, but patterns are read from the package's top", w.howToWrite(text))
 		}
-		var err error
 		if e.typed, err = listing.ParsePattern(e.text); err != nil {
 			return nil, err
 		}

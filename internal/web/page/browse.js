@@ -9,7 +9,7 @@ const perPage = 200;
 // browse opens at start, or the nearest folder above it, and passes what is chosen to onpick.
 // With files, several entries may be ticked.
 export function browse(start, withFiles, onpick) {
-  const trail = h(""), rows = arrowKeys(h(".scroll", loading("Reading the folder…")), "tr"), foot = h(""), verb = h("bdi", "Choose");
+  const drives = h(".bar", { hidden: true }), trail = h(""), rows = arrowKeys(h(".scroll", loading("Reading the folder…")), "tr"), foot = h(""), verb = h("bdi", "Choose");
   const search = searchBox("Filter", () => show()), ticked = new Map();
   let wanted = start.text ? start : JSON.parse(localStorage.folder ?? '{"text":"~"}'), shown;
   const eligible = (entry) => entry.folder || withFiles;
@@ -41,6 +41,7 @@ export function browse(start, withFiles, onpick) {
   const show = latest(async (offset = 0, filter = search.value.trim()) => ({ ...(await post("folder", { place: wanted, filter, offset })), filter, offset }), (folder) => {
     shown = folder;
     localStorage.folder = JSON.stringify((wanted = folder.trail.at(-1).place));
+    fill(drives, (folder.drives ?? []).map((drive) => button(".small", drive.name, () => open(drive)))).hidden = !folder.drives;
     fill(trail, crumbs(folder.trail, open));
     fill(rows, folder.total > 0 ? table(".files", ["Name", "Size", "Modified"], folder.rows.map(row)) : empty("Nothing here", "Hidden names show if the filter starts with a dot.")).scrollTop = 0;
     fill(foot, pager(folder.offset, perPage, folder.total, show));
@@ -52,7 +53,7 @@ export function browse(start, withFiles, onpick) {
   });
   ask({
     title: withFiles ? "Choose files and folders" : "Choose a folder", spec: ".wide", verb,
-    content: [h(".bar", button(".small", "Home", () => open({ place: { text: "~" } })), trail, !withFiles && button(".small", "New folder", create), search), rows, foot],
+    content: [drives, h(".bar", button(".small", "Home", () => open({ place: { text: "~" } })), trail, !withFiles && button(".small", "New folder", create), search), rows, foot],
     async submit() {
       if (ticked.size === 0 && !(await show())) throw new Error("This folder can't be read.");
       if (meant().length === 0) throw new Error("Pick one of what the filter has found, or clear the filter.");
