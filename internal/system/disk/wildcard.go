@@ -60,5 +60,5 @@ func matchesName(pattern string, entry fs.DirEntry) bool {
 		name += "." // so *.* means everything
 	}
 	matches, _ := path.Match(pattern, name) // with its brackets escaped, no pattern is malformed
-	return matches && !(strings.ContainsAny(pattern, "*?") && isHidden(entry))
+	return matches && (!strings.ContainsAny(pattern, "*?") || !isHidden(entry))
 }
