@@ -67,6 +67,25 @@ Searching the raw bytes fails for what people really save: mail is encoded, and 
 The old reader found a link's end by trying the checksum at each of the text's last 500 words, so a long footer made it call a good link mistyped. It also took five quotes of one link for several links.
 The link's own encoding gives its length, which removed both limits.
 
+## Backslashes on Windows
+
+Results showed `C:\\In`, since one function escapes all text for the terminal, and doubles a backslash to keep it apart from an escape.
+A second function for local paths would have needed the right choice at about a hundred calls, and at each new one. So on Windows that function leaves backslashes single.
+No file's name there can hold one. The cost is that a title with the two characters `\n` looks there like one with a line break.
+The check of a network's names used the same function, and now has its own, so that all systems agree on what is valid.
+
+## Wildcards on Windows
+
+Its shells leave `*` to the program. Go's `filepath.Glob` minds case and reads `take [1]` as a class, and Windows' own search also matches short names, so that `*.dpx` can find `a.dpx2`.
+baton matches only `*` and `?`, which no name there can hold, so a path never has two readings. Hidden files are left out, as by `dir`; otherwise `E:\*` would stop at `System Volume Information`.
+
+**Ran:** Go tests of both rules on Linux. Under Wine: a send with a wildcard, `--only` with a backslash, the printed paths, Browse with three drives in Chromium, and a start from a program called `explorer.exe`, which opened a stand-in for the browser.
+
+## Archives and signing
+
+Only an operator has the certificates, so `scripts/release` takes a command that signs each program before it is packed. Signing afterwards would have spoiled the archives and every checksum.
+**Ran:** the release with a stand-in for that command. No real signature or notarization was tried.
+
 ## Smaller things on Windows and macOS
 
 | Fault | Fix, and the option that lost | What ran |
