@@ -30,7 +30,12 @@ All figures are reasoned. The built rule ran on real processes in `TestASenderIs
 
 The plan was "keepers show record nodes the placements". It overlooked that relays took lots with no placement at all, and kept only one placement, so the charge would have caught only a cheat that confessed.
 
+An honest sender was thought to need a second placement only for a moment. But it left out of later placements each lot that it had given up on, and a relay that was briefly out of reach often signs for those.
+In the model, 20 short outages of a relay used up its eight placements, and it refused thousands of lots. So did 20 resumes that missed its answer.
+A placement now names every lot that the sender has ever placed there, and a relay shows its sender all that it keeps. Letting the relay forget one after a while was rejected, since a patient cheat would then go free.
+
 ## What is left
 
 The charge comes after the fact. A cheat that has all its offers admitted first can still fill them up to the relays' own bound, and is then refused until they end.
 A relay's further placements are in memory only, so after its restart new keepers see only the one that names most.
+Senders of b613c1b can still use up a relay's placements. Their lots then go to other relays, until that relay restarts or the send is run again with a later version.

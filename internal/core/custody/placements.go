@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
 )
 
 // MaxPlacements bounds [Placements]. An honest sender needs a second one only when it
@@ -14,6 +17,19 @@ const MaxPlacements = 8
 // evidence of how much the sender has stored there, which one placement alone is not,
 // since a sender could leave its earlier lots out of each new one. The newest is first.
 type Placements []Placement
+
+// CheckPlacements is [Placement.Check] for the placement that a relay shows, and for any further ones.
+func CheckPlacements(network identity.ID, a *statement.Admitted, relay identity.ID, shown Placement, further []Placement) error {
+	if len(further) > MaxPlacements {
+		return fault.Integrity.Errorf("it shows more than %d placements", MaxPlacements)
+	}
+	for _, p := range append([]Placement{shown}, further...) {
+		if err := p.Check(network, a, relay); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Has reports whether p is one of them.
 func (ps Placements) Has(p Placement) bool {

@@ -72,6 +72,8 @@ type CustodyReply struct {
 	ReadAge *time.Duration `cbor:",omitempty"`
 	// Overdue says that its scrub is far behind. It then sets Draining too, which every release takes for a source that is no copy.
 	Overdue bool `cbor:",omitempty"`
+	// Placements are those of [Announcement]. Only the sender gets them, so that its next one can name all their lots.
+	Placements codec.List[custody.Placement] `cbor:",omitempty"`
 }
 
 // A MendRequest is answered once the lots are queued, not once they are held.

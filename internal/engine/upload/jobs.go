@@ -97,7 +97,7 @@ type (
 type Finding struct {
 	Relay           identity.ID
 	Signed, Filling delivery.LotSet
-	Placed          delivery.LotSet // by the placement that it shows, which was checked
+	Placed          delivery.LotSet // by the placements that it shows, which were checked
 }
 
 // The work on the sender's own machine.

@@ -185,6 +185,7 @@ func (m *Machine) surveyed(found []Finding) {
 			continue
 		}
 		r := m.use(entry)
+		r.named = r.named.Union(f.Placed)
 		for index := range f.Signed.Union(f.Filling).All() {
 			if r.holding(index) != nil {
 				continue

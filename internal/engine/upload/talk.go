@@ -121,10 +121,12 @@ func (h *holding) fellows() (peers []network.Peer) {
 	return peers
 }
 
-// placement returns the sender's signed word on the lots that it has placed on r.
+// placement returns the sender's signed word on the lots that it has placed on r. That goes on naming those
+// that it has dismissed, since r may have signed for them, and takes only a few placements that leave any out.
 func (m *Machine) placement(r *relay) custody.Placement {
-	if lots := r.lots(func(h *holding) bool { return h.placed }); !m.config.Unplaced && !lots.Equal(r.placement.Lots) {
-		r.placement = m.config.Place(r.ID, lots)
+	r.named = r.named.Union(r.lots(func(h *holding) bool { return h.placed }))
+	if !m.config.Unplaced && !r.named.Equal(r.placement.Lots) {
+		r.placement = m.config.Place(r.ID, r.named)
 	}
 	return r.placement
 }

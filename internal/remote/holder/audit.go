@@ -39,6 +39,8 @@ type Answer struct {
 	Draining  bool
 	Filling   delivery.LotSet
 	Remnants  []custody.Remnant
+	// Placements are those of [wire.CustodyReply].
+	Placements custody.Placements
 	// Failed has the audited lots that the relay signed for and could not prove.
 	Failed []int
 	// StripeRoots is the sender's statement on the stripe of the first lot that it proved, if any.
@@ -112,12 +114,13 @@ func (a Auditor) open(peer network.Peer, request wire.CustodyRequest, reply wire
 		err = fault.Integrity.Errorf("it names a damaged lot that is not of the delivery")
 	}
 	if err == nil {
-		err = reply.Placement.Check(a.Network.ID, a.Delivery, peer.ID)
+		err = custody.CheckPlacements(a.Network.ID, a.Delivery, peer.ID, reply.Placement, reply.Placements)
 	}
 	if err != nil {
 		return Answer{}, transport.Blame(peer, err)
 	}
 	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining || reply.Overdue, Filling: reply.Filling, Remnants: reply.Remnants, ReadAge: reply.ReadAge, Overdue: reply.Overdue}
+	answer.Placements = custody.Placements(reply.Placements)
 	for i, spot := range request.Spots {
 		switch {
 		case !record.Lots.Has(spot.Lot):

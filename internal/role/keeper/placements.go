@@ -4,23 +4,7 @@ import (
 	"time"
 
 	"baton/internal/core/custody"
-	"baton/internal/core/identity"
-	"baton/internal/core/statement"
-	"baton/internal/core/wire"
 )
-
-// checkPlacements reports whether the placements in a holder's announcement are the sender's, and for that holder.
-func (k *Keeper) checkPlacements(a *statement.Admitted, holder identity.ID, announcement wire.Announcement) error {
-	if len(announcement.Placements) > custody.MaxPlacements {
-		return wire.Malformed.Refuse("too many placements in one announcement")
-	}
-	for _, p := range append([]custody.Placement{announcement.Placement}, announcement.Placements...) {
-		if err := p.Check(k.Node.Network.ID, a, holder); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // placed takes those of some placements that are true, and for relays that claim lots.
 func (k *Keeper) placed(d *duty, placements ...custody.Placement) {

@@ -83,7 +83,7 @@ func (k *Keeper) take(from identity.ID, announcement wire.Announcement) (time.Du
 	if announcement.Record.Author.ID() != from {
 		return 0, wire.Forbidden.Refuse("a relay announces only its own record")
 	}
-	if err := k.checkPlacements(a, from, announcement); err != nil {
+	if err := custody.CheckPlacements(k.Node.Network.ID, a, from, announcement.Placement, announcement.Placements); err != nil {
 		return 0, err
 	}
 	r, fresh := k.Follower.Roster(), k.Follower.Fresh()

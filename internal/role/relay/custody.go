@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -54,6 +55,9 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	reply.Remnants = reply.Remnants[:min(len(reply.Remnants), wire.MaxRemnants)]
 	if record.Seq == 0 && reply.Filling.Len() == 0 && len(reply.Remnants) == 0 {
 		return reply, lotstore.ErrAbsent
+	}
+	if from == a.Sender {
+		reply.Placements = codec.List[custody.Placement](r.placements.all(a.ID))
 	}
 	read := shelf.ReadAge()
 	if reply.Overdue = r.isOverdue(read); read.Known {

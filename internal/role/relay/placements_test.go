@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/lab/kit/long"
 	"baton/internal/role/relay"
@@ -67,5 +68,21 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 	eventually(t, "the placement is removed", func() bool {
 		left, err := os.ReadDir(filepath.Join(a.StoreDir, "placements"))
 		return err == nil && len(left) == 0
+	})
+}
+
+// A resumed send can then name all of them in one, or the relay would keep one more for each run that missed its answer.
+func TestTheSenderIsShownEveryPlacementThatNamesALot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 60)
+	a := r.add(nil)
+	p := r.parcel(2, 1, 1, 4096, 1)
+	for lot := range 2 {
+		placement := custody.Place(p.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(lot))
+		check(t, p.tell(a, frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Placement: placement, Lots: []wire.LotOrder{{Lot: lot}}}))
+	}
+	eventually(t, "the relay shows both placements", func() bool {
+		answer, _ := p.ask(a)
+		return answer.Placements.Lots().Equal(delivery.Lots(0, 1))
 	})
 }

@@ -72,7 +72,7 @@ func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity
 			defer cancel()
 			answer, err := auditor.Ask(ctx, entry.Peer(), holder.NewNonce())
 			if err == nil || wire.Unknown.Has(err) {
-				found[i] = upload.Finding{Relay: id, Signed: answer.Lots, Filling: answer.Filling, Placed: answer.Placement.Lots}
+				found[i] = upload.Finding{Relay: id, Signed: answer.Lots, Filling: answer.Filling, Placed: answer.Placement.Lots.Union(answer.Placements.Lots())}
 			}
 			return r.checkReleased(err)
 		})
