@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
@@ -132,4 +134,10 @@ func (a *Actor) Probe(ctx context.Context, relay network.Peer, d *statement.Admi
 // Publish gives a roll call's receipts to the delivery's keepers.
 func (a *Actor) Publish(ctx context.Context, relays *roster.Roster, d *statement.Admitted, receipts []signed.Message) error {
 	return lookup.Finder{Client: a.client, Network: a.Network, Delivery: d}.Publish(ctx, relays, receipts)
+}
+
+// Accuse tells one keeper that a holder refuses downloads. The actor is the delivery's sender.
+func (a *Actor) Accuse(ctx context.Context, keeper network.Peer, id delivery.ID, accused identity.ID) error {
+	_, err := transport.Do(ctx, a.client, keeper, wire.Complain, wire.Complaint{Delivery: id, Holder: accused})
+	return err
 }

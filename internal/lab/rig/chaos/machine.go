@@ -8,13 +8,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/history"
+	"baton/internal/role/authority"
 	"baton/internal/storage/nodedir"
 )
 
@@ -28,7 +31,7 @@ const (
 type machine struct {
 	lab             *lab
 	name, role, dir string
-	addr            string
+	id, addr        string
 	port            int    // also the node's group id, by which the firewall knows its packets
 	card            string // of a successor
 	command         []string
@@ -62,7 +65,7 @@ func (l *lab) newMachine(ctx context.Context, node *cluster.Node) (*machine, err
 		return nil, err
 	}
 	m := &machine{
-		lab: l, name: node.Name, role: node.Role, dir: node.Dir, addr: node.Addr, port: int(addr.Port()),
+		lab: l, name: node.Name, role: node.Role, dir: node.Dir, id: node.ID, addr: node.Addr, port: int(addr.Port()),
 		command: node.Command, store: filepath.Join(node.Dir, "store"), holds: 1, outboundOnly: node.OutboundOnly,
 		lots: shelf{time.Now(), map[string][]int{}},
 	}
@@ -167,7 +170,8 @@ func (m *machine) watch(cmd *exec.Cmd, ended chan struct{}) {
 			return
 		}
 	}
-	if code := cmd.ProcessState.ExitCode(); code >= 0 && code != 2 && m.hasRetired() { // neither a signal nor a panic
+	const refusedDraft = 5 // the exit code if its command still names the draft that added it
+	if code := cmd.ProcessState.ExitCode(); (code == 0 || code == refusedDraft) && m.hasRetired() {
 		return
 	}
 	log := m.log()
@@ -184,9 +188,13 @@ func (m *machine) watch(cmd *exec.Cmd, ended chan struct{}) {
 }
 
 // hasRetired reports whether the machine's record node has erased its key, after which it has nothing to run.
+// One that has done so while the newest epoch still lists it has not retired, and its exit is a finding.
 func (m *machine) hasRetired() bool {
-	_, err := nodedir.Inspect(m.dir)
-	return errors.Is(err, nodedir.ErrKeyErased)
+	if _, err := nodedir.Inspect(m.dir); !errors.Is(err, nodedir.ErrKeyErased) {
+		return false
+	}
+	known, err := authority.ReadNetwork((&nodedir.Node{Dir: m.dir}).NetworkPath())
+	return err == nil && !slices.ContainsFunc(known.Newest().Records, func(p network.Peer) bool { return p.ID.String() == m.id })
 }
 
 // signal takes no lock, so that many nodes can be stopped in one instant.
