@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
+	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 	"baton/internal/system/wait"
@@ -173,7 +174,11 @@ func provenState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error
 }
 
 func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
-	if err := node.CheckStore(); err != nil {
+	check := node.CheckStore
+	if node.Role == nodedir.Relay && !running { // one that runs speaks for itself
+		check = func() error { return relay.CheckStore(node) }
+	}
+	if err := check(); err != nil {
 		return failed("disk", err)
 	}
 	if err := disk.CheckInodes(node.DataDir()); err != nil {

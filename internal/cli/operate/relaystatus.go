@@ -25,7 +25,7 @@ func whyStopped(node *nodedir.Node, err error) error {
 	if _, running := nodedir.Running(node.Dir); err == nil || running {
 		return err
 	}
-	if err := node.CheckStore(); err != nil {
+	if err := relay.CheckStore(node); err != nil {
 		return fmt.Errorf("the relay is not running, and %w", err)
 	}
 	return fault.WithHint(fault.Other.Errorf("the relay in %s is not running", node.Dir), "start it with `baton relay run --dir "+node.Dir+"`")

@@ -49,6 +49,9 @@ that a drain no longer waits for them.`,
 			} else if restored, text, err = restoreStore(node, from == ""); err != nil {
 				return err
 			}
+			if f.role == nodedir.Relay && node.CheckStore() == nil {
+				text += whyStillRefused(node, from != "")
+			}
 			return output.For(cmd).Result("restore", struct {
 				ID       identity.ID `json:"id"`
 				Restored bool        `json:"restored"`
@@ -108,4 +111,17 @@ func restoreStore(node *nodedir.Node, declared bool) (restored bool, text string
 		text += fmt.Sprintf(" The relay has given up %s that it had signed for, and that the store lacks.", units.Count(givenUp, "lot"))
 	}
 	return restored || givenUp > 0, text, nil
+}
+
+// whyStillRefused says why a relay whose store has its marker would not start, if that is so.
+func whyStillRefused(node *nodedir.Node, fromBackup bool) string {
+	err := relay.CheckStore(node)
+	if err == nil {
+		return ""
+	}
+	text := fmt.Sprintf(" The relay will not start yet, since %v.", err)
+	if fromBackup {
+		text += " If the right disk is mounted, the backup's lots have ended since: run `restore` again without --from."
+	}
+	return text
 }

@@ -2,8 +2,11 @@ package disks
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,12 +17,13 @@ import (
 )
 
 // A staleScene is a relay that holds a delivery, and a copy of its store that was made before, while it ran.
+// Both have the lots of an earlier delivery, without which the relay would refuse the copy.
 type staleScene struct {
 	*cluster.Cluster
 	t           *testing.T
 	relay       *cluster.Node
 	store, copy string
-	id          string
+	earlier, id string
 	want        sample.Manifest
 	lots        int
 }
@@ -29,12 +33,47 @@ func newStaleScene(t *testing.T, copies int) *staleScene {
 	s := &staleScene{Cluster: ct.Start(t, cluster.Options{Relays: copies, Records: 1, TimeScale: 60}), t: t}
 	s.relay = s.Relays()[0]
 	s.store, s.copy = filepath.Join(s.relay.Dir, "store"), filepath.Join(s.relay.Dir, "copy")
-	ct.Check(t, os.CopyFS(s.copy, os.DirFS(s.store)))
-	var path string
+	path, _ := ct.Package(t, 0, 10_000, 5)
+	s.earlier = send(t, s.Cluster, path, "--copies", strconv.Itoa(copies))
+	ct.Check(t, errors.Join(s.relay.Pause(), os.CopyFS(s.copy, os.DirFS(s.store)), s.relay.Resume()))
 	path, s.want = ct.Package(t, 0, 1_000_000, 6)
 	s.id = send(t, s.Cluster, path, "--copies", strconv.Itoa(copies))
-	s.lots = len(s.relay.SignedLots())
+	s.lots = len(s.stored(s.id + "-*.lot"))
+	if s.lots == 0 {
+		t.Fatal("the relay has no lots")
+	}
 	return s
+}
+
+// stored lists the files in the relay's store, and leaves out the copy's.
+func (s *staleScene) stored(pattern string) []string {
+	return ct.Must(filepath.Glob(filepath.Join(s.store, "lots", pattern)))(s.t)
+}
+
+// wantRefusal starts the relay, and checks that every command names the cause and that nothing is written.
+func (s *staleScene) wantRefusal() {
+	s.t.Helper()
+	const cause = "has none of its lots"
+	before := s.stored("*")
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	ct.Fails(s.t, s.Operator().Run(ctx, "relay", "run", "--dir", s.relay.Dir), 5, cause, "relay restore")
+	ct.Fails(s.t, s.operate("relay", "status"), 5, cause)
+	ct.Fails(s.t, s.operate("relay", "drain"), 5, cause)
+	if run := s.operate("doctor"); run.Code == 0 || !strings.Contains(run.Stdout, cause) {
+		s.t.Errorf("the doctor says:\n%s", run.Stdout)
+	}
+	if after := s.stored("*"); !slices.Equal(after, before) {
+		s.t.Errorf("the folder had %v, and now has %v", before, after)
+	}
+}
+
+// emptyCopy takes the earlier delivery's lots out of the copy.
+func (s *staleScene) emptyCopy() { ct.Check(s.t, os.RemoveAll(filepath.Join(s.copy, "lots"))) }
+
+func (s *staleScene) cancelEarlier() {
+	ct.Check(s.t, s.User("alice").Run(s.t.Context(), "cancel", s.earlier).Err())
+	ct.Eventually(s.t, patience, func() error { return ct.Want("the earlier lots", len(s.stored(s.earlier+"-*")), 0) })
 }
 
 // swap stops the relay, and exchanges a part of its store with that of the copy, as a mount would.
@@ -71,21 +110,42 @@ func (s *staleScene) wantDrainWaits() {
 }
 
 func TestLotsThatAStoreLacksShowAndHoldUpADrain(t *testing.T) {
+	s := newStaleScene(t, 1)
+	s.swap("")
+	s.restart()
+	s.wantMissing(s.lots)
+	for _, run := range []cluster.Result{s.operate("relay", "status"), s.operate("doctor")} {
+		if !strings.Contains(run.Stdout, "not as the relay left it") {
+			t.Errorf("the operator is told:\n%s", run.Stdout)
+		}
+	}
+	s.cancelEarlier()
+	s.restart() // it knows that the rest is missing, so an empty folder is no news
+	s.wantMissing(s.lots)
+	s.wantDrainWaits()
+	s.swap("")
+	ct.Check(t, s.operate("relay", "drain", "--cancel").Err())
+	s.restart()
+	s.wantMissing(0)
+	ct.Receive(t, s.User("bob"), s.id, s.want)
+}
+
+func TestARelayThatFindsNoneOfItsLotsDoesNotStart(t *testing.T) {
 	t.Parallel()
-	for name, part := range map[string]string{"an old copy of the store": "", "a bare mount point for the lots": "lots"} {
+	for name, scene := range map[string]struct {
+		part    string
+		prepare func(*staleScene)
+	}{
+		"a bare mount point for the lots":        {"lots", (*staleScene).emptyCopy},
+		"an empty store beneath a mount point":   {"", (*staleScene).emptyCopy},
+		"an old store with lots that have ended": {"", (*staleScene).cancelEarlier},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStaleScene(t, 1)
-			s.swap(part)
-			s.restart()
-			s.wantMissing(s.lots)
-			for _, run := range []cluster.Result{s.operate("relay", "status"), s.operate("doctor")} {
-				if !strings.Contains(run.Stdout, "not as the relay left it") {
-					t.Errorf("the operator is told:\n%s", run.Stdout)
-				}
-			}
-			s.wantDrainWaits()
-			s.swap(part)
-			ct.Check(t, s.operate("relay", "drain", "--cancel").Err())
+			scene.prepare(s)
+			s.swap(scene.part)
+			s.wantRefusal()
+			s.swap(scene.part)
 			s.restart()
 			s.wantMissing(0)
 			ct.Receive(t, s.User("bob"), s.id, s.want)
@@ -104,19 +164,21 @@ func TestADrainEndsOnceItsMissingLotsAreAccountedFor(t *testing.T) {
 		ct.Fails(t, s.operate("relay", "drain", "--timeout", "4s"), 75, "still lack other holders")
 		added := ct.Must(s.AddRelays(t.Context(), 1))(t)[0]
 		ct.Eventually(t, patience, func() error { return ct.Want("whether the relay still drains", s.relay.Alive(), false) })
-		ct.Check(t, ct.Want("the new relay's lots", len(added.SignedLots()), s.lots))
+		ct.Check(t, ct.Want("the new relay's lots", len(added.Files(s.id+"-*.lot")), s.lots))
 	})
 	t.Run("the delivery ends", func(t *testing.T) {
 		s := newStaleScene(t, 1)
 		s.swap("")
 		s.restart()
 		s.wantMissing(s.lots)
+		s.cancelEarlier()
 		ct.Check(t, s.User("alice").Run(t.Context(), "cancel", s.id).Err())
 		s.wantMissing(0)
 		ct.Check(t, s.operate("relay", "drain", "--timeout", patience.String()).Err())
 	})
 	t.Run("the operator gives them up", func(t *testing.T) {
 		s := newStaleScene(t, 1)
+		s.emptyCopy()
 		s.swap("")
 		if run := s.operate("relay", "restore"); run.Code != 0 || !strings.Contains(run.Stdout, "has given up") {
 			t.Fatalf("restore says: %s%s", run.Stdout, run.Stderr)
@@ -132,18 +194,19 @@ func TestMendingAMarkerOrRestoringABackupGivesUpNoLot(t *testing.T) {
 	s := newStaleScene(t, 1)
 	backup := filepath.Join(t.TempDir(), "relay.backup")
 	ct.Check(t, s.operate("relay", "backup", "--out", backup).Err())
+	s.emptyCopy()
 	s.swap("lots")
+	restore := func(flags ...string) {
+		t.Helper()
+		if run := s.operate(append([]string{"relay", "restore"}, flags...)...); run.Code != 0 || !strings.Contains(run.Stdout, "will not start yet") {
+			t.Fatalf("restore says: %s%s", run.Stdout, run.Stderr)
+		}
+		s.wantRefusal()
+	}
 	ct.Check(t, os.WriteFile(filepath.Join(s.store, "baton-store"), []byte("damaged"), 0o600))
-	ct.Check(t, s.operate("relay", "restore").Err())
-	s.restart()
-	s.wantMissing(s.lots)
-
-	ct.Check(t, s.relay.Kill())
+	restore()
 	ct.Check(t, os.RemoveAll(filepath.Join(s.relay.Dir, "identity")))
-	ct.Check(t, s.operate("relay", "restore", "--from", backup).Err())
-	s.restart()
-	s.wantMissing(s.lots)
-	s.wantDrainWaits()
+	restore("--from", backup)
 }
 
 func TestTheLotsOfAnotherRelayDoNotPassForItsOwn(t *testing.T) {
@@ -152,9 +215,8 @@ func TestTheLotsOfAnotherRelayDoNotPassForItsOwn(t *testing.T) {
 	ct.Check(t, s.relay.Kill())
 	path, _ := ct.Package(t, 0, 1_000_000, 7)
 	send(t, s.Cluster, path, "--copies", "1")
+	s.emptyCopy()
 	ct.Check(t, os.CopyFS(filepath.Join(s.copy, "lots"), os.DirFS(filepath.Join(other.Dir, "store", "lots"))))
 	s.swap("lots")
-	s.restart()
-	s.wantMissing(s.lots)
-	s.wantDrainWaits()
+	s.wantRefusal()
 }

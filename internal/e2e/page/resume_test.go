@@ -117,6 +117,7 @@ func TestResumeDoesNotCallALostDeliverySafe(t *testing.T) {
 			for _, lot := range relay.Files(begun + "-*") {
 				ct.Check(t, os.Remove(lot))
 			}
+			ct.Check(t, u.network.Operator().Run(t.Context(), "relay", "restore", "--dir", relay.Dir).Err())
 			ct.Check(t, relay.Restart(t.Context()))
 		}
 	})

@@ -98,6 +98,7 @@ func TestALossIsToldThoughTheRecordNodesHaveRestarted(t *testing.T) {
 		for _, lot := range relay.SignedLots() {
 			ct.Check(t, os.Remove(lot))
 		}
+		ct.Check(t, s.Operator().Run(t.Context(), "relay", "restore", "--dir", relay.Dir).Err())
 	}
 	for _, relay := range s.Relays() { // only now, or one would repair the other
 		ct.Check(t, relay.Restart(t.Context()))

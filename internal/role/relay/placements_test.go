@@ -49,14 +49,18 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 		t.Fatalf("after a restart the relay shows a placement of %d lots", answer.Placement.Lots.Len())
 	}
 	lots := filepath.Join(a.StoreDir, relay.LotsFolder)
+	unrelated := r.parcel(2, 1, 1, 4096, 1) // a relay that finds none of its lots does not start
+	unrelated.store(0, a)
+	kept := filepath.Base(a.lotFile(unrelated, 0))
 	a.stop()
 	check(t, os.Rename(lots, lots+".away"))
+	check(t, errors.Join(os.Mkdir(lots, 0o700), os.Rename(filepath.Join(lots+".away", kept), filepath.Join(lots, kept))))
 	a.start()
 	stray := filepath.Join(a.StoreDir, "placements", "stray")
 	check(t, os.WriteFile(stray, nil, 0o600))
 	eventually(t, "the placements are tidied", func() bool { _, err := os.Stat(stray); return err != nil })
 	files, err := os.ReadDir(lots + ".away")
-	check(t, errors.Join(err, os.MkdirAll(lots, 0o700)))
+	check(t, err)
 	for _, file := range files {
 		check(t, os.Rename(filepath.Join(lots+".away", file.Name()), filepath.Join(lots, file.Name())))
 	}

@@ -37,6 +37,8 @@ type shifts struct {
 	// to pay for, and still stays away until left.Until.
 	left allowance.Standing
 	last Status // at the end of that shift
+	// mount is where the lots' disk was mounted in the latest shift.
+	mount string
 
 	drainUnsaved atomic.Bool
 }
@@ -44,6 +46,9 @@ type shifts struct {
 // Run serves, within the volunteer's limit and hours, until ctx ends, and then returns
 // nil. Every shift has a new boot id, so only what the relay signs from then on counts.
 func Run(ctx context.Context, config Config) error {
+	if err := (&shifts{Config: config}).checkStore(); err != nil {
+		return err
+	}
 	m, err := openMeter(config.Node)
 	if err != nil {
 		return err
@@ -140,7 +145,7 @@ func (s *shifts) resting() (allowance.Standing, bool) {
 func (s *shifts) whyAway() string {
 	if standing, resting := s.resting(); resting {
 		return s.explain(standing)
-	} else if err := s.Node.CheckStore(); err != nil {
+	} else if err := s.checkStore(); err != nil {
 		return err.Error()
 	}
 	return ""
@@ -182,7 +187,7 @@ func (s *shifts) rest(ctx context.Context) error {
 
 // mayVisit reports whether a resting relay is told to drain, and has nothing to hand on.
 func (s *shifts) mayVisit() bool {
-	return s.last.Lots+s.last.Damaged+s.last.Filling == 0 && toldToDrain(s.Node) && s.Node.CheckStore() == nil
+	return s.last.Lots+s.last.Damaged+s.last.Filling == 0 && toldToDrain(s.Node) && s.checkStore() == nil
 }
 
 func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.None) (Status, error) {
@@ -194,7 +199,7 @@ func (s *shifts) serveRestingStatus(_ context.Context, from identity.ID, _ wire.
 		status.DrainLeft, status.PortNeeded = status.Lots+status.Damaged, s.last.PortNeeded // it can't ask who else has them
 	}
 	status.Trouble = s.folderTrouble()
-	if err := s.Node.CheckStore(); err != nil {
+	if err := s.checkStore(); err != nil {
 		status.Trouble = err.Error()
 	}
 	s.addTraffic(&status)

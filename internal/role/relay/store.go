@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -9,22 +10,59 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
+	"baton/internal/system/disk"
 )
 
-func lotsOf(node *nodedir.Node) lotstore.FS {
-	return lotstore.Dir(filepath.Join(node.StoreDir, LotsFolder), node.CheckStore)
+func lotsOf(node *nodedir.Node, present func() error) lotstore.FS {
+	return lotstore.Dir(filepath.Join(node.StoreDir, LotsFolder), present)
 }
 
 func identityOf(node *nodedir.Node) lotstore.FS {
 	return lotstore.Dir(node.IdentityDir(), func() error { return nil })
 }
 
+// CheckStore reports an error unless a relay may begin to work in its store. A relay on the wrong folder
+// would fill the system's disk and deny having its lots, so it must find at least one of those that it last had.
+func CheckStore(node *nodedir.Node) error {
+	if err := cmp.Or(node.CheckStore(), node.CheckMounted(disk.Due())); err != nil {
+		return err
+	}
+	if had := lotstore.LacksAll(lotsOf(node, node.CheckStore), identityOf(node)); had > 0 {
+		return fault.WithHint(fault.Local.Errorf("%w: %s is not as the relay left it, and has none of its lots (it had %d), so the right disk may not be mounted",
+			nodedir.ErrNoStore, filepath.Join(node.StoreDir, LotsFolder), had),
+			fmt.Sprintf("mount the disk; if those lots are gone for good, stop the relay and run `baton relay restore --dir %s`", node.Dir))
+	}
+	return nil
+}
+
+// checkStore is [CheckStore], and also waits for a drive that an earlier shift worked on, whatever lies beneath it.
+func (s *shifts) checkStore() error {
+	if s.FS != nil {
+		return s.Node.CheckStore()
+	}
+	return cmp.Or(CheckStore(s.Node), s.Node.CheckMounted(func(folder string) bool { return folder == s.mount && !disk.HasDrive(folder) }))
+}
+
+// checkSameDisk fails unless the lots' folder is still the one that this shift has listed.
+func (r *relay) checkSameDisk() error {
+	if err := r.node.CheckStore(); err != nil || !r.diskHasChanged() {
+		return err
+	}
+	return fault.Local.Errorf("%w: the lots were on %s, which is no longer mounted there", nodedir.ErrNoStore, r.lotsDisk)
+}
+
+func (r *relay) diskHasChanged() bool {
+	now, err := r.node.LotsDisk()
+	return err == nil && r.lotsDisk != "" && now != r.lotsDisk
+}
+
 func (r *relay) openStore() (err error) {
 	lots := r.FS
 	if lots == nil {
-		lots = lotsOf(r.node)
+		lots = lotsOf(r.node, r.checkSameDisk)
 	}
 	r.lotsDisk, _ = r.node.LotsDisk()
+	r.mount = r.node.LotsMount()
 	r.store, err = lotstore.Open(lotstore.Config{
 		FS: lots, Identity: identityOf(r.node), Network: r.net, Capacity: lotCapacity(r.node.Relay.Capacity),
 		Changed: r.changed, Log: r.log, Alone: r.isListed,
@@ -40,7 +78,7 @@ func (r *relay) openStore() (err error) {
 		}
 	}
 	if missing := r.store.Usage().Missing; missing > 0 {
-		r.log.Error("the store lacks lots that the relay signed for; it may be an old copy, or its disk may not be mounted", "lots", missing, "store", r.node.StoreDir)
+		r.log.Error("the store lacks lots that the relay signed for; it may be an old copy", "lots", missing, "store", r.node.StoreDir)
 	}
 	return nil
 }
@@ -57,6 +95,6 @@ func GiveUpMissing(node *nodedir.Node) (int, error) {
 		return 0, err
 	}
 	defer locked.Close()
-	lots, err := lotstore.GiveUpMissing(lotsOf(locked), identityOf(locked))
+	lots, err := lotstore.GiveUpMissing(lotsOf(locked, locked.CheckStore), identityOf(locked))
 	return lots, fault.Local.Wrap(err)
 }

@@ -43,10 +43,9 @@ func (r *relay) watchDisk(ctx context.Context) error {
 
 // diskIsNew reports whether a disk was mounted since the lots were listed. Only a new shift reads it.
 func (r *relay) diskIsNew() bool {
-	now, err := r.node.LotsDisk()
-	isNew := err == nil && r.lotsDisk != "" && now != r.lotsDisk && r.node.CheckStore() == nil
+	isNew := r.diskHasChanged() && r.checkStore() == nil
 	if isNew {
-		r.log.Info("the lots are on another disk now, and are read anew", "disk", now)
+		r.log.Info("the lots are on another disk now, and are read anew", "mount", r.node.LotsMount())
 	}
 	return isNew
 }

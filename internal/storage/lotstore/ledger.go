@@ -39,6 +39,7 @@ const (
 const (
 	notRead = 0  // as far as is known, as for a lot that an earlier release stored
 	struck  = -1 // the relay no longer answers for the lot
+	missed  = -2 // it answers for the lot, and has run without its file
 )
 
 // ErrLedger says that the list of signed lots can't be read or written.
@@ -154,11 +155,19 @@ func (l *ledger) listed() map[lotName]time.Time {
 	defer l.mu.Unlock()
 	lots := make(map[lotName]time.Time, len(l.readAt))
 	for name, readAt := range l.readAt {
-		if lots[name] = (time.Time{}); readAt != notRead {
+		if lots[name] = (time.Time{}); readAt > notRead {
 			lots[name] = time.Unix(readAt, 0)
 		}
 	}
 	return lots
+}
+
+// had reports whether a lot is listed, and not known to be missing.
+func (l *ledger) had(name lotName) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	readAt, listed := l.readAt[name]
+	return listed && readAt != missed
 }
 
 // save makes all changes so far durable. Callers that wait for their turn together share one append and one sync.

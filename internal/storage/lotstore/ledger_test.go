@@ -211,3 +211,26 @@ func TestTheAgeOfAFullReadOutlastsARestartAndOnlyRunningTimeIsOverdue(t *testing
 		want(103*time.Hour, time.Hour)
 	})
 }
+
+func TestAFolderLacksAllOnlyOfTheLotsThatTheRelayLastHad(t *testing.T) {
+	w, disk, identity, bare := lotkit.NewWorld(26, 1), lotkit.NewDisk(), lotkit.NewDisk(), lotkit.NewDisk()
+	d := w.NewDelivery(lotkit.Shape(2, 1, 1, 4096), 1)
+	want := func(when string, on *lotkit.Disk, lots int) {
+		t.Helper()
+		if got := lotstore.LacksAll(on, identity); got != lots {
+			t.Errorf("%s it lacks all of %d lots, want %d", when, got, lots)
+		}
+	}
+	want("before the first start", bare, 0)
+	s := openBeside(t, w, disk, identity, 1<<30)
+	check(t, upload(t, s, d, 0))
+	old := disk.Kill()
+	check(t, upload(t, s, d, 1))
+	s.Close()
+	want("on a bare mount point", bare, 2)
+	want("on an old copy", old, 0)
+	openBeside(t, w, old, identity, 1<<30).Close()
+	want("after a run on the old copy", bare, 1)
+	openBeside(t, w, disk, identity, 1<<30).Close()
+	want("after a run on the right disk", bare, 2)
+}

@@ -16,8 +16,7 @@ func (s *Store) compareWithLedger() {
 	listed := s.ledger.listed()
 	for _, shelf := range s.shelves {
 		for _, lot := range shelf.lots {
-			var isListed bool
-			if lot.checked, isListed = listed[lot.listedAs()]; !isListed {
+			if lot.checked = listed[lot.listedAs()]; !s.ledger.had(lot.listedAs()) {
 				s.ledger.note(lot.listedAs(), lot.checked)
 			}
 			delete(listed, lot.listedAs())
@@ -70,6 +69,9 @@ func (s *Store) MissingAreBack() bool {
 
 // miss notes that a listed lot has no file. The lock is held.
 func (s *Store) miss(name lotName) {
+	if s.ledger.had(name) {
+		s.ledger.set(name, missed)
+	}
 	if s.missing[name.delivery] == nil {
 		s.missing[name.delivery] = map[int]bool{}
 	}
@@ -87,6 +89,29 @@ func (s *Store) unmiss(name lotName) {
 			delete(s.missing, name.delivery)
 		}
 	}
+}
+
+// LacksAll returns how many lots the relay last had, if the folder has none of those that it lists, and otherwise 0.
+// Such a folder is most likely not the relay's, but what lies beneath a disk that is not mounted. It changes nothing.
+func LacksAll(lots, identity FS) (had int) {
+	l, unread := openLedger(identity)
+	files, err := lots.List()
+	if unread != nil || err != nil {
+		return 0 // [Open] says what is wrong
+	}
+	listed := l.listed()
+	for _, file := range files {
+		name, ok := parseName(file)
+		if _, isListed := listed[lotName{name.delivery, name.lot}]; ok && isListed {
+			return 0
+		}
+	}
+	for name := range listed {
+		if l.had(name) {
+			had++
+		}
+	}
+	return had
 }
 
 // GiveUpMissing takes the missing lots of a stopped relay off its ledger, and returns how many

@@ -41,6 +41,29 @@ func (n *Node) DataDir() string {
 // LotsDisk names the disk that the lots are on just now.
 func (n *Node) LotsDisk() (string, error) { return diskOf(n.lotsPath()) }
 
+// LotsMount returns the mount point of that disk, or "" if it is not known.
+func (n *Node) LotsMount() string {
+	_, mount, _ := disk.Locate(n.lotsPath())
+	return mount
+}
+
+// CheckMounted fails if a folder on the way to the lots lacks the drive that is due there.
+// The folders around the node's key don't count, since the node has been found in them.
+func (n *Node) CheckMounted(due func(folder string) bool) error {
+	lots, _, err := disk.Locate(n.lotsPath())
+	own, _, ownErr := disk.Locate(n.Dir)
+	if err != nil || ownErr != nil {
+		return nil //nolint:nilerr // [Node.CheckStore] says what is wrong
+	}
+	for path := lots; path != filepath.Dir(path) && !contains(path, own); path = filepath.Dir(path) {
+		if due(path) {
+			return fault.WithHint(fault.Local.Errorf("%w: the drive that belongs on %s is not mounted", ErrNoStore, path),
+				"mount it; if it is gone for good, take it out of /etc/fstab and start the relay again")
+		}
+	}
+	return nil
+}
+
 // diskOf has more than the mount point, which is the same whatever is mounted there.
 func diskOf(path string) (string, error) {
 	_, mount, err := disk.Locate(path)

@@ -65,8 +65,10 @@ func checkLink(path string) error {
 }
 
 // HasOwnStore reports whether the store is inside the node's folder.
-func (n *Node) HasOwnStore() bool {
-	inside, err := filepath.Rel(n.Dir, n.StoreDir)
+func (n *Node) HasOwnStore() bool { return contains(n.Dir, n.StoreDir) }
+
+func contains(folder, path string) bool {
+	inside, err := filepath.Rel(folder, path)
 	return err == nil && filepath.IsLocal(inside)
 }
 

@@ -13,6 +13,6 @@ head -c 10000 /dev/urandom > f
 id=$(ask alice send f --to bob --copies 2 | jq -r 'select(.safe).delivery'); [ -n "$id" ] || exit 2
 stop relay-3; [ -n "$CONTROL" ] || $B relay set --dir $N/relay-3 --hours $(date -d '+2 hours' +%T)-$(date -d '+4 hours' +%T) >/dev/null || exit 2; start relay-3; sleep 8
 $B relay drain --dir $N/relay-3 --timeout 30s >said 2>&1 || { tail -2 said; exit 1; }
-stop relay-{0,1,2}; rm $N/relay-*/store/lots/*.lot; start relay-{0,1,2}; sleep 10
+stop relay-{0,1,2}; rm $N/relay-*/store/lots/*.lot; for i in 0 1 2; do $B relay restore --dir $N/relay-$i >/dev/null || exit 2; done; start relay-{0,1,2}; sleep 10
 as bob receive $id --out out --timeout 25s >said 2>&1; rc=$?; echo "receive: exit $rc; $(grep -m1 ^baton: said | cut -c1-250)"
 [ $rc = 4 ]

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -203,7 +204,9 @@ func (b *blow) lose(ctx context.Context, change func() error) {
 	b.target.release()
 }
 
-func (b *blow) oldDisk(ctx context.Context) { b.lose(ctx, b.target.goBack) }
+func (b *blow) oldDisk(ctx context.Context) {
+	b.lose(ctx, func() error { return errors.Join(b.target.goBack(), b.target.giveUpAbsentLots(ctx)) })
+}
 
 func (b *blow) emptyDisk(ctx context.Context) {
 	b.lose(ctx, func() error { return b.target.empty(ctx) })

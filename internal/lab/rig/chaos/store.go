@@ -17,6 +17,8 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/lab/rig/history"
+	"baton/internal/role/relay"
+	"baton/internal/storage/nodedir"
 	"baton/internal/system/buffer"
 )
 
@@ -32,6 +34,18 @@ func (m *machine) backUp() error {
 // goBack puts the backup in the store's place.
 func (m *machine) goBack() error {
 	return errors.Join(m.setFull(false), os.RemoveAll(m.store), os.CopyFS(m.store, os.DirFS(m.backup())), m.sync())
+}
+
+// giveUpAbsentLots does what a relay tells its operator to do if its old disk has none of its lots.
+func (m *machine) giveUpAbsentLots(ctx context.Context) error {
+	if !m.isRelay() {
+		return nil
+	}
+	node, err := nodedir.Inspect(m.dir)
+	if err != nil || !errors.Is(relay.CheckStore(node), nodedir.ErrNoStore) {
+		return err
+	}
+	return run(ctx, "", m.lab.Baton, m.role, "restore", "--dir", m.dir)
 }
 
 // empty loses the store, and does what the operators' guide says to do then.
