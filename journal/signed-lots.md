@@ -30,15 +30,31 @@ While lots are missing, the relay looks for their files every 10 s, and keeps th
 
 ## Choices on the way
 
-- **Run, or refuse to start?** Refusing was the old answer. But one deleted file would then take a whole relay off the network, and an old disk is a fault that a node must come back from.
+- **Run, or refuse to start?** It runs while any listed lot is there. Otherwise one deleted file would take a whole relay off the network.
 - **Forget a missing lot once others hold it?** That would clear the warning sooner. It would also need a second audit loop beside the drain's, and the lot may be the last copy by the time of the drain. Deliveries end within days anyway.
 - **Sign while the list can't be written?** No: the hole would be back whenever the system disk is full. Such a relay serves what it has and takes no new lots. Before, it went on.
 - **A backup has the list**, of its day. Lots that were released since are struck at the first question to the record nodes. Later lots are unknown to it, so `restore --from` also takes the marker off a store in the node's folder if the backup says that the store had a disk of its own.
 - **The first list must come from the right disk.** So the token of b613c1b is still checked until the list has been written, and is then deleted.
 
+## A disk that is not mounted
+
+The first version ran on any folder with the marker. Without its drive on `store/lots`, or on an earlier store beneath a mount point, a relay then stored new lots on the system disk, and said "I have nothing".
+A delivery with no other copy read `lost`, where silence gives `unknown`. Release b613c1b had refused to start. A model that had not written the list weighed these ways back, by reading.
+
+| Rule | Catches | Fails on |
+|---|---|---|
+| The one marker lies in the lots' folder | a bare mount point that was never a store | the usual setup: `init` marks the folder, and the drive is mounted over it later |
+| Refuse if any listed lot is missing | every stale folder | one deleted file, and every old disk |
+| Note the disk's id beside the list | what b613c1b caught | it brings back the notes, with their moves, backups and full disks |
+| Refuse if none of the listed lots is there | a bare mount point, another relay's drive, and any earlier store once its deliveries have ended | a relay with no lots; an earlier store that shares a lot with the real one |
+| Refuse while `/etc/fstab` has a drive there that is not mounted | those two as well | drives that something else mounts |
+
+The last two are used together, since neither keeps any state about disks. While the process lives it also remembers its disk, so a drive that goes away is awaited whatever lies beneath it.
+
+"None of the listed lots" alone had a trap. A relay that lacks one file would refuse its next start as soon as its other deliveries had ended, and could then never learn that the last one had ended too. So the list notes which lots the relay has already run without, and those don't count.
+
 ## What it costs
 
-A relay with a drive on `store/lots` alone used to refuse to start without that drive. It now runs with all its lots missing, and stores new ones beneath the mount point, until the drive comes. Its holders' word is then "I have nothing", so a delivery with no other copy is called lost meanwhile.
-The same goes for an earlier store that was left beneath a mount point. Otherwise a drive for the whole store is still known by the one marker, and the manual recommends that layout.
+An old disk that has none of the relay's lots can't be told from a folder beneath a mount point. It needs `relay restore`, as an empty disk does, and the fault runs take that step. So does a store whose lots were all deleted while the relay was stopped, or whose list comes from a backup that is older than all its lots.
 
-Two rules to keep the refusal were dropped on paper. "No listed lot is there" is also true of an old copy of an empty store. "Take no new lots while some are missing" would keep a network of three relays short for good.
+Outside `/etc/fstab`, a relay still starts without its drive if it holds no lots, or if the folder beneath has one of them. In the second case the later lots show as missing, and hold up a drain. Release b613c1b refused both.
