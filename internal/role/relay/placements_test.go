@@ -69,6 +69,7 @@ func TestAPlacementIsKeptUntilTheRelease(t *testing.T) {
 		return answer.Lots.Len() == 2 && answer.Placement.Signature == both.Signature
 	})
 	r.ended.Store(p.ID, p.Release())
+	r.ended.Store(unrelated.ID, unrelated.Release())
 	eventually(t, "the placement is removed", func() bool {
 		left, err := os.ReadDir(filepath.Join(a.StoreDir, "placements"))
 		return err == nil && len(left) == 0
