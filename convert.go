@@ -72,7 +72,7 @@ func recipientOf(r account.Recipient) Recipient {
 	return Recipient{
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: ID(r.Owner), Team: each(r.Team, recipientOf),
+		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf),
 	}
 }
 
@@ -80,7 +80,7 @@ func (r Recipient) internal() account.Recipient {
 	return account.Recipient{
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: identity.ID(r.Owner), Team: each(r.Team, Recipient.internal),
+		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal),
 	}
 }
 
@@ -111,7 +111,10 @@ func holderOf(h account.Holder) Holder {
 }
 
 func (w Who) internal() account.Who {
-	return account.Who{People: w.People, Lists: w.Lists, Teams: each(w.Teams, func(t Team) account.Team { return account.Team(t) }), Links: w.Links}
+	return account.Who{
+		People: w.People, Lists: w.Lists, Teams: each(w.Teams, func(t Team) account.Team { return account.Team(t) }),
+		Links: w.Links, LinkExpires: w.LinkExpires, LinkPassphrase: w.LinkPassphrase,
+	}
 }
 
 func inTheWayOf(e *dest.InTheWay) *InTheWay {
@@ -122,7 +125,7 @@ func differsOf(e *sender.DiffersError) *DiffersError {
 	first := e.First
 	return &DiffersError{
 		error: e, Delivery: DeliveryID(e.Delivery), Title: first.Title, Note: first.Note, Copies: first.Copies,
-		Holders: Holders(first.Holders), Expires: first.Expires, Keep: first.Keep,
+		Holders: Holders(first.Holders), Expires: first.Expires, Keep: first.Keep, LinkExpires: first.LinkTerms.Expires, LinkPassphrase: first.LinkTerms.Locked,
 	}
 }
 

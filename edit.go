@@ -14,11 +14,12 @@ import (
 const LeastToEnd = 8
 
 // Add names more recipients, or revoked ones again, with no new upload. It returns the record
-// as it then stands, and who's links: a good one again, and a new one for one that is revoked.
+// as it then stands, and who's links: a good one again, and a new one for one that is revoked or has lapsed.
+// A new link has only the terms in who.
 func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Status, links []Link, err error) {
 	status, err = c.edit(ctx, "add", delivery, func(user *account.Account, id deliveryID) error {
 		issued, err := user.Add(ctx, id, who.internal())
-		links = linksOf(issued)
+		links = c.linksOf(id, issued)
 		return err
 	})
 	return status, links, err

@@ -15,7 +15,7 @@ import (
 var (
 	// ErrUsage means that an option, a contact, an id, an invite or a passphrase is wrong.
 	ErrUsage = fault.Usage.Errorf("wrong usage")
-	// ErrNotFound means that there is no such delivery for this user, or that a link is used or revoked.
+	// ErrNotFound means that there is no such delivery for this user, or that a link is used, revoked or lapsed.
 	ErrNotFound = fault.NotFound.Errorf("no such delivery")
 	// ErrIntegrity means that the data or the proof is wrong, or can't be recovered.
 	ErrIntegrity = fault.Integrity.Errorf("wrong data")
@@ -84,6 +84,9 @@ type DiffersError struct {
 	Copies        int
 	Holders       Holders
 	Expires, Keep time.Duration
+
+	LinkExpires    time.Duration // see [Who]
+	LinkPassphrase bool
 }
 
 // A RevokedError refuses a new delivery for those who are revoked from an earlier one of overlapping paths.

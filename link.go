@@ -16,6 +16,16 @@ import (
 // IsLink reports whether text is meant as a link, be it a whole one or not.
 func IsLink(text string) bool { return network.IsDeliveryLink(text) }
 
+// UnlockLink returns the link in text as one that needs no passphrase, which is what all other calls take.
+// Text with no locked link comes back as it is. An empty passphrase gives [ErrLinkLocked], and a wrong one [ErrUsage].
+func UnlockLink(text, passphrase string) (string, error) {
+	link, err := network.UnlockLink(text, passphrase)
+	return link, public(err)
+}
+
+// ErrLinkLocked means that a link needs [UnlockLink] and its passphrase.
+var ErrLinkLocked = network.ErrLinkLocked
+
 // visitTime is how long [Visit] tries to fetch a network's file.
 const visitTime = 15 * time.Second
 
@@ -37,7 +47,7 @@ func VisitContext(ctx context.Context, dir, link string) (*Client, error) {
 }
 
 // UseLink makes the user the owner of a link, with no download. Its delivery is then in the inbox.
-// It fails with [ErrNotFound] if another home was first, or the sender has revoked it.
+// It fails with [ErrNotFound] if another home was first, the sender has revoked it, or it has lapsed.
 func (c *Client) UseLink(ctx context.Context, link string) (DeliveryID, error) {
 	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) {
 		parsed, err := linkFor(ctx, user, link)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -18,12 +19,13 @@ type Preview struct {
 	// FromMember is the name under which the network admitted the sender.
 	FromMember string `json:"from_member,omitempty"`
 	// Unused says that the delivery was given as a link that nobody has used.
-	Unused  bool     `json:"unused,omitempty"`
-	Listing *Listing `json:"-"`
+	Unused     bool      `json:"unused,omitempty"`
+	LinkLapses time.Time `json:"link_lapses,omitzero"` // unless it is used by then
+	Listing    *Listing  `json:"-"`
 }
 
 // Look shows a delivery, which may be given as a link, and signs nothing. It does not use
-// the link, and fails with [ErrNotFound] once that is another home's or is revoked.
+// the link, and fails with [ErrNotFound] once that is another home's, is revoked or has lapsed.
 func (c *Client) Look(ctx context.Context, delivery string) (Preview, error) {
 	if IsLink(delivery) {
 		seen, err := call(ctx, c.query, func(user *account.Account) (Preview, error) { return lookByLink(ctx, user, delivery) })
@@ -61,7 +63,7 @@ func lookByLink(ctx context.Context, user *account.Account, text string) (Previe
 	if err != nil {
 		return Preview{}, err
 	}
-	return Preview{Delivery: DeliveryID(link.Delivery), Unused: true, Listing: listingOf(list)}.from(user, look.Admitted.Sender, look.SenderName)
+	return Preview{Delivery: DeliveryID(link.Delivery), Unused: true, LinkLapses: look.Lapses, Listing: listingOf(list)}.from(user, look.Admitted.Sender, look.SenderName)
 }
 
 func (p Preview) from(user *account.Account, sender identity.ID, member string) (Preview, error) {

@@ -83,6 +83,9 @@ type Recipient struct {
 	Link  bool        `json:"link,omitempty"`
 	Owner ID          `json:"owner,omitzero"` // the key that has used the link
 	Team  []Recipient `json:"team,omitempty"`
+	// LinkLapses is when a link that is still unused can no longer be used, and Lapsed says that this time has come.
+	LinkLapses time.Time `json:"link_lapses,omitzero"`
+	Lapsed     bool      `json:"lapsed,omitempty"`
 }
 
 // Since returns when r got its Standing.

@@ -69,7 +69,7 @@ func (o SendOptions) Check() error {
 	case o.Copies < 0 || o.Copies > statement.MaxCopies:
 		return public(fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies))
 	}
-	return public(cmp.Or(source.Links(o.Symlinks).Check(), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
+	return public(cmp.Or(source.Links(o.Symlinks).Check(), o.To.internal().LinkTerms().Check(o.To.Links), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
 }
 
 // place names the files, for a message.
@@ -97,6 +97,7 @@ func (o SendOptions) addressed(user *account.Account) (options sender.Options, e
 		options.Path, options.Parts = options.Parts[0], nil
 	}
 	to, err := user.Address(o.To.internal())
+	options.LinkTerms = o.To.internal().LinkTerms()
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
 	return options, err
 }
@@ -121,29 +122,8 @@ type Handoff struct {
 	Repeated  bool `json:"repeated"`  // an earlier call handed it off
 	// Expires is when the data is deleted. It is zero if no time is set, or the record nodes did not say in time.
 	Expires time.Time `json:"-"`
-	// Links are those of the options that are not revoked.
+	// Links are those of the options that are neither revoked nor lapsed.
 	Links []Link `json:"links,omitempty"`
-}
-
-// A Link lets a house that has not joined receive a delivery. Whoever uses it
-// first gets the files, so it prints and logs without its secret. JSON has that.
-type Link struct {
-	Name   string `json:"name"`
-	Secret string `json:"link"`
-	// Owner is the key that has used the link, if one has. The link then works for nobody else.
-	Owner ID `json:"owner,omitzero"`
-}
-
-func (l Link) String() string { return "the link for " + l.Name }
-
-// LogValue implements [slog.LogValuer].
-func (l Link) LogValue() slog.Value { return slog.StringValue(l.String()) }
-
-func linksOf(issued []sender.Link) (links []Link) {
-	for _, link := range issued {
-		links = append(links, Link{link.Name, link.Secret(), ID(link.Owner)})
-	}
-	return links
 }
 
 // Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
@@ -157,7 +137,7 @@ func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	defer awake.Hold()()
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
-		return Handoff{DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires, linksOf(sent.Links)}, err
+		return Handoff{DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires, c.linksOf(sent.Delivery, sent.Links)}, err
 	})
 }
 

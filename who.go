@@ -1,6 +1,8 @@
 package baton
 
 import (
+	"time"
+
 	"baton/internal/core/identity"
 	"baton/internal/core/roster"
 )
@@ -11,6 +13,11 @@ type Who struct {
 	Lists  []string // text or CSV files that list people
 	Teams  []Team
 	Links  []string // a name for each recipient that has not joined
+
+	// LinkExpires makes those links lapse unless they are used within that time of the handoff, or of a later [Client.Add].
+	LinkExpires time.Duration
+	// LinkPassphrase gives each of them a generated [Link.Passphrase].
+	LinkPassphrase bool
 }
 
 // HasGroups reports whether w has groups or lists, and so may stand for other people at another time.

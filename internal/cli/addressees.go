@@ -3,16 +3,22 @@ package cli
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton"
+	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 )
 
 // addressees are what the flags that start with --to name.
-type addressees struct{ who, files, teams, links []string }
+type addressees struct {
+	who, files, teams, links []string
+	linkExpires              time.Duration
+	linkPassphrase           bool
+}
 
 func (a *addressees) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -23,6 +29,12 @@ func (a *addressees) addFlags(cmd *cobra.Command) {
 	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
 }
 
+// addLinkFlags is for the commands that issue links.
+func (a *addressees) addLinkFlags(cmd *cobra.Command, counted string) {
+	cmd.Flags().Var((*units.Duration)(&a.linkExpires), "link-expires", "let the links lapse unless they are used within this time "+counted+", such as 3d")
+	cmd.Flags().BoolVar(&a.linkPassphrase, "link-passphrase", false, "generate a passphrase for each link, without which it does not work")
+}
+
 func (a *addressees) require(*cobra.Command, []string) error {
 	if len(a.who)+len(a.files)+len(a.teams)+len(a.links) == 0 {
 		return fault.Usage.Errorf("name the recipients with --to, --to-file, --to-any or --to-link")
@@ -31,7 +43,7 @@ func (a *addressees) require(*cobra.Command, []string) error {
 }
 
 func (a *addressees) parse() baton.Who {
-	who := baton.Who{People: a.who, Lists: a.files, Links: a.links}
+	who := baton.Who{People: a.who, Lists: a.files, Links: a.links, LinkExpires: a.linkExpires, LinkPassphrase: a.linkPassphrase}
 	for _, text := range a.teams {
 		name, members, has := strings.Cut(text, "=")
 		team := baton.Team{Name: strings.TrimSpace(name)}
@@ -43,9 +55,7 @@ func (a *addressees) parse() baton.Who {
 	return who
 }
 
-// longestArgument fits the command line of every system. Windows's cmd has the shortest.
-const longestArgument = 7500
-
+// linksText has each link once, on the line after its name. Links that share a message show it once, indented.
 func linksText(all []baton.Link) string {
 	var text strings.Builder
 	var links []baton.Link
@@ -56,16 +66,19 @@ func linksText(all []baton.Link) string {
 		}
 		fmt.Fprintf(&text, "\n\nThe link for %s is used, by %s, and works for nobody else.\nFor a new one, `baton revoke` that name and then `baton add` it again.", printable.Text(link.Name), link.Owner)
 	}
-	if len(links) == 0 {
-		return text.String()
+	if len(links) > 0 {
+		text.WriteString("\n\nPass each link on privately: whoever uses it first gets the delivery.")
 	}
-	how := "runs `baton receive LINK --out FOLDER`"
-	if len(links[0].Secret) > longestArgument { // a link carries every change of the network
-		how = "saves it in a FILE, runs `baton receive - --out FOLDER < FILE`"
-	}
-	fmt.Fprintf(&text, "\n\nPass each link on privately: whoever uses it first gets the delivery.\nThe recipient %s, and needs nothing else.", how)
+	shown := ""
 	for _, link := range links {
+		if message := strings.TrimSpace(strings.TrimSuffix(link.Message, link.Secret)); message != shown {
+			fmt.Fprintf(&text, "\n\nA message to forward, with a link from below at its end:\n\n    %s", strings.ReplaceAll(message, "\n", "\n    "))
+			shown = message
+		}
 		fmt.Fprintf(&text, "\n\n%s\n%s", printable.Text(link.Name), link.Secret)
+		if link.Passphrase != "" {
+			fmt.Fprintf(&text, "\npassphrase  %s  (pass this on by another way, such as a call)", link.Passphrase)
+		}
 	}
 	return text.String()
 }

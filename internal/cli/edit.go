@@ -51,9 +51,11 @@ func addCommand() *cobra.Command {
 		status, links, err := client.Add(ctx, delivery, who.parse())
 		return edited{status, links}, err
 	})
-	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if you have revoked it."
+	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if it is revoked or has lapsed.\n" +
+		"A new link lapses, or has a passphrase, only if this command says so."
 	cmd.PreRunE = who.require
 	who.addFlags(cmd)
+	who.addLinkFlags(cmd, "from now")
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"baton"
+	"baton/internal/cli/passphrase"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/files/letter"
@@ -19,9 +21,30 @@ import (
 // a file's name, so no file can turn a command for one delivery to another.
 var idLike = regexp.MustCompile(`^\s*[[:xdigit:]]*\s*$`)
 
-// readLink returns the text with a link that arg is, or names as a file or as - for
-// standard input. It returns "" if arg stands for a delivery's id.
+const linkPassphraseFlag = "link-passphrase-file"
+
+// takingLinks gives cmd the flag that [readLink] needs.
+func takingLinks(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String(linkPassphraseFlag, "", "the `FILE` that holds the link's passphrase; without it, baton asks if the link has one")
+	return cmd
+}
+
+// readLink is [findLink] that also unlocks a link with a passphrase.
 func readLink(cmd *cobra.Command, arg string) (string, error) {
+	text, err := findLink(cmd, arg)
+	if _, locked := baton.UnlockLink(text, ""); !errors.Is(locked, baton.ErrLinkLocked) {
+		return text, err
+	}
+	secret, err := passphrase.AskOrRead(cmd.Context(), "the link", cmd.Flag(linkPassphraseFlag).Value.String(), "--"+linkPassphraseFlag)
+	if err != nil {
+		return "", err
+	}
+	return baton.UnlockLink(text, secret)
+}
+
+// findLink returns the text with a link that arg is, or names as a file or as - for
+// standard input. It returns "" if arg stands for a delivery's id.
+func findLink(cmd *cobra.Command, arg string) (string, error) {
 	switch {
 	case idLike.MatchString(arg):
 		return "", nil

@@ -80,7 +80,7 @@ holds the link, such as the saved e-mail, or - for standard input.`,
 	addLimitFlag(cmd, &options.Limit)
 	must(cmd.MarkFlagRequired("out"))
 	must(cmd.MarkFlagDirname("out"))
-	return cmd
+	return takingLinks(cmd)
 }
 
 func receiptText(r baton.Receipt) string {

@@ -93,6 +93,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 		},
 	}
 	who.addFlags(cmd)
+	who.addLinkFlags(cmd, "of the handoff")
 	where.addFlags(cmd, "keep every copy, until it is widened, on")
 	addLimitFlag(cmd, &options.Limit)
 	addHashListFlag(cmd, &options.HashList)

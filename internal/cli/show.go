@@ -37,7 +37,7 @@ type entry struct {
 }
 
 func showCommand() *cobra.Command {
-	return &cobra.Command{
+	return takingLinks(&cobra.Command{
 		Use:   "show DELIVERY|LINK|FILE",
 		Short: "List a delivery's sender, title, note and files without downloading it",
 		Long: `List a delivery's files, then its sender, title and note. Looking signs nothing.
@@ -59,7 +59,7 @@ such as the saved e-mail, or - for standard input.`,
 			}
 			return printListing(output.For(cmd), seen)
 		},
-	}
+	})
 }
 
 // printListing streams the entries, since there may be a million. The summary
@@ -117,6 +117,9 @@ func (p preview) text() string {
 	}
 	for line := range strings.Lines(p.Note) {
 		fmt.Fprintf(&text, "note   %s\n", printable.Text(strings.TrimRight(line, "\r\n")))
+	}
+	if !p.LinkLapses.IsZero() {
+		fmt.Fprintf(&text, "link   lapses %s\n", when(p.LinkLapses))
 	}
 	if p.Unused {
 		text.WriteString("\nThe link is still unused, and nothing is signed. `baton receive` with it and --out DIR gets the files.\n")

@@ -178,6 +178,10 @@ func recipientState(r baton.Recipient) string {
 	switch {
 	case r.Withdrawn:
 		return string(r.State) + ", but its invite is withdrawn"
+	case r.Lapsed:
+		return string(r.State) + ", but its link has lapsed"
+	case r.State == baton.Waiting && !r.LinkLapses.IsZero():
+		return string(r.State) + "; its link lapses " + when(r.LinkLapses)
 	case r.Stalled:
 		return fmt.Sprintf("%s, but stalled at %d%%", r.State, r.Percent)
 	case r.State == baton.Receiving:

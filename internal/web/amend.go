@@ -17,9 +17,11 @@ type plan struct {
 	terms
 	To      houses        `json:"to"`
 	Holders baton.Holders `json:"holders"`
+
+	LinkTerms linkTerms `json:"link_terms"` // of the links that are added
 }
 
-func (s *sendJob) plan() plan { return plan{s.terms(), s.houses(), s.Holders} }
+func (s *sendJob) plan() plan { return plan{s.terms(), s.houses(), s.Holders, s.LinkTerms} }
 
 // A naming is one person, alone or in a team, or one link.
 type naming struct{ id, team, link string }
@@ -80,7 +82,7 @@ func without[T comparable](all, others []T) []T {
 func (s *sendJob) planIn(status baton.Status) plan {
 	all, good := namingsIn(status)
 	to := housesOf(append(good, without(s.houses().namings(), all)...))
-	return plan{terms{seconds(status.ExpiresSeconds), seconds(status.KeepSeconds)}, to, status.Holders}
+	return plan{terms{seconds(status.ExpiresSeconds), seconds(status.KeepSeconds)}, to, status.Holders, s.LinkTerms}
 }
 
 // An amendment is what the user has changed in a form. It leaves all else as the record has it,
@@ -95,6 +97,9 @@ func (a amendment) obstacle(first *sendJob, status baton.Status) string {
 	widens := func(from, to []string) bool { return (len(from) == 0) == (len(to) == 0) && len(without(from, to)) == 0 }
 	if from, to := a.from.Holders, a.to.Holders; !widens(from.Regions, to.Regions) || !widens(from.Volunteers, to.Volunteers) {
 		return "a list of regions or volunteers can be added to, but not begun, shortened or lifted"
+	}
+	if a.from.LinkTerms != a.to.LinkTerms && len(first.ToLinks)+len(a.from.To.Links) > 0 {
+		return "a link keeps the time and the passphrase with which it was first sent"
 	}
 	onRecord, _ := namingsIn(status)
 	named := append(first.houses().namings(), onRecord...)
@@ -133,7 +138,7 @@ func (a amendment) apply(ctx context.Context, client *baton.Client, status baton
 	}
 	for _, batch := range batches {
 		if len(batch) > 0 && err == nil {
-			status, _, err = client.Add(ctx, id, housesOf(batch).who())
+			status, _, err = client.Add(ctx, id, a.to.LinkTerms.on(housesOf(batch)))
 		}
 	}
 	if t := (baton.Terms{Expires: changed(a.from.Expires, a.to.Expires), Keep: changed(a.from.Keep, a.to.Keep)}); t != (baton.Terms{}) && err == nil {

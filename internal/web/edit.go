@@ -11,10 +11,11 @@ import (
 )
 
 type edit struct {
-	To      houses        `json:"to"`
-	Expires *seconds      `json:"expires"` // from now; nil leaves it
-	Keep    *seconds      `json:"keep"`
-	Holders baton.Holders `json:"holders"`
+	To        houses        `json:"to"`
+	Expires   *seconds      `json:"expires"` // from now; nil leaves it
+	Keep      *seconds      `json:"keep"`
+	Holders   baton.Holders `json:"holders"`
+	LinkTerms linkTerms     `json:"link_terms"`
 }
 
 // An edited is a delivery after a change, with what the change could not do.
@@ -47,7 +48,7 @@ func (e edit) apply(ctx context.Context, client *baton.Client, id, change string
 		}
 		return client.SetTerms(ctx, id, baton.Terms{Expires: e.Expires.optional(), Keep: e.Keep.optional()})
 	case "add":
-		status, _, err := client.Add(ctx, id, e.To.who())
+		status, _, err := client.Add(ctx, id, e.LinkTerms.on(e.To))
 		return status, err
 	case "revoke":
 		return client.Revoke(ctx, id, e.To.who())
@@ -70,16 +71,8 @@ func (s *server) links(ctx context.Context, id baton.DeliveryID, r *http.Request
 	if err != nil {
 		return nil, err
 	}
-	status, err := s.client().Status(ctx, id.String())
-	var good baton.Who
-	for _, to := range status.Recipients {
-		if to.Link && !to.Revoked && (asked.Links == nil || slices.ContainsFunc(asked.Links, func(name string) bool { return fold(name) == fold(to.Name) })) {
-			good.Links = append(good.Links, to.Name)
-		}
-	}
-	if good.Links == nil || status.Released {
-		return []baton.Link{}, err
-	}
-	_, links, err := s.client().Add(ctx, id.String(), good)
-	return links, err
+	links, err := s.client().Links(ctx, id.String())
+	return slices.DeleteFunc(append([]baton.Link{}, links...), func(link baton.Link) bool {
+		return asked.Links != nil && !slices.ContainsFunc(asked.Links, func(name string) bool { return fold(name) == fold(link.Name) })
+	}), err
 }

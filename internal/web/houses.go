@@ -23,6 +23,21 @@ type team struct {
 	Members []string `json:"members"`
 }
 
+// linkTerms guard the links that a form issues.
+type linkTerms struct {
+	Expires    seconds `json:"expires,omitempty"`
+	Passphrase bool    `json:"passphrase,omitempty"`
+}
+
+// on returns h with these terms, if it has links.
+func (t linkTerms) on(h houses) baton.Who {
+	who := h.who()
+	if len(who.Links) > 0 {
+		who.LinkExpires, who.LinkPassphrase = t.Expires.duration(), t.Passphrase
+	}
+	return who
+}
+
 func (h houses) who() baton.Who {
 	who := baton.Who{People: h.People, Links: h.Links}
 	for _, t := range h.Teams {

@@ -28,9 +28,10 @@ type sendJob struct {
 	Title    string         `json:"title"`
 	Note     string         `json:"note"`
 
-	To      []baton.ID `json:"to"`
-	Teams   []team     `json:"teams,omitempty"`
-	ToLinks []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
+	To        []baton.ID `json:"to"`
+	Teams     []team     `json:"teams,omitempty"`
+	ToLinks   []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
+	LinkTerms linkTerms  `json:"link_terms,omitzero"`
 	// Called has the contacts that stood for its people when the form was sent.
 	Called map[string]baton.ID `json:"called,omitzero"`
 	// Unnamed has its people whose names an earlier version did not keep.
@@ -114,7 +115,7 @@ func (j job) paths() []string {
 func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	return baton.SendOptions{
-		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.houses().who(),
+		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
 		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun,
 	}
 }

@@ -10,13 +10,17 @@ import (
 
 // A pastedLink is whatever text the user has pasted. It is kept nowhere.
 type pastedLink struct {
-	Link string `json:"link"`
+	Link       string `json:"link"`
+	Passphrase string `json:"passphrase"`
 }
 
 // open returns the link, and the user's client. In an empty home it makes a guest's.
 func (s *seat) open(ctx context.Context, pasted pastedLink) (*baton.Client, string, error) {
-	err := s.visit(ctx, pasted.Link)
-	return s.client(), pasted.Link, err
+	link, err := baton.UnlockLink(pasted.Link, pasted.Passphrase)
+	if err == nil {
+		err = s.visit(ctx, link)
+	}
+	return s.client(), link, err
 }
 
 // A sight is what a link is for.
@@ -85,6 +89,8 @@ func (u unspent) Unwrap() error { return u.error }
 func (p *problem) aboutLink(err error) bool {
 	_, inTheWay := errors.AsType[*baton.InTheWay](err)
 	switch unused := errors.As(err, new(unspent)); {
+	case errors.Is(err, baton.ErrLinkLocked):
+		p.Hint, p.Remedy = "Type it above, and look again.", "passphrase"
 	case unused && inTheWay:
 		p.Hint, p.Remedy = "Choose another folder, or go on and decide about those files next.", "anyway"
 	case unused:

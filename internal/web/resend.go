@@ -112,6 +112,7 @@ func (ts *transfers) goOn(number int, j job, row transferView) (resumed transfer
 		}
 		first := *t.Job.Send // others may be reading it
 		first.Amended, first.Called, first.Unnamed = t.Delivery, j.Send.Called, nil
+		first.LinkTerms = j.Send.LinkTerms // they differ only if the first request has no links
 		t.Job.Send, t.Job.Limit = &first, j.Limit
 		t.To, t.Named, t.Links, t.Holders = row.To, row.Named, row.Links, row.Holders
 		t.resume()

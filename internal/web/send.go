@@ -114,6 +114,7 @@ func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 	send := j.Send
 	send.Title, send.Note, send.Holders, send.Copies, send.Again = f.Title, f.Note, f.Holders, f.Copies, f.Again
 	send.Expires, send.Keep = f.Expires.duration(), f.Keep.duration()
+	send.LinkTerms = f.LinkTerms
 	contacts, err := s.client().Contacts()
 	if err = cmp.Or(err, f.To.fix(send, s.client()), j.sendOptions().Check()); err != nil {
 		return transferView{}, err
@@ -145,7 +146,7 @@ func (j job) sendForm(was plan, contacts map[string]baton.ID) sendForm {
 	s := j.Send
 	f := sendForm{
 		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks},
-		plan:     plan{was.terms, s.current(was.To, contacts), was.Holders}, Was: &was, Title: s.Title, Note: s.Note, Copies: s.Copies, Again: s.Again,
+		plan:     plan{was.terms, s.current(was.To, contacts), was.Holders, was.LinkTerms}, Was: &was, Title: s.Title, Note: s.Note, Copies: s.Copies, Again: s.Again,
 	}
 	for _, path := range j.paths() {
 		f.Places = append(f.Places, placeOf(path))

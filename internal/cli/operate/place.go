@@ -15,7 +15,10 @@ import (
 	"baton/internal/storage/nodedir"
 )
 
-const movedStoreUsage = "the `folder` to which you have moved the node's data"
+const (
+	movedStoreUsage = "the `folder` to which you have moved the node's data"
+	programURLUsage = "the `URL` at which the operator offers baton, for the message that goes with a link"
+)
 
 // nameStore makes dir the node's store. It must be that already, so a slip hides no data.
 func nameStore(node *nodedir.Node, dir string) (err error) {
@@ -36,11 +39,20 @@ func nameStore(node *nodedir.Node, dir string) (err error) {
 }
 
 func recordSetCommand(f *folder) *cobra.Command {
-	cmd := &cobra.Command{Use: "set --dir DIR --store FOLDER", Short: "Name the folder to which a record node's data was moved", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "set --dir DIR [--store FOLDER] [--program-url URL]", Short: "Change a record node's settings", Args: cobra.NoArgs}
 	store := cmd.Flags().String("store", "", movedStoreUsage)
-	require(cmd.MarkFlagRequired("store"))
+	programURL := cmd.Flags().String("program-url", "", programURLUsage)
+	cmd.MarkFlagsOneRequired("store", "program-url")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error { return nameStore(node, *store) })
+		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error {
+			if cmd.Flags().Changed("program-url") {
+				node.ProgramURL = *programURL
+			}
+			if !cmd.Flags().Changed("store") {
+				return nil
+			}
+			return nameStore(node, *store)
+		})
 		if err != nil {
 			return err
 		}

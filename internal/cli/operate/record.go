@@ -25,14 +25,14 @@ func recordCommand() *cobra.Command {
 }
 
 func recordInitCommand(f *folder) *cobra.Command {
-	var addr, listen, store string
+	var addr, listen, store, programURL string
 	cmd := &cobra.Command{
 		Use: "init --dir DIR --addr HOST:PORT", Short: "Make a record node's folder and key, and print its card", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := (&network.Network{Private: true}).CheckAddr(addr); err != nil {
 				return err
 			}
-			node := &nodedir.Node{Role: nodedir.Record, Dir: f.dir, StoreDir: store, Key: identity.NewKey(), Listen: cmp.Or(listen, listenFor(addr))}
+			node := &nodedir.Node{Role: nodedir.Record, Dir: f.dir, StoreDir: store, Key: identity.NewKey(), Listen: cmp.Or(listen, listenFor(addr)), ProgramURL: programURL}
 			if err := nodedir.Init(node); err != nil {
 				return err
 			}
@@ -48,6 +48,7 @@ func recordInitCommand(f *folder) *cobra.Command {
 	cmd.Flags().StringVar(&addr, "addr", "", "the `address` at which others call the node; a name can move later")
 	cmd.Flags().StringVar(&listen, "listen", "", "the `address` to listen on, if not the port of --addr")
 	cmd.Flags().StringVar(&store, "store", "", storeUsage)
+	cmd.Flags().StringVar(&programURL, "program-url", "", programURLUsage)
 	require(cmd.MarkFlagRequired("addr"))
 	return cmd
 }

@@ -27,10 +27,15 @@ const (
 
 // Ask returns the passphrase that opens what.
 func Ask(ctx context.Context, what string) (string, error) {
-	if file := os.Getenv(Variable); file != "" {
+	return AskOrRead(ctx, what, os.Getenv(Variable), Variable)
+}
+
+// AskOrRead is [Ask] with another setting that names the file, and its value.
+func AskOrRead(ctx context.Context, what, file, setting string) (string, error) {
+	if file != "" {
 		return read(file)
 	}
-	return prompt(ctx, "Passphrase for "+what+": ")
+	return prompt(ctx, "Passphrase for "+what+": ", setting)
 }
 
 // Choose returns a new passphrase for what: the one in file or, if that is "",
@@ -39,7 +44,7 @@ func Choose(ctx context.Context, what, file string) (chosen string, err error) {
 	if file != "" {
 		chosen, err = read(file)
 	} else {
-		chosen, err = prompt(ctx, "New passphrase for "+what+": ")
+		chosen, err = prompt(ctx, "New passphrase for "+what+": ", Variable)
 	}
 	switch {
 	case err != nil:
@@ -49,7 +54,7 @@ func Choose(ctx context.Context, what, file string) (chosen string, err error) {
 	case file != "":
 		return chosen, nil
 	}
-	again, err := prompt(ctx, "The same again: ")
+	again, err := prompt(ctx, "The same again: ", Variable)
 	if err == nil && again != chosen {
 		err = fault.Usage.Errorf("the two passphrases differ, so nothing is changed")
 	}
@@ -70,11 +75,11 @@ func read(file string) (string, error) {
 	return line, nil
 }
 
-func prompt(ctx context.Context, question string) (string, error) {
+func prompt(ctx context.Context, question, setting string) (string, error) {
 	stdin := int(os.Stdin.Fd())
 	before, err := term.MakeRaw(stdin)
 	if err != nil {
-		return "", fault.WithHint(fault.Usage.Errorf("a passphrase is needed, and there is no terminal to ask on"), "set "+Variable+" to a file that holds it")
+		return "", fault.WithHint(fault.Usage.Errorf("a passphrase is needed, and there is no terminal to ask on"), "set "+setting+" to a file that holds it")
 	}
 	defer func() { _ = term.Restore(stdin, before) }()
 	type answer struct {

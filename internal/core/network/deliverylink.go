@@ -1,6 +1,7 @@
 package network
 
 import (
+	"crypto/aes"
 	"errors"
 	"log/slog"
 	"slices"
@@ -13,15 +14,16 @@ import (
 
 // The formats of a link. Each one's body is a single CBOR item, so a link shows where it ends.
 const (
-	longLink  = "1" // has the network's file; earlier releases issued it
-	shortLink = "2" // has a [Locator]
+	longLink   = "1" // has the network's file; earlier releases issued it
+	shortLink  = "2" // has a [Locator]
+	lockedLink = "3" // a short one, encrypted under a passphrase
 )
 
 const (
 	// MaxLinkChars bounds a link, unless every record node has a name of more than 90 characters.
 	MaxLinkChars = 300
 	// LinkLockBytes of that are left for encrypting the link.
-	LinkLockBytes = 28
+	LinkLockBytes = lockNonceBytes + aes.BlockSize
 
 	maxLinkRelays = 16
 )
@@ -51,11 +53,13 @@ func HasWholeLink(text string) bool {
 	return err == nil
 }
 
-// ParseDeliveryLink is [ParseToken] for a link.
+// ParseDeliveryLink is [ParseToken] for a link. A locked one gives [ErrLinkLocked].
 func ParseDeliveryLink(text string) (DeliveryLink, error) {
 	format, body, err := linkForm.read(text)
 	if err != nil {
 		return DeliveryLink{}, fault.Usage.Wrap(err)
+	} else if format == lockedLink {
+		return DeliveryLink{}, ErrLinkLocked
 	}
 	decode := decodeShortLink
 	if format == longLink {
@@ -94,8 +98,10 @@ func decodeLongLink(body []byte) (DeliveryLink, error) {
 
 // Secret returns the link as one word. Its locator is from [Network.Locate].
 func (l DeliveryLink) Secret() string {
-	return linkForm.write(shortLink, codec.Encode(slices.Concat(l.Delivery[:], l.Seed[:], l.pack())))
+	return linkForm.write(shortLink, codec.Encode(l.packed()))
 }
+
+func (l DeliveryLink) packed() []byte { return slices.Concat(l.Delivery[:], l.Seed[:], l.pack()) }
 
 func (l DeliveryLink) String() string { return "a link to delivery " + l.Delivery.Short() }
 

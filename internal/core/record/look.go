@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"time"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -13,9 +14,9 @@ var (
 	errLinkUsed    = fmt.Errorf("%w: the link was already used by someone else", ErrConflict)
 )
 
-// Unused returns the line of a link that someone may still claim. Its
+// Unused returns the line of a link that someone may still claim at now. Its
 // errors are [ErrContext] for a key that is no link of r, which may be nil, and [ErrConflict].
-func (r *Record) Unused(link identity.ID) (line Recipient, _ error) {
+func (r *Record) Unused(link identity.ID, now time.Time) (line Recipient, _ error) {
 	if r != nil {
 		if at, named := r.index[link]; named {
 			line = r.Recipients[at]
@@ -30,6 +31,8 @@ func (r *Record) Unused(link identity.ID) (line Recipient, _ error) {
 		return line, errLinkUsed
 	case r.Release != nil || r.Cancelled:
 		return line, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
+	case r.LinkLapsed(line, now):
+		return line, ErrLapsed
 	}
 	return line, nil
 }

@@ -17,7 +17,7 @@ const MaxHouseBytes = 128
 // withinLimits reports whether a naming is of one kind, and of a bounded size.
 func withinLimits(b statement.Recipients) bool {
 	return len(b.Named) > 0 && len(b.Named) <= statement.MaxRecipients && len(b.Team) <= MaxHouseBytes &&
-		len(b.Link) <= MaxHouseBytes && (b.Link == "" || b.Team == "" && b.Member == nil)
+		len(b.Link) <= MaxHouseBytes && (b.Link == "" || b.Team == "" && b.Member == nil) && (b.Lapse == 0 || b.Lapse > 0 && b.Link != "")
 }
 
 // checkNames reports whether the names in it are those that the network gave.

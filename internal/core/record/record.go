@@ -86,9 +86,10 @@ type Record struct {
 // A Recipient is one recipient's part of a [Record].
 type Recipient struct {
 	statement.Recipient
-	Member     string      // the name under which the network admitted its signer, or ""
-	Team, Link string      // the sender's name for its team, or for the link that it is
-	Owner      identity.ID // of a link, once it is used
+	Member     string        // the name under which the network admitted its signer, or ""
+	Team, Link string        // the sender's name for its team, or for the link that it is
+	Owner      identity.ID   // of a link, once it is used
+	Lapse      time.Duration // of a link; see [Record.LinkLapses]
 
 	State     RecipientState
 	Step      int  // twentieths verified
@@ -104,11 +105,12 @@ type Recipient struct {
 
 	RevokedWhen time.Time // by the sender's clock, if it is revoked
 
-	namedAt   int  // Seq of its latest naming
-	advanced  bool // it has signed some progress
-	unended   bool // its latest is from a home that says when it ends, so a receipt alone is another home's
-	served    bool // it is complete, or one of its team is who is not revoked
-	signedFor bool // it or another of its team is complete, revoked or not
+	issued    time.Time // of its latest naming
+	namedAt   int       // Seq of its latest naming
+	advanced  bool      // it has signed some progress
+	unended   bool      // its latest is from a home that says when it ends, so a receipt alone is another home's
+	served    bool      // it is complete, or one of its team is who is not revoked
+	signedFor bool      // it or another of its team is complete, revoked or not
 }
 
 // Pending reports whether the delivery waits for the recipient.
@@ -181,8 +183,8 @@ func (r *Record) foldSender(it *item) {
 				r.Recipients = append(r.Recipients, Recipient{})
 			}
 			r.Recipients[at] = Recipient{
-				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link,
-				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq,
+				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse,
+				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time),
 			}
 		}
 		r.SenderName = b.From.Text

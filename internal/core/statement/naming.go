@@ -1,6 +1,8 @@
 package statement
 
 import (
+	"time"
+
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -23,6 +25,9 @@ type Recipients struct {
 	Link   string              `cbor:"6,keyasint,omitzero"` // the sender's name for a link, whose key is named
 	From   network.Name        `cbor:"7,keyasint,omitzero"` // the sender's, which its offer hides
 	Member *network.Membership `cbor:"8,keyasint,omitzero"` // the recipient's, for the name in it
+	// Lapse is how long a link can be claimed, from the handoff or from Time if that is later. Zero is for good.
+	// It limits access, so it is no optional field: a node that does not know it refuses the naming.
+	Lapse time.Duration `cbor:"9,keyasint,omitzero"`
 }
 
 // A Recipient is one entry of [Recipients].
@@ -36,7 +41,7 @@ type Recipient struct {
 
 // Plain reports whether r has only the fields of format 1.
 func (r Recipients) Plain() bool {
-	return r.Team == "" && r.Link == "" && r.From == network.Name{} && r.Member == nil
+	return r.Team == "" && r.Link == "" && r.From == network.Name{} && r.Member == nil && r.Lapse == 0
 }
 
 type (

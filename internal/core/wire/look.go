@@ -33,6 +33,7 @@ type LookReply struct {
 	ListingKey []byte                   // wrapped for the link
 	Keepers    codec.List[network.Peer]
 	LotRoots   []byte `cbor:",omitempty"`
+	Lapses     int64  `cbor:",omitempty"` // in Unix milliseconds
 }
 
 // A ListingRequest names a piece by its place in the package.
@@ -46,4 +47,12 @@ type ListingReply struct {
 	Lead    []byte                   `cbor:",omitempty"` // the sealed piece without its padding and its tag
 	Hashes  codec.List[digest.Hash]  `cbor:",omitempty"` // of its lot's pieces
 	Holders codec.List[network.Peer] `cbor:",omitempty"`
+}
+
+// RecordAboutLinks asks a record node what a sender of links must know. A node that answers lets links lapse.
+var RecordAboutLinks = Call[None, AboutLinks]{"/v2/record/about-links", 16, 1 << 10}
+
+// AboutLinks is one node's word.
+type AboutLinks struct {
+	ProgramURL string `cbor:",omitempty"` // where the operator offers the program
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -20,12 +21,13 @@ import (
 	"baton/internal/remote/chain"
 )
 
-// A Cover is what the record nodes show to one who has an unused link. All but its keepers is checked.
+// A Cover is what the record nodes show to one who has an unused link. All but its keepers and its time is checked.
 type Cover struct {
 	Admitted   *statement.Admitted
 	Root       digest.Hash
 	LotRoots   []digest.Hash
 	SenderName string
+	Lapses     time.Time // the median of the nodes' words; zero is never
 	Keepers    []network.Peer
 	Passes     []signed.Message // for relays; any one will do
 }
@@ -36,6 +38,7 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 	c = c.now()
 	look := statement.Look{Delivery: id, Link: link.ID(), Looker: c.key.ID()}
 	request := wire.LookRequest{Look: signed.Sign(link, c.net.ID, look)}
+	var lapses []int64
 	err := gatherForLink(ctx, c, round[wire.LookReply]{
 		what: "look at the link", ask: calling(c, wire.RecordLook, request),
 		take: func(node network.Peer, reply wire.LookReply) error {
@@ -47,7 +50,7 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 				return err
 			}
 			cover.Admitted, cover.Root, cover.SenderName = r.Admitted, r.Seal.Root, reply.From.Text
-			cover.Passes = append(cover.Passes, reply.Pass)
+			cover.Passes, lapses = append(cover.Passes, reply.Pass), append(lapses, reply.Lapses)
 			for _, keeper := range reply.Keepers[:min(len(reply.Keepers), roster.KeeperCount)] {
 				if !slices.Contains(cover.Keepers, keeper) && c.net.CheckRelayAddr(keeper.Addr) == nil {
 					cover.Keepers = append(cover.Keepers, keeper)
@@ -59,7 +62,8 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 	if err != nil {
 		return cover, unusable(err)
 	}
-	request.LotRoots = true
+	slices.Sort(lapses)
+	cover.Lapses, request.LotRoots = record.Claimed(lapses[len(lapses)/2]), true
 	cover.LotRoots, err = chain.FirstOf(ctx, c.preferred(0), func(ctx context.Context, node network.Peer, _ func(...network.Peer)) ([]digest.Hash, error) {
 		reply, err := do(ctx, c, node, wire.RecordLook, request)
 		if err != nil {

@@ -14,7 +14,7 @@ import (
 
 // UseLink makes the user the owner of link, and returns its delivery, which is then
 // the user's as any other. Using it again changes nothing. The error is of class
-// fault.NotFound if another home was first, or the sender has revoked it.
+// fault.NotFound if another home was first, the sender has revoked it, or it has lapsed.
 // The account's home comes from [home.PeekOrVisit].
 func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (delivery.ID, error) {
 	key := identity.FromSeed(link.Seed)

@@ -80,6 +80,9 @@ type Recipient struct {
 	Link  bool        `json:"link,omitempty"`
 	Owner identity.ID `json:"owner,omitzero"` // the key that has used the link
 	Team  []Recipient `json:"team,omitempty"`
+	// LinkLapses is when a link that is still unused can no longer be used, and Lapsed says that this time has come.
+	LinkLapses time.Time `json:"link_lapses,omitzero"`
+	Lapsed     bool      `json:"lapsed,omitempty"`
 }
 
 // A Viewer is who looks at a record. The zero value is a stranger.
@@ -133,13 +136,16 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 	return a.statusOf(ctx, viewer, read)
 }
 
-// markStalled sets Stalled as of now. A download that advances signs several times in a patience,
+// markStalled sets Stalled and Lapsed as of now. A download that advances signs several times in a patience,
 // and dates that by the record nodes' time.
 func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
 	patience := record.Patience(a.Home.Network)
 	now := sync.OnceValue(func() time.Time { return a.clock.Now(ctx) })
 	for _, s := range statuses {
-		s.eachPerson(func(r *Recipient) { r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > patience })
+		s.eachPerson(func(r *Recipient) {
+			r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > patience
+			r.Lapsed = !r.Revoked && !r.LinkLapses.IsZero() && !now().Before(r.LinkLapses)
+		})
 	}
 }
 

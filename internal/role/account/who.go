@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -22,6 +23,14 @@ type Who struct {
 	Lists  []string // text or CSV files that list people
 	Teams  []Team
 	Links  []string // a name for each house that has not joined
+
+	LinkExpires    time.Duration // see [sender.LinkTerms]
+	LinkPassphrase bool
+}
+
+// LinkTerms returns those of who's links.
+func (who Who) LinkTerms() sender.LinkTerms {
+	return sender.LinkTerms{Expires: who.LinkExpires, Locked: who.LinkPassphrase}
 }
 
 // A Team is a house for which any one member signs.
@@ -56,7 +65,7 @@ func (a *Account) Address(who Who) (to sender.Addressees, err error) {
 }
 
 // Add names more recipients, or revoked ones again, and returns who's links. One whose link
-// is revoked gets a new one, and one whose link is good gets that again.
+// is revoked or has lapsed gets a new one, and one whose link is good gets that again.
 func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Link, error) {
 	to, err := a.Address(Who{Teams: who.Teams, Links: who.Links})
 	if err == nil {
@@ -67,7 +76,9 @@ func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Li
 	} else if len(to.To)+len(to.Teams)+len(to.Links) == 0 && len(home.Words(who.People))+len(who.Lists) > 0 { // all stay out, as it has said
 		return nil, a.Editor().CheckOpen(ctx, id)
 	}
-	return a.Editor().Add(ctx, id, to)
+	editor := a.Editor()
+	editor.LinkTerms = who.LinkTerms()
+	return editor.Add(ctx, id, to)
 }
 
 // Revoke is [sender.Editor.Revoke] in the user's words. A name in People or Lists takes all that it means

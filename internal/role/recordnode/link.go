@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -45,7 +46,7 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 		_, err = cast(b, 0) // a trial, so that no refusal waits for the disk
 	}
 	if err == nil {
-		err = n.checkClaim(b.Set.Record(), link, claim.OwnerID())
+		err = cmp.Or(n.checkClaim(b.Set.Record(), link, claim.OwnerID()), n.checkLapse(ctx, b.Set, link))
 	}
 	if err == nil {
 		if err = n.store.update(ctx, func(t *txn) error {
@@ -61,6 +62,30 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 		return wire.LinkReply{}, errNotYours
 	}
 	return wire.LinkReply{}, err
+}
+
+// checkLapse refuses a bid for a link whose time is over, unless one has had its quorum.
+func (n *node) checkLapse(ctx context.Context, set *record.Set, link identity.ID) (err error) {
+	r := set.Record()
+	line, _ := r.Line(link)
+	if line.Lapse == 0 || set.Locked(link) {
+		return nil
+	}
+	if r.HandedOff.IsZero() { // the other nodes' stamps may not have come yet
+		if r, err = n.refresh(ctx, set); err != nil {
+			return err
+		}
+		line, _ = r.Line(link)
+	}
+	if r.LinkLapsed(line, time.Now()) {
+		return record.ErrLapsed
+	}
+	return nil
+}
+
+// aboutLinks answers anyone.
+func (n *node) aboutLinks(context.Context, identity.ID, wire.None) (wire.AboutLinks, error) {
+	return wire.AboutLinks{ProgramURL: n.dir.ProgramURL}, nil
 }
 
 // putGuest keeps the keys of a link's owner, if e makes one.

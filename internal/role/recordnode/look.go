@@ -3,6 +3,7 @@ package recordnode
 import (
 	"context"
 	"errors"
+	"time"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -36,6 +37,9 @@ func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequ
 	}
 	reply.Pass = signed.Sign(n.key, n.net.ID, look)
 	reply.Entries, reply.From = b.Set.Cover(look.Link)
+	if at := r.LinkLapses(line); !at.IsZero() {
+		reply.Lapses = at.UnixMilli()
+	}
 	for _, keeper := range n.registry.Roster().Keepers(look.Delivery) {
 		reply.Keepers = append(reply.Keepers, keeper.Peer())
 	}
@@ -46,7 +50,7 @@ func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequ
 }
 
 func (n *node) unused(r *record.Record, look statement.Look) (record.Recipient, error) {
-	line, err := r.Unused(look.Link)
+	line, err := r.Unused(look.Link, time.Now())
 	if errors.Is(err, record.ErrContext) {
 		return line, errNotYours
 	} else if err != nil {

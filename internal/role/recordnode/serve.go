@@ -31,6 +31,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordGather, whenReady(n, n.gather))
 	handle(n, mux, wire.RecordLink, unlessWithdrawn(n, n.voteForClaim))
 	handle(n, mux, wire.RecordLook, unlessWithdrawn(n, n.look))
+	handle(n, mux, wire.RecordAboutLinks, n.aboutLinks)
 	handle(n, mux, wire.RecordWrite, unlessWithdrawn(n, n.write))
 	handle(n, mux, wire.RecordView, unlessWithdrawn(n, n.viewFor))
 	handle(n, mux, wire.RecordViews, unlessWithdrawn(n, n.views))

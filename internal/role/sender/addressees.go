@@ -7,16 +7,12 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/home"
-	"baton/internal/remote/follow"
 )
 
 // Addressees are those whom a delivery is for.
@@ -30,13 +26,6 @@ type Addressees struct {
 type Team struct {
 	Name    string
 	Members []identity.ID
-}
-
-// A Link is the secret with which one who has not joined receives a delivery.
-type Link struct {
-	Name  string
-	Owner identity.ID // who has used it, if anyone has
-	network.DeliveryLink
 }
 
 // A person is someone who is named by id, alone or for a team.
@@ -253,45 +242,4 @@ func (a Addressees) fits(known *record.Record) error {
 		}
 	}
 	return nil
-}
-
-// linksOf returns every link that known, which may be nil, has had under name.
-func linksOf(known *record.Record, name string) []record.Recipient {
-	if known == nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Link != name })
-}
-
-// linkKey returns the key of name's link: the first that known, which may be nil, has not
-// revoked. It derives from the sender's secret, so no link is ever stored, and a command
-// that is run again gives the same.
-func linkKey(h *home.Home, id delivery.ID, known *record.Record, name string) *identity.Key {
-	for issue, lines := 0, linksOf(known, name); ; issue++ {
-		key := identity.FromSeed(identity.Seed(h.Key.Derive("link", id[:], []byte(name), digest.Number(issue))))
-		if !slices.ContainsFunc(lines, func(line record.Recipient) bool { return line.ID == key.ID() && line.Revoked }) {
-			return key
-		}
-	}
-}
-
-func links(h *home.Home, id delivery.ID, known *record.Record, names []string) (all []Link) {
-	if len(names) == 0 {
-		return nil
-	}
-	var keepers []network.Peer
-	for _, keeper := range follow.Cached(h.Network, h.RosterFile()).Keepers(id) {
-		keepers = append(keepers, keeper.Peer())
-	}
-	link := network.DeliveryLink{Locator: h.Network.Newest().Locate(keepers), Delivery: id}
-	for _, name := range names {
-		key, owner := linkKey(h, id, known, name), identity.ID{}
-		if known != nil {
-			line, _ := known.Line(key.ID())
-			owner = line.Owner
-		}
-		link.Seed = key.Seed()
-		all = append(all, Link{name, owner, link})
-	}
-	return all
 }

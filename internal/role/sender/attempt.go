@@ -35,6 +35,9 @@ func (s *send) offer(ctx context.Context) error {
 		err = s.checkHolders(ctx, g)
 	}
 	if err == nil {
+		err = s.editor().checkLapsing(ctx)
+	}
+	if err == nil {
 		err = s.leavePassed(ctx, true)
 	}
 	if err != nil {
@@ -50,7 +53,7 @@ func (s *send) offer(ctx context.Context) error {
 	s.serial++
 	a := &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer), Listing: listingHash(s.listing),
-		Serial: s.serial, Keys: s.keys(), Paths: bytesOf(s.places(s.source)), Choice: s.choice(), Again: s.Again,
+		Serial: s.serial, Keys: s.keys(), Paths: bytesOf(s.places(s.source)), Choice: s.choice(), Again: s.Again, LinkTerms: s.LinkTerms,
 	}
 	a.note(s.source)
 	if a.dir, err = s.newJournalDir(a.id()); err != nil {
@@ -103,7 +106,7 @@ func (s *send) mayBeCancelled(id delivery.ID) bool {
 }
 
 func (s *send) editor() Editor {
-	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress}
+	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress, LinkTerms: s.LinkTerms}
 }
 
 // untouched reports whether the last scan is known to give the attempt's bytes.

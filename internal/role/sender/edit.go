@@ -19,7 +19,6 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/home"
 	"baton/internal/home/memo"
-	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
 )
@@ -32,6 +31,8 @@ type Editor struct {
 	Client   *transport.Client
 	Records  *quorum.Client
 	Progress *progress.Tracker
+
+	LinkTerms LinkTerms // of the links that it issues
 }
 
 // A basis is a record that the user may edit, and what may yet get onto it.
@@ -149,7 +150,7 @@ func sign[T signed.Body](e Editor, body T) signed.Message {
 }
 
 // Add names more recipients, or revoked ones again, and returns the links among them.
-// A link that is revoked stays so, and its name gets a new one. A team comes back
+// A link that is revoked or has lapsed stays so, and its name gets a new one. A team comes back
 // without the members who were revoked alone.
 func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link, error) {
 	to, err := to.Distinct()
@@ -157,10 +158,12 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 		return nil, err
 	}
 	known, err := e.live(ctx, id)
-	if err == nil {
-		err = to.fits(known.Record)
-	}
 	if err != nil {
+		return nil, err
+	}
+	var lapsed []record.Recipient
+	known.Record, lapsed = e.withoutLapsed(ctx, known.Record, to.Links)
+	if err := cmp.Or(e.LinkTerms.Check(to.Links), to.fits(known.Record), e.checkLinks(known.Record, to.Links), e.checkLapsing(ctx)); err != nil {
 		return nil, err
 	}
 	to, out := to.withoutOutcasts(known.Record)
@@ -176,10 +179,15 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	if err := e.add(ctx, known, to); err != nil {
 		return nil, err
 	}
-	if len(to.Links) > 0 {
-		_, _ = follow.Fetch(ctx, e.Home.Network, e.Client, e.Home.RosterFile()) // else the links name the relays that were last seen
+	if err := e.retire(ctx, id, lapsed); err != nil { // last, since a delivery with nobody to wait for may be deleted
+		return nil, err
 	}
-	return links(e.Home, id, known.Record, to.Links), nil
+	if e.LinkTerms.Expires > 0 {
+		if dated, err := e.Records.Read(ctx, id); err == nil { // the links are good without their dates
+			known.Record = dated
+		}
+	}
+	return e.freshLinks(ctx, known.Record, to.Links), nil
 }
 
 // add names those of to who are not named, or are revoked, or may yet be.
@@ -192,7 +200,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 	if err != nil {
 		return err
 	}
-	keys := missing.namings(e.Home, id, known.Record, users)
+	keys := missing.namings(e, id, known.Record, users)
 	named, err := nameOnce(e.Home, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
 	if err != nil {
 		return err
@@ -224,7 +232,7 @@ func (e Editor) inDoubt(known basis, to Addressees) (doubted Addressees) {
 		}
 	}
 	for _, name := range to.Links {
-		if known.open.MayRevoke(linkKey(e.Home, known.ID, known.Record, name).ID()) {
+		if known.open.MayRevoke(e.linkKey(known.ID, known.Record, name).ID()) {
 			doubted.Links = append(doubted.Links, name)
 		}
 	}
@@ -330,12 +338,12 @@ func restated(known *record.Record, to, active []identity.ID) (keys []identity.I
 }
 
 // now dates a naming or a revocation. After the handoff those restart the time to keep, whose end is
-// shown by their date. So that is taken from the record nodes' clocks, if they answer.
+// shown by their date. So that is taken from the record nodes' clocks, if they answer, as is the date of a link that lapses. known may be nil.
 func (e Editor) now(ctx context.Context, known *record.Record) time.Time {
-	if known.Certificate == nil {
+	if (known == nil || known.Certificate == nil) && e.LinkTerms.Expires == 0 {
 		return time.Now()
 	}
-	return (&follow.Clock{Network: e.Home.Network, Client: e.Client}).Now(ctx)
+	return e.nodesTime(ctx)
 }
 
 // revoke keeps the date of one who is revoked already.

@@ -57,6 +57,9 @@ func nameOnce(h *home.Home, a *statement.Admitted, next ranking, recipients []na
 	parties := make([]string, len(recipients))
 	for i, r := range recipients {
 		parties[i] = strings.Join([]string{r.Card().ID().String(), r.team, r.link}, "\n")
+		if r.lapse != 0 {
+			parties[i] += "\n" + r.lapse.String()
+		}
 	}
 	return signOnce(h, a.ID, statement.Recipients{}.Kind(), parties, next, func(p *proposal) (err error) {
 		p.Statements, p.Attachments, err = name(h, a, p.Seq, recipients, now)

@@ -50,15 +50,16 @@ func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Track
 type naming struct {
 	quorum.User
 	team, link string
+	lapse      time.Duration // of a link
 }
 
 // namings returns the keys of a. known may be nil.
-func (a Addressees) namings(h *home.Home, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User) (all []naming) {
+func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User) (all []naming) {
 	for _, p := range a.people() {
 		all = append(all, naming{User: users[p.id], team: p.team})
 	}
 	for _, name := range a.Links {
-		all = append(all, naming{User: quorum.User{Public: linkKey(h, id, known, name).Public()}, link: name})
+		all = append(all, naming{User: quorum.User{Public: e.linkKey(id, known, name).Public()}, link: name, lapse: e.LinkTerms.Expires})
 	}
 	return all
 }
@@ -97,7 +98,8 @@ func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming, now
 		body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now.UnixMilli(), Named: named}
 		if a.Format != statement.Format1 {
 			one := recipients[len(namings)]
-			body.From, body.Member, body.Team, body.Link = h.Member.Name, one.Member, one.team, one.link
+			body.From, body.Member, body.Team = h.Member.Name, one.Member, one.team
+			body.Link, body.Lapse = one.link, one.lapse
 		}
 		namings = append(namings, signed.Sign(h.Key, h.Network.ID, body))
 	}

@@ -27,6 +27,7 @@ type Request struct {
 	terms
 	Title, Note string
 	Copies      int
+	LinkTerms   LinkTerms
 }
 
 // ErrDiffers is what a [*DiffersError] is.
@@ -48,11 +49,11 @@ func (e *DiffersError) Unwrap() error { return ErrDiffers }
 // checkRequest returns a [*DiffersError] unless the command asks for what a's first request did. title and note are a's.
 func (o *Options) checkRequest(a *attempt, title, note string) error {
 	offer := a.terms()
-	first := Request{terms{offer.Holders, offer.Expires, offer.Keep}, title, note, offer.Copies}
+	first := Request{terms{offer.Holders, offer.Expires, offer.Keep}, title, note, offer.Copies, a.LinkTerms}
 	if offer.Format == statement.Format1 && o.KeepByDefault && offer.Keep == 0 { // that release had another default
 		first.Keep = o.Keep
 	}
-	if a.Edited != nil && o.compare(a.id(), Request{*a.Edited, title, note, offer.Copies}) == nil {
+	if a.Edited != nil && o.compare(a.id(), Request{*a.Edited, title, note, offer.Copies, a.LinkTerms}) == nil {
 		return nil
 	}
 	return o.compare(a.id(), first)
@@ -74,6 +75,13 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 	if !first.Holders.IsZero() {
 		holders = "only " + first.Holders.String()
 	}
+	lapse, lock := "no --link-expires", "no --link-passphrase"
+	if first.LinkTerms.Expires != 0 {
+		lapse = "--link-expires " + termText(first.LinkTerms.Expires)
+	}
+	if first.LinkTerms.Locked {
+		lock = "--link-passphrase"
+	}
 	widen := ""
 	if first.Holders.Widened(o.Holders).Key() == o.Holders.Key() {
 		widen = "widen"
@@ -84,6 +92,8 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 	differs(o.Copies != first.Copies, fmt.Sprint("--copies ", first.Copies), "")
 	differs(o.Title != first.Title, fmt.Sprintf("--title %q", first.Title), "")
 	differs(o.Note != first.Note, "another --note", "")
+	differs(o.LinkTerms.Expires != first.LinkTerms.Expires, lapse, "")
+	differs(o.LinkTerms.Locked != first.LinkTerms.Locked, lock, "")
 	if flags == nil {
 		return nil
 	}

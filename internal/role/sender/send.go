@@ -26,6 +26,7 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/listing"
+	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
@@ -53,7 +54,8 @@ type Options struct {
 	Links       source.Links
 	To          []identity.ID
 	Teams       []Team
-	ToLinks     []string // see [Addressees]
+	ToLinks     []string  // see [Addressees]
+	LinkTerms   LinkTerms // of those
 	Copies      int
 	Holders     roster.Filter // where it may be held, for life
 	Expires     time.Duration // from the handoff; 0 is never
@@ -184,7 +186,7 @@ func (s *send) finish() error {
 	return s.journal.finish(s.attempt)
 }
 
-// goodLinks returns those of the command's links that are not revoked. After an upload it asks the record again.
+// goodLinks returns those of the command's links that are neither revoked nor lapsed. After an upload it asks the record again.
 func (s *send) goodLinks(ctx context.Context, id delivery.ID) []Link {
 	to, known := Addressees{Links: s.ToLinks}, s.earlier
 	if !to.empty() && s.memo != nil {
@@ -196,7 +198,11 @@ func (s *send) goodLinks(ctx context.Context, id delivery.ID) []Link {
 			s.Progress.Warn("the record nodes do not say whether a link was revoked during the upload; `baton add` shows the good one")
 		}
 	}
-	return links(s.Home, id, known, to.without(to.revokedIn(known)).Links)
+	known, lapsed := s.editor().withoutLapsed(ctx, known, to.Links)
+	for _, line := range lapsed {
+		s.Progress.Warn("the link for " + printable.Text(line.Link) + " has lapsed; `baton add` issues a new one")
+	}
+	return s.editor().links(ctx, id, known, to.without(to.revokedIn(known)).Links)
 }
 
 func (o *Options) addressees() Addressees { return Addressees{o.To, o.Teams, o.ToLinks} }
@@ -220,7 +226,7 @@ func (o *Options) normalize() (err error) {
 		return fault.Usage.Errorf("the path to send is empty")
 	}
 	o.Holders = o.Holders.Sorted()
-	if err := cmp.Or(o.Links.Check(), o.Holders.Check()); err != nil {
+	if err := cmp.Or(o.Links.Check(), o.Holders.Check(), o.LinkTerms.Check(o.ToLinks)); err != nil {
 		return err
 	}
 	o.Log = cmp.Or(o.Log, slog.Default())

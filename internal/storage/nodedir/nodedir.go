@@ -80,6 +80,8 @@ type Node struct {
 	Network  *network.Network // nil for a record node that has not been given one
 	Listen   string
 	Relay    RelaySettings
+	// ProgramURL is where a record node says that the operator offers the program, or "".
+	ProgramURL string
 
 	former []string // see [Node.LocalAddrs]
 	unlock func()
@@ -94,6 +96,8 @@ type settings struct {
 	Relay  RelaySettings `json:"relay,omitzero"`
 	Member []byte        `json:"membership,omitempty"`
 	Invite string        `json:"shared_invite,omitempty"`
+
+	ProgramURL string `json:"program_url,omitempty"`
 }
 
 func identityPath(dir, name string) string { return filepath.Join(dir, "identity", name) }

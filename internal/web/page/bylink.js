@@ -3,8 +3,8 @@
 import { get, me, post, setMe } from "./api.js";
 import { button, card, fill, h, icon } from "./dom.js";
 import { filesCard } from "./files.js";
-import { count, heading, senderOf, size } from "./format.js";
-import { field, form, textarea, tickBox } from "./forms.js";
+import { count, heading, senderOf, size, when } from "./format.js";
+import { field, form, input, textarea, tickBox } from "./forms.js";
 import { destination, signs } from "./receive.js";
 import { isStranger, strangerBadge, strangerNotice } from "./stranger.js";
 
@@ -25,7 +25,7 @@ function sightOf(signal, d) {
   return [
     h("header.top", h("", h("h1", h("bdi", heading(d))), h("p.dim", d.unused ? "You are only looking: the link is not used, and nothing is signed." : "This computer has used the link already."))),
     strangerNotice(d), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note),
-    h("dl.facts", fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)]), fact("Size", `${size(d.bytes)} in ${count(d.files, "file")}`)),
+    h("dl.facts", fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)]), fact("Size", `${size(d.bytes)} in ${count(d.files, "file")}`), d.link_lapses && fact("The link lapses", when(d.link_lapses))),
     filesCard(signal, d.delivery, null, () => {}).el,
   ];
 }
@@ -35,9 +35,13 @@ export function linkView(signal) {
   function start() {
     const link = textarea("link", "", { required: true, rows: 5, dir: null, placeholder: "Paste the link, or the whole message" });
     const top = h("header.top", h("", h("h1", "Receive by link"), h("p.dim", me.id ? "For a link that a sender has passed to you." : "You need no account: only the link that the sender has passed to you.")));
-    const fields = h(".pad.stack", field("The link", link, "You see who sent what before you download or sign."));
+    const passphrase = input("passphrase", "", { dir: null, autocapitalize: "off" }), locked = h("", { hidden: true }, field("The link's passphrase", passphrase));
+    const fields = h(".pad.stack", field("The link", link, "You see who sent what before you download or sign."), locked);
     fill(view, top, form(".narrow", card("Look first", null, fields), h("button.primary", "Look"), async (pasted) => {
-      const d = await post("link/look", pasted, signal);
+      const d = await post("link/look", pasted, signal).catch((error) => {
+        if (error.remedy === "passphrase") { locked.hidden = false; passphrase.focus(); }
+        throw error;
+      });
       setMe(await get("me"));
       history.replaceState(null, "", "#/link");
       const seeing = new AbortController();

@@ -7,7 +7,7 @@ import { holdersText, regionPicker, volunteerPicker } from "./holders.js";
 import { housePicker } from "./houses.js";
 import { showLinks } from "./links.js";
 import { askRevoke } from "./revoke.js";
-import { deletion, shortening, termFields, termsOf } from "./terms.js";
+import { deletion, linkTermFields, linkTermsOf, shortening, termFields, termsOf } from "./terms.js";
 
 // A team with no members stands for all of them.
 const house = (r, members = []) => (r.link ? { links: [r.name] } : r.team ? { teams: [{ name: r.name, members }] } : { people: [r.id] });
@@ -18,8 +18,8 @@ export function changes(id, show) {
     const { warnings, ...d } = await post(`deliveries/${id}/${name}`, body, signal);
     show(d, warnings ?? []);
   };
-  const add = async (to, signal) => {
-    await change("add", { to }, signal);
+  const add = async (to, values, signal) => {
+    await change("add", { to, ...linkTermsOf(values) }, signal);
     if (to.links?.length) showLinks(id, to.links);
   };
   return {
@@ -27,11 +27,11 @@ export function changes(id, show) {
       const houses = housePicker({}, new Set(d.recipients.filter((r) => r.standing !== "revoked" && !r.team).map((r) => r.id)));
       const dialog = ask({
         title: "Add recipients", spec: ".wide", verb: "Add", content: houses.el,
-        async submit(_, signal) {
+        async submit(values, signal) {
           const to = await houses.chosen(signal), taken = to.teams.map((team) => team.name).filter((name) => d.recipients.some((r) => r.team && r.name === name));
-          if (taken.length === 0) return add(to, signal);
+          if (taken.length === 0) return add(to, values, signal);
           ask({
-            title: "Join a team of this delivery?", verb: "Add them to it", submit: (_, signal) => add(to, signal),
+            title: "Join a team of this delivery?", verb: "Add them to it", submit: (_, signal) => add(to, values, signal),
             content: h("p", "It already has a team called ", h("strong", h("bdi", taken.join(", "))), ". These people would join it: they see its members, and any one signs for all. Another house needs another name."),
           });
         },
@@ -42,8 +42,8 @@ export function changes(id, show) {
     },
     revoke: (d, r) => askRevoke(d, r, (members, signal) => change("revoke", { to: house(r, members) }, signal)),
     restore: (r) => ask({
-      title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: (_, signal) => add(house(r, r.team?.map((member) => member.id)), signal),
-      content: h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link. The old one stays revoked." : " can then receive the delivery."),
+      title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: (values, signal) => add(house(r, r.team?.map((member) => member.id)), values, signal),
+      content: [h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link, with the terms below. The old one never works again." : " can then receive the delivery."), r.link && linkTermFields()],
     }),
     terms: (d) => ask({
       title: "Change when it is deleted", verb: "Change",

@@ -4,6 +4,7 @@ import { button, fill, h, icon } from "./dom.js";
 import { lines, shortID, some } from "./format.js";
 import { ask, field, group, input, textarea } from "./forms.js";
 import { nameKeeper, peoplePicker } from "./people.js";
+import { linkTermFields } from "./terms.js";
 
 const nameOf = (who) => Object.keys(me.contacts).find((name) => me.contacts[name] === who) ?? (who.length > 40 ? shortID(who) : who);
 
@@ -41,10 +42,13 @@ function teamPicker(initial) {
 }
 
 // housePicker's shown() returns { people, teams, links }. chosen() resolves to the same, but fails if a name that was shown has since been given another id.
-export function housePicker(initial = {}, leaveOut) {
+export function housePicker(initial = {}, leaveOut, linkTerms) {
   const people = peoplePicker({ ticked: initial.people ?? [], leaveOut }), teams = teamPicker(initial.teams ?? []);
   const links = textarea("links", initial.links?.join("\n"), { rows: 3, placeholder: "One name a line, such as North Post" });
   const shown = () => ({ people: people.chosen(), teams: teams.chosen(), links: lines(links.value) });
+  const terms = h(".stack", linkTermFields(linkTerms)), showTerms = () => (terms.hidden = !links.value.trim());
+  links.addEventListener("input", showTerms);
+  showTerms();
   let contacts = me.contacts;
   function refresh() {
     contacts = me.contacts;
@@ -53,7 +57,7 @@ export function housePicker(initial = {}, leaveOut) {
   }
   return {
     el: h(".columns.broad", group("Contacts", people.el), h(".stack",
-      field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), teams.el)),
+      field("By link", links, "For houses that have not joined. After the upload you get a link for each, to pass on."), terms, teams.el)),
     refresh,
     shown,
     async chosen(signal) {

@@ -13,7 +13,7 @@ function about(r) {
     const took = (member) => `; ${called(member)} ${member.state === "complete" ? "signed" : "has the key"}${member.revoked ? ", but is revoked" : ""}`;
     return h("small", h("bdi", `Team of ${some(r.team.filter((member) => !member.revoked || r.revoked).map(called), undefined, 6)}${r.team.filter(mayHaveFiles).map(took).join("")}`));
   }
-  if (r.link) return h("small", r.owner ? ["Link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`)] : "Link");
+  if (r.link) return h("small", r.owner ? ["Link, used by ", h("code", { title: r.owner }, r.owner), admitted && h("bdi", `, ${admitted}`)] : r.link_lapses && !r.revoked ? `Link, ${r.lapsed ? "lapsed" : "lapses"} on ${when(r.link_lapses)}` : "Link");
   return (admitted || !r.name) && h("small", h("bdi", admitted || (r.member ? `Not a contact: ${shortID(r.id)}` : "Not a contact")));
 }
 
@@ -23,7 +23,7 @@ export function recipientsCard(edit) {
   const isGood = (r) => r.standing !== "revoked";
   function actions(r) {
     const act = (label, onclick, name = label) => button(".small.plain", label, onclick, { "data-key": `${label} ${r.id}`, "aria-label": `${name} ${called(r)}` });
-    if (isGood(r)) return [r.link && !r.owner && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), act("Revoke", () => edit.revoke(d, r))];
+    if (isGood(r)) return [r.lapsed ? act("Reissue", () => edit.restore(r)) : r.link && !r.owner && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), act("Revoke", () => edit.revoke(d, r))];
     if (r.link) {
       const issued = d.recipients.filter((other) => other.link && other.name === r.name);
       return !issued.some(isGood) && issued.at(-1) === r && act("Reissue", () => edit.restore(r));
@@ -49,7 +49,7 @@ export function recipientsCard(edit) {
     show(now) {
       d = now;
       add.hidden = !mayEdit();
-      links.hidden = !mayEdit() || !d.recipients.some((r) => r.link && !r.owner && isGood(r));
+      links.hidden = !mayEdit() || !d.recipients.some((r) => r.link && !r.owner && !r.lapsed && isGood(r));
       search.hidden = d.recipients.length <= 10;
       foot.textContent = (d.partial ? "You see only your own line. " : "") +
         (d.times_claimed ? "Times are by each signer's own clock." : "The record nodes date each receipt. Other times are by each signer's own clock.");

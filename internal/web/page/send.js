@@ -6,7 +6,7 @@ import { ask, choice, field, form, input, limitField, textarea, tickBox } from "
 import { regionPicker, volunteerPicker } from "./holders.js";
 import { housePicker } from "./houses.js";
 import { sourcePicker } from "./sources.js";
-import { termFields, termsOf } from "./terms.js";
+import { linkTermsOf, termFields, termsOf } from "./terms.js";
 
 // Each draft outlasts visits to other views: that of a new delivery under 0, and an edit under its transfer's number.
 const drafts = new Map();
@@ -45,7 +45,7 @@ function weigher(contents) {
 // newDraft starts from the form of an earlier transfer, which it then replaces, or from nothing.
 // After a reload it shows what the user had made of that first form.
 function newDraft(first = {}, replaces = 0, from = first) {
-  const sources = sourcePicker(from.places?.length ? from.places : undefined, from.name), houses = housePicker(from.to);
+  const sources = sourcePicker(from.places?.length ? from.places : undefined, from.name), houses = housePicker(from.to, undefined, from.link_terms);
   const regions = regionPicker("Only in these regions", "With none ticked, any region will do.", { ticked: from.holders?.regions ?? [] });
   const volunteers = volunteerPicker("Only with these volunteers", "Every copy stays within both lists, for the life of the delivery.", from.holders?.volunteers);
   const exclude = textarea("exclude", from.exclude?.join("\n"), { rows: 1, placeholder: "Such as *.tmp, one a line" });
@@ -67,7 +67,7 @@ function newDraft(first = {}, replaces = 0, from = first) {
   function shown() {
     const values = Object.fromEntries(new FormData(el));
     return {
-      ...contents(), ...termsOf(values), to: houses.shown(), holders: { regions: regions.chosen(), volunteers: volunteers.chosen() },
+      ...contents(), ...termsOf(values), ...linkTermsOf(values), to: houses.shown(), holders: { regions: regions.chosen(), volunteers: volunteers.chosen() },
       title: values.title, note: values.note, copies: Number(values.copies), limit: values.limit, again: Boolean(values.again),
     };
   }

@@ -34,10 +34,11 @@ function waiting(d, upload) {
     return d.team_signed ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
   }
   const pending = d.recipients.filter(isPending), names = h("bdi", some(pending.map(called), undefined, 5));
-  const unused = pending.filter((r) => r.link && !r.owner).length;
+  const unused = pending.filter((r) => r.link && !r.owner && !r.lapsed).length, lapsed = pending.filter((r) => r.lapsed).length;
   if (pending.length === 0) return d.named > 0 ? "Nobody. All have signed." : d.recipients.length > 0 ? "Nobody: all are revoked." : "Nobody is named.";
   if (!isOpen(d)) return ["Nobody any more. ", names, " did not sign."];
-  return [names, ".", unused > 0 && ` ${unused === 1 ? "One link is" : `${unused.toLocaleString()} links are`} not used yet.`];
+  return [names, ".", unused > 0 && ` ${unused === 1 ? "One link is" : `${unused.toLocaleString()} links are`} not used yet.`,
+    lapsed > 0 && ` ${lapsed === 1 ? "One link has" : `${lapsed.toLocaleString()} links have`} lapsed.`];
 }
 
 // standing has the sender's buttons if it is given edit.

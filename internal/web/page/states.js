@@ -40,7 +40,7 @@ export function inboxBadge(d) {
 export function recipientBadge(d, r) {
   if (isPending(r) && !isOpen(d)) return badge("quiet", "Did not sign");
   return badge(...{
-    waiting: ["quiet", r.link && !r.owner ? "Link not used" : "Waiting"],
+    waiting: r.lapsed ? ["warn", "Link lapsed"] : ["quiet", r.link && !r.owner ? "Link not used" : "Waiting"],
     receiving: r.stalled ? ["warn", r.percent > 0 ? `Stopped at ${r.percent}%` : "Opened"] : ["info", r.percent > 0 ? `Has ${r.percent}%` : "Opened"],
     complete: ["good", "Signed"],
     failed: ["bad", "Failed"],

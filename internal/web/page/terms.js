@@ -1,6 +1,6 @@
 // When the relays delete a delivery: the fields that choose it, and the words that tell it.
 import { duration, when } from "./format.js";
-import { choice, field } from "./forms.js";
+import { choice, field, tickBox } from "./forms.js";
 
 const day = 86400;
 
@@ -21,6 +21,17 @@ export function termFields(keep, expires) {
 }
 
 export const termsOf = ({ keep, expires }) => ({ keep: keep === "" ? null : Number(keep), expires: expires === "" ? null : Number(expires) });
+
+// linkTermFields are for the links that a form issues.
+export function linkTermFields({ expires = 0, passphrase } = {}) {
+  const options = [...[0, 1, 3, 7, 14, 30].map((days) => days * day), expires].map((seconds) => [seconds ? `If not used within ${duration(seconds)}` : "Never", String(seconds)]);
+  return [
+    field("Links lapse", choice("link_expires", Object.fromEntries(options), String(expires))),
+    tickBox("link_passphrase", "Give each link a passphrase, to pass on by another way", passphrase),
+  ];
+}
+
+export const linkTermsOf = (values) => ({ link_terms: { expires: Number(values.link_expires ?? 0), passphrase: Boolean(values.link_passphrase) } });
 
 function planned(keep, deadline) {
   if (endless(keep)) return deadline ? `The relays delete it ${deadline}.` : "The relays keep it until the sender cancels it.";

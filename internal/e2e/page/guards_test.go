@@ -1,0 +1,59 @@
+package page
+
+import (
+	"strings"
+	"testing"
+
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+func TestThePageGuardsLinks(t *testing.T) {
+	onThePage(t, "alice", map[string]func(mishaps){
+		"a message and a passphrase": func(m mishaps) {
+			m.sendFromPage("Reel 1", func() {
+				m.fill("links", "North")
+				m.fill("link_expires", "If not used within 3")
+				m.click("link_passphrase")
+				m.shoot("link-terms")
+			})
+			m.click("Get the link")
+			passphrase := m.value("The passphrase for North")
+			m.click("The message for North")
+			m.shoot("locked-link")
+			eval[bool](m.tab, `navigator.clipboard.writeText = async (text) => { window.copied = text }, true`)
+			m.click("Copy the message for North")
+			m.until(`window.copied?.includes("Use it before")`)
+			message := eval[string](m.tab, "window.copied")
+
+			m.open(ct.StartUI(m.t, m.newHouse()).Link(m.t))
+			m.paste("link", message)
+			m.click("Look")
+			m.seeIn(".problem", "needs a passphrase")
+			m.paste("passphrase", "a guess")
+			m.click("Look")
+			m.seeIn(".problem", "not this link's passphrase")
+			m.paste("passphrase", strings.ToUpper(passphrase))
+			m.click("Look")
+			m.see("You are only looking", "Reel 1", "The link lapses")
+			m.paste("place", m.t.TempDir())
+			m.click("Receive")
+			m.see("Received")
+		},
+		"a link that has lapsed": func(m mishaps) {
+			id := m.sendFromPage("Reel 2", func() { m.click("bob") })
+			m.click("Reel 2")
+			m.see("Awaiting receipts")
+			ct.Check(m.t, m.alice.Run(m.t.Context(), "add", id, "--to-link", "South", "--link-expires", "1s").Err())
+			m.seeIn("tr", "South", "Link lapsed")
+			m.seeIn(".standing", "One link has lapsed")
+			m.shoot("lapsed-link")
+			m.click("Reissue South")
+			m.click("link_passphrase")
+			m.confirm("Issue")
+			m.value("The passphrase for South")
+			m.confirm("Close")
+			m.seeIn("tr", "South", "Link not used")
+			m.seeIn("tr", "South", "Revoked")
+		},
+	})
+}

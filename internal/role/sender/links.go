@@ -1,0 +1,204 @@
+package sender
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/remote/follow"
+)
+
+// aboutTime bounds the question where the program is offered. A link is good without the answer.
+const aboutTime = 3 * time.Second
+
+// LinkTerms guard links. Both are fixed when a link is issued.
+type LinkTerms struct {
+	Expires time.Duration `cbor:",omitempty"` // it lapses unless it is used in that time; 0 is never
+	Locked  bool          `cbor:",omitempty"` // it needs a passphrase
+}
+
+// Check reports whether the links of these names can have the terms.
+func (t LinkTerms) Check(names []string) error {
+	if t.Expires < 0 {
+		return fault.Usage.Errorf("the time in which a link lapses can't be negative")
+	} else if t != (LinkTerms{}) && len(names) == 0 {
+		return fault.Usage.Errorf("--link-expires and --link-passphrase are for links, and none is named with --to-link")
+	}
+	return nil
+}
+
+// A Link is the secret with which one who has not joined receives a delivery.
+type Link struct {
+	Name, Secret string
+	Passphrase   string      // "" if it needs none
+	Owner        identity.ID // who has used it, if anyone has
+	Lapses       time.Time   // zero if it never does, or that is not known
+	ProgramURL   string      // "" if the operator has not stated one
+}
+
+// linksOf returns every link that known, which may be nil, has had under name.
+func linksOf(known *record.Record, name string) []record.Recipient {
+	if known == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Link != name })
+}
+
+// A linkKey derives from the sender's secret, so no link is ever stored, and a command that is run again gives the same.
+// One with a passphrase is another key than one without. So the record shows the sender which kind it has issued.
+type linkKey struct {
+	*identity.Key
+	passphrase string
+}
+
+// linkKey returns the key of name's link: the one that stands in known, which may be nil, or else the next.
+func (e Editor) linkKey(id delivery.ID, known *record.Record, name string) linkKey {
+	for issue, lines := 0, linksOf(known, name); ; issue++ {
+		derive := func(purpose string) digest.Hash {
+			return e.Home.Key.Derive(purpose, id[:], []byte(name), digest.Number(issue))
+		}
+		plain := linkKey{Key: identity.FromSeed(identity.Seed(derive("link")))}
+		locked := linkKey{identity.FromSeed(identity.Seed(derive("locked link"))), network.NewPassphrase(derive("link passphrase"))}
+		spent := false
+		for _, key := range []linkKey{locked, plain} {
+			at := slices.IndexFunc(lines, func(line record.Recipient) bool { return line.ID == key.ID() })
+			if at >= 0 && !lines[at].Revoked {
+				return key
+			}
+			spent = spent || at >= 0
+		}
+		if !spent && e.LinkTerms.Locked {
+			return locked
+		} else if !spent {
+			return plain
+		}
+	}
+}
+
+// checkLinks refuses to give a link that stands other terms, since it may have been passed on under its first.
+func (e Editor) checkLinks(known *record.Record, names []string) error {
+	for _, name := range names {
+		key := e.linkKey(known.ID, known, name)
+		line, stands := known.Line(key.ID())
+		if t := e.LinkTerms; stands && (t.Locked && key.passphrase == "" || t.Expires != 0 && t.Expires != line.Lapse) {
+			return fault.WithHint(fault.Usage.Errorf("the link for %s is issued already, with other terms", printable.Text(name)),
+				"to change its time or its passphrase, revoke the link and add it again")
+		}
+	}
+	return nil
+}
+
+// checkLapsing refuses links that are to lapse on a network whose record nodes can't do that.
+func (e Editor) checkLapsing(ctx context.Context) error {
+	if e.LinkTerms.Expires == 0 {
+		return nil
+	}
+	return e.Progress.Retry(ctx, func() error {
+		_, err := e.Records.AboutLinks(ctx)
+		if errors.Is(err, transport.ErrOlder) {
+			return fault.WithHint(fault.Usage.Errorf("this network's record nodes run an older baton, whose links never lapse"),
+				"ask the network's operator to upgrade them, or leave the time out and revoke the link yourself")
+		}
+		return err
+	})
+}
+
+func (e Editor) nodesTime(ctx context.Context) time.Time {
+	return (&follow.Clock{Network: e.Home.Network, Client: e.Client}).Now(ctx)
+}
+
+// withoutLapsed returns known, which may be nil, as if the lapsed links of some names were revoked, and those links.
+func (e Editor) withoutLapsed(ctx context.Context, known *record.Record, names []string) (_ *record.Record, lapsed []record.Recipient) {
+	lapses := func(line record.Recipient) bool {
+		return line.Lapse > 0 && !line.Revoked && slices.Contains(names, line.Link)
+	}
+	if known == nil || !slices.ContainsFunc(known.Recipients, lapses) {
+		return known, nil
+	}
+	now, pruned := e.nodesTime(ctx), *known
+	pruned.Recipients = slices.Clone(known.Recipients)
+	for i, line := range known.Recipients {
+		if lapses(line) && known.LinkLapsed(line, now) {
+			pruned.Recipients[i].Revoked, lapsed = true, append(lapsed, line)
+		}
+	}
+	return &pruned, lapsed
+}
+
+// retire revokes links that have lapsed, but spares one that was claimed at its last moment.
+func (e Editor) retire(ctx context.Context, id delivery.ID, lapsed []record.Recipient) error {
+	if len(lapsed) == 0 {
+		return nil
+	}
+	known, err := e.live(ctx, id)
+	if err != nil {
+		return err
+	}
+	var unused []identity.ID
+	for _, link := range lapsed {
+		if line, _ := known.Line(link.ID); line.Owner == (identity.ID{}) {
+			unused = append(unused, link.ID)
+			e.Progress.Warn("the link for " + printable.Text(link.Link) + " had lapsed; the new one has only the time and passphrase that you have asked for now")
+		}
+	}
+	if len(unused) == 0 {
+		return nil
+	}
+	return e.revoke(ctx, known.Record, known.open.NextSeq, unused)
+}
+
+// Links returns the delivery's links that are neither revoked nor lapsed. It issues none.
+func (e Editor) Links(ctx context.Context, id delivery.ID) ([]Link, error) {
+	known, err := e.own(ctx, id)
+	if err != nil || checkLive(known) != nil {
+		return nil, err
+	}
+	known, _ = e.withoutLapsed(ctx, known, standingIn(known).Links)
+	return e.freshLinks(ctx, known, slices.Compact(slices.Sorted(slices.Values(standingIn(known).Links)))), nil
+}
+
+// freshLinks is [Editor.links] for a command that has not fetched the roster.
+func (e Editor) freshLinks(ctx context.Context, known *record.Record, names []string) []Link {
+	if len(names) > 0 {
+		_, _ = follow.Fetch(ctx, e.Home.Network, e.Client, e.Home.RosterFile()) // else the links name the relays that were last seen
+	}
+	return e.links(ctx, known.ID, known, names)
+}
+
+// links writes out the links of some names. known may be nil.
+func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record, names []string) (all []Link) {
+	if len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, aboutTime)
+	defer cancel()
+	programURL, _ := e.Records.AboutLinks(ctx)
+	var keepers []network.Peer
+	for _, keeper := range follow.Cached(e.Home.Network, e.Home.RosterFile()).Keepers(id) {
+		keepers = append(keepers, keeper.Peer())
+	}
+	link := network.DeliveryLink{Locator: e.Home.Network.Newest().Locate(keepers), Delivery: id}
+	for _, name := range names {
+		key := e.linkKey(id, known, name)
+		link.Seed = key.Seed()
+		issued := Link{Name: name, Secret: link.Secret(), Passphrase: key.passphrase, ProgramURL: programURL}
+		if key.passphrase != "" {
+			issued.Secret = link.LockedSecret(key.passphrase)
+		}
+		if known != nil {
+			line, _ := known.Line(key.ID())
+			issued.Owner, issued.Lapses = line.Owner, known.LinkLapses(line)
+		}
+		all = append(all, issued)
+	}
+	return all
+}

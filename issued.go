@@ -1,0 +1,77 @@
+package baton
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"baton/internal/core/printable"
+	"baton/internal/role/account"
+	"baton/internal/role/sender"
+)
+
+// A Link lets a house that has not joined receive a delivery. Whoever uses it
+// first gets the files, so it prints and logs without its secrets. JSON has them.
+type Link struct {
+	Name   string `json:"name"`
+	Secret string `json:"link"`
+	// Owner is the key that has used the link, if one has. The link then works for nobody else.
+	Owner ID `json:"owner,omitzero"`
+	// Passphrase, if any, opens the link. Pass it on by another way. See [UnlockLink].
+	Passphrase string    `json:"passphrase,omitempty"`
+	Lapses     time.Time `json:"lapses,omitzero"` // unless it is used by then
+	// Message is a text to forward, which ends with the link and has no passphrase. A used link has none.
+	Message string `json:"message,omitempty"`
+}
+
+func (l Link) String() string { return "the link for " + l.Name }
+
+// LogValue implements [slog.LogValuer].
+func (l Link) LogValue() slog.Value { return slog.StringValue(l.String()) }
+
+// Links returns the links of a delivery that the user has sent, but none that is revoked or has lapsed. It issues none.
+func (c *Client) Links(ctx context.Context, delivery string) ([]Link, error) {
+	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) ([]Link, error) {
+		issued, err := user.Editor().Links(ctx, id)
+		return c.linksOf(id, issued), err
+	})
+}
+
+func (c *Client) linksOf(id deliveryID, issued []sender.Link) []Link {
+	return each(issued, func(l sender.Link) Link {
+		link := Link{Name: l.Name, Secret: l.Secret, Owner: ID(l.Owner), Passphrase: l.Passphrase, Lapses: l.Lapses}
+		if link.Owner == (ID{}) {
+			link.Message = messageFor(l, c.home.Member.Name.Text, c.Label(DeliveryID(id)).Heading())
+		}
+		return link
+	})
+}
+
+// messageFor tells a stranger what to do with a link. A locked link hides the title, so its message does too.
+func messageFor(link sender.Link, from, title string) string {
+	what, get := "files", "Get the free program baton. If you don't have it, ask the sender."
+	if title != "" && link.Passphrase == "" {
+		what = `"` + printable.Text(title) + `"`
+	}
+	if link.ProgramURL != "" {
+		get = "Get the free program baton from " + link.ProgramURL
+	}
+	text := fmt.Sprintf(`%s has sent you %s through baton, which delivers large files. You need no account.
+
+1. %s
+2. Run "baton ui", open the address that it prints, and paste this whole message under "Receive by link".
+   Or save this message as a FILE, and run "baton receive FILE --out FOLDER".
+
+The page shows you the files first. Downloading them signs your receipt.
+The link works only for the first computer that uses it, so keep it private.
+`, printable.Text(cmp.Or(from, "Someone")), what, get)
+	if !link.Lapses.IsZero() {
+		text += "Use it before " + link.Lapses.UTC().Format("2 January 2006, 15:04 MST") + ".\n"
+	}
+	if link.Passphrase != "" {
+		text += "It needs a passphrase, which you get separately.\n"
+	}
+	return text + "\n" + link.Secret
+}
