@@ -114,6 +114,8 @@ These are gone, but their lessons shaped the present one.
 - [barred-keys](barred-keys.md): how nodes refuse revoked and withdrawn keys.
 - [links](links.md): one owner for a link, and teams.
 - [look-first](look-first.md): showing a link's files, and trying the destination, before the link is used.
+- [senders-file-list](senders-file-list.md): showing a sender what it sent, after the data is gone.
+- [guarding-links](guarding-links.md): links that lapse, generated passphrases, and the message to forward.
 - [short-links](short-links.md): links and invites that don't grow with the network's history.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
 - [epochs](epochs.md): replacing record nodes and the root key.
