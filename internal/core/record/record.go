@@ -245,7 +245,9 @@ func (r *Record) foldLast(it *item) {
 		r.revoked[b.Seq] = append(r.revoked[b.Seq], b.Revoked...)
 		for _, id := range b.Revoked {
 			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq {
-				r.Recipients[at].revoke(Claimed(b.Time))
+				if !r.Recipients[at].Revoked { // a revocation that is restated keeps its date
+					r.Recipients[at].revoke(Claimed(b.Time))
+				}
 				r.Recipients[at].RevokedAt = cmp.Or(r.Recipients[at].RevokedAt, b.Seq)
 			}
 		}

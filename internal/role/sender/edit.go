@@ -346,7 +346,6 @@ func (e Editor) now(ctx context.Context, known *record.Record) time.Time {
 	return e.nodesTime(ctx)
 }
 
-// revoke keeps the date of one who is revoked already.
 func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, to []identity.ID) error {
 	a, parties := known.Admitted, make([]string, len(to))
 	for i, who := range to {
@@ -355,11 +354,7 @@ func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, 
 	now := e.now(ctx, known)
 	revocations, _ := signOnce(e.Home, a.ID, statement.Revoke{}.Kind(), parties, next, func(p *proposal) error {
 		for revoked := range apart(a, to) {
-			at := now
-			if line, _ := known.Line(revoked[0]); line.Revoked && len(revoked) == 1 {
-				at = line.RevokedWhen
-			}
-			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: at.UnixMilli(), Revoked: revoked}))
+			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: now.UnixMilli(), Revoked: revoked}))
 		}
 		return nil
 	})
