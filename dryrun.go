@@ -53,6 +53,19 @@ func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 	})
 }
 
+// CheckSend returns why a new delivery with these options would be refused, or would wait for relays that
+// are not there. It sends nothing. Call it before you cancel an upload that the new one is to replace.
+func (c *Client) CheckSend(ctx context.Context, o SendOptions) error {
+	_, err := call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) {
+		options, err := o.addressed(user)
+		if err != nil {
+			return none, err
+		}
+		return tree.Abandonable(ctx, user.Progress, o.place(), func() (struct{}, error) { return none, user.CheckSend(ctx, options) })
+	})
+	return err
+}
+
 // revokedPatience lets a dry run end without the network.
 const revokedPatience = 5 * time.Second
 

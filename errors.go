@@ -77,6 +77,7 @@ func as[Internal error, Public any](err error, target any, convert func(Internal
 
 // A DiffersError is the cause of an [ErrUsage] for a send of the same files to the same people as a
 // live delivery, with other options. Its fields are those with which that delivery was first sent.
+// The error is a [*RevokedError] too if a new delivery would get one.
 type DiffersError struct {
 	error
 	Delivery      DeliveryID

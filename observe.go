@@ -16,6 +16,7 @@ type Progress struct {
 	Done, Total int64  // bytes; Total is 0 in a phase that has no measure
 	Waiting     string // the passing trouble that holds the call up, or ""
 	Turn        Turn   // of a send that waits for admission
+	LacksRelays bool   // a send waits because too few relays can take its copies
 }
 
 // A Turn is a place in line. The zero value is in none.

@@ -56,10 +56,23 @@ So the first send whose command gives that hash migrates the journal, and writes
 is that of something in the source, or of a folder above it. That can refuse a send of an unrelated folder with the same name, which `--again` cures.
 Recovering the paths exactly, by hashing candidates, would have missed every send that had been typed through a symbolic link.
 
+The name alone was not enough. With the real b613c1b, a revoked person still got the files of a send of several paths, of one through a link of another name, and of one with `--follow-links`.
+The home keeps each delivery's listing, so such a delivery now also counts if the source has one of its files with the same name and time, or if a path of the command has the name of something at its top.
+Matching any name at all was rejected, since every project has an `audio` folder. The listing is read only for a delivery that has revoked someone whom the command names.
+
+## What a second model's test found
+
+| Fault | Mend |
+|---|---|
+| A refusal for other terms advised `--again` and named no revoked person. On the page, "Make a second delivery" gave her the files | The refusal names her, `--again` warns, and that button overrides no revocation |
+| After a change of the files, the page made the new delivery equal to the edited one. That undid a revocation, an addition and a term that were given during the new upload | It carries over only what the form changed, and only where the user has changed nothing since |
+| The page cancelled the old upload, and the new send was then refused | `CheckSend` runs first. Cancelling after the new offer was rejected: both uploads would have to fit the quota |
+| Linux compared paths by their exact letters, though shares and exFAT drives don't | Case is ignored on every system |
+
 ## What is not covered
 
-- Files that are moved or copied to another path, and a send from another home.
-- An earlier release's send of several paths under one `--name`, if one of them is later sent under another name before the journal is migrated.
+- Files that are moved, copied, hard-linked or mounted at another path, and a send from another home.
+- An earlier release's send of several paths or through a link, if every file has changed since and none of the names above matches.
 
 ## How it was checked
 

@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -161,8 +162,10 @@ func changed(from, to seconds) *time.Duration {
 	return new(to.duration())
 }
 
-// carryOver gives a delivery that s has had to begin anew the changes that its form made to the first one.
-func (s *sendJob) carryOver(ctx context.Context, client *baton.Client, id baton.DeliveryID) error {
+// carryOver gives a delivery that j has had to begin anew the changes that its form made to the first one.
+// What the user has done to the new one meanwhile stands, and nobody is added whom a send would refuse.
+func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.DeliveryID) error {
+	s := j.Send
 	if s.Amended == "" || s.Amended == id.String() {
 		return nil
 	}
@@ -171,8 +174,39 @@ func (s *sendJob) carryOver(ctx context.Context, client *baton.Client, id baton.
 		return err
 	}
 	now, err := client.Status(ctx, id.String())
-	if err == nil {
-		_, err = amendment{s.planIn(now), s.planIn(first)}.apply(ctx, client, now)
+	if err != nil {
+		return err
 	}
+	changes, stands := amendment{s.plan(), s.planIn(first)}, s.planIn(now)
+	if stands.Expires != changes.from.Expires {
+		changes.to.Expires = changes.from.Expires
+	}
+	if stands.Keep != changes.from.Keep {
+		changes.to.Keep = changes.from.Keep
+	}
+	onRecord, _ := namingsIn(now)
+	newcomers, err := j.withoutRevoked(ctx, client, without(changes.added(), onRecord))
+	if err != nil {
+		return err
+	}
+	changes.to.To = housesOf(append(without(changes.to.To.namings(), changes.added()), newcomers...))
+	_, err = changes.apply(ctx, client, now)
 	return err
+}
+
+// withoutRevoked returns those of all who are revoked from no delivery of j's paths.
+func (j job) withoutRevoked(ctx context.Context, client *baton.Client, all []naming) ([]naming, error) {
+	if len(all) == 0 {
+		return nil, nil
+	}
+	o := j.sendOptions()
+	o.To, o.Again = housesOf(all).who(), false
+	err := client.CheckSend(ctx, o)
+	refusal, is := errors.AsType[*baton.RevokedError](err)
+	if !is {
+		return all, err
+	}
+	return slices.DeleteFunc(all, func(n naming) bool {
+		return slices.Contains(refusal.Links, n.link) || slices.ContainsFunc(refusal.People, func(id baton.ID) bool { return id.String() == n.id })
+	}), nil
 }

@@ -42,6 +42,8 @@ type sendJob struct {
 	Expires time.Duration `json:"expires"`
 	Keep    time.Duration `json:"keep"`
 	Again   bool          `json:"again,omitempty"`
+	// Second lets it go beside a delivery with other terms. Unlike Again, it overrides no revocation.
+	Second bool `json:"second,omitempty"`
 	// Amended is the delivery that its form has changed since this request.
 	Amended string `json:"amended,omitempty"`
 }
@@ -89,12 +91,16 @@ func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, err
 		o.Title, o.Note, o.Copies, o.Holders, o.Expires, o.Keep = first.Title, first.Note, first.Copies, first.Holders, first.Expires, &first.Keep
 		sent, err = client.Send(ctx, o)
 	}
+	if j.Send.Second && errors.Is(err, baton.ErrDiffers) && !errors.As(err, new(*baton.RevokedError)) {
+		o.Again = true
+		sent, err = client.Send(ctx, o)
+	}
 	if refusal, is := errors.AsType[*baton.RevokedError](err); is && refusal.Delivery.String() == j.begun {
 		return sent, cannotGoOn{err}
 	} else if err != nil {
 		return sent, err
 	}
-	return sent, j.Send.carryOver(ctx, client, sent.Delivery)
+	return sent, j.carryOver(ctx, client, sent.Delivery)
 }
 
 // cannotGoOn is the error of a send that would need a new delivery, and whose request names someone who is revoked from its own.

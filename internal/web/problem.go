@@ -105,13 +105,13 @@ func (p *problem) aboutSend(err error) bool {
 	case errors.As(err, new(cannotGoOn)):
 		p.Error = "this send can't go on with its delivery: the files have changed, or it has ended"
 		p.Hint, p.Remedy = "Choose Edit, check the recipients, and send it anew.", restart
+	case isRevoked:
+		p.Error, p.Hint = refusal.Error(), "Nothing was sent. Under Edit, leave them out. Or send to them after all."
+		p.Remedy, p.Other = despiteRevocation, refusal.Delivery.String()
 	case isDiffers:
 		p.Error = "you have already sent these files to these people, with another title, note or terms"
 		p.Hint = "That delivery stays as it is, and its page can change its terms. Or make a second one beside it."
 		p.Remedy, p.Other = second, differs.Delivery.String()
-	case isRevoked:
-		p.Hint = "Nothing was sent. Under Edit, leave them out. Or send to them after all."
-		p.Remedy, p.Other = despiteRevocation, refusal.Delivery.String()
 	default:
 		return false
 	}

@@ -64,13 +64,24 @@ func (s *server) resend(ctx context.Context, f sendForm, j job, row transferView
 	case !f.Discard:
 		return row, needsNewUpload{fault.WithHint(fault.Usage.Errorf("this needs a new upload: %s", obstacle), old.loss(status))}
 	}
-	if _, err := s.client().DryRun(ctx, j.sendOptions()); err != nil { // a form that can't be sent costs nothing
-		return row, err
+	if _, err := observed(ctx, nil, func(ctx context.Context) (none struct{}, _ error) {
+		return none, s.client().CheckSend(ctx, j.sendOptions())
+	}); err != nil {
+		return row, keptUpload(err)
 	}
 	if _, err := observed(ctx, nil, func(ctx context.Context) (baton.Status, error) { return s.client().Cancel(ctx, old.Delivery) }); err != nil {
 		return row, err
 	}
 	return s.transfers.add(j, row, f.Replaces)
+}
+
+// keptUpload is the error of a form that can't be sent, and so has cancelled nothing.
+func keptUpload(err error) error {
+	hint := "Change the form, and send it again."
+	if errors.As(err, new(*baton.RevokedError)) {
+		hint = "Leave them out, or tick Make a new delivery."
+	}
+	return fault.WithHint(fault.ClassOf(err).Errorf("the stopped upload is kept, since the new one can't begin: %s", err), hint)
 }
 
 // obstacle returns why t's upload can't become j's, whatever their plans are, or "".

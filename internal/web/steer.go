@@ -76,7 +76,7 @@ func (ts *transfers) steer(number int, action string) error {
 			t.resume()
 		case (action == second || action == despiteRevocation) && t.offers(action) && t.Job.Send != nil:
 			s := *t.Job.Send // others may be reading it
-			s.Again, t.Job.Send = true, &s
+			s.Second, s.Again, t.Job.Send = true, s.Again || action == despiteRevocation, &s
 			t.resume()
 		case action == "remove" && t.Leftover:
 			err = errLeftover

@@ -50,8 +50,9 @@ type transferView struct {
 	Done        int64   `json:"done"`
 	Total       int64   `json:"total"`
 	Waiting     string  `json:"waiting,omitempty"`
-	Silent      bool    `json:"silent,omitempty"`  // the folder of a running receive does not answer
-	InLine      int     `json:"in_line,omitempty"` // its place, while it waits for admission
+	LacksRelays bool    `json:"lacks_relays,omitempty"` // that is what it waits for
+	Silent      bool    `json:"silent,omitempty"`       // the folder of a running receive does not answer
+	InLine      int     `json:"in_line,omitempty"`      // its place, while it waits for admission
 	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 
 	Warnings []string `json:"warnings,omitempty"`

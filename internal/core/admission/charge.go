@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
+	"baton/internal/core/roster"
 )
 
 // DefaultQuota is a user's unless its invite names another. The largest package fits it.
@@ -56,6 +57,9 @@ func Stored(g geometry.Geometry, copies int) int64 {
 // quota returns how much of a quota c takes: the packages' bytes, unless their
 // shape or copies make them dearer than a default send.
 func (c charge) quota() int64 { return max(c.content, (c.stored-uncharged)*10/tenthsPerQuotaByte) }
+
+// CheckAlone returns why o's invite could not have o even if it had no other delivery.
+func CheckAlone(o Offer, r *roster.Roster) error { return checkLimits(o, charge{}, 0, len(r.Relays())) }
 
 // checkLimits reports whether an invite that has held, and is charged so much more for
 // copies beyond its offers, may also have o on a network of so many relays.

@@ -21,7 +21,7 @@ func checkHolders(o Offer, r *roster.Roster, life time.Duration) (limit int64, e
 		}
 		delete(regions, "")
 		return 0, fault.WithHint(
-			fault.Later.Errorf("each of %d copies needs its own volunteer, and only %d volunteers can take one on %s", o.Copies, have, o.Holders),
+			fault.ForLackOfRelays(fault.Later.Errorf("each of %d copies needs its own volunteer, and only %d volunteers can take one on %s", o.Copies, have, o.Holders)),
 			"allow more, or ask for fewer --copies; the network's regions are "+strings.Join(slices.Sorted(maps.Keys(regions)), ", "))
 	}
 	limit = Measure(allowed, o.Copies, o.Geometry.LotBytes(0), life).Limit

@@ -45,7 +45,7 @@ func CheckAnsweringPorts(copies int, r *roster.Roster, silent func(identity.ID) 
 			"check this computer's connection, or wait for those relays to return")
 	}
 	return fault.WithHint(
-		fault.Later.Errorf("only %d of the volunteers that are up have an open port, and %d copies need %d: all the others are reached through them", listed, copies, copies),
+		fault.ForLackOfRelays(fault.Later.Errorf("only %d of the volunteers that are up have an open port, and %d copies need %d: all the others are reached through them", listed, copies, copies)),
 		"try again when more volunteers have opened a port, or ask for fewer --copies")
 }
 

@@ -94,7 +94,7 @@ func checkVolunteers(copies int, r *roster.Roster) error {
 
 func tooFewVolunteers(have, copies int) error {
 	return fault.WithHint(
-		fault.Later.Errorf("only %d of %d volunteers are up; each copy needs a relay of a different volunteer", have, copies),
+		fault.ForLackOfRelays(fault.Later.Errorf("only %d of %d volunteers are up; each copy needs a relay of a different volunteer", have, copies)),
 		"try again when more volunteers are up, or ask for fewer --copies")
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -172,6 +173,87 @@ func TestARefusedSendOffersTheNextStep(t *testing.T) {
 	u.click("Send after all")
 	u.confirm("Send to them")
 	u.count(".transfer[data-state=done]", 2)
+}
+
+func TestASecondDeliveryUndoesNoRevocationUnasked(t *testing.T) {
+	u := newUpload(t)
+	u.click("New delivery")
+	u.click("carol")
+	begun := u.stopMidway()
+	u.click("New delivery")
+	u.click("carol")
+	u.fill("title", "Reel 2")
+	u.begin("")
+	u.seeIn(".problem", "already sent these files to these people")
+	u.run("revoke", begun, "--to", "carol")
+	u.click("Make a second delivery")
+	u.seeIn(".problem", "have revoked carol", "Nothing was sent")
+	u.only()
+	u.click("Send after all")
+	u.confirm("Send to them")
+	u.see("It is safe to go offline")
+	u.lack("--again")
+}
+
+func TestAnUploadIsNotThrownAwayForASendThatIsRefused(t *testing.T) {
+	u := newUpload(t)
+	u.run("send", u.source, "--to", "dave")
+	earlier := u.only().Delivery
+	u.run("revoke", earlier, "--to", "dave")
+	u.begin("500kB")
+	u.until(`document.querySelector(".transfer progress")?.value > 0`)
+	ct.Eventually(t, time.Minute, func() error {
+		sent := ct.Must(u.alice.Sent(t.Context()))(t)
+		return ct.Want("its recipients are on record", len(sent) == 2 && len(sent[1].Recipients) > 0, true)
+	})
+	u.click("Stop")
+	for _, c := range []struct {
+		edit func()
+		why  string
+	}{
+		{func() { u.click("dave") }, "have revoked dave"},
+		{func() { u.click("europe") }, "needs its own volunteer"},
+		{func() { u.fill("copies", "4") }, "only 3 of 4 volunteers"},
+	} {
+		u.click("Transfers")
+		u.click("Edit")
+		u.see("Edit a send")
+		u.fill("title", "Reel 2")
+		c.edit()
+		u.finishEdit()
+		u.see("Throw the upload away?")
+		u.click("Cancel it and begin anew")
+		u.seeIn("dialog", c.why, "upload is kept")
+		u.confirm("Close")
+		ct.Check(t, ct.Want("the upload", u.other(earlier).State, "uploading"))
+	}
+}
+
+// The files change after an edit, so the send begins anew, and gives the new delivery what was edited once that is handed off.
+func TestAnEditOfAnEarlierUploadUndoesNoLaterChange(t *testing.T) {
+	u := newUpload(t)
+	u.click("New delivery")
+	u.click("carol")
+	begun := u.stopMidway()
+	u.changeSource()
+	u.click("Edit")
+	u.fill("keep", "Keep for 7 days")
+	u.click("Send")
+	ct.Eventually(t, time.Minute, func() error {
+		sent := ct.Must(u.alice.Sent(t.Context()))(t)
+		return ct.Want("a second upload is on record", len(sent) == 2 && len(sent[1].Recipients) > 0, true)
+	})
+	anew := u.other(begun).Delivery
+	u.run("revoke", anew, "--to", "carol")
+	u.run("add", anew, "--to", "dave")
+	u.run("expire", anew, "--keep", "2h")
+	u.click("Speed")
+	u.fill("limit", "")
+	u.confirm("Change")
+	u.see("It is safe to go offline")
+	now := u.status(anew)
+	ct.Check(t, errors.Join(ct.Want("carol", now.Of(u.network.User("carol")), "revoked"), ct.Want("dave", now.Of(u.network.User("dave")), "waiting"),
+		ct.Want("the keep", now.KeepSeconds, 7200)))
 }
 
 func TestTheFormRefusesRecipientsThatNoDeliveryCanHave(t *testing.T) {

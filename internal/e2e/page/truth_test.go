@@ -222,6 +222,14 @@ func TestASendSaysWhichRelaysItLacks(t *testing.T) {
 	u.shoot("too-few-relays")
 }
 
+func TestASendThatWaitsForAdmissionSaysWhichRelaysItLacks(t *testing.T) {
+	u := newUpload(t)
+	u.click("New delivery")
+	u.fill("copies", "4")
+	u.begin("")
+	u.seeIn(".transfer", "Held up", "It needs 4 copies, each with another volunteer")
+}
+
 func TestCommandsTellOfAUsedLinkAndASecondName(t *testing.T) {
 	t.Parallel()
 	m := mishaps{tab: &tab{t: t}, c: ct.Start(t, cluster.Options{Relays: 3, Records: 1})}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -41,6 +42,11 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 		"among several paths": func(r resend, _ string) []string {
 			other, _ := ct.Package(r.T, 0, 1e3, 2)
 			return toCarol(other, filepath.Join(r.path, "contract.pdf"), "--name", "papers")
+		},
+		"in other letters, as a share or an exFAT drive takes them": func(r resend, _ string) []string {
+			upper := filepath.Join(filepath.Dir(r.path), "FILM")
+			ct.Check(r, os.Rename(r.path, upper))
+			return toCarol(upper)
 		},
 		"all files are others": func(r resend, _ string) []string {
 			ct.Check(r, os.RemoveAll(r.path))
@@ -91,7 +97,9 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 			}
 			r.wantSaid(r.alice.Run(t.Context(), append(next, "--dry-run")...).Stderr, "you have revoked carol")
 			ct.Check(t, ct.Want("the deliveries", len(ct.Must(r.alice.Sent(t.Context()))(t)), before))
-			sent := ct.Must(cluster.Last[handoff](r.alice.JSON(t.Context(), append(next, "--again")...)))(t)
+			again := r.alice.JSON(t.Context(), append(next, "--again")...)
+			r.wantSaid(again.Stderr, "you have revoked carol")
+			sent := ct.Must(cluster.Last[handoff](again))(t)
 			ct.Check(t, c.User("carol").Run(t.Context(), "receive", sent.Delivery, "--out", t.TempDir()).Err())
 		})
 	}
@@ -134,9 +142,22 @@ func TestWhoCountsAsRevoked(t *testing.T) {
 			r.edit("revoke", first.Delivery, "--to", "North")
 			r.write("", "take two")
 			ct.Fails(r, r.try("--to-link", "North"), 1, "you have revoked North")
+			ct.Fails(r, r.try("--to-link", "north"), 1, "you have revoked north")
 			r.edit("add", first.Delivery, "--to-link", "North")
 			ct.Fails(r, r.try("--to", "dave"), 1, "you have revoked dave")
 			r.send("--to-link", "North")
+		},
+		"in a refusal of other terms, which offers --again": func(r resend) {
+			first, _ := r.send("--to", "carol")
+			r.edit("revoke", first.Delivery, "--to", "carol")
+			ct.Fails(r, r.try("--to", "carol", "--keep", "2h"), 2, "other terms", "you have revoked carol", "baton expire", "--again")
+		},
+		"in an older delivery, though a newer one is for her": func(r resend) {
+			first, _ := r.send("--to", "carol")
+			r.send("--to", "carol", "--again")
+			r.edit("revoke", first.Delivery, "--to", "carol")
+			r.write("", "take two")
+			ct.Fails(r, r.try("--to", "carol"), 1, "you have revoked carol in delivery "+first.Delivery[:12])
 		},
 		"in an upload that was cancelled as it ran": func(r resend) {
 			running, first := r.begin("--to", "carol")
@@ -154,6 +175,33 @@ func TestWhoCountsAsRevoked(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) { story(newResend(t, c)) })
+	}
+}
+
+// Revoking a member of a revoked team is on record, so that the team comes back without her. It restarts the time to keep too.
+func TestASecondRevocationRestartsTheKeepAndKeepsItsDate(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob", "carol", "dave"}})
+	r := newResend(t, c)
+	sent, _ := r.send("--to-any", "South=carol,dave")
+	ct.Receive(t, c.User("bob"), sent.Delivery, r.want)
+	type times struct {
+		KeptUntil  time.Time `json:"kept_until"`
+		Recipients []struct {
+			Team []struct {
+				RevokedAt time.Time `json:"revoked_at"`
+			}
+		}
+	}
+	revoke := func(who string) times {
+		return ct.Must(cluster.Last[times](r.alice.JSON(t.Context(), "revoke", sent.Delivery, "--to", who)))(t)
+	}
+	first := revoke("South")
+	const pause = 3 * time.Second
+	time.Sleep(pause)
+	second := revoke("carol")
+	if later := second.KeptUntil.Sub(first.KeptUntil); later < pause-time.Second || !reflect.DeepEqual(first.Recipients, second.Recipients) {
+		t.Errorf("it is kept %s longer, and the revocations were of %v and are of %v", later, first.Recipients, second.Recipients)
 	}
 }
 

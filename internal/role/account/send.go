@@ -20,30 +20,10 @@ import (
 // Send hands off the package that options describe, and keeps its label. It refuses a source that lies on or holds a
 // folder where a drive belongs and none is mounted. It knows those places from earlier transfers, and from the system's table.
 func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Result, error) {
-	drives := a.drives()
-	var notes []string // of the drives that Again goes without
-	absent := func(folder, note string) error {
-		if notes = append(notes, note); options.Again {
-			return nil
-		}
-		return fault.WithHint(fault.Local.Errorf("no drive is mounted at %s, where one belongs", printable.Text(folder)),
-			"mount it and run the same command again; to send what is there now, add --again")
+	var notes []string
+	if err := a.requireDrives(&options, &notes); err != nil {
+		return sender.Result{}, err
 	}
-	for _, given := range Sources(options) {
-		folder, note, err := drives.AbsentDrive(given)
-		if folder != "" {
-			err = absent(folder, note)
-		}
-		if err != nil {
-			return sender.Result{}, err
-		}
-		if _, mount, unknown := disk.Locate(given); unknown == nil { // the scan says what is wrong with a path
-			if err := drives.Note(mount); err != nil {
-				return sender.Result{}, err
-			}
-		}
-	}
-	options.Scanned = func(found *source.Source) error { return checkFolders(drives, found, absent) }
 	path, _ := filepath.Abs(options.Path) // the send reports a failure of the same
 	written := label.New(path, options.Title, options.Note)
 	var labelling sync.WaitGroup
@@ -61,6 +41,49 @@ func (a *Account) Send(ctx context.Context, options sender.Options) (sender.Resu
 	}
 	defer labelling.Wait()
 	return sender.Send(ctx, options)
+}
+
+// CheckSend returns why [Account.Send] would refuse a new delivery: see [sender.CheckNew].
+func (a *Account) CheckSend(ctx context.Context, options sender.Options) error {
+	if err := a.requireDrives(&options, new([]string)); err != nil {
+		return err
+	}
+	found, err := a.Scan(ctx, options, a.Progress.Warn)
+	if err != nil {
+		return err
+	}
+	defer found.Close()
+	options.Home, options.Client, options.Progress = a.Home, a.Client, a.Progress
+	return sender.CheckNew(ctx, options, found)
+}
+
+// requireDrives checks the drives under a send's paths, and has its scans check the others.
+// It adds to notes those of the drives that Again goes without.
+func (a *Account) requireDrives(options *sender.Options, notes *[]string) error {
+	drives := a.drives()
+	absent := func(folder, note string) error {
+		if *notes = append(*notes, note); options.Again {
+			return nil
+		}
+		return fault.WithHint(fault.Local.Errorf("no drive is mounted at %s, where one belongs", printable.Text(folder)),
+			"mount it and run the same command again; to send what is there now, add --again")
+	}
+	for _, given := range Sources(*options) {
+		folder, note, err := drives.AbsentDrive(given)
+		if folder != "" {
+			err = absent(folder, note)
+		}
+		if err != nil {
+			return err
+		}
+		if _, mount, unknown := disk.Locate(given); unknown == nil { // the scan says what is wrong with a path
+			if err := drives.Note(mount); err != nil {
+				return err
+			}
+		}
+	}
+	options.Scanned = func(found *source.Source) error { return checkFolders(drives, found, absent) }
+	return nil
 }
 
 // checkFolders calls absent for each folder in or around a source that lacks its drive, and notes the drives that are there.

@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
+	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
@@ -56,7 +57,7 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 		return nil, nil //nolint:nilnil // it has no event
 	case upload.Certify:
 		if short := r.checkPorts(ctx, j.Call, j.Roster); short != nil {
-			r.Progress.Wait(short.Error())
+			r.Progress.WaitOut(short)
 			return upload.Certified{Short: true}, nil
 		}
 		return r.certify(ctx, j.Call)
@@ -72,6 +73,7 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 // admit waits until the network has room for the offer, and the recipients are known.
 func (r *run) admit(ctx context.Context) (machine.Event, error) {
 	began, pause := time.Now(), time.Duration(0)
+	var explained error // the last refusal
 	grant, err := progress.Await(ctx, r.Progress, func() (statement.Grant, error) {
 		if err := wait.Sleep(ctx, pause); err != nil {
 			return statement.Grant{}, err
@@ -79,6 +81,12 @@ func (r *run) admit(ctx context.Context) (machine.Event, error) {
 		grant, err := r.records.Admit(ctx, r.attempt.Offer)
 		if pause = 0; wire.Full.Has(err) {
 			pause = admission.Pause(time.Since(began))
+			if fault.Later.Has(err) && fault.TurnOf(err) == (fault.Turn{}) {
+				if explained == nil || explained.Error() != err.Error() {
+					explained = r.explainRefusal(ctx, err)
+				}
+				err = explained
+			}
 		}
 		return grant, err
 	})

@@ -58,6 +58,25 @@ func (s *send) checkWorthWaiting(ctx context.Context, offer admission.Offer) (*r
 	return relays, admission.CheckWorthWaiting(offer, relays, placement.MeanLife)
 }
 
+// checkRelays returns why relays are too few for an offer, however empty they are.
+func checkRelays(offer admission.Offer, relays *roster.Roster) error {
+	err := placement.Feasible(offer.Geometry, offer.Copies, relays)
+	if err == nil && !offer.Holders.IsZero() {
+		err = admission.CheckWorthWaiting(offer, relays, placement.MeanLife)
+	}
+	return err
+}
+
+// explainRefusal marks a refusal of admission if relays are lacking, which the record nodes say only in words.
+func (r *run) explainRefusal(ctx context.Context, refusal error) error {
+	terms := r.attempt.terms()
+	relays, err := r.fetchRoster(ctx)
+	if err == nil && fault.LacksRelays(checkRelays(admission.Offer{Geometry: terms.Geometry, Copies: terms.Copies, Holders: terms.Holders}, relays)) {
+		return fault.ForLackOfRelays(refusal)
+	}
+	return refusal
+}
+
 // whileWorthWaiting returns a context that ends if relays which the attempt needs drain for good before it is
 // on record. From then on `widen` can help it.
 func (s *send) whileWorthWaiting(ctx context.Context) (_ context.Context, stop func()) {

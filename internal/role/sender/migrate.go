@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/core/statement"
 	"baton/internal/files/source"
@@ -101,11 +102,54 @@ func (s *send) mayOverlap(a *attempt, places []string) bool {
 			return true
 		}
 	}
-	for _, path := range places {
+	return hasElement(places, name)
+}
+
+// hasElement reports whether one of paths, or a folder above it, has that name.
+func hasElement(paths []string, name string) bool {
+	for _, path := range paths {
 		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
 			if printable.Text(filepath.Base(path)) == name {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// isOfEarlierRelease also holds once a is migrated, since its paths then lack those to which links were followed.
+func (a *attempt) isOfEarlierRelease() bool {
+	_, _, hasID := parseJournalDir(a.dir)
+	return !hasID
+}
+
+// sharesFiles finds the deliveries of earlier releases whose names say nothing: those of several paths, or sent through
+// links. It goes by the listing that the home has kept. That must have a file of the source, with its name and time.
+// Or, while the paths are unknown, something at its top must have the name of one of the command's paths.
+func (s *send) sharesFiles(d journalled) bool {
+	encoded, err := s.readListing(d.id)
+	if encoded == nil {
+		return err != nil // one that can't be read may have any file
+	}
+	then, err := listing.Decode(encoded)
+	if err != nil {
+		return true
+	}
+	type file struct {
+		name string
+		time int64
+	}
+	had, places := map[file]bool{}, s.places(s.source)
+	for i, e := range then.Entries {
+		if i > 0 && e.Parent == 0 && d.byFiles.Paths == nil && hasElement(places, printable.Text(e.Name)) {
+			return true
+		}
+		had[file{then.Base(i), e.ModTime}] = e.Size > 0
+	}
+	now := s.source.Listing()
+	for i, e := range now.Entries {
+		if had[file{now.Base(i), e.ModTime}] {
+			return true
 		}
 	}
 	return false

@@ -34,6 +34,6 @@ func (r *run) report(now upload.Report) {
 		r.showPhase(now.Phase, done)
 	}
 	if now.Waiting != nil {
-		r.Progress.Wait(now.Waiting.Error())
+		r.Progress.WaitOut(now.Waiting)
 	}
 }

@@ -53,7 +53,7 @@ func (s *send) deliver(ctx context.Context) (Result, error) {
 func (s *send) goOn(ctx context.Context) (Result, error) {
 	var differs error
 	for i, a := range s.own {
-		if _, ended := (journalled{a.id(), a.dir}).ended(); i > 0 && (ended || a.HandedOff && a.terms().Geometry.ContentBytes != s.source.Listing().ContentBytes()) {
+		if _, ended := (journalled{id: a.id(), dir: a.dir}).ended(); i > 0 && (ended || a.HandedOff && a.terms().Geometry.ContentBytes != s.source.Listing().ContentBytes()) {
 			continue // that much shows without the network
 		}
 		if err := s.reopen(a); err != nil {
@@ -66,7 +66,10 @@ func (s *send) goOn(ctx context.Context) (Result, error) {
 			return result, err
 		}
 	}
-	return Result{}, cmp.Or(differs, errStartAnew)
+	if differs != nil {
+		return Result{}, s.withRevoked(ctx, differs)
+	}
+	return Result{}, errStartAnew
 }
 
 // beginNew offers a new delivery. Nothing is cancelled until nothing can refuse that.

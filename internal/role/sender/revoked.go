@@ -3,11 +3,12 @@ package sender
 // Someone who is revoked from a delivery gets no new one of overlapping paths, whatever the files now hold.
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 
@@ -19,7 +20,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/files/source"
-	"baton/internal/remote/quorum"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 )
@@ -33,25 +33,27 @@ type RevokedError struct {
 
 func (e *RevokedError) Error() string { return e.text }
 
-// CheckRevoked returns the [*RevokedError] that a new delivery of found would get, or nil.
-// It calls the record nodes only if the home has sent overlapping paths before.
-func CheckRevoked(ctx context.Context, opts Options, found *source.Source) error {
-	if err := opts.normalize(); err != nil {
-		return err
-	}
-	s := &send{Options: opts, source: found, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
-	return s.checkRevoked(ctx)
-}
-
 // checkRevoked refuses a new delivery for anyone who is revoked from an earlier one of overlapping paths.
+// With Again it warns of them.
 func (s *send) checkRevoked(ctx context.Context) error {
 	earlier, err := s.overlapping()
 	if err != nil {
 		return err
+	} else if !s.Again {
+		return s.refuseRevoked(ctx, earlier)
 	}
-	if s.Again { // which was given before the delivery of Resume was made, and so before any revocation in it
-		earlier = slices.DeleteFunc(earlier, func(d journalled) bool { return d.id != s.Resume })
+	// Again was given before the delivery of Resume was made, and so before any revocation in it.
+	if err := s.refuseRevoked(ctx, slices.DeleteFunc(slices.Clone(earlier), func(d journalled) bool { return d.id != s.Resume })); err != nil {
+		return err
 	}
+	if refusal, is := errors.AsType[*RevokedError](s.refuseRevoked(ctx, earlier)); is {
+		s.Progress.Warn(refusal.text + "; the new delivery is for them all the same")
+	}
+	return nil
+}
+
+// refuseRevoked returns a [*RevokedError] if the command names anyone who is revoked from one of earlier.
+func (s *send) refuseRevoked(ctx context.Context, earlier []journalled) error {
 	revoked := make([]Addressees, len(earlier))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
@@ -67,12 +69,13 @@ func (s *send) checkRevoked(ctx context.Context) error {
 	var refusal RevokedError
 	var clauses []string
 	for i, d := range earlier {
-		if more := s.addressees().among(revoked[i]).without(refusal.Who); !more.empty() {
-			if clauses == nil {
-				refusal.Delivery = d.id
-			}
-			refusal.Who, clauses = refusal.Who.with(more), append(clauses, more.describe(s.Home)+" in delivery "+d.id.Short())
+		more := s.addressees().among(revoked[i]).without(refusal.Who)
+		if more.empty() || d.byFiles != nil && !s.sharesFiles(d) {
+			continue
+		} else if clauses == nil {
+			refusal.Delivery = d.id
 		}
+		refusal.Who, clauses = refusal.Who.with(more), append(clauses, more.describe(s.Home)+" in delivery "+d.id.Short())
 	}
 	if clauses == nil {
 		return nil
@@ -81,27 +84,42 @@ func (s *send) checkRevoked(ctx context.Context) error {
 	return fault.WithHint(&refusal, "leave them out, or add --again to send to them after all")
 }
 
+// withRevoked adds to a [*DiffersError], whose hint offers --again, whom that would let in.
+func (s *send) withRevoked(ctx context.Context, differs error) error {
+	err := s.checkRevoked(ctx)
+	if _, is := errors.AsType[*RevokedError](err); is {
+		return fault.WithHint(fmt.Errorf("%w; %w, and --again would send to them", differs, err), fault.Hint(differs))
+	}
+	return cmp.Or(err, differs)
+}
+
 // A journalled is a delivery, and the folder of the journal that names it.
 type journalled struct {
 	id  delivery.ID
 	dir string
+	// byFiles is that journal's attempt, if only [send.sharesFiles] can tell whether the delivery bears on the send.
+	byFiles *attempt
 }
 
-// overlapping returns the home's deliveries whose paths overlap those of the last scan, the newest first.
+// overlapping returns the home's deliveries whose paths may overlap those of the last scan, the newest first.
 // One whose journal can't be read may do so.
 func (s *send) overlapping() (found []journalled, _ error) {
 	all, err := s.readIndex()
 	places := s.places(s.source)
 	for _, a := range all.attempts {
-		if a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places) {
-			for _, id := range append([]delivery.ID{a.id()}, a.Former...) {
-				found = append(found, journalled{id, a.dir})
+		d := journalled{dir: a.dir}
+		if overlaps := a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places); !overlaps {
+			if d.byFiles = a; !a.isOfEarlierRelease() {
+				continue
 			}
+		}
+		for _, d.id = range append([]delivery.ID{a.id()}, a.Former...) {
+			found = append(found, d)
 		}
 	}
 	for dir := range all.unread {
 		if _, id, named := parseJournalDir(dir); named {
-			found = append(found, journalled{id, dir})
+			found = append(found, journalled{id: id, dir: dir})
 		}
 	}
 	return found, err
@@ -143,13 +161,8 @@ func anyWithin(paths, tops []string) bool {
 	})
 }
 
-// spelling is the same for two paths that this system's usual file system takes for one.
-func spelling(path string) string {
-	if runtime.GOOS == "darwin" || runtime.GOOS == "windows" {
-		return strings.ToLower(norm.NFC.String(path))
-	}
-	return path
-}
+// spelling is the same for two paths that a file system may take for one. Linux has such too: shares, and exFAT drives.
+func spelling(path string) string { return strings.ToLower(norm.NFC.String(path)) }
 
 // revokedFrom returns the people and the names of links that a delivery has revoked. A released record is final,
 // so its answer is kept beside the journal, and a folder that is sent each day costs no query for each earlier day.

@@ -20,6 +20,7 @@ type Snapshot struct {
 	Done, Total int64      // bytes; Total is 0 in a phase that has no measure
 	Waiting     string     // the passing trouble that holds the work up, or ""
 	Turn        fault.Turn // if that is a line
+	LacksRelays bool       // see [fault.ForLackOfRelays]
 }
 
 // A Tracker is safe for concurrent use.
@@ -77,7 +78,7 @@ func (t *Tracker) Advance(bytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.state.Done += bytes
-	t.state.Waiting, t.state.Turn, t.moved = "", fault.Turn{}, time.Now()
+	t.state.Waiting, t.state.Turn, t.state.LacksRelays, t.moved = "", fault.Turn{}, false, time.Now()
 	t.advanced, t.block = t.moved, block{}
 }
 
@@ -121,7 +122,18 @@ func (t *Tracker) IsBusy() bool {
 func (t *Tracker) Wait(reason string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.state.Waiting, t.state.Turn = reason, fault.Turn{}
+	t.state.Waiting, t.state.Turn, t.state.LacksRelays = reason, fault.Turn{}, false
+}
+
+// WaitOut is [Tracker.Wait] for an error.
+func (t *Tracker) WaitOut(cause error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.waitOut(cause)
+}
+
+func (s *Snapshot) waitOut(cause error) {
+	s.Waiting, s.Turn, s.LacksRelays = cause.Error(), fault.TurnOf(cause), fault.LacksRelays(cause)
 }
 
 // Limit returns a context that ends after timeout without progress. Its cause
@@ -219,7 +231,8 @@ func (t *Tracker) Retry(ctx context.Context, try func() error) error {
 func (t *Tracker) noteRetry(err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.state.Waiting, t.state.Turn, t.trouble, t.retried = err.Error(), fault.TurnOf(err), err, time.Now()
+	t.state.waitOut(err)
+	t.trouble, t.retried = err, time.Now()
 }
 
 // Await is [Tracker.Retry] for a call with a result.

@@ -57,14 +57,12 @@ function summary(t) {
   return `Verified ${size(t.outcome.bytes)}. That is only a part, so you have not signed for it.${lacking}`;
 }
 
-const lacksRelays = (t) => t.sending && /volunteer/.test(t.waiting ?? "");
-
 // holdUp says why a running transfer does not move.
 function holdUp(t) {
   const held = (...why) => h("p", h("strong", "Held up. "), why, "What is done is kept, and baton keeps trying by itself.");
   if (t.silent) return notice(held("The folder ", h("bdi", t.place), " does not answer. Check its drive or share. "));
   const only = holdersText(t.holders), needs = [`Too few relays can take it just now. It needs ${count(t.copies ?? 0, "copy", "copies")}, each with another volunteer`, only && [", on relays ", h("bdi", only)], ". "];
-  return t.waiting && notice(held(lacksRelays(t) && needs), lacksRelays(t) && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
+  return t.waiting && notice(held(t.lacks_relays && needs), t.lacks_relays && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
 }
 
 function stateBadge(t) {
@@ -135,7 +133,7 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = [t.state, t.heading, t.arrived, t.silent, t.since?.closed, lacksRelays(t), t.delivery, t.warnings?.length, t.limit, t.leftover, t.to, t.named, t.links, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
+      const shape = [t.state, t.heading, t.arrived, t.silent, t.since?.closed, t.lacks_relays, t.delivery, t.warnings?.length, t.limit, t.leftover, t.to, t.named, t.links, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);
