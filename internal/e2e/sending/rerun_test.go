@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -247,8 +248,10 @@ func TestARerunWithOtherTermsIsRefusedAndChangesNothing(t *testing.T) {
 		return append(slices.Clone(first), flag, value)
 	}
 	begun := r.interrupted(first...)
+	lookedAt := regexp.MustCompile(`"checked":\{[^}]*\}`) // which each query dates anew
+	listed := func() string { return lookedAt.ReplaceAllString(r.alice.JSON(t.Context(), "sent").Stdout, "") }
 	for _, state := range []string{"uploading", "in_custody"} {
-		before := r.alice.JSON(t.Context(), "sent").Stdout
+		before := listed()
 		for _, c := range []struct{ flag, value, was, next string }{
 			{"--expires", "3d", "--expires 2d", "baton expire " + begun[:12]},
 			{"--expires", "0", "--expires 2d", "baton expire"},
@@ -263,7 +266,7 @@ func TestARerunWithOtherTermsIsRefusedAndChangesNothing(t *testing.T) {
 			ct.Fails(t, r.try(with(c.flag, c.value)...), 2, begun[:12], c.was, c.next, "--again")
 		}
 		r.wantState(begun, state)
-		ct.Check(t, ct.Want("what is sent", r.alice.JSON(t.Context(), "sent").Stdout, before))
+		ct.Check(t, ct.Want("what is sent", listed(), before))
 		sent, _ := r.send(first...)
 		ct.Check(t, ct.Want("the delivery", sent.Delivery, begun))
 	}
