@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -203,6 +204,20 @@ func TestASecondRevocationRestartsTheKeepAndKeepsItsDate(t *testing.T) {
 	if later := second.KeptUntil.Sub(first.KeptUntil); later < pause-time.Second || !reflect.DeepEqual(first.Recipients, second.Recipients) {
 		t.Errorf("it is kept %s longer, and the revocations were of %v and are of %v", later, first.Recipients, second.Recipients)
 	}
+}
+
+func TestWithoutTheRecordNodesASendWaitsAndDoesNotBlameItsScan(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob", "carol"}})
+	r := newResend(t, c)
+	first, _ := r.send("--to", "carol")
+	r.edit("revoke", first.Delivery, "--to", "carol")
+	r.write("", "take two")
+	ct.Check(t, c.Records()[0].Pause())
+	run := r.try("--to", "carol", "--timeout", "2s")
+	ct.Fails(t, run, 75)
+	ct.Check(t, errors.Join(ct.Want("it blames the scan", strings.Contains(run.Stderr, "while scanning"), false), c.Records()[0].Resume()))
+	ct.Fails(t, r.try("--to", "carol"), 1, "you have revoked carol")
 }
 
 func TestADryRunSaysWhoWouldGetTheFiles(t *testing.T) {

@@ -34,9 +34,12 @@ func (s *send) deliver(ctx context.Context) (Result, error) {
 			return result, err
 		}
 	}
-	s.Progress.Phase("scanning", 0)
+	const scanning = "scanning"
+	s.Progress.Phase(scanning, 0)
 	if err := s.firstScan(ctx); err != nil {
 		return Result{}, err
+	} else if s.serial+len(s.own) > 0 && s.Progress.Snapshot().Phase == scanning { // and not that of a head start
+		s.Progress.Phase("asking about earlier deliveries", 0)
 	}
 	result, err := s.goOn(ctx)
 	for errors.Is(err, errStartAnew) {
