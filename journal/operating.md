@@ -70,3 +70,9 @@ are ten times as long. Unused invites exist only in their holders' hands, so the
 | `--private` | a network on a LAN | members could make others dial private addresses |
 | `--ipv6-only` | relays with only IPv6 count | recipients without IPv6 could fetch nothing |
 | `--time-scale` | hours of timers in minutes | probes and audits grow by the same factor |
+
+## Moving a record node
+
+The manual said to add a node's "new card", but no command printed one, and none changed the port that it listens on. A trial by a model got there only by editing files.
+`record set --addr` now does both. Having the node take its port from the network's file would save the restart, but then a draft could make it listen where its organisation never chose to.
+A Go test follows the manual's steps on five nodes, then stops another node, so that a delivery needs the one that moved.

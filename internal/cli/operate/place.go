@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"baton/internal/cli/output"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/storage/nodedir"
 )
 
@@ -39,12 +41,21 @@ func nameStore(node *nodedir.Node, dir string) (err error) {
 }
 
 func recordSetCommand(f *folder) *cobra.Command {
-	cmd := &cobra.Command{Use: "set --dir DIR [--store FOLDER] [--program-url URL]", Short: "Change a record node's settings", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "set --dir DIR [--addr HOST:PORT] [--store FOLDER] [--program-url URL]", Short: "Change a record node's settings", Args: cobra.NoArgs}
 	store := cmd.Flags().String("store", "", movedStoreUsage)
 	programURL := cmd.Flags().String("program-url", "", programURLUsage)
-	cmd.MarkFlagsOneRequired("store", "program-url")
+	addr := cmd.Flags().String("addr", "", "the new `address` at which others call the node; this prints its new card")
+	listen := cmd.Flags().String("listen", "", "the `address` to listen on, if not the port of --addr")
+	cmd.MarkFlagsOneRequired("addr", "listen", "store", "program-url")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := f.edit(cmd.Context(), func(node *nodedir.Node) error {
+			if cmd.Flags().Changed("addr") {
+				if err := cmp.Or(node.Network, &network.Network{Private: true}).CheckAddr(*addr); err != nil {
+					return err
+				}
+				node.Listen = listenFor(*addr)
+			}
+			node.Listen = cmp.Or(*listen, node.Listen)
 			if cmd.Flags().Changed("program-url") {
 				node.ProgramURL = *programURL
 			}
@@ -55,6 +66,10 @@ func recordSetCommand(f *folder) *cobra.Command {
 		})
 		if err != nil {
 			return err
+		}
+		if *addr != "" {
+			output.For(cmd).Notef("From its next start the node listens at %s. Give this card to the network's operator, and restart the node once the change is approved:", node.Listen)
+			return reportCard(cmd, node, *addr)
 		}
 		return output.For(cmd).Result("store", output.NewPath(node.StoreDir), "That holds from its next start.")
 	}

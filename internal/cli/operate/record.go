@@ -36,13 +36,8 @@ func recordInitCommand(f *folder) *cobra.Command {
 			if err := nodedir.Init(node); err != nil {
 				return err
 			}
-			card := node.Key.ID().String() + "@" + addr
 			output.For(cmd).Notef("Back up %s/identity, and give this card to the network's operator:", node.Dir)
-			return output.For(cmd).Result("record", struct {
-				ID   identity.ID `json:"id"`
-				Addr string      `json:"addr"`
-				Card string      `json:"card"`
-			}{node.Key.ID(), addr, card}, card)
+			return reportCard(cmd, node, addr)
 		},
 	}
 	cmd.Flags().StringVar(&addr, "addr", "", "the `address` at which others call the node; a name can move later")
@@ -51,6 +46,15 @@ func recordInitCommand(f *folder) *cobra.Command {
 	cmd.Flags().StringVar(&programURL, "program-url", "", programURLUsage)
 	require(cmd.MarkFlagRequired("addr"))
 	return cmd
+}
+
+func reportCard(cmd *cobra.Command, node *nodedir.Node, addr string) error {
+	card := node.Key.ID().String() + "@" + addr
+	return output.For(cmd).Result("record", struct {
+		ID   identity.ID `json:"id"`
+		Addr string      `json:"addr"`
+		Card string      `json:"card"`
+	}{node.Key.ID(), addr, card}, card)
 }
 
 func recordRunCommand(f *folder) *cobra.Command {
