@@ -20,6 +20,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/sample"
+	"baton/internal/system/disk"
 )
 
 var addUnderWay = flag.String("add-under-way", "", "write testdata/under-way/`NAME`.zip with this build; never change or remove one of a release")
@@ -134,6 +135,13 @@ func stranger(c *cluster.Cluster, name string) *cluster.User {
 // takeDesk waits until no other run has the fixed ports and folder, and writes the senders' files there.
 func takeDesk(t *testing.T) {
 	t.Helper()
+	ct.Eventually(t, 5*patience, func() error { // a run with ports of its own may share the folder
+		unlock, err := disk.Lock(desk+".lock", "a test")
+		if err == nil {
+			t.Cleanup(unlock)
+		}
+		return err
+	})
 	ct.Eventually(t, 5*patience, func() error {
 		guard, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", guardPort))
 		if err == nil {
