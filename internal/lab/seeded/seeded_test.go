@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +45,9 @@ func TestRandomFaultsAmongOutboundOnlyRelaysBreakNoPromise(t *testing.T) {
 
 var tested = slices.Concat(faultScenarios, sendScenarios, routerScenarios, parityScenarios)
 
+// speedSeeds is how many seeds it takes to say that a goal of speed is missed.
+const speedSeeds = 7
+
 // besidesSpeed returns the missed goals that are not about speed.
 func besidesSpeed(missed error) (rest error) {
 	if joined, ok := missed.(interface{ Unwrap() []error }); ok {
@@ -61,7 +65,7 @@ func isSlow(missed error) bool {
 	return is
 }
 
-func TestOnlyGoalsOfSpeedAreLeftToTheBenchmark(t *testing.T) {
+func TestOnlyGoalsOfSpeedMayBeMissedByOneSeed(t *testing.T) {
 	missed := errors.Join(slow(false, "late"), errors.Join(miss(false, "wasteful"), slow(false, "later")))
 	if rest := besidesSpeed(missed); rest == nil || rest.Error() != "wasteful" || besidesSpeed(slow(false, "late")) != nil {
 		t.Errorf("what is left: %v", rest)
@@ -72,7 +76,7 @@ func TestOnlyGoalsOfSpeedAreLeftToTheBenchmark(t *testing.T) {
 func BenchmarkSpeedGoals(b *testing.B) {
 	for _, s := range tested {
 		b.Run(s.Name, func(b *testing.B) {
-			seeds, slowSeeds := max(s.seeds+1, 7), 0
+			seeds, slowSeeds := max(s.seeds+1, speedSeeds), 0
 			for seed := range uint64(seeds) {
 				if result := s.Run(seed+1, nil); result.Broken != nil {
 					b.Errorf("batonlab seeded %s --seed %d: %v", s.Name, seed+1, result.Broken)
@@ -93,10 +97,24 @@ func TestScenariosMeetTheirGoals(t *testing.T) {
 	for _, s := range tested {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(s.seeds + 1) {
-				if result := s.Run(seed+1, nil); result.Broken != nil || besidesSpeed(result.Missed) != nil {
-					t.Errorf("batonlab seeded %s --seed %d: broken: %v; missed: %v", s.Name, seed+1, result.Broken, result.Missed)
+			// One slow seed may be chance, so more are run for as long as half of them are slow.
+			var slowSeeds []error
+			seeds := 0
+			for seeds <= s.seeds || seeds < speedSeeds && 2*len(slowSeeds) >= seeds {
+				seeds++
+				result := s.Run(uint64(seeds), nil)
+				if result.Broken != nil || besidesSpeed(result.Missed) != nil {
+					t.Errorf("batonlab seeded %s --seed %d: broken: %v; missed: %v", s.Name, seeds, result.Broken, result.Missed)
 				}
+				if isSlow(result.Missed) {
+					slowSeeds = append(slowSeeds, fmt.Errorf("batonlab seeded %s --seed %d: %w", s.Name, seeds, result.Missed))
+				}
+			}
+			if len(slowSeeds) > 0 {
+				t.Log(errors.Join(slowSeeds...))
+			}
+			if 2*len(slowSeeds) >= seeds {
+				t.Errorf("%d of %d seeds are too slow", len(slowSeeds), seeds)
 			}
 		})
 	}
