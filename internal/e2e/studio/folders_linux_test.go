@@ -43,7 +43,12 @@ func TestNoNameActsOnTheTerminal(t *testing.T) {
 	runs := []cluster.Result{s.run(s.alice, line("contact", "add", "a"+nasty+"z", s.carol.ID))}
 	sent, got := s.deliver(reel, "--title", nasty, "--to", s.carol.ID)
 	shown := s.run(s.bob, line("show", sent.Delivery))
-	ct.Check(t, ct.Want("the number of lines", strings.Count(shown.Stdout, "\n"), 6+3))
+	var labels []string
+	for line := range strings.Lines(shown.Stdout) {
+		label, _, _ := strings.Cut(strings.TrimSpace(line), " ")
+		labels = append(labels, label)
+	}
+	ct.Check(t, ct.Want("the first word of each line", strings.Join(labels, ","), "folder,1,1,1,1,1,,files,from,member,title"))
 	ct.Check(t, os.Remove(filepath.Join(got.Path, "a\rb")))
 	runs = append(runs, sent.Run, got.Run, shown, s.try(s.bob, "check", sent.Delivery, got.Path), s.bob.JSON(t.Context(), "show", sent.Delivery),
 		s.run(s.alice, line("status", sent.Delivery)), s.run(s.alice, line("contact", "list")), s.run(s.alice, line("group", "add", "all", s.carol.ID)))
