@@ -1,7 +1,7 @@
 # Nodes that ran with an earlier release did not start
 - Rows: C12
-- Scripts: root-run-node-fails-after-upgrade, hours-refuse-plain-localtime, late-v1-relay-lost-at-new-key, root-run-relay-has-no-backup, root-run-relay-after-its-disk-dies
-- Tests: its scripts
+- Scripts: root-run-node-fails-after-upgrade, late-v1-relay-lost-at-new-key, root-run-relay-has-no-backup, root-run-relay-after-its-disk-dies
+- Tests: its scripts, TestTheMachinesZoneLoadsHoweverItsLinkIsSpelled
 - State: mended
 - Cost: none
 

@@ -30,18 +30,24 @@ func zoneOf(terms allowance.Terms) (zone *time.Location, err error) {
 	if terms.Hours.AllDay() {
 		return time.Local, nil
 	}
-	name := strings.TrimPrefix(cmp.Or(os.Getenv("TZ"), terms.Zone), ":")
-	if target, err := os.Readlink(systemZoneFile); name == "" && err == nil {
-		name = systemZoneFile
-		if _, named, ok := strings.Cut(path.Clean(target), "zoneinfo/"); ok {
-			name = named
-		}
-	}
+	name := cmp.Or(strings.TrimPrefix(cmp.Or(os.Getenv("TZ"), terms.Zone), ":"), linkedZone(systemZoneFile))
 	if zone, err = loadZone(name); err != nil {
 		return nil, fault.WithHint(fault.Usage.Errorf("the relay's hours need a time zone, and %.80q is none that baton knows: %w", name, err),
 			"set TZ to a name such as Asia/Tokyo")
 	}
 	return zone, nil
+}
+
+// linkedZone returns the name of the zone that link leads to, or else its path. It is "" for what is no link.
+func linkedZone(link string) string {
+	target, err := os.Readlink(link)
+	if err != nil {
+		return ""
+	}
+	if _, name, ok := strings.Cut(path.Clean(target), "zoneinfo/"); ok {
+		return name
+	}
+	return link
 }
 
 // loadZone reads a name or a path, as TZ may be. "" is the machine's zone.
