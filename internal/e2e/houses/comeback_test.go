@@ -35,6 +35,15 @@ func TestWhoComesBackAfterARevocation(t *testing.T) {
 		run(t, alice, "add", id, "--to-any", "South=bob,dana")
 		ct.Fails(t, bob.Run(ctx, "receive", id, "--out", t.TempDir()), 3, "revoked")
 	})
+	t.Run("one who has used a link, and has no key yet, is not slipped in with a team", func(t *testing.T) {
+		source, _ := ct.Package(t, 0, 1000, 5)
+		sent := run(t, alice, "send", source, "--to", "dana", "--to-link", "North")
+		ct.Must(ct.Client(t, bob).UseLink(ctx, sent.Links[0].Link))(t)
+		run(t, alice, "revoke", sent.Delivery, "--to", "bob")
+		ct.Check(t, alice.Run(ctx, "group", "add", "crew", "bob", "carol").Err())
+		run(t, alice, "add", sent.Delivery, "--to-any", "Crew=@crew")
+		ct.Fails(t, bob.Run(ctx, "receive", sent.Delivery, "--out", t.TempDir()), 3, "revoked")
+	})
 	t.Run("one who is withdrawn stops no rerun, but a new delivery", func(t *testing.T) {
 		source, _ := ct.Package(t, 0, 1000, 4)
 		id := run(t, alice, "send", source, "--to", "bob,dana").Delivery

@@ -3,6 +3,7 @@ package page
 import (
 	"strings"
 	"testing"
+	"time"
 
 	ct "baton/internal/lab/kit/clustertest"
 )
@@ -56,4 +57,31 @@ func TestThePageGuardsLinks(t *testing.T) {
 			m.seeIn("tr", "South", "Revoked")
 		},
 	})
+}
+
+func TestAnEditKeepsTheTermsOfLinks(t *testing.T) {
+	u := newUpload(t)
+	u.click("New delivery")
+	u.fill("links", "North")
+	u.fill("link_expires", "If not used within 3")
+	u.click("link_passphrase")
+	begun := u.stopMidway()
+	u.click("Edit")
+	u.see("Edit a send")
+	u.click("link_passphrase")
+	u.finishEdit()
+	u.seeIn("dialog", "Throw the upload away?", "a link keeps the time and the passphrase")
+	u.confirm("Close")
+	u.click("link_passphrase")
+	u.paste("links", "North\nSouth")
+	u.click("Send")
+	u.see("It is safe to go offline")
+
+	links := ct.Must(ct.Client(t, u.alice).Links(t.Context(), begun))(t)
+	ct.Check(t, ct.Want("the number of links", len(links), 2))
+	for _, link := range links {
+		if left := time.Until(link.Lapses); link.Passphrase == "" || left < 71*time.Hour || left > 73*time.Hour {
+			t.Errorf("%v has a passphrase of %d characters, and lapses in %v", link, len(link.Passphrase), left)
+		}
+	}
 }

@@ -365,13 +365,14 @@ func (m *model) cancel() int {
 	return exitDone
 }
 
+func (m *model) mayClaim(link *seat, who string) bool {
+	return link.holder == "" && link.good() && !m.current.released && !m.withdrawn[who] && !m.withdrawn[sender]
+}
+
 // useLink gives a link to the first who uses it, and then receives.
 func (m *model) useLink(link *seat, who, how string) int {
 	d := m.current
-	if link.holder == "" && link.good() && !d.released && !m.withdrawn[who] && !m.withdrawn[sender] {
-		if how == "fails" {
-			return exitFiles // and the link stays unused
-		}
+	if m.mayClaim(link, who) {
 		link.holder, link.claimed, d.settled = who, m.now, m.now
 	}
 	if link.holder != who || !link.good() {

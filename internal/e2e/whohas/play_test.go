@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"baton"
 	"baton/internal/lab/cluster"
 )
 
@@ -330,11 +331,15 @@ func (p *play) fetch(s step) bool {
 	if s.name == "" {
 		want = p.receive(s.who, s.how)
 	} else {
-		args[1], want = p.link(s).secret, p.useLink(p.link(s), s.who, s.how)
+		args[1] = p.link(s).secret
+		if s.how == "fails" && p.mayClaim(p.link(s), s.who) && !p.claimAfterFailing(s, args) {
+			return false
+		}
+		want = p.useLink(p.link(s), s.who, s.how)
 	}
 	had := arrived(out)
 	ran := p.run(s.who, args...)
-	if user := p.users[s.who]; user.ID == "" && want != exitNotYours && p.link(s).holder == s.who {
+	if user := p.users[s.who]; user.ID == "" && want != exitNotYours {
 		me, _ := cluster.Last[struct{ ID string }](p.run(s.who, "id")) // the views show if that fails
 		user.ID = me.ID
 	}
@@ -348,6 +353,25 @@ func (p *play) fetch(s step) bool {
 		had[part] = files(d.cut)[part]
 	}
 	return maps.Equal(arrived(out), had) || p.find("wrong files", "%s has %v, not %v", s.who, arrived(out), had)
+}
+
+// claimAfterFailing checks that a first try which fails leaves the link unused. It then uses the link with
+// no download, as the page does for "go on anyway", so that stories have owners who have collected no key.
+func (p *play) claimAfterFailing(s step, args []string) bool {
+	if !p.exits(s, p.run(s.who, args...), exitFiles) {
+		return false
+	}
+	client, err := baton.Open(p.users[s.who].Home)
+	if err != nil {
+		return p.find("no home", "%v", err)
+	}
+	defer client.Close()
+	ctx := p.users[s.who].Context(p.ctx)
+	seen, err := client.Look(ctx, args[1])
+	if err == nil {
+		_, err = client.UseLink(ctx, args[1])
+	}
+	return err == nil && seen.Unused || p.find("a spent link", "after a try of %s that failed, unused is %v: %v", s.who, seen.Unused, err)
 }
 
 func arrived(out string) map[string]string {
