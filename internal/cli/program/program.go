@@ -122,10 +122,22 @@ func usageError(cmd *cobra.Command, err error) error {
 	if hint == "" {
 		hint = "usage: " + cmd.UseLine() + "; see `" + cmd.CommandPath() + " --help`"
 	}
-	if slices.ContainsFunc(os.Args, isSecret) {
+	if slices.ContainsFunc(os.Args, isSecret) && repeats(err.Error(), os.Args) {
 		err = fault.Usage.Errorf("the arguments are wrong, and are not repeated because one is a secret")
 	}
 	return fault.WithHint(fault.Usage.Wrap(err), hint)
 }
 
 func isSecret(arg string) bool { return identity.IsSecret(arg) || network.IsToken(arg) }
+
+// repeats reports whether a message has a telling stretch of any argument. A secret that was
+// pasted with a space in it is several arguments, of which only the first can be recognized.
+func repeats(message string, args []string) bool {
+	const telling = 10
+	for end := telling; end <= len(message); end++ {
+		if slices.ContainsFunc(args, func(arg string) bool { return strings.Contains(arg, message[end-telling:end]) }) {
+			return true
+		}
+	}
+	return false
+}

@@ -173,6 +173,11 @@ func TestALinkIsTakenFromAFile(t *testing.T) {
 	fails(north, 2, "no link in notes.txt", "receive", "notes.txt", "--out", "in")
 	fails(north, 2, "several links", "receive", "both.txt", "--out", "in")
 	fails(north, 2, "cut short", "receive", "cut.txt", "--out", "in")
+	fails(north, 2, "cut short", "show", "cut.txt")
+	fails(north, 2, "cut short", "show", link[:120])
+	fails(north, 2, `"out" not set`, "receive", link)
+	fails(north, 2, "received 2", "receive", link[:70], link[70:], "--out", "in")
+	fails(north, 2, "not repeated", "receive", link[:13], "-"+link[13:], "--out", "in")
 	fails(north, 3, "the name of a file", "receive", "missing.txt", "--out", "in")
 	lacks(t, "an error", said, "baton join", link[13:33])
 
