@@ -61,7 +61,8 @@ func messageFor(link sender.Link, from, title string) string {
 	text := fmt.Sprintf(`%s has sent you %s through baton, which delivers large files. You need no account.
 
 1. %s
-2. Run "baton ui", open the address that it prints, and paste this whole message under "Receive by link".
+2. Open its page: on Windows double-click baton.exe, and elsewhere run "baton ui --open".
+   Paste this whole message under "Receive by link".
    Or save this message as a FILE, and run "baton receive FILE --out FOLDER".
 
 The page shows you the files first. Downloading them signs your receipt.

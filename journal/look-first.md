@@ -36,6 +36,9 @@ Claiming late inside the receive would save it, but the receive reads the record
 A folder with the same names and sizes passed the first version of this trial, since comparing needs the key. That is the usual case for two cuts of a film's frames. Refusing every such folder would
 stop a house that has the very files. So the files' times decide, to two seconds. A file that differs in neither size nor time still uses the link, as does a disk that fills later.
 
-An earlier design tried the folder with a made-up listing wherever it got no real one. That is dropped: old record nodes get a message to upgrade.
+An earlier design tried the folder with a made-up listing wherever it got no real one. That is dropped. Waiting for old record nodes to upgrade was the next plan, but it stopped released links, even half-done downloads, for a house that had fetched the newest program. Such a receive now warns and makes no trial.
 But the owner of a link has more ways to the listing than a looker has, namely parity and the whole roster, so a receive must not depend on the look for good.
 After a minute with no listing it warns, and uses the link with only the check that the folder can be written.
+
+At first it did so whatever the cause. A model that tested it as a house found the cost: a computer that reaches the record nodes but no relay, as behind a firewall, spent the link and could download nothing.
+Now some relay must have answered, and the receive waits until one has. Each try asks the record nodes anew, since the keepers may have changed.

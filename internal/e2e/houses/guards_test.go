@@ -45,7 +45,10 @@ func TestALinkLapsesUnlessItIsUsed(t *testing.T) {
 		return ct.Want("the sender is told", strings.Contains(alice.Run(ctx, "status", id).Stdout, "link has lapsed"), true)
 	})
 	ct.Fails(t, south.Run(ctx, "show", late.Secret), 3, "lapsed")
-	ct.Fails(t, south.Run(ctx, "receive", late.Secret, "--out", t.TempDir()), 3, "lapsed")
+	refused := south.Run(ctx, "receive", late.Secret, "--out", t.TempDir())
+	ct.Fails(t, refused, 3, "lapsed", "tell the sender")
+	lacks(t, "the advice for a link that nobody has used", refused.Stderr, "was not you")
+	ct.Fails(t, alice.Run(ctx, "status", id, "--wait", "--timeout", "5s"), 75, "the link for South has lapsed")
 
 	// All others have signed, and nothing is kept, so the order of the two edits matters.
 	fresh := issued(t, alice, "add", id, "--to-link", "South").Links[0]
@@ -121,7 +124,7 @@ func TestALinkComesWithAMessageToForward(t *testing.T) {
 	}
 	ct.Fails(t, c.Operator().Run(ctx, "record", "set", "--dir", c.Records()[0].Dir, "--program-url", "http://example.org"), 2, "https://")
 	state(c.Records()[0], "https://wrong.example.org")
-	has(t, "the message on one node's word", issued(t, alice, send...).Links[0].Message, "alice has sent you \"Reel 1\"", "ask the sender")
+	has(t, "the message on one node's word", issued(t, alice, send...).Links[0].Message, "alice has sent you \"Reel 1\"", "ask the sender", "double-click")
 	for _, node := range c.Records()[1:] {
 		state(node, "https://example.org/baton")
 	}

@@ -124,15 +124,19 @@ func TestALinkIsLookedAtAndUsedFromGo(t *testing.T) {
 	})
 }
 
-func TestAReceiveGoesOnWhenNoRelayShowsTheListing(t *testing.T) {
+// So it is behind a firewall that lets only the record nodes through. The house will then try another machine.
+func TestAMachineThatReachesNoRelayLeavesTheLinkUnused(t *testing.T) {
 	ct.InFakeTime(t, func(t *testing.T) {
-		c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob"}})
-		source, _ := ct.Package(t, 2, 1000, 1)
-		sent := run(t, c.User("alice"), "send", source, "--to-link", "North")
+		c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}})
+		source, want := ct.Package(t, 2, 1000, 1)
+		link := run(t, c.User("alice"), "send", source, "--to-link", "North").Links[0].Link
 		for _, relay := range c.Relays() {
 			ct.Check(t, relay.Kill())
 		}
-		ct.Fails(t, c.User("bob").Run(t.Context(), "receive", sent.Links[0].Link, "--out", t.TempDir(), "--timeout", "2m"), 75, "no trial")
-		ct.Check(t, ct.Want("the owner", run(t, c.User("alice"), "status", sent.Delivery).of("North").Owner, c.User("bob").ID))
+		ct.Fails(t, c.User("bob").Run(t.Context(), "receive", link, "--out", t.TempDir(), "--timeout", "5m"), 75)
+		for _, relay := range c.Relays() {
+			ct.Check(t, relay.Restart(t.Context()))
+		}
+		ct.Receive(t, c.User("carol"), link, want)
 	})
 }

@@ -32,3 +32,23 @@ func TestRelaysThatAreNotUpgradedServeADeliveryWhoseLinkIsSignedFor(t *testing.T
 		})
 	}
 }
+
+// A house downloads the newest program, and can't know whether the operator has upgraded.
+func TestALinkWorksOnANetworkThatIsNotUpgraded(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Binary: buildRelease(t, format2Fixes), Relays: 3})
+	l := &legacy{Cluster: c, t: t, alice: c.User("alice"), bob: c.User("bob")}
+	path, manifest := ct.Package(t, 3, 1e5, 1)
+	sent := ct.Must(cluster.Last[struct {
+		Delivery string
+		Links    []struct{ Link string }
+	}](l.run(l.alice, "send", path, "--to-link", "North")))(t)
+
+	studio := &cluster.User{Binary: ct.Binary(t), Home: l.bob.Home}
+	ct.Fails(t, studio.Run(t.Context(), "send", path, "--to-link", "South"), 0, "until the operator upgrades")
+
+	north, out := &cluster.User{Binary: ct.Binary(t), Home: filepath.Join(t.TempDir(), "north")}, t.TempDir()
+	ct.Fails(t, north.Run(t.Context(), "receive", sent.Links[0].Link, "--out", out, "--timeout", "30s"), 0, "no trial")
+	ct.Receive(t, north, sent.Links[0].Link, manifest)
+	ct.Check(t, ct.Want("the state", l.status(sent.Delivery).State, "delivered"))
+}

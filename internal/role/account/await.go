@@ -7,8 +7,10 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
+	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/system/wait"
 )
@@ -20,6 +22,7 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
 	var relays lookout
+	toldLapsed := map[identity.ID]bool{}
 	if len(h) > 0 {
 		relays.told, _ = Status{Delivery: id}.lastVerdict(h)
 	}
@@ -35,6 +38,12 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		complete, named := s.Signed()
 		if s.Standing == record.Cancelled || s.Standing == record.Expired || s.Released {
 			return s, fault.NotFound.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.Standing, complete, named)
+		}
+		for _, r := range s.Recipients {
+			if r.Lapsed && !toldLapsed[r.ID] {
+				toldLapsed[r.ID] = true
+				a.Progress.Warn("the link for " + printable.Text(r.Name) + " has lapsed, so this waits until `baton add` replaces it or `baton revoke` ends it")
+			}
 		}
 		if now := fmt.Sprint(s.State, s.Recipients); now != seen {
 			seen = now

@@ -43,7 +43,7 @@ func withLinkHint(err error) error {
 	if !fault.NotFound.Has(err) {
 		return err
 	}
-	return fault.WithHint(err, "a link works only where it was first used; if that was not you, tell the sender, who can revoke it and give you a new one")
+	return fault.WithHint(err, "tell the sender, who can give you a new link; one that you have used yourself works only where you used it")
 }
 
 // beforeClaim refuses the sender, who would use up a house's link. It also says

@@ -2,8 +2,10 @@ package account
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -14,13 +16,16 @@ import (
 	"baton/internal/system/progress"
 )
 
-// listingPatience is how long a rehearsal waits for relays that give no listing. The owner
+// listingPatience is how long a rehearsal waits for relays that answer, but give no listing. The owner
 // of a link has more ways to it: parity, any relay of the roster, and relays that are not upgraded.
 const listingPatience = time.Minute
 
+const looking = "looking at the link"
+
 // Look returns what an unused link is for, and neither spends it nor signs. Its errors are those of [Account.UseLink].
 func (a *Account) Look(ctx context.Context, link network.DeliveryLink) (*recipient.Look, *listing.Listing, error) {
-	look, err := a.lookBy(ctx, link)
+	a.Progress.Phase(looking, 0)
+	look, err := progress.Await(ctx, a.Progress, func() (*recipient.Look, error) { return a.lookBy(ctx, link) })
 	if err != nil {
 		return nil, nil, withLinkHint(err)
 	}
@@ -29,10 +34,7 @@ func (a *Account) Look(ctx context.Context, link network.DeliveryLink) (*recipie
 }
 
 func (a *Account) lookBy(ctx context.Context, link network.DeliveryLink) (*recipient.Look, error) {
-	a.Progress.Phase("looking at the link", 0)
-	return progress.Await(ctx, a.Progress, func() (*recipient.Look, error) {
-		return recipient.LookBy(ctx, a.Receiving(link.Delivery), identity.FromSeed(link.Seed))
-	})
+	return recipient.LookBy(ctx, a.Receiving(link.Delivery), identity.FromSeed(link.Seed))
 }
 
 // Owns reports whether the user owns link, and that is not revoked. The home then keeps the link, if it had lost it.
@@ -61,23 +63,36 @@ func (a *Account) keepLink(id delivery.ID, key *identity.Key) error {
 // Rehearse finds out whether a receive by link with options would fail on its destination, and does not spend the link.
 // It leaves a link that is not unused to [Account.UseLink], since it may be the user's.
 func (a *Account) Rehearse(ctx context.Context, link network.DeliveryLink, options recipient.Options) error {
-	look, err := a.lookBy(ctx, link)
-	if fault.NotFound.Has(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	giveUp := time.Now().Add(listingPatience)
-	list, err := progress.Await(ctx, a.Progress, func() (*listing.Listing, error) {
-		list, err := look.Listing(ctx)
-		if fault.Later.Has(err) && ctx.Err() == nil && time.Now().After(giveUp) {
-			a.Progress.Warn("the link is used with no trial of the folder's room and names, since no relay shows the file list: " + err.Error())
-			return nil, nil
-		}
-		return list, err
-	})
+	a.Progress.Phase(looking, 0)
+	list, err := a.listingForTrial(ctx, link)
 	if list == nil {
 		return err
 	}
 	return recipient.Rehearse(ctx, options, list)
+}
+
+// listingForTrial returns no listing and no error if the receive is to go on with no trial. It waits for
+// as long as no relay answers, since the link would be spent on a machine that can't download.
+func (a *Account) listingForTrial(ctx context.Context, link network.DeliveryLink) (*listing.Listing, error) {
+	giveUp := time.Now().Add(listingPatience)
+	goOn := func(why error) (*listing.Listing, error) {
+		a.Progress.Warn("the link is used with no trial of the folder's room and names: " + why.Error())
+		return nil, nil
+	}
+	return progress.Await(ctx, a.Progress, func() (*listing.Listing, error) {
+		look, err := a.lookBy(ctx, link) // anew each time, since the keepers change
+		switch {
+		case fault.NotFound.Has(err):
+			return nil, nil
+		case errors.Is(err, transport.ErrOlder):
+			return goOn(err)
+		case err != nil:
+			return nil, err
+		}
+		list, err := look.Listing(ctx)
+		if fault.Later.Has(err) && ctx.Err() == nil && look.Answered() && time.Now().After(giveUp) {
+			return goOn(err)
+		}
+		return list, err
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,9 +28,13 @@ const lookFlows = 8
 // no package key, so the listing is all that it can fetch or open.
 type Look struct {
 	quorum.Cover
-	opts Options
-	key  crypt.Key
+	opts     Options
+	key      crypt.Key
+	answered atomic.Bool
 }
+
+// Answered reports whether [Look.Listing] has reached any relay.
+func (l *Look) Answered() bool { return l.answered.Load() }
 
 // LookBy tries once to get a [Look]. It signs nothing that is kept.
 func LookBy(ctx context.Context, opts Options, link *identity.Key) (_ *Look, err error) {
@@ -79,6 +84,9 @@ func (l *Look) Listing(ctx context.Context) (*listing.Listing, error) {
 func (l *Look) piece(ctx context.Context, relay network.Peer, index int, refer func(...network.Peer)) ([]byte, error) {
 	pass := l.Passes[int(relay.ID[0])%len(l.Passes)] // relays that lag an epoch know only some of the nodes
 	reply, err := transport.Do(ctx, l.opts.Client, relay, wire.ListingPiece, wire.ListingRequest{Pass: pass, Index: index})
+	if _, refused := errors.AsType[*wire.Refusal](err); refused || err == nil {
+		l.answered.Store(true)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -181,7 +181,10 @@ func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record,
 	}
 	ctx, cancel := context.WithTimeout(ctx, aboutTime)
 	defer cancel()
-	programURL, _ := e.Records.AboutLinks(ctx)
+	programURL, err := e.Records.AboutLinks(ctx)
+	if errors.Is(err, transport.ErrOlder) {
+		e.Progress.Warn("this network's record nodes run an older baton, so a house that has not joined may be unable to use its link until the operator upgrades them")
+	}
 	var keepers []network.Peer
 	for _, keeper := range follow.Cached(e.Home.Network, e.Home.RosterFile()).Keepers(id) {
 		keepers = append(keepers, keeper.Peer())
