@@ -86,6 +86,10 @@ func TestTheTrueCauseIsToldWhileRecordNodesChange(t *testing.T) {
 	if said := d.await("doctor --dir "+d.Records()[1].Dir, "network update"); strings.Contains(said, "firewall") {
 		t.Error(said)
 	}
+	removed := d.try("doctor --dir " + leaving.Dir)
+	if said := removed.Stdout + removed.Stderr; strings.Contains(said, "firewall") || !strings.Contains(said, "network update") && !strings.Contains(said, "removed") {
+		t.Error(said)
+	}
 }
 
 func TestRootLeavesANodesFolderToItsOwner(t *testing.T) {
