@@ -42,18 +42,22 @@ func TestOnlyWhatCannotWaitIsUrgent(t *testing.T) {
 	}
 }
 
-// Every stripe then has many lots that need a copy, as it has for as long as churn is high.
-func TestALotThatIsLostOutsideAWaveIsRebuiltAtOnce(t *testing.T) {
-	w := newWorld(t, 2000, stripes(4), 1).handOff()
-	w.copyTime = 5 * w.policy.Probe
-	w.kill(w.holdersOf(0)...)
-	for lot := 1; lot <= 2*w.g.Parity; lot++ {
-		w.kill(w.holdersOf(lot)[0])
+// The stripe has many lots that need a copy, as all have for as long as churn is high.
+func TestOutsideAWaveAStripeIsLeftWithoutAThirdOfItsParityAtMost(t *testing.T) {
+	for gone, atOnce := range map[int]int{2: 0, 3: 1} {
+		w := newWorld(t, 2000, stripes(6), 1).handOff()
+		w.copyTime = 5 * w.policy.Probe
+		for lot := range gone {
+			w.kill(w.holdersOf(lot)...)
+		}
+		for lot := gone; lot <= gone+w.g.Parity; lot++ {
+			w.kill(w.holdersOf(lot)[0])
+		}
+		if w.run(w.copyTime); w.rebuilt != atOnce {
+			t.Errorf("with %d lots gone, %d rebuilds were ordered", gone, w.rebuilt)
+		}
+		w.mended(w.policy.Distrust)
 	}
-	if w.run(w.copyTime); w.rebuilt != 1 {
-		t.Errorf("%d rebuilds were ordered", w.rebuilt)
-	}
-	w.mended(w.policy.Distrust)
 }
 
 // Each mender takes half as long again as a keeper waits for it.

@@ -69,6 +69,3 @@ func (m *Mend) before(other *Mend) bool {
 func (m *Mend) delays(next *Mend) bool {
 	return m.Precedence() >= next.Precedence() && (!m.InWave || next.InWave)
 }
-
-// presses reports whether m may start however many routine mends are running.
-func (m *Mend) presses() bool { return m.Precedence() > Routine }

@@ -146,3 +146,15 @@ func TestALastCopyWaitsForNoRebuildAndNoRoutineCopy(t *testing.T) {
 		t.Error("a copy keeps its urgency as a rebuild")
 	}
 }
+
+// Copies turn into rebuilds when their last holder leaves, however many the relay has already.
+func TestRebuildsTakeNoSlotFromLastCopies(t *testing.T) {
+	o := share.NewOrders(capacity, 10*link, time.Hour)
+	for range 40 {
+		m := mendBy("keeper")
+		if m.Endangered = true; !o.Take(m, capacity, start) || o.Start(start) != m {
+			t.Fatalf("a last copy waits behind %d rebuilds", o.Len()-1)
+		}
+		m.TurnToRebuild(64)
+	}
+}
