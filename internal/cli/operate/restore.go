@@ -10,6 +10,7 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/identity"
 	"baton/internal/role/relay"
+	"baton/internal/storage/lotstore"
 	"baton/internal/storage/nodedir"
 )
 
@@ -24,10 +25,11 @@ func restoreCommand(f *folder) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "restore --dir DIR [--from FILE]", Short: "Declare the node's data gone, so that it starts empty", Args: cobra.NoArgs,
 		Long: `Declare that the node's data is gone for good, so that it starts empty and
-catches up. DIR/identity must be in place, or come --from a backup. Nothing is
+catches up. DIR/identity must be in place, or come --from a backup. No data is
 deleted. If the data's disk is only not mounted, mount it instead. A damaged
 marker is written again. A relay gives up the lots that its store lacks, so
-that a drain no longer waits for them.`,
+that a drain no longer waits for them. A list of signed lots that can't be read
+is made again from the store.`,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			mayBeElsewhere := false
 			if from != "" {
@@ -93,24 +95,28 @@ func restoreStore(node *nodedir.Node, declared bool) (restored bool, text string
 	if restored, err = node.Restore(); err != nil {
 		return false, "", err
 	}
-	givenUp := 0
+	var givenUp lotstore.GivenUp
 	if node.Role == nodedir.Relay && (errors.Is(before, nodedir.ErrNoStore) || before == nil && declared) {
 		if givenUp, err = relay.GiveUpMissing(node); err != nil {
 			return false, "", err
 		}
 	}
+	gaveUp := givenUp != lotstore.GivenUp{}
 	switch {
 	case restored:
 		text = fmt.Sprintf("The store in %s has a new marker. The node keeps what is there, and catches up when it runs.", node.StoreDir)
-	case givenUp > 0:
+	case gaveUp:
 		text = fmt.Sprintf("The store in %s is in place.", node.StoreDir)
 	default:
 		text = fmt.Sprintf("The store in %s is in place, and is left as it is.", node.StoreDir)
 	}
-	if givenUp > 0 {
-		text += fmt.Sprintf(" The relay has given up %s that it had signed for, and that the store lacks.", units.Count(givenUp, "lot"))
+	if givenUp.Ledger {
+		text += " The list of signed lots could not be read, and has been removed. The next start lists the lots that the store has, so the relay no longer answers for any that it lacks."
 	}
-	return restored || givenUp > 0, text, nil
+	if givenUp.Lots > 0 {
+		text += fmt.Sprintf(" The relay has given up %s that it had signed for, and that the store lacks.", units.Count(givenUp.Lots, "lot"))
+	}
+	return restored || gaveUp, text, nil
 }
 
 // whyStillRefused says why a relay whose store has its marker would not start, if that is so.

@@ -209,6 +209,19 @@ func TestMendingAMarkerOrRestoringABackupGivesUpNoLot(t *testing.T) {
 	restore("--from", backup)
 }
 
+func TestRestoreSaysThatItDropsAnUnreadableListOfSignedLots(t *testing.T) {
+	s := newStaleScene(t, 1)
+	list := filepath.Join(s.relay.Dir, "identity", "signed-lots")
+	ct.Check(t, errors.Join(s.relay.Kill(), os.Truncate(list, 2<<30)))
+	ct.Fails(t, s.operate("relay", "run"), 5, "can't be read", "relay restore")
+	if run := s.operate("relay", "restore"); run.Code != 0 || !strings.Contains(run.Stdout, "could not be read, and has been removed") || strings.Contains(run.Stdout, "left as it is") {
+		t.Fatalf("restore says: %s%s", run.Stdout, run.Stderr)
+	}
+	s.restart()
+	s.wantMissing(0)
+	ct.Receive(t, s.User("bob"), s.id, s.want)
+}
+
 func TestTheLotsOfAnotherRelayDoNotPassForItsOwn(t *testing.T) {
 	s := newStaleScene(t, 1)
 	other := ct.Must(s.AddRelays(t.Context(), 1))(t)[0]

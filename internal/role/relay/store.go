@@ -88,13 +88,13 @@ func (r *relay) answersFor(id delivery.ID) bool {
 	return r.store.Shelf(id) != nil || r.store.Misses(id)
 }
 
-// GiveUpMissing has a stopped relay no longer answer for the signed lots that its store lacks, and returns how many they were.
-func GiveUpMissing(node *nodedir.Node) (int, error) {
+// GiveUpMissing has a stopped relay no longer answer for the signed lots that its store lacks.
+func GiveUpMissing(node *nodedir.Node) (lotstore.GivenUp, error) {
 	locked, err := nodedir.Open(node.Dir)
 	if err != nil {
-		return 0, err
+		return lotstore.GivenUp{}, err
 	}
 	defer locked.Close()
-	lots, err := lotstore.GiveUpMissing(lotsOf(locked, locked.CheckStore), identityOf(locked))
-	return lots, fault.Local.Wrap(err)
+	givenUp, err := lotstore.GiveUpMissing(lotsOf(locked, locked.CheckStore), identityOf(locked))
+	return givenUp, fault.Local.Wrap(err)
 }

@@ -57,8 +57,8 @@ func TestAnOldCopyOfTheStoreMissesTheLaterLots(t *testing.T) {
 	wantMissing(t, "without its surplus", s, d, 3)
 
 	s.Close()
-	if n, err := lotstore.GiveUpMissing(disk, identity); n != 1 || err != nil {
-		t.Fatalf("it gives up %d lots: %v", n, err)
+	if n, err := lotstore.GiveUpMissing(disk, identity); n != (lotstore.GivenUp{Lots: 1}) || err != nil {
+		t.Fatalf("it gives up %+v: %v", n, err)
 	}
 	restart(lotkit.NewDisk())
 	wantMissing(t, "on a bare mount point", s, d, 1, 2)

@@ -114,16 +114,22 @@ func LacksAll(lots, identity FS) (had int) {
 	return had
 }
 
-// GiveUpMissing takes the missing lots of a stopped relay off its ledger, and returns how many
-// they were. A ledger that can't be read is removed, and the next start lists what the store has.
-func GiveUpMissing(lots, identity FS) (int, error) {
+// GivenUp is what [GiveUpMissing] has done.
+type GivenUp struct {
+	Lots   int  // that were missing
+	Ledger bool // it could not be read, so nobody knows which lots were missing
+}
+
+// GiveUpMissing takes the missing lots of a stopped relay off its ledger. A ledger
+// that can't be read is removed, and the next start lists what the store has.
+func GiveUpMissing(lots, identity FS) (GivenUp, error) {
 	l, err := openLedger(identity)
 	if err != nil {
-		return 0, identity.SyncAfter(func() error { return identity.Remove(LedgerFile) })
+		return GivenUp{Ledger: true}, identity.SyncAfter(func() error { return identity.Remove(LedgerFile) })
 	}
 	files, err := lots.List()
 	if err != nil {
-		return 0, err
+		return GivenUp{}, err
 	}
 	missing := l.listed()
 	for _, file := range files {
@@ -132,12 +138,12 @@ func GiveUpMissing(lots, identity FS) (int, error) {
 		}
 	}
 	if len(missing) == 0 {
-		return 0, nil
+		return GivenUp{}, nil
 	}
 	for name := range missing {
 		l.strike(name)
 	}
-	return len(missing), l.save()
+	return GivenUp{Lots: len(missing)}, l.save()
 }
 
 // IsListed reports whether the ledger on the disk has every signed lot.
