@@ -132,6 +132,10 @@ func (c change) records(n *network.Network) ([]network.Peer, error) {
 		if slices.Contains(n.Records, peer) {
 			return nil, fault.Usage.Errorf("%s is a record node already", peer.ID.Short())
 		}
+		if !n.IsRecordNode(peer.ID) && n.Ever(func(in *network.Network) bool { return in.IsRecordNode(peer.ID) }) {
+			return nil, fault.WithHint(fault.Usage.Errorf("%s was removed from this network, and a removed record node erases its key", peer.ID.Short()),
+				"its organisation makes a new node with `baton record init`, and sends you that card")
+		}
 		records = append(slices.DeleteFunc(records, func(p network.Peer) bool { return p.ID == peer.ID }), peer)
 	}
 	return records, nil

@@ -168,11 +168,13 @@ func (r rollCall) steps() []string {
 		add(r.those(r.outside(r.next.Records), at(wire.Copying)), "wait while %s copies the record from the nodes that have approved")
 	}
 	serving := r.those(nodes, func(s wire.NodeState) bool { return s.Stage == wire.Serving && s.Epoch == r.net.Epoch })
+	// A node erases its key only when it has seen a quorum take over, whether or not that quorum is up just now.
+	add(r.those(r.former(), func(s wire.NodeState) bool { return s.KeyErased }), "switch off %s, which has erased its key, and destroy the backups of that key")
+	withKey := r.those(r.former(), func(s wire.NodeState) bool { return answers(s) && !s.KeyErased })
 	if len(serving) >= r.net.Quorum() {
-		add(r.those(r.former(), func(s wire.NodeState) bool { return s.KeyErased }), "switch off %s, which has erased its key, and destroy the backups of that key")
-		add(r.those(r.former(), func(s wire.NodeState) bool { return answers(s) && !s.KeyErased }), "switch off %s, and destroy its key and the backups of that")
+		add(withKey, "switch off %s, and destroy its key and the backups of that")
 	} else {
-		add(r.those(r.former(), answers), "keep %s running until a quorum has taken over")
+		add(withKey, "keep %s running until a quorum has taken over")
 		if len(r.those(nodes, at(wire.Starting))) > 0 {
 			add(r.those(r.former(), at("")), "start the former node %s if you can: the others may still need its record")
 			if before := r.net.Previous(); before != nil && len(serving) <= r.net.Faulty { // or the rest take over from those

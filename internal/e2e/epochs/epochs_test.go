@@ -234,6 +234,12 @@ func TestANewNodeAtAnOldAddressIsFound(t *testing.T) {
 	ct.Check(t, fresh.Restart(t.Context()))
 	n.approve(n.Dir, old)
 	n.await(n.Dir, 1, 1, "switch off "+old.ID[:12]+", which has erased its key")
+	ct.Fails(t, n.try("network", "change", "--dir", n.Dir, "--add", old.Card()), 2, "was removed from this network", "record init")
+	ct.Check(t, fresh.Kill()) // and with it the quorum
+	if said := n.try("network", "status", "--dir", n.Dir).Stdout; strings.Contains(said, "running until") || !strings.Contains(said, "which has erased its key") {
+		t.Errorf("without a quorum, the status says:\n%s", said)
+	}
+	ct.Check(t, fresh.Restart(t.Context()))
 	ct.Check(t, old.Kill())
 	ct.Fails(t, n.try("network", "status", "--dir", old.Dir), 5, "has erased its key")
 	ct.Fails(t, n.try("record", "run", "--dir", old.Dir, "--network", draftIn(n.Dir)), 5, "has erased its key")
