@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,11 +23,7 @@ import (
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
-	"baton/internal/system/wait"
 )
-
-// joinPause is how long a new relay waits before it asks the record nodes again.
-const joinPause = 5 * time.Second
 
 // makeRelay makes a relay's folder and key in dir. For invite, see [ReadInvite].
 func (r *relayFlags) makeRelay(cmd *cobra.Command, dir, invite string) (*nodedir.Node, network.Token, error) {
@@ -87,7 +82,7 @@ func (r *relayFlags) prepare(cmd *cobra.Command, f *folder, invite string) error
 	}
 	_, err = nodedir.Edit(cmd.Context(), f.dir, func(node *nodedir.Node) error { return r.apply(cmd, node) })
 	if err == nil {
-		output.For(cmd).Warn("the flags differ from the relay's earlier settings, and have replaced them")
+		output.For(cmd).Warn("the flags differ from the relay's earlier settings, and have replaced them; a `relay set` lasts only for settings that this command leaves out")
 	}
 	return err
 }
@@ -129,16 +124,14 @@ func join(cmd *cobra.Command, node *nodedir.Node, token network.Token) error {
 	client := transport.NewClient(node.Key, new(transport.Link))
 	defer client.Close()
 	records := quorum.New(node.Network, node.Key, client)
-	for {
-		_, err := records.Take(cmd.Context(), token)
-		if err == nil || errors.Is(err, quorum.ErrRefused) || cmd.Context().Err() != nil {
-			return err
-		}
-		output.For(cmd).Warn("the relay has not joined yet: " + err.Error())
-		if err := wait.Sleep(cmd.Context(), joinPause); err != nil {
-			return err
-		}
-	}
+	_, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (struct{}, error) {
+		tracker.Phase("joining the network", 0)
+		return progress.Await(ctx, tracker, func() (none struct{}, err error) {
+			_, err = records.Take(ctx, token)
+			return none, err
+		})
+	})
+	return err
 }
 
 func exists(path string) bool {

@@ -113,6 +113,19 @@ func TestAFirstStartTakesOnePlaceOfASharedInvite(t *testing.T) {
 	ct.Check(t, ct.Want("the folders", len(ct.Must(os.ReadDir(top))(t)), 2))
 }
 
+func TestAFirstStartThatTimesOutLeavesTheNextToJoin(t *testing.T) {
+	t.Parallel()
+	g := &guild{Cluster: ct.Start(t, cluster.Options{Relays: 3, Records: 1}), t: t}
+	g.dir = g.Dir
+	run := []string{"relay", "run", "--dir", filepath.Join(t.TempDir(), "relay"), "--invite", g.invite("--relay", "guild/ana"), "--capacity", "1GB", "--uplink", "100Mbit", "--addr", newHost()}
+	ct.Check(t, g.Records()[0].Kill())
+	ct.Fails(t, g.try(append(run, "--timeout", "2s")...), 75, "no quorum")
+	ct.Check(t, g.Records()[0].Restart(t.Context()))
+	relay := g.Operator().Start(t.Context(), run...)
+	t.Cleanup(func() { relay.Kill() })
+	g.awaitVolunteers(1, 1, patience)
+}
+
 func TestAsProcessOneAWatchReapsWhatItsHooksLeaveRunning(t *testing.T) {
 	t.Parallel()
 	c, dir := ct.Start(t, cluster.Options{Relays: 3}), t.TempDir()
