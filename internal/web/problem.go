@@ -8,6 +8,7 @@ import (
 	"baton"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
+	"baton/internal/remote/chain"
 )
 
 // A problem is an error as the page shows it.
@@ -75,7 +76,8 @@ func inPageWords(warning string) string {
 }
 
 func problemOf(err error) *problem {
-	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(fault.Hint(err))), Outage: errors.As(err, new(outage))}
+	hint := strings.TrimSuffix(fault.Hint(err), "; or "+chain.MovedHint) // the page can't take that step, and keeps the rest
+	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(hint)), Outage: errors.As(err, new(outage))}
 	if p.aboutLink(err) {
 		return p
 	} else if blocking, is := errors.AsType[*baton.InTheWay](err); is {

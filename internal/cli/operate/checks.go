@@ -18,6 +18,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
 	"baton/internal/remote/follow"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
@@ -65,7 +66,7 @@ func checkRecords(n *network.Network, survey follow.Survey, way <-chan error) fi
 
 // absenceHint goes by how a call to a record node failed, while up others answer.
 func absenceHint(trouble error, up int) string {
-	const moved = "the network may have moved to other record nodes: get its present file from the operator, and run `baton network update FILE`, for a node with its --dir"
+	const moved = chain.MovedHint
 	switch {
 	case errors.Is(trouble, transport.ErrWrongKey):
 		return moved

@@ -111,7 +111,7 @@ func recordState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error
 	defer cancel()
 	client := transport.NewLocalClient(node.Key)
 	defer client.Close()
-	return transport.Do(ctx, client, node.Local(), wire.RecordState, wire.None{})
+	return transport.Do(ctx, client, node.Calling(), wire.RecordState, wire.None{})
 }
 
 // surveyNetwork asks every record node, as key. One that keeps the roster but can't

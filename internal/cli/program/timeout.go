@@ -50,7 +50,7 @@ func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.
 		err = context.Cause(ctx)
 	}
 	if fault.Later.Has(err) && fault.Hint(err) == "" {
-		err = fault.WithHint(err, "run the same command later; if this lasts, `baton doctor` checks this machine's connection")
+		err = fault.WithHint(err, fault.LaterHint)
 	}
 	return result, err
 }

@@ -60,6 +60,9 @@ type hinted struct {
 
 func (e hinted) Unwrap() error { return e.error }
 
+// LaterHint is the next step after an error of class [Later] that has none of its own.
+const LaterHint = "run the same command later; if this lasts, `baton doctor` checks this machine's connection"
+
 // WithHint attaches the user's next step to err.
 func WithHint(err error, hint string) error { return hinted{err, hint} }
 

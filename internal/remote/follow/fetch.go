@@ -197,8 +197,12 @@ func (v *views) conclude(survey Survey) (Survey, error) {
 		if errors.Is(cause, transport.ErrProxyRefused) {
 			class = fault.Other
 		}
-		return survey, class.Errorf("%d of the %d record nodes answered, and the roster needs %d: %w",
+		err := class.Errorf("%d of the %d record nodes answered, and the roster needs %d: %w",
 			len(v.opinions()), len(v.sources), 2*v.net.Faulty+1, cause)
+		if !slices.ContainsFunc(survey.Nodes, func(a Answer) bool { return !chain.Unanswered(a.Err) }) {
+			err = chain.CutOff(err)
+		}
+		return survey, err
 	}
 	survey.Settled = roster.SettledCount(v.opinions()) > 2*v.net.Faulty
 	var backlogs []wire.Backlog

@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
 )
 
 // A tally turns the nodes' refusals into one error. It believes a refusal only
@@ -167,7 +168,11 @@ func (t *tally) failure(what string) error {
 		return fault.Later.Errorf("%w: %s", ErrSplit, t.shortfall(what))
 	}
 	// The causes are shown, not wrapped: one node's word must not class the error.
-	return fault.WithHint(fault.Later.Errorf("%s", t.shortfall(what)), t.sharedHint())
+	err := fault.WithHint(fault.Later.Errorf("%s", t.shortfall(what)), t.sharedHint())
+	if t.good == 0 && !slices.ContainsFunc(t.errs, func(err error) bool { return !chain.Unanswered(err) }) {
+		return chain.CutOff(err)
+	}
+	return err
 }
 
 // sharedHint returns the hint for a failure on the way to the nodes, if that alone leaves no quorum.

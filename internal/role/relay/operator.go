@@ -13,7 +13,6 @@ import (
 	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
@@ -111,7 +110,7 @@ func operate(ctx context.Context, node *nodedir.Node, call wire.Call[wire.None, 
 	defer cancel()
 	client := transport.NewLocalClient(node.Key)
 	defer client.Close()
-	status, err := transport.Do(ctx, client, network.Peer{ID: node.Key.ID(), Addr: strings.Join(node.LocalAddrs(), ",")}, call, wire.None{})
+	status, err := transport.Do(ctx, client, node.Calling(), call, wire.None{})
 	if err != nil {
 		return Status{}, fmt.Errorf("ask the relay: %w", err)
 	}

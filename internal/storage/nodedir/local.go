@@ -2,6 +2,7 @@ package nodedir
 
 import (
 	"net"
+	"strings"
 
 	"baton/internal/core/network"
 )
@@ -17,3 +18,8 @@ func (n *Node) Local() network.Peer {
 
 // LocalAddrs returns that address, and those at which the node may still run, since a new one holds from its next start.
 func (n *Node) LocalAddrs() []string { return append([]string{n.Local().Addr}, n.former...) }
+
+// Calling returns how the node's own commands call it while it runs.
+func (n *Node) Calling() network.Peer {
+	return network.Peer{ID: n.Key.ID(), Addr: strings.Join(n.LocalAddrs(), ",")}
+}

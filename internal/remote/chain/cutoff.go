@@ -1,0 +1,25 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/fault"
+	"baton/internal/core/wire"
+)
+
+// MovedHint is for a member who may know no address at which the network still is.
+const MovedHint = "the network may have moved to other record nodes: get its present file from the operator, and run `baton network update FILE`, for a node with its --dir"
+
+// Unanswered reports whether a call failed with no word from the node or from a proxy, as it does if the node has moved.
+func Unanswered(err error) bool {
+	_, refused := errors.AsType[*wire.Refusal](err)
+	_, byProxy := errors.AsType[*transport.ProxyError](err)
+	return err != nil && !refused && !byProxy
+}
+
+// CutOff adds [MovedHint] to the error of one whom no record node answers, so that none can tell of a later epoch.
+func CutOff(err error) error {
+	return fault.WithHint(err, cmp.Or(fault.Hint(err), fault.LaterHint)+"; or "+MovedHint)
+}
