@@ -30,6 +30,11 @@ If it is stopped while it waits for an answer, the key stays, since some record 
 
 Nothing is written if nothing differs, so a relay still starts on a full disk.
 
+A model that tested this from the manual agreed with the choice: the command is what a container's owner reads, and a stale `--store` is refused, not followed.
+It found that the wait for the record nodes ignored `--timeout`, since it had a loop of its own. It now waits as every other command does.
+It also found a gap that stays. A first start that is stopped while it waits keeps its key, so the next start is no first one, and runs unlisted if the invite is spent.
+Removing the folder then would need proof that the key has never joined, which a folder restored from a backup can't give.
+
 ## Process 1
 
 A `watch` that was a container's first process kept a zombie for each hook that started a background job.
