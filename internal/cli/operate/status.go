@@ -197,9 +197,13 @@ func summarize(roll rollCall, survey follow.Survey) networkStatus {
 func (s networkStatus) text(listRelays bool) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Network   %s (%s), in epoch %d\n", s.Name, s.ID.Short(), s.Epoch)
-	fmt.Fprintf(&text, "Relays    %d up, of %s\n", s.RelaysUp, units.Count(s.Volunteers, "volunteer"))
-	fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
-	fmt.Fprintf(&text, "Repair    %s short of copies, %d endangered\n", units.Count(s.Backlog, "lot"), s.Endangered)
+	if s.RelaysUp == 0 && s.RecordsUp < s.Quorum {
+		text.WriteString("Relays    unknown, since too few record nodes answer\n")
+	} else {
+		fmt.Fprintf(&text, "Relays    %d up, of %s\n", s.RelaysUp, units.Count(s.Volunteers, "volunteer"))
+		fmt.Fprintf(&text, "Space     %s free of %s; their uplinks can keep %s repaired\n", units.Size(s.Free), units.Size(s.Capacity), units.Size(s.Usable))
+		fmt.Fprintf(&text, "Repair    %s short of copies, %d endangered\n", units.Count(s.Backlog, "lot"), s.Endangered)
+	}
 	if s.EndangeredDeliveries > 0 {
 		fmt.Fprintf(&text, "At risk   %s, with a lot that has one copy or none\n", units.Count(s.EndangeredDeliveries, "delivery"))
 	}

@@ -5,7 +5,7 @@ set -u; B=${BATON:?set BATON to the program}; OLD=${BATON_DA7122E:?set BATON_DA7
 trap '"$B" dev down --dir "$W/net" >/dev/null 2>&1; cd /; rm -rf "$W"' EXIT
 setup(){ echo "setup failed: $*"; exit 2; }
 node(){ jq -r --arg n "$1" ".nodes[]|select(.name==\$n).$2" net/cluster.json; }
-approve(){ for i in 0 1 2 3 4; do "$1" record approve --dir net/record-$i net/next.json "${@:2}" >/dev/null 2>&1 || setup "approve $i"; done; }
+approve(){ for i in 0 1 2 3 4; do "$1" record approve --dir net/record-$i net/next.json "${@:2}" >said 2>&1 || setup "approve $i with $1: $(tail -n 1 said)"; done; }
 "$OLD" dev up --dir net --relays 3 --users alice,bob >/dev/null 2>&1 || setup "dev up"
 echo film > film; D=$(BATON_HOME=net/users/alice "$OLD" send film --to bob --timeout 60s --json 2>/dev/null | jq -r .delivery); [ -n "$D" ] || setup send
 NODES="0 1 2"; [ -n "${CONTROL:-}" ] && NODES=0 # the trigger
