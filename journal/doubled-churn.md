@@ -40,3 +40,56 @@ On real processes, with one mender's downlink limited to 64 Mbit/s, routine repa
 | **The same, paying as bytes are asked for, and first for all that is on its way** | Built. A last copy from a 5 Mbit/s holder leaves a 100 Mbit/s link over 75% used. |
 
 The simulator is still kinder in two ways. It lets last copies go before uploads and recipients, with which real ones share a link. And it serves equals one after another, where real ones run side by side.
+
+## What each change gains
+
+No format, message or admission rule changed. Of the four earlier changes, none worked alone: 5, 3 and 8 deliveries were lost with one of the first three, against 6 with none.
+So each is measured here by leaving it out. The run is a tripling for six hours among 200 relays (seed 1002, 12 hours, lots 4 times too large), since a doubling no longer tells them apart.
+It is one seed, and a trial build, so differences of a tenth may be chance.
+
+| Left out | Lost | Worst | Lots that lost their last copy | Refusals |
+|---|---|---|---|---|
+| Nothing | 0 | 3 | 693 | 0.9 million |
+| **A rebuild ranks below last copies, also one that began as a last copy** | **9 by hour 8** | 7 | stopped | |
+| Last copies have their own places, turns of 30 s, and their own queue at the mender | 0 | 5 | 964 | 1.1 |
+| Repair prefers fast links, and last copies use any free disk | 0 | 5 | 940 | 1.3 |
+| The third copy is ordered only after the second | 0 | 4 | 906 | 1.3 |
+| Keepers believe menders anew when a lot falls to a new low | 0 | 5 | 853 | 1.3 |
+| Each later keeper believes them for one period more | 0 | 4 | 833 | 1.4 |
+| A mender moves a copy up when a holder leaves | 0 | 4 | 832 | 1.0 |
+| Moving a lot into its window comes last | 0 | 4 | 784 | 1.0 |
+| Urgent mends have their own slots | 0 | 5 | 756 | 0.9 |
+| Routine orders have a budget of tries | too slow to finish | | | |
+| Every lost lot outside a wave is rebuilt at once (later dropped) | 0 | 3 | **554** | 0.7 |
+
+The tries came in together with the rule on third copies, and with a quarter as many routine places. Among 100 relays, refusals then fell from 19 for each copy to 2.2, and a day of the simulator took 80 s of CPU, where 16 hours had taken 236.
+Finding a lot's menders through the lot, and not by a walk over all holders, had already saved half of its time. Real keepers gain from both.
+
+## What failed
+
+| Trial | Result |
+|---|---|
+| A mender gives a copy up when its holder leaves, so that the keeper picks a fast relay for the rebuild | No gain: 37 lots lost their last copy against 31, and in a tripling worst was 4 against 3. |
+| Four times as many routine orders for each keeper | It only made up for the seven idle keepers. Dropped. |
+| An order that is taken earns three more tries, not one | Half as many refusals again, and twice as many copies outside their windows. |
+| Order the third copy after all if the second is five minutes late, against stallers | Under attack 140 lots lost their last copy, against 124 without it, and 137 with the old rules (400 relays, one day). |
+
+Not tried: rebuilding several lots from one reading, and local parity. Admitting less was not needed.
+
+## The last two changes
+
+The first version met every goal: on seeds 3001 to 3005 a doubling had a worst of 2 and a tripling 3; true lots had 1, and 2,000 relays 2. Two runs outside the goals then showed faults.
+
+**Rebuilding at once was a wrong guess.** We wanted a margin for "no stripe lacks more than 4". But with 30% of the relays away for ten hours it rebuilt lots whose holders would return, and 137 lots lost their last copy after an hour's wait.
+Now a busy stripe may lack two lots, and three if they fell in a wave. That run then had 11, and moved 1.67 PB in place of 2.19. The price is one lot of margin among 2,000 relays, where worst rose from 2 to 3.
+With the old rules, two keepers and another seed it had 19. But 927 lots lost their last *live* holder after an hour, against 419 then, and we don't know why.
+
+**Rebuilds held the slots of last copies.** Both shared 16 slots at a mender, and 2,627 last copies queued while 654 rebuilds ran. Now a mend counts only those of its own precedence or higher. Alone, that took worst at hour 18 of the run below from 6 to 5.
+
+## What is left
+
+**With half of the relays outbound-only, two seeds of three still lose deliveries.** On seed 3003, the hardest of the first five also without them, the first loss came in hour 20, and with both changes in hour 22.
+Seed 4005 lost five by hour 22, and seed 4001 none. The load is then about 150% of what the relays can bear. Our guess is the reachable half: it takes every rebuild, and in the simulator also serves all their inputs. Admission does not count that.
+The next things to try are to let rebuilds read from outbound-only holders in the simulator, as a real reachable mender may, and to admit by the reachable relays' links.
+
+[Performance](../docs/performance.md#durability-simulated) has the current figures.

@@ -2,7 +2,7 @@
 - Rows: K6
 - Scripts: none; doubled-churn-loses became the first of these tests
 - Tests: `TestADayOfDoubledChurnOnAFullNetworkLosesNothing`, `TestLastCopiesOvertakeRoutineRepairOnAFullLink`
-- State: mended
+- State: partly: with half of the relays outbound-only, two seeds of three still lose deliveries
 - Cost: while a relay fetches a last copy, its repair uses at most 90% of its declared link
 
 [Another page](../doubled-churn.md) has the cause and the cure. This one has the two earlier attempts, which failed. All its runs had one working keeper.
