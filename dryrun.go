@@ -2,7 +2,6 @@ package baton
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"baton/internal/core/identity"
@@ -22,6 +21,11 @@ func (c *Client) Recipients(who Who) ([]Recipient, error) {
 	if err != nil {
 		return nil, public(err)
 	}
+	all, err := c.recipientsOf(to)
+	return all, public(err)
+}
+
+func (c *Client) recipientsOf(to sender.Addressees) ([]Recipient, error) {
 	contacts, err := c.home.Contacts()
 	person := func(id identity.ID) Recipient { return Recipient{ID: ID(id), Name: contacts.NameOf(id)} }
 	all := each(to.To, person)
@@ -31,25 +35,50 @@ func (c *Client) Recipients(who Who) ([]Recipient, error) {
 	for _, name := range to.Links {
 		all = append(all, Recipient{Name: name, Link: true})
 	}
-	return all, public(err)
+	return all, err
 }
 
-// DryRun returns what [Client.Send] would take, and sends nothing. It checks the names of any recipients
-// that are given, and warns of those who are revoked from an earlier delivery of overlapping paths.
+// DryRun is [Client.Rehearse] for a caller that needs only the files.
 func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
-	return call(ctx, c.query, func(user *account.Account) (*Listing, error) {
+	planned, err := c.Rehearse(ctx, o)
+	return planned.Files, err
+}
+
+// A Rehearsal is what a send would do.
+type Rehearsal struct {
+	Files *Listing
+	To    []Recipient // as [Client.Recipients] gives them; for a rerun, those whom its delivery has now
+}
+
+// Rehearse returns what [Client.Send] would take and who would get it, and sends nothing. The recipients may be left out.
+// It fails where the send would for an earlier delivery, as with a [*RevokedError] or a [*DiffersError].
+// If the record nodes are needed and don't answer, it warns and returns those whom o names.
+func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error) {
+	return call(ctx, c.query, func(user *account.Account) (planned Rehearsal, _ error) {
 		options, err := o.addressed(user)
 		if err != nil {
-			return nil, err
+			return planned, err
+		}
+		to := sender.Addressees{To: options.To, Teams: options.Teams, Links: options.ToLinks}
+		named := len(to.To)+len(to.Teams)+len(to.Links) > 0
+		if named {
+			if to, err = to.Distinct(); err != nil {
+				return planned, err
+			}
 		}
 		files, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (*source.Source, error) { return user.Scan(ctx, options, user.Progress.Warn) })
 		if err != nil {
-			return nil, err
+			return planned, err
 		}
-		if len(options.To)+len(options.Teams)+len(options.ToLinks) > 0 && !user.Home.Guest() {
-			warnOfRevoked(ctx, user, options, files)
+		defer files.Close()
+		if named && !user.Home.Guest() {
+			if to, err = foresee(ctx, user, options, files, to); err != nil {
+				return planned, err
+			}
 		}
-		return listingOf(files.Listing()), files.Close()
+		planned.Files = listingOf(files.Listing())
+		planned.To, err = c.recipientsOf(to)
+		return planned, err
 	})
 }
 
@@ -66,17 +95,18 @@ func (c *Client) CheckSend(ctx context.Context, o SendOptions) error {
 	return err
 }
 
-// revokedPatience lets a dry run end without the network.
-const revokedPatience = 5 * time.Second
+// recordPatience lets a dry run end without the network.
+const recordPatience = 5 * time.Second
 
-func warnOfRevoked(ctx context.Context, user *account.Account, options sender.Options, files *source.Source) {
-	ctx, cancel := user.Progress.Limit(ctx, revokedPatience)
+// foresee is [sender.Foresee], but returns named if the record nodes don't answer.
+func foresee(ctx context.Context, user *account.Account, options sender.Options, files *source.Source, named sender.Addressees) (sender.Addressees, error) {
+	asking, cancel := user.Progress.Limit(ctx, recordPatience)
 	defer cancel()
 	options.Home, options.Client, options.Progress = user.Home, user.Client, user.Progress
-	err := sender.CheckRevoked(ctx, options, files)
-	if _, revoked := errors.AsType[*sender.RevokedError](err); revoked {
-		user.Progress.Warn(err.Error() + "; they get a new delivery only with --again")
-	} else if err != nil {
+	to, err := sender.Foresee(asking, options, files)
+	if err != nil && asking.Err() != nil && ctx.Err() == nil {
 		user.Progress.Warn("it is not known whether you have revoked any of the recipients before: " + err.Error())
+		return named, nil
 	}
+	return to, err
 }

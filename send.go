@@ -55,7 +55,10 @@ type SendOptions struct {
 	// is then made if it has since been finished, or cancelled: see [ErrCancelled]. The other options must
 	// be those of that try, and Again overrides no revocation in that delivery.
 	Resume string
-	Log    *slog.Logger // gets, at debug level, which relays fall out and why
+	// Later are those whom the caller will [Client.Add] after the handoff. A send that begins anew warns that
+	// the new delivery is not for those who were added to the earlier one, and leaves these out of that warning.
+	Later Who
+	Log   *slog.Logger // gets, at debug level, which relays fall out and why
 }
 
 // Check finds the faults in o that show without a look at the contacts, the files or the network.
@@ -95,6 +98,9 @@ func (o SendOptions) addressed(user *account.Account) (options sender.Options, e
 	}
 	if o.Name == "" {
 		options.Path, options.Parts = options.Parts[0], nil
+	}
+	if options.Later, err = user.Address(o.Later.internal()); err != nil {
+		return options, err
 	}
 	to, err := user.Address(o.To.internal())
 	options.LinkTerms = o.To.internal().LinkTerms()

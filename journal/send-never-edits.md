@@ -69,10 +69,21 @@ Matching any name at all was rejected, since every project has an `audio` folder
 | The page cancelled the old upload, and the new send was then refused | `CheckSend` runs first. Cancelling after the new offer was rejected: both uploads would have to fit the quota |
 | Linux compared paths by their exact letters, though shares and exFAT drives don't | Case is ignored on every system |
 
+A third model reproduced three more. Each had a test that failed first.
+
+| Fault | Mend |
+|---|---|
+| The page warned that a new upload was not for someone, and added that person after the handoff. It added all who were on the old record, however they got there | The row remembers whom its form added. Only they are carried over, and the warning names only the others. Carrying nobody over was simpler, but a person who was ticked a moment ago would get nothing |
+| `--dry-run` listed a revoked person and exited 0 | It goes through the send's own decision, without reading files or writing journals. Refusing whenever a revoked person is named was rejected: a rerun that resumes is not refused, and is for the people on its record |
+| A journal from before b613c1b has no note of `--exclude`. That was read as "the same patterns", so other patterns cancelled the upload | Such an upload is never cancelled for another list of files, and the warning names `baton cancel` |
+
 ## What is not covered
 
 - Files that are moved, copied, hard-linked or mounted at another path, and a send from another home.
 - An earlier release's send of several paths or through a link, if every file has changed since and none of the names above matches.
+  What the home has kept is then the same as for an unrelated folder with the same layout. Counting every such revocation for every path would close the gap,
+  but would refuse that person on all other jobs for good, which is the option that was rejected above. The changelog gives the upgrade step.
+- A dry run reads no file. If bytes have changed behind the same sizes and times, it takes the send for a rerun.
 
 ## How it was checked
 

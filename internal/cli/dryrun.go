@@ -22,18 +22,13 @@ type plannedFile struct {
 
 // dryRun lists what a send would take, and who would get it.
 func dryRun(cmd *cobra.Command, options baton.SendOptions) error {
-	var to []baton.Recipient
-	l, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (_ *baton.Listing, err error) {
-		if who := options.To; len(who.People)+len(who.Lists)+len(who.Teams)+len(who.Links) > 0 {
-			if to, err = client.Recipients(who); err != nil {
-				return nil, err
-			}
-		}
-		return client.DryRun(ctx, options)
+	rehearsal, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (baton.Rehearsal, error) {
+		return client.Rehearse(ctx, options)
 	})
 	if err != nil {
 		return err
 	}
+	l, to := rehearsal.Files, rehearsal.To
 	printer, files := output.For(cmd), 0
 	for i, e := range l.Entries {
 		text := printable.Text(l.Path(i))

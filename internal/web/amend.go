@@ -163,7 +163,8 @@ func changed(from, to seconds) *time.Duration {
 }
 
 // carryOver gives a delivery that j has had to begin anew the changes that its form made to the first one.
-// What the user has done to the new one meanwhile stands, and nobody is added whom a send would refuse.
+// What the user has done to the new one meanwhile stands. Nobody is added whom a send would refuse, nor anyone
+// who came onto the first one in another way than by the form: the send has warned that the new one is not for those.
 func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.DeliveryID) error {
 	s := j.Send
 	if s.Amended == "" || s.Amended == id.String() {
@@ -185,7 +186,8 @@ func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.Deliv
 		changes.to.Keep = changes.from.Keep
 	}
 	onRecord, _ := namingsIn(now)
-	newcomers, err := j.withoutRevoked(ctx, client, without(changes.added(), onRecord))
+	notByForm := without(changes.added(), s.Added.namings())
+	newcomers, err := j.withoutRevoked(ctx, client, without(changes.added(), append(onRecord, notByForm...)))
 	if err != nil {
 		return err
 	}
@@ -194,7 +196,7 @@ func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.Deliv
 	return err
 }
 
-// withoutRevoked returns those of all who are revoked from no delivery of j's paths.
+// withoutRevoked returns those of all who are revoked from no delivery of j's paths, and warns of the others.
 func (j job) withoutRevoked(ctx context.Context, client *baton.Client, all []naming) ([]naming, error) {
 	if len(all) == 0 {
 		return nil, nil
@@ -206,6 +208,7 @@ func (j job) withoutRevoked(ctx context.Context, client *baton.Client, all []nam
 	if !is {
 		return all, err
 	}
+	j.warn(refusal.Error() + "; the new delivery is not for them")
 	return slices.DeleteFunc(all, func(n naming) bool {
 		return slices.Contains(refusal.Links, n.link) || slices.ContainsFunc(refusal.People, func(id baton.ID) bool { return id.String() == n.id })
 	}), nil

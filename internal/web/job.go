@@ -18,6 +18,7 @@ type job struct {
 
 	begun  string // the delivery of an earlier run, if any
 	former string // the delivery of the row that it has taken over, if any
+	warn   func(message string)
 }
 
 type sendJob struct {
@@ -46,6 +47,8 @@ type sendJob struct {
 	Second bool `json:"second,omitempty"`
 	// Amended is the delivery that its form has changed since this request.
 	Amended string `json:"amended,omitempty"`
+	// Added are those whom its form has added since this request.
+	Added houses `json:"added,omitzero"`
 }
 
 type receiveJob struct {
@@ -122,6 +125,6 @@ func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	return baton.SendOptions{
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
-		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun,
+		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(),
 	}
 }

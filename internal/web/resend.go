@@ -60,7 +60,7 @@ func (s *server) resend(ctx context.Context, f sendForm, j job, row transferView
 		if _, err := observed(ctx, nil, func(ctx context.Context) (baton.Status, error) { return changes.apply(ctx, s.client(), status) }); err != nil {
 			return row, err
 		}
-		return s.transfers.goOn(f.Replaces, j, row)
+		return s.transfers.goOn(f.Replaces, j, changes, row)
 	case !f.Discard:
 		return row, needsNewUpload{fault.WithHint(fault.Usage.Errorf("this needs a new upload: %s", obstacle), old.loss(status))}
 	}
@@ -115,7 +115,7 @@ func (t *transfer) loss(status baton.Status) string {
 }
 
 // goOn resumes a send whose delivery has been changed to follow j.
-func (ts *transfers) goOn(number int, j job, row transferView) (resumed transferView, err error) {
+func (ts *transfers) goOn(number int, j job, changes amendment, row transferView) (resumed transferView, err error) {
 	err = ts.update(func() (*transfer, error) {
 		t, err := ts.edited(number)
 		if err != nil {
@@ -123,6 +123,7 @@ func (ts *transfers) goOn(number int, j job, row transferView) (resumed transfer
 		}
 		first := *t.Job.Send // others may be reading it
 		first.Amended, first.Called, first.Unnamed = t.Delivery, j.Send.Called, nil
+		first.Added = housesOf(append(without(first.Added.namings(), append(changes.dropped(), changes.added()...)), changes.added()...))
 		first.LinkTerms = j.Send.LinkTerms // they differ only if the first request has no links
 		t.Job.Send, t.Job.Limit = &first, j.Limit
 		t.To, t.Named, t.Links, t.Holders = row.To, row.Named, row.Links, row.Holders

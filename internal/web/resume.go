@@ -24,7 +24,7 @@ func (j job) work() job {
 	if j.Send != nil {
 		send := *j.Send
 		send.To = slices.SortedFunc(slices.Values(send.To), func(a, b baton.ID) int { return bytes.Compare(a[:], b[:]) })
-		send.Again, send.Second, send.Amended, send.Called, send.Unnamed = false, false, "", nil, nil
+		send.Again, send.Second, send.Amended, send.Added, send.Called, send.Unnamed = false, false, "", houses{}, nil, nil
 		j.Send = &send
 	}
 	if j.Receive != nil {

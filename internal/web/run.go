@@ -66,10 +66,8 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 
 // observe runs j, and has t's row follow it.
 func (ts *transfers) observe(ctx context.Context, t *transfer, j job) (outcome, error) {
-	ctx, stop := baton.Observe(ctx, baton.Observer{
-		Progress: func(now baton.Progress) { ts.advance(t, now) },
-		Warning:  func(message string) { ts.warn(t, message) },
-	})
+	j.warn = func(message string) { ts.warn(t, message) }
+	ctx, stop := baton.Observe(ctx, baton.Observer{Progress: func(now baton.Progress) { ts.advance(t, now) }, Warning: j.warn})
 	var looks sync.WaitGroup
 	defer looks.Wait()
 	defer stop()

@@ -131,6 +131,37 @@ func TestAnEditOutlastsAChangeOfTheFiles(t *testing.T) {
 		ct.Want("the keep", now.KeepSeconds, 7*86400), ct.Want("carol", now.Of(u.network.User("carol")), "waiting")))
 }
 
+// Carol is ticked in the form, and dave is added to the first upload in another way.
+func TestAnUploadThatBeginsAnewIsForThoseWhomThePageSays(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	u.run("add", begun, "--to", "dave")
+	u.changeSource()
+	u.click("Edit")
+	u.click("carol")
+	u.finishEdit()
+	u.see("It is safe to go offline")
+	now := u.other(begun)
+	ct.Check(t, errors.Join(ct.Want("carol", now.Of(u.network.User("carol")), "waiting"), ct.Want("dave", now.Of(u.network.User("dave")), "")))
+	u.seeIn(".warnings", "the new one is not for dave until")
+	u.until(`!document.querySelector(".transfer .to").textContent.includes("dave")`)
+}
+
+func TestAnUploadThatBeginsAnewNamesTheRevokedWhomItLeavesOut(t *testing.T) {
+	u := newUpload(t)
+	begun := u.stopMidway()
+	u.run("send", u.source, "--to", "carol")
+	u.run("revoke", u.other(begun).Delivery, "--to", "carol")
+	u.changeSource()
+	u.click("Edit")
+	u.click("carol")
+	u.finishEdit()
+	u.see("It is safe to go offline")
+	u.seeIn(".warnings", "have revoked carol", "the new delivery is not for them")
+	sent := ct.Must(u.alice.Sent(t.Context()))(t)
+	ct.Check(t, errors.Join(ct.Want("the deliveries", len(sent), 3), ct.Want("carol", sent[len(sent)-1].Of(u.network.User("carol")), "")))
+}
+
 func TestChangedFilesDoNotGoToOneWhoWasEditedOut(t *testing.T) {
 	u := newUpload(t)
 	begun := u.stopMidway()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -96,7 +97,9 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 			for range 2 { // the second may go by what the first has noted
 				ct.Fails(t, r.alice.Run(t.Context(), next...), 1, "you have revoked carol in delivery "+first.Delivery[:12], "--again")
 			}
-			r.wantSaid(r.alice.Run(t.Context(), append(next, "--dry-run")...).Stderr, "you have revoked carol")
+			dry := r.alice.Run(t.Context(), append(next, "--dry-run")...)
+			ct.Fails(t, dry, 1, "you have revoked carol in delivery "+first.Delivery[:12], "--again")
+			ct.Check(t, ct.Want("what the dry run lists", dry.Stdout, ""))
 			ct.Check(t, ct.Want("the deliveries", len(ct.Must(r.alice.Sent(t.Context()))(t)), before))
 			again := r.alice.JSON(t.Context(), append(next, "--again")...)
 			r.wantSaid(again.Stderr, "you have revoked carol")
@@ -232,4 +235,34 @@ func TestADryRunSaysWhoWouldGetTheFiles(t *testing.T) {
 	nobody := r.alice.JSON(t.Context(), "send", r.path, "--dry-run")
 	r.wantSaid(nobody.Stdout, `"recipients":[]`)
 	ct.Check(t, errors.Join(nobody.Err(), ct.Want("the deliveries", len(ct.Must(r.alice.Sent(t.Context()))(t)), 0)))
+}
+
+func TestADryRunEndsAsTheSendWould(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob", "carol", "dave"}})
+	r := newResend(t, c)
+	wantFor := func(want string, flags ...string) (warnings string) {
+		t.Helper()
+		run := r.alice.JSON(t.Context(), r.line(append(flags, "--dry-run", "--to", "carol")...)...)
+		var names []string
+		for _, to := range ct.Must(cluster.Last[struct{ Recipients []struct{ Name string } }](run))(t).Recipients {
+			names = append(names, to.Name)
+		}
+		ct.Check(t, ct.Want("the recipients", strings.Join(slices.Sorted(slices.Values(names)), " "), want))
+		return run.Stderr
+	}
+	first := r.interrupted("--to", "carol")
+	r.edit("add", first, "--to", "dave")
+	r.edit("revoke", first, "--to", "carol")
+	r.wantSaid(wantFor("bob dave"), "is not for carol") // it would resume
+	r.send("--to", "carol")
+	r.wantSaid(wantFor("bob dave"), "is not for carol") // it would report
+	r.wantSaid(wantFor("bob carol", "--again"), "you have revoked carol")
+	ct.Fails(t, r.try("--dry-run", "--to", "carol", "--keep", "2h"), 2, "other terms", "you have revoked carol")
+	r.write("", "take two")
+	ct.Fails(t, r.try("--dry-run", "--to", "carol"), 1, "you have revoked carol")
+
+	ct.Check(t, c.Records()[0].Pause())
+	r.wantSaid(wantFor("bob carol"), "it is not known")
+	ct.Check(t, errors.Join(c.Records()[0].Resume(), ct.Want("the deliveries", len(ct.Must(r.alice.Sent(t.Context()))(t)), 1)))
 }

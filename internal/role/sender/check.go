@@ -1,10 +1,11 @@
 package sender
 
-// What would refuse a new delivery can be asked without making one.
+// What a send would do, and what would refuse it, can be asked without making a delivery.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"baton/internal/core/admission"
 	"baton/internal/core/roster"
@@ -15,17 +16,38 @@ import (
 
 func newCheck(opts Options, found *source.Source) (*send, error) {
 	err := opts.normalize()
-	return &send{Options: opts, source: found, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}, err
+	return &send{Options: opts, source: found, dry: true, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}, err
 }
 
-// CheckRevoked returns the [*RevokedError] that a new delivery of found would get, or nil. It calls the
+// Foresee returns who would get the files after a send of found, or the error with which the earlier deliveries would
+// refuse it. It reads no file, so it takes the same names, sizes and times for the same bytes. It calls the
 // record nodes only if the home has sent overlapping paths before, or anything with an earlier release.
-func CheckRevoked(ctx context.Context, opts Options, found *source.Source) error {
+func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressees, error) {
 	s, err := newCheck(opts, found)
 	if err != nil {
-		return err
+		return Addressees{}, err
+	} else if err := s.findEarlier(); err != nil {
+		return Addressees{}, err
 	}
-	return s.checkRevoked(ctx)
+	s.useSource(found)
+	to := s.addressees()
+	err = s.tryEarlier(ctx, func(a *attempt) error {
+		s.attempt = a
+		known, err := s.read(ctx)
+		if known == nil { // so the delivery is still to be made
+			return cmp.Or(err, errStartAnew)
+		} else if err := s.checkAttempt(ctx, known); err != nil {
+			return err
+		}
+		if to = standingIn(known).with(to.missing(known, false)); checkLive(known) != nil {
+			return nil
+		}
+		return s.warnOfEdits(ctx, known)
+	})
+	if errors.Is(err, errStartAnew) {
+		err = s.checkRevoked(ctx)
+	}
+	return to, err
 }
 
 // CheckNew returns why a new delivery of found would be refused, or would wait for relays that are not there.

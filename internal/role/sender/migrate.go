@@ -78,6 +78,9 @@ func (s *send) migrate(a *attempt) error {
 		a.Edited = &last.terms
 	}
 	a.Version, a.Keys, a.Paths = journalVersion, s.keys(), bytesOf(s.places(nil))
+	if s.dry {
+		return nil
+	}
 	j, err := openJournal(s.Home.Disk, a, s.what())
 	if err != nil {
 		return err

@@ -118,7 +118,7 @@ func (o *Options) choice() digest.Hash {
 	return digest.Sum("send's choice", fmt.Appendf(nil, "%v %q", o.Links, slices.Compact(slices.Sorted(slices.Values(o.Exclude)))))
 }
 
-// choosesAs reports whether the command takes the same of its paths as a's did. Releases before b613c1b did not note that.
+// choosesAs reports whether the command may take the same of its paths as a's did. Releases before b613c1b did not note that.
 func (o *Options) choosesAs(a *attempt) bool {
 	return a.Choice == o.choice() || a.Choice == digest.Hash{}
 }

@@ -53,26 +53,33 @@ func (s *send) deliver(ctx context.Context) (Result, error) {
 }
 
 // goOn resumes or reports the newest earlier delivery that suits the command. It returns errStartAnew if a new one is due.
-func (s *send) goOn(ctx context.Context) (Result, error) {
+func (s *send) goOn(ctx context.Context) (result Result, err error) {
+	err = s.tryEarlier(ctx, func(a *attempt) (err error) {
+		if err = s.reopen(a); err == nil {
+			result, err = s.resume(ctx)
+		}
+		return err
+	})
+	return result, err
+}
+
+// tryEarlier gives the command's earlier attempts to try, the newest first, until one suits it.
+func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 	var differs error
 	for i, a := range s.own {
 		if _, ended := (journalled{id: a.id(), dir: a.dir}).ended(); i > 0 && (ended || a.HandedOff && a.terms().Geometry.ContentBytes != s.source.Listing().ContentBytes()) {
 			continue // that much shows without the network
 		}
-		if err := s.reopen(a); err != nil {
-			return Result{}, err
-		}
-		result, err := s.resume(ctx)
-		if errors.Is(err, ErrDiffers) && a.id() != s.Resume {
+		if err := try(a); errors.Is(err, ErrDiffers) && a.id() != s.Resume {
 			differs = cmp.Or(differs, err)
 		} else if !errors.Is(err, errStartAnew) {
-			return result, err
+			return err
 		}
 	}
 	if differs != nil {
-		return Result{}, s.withRevoked(ctx, differs)
+		return s.withRevoked(ctx, differs)
 	}
-	return Result{}, errStartAnew
+	return errStartAnew
 }
 
 // beginNew offers a new delivery. Nothing is cancelled until nothing can refuse that.
@@ -167,8 +174,10 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 		return s.pass(known, "has ended ("+string(known.State)+")")
 	case s.mayBeCancelled(known.ID):
 		return s.pass(known, halfCancelled)
-	case then == nil && s.choosesAs(a):
+	case then == nil && a.Choice == s.choice():
 		return s.pass(known, otherBytes)
+	case then == nil && s.choosesAs(a): // its release did not note the patterns, so the source may be unchanged
+		return s.pass(known, "has other files, and may have been sent with another --exclude")
 	case then == nil:
 		return s.pass(known, "has other files, and was sent with another --exclude or choice for links")
 	case s.inOvertime(ctx, known):
@@ -250,7 +259,7 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 			continue
 		}
 		text := fmt.Sprintf("the earlier delivery %s %s; %s", p.ID.Short(), p.why, strings.Join(next, ", and "))
-		if added := standingIn(p.Record).without(s.addressees()); anew && !added.empty() {
+		if added := standingIn(p.Record).without(s.addressees()).without(s.Later); anew && !added.empty() {
 			text += "; the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
 		}
 		if s.Progress.Warn(text); cancels {

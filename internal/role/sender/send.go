@@ -66,6 +66,8 @@ type Options struct {
 	Again bool
 	// Resume, if set, is the delivery of an earlier try. No new one is made if that is finished or cancelled.
 	Resume delivery.ID
+	// Later are those whom the caller adds after the handoff, so the send does not warn that a new delivery lacks them.
+	Later Addressees
 
 	// Afterwards, if not nil, is work that follows the handoff. It may take hours, so the copies are then counted again.
 	Afterwards func(context.Context, Result) error
@@ -111,6 +113,7 @@ type send struct {
 	touched   bool // whose times or modes were others
 	unscanned bool // the source is only assumed, for a head start
 	unread    bool // the delivery was found finished, with no look at the source
+	dry       bool // it only says what a send would do, and changes no journal
 	unsure    bool // the source was touched between two runs, and is still to be read back
 
 	own        []*attempt                  // of the same paths to the same people, in the order in which they are tried
