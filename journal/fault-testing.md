@@ -5,7 +5,7 @@
 Each part had tests by its author, one fault at a time. Nothing showed that the promises hold when faults
 overlap, and an author's test shares the author's blind spots. So the history format and the checker were written
 from the design and the docs, by someone who wrote none of the parts. [docs/promises.md](../docs/promises.md)
-says what they promise and cover today, and this file has every check. [The widened runs](#the-widened-runs) are the latest.
+says what they promise and cover today, and this file has every check. [The check after b613c1b](#the-check-after-b613c1b) is the latest.
 
 ## Choices
 
@@ -799,3 +799,54 @@ Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of t
   and without it `third-cut-off` misses its goal. So it stays, and why a busy sender gives up on every builder is not known.
   It is not `linkIsTheLimit` either: with a print in it, that allowed building at all 360 askings of 72 runs, of which 11 were over the test's bound.
 - **`whohas -seed 497554988 -stories 1`** fails every time, alone of over 3,000 stories. A recipient is told `delivered` after the sender has revoked another signer, which its part of the record does not show.
+
+## The check after b613c1b
+
+Since that release, links can be looked at and can lapse, a relay lists its signed lots, and a change of record nodes waits for four of five.
+A model that wrote none of the code did this check, with the lab and with a separate driver and checker that share no code with it. Each seed ran once.
+None of the five promises was broken. The check did not pass whole: in two of the lab's runs, five queries were too slow.
+
+| Tool | Commit | Runs | Deliveries | Commands | Faults | Failed |
+|---|---|---|---|---|---|---|
+| `batonlab faults`, seeds 91400 to 91435 | 0893515e | 36 | 1,706 | 39,642 | 2,588 on live work | 91407, 91428 |
+| The separate driver, whose runs have no seeds | 0893515e; the last run b598d14c | 6 | 204 | 5,793 | 456, and 1,009 very short pauses | the first, by its own outdated rule |
+
+The lab's faults included 118 clock jumps, 158 slow disks, 73 old disks and 29 cases of damaged files, and a power cut on all relays at a handoff in every run.
+The driver's runs had ruined deliveries, drains, outages, four replaced record nodes, and one upgrade from b613c1b under load.
+
+### The complaints
+
+- **Slow queries** (`silent` three times in 91407; `silent` and `hang` in 91428). **Not mended.** Four runs of `status --node` gave up after 11 to 12 s, and one `inbox` succeeded after 15.8 s.
+  All runs shared 10 cores of a machine whose load was 70 to 230. In 91428 the median `status` took 5 to 8 s at that time, whichever node it asked.
+  In 91407 all three asked a node that had just come back on an old disk. It had caught up within 3 s of their start, and then answered others in up to 11 s.
+  The rules are right. The histories fit the known issue of record nodes that get too little CPU, but no profile shows that.
+- **A relay exited with 5 on an old disk** that had none of its lots, and so never deleted two released deliveries. The manual says that it does so, and the driver did not know.
+  The driver now runs `relay restore` after that message, as the lab does. The case did not come again.
+
+### Links
+
+The driver's guests now look at links, and use them around the time when they lapse. The checker has seven more rules:
+a look shows the sender's files; it fails for a link that is revoked, another's or lapsed; it fails only with cause; it does not use the link;
+a lapsed link can't be used; no link lapses early; and one that was used in time keeps working.
+They held for 66 looks that succeeded, 150 that were refused, and 75 receives by link. The checker caught all 22 lies that were planted in these histories, four of them about links.
+
+### Drains are slow while other relays fail
+
+An earlier run had stopped five of seven drains at 40 s. Here each was followed to its end, at `--time-scale 10` and with up to two other relays faulty at a time.
+All 11 ended, with k other copies of each lot that the checker could judge. Five took over 40 s, and the longest 90 s.
+
+| With the same settings, in one run each | Seconds for each drain |
+|---|---|
+| b613c1b | 6, 9, 18, 19, 32, 69 |
+| 0893515e | 4, 8, 45, 86 |
+
+That is too few to show a difference. Two of the slow drains were traced:
+
+- A drain ends only when one round finds k other holders of every lot. In the drain of 86 s, the last lots had their copies from second 60 on, but their holders were struck in turn until second 84.
+- A round asks about one delivery after another, and each can wait 3 s for a silent holder. In the drain of 90 s, `drain_left` stayed at 42 from second 30 to second 75, though from second 45 the relay had only 11 lots.
+  So one round lasted over 30 s. The cause is read from the code, and b613c1b has the same loop. **Not mended:** it costs only time, but more for a relay with many deliveries.
+
+### Not covered
+
+- No holder was made overdue with its scrub. That takes over an hour at these time scales, and a clock jump does not count as running time. Only the rule's own tests cover it.
+- No run had links with passphrases, a rescue or a record node that moves. The separate driver has no clock jumps, so no link lapsed by a wrong clock.
