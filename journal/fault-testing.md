@@ -820,7 +820,7 @@ The driver's runs had ruined deliveries, drains, outages, four replaced record n
   All runs shared 10 cores of a machine whose load was 70 to 230. In 91428 the median `status` took 5 to 8 s at that time, whichever node it asked.
   In 91407 all three asked a node that had just come back on an old disk. It had caught up within 3 s of their start, and then answered others in up to 11 s.
   The rules are right. The histories fit the known issue of record nodes that get too little CPU, but no profile shows that.
-- **A relay exited with 5 on an old disk** that had none of its lots, and so never deleted two released deliveries. The manual says that it does so, and the driver did not know.
+- **Two relays exited with 5 on old disks** that had none of their lots, and one of them so never deleted two released deliveries. The manual says that a relay exits then, and the driver did not know.
   The driver now runs `relay restore` after that message, as the lab does. The case did not come again.
 
 ### Links
@@ -832,8 +832,8 @@ They held for 66 looks that succeeded, 150 that were refused, and 75 receives by
 
 ### Drains are slow while other relays fail
 
-An earlier run had stopped five of seven drains at 40 s. Here each was followed to its end, at `--time-scale 10` and with up to two other relays faulty at a time.
-All 11 ended, with k other copies of each lot that the checker could judge. Five took over 40 s, and the longest 90 s.
+An earlier run had stopped five of seven drains at 40 s. Here each was followed to its end, at `--time-scale 10` and with up to two other relays faulty at a time; in one run most nodes were also killed at once.
+One order went to a relay that had exited as above. The other 11 drains all ended, with k other copies of each lot that the checker could judge. Five took over 40 s, and the longest 90 s.
 
 | With the same settings, in one run each | Seconds for each drain |
 |---|---|
