@@ -58,3 +58,14 @@ The last two are used together, since neither keeps any state about disks. While
 An old disk that has none of the relay's lots can't be told from a folder beneath a mount point. It needs `relay restore`, as an empty disk does, and the fault runs take that step. So does a store whose lots were all deleted while the relay was stopped, or whose list comes from a backup that is older than all its lots.
 
 Outside `/etc/fstab`, a relay still starts without its drive if it holds no lots, or if the folder beneath has one of them. In the second case the later lots show as missing, and hold up a drain. Release b613c1b refused both.
+
+## What a send pays
+
+`batonlab bench --size 2GB` ran on a quiet machine, in turns with b613c1b, three times each. The files fit in the cache, so this says nothing of the main job.
+
+| Median (range) | b613c1b | 37c76050 |
+|---|---|---|
+| Handoff | 2.04 s (1.83 to 2.09) | 2.22 s (2.15 to 2.43) |
+| Receive | 1.79 s (1.59 to 2.07) | 1.65 s (1.57 to 1.76) |
+
+The handoff may be 0.2 s slower, though the warm-up pair went the other way (2.52 s against 2.11 s). The list's synced append is the first suspect, and the check of placements the second. Neither was timed by itself.
