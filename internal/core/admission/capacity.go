@@ -22,6 +22,9 @@ const (
 	// Sizes are declared, so this share of the relays, and then of the volunteers,
 	// the largest, count for no more than the next one.
 	doubtedPercent = 2
+	// Reachable relays carry most of the repair, also for outbound-only ones. So the space that counts is at most
+	// this much of what they could repair alone. journal/doubled-churn.md has the other rules that were tried.
+	reachablePercent = 125
 )
 
 // Capacity is what the relays can hold, in stored bytes.
@@ -37,14 +40,16 @@ type Capacity struct {
 func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) Capacity {
 	var c Capacity
 	var volunteers []string
-	var sizes []int64
+	var sizes, repairs []int64
 	var aways []roster.HourSet
+	var reachable []bool
 	relays := r.Relays()
 	for i := range relays {
 		if usable := placement.UsableFor(&relays[i], life); usable >= max(lotBytes, 1) {
 			c.Usable += usable
 			volunteers, sizes = append(volunteers, relays[i].Volunteer), append(sizes, usable)
 			aways = append(aways, relays[i].Away)
+			repairs, reachable = append(repairs, placement.Repairable(&relays[i], life)), append(reachable, relays[i].Reachable())
 		}
 	}
 	byVolunteer := map[string]int64{}
@@ -62,7 +67,13 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
 		space = min(space, fit(sizes[:len(sizes)-1], copies))
 	}
-	c.Limit = fillable(space, len(sizes))
+	var repaired int64
+	for i, bytes := range believed(repairs) {
+		if reachable[i] && !aways[i].Has(c.Hour) {
+			repaired = min(space, repaired+percent(bytes, reachablePercent))
+		}
+	}
+	c.Limit = fillable(repaired, len(sizes))
 	return c
 }
 

@@ -57,3 +57,37 @@ func TestManyVolunteersMayBeFilledFurther(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReachableRelaysUplinksBoundTheLimit(t *testing.T) {
+	const uplink, repaired = 12_500_000, 300e9 // a third of that uplink moves so much in 20 hours
+	for _, c := range []struct {
+		name            string
+		disk            int64
+		reachable, away int   // of 101 relays; those with hours are among the reachable ones
+		boast           int64 // times the uplink, by one reachable relay
+		want            int64 // before the tenth that is kept free
+	}{
+		{"all reachable", 1e12, 101, 0, 1, 100 * repaired},
+		{"a few outbound-only", 1e12, 85, 0, 1, 100 * repaired},
+		{"half outbound-only", 1e12, 50, 0, 1, 50 * repaired * 1.25},
+		{"most outbound-only", 1e12, 10, 0, 1, 10 * repaired * 1.25},
+		{"a boast", 1e12, 10, 0, 1000, 10 * repaired * 1.25},
+		{"reachable relays with hours", 1e12, 50, 20, 1, 30 * repaired * 1.25},
+		{"small disks", 3e9, 3, 0, 1, 100 * 3e9},
+	} {
+		relays := make([]roster.Relay, 101)
+		for i := range relays {
+			r := &relays[i]
+			r.ID[0], r.Volunteer, r.Capacity, r.Uplink = byte(i), fmt.Sprint(i), c.disk, uplink
+			if i >= c.reachable {
+				r.SetReach(roster.Reach{Middles: [roster.MiddleCount]string{"192.0.2.1:1"}})
+			} else if i < c.away {
+				r.Away = 0xfff
+			}
+		}
+		relays[0].Uplink *= c.boast
+		if got, want := admission.Measure(roster.New(relays), 3, 1<<28, placement.MeanLife).Limit, c.want/10*9; got != want {
+			t.Errorf("%s: the limit is %d, want %d", c.name, got, want)
+		}
+	}
+}

@@ -45,7 +45,12 @@ func UsableFor(r *roster.Relay, life time.Duration) int64 {
 	if !r.Counts() {
 		return 0
 	}
-	return max(0, min(r.Capacity, Uplink(r)*int64(life/time.Second)/repairPart))
+	return max(0, min(r.Capacity, Repairable(r, life)))
+}
+
+// Repairable returns what a third of r's uplink moves in life.
+func Repairable(r *roster.Relay, life time.Duration) int64 {
+	return Uplink(r) * int64(life/time.Second) / repairPart
 }
 
 // Room returns the part of r's usable capacity that is free.
