@@ -83,7 +83,7 @@ These are gone, but their lessons shaped the present one.
 - [repair](repair.md): keepers take turns, so that each gap is mended once.
 - [lazy-repair](lazy-repair.md): mending at the first missing copy, not the second.
 - [waves](waves.md): the order of repair after a wide outage.
-- [doubled-churn](doubled-churn.md): last copies first at every step, and why eight keepers did worse than one.
+- [doubled-churn](doubled-churn.md): last copies first at every step, why eight keepers did worse than one, and admitting by the reachable relays' uplinks.
 - [surplus](surplus.md): when a relay may delete an extra copy.
 
 ## Hostile members

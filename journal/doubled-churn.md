@@ -43,7 +43,7 @@ The simulator is still kinder in two ways. It lets last copies go before uploads
 
 ## What each change gains
 
-No format, message or admission rule changed. Of the four earlier changes, none worked alone: 5, 3 and 8 deliveries were lost with one of the first three, against 6 with none.
+These changes touch no format, message or admission rule. Of the four earlier changes, none worked alone: 5, 3 and 8 deliveries were lost with one of the first three, against 6 with none.
 So each is measured here by leaving it out. The run is a tripling for six hours among 200 relays (seed 1002, 12 hours, lots 4 times too large), since a doubling no longer tells them apart.
 It is one seed, and a trial build, so differences of a tenth may be chance.
 
@@ -74,7 +74,7 @@ Finding a lot's menders through the lot, and not by a walk over all holders, had
 | An order that is taken earns three more tries, not one | Half as many refusals again, and twice as many copies outside their windows. |
 | Order the third copy after all if the second is five minutes late, against stallers | Under attack 140 lots lost their last copy, against 124 without it, and 137 with the old rules (400 relays, one day). |
 
-Not tried: rebuilding several lots from one reading, and local parity. Admitting less was not needed.
+Not tried: rebuilding several lots from one reading, and local parity. Admitting less was not needed while all relays are reachable.
 
 ## The last two changes
 
@@ -86,10 +86,37 @@ With the old rules, two keepers and another seed it had 19. But 927 lots lost th
 
 **Rebuilds held the slots of last copies.** Both shared 16 slots at a mender, and 2,627 last copies queued while 654 rebuilds ran. Now a mend counts only those of its own precedence or higher. Alone, that took worst at hour 18 of the run below from 6 to 5.
 
+## Outbound-only relays
+
+**With half of the relays outbound-only, those repair rules still lost deliveries on two seeds of three.** On seed 3003, the hardest of the first five also without them, the first loss came in hour 20, and with both changes in hour 22.
+Seed 4005 lost five by hour 22, and seed 4001 none. The load was then about 150% of what the relays can bear. On seed 4005 the reachable half carried 65% of the repair, and admission did not count that.
+
+We tried two rules in admission. A **discount** counts only a part of an outbound-only relay's uplink. A **bound** lets no more space count than some multiple of what a third of the reachable uplinks moves in a mean life.
+Neither changes a network of reachable relays, or one with small disks. Each run is the day of doubled churn among 200 relays, for which the peak load is 150 TB. A cell has the TB promised at first, and then worst. Only the cells that say so lost a delivery.
+
+| Rule | Seed 4005 | Seed 3003 | Other seeds | Three quarters outbound-only; seeds 6011 and 6012 |
+|---|---|---|---|---|
+| None | 183: **5 lost** | 194: **1 lost** | | |
+| Discount to 3/4 | 168: 3 | 183: 2 | | |
+| Discount to 1/2 | 140: 3 | 153: 2 | 150: 1, 144: 2, 167: 1, 132: 1, 158: 1 (5001, 5002, 6001 to 6003) | 126: **5 lost**, 146: **4 lost** |
+| Discount to 1/3 | 121: 1 | | | |
+| Bound of 1.5 | 150: 4 | 192: **6**, stopped in hour 21 | | |
+| **Bound of 1.25** | 124: 1 | 158: 1 | 162: 1, 126: 2, 126: 1 (5001 to 5003); after the choice 129: 2, 122: 2, 144: 4 (7001 to 7003) | 63: 3, 78: 4 |
+| Bound of 1 | 99: 1 | 127: 1 | 135: 1, 106: 1, 101: 1 (5001 to 5003) | |
+
+**The discount to a half was a wrong guess.** We built it first, since it passed every run with half of the relays outbound-only, a tripling and 2,000 relays too (worst 2 in both). Then it lost deliveries with three quarters:
+it goes on counting outbound-only relays however few reachable ones are left to serve them. The bound follows those few, also when chance makes them fewer, as it seems to on seed 4005.
+
+The bound also admits more in a large network. Among 2,000 relays at 5% churn, half of them outbound-only (seed 3011), 1.69 PB were promised at first with no rule, 1.33 with the discount to a half, and 1.44 with the bound of 1.25.
+In the second half of that day the two rules had 1.35 and 1.52 PB, against a peak load of 1.5. With all relays reachable, all three promised the same 1.59 PB.
+We chose 1.25 because 1.5 let a stripe lack six lots, and 1 admits only about three quarters of the peak load.
+
 ## What is left
 
-**With half of the relays outbound-only, two seeds of three still lose deliveries.** On seed 3003, the hardest of the first five also without them, the first loss came in hour 20, and with both changes in hour 22.
-Seed 4005 lost five by hour 22, and seed 4001 none. The load is then about 150% of what the relays can bear. Our guess is the reachable half: it takes every rebuild, and in the simulator also serves all their inputs. Admission does not count that.
-The next things to try are to let rebuilds read from outbound-only holders in the simulator, as a real reachable mender may, and to admit by the reachable relays' links.
+- **Seed 7003 only just meets the goal.** A stripe lacked four lots, 768 lots lost their last copy, and 29,000 copies were still short when the day ended. A longer doubling might lose deliveries there. The bound of 1 is the safer setting, and the dearer one.
+- One run of a setting says little. The discount to 3/4 passed seed 3003 with 183 TB, where the bound of 1.5 nearly lost a delivery with 192. Each setting admits other deliveries, and some are released during the day.
+- Among 200 relays, half of them outbound-only, the bound admitted 0.8 to 1.1 times the peak load, and 0.9 on average. With three quarters it admits about half, and one stripe still lacked four lots. We did not trace why.
+- No run with outbound-only relays had true lots, or an attack.
+- In the simulator a rebuild reads only from reachable holders while it can, though a real reachable mender may call the others back. Modelling that might allow a higher bound. It was not tried.
 
 [Performance](../docs/performance.md#durability-simulated) has the current figures.

@@ -1,9 +1,9 @@
 # In simulation, doubled churn on a full network lost deliveries
 - Rows: K6
 - Scripts: none; doubled-churn-loses became the first of these tests
-- Tests: `TestADayOfDoubledChurnOnAFullNetworkLosesNothing`, `TestLastCopiesOvertakeRoutineRepairOnAFullLink`
-- State: partly: with half of the relays outbound-only, two seeds of three still lose deliveries
-- Cost: while a relay fetches a last copy, its repair uses at most 90% of its declared link
+- Tests: `TestADayOfDoubledChurnOnAFullNetworkLosesNothing`, `TestLastCopiesOvertakeRoutineRepairOnAFullLink`, `TestTheReachableRelaysUplinksBoundTheLimit`
+- State: mended; where many relays are outbound-only, by admitting less
+- Cost: while a relay fetches a last copy, its repair uses at most 90% of its declared link. With half of the relays outbound-only, about 15% less is admitted
 
 [Another page](../doubled-churn.md) has the cause and the cure. This one has the two earlier attempts, which failed. All its runs had one working keeper.
 
