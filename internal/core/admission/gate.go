@@ -107,7 +107,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 		return fault.WithHint(
 			fault.Later.Errorf("the network is too small: %d copies of the package need %s, and its relays can keep %s for one user",
 				o.Copies, size(need), size(most)),
-			"send less at a time, or try again when more relays have joined")
+			"send less at a time, or try again when more relays with an open port have joined")
 	}
 	if g.Waiting() == 0 {
 		g.turns = nil
