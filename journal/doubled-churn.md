@@ -111,12 +111,15 @@ The bound also admits more in a large network. Among 2,000 relays at 5% churn, h
 In the second half of that day the two rules had 1.35 and 1.52 PB, against a peak load of 1.5. With all relays reachable, all three promised the same 1.59 PB.
 We chose 1.25 because 1.5 let a stripe lack six lots, and 1 admits only about three quarters of the peak load.
 
+A second model then ran six fresh seeds with half of the relays outbound-only, once each, at commit 2c74c9e0. None lost a delivery. Seeds 88101 to 88105 had a worst of 2, 1, 1, 1 and 1, and seed 88106, with true lots, had 1.
+On seed 88101 half of the lots were still short of copies when the day ended.
+
 ## What is left
 
 - **Seed 7003 only just meets the goal.** A stripe lacked four lots, 768 lots lost their last copy, and 29,000 copies were still short when the day ended. A longer doubling might lose deliveries there. The bound of 1 is the safer setting, and the dearer one.
 - One run of a setting says little. The discount to 3/4 passed seed 3003 with 183 TB, where the bound of 1.5 nearly lost a delivery with 192. Each setting admits other deliveries, and some are released during the day.
 - Among 200 relays, half of them outbound-only, the bound admitted 0.8 to 1.1 times the peak load, and 0.9 on average. With three quarters it admits about half, and one stripe still lacked four lots. We did not trace why.
-- No run with outbound-only relays had true lots, or an attack.
+- No run with outbound-only relays had an attack.
 - In the simulator a rebuild reads only from reachable holders while it can, though a real reachable mender may call the others back. Modelling that might allow a higher bound. It was not tried.
 
 [Performance](../docs/performance.md#durability-simulated) has the current figures.
