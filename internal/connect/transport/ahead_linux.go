@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -38,8 +40,8 @@ type aheadConn struct {
 	mark   int // how many bytes the kernel gathers before it wakes a reader, beyond the first
 }
 
-// mostMark bounds what a flow that stalls can leave unseen in the kernel.
-const mostMark = 64 << 10
+// mostMark bounds what a flow that stalls can leave unseen in the kernel. It is a relay's usual frame.
+const mostMark = 128 << 10
 
 func expect(conn net.Conn, bytes int) {
 	if c, ok := conn.(*aheadConn); ok {
@@ -53,7 +55,12 @@ func expect(conn net.Conn, bytes int) {
 // the record, of which TLS can open no part, or of what is due. A refusal only costs wake-ups.
 func (c *aheadConn) wakeLate(fd int) {
 	mark := min(max(c.record.left, c.due-c.record.passed(), 1), mostMark) - 1
-	if mark != c.mark && unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark+1) == nil {
+	if mark == c.mark {
+		return
+	}
+	value := int32(mark + 1)
+	//nolint:gosec // no wrapper is raw; see [transfer]
+	if _, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0); errno == 0 {
 		c.mark = mark
 	}
 }
@@ -66,6 +73,18 @@ func readAhead(conn net.Conn, link *Link) net.Conn {
 		}
 	}
 	return conn
+}
+
+// kernelTrip returns the round trip that the kernel has measured on conn, or 0.
+func kernelTrip(conn net.Conn) (trip time.Duration) {
+	if c, ok := conn.(*aheadConn); ok {
+		_ = c.raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				trip = time.Duration(info.Rtt) * time.Microsecond
+			}
+		})
+	}
+	return trip
 }
 
 // hasAhead reports whether a read of conn needs no system call.
@@ -116,9 +135,35 @@ func (c *aheadConn) read(fd int, p []byte) (int, error) {
 	if !c.paced {
 		c.spare, _ = spares.TryGet(aheadBytes)
 	}
-	n, err := unix.Readv(fd, [][]byte{p, c.spare})
+	n, err := transfer(unix.SYS_READV, fd, p, c.spare)
 	c.keep(c.spare[:max(n-len(p), 0)])
-	return min(max(n, 0), len(p)), err
+	return min(n, len(p)), err
+}
+
+func (c *aheadConn) Write(p []byte) (written int, err error) {
+	var writeErr error
+	err = c.raw.Write(func(fd uintptr) bool {
+		for writeErr = nil; written < len(p) && writeErr == nil; {
+			var n int
+			n, writeErr = transfer(unix.SYS_WRITEV, int(fd), p[written:], nil)
+			written += n
+		}
+		return !errors.Is(writeErr, unix.EAGAIN)
+	})
+	return written, cmp.Or(err, os.NewSyscallError("write", writeErr))
+}
+
+// transfer is readv or writev on a socket that never blocks. It does not tell Go's scheduler,
+// which would wake its monitor thread: that costs an idle process as much as the call.
+func transfer(call uintptr, fd int, first, second []byte) (int, error) {
+	parts := [2]unix.Iovec{{Base: unsafe.SliceData(first)}, {Base: unsafe.SliceData(second)}} //nolint:gosec // with their lengths
+	parts[0].SetLen(len(first))
+	parts[1].SetLen(len(second))
+	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(&parts)), uintptr(len(parts))) //nolint:gosec // no wrapper is raw
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 func (c *aheadConn) keep(ahead []byte) {

@@ -129,3 +129,34 @@ func TestWakingLateLosesNoWakeUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteWaitsForRoomAndReportsItsEnd(t *testing.T) {
+	writer, reader := aheadPair(t)
+	want := make([]byte, 8<<20) // more than a socket holds
+	_, _ = rand.NewChaCha8([32]byte{2}).Read(want)
+	go writer.Write(want) //nolint:errcheck // the reader would miss the bytes
+	got := make([]byte, len(want))
+	if _, err := io.ReadFull(reader, got); err != nil || !bytes.Equal(got, want) {
+		t.Fatalf("other bytes came than were written (%v)", err)
+	}
+	_ = writer.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
+	var err error
+	for err == nil {
+		_, err = writer.Write(want)
+	}
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a write that nobody reads gave %v", err)
+	}
+	_ = errors.Join(reader.Close(), writer.SetWriteDeadline(time.Time{}))
+	if _, err := writer.Write(want); err == nil {
+		t.Error("a write to a peer that has gone succeeded")
+	}
+}
+
+func TestTheKernelKnowsARoundTripOnlyOfASocket(t *testing.T) {
+	conn, _ := aheadPair(t)
+	pipe, _ := net.Pipe()
+	if ofSocket, ofPipe := kernelTrip(conn), kernelTrip(pipe); ofSocket <= 0 || ofPipe != 0 {
+		t.Errorf("a socket has %v, and a pipe %v", ofSocket, ofPipe)
+	}
+}

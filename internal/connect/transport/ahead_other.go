@@ -2,9 +2,14 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func readAhead(conn net.Conn, _ *Link) net.Conn { return conn }
+
+func kernelTrip(net.Conn) time.Duration { return 0 }
 
 func hasAhead(net.Conn) bool { return false }
 

@@ -146,7 +146,11 @@ func (c *Client) connect(ctx context.Context, peer network.Peer, protocols ...st
 					return nil, err
 				}
 				accepted()
-				return open(ctx, newSocket(raw, c.link))
+				s := newSocket(raw, c.link)
+				if proxy, _ := ProxyFor(addr); proxy == nil {
+					s.pathTrip = kernelTrip(s.Conn)
+				}
+				return open(ctx, s)
 			}})
 		}
 	}

@@ -56,6 +56,7 @@ type socket struct {
 	hurried  bool   // a read must not wait
 	readLead lead
 	tab      tab
+	pathTrip time.Duration // as TCP's handshake showed it, if this end dialled the peer itself; or 0
 
 	mu        sync.Mutex
 	writeLead lead
@@ -156,8 +157,17 @@ func secure(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.C
 func (c *secureConn) shakeHands(ctx context.Context) error {
 	began := time.Now()
 	err := c.tls.HandshakeContext(ctx)
-	c.roundTrip = time.Since(began)
+	c.roundTrip = roundTrip(c.socket.pathTrip, time.Since(began))
 	return err
+}
+
+// roundTrip prefers TCP's handshake to that of TLS, which waits for a core at both ends. A round trip that is taken
+// for too long hides the link's queue from the scheduler. But a far quicker one was answered by some gateway.
+func roundTrip(ofTCP, ofTLS time.Duration) time.Duration {
+	if ofTCP < ofTLS/2 {
+		return ofTLS
+	}
+	return min(ofTCP, ofTLS)
 }
 
 // peer returns the identity that the handshake proved.
