@@ -60,14 +60,19 @@ func (b *Board) Answer(ctx context.Context, addr string, ring wire.Ring) error {
 		return err
 	}
 	if err = (note{Token: ring.Token}).write(newSocket(conn, b.client.link), answerNote); err == nil {
-		select {
-		case b.answered <- conn:
-			return nil
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
+		return b.serve(ctx, conn)
 	}
 	return errors.Join(err, conn.Close())
+}
+
+// serve hands the server a connection that this relay has opened, or else closes it.
+func (b *Board) serve(ctx context.Context, conn net.Conn) error {
+	select {
+	case b.answered <- conn:
+		return nil
+	case <-ctx.Done():
+		return errors.Join(ctx.Err(), conn.Close())
+	}
 }
 
 // await returns the connection that answers a ring, which it has sent on its way.
@@ -159,7 +164,7 @@ func (c *Client) waysThrough(middles []string, target identity.ID, open func(con
 // serveNote serves a connection that began with a note, and reports whether a dial has taken it over.
 func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (taken bool) {
 	b, from := d.server.Board, prefixOf(conn.RemoteAddr())
-	n, err := readNote(conn.socket)
+	n, err := readNote[note](conn.socket)
 	if err != nil {
 		return false
 	}
@@ -174,6 +179,10 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 		if b.Ring(n.Target, wire.Ring{Caller: n.Caller, Token: n.Token}, from) {
 			_, _ = conn.socket.Write([]byte{1})
 		}
+	case mirrorNote:
+		tellAndLinger(conn.socket, conn.RemoteAddr())
+	case punchNote:
+		b.introduce(ctx, conn.socket, n)
 	case spliceNote:
 		ringing, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()

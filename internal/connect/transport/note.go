@@ -8,8 +8,8 @@ import (
 )
 
 // A note comes ahead of TLS on a connection that involves an outbound-only relay.
-// It is shaped like a TLS record, of a type that TLS does not have, and holds no
-// address. Nothing in it is trusted: the handshake behind it is end to end.
+// It is shaped like a TLS record, of a type that TLS does not have. No caller's note holds
+// an address. Nothing in it is trusted: the handshake behind it is end to end.
 type note struct {
 	Target, Caller [32]byte
 	Token          token
@@ -26,24 +26,51 @@ const (
 	answerNote                        // to whoever waits for Token: this is the connection
 )
 
-func (k noteKind) valid() bool { return k >= spliceNote && k <= answerNote }
+// The notes of a punch. Released relays take them for a broken handshake, and hang up.
+const (
+	mirrorNote   noteKind = 0xb8 + iota // to a middle relay: tell me where you see me
+	punchNote                           // to a middle relay: introduce me to Target, whose permit is Caller
+	distanceNote                        // to a middle relay, from both ends of a punch; it holds a [distance]
+	sightingNote                        // from a middle relay; it holds a [sighting]
+)
+
+func (k noteKind) valid() bool { return k&0xf0 == 0xb0 }
 
 // noteHeader follows the kind: a version, and the length.
-var noteHeader = []byte{0, 1, 0, byte(binary.Size(note{}))}
+func noteHeader[Body any](body Body) []byte { return []byte{0, 1, 0, byte(binary.Size(body))} }
 
-func (n note) write(w io.Writer, kind noteKind) error {
-	_, err := w.Write(slices.Concat([]byte{byte(kind)}, noteHeader, n.Target[:], n.Caller[:], n.Token[:]))
+func (n note) write(w io.Writer, kind noteKind) error { return writeNote(w, kind, n) }
+
+// writeNote sends a body of a fixed size.
+func writeNote[Body any](w io.Writer, kind noteKind, body Body) error {
+	record, err := binary.Append(append([]byte{byte(kind)}, noteHeader(body)...), binary.BigEndian, body)
+	if err == nil {
+		_, err = w.Write(record)
+	}
 	return err
 }
 
 // readNote reads what follows the kind.
-func readNote(r io.Reader) (n note, err error) {
-	header := make([]byte, len(noteHeader))
-	if _, err := io.ReadFull(r, header); err != nil {
-		return n, err
+func readNote[Body any](r io.Reader) (body Body, err error) {
+	if err := expectBytes(r, noteHeader(body)...); err != nil {
+		return body, err
 	}
-	if !slices.Equal(header, noteHeader) {
-		return n, errors.New("no note of this version")
+	return body, binary.Read(r, binary.BigEndian, &body)
+}
+
+// expectNote reads a whole note, which must be of the given kind.
+func expectNote[Body any](r io.Reader, kind noteKind) (none Body, _ error) {
+	if err := expectBytes(r, byte(kind)); err != nil {
+		return none, err
 	}
-	return n, binary.Read(r, binary.BigEndian, &n)
+	return readNote[Body](r)
+}
+
+func expectBytes(r io.Reader, want ...byte) error {
+	got := make([]byte, len(want))
+	_, err := io.ReadFull(r, got)
+	if err == nil && !slices.Equal(got, want) {
+		return errors.New("no note of this version")
+	}
+	return err
 }

@@ -34,11 +34,15 @@ func (c *Client) Dial(ctx context.Context, peer network.Peer) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
+	return dialledStream(opened, peer.ID)
+}
+
+func dialledStream(opened net.Conn, peer identity.ID) (*Stream, error) {
 	conn := opened.(*secureConn)
 	if !conn.isStream() {
 		return nil, errors.Join(ErrNoStreams, conn.Close())
 	}
-	return &Stream{Peer: peer.ID, RoundTrip: conn.roundTrip, conn: conn}, nil
+	return &Stream{Peer: peer, RoundTrip: conn.roundTrip, conn: conn}, nil
 }
 
 func (c *secureConn) isStream() bool {
