@@ -3,7 +3,6 @@ package mhl
 
 import (
 	"bufio"
-	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -14,19 +13,13 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
-
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
 	"baton/internal/system/disk"
-	"baton/internal/system/progress"
 )
 
-const (
-	opening   = xml.Header + `<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0">`
-	readBytes = 1 << 20
-)
+const opening = xml.Header + `<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0">`
 
 // A List is a hash list that is yet to be made.
 type List struct {
@@ -109,12 +102,6 @@ func isNoXML(r rune) bool {
 	return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xFFFE || r == 0xFFFF
 }
 
-// A reader fills part with the package's contents, end to end, from off on.
-type reader = func(part []byte, off int64) error
-
-// Hashes has one for each entry.
-type Hashes []uint64
-
 // Store writes the list to file, whole or not at all. [List.CheckPlace] must have passed.
 func (l List) Store(file string, sums Hashes) error {
 	// A million files make a list of 300 MB, so it is not built in memory.
@@ -133,28 +120,6 @@ func (l List) Store(file string, sums Hashes) error {
 		err = disk.SyncDir(filepath.Dir(file))
 	}
 	return fault.Local.Wrap(err)
-}
-
-// Hash reads the package one file at a time, which a spinning disk needs.
-func (l List) Hash(ctx context.Context, read reader, tracker *progress.Tracker) (Hashes, error) {
-	tracker.Phase("making the hash list", l.Only.Bytes(l.Listing))
-	sums, buffer, sum := make(Hashes, len(l.Listing.Entries)), make([]byte, readBytes), xxhash.New()
-	ends := l.Listing.Layout()
-	for i, entry := range l.Listing.Entries {
-		sum.Reset()
-		for off := int64(0); l.has(i) && off < entry.Size; off += readBytes {
-			part := buffer[:min(readBytes, entry.Size-off)]
-			if ctx.Err() != nil {
-				return nil, context.Cause(ctx)
-			} else if err := read(part, ends[i]-entry.Size+off); err != nil {
-				return nil, err
-			}
-			_, _ = sum.Write(part) // it never fails
-			tracker.Advance(int64(len(part)))
-		}
-		sums[i] = sum.Sum64()
-	}
-	return sums, nil
 }
 
 func date(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05-07:00") }
