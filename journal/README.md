@@ -98,6 +98,7 @@ These are gone, but their lessons shaped the present one.
 
 - [roster](roster.md): each record node keeps its own list of relays, and readers merge them.
 - [reach](reach.md): relays with no open port.
+- [hole-punching](hole-punching.md): recipients fetch from those relays directly.
 - [outbound-first](outbound-first.md): copies and repair spare the reachable relays' uplink.
 - [first-start](first-start.md): a relay that sets itself up, missing disks, and process 1.
 - [operating](operating.md): unknown deliveries, health, two copies of a relay, and the switches that are off.

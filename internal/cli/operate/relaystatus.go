@@ -87,6 +87,9 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	if reach := s.Reach; reach.Kind != "" {
 		line("Reach", "%s", reachText(reach))
 	}
+	if punching := s.Reach.Punching; punching.State != "" {
+		line("Punching", "%s", punchingText(punching))
+	}
 	if s.Reach.Attached > 0 || s.Reach.SplicedBytes > 0 {
 		line("Middle", "for %d outbound-only relays; %s spliced since its start", s.Reach.Attached, units.Size(s.Reach.SplicedBytes))
 	}
@@ -145,6 +148,20 @@ func reachText(reach wire.ReachStatus) string {
 	}
 	if reach.Detail != "" {
 		text += " (" + reach.Detail + ")"
+	}
+	return text
+}
+
+func punchingText(p wire.PunchStatus) string {
+	text := string(p.State) + ": " + map[wire.PunchState]string{
+		wire.PunchWorks:      "recipients fetch from this relay directly",
+		wire.PunchUntried:    "the router seems to let recipients fetch directly, but none has tried yet",
+		wire.PunchFails:      "a firewall here, or at the latest recipients, stops direct connections; forwarding a port would mend that",
+		wire.PunchUnknown:    "no two middle relays have told this one its address; they may run an older baton, or a proxy is in the way",
+		wire.PunchImpossible: "the router changes ports, so recipients can't fetch directly; forwarding a port would mend that",
+	}[p.State]
+	if p.Tried > 0 {
+		text += fmt.Sprintf(" (%d of %d tries worked since its start)", p.Worked, p.Tried)
 	}
 	return text
 }

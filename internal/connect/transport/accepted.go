@@ -105,10 +105,11 @@ func Source(r *http.Request) netip.Prefix {
 	return prefixOf(r.Context().Value(connKey{}).(*secureConn).RemoteAddr())
 }
 
-func prefixOf(addr net.Addr) netip.Prefix {
+func prefixOf(addr net.Addr) netip.Prefix { return Site(addrPortOf(addr).Addr().Unmap()) }
+
+// Site returns what counts as one caller: an IPv4 address, or an IPv6 network.
+func Site(ip netip.Addr) netip.Prefix {
 	const siteBits = 64
-	remote, _ := netip.ParseAddrPort(addr.String()) // of a TCP connection
-	ip := remote.Addr().Unmap()
 	prefix, _ := ip.Prefix(min(ip.BitLen(), siteBits))
 	return prefix
 }

@@ -33,7 +33,7 @@ type AttachRequest struct {
 }
 
 // A Ring asks an outbound-only relay to open a connection to Caller, at its address on
-// the roster. Token tells Caller which of its dials that is.
+// the roster. Token tells Caller which of its dials that is. Caller may also be a [Permit].
 type Ring struct {
 	_      struct{} `cbor:",toarray"`
 	Caller identity.ID
@@ -58,4 +58,6 @@ type ReachStatus struct {
 
 	Attached     int   `json:"attached"` // outbound-only relays
 	SplicedBytes int64 `json:"spliced_bytes"`
+
+	Punching PunchStatus `json:"punching,omitzero"` // of an outbound-only relay
 }

@@ -64,8 +64,8 @@ func (a *attachment) run(ctx context.Context) error {
 		}
 		startTrials()
 		for _, ring := range rings {
-			if caller := a.account(ring); a.charge(caller, 1) {
-				tasks.Go(func() { a.answer(ctx, ring); a.charge(caller, -1) })
+			if payer, answer := a.answerTo(ring); a.charge(payer, 1) {
+				tasks.Go(func() { answer(ctx); a.charge(payer, -1) })
 			}
 		}
 		_ = wait.Sleep(ctx, leastPollGap)
@@ -88,7 +88,7 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 		if failed = err != nil; !failed && !a.proven.Swap(true) {
 			a.news.Raise()
 		}
-		pause := max(a.node.Network.Timers.Grace, pollSlack)
+		pause := a.trialPause()
 		if failed {
 			pause = time.Second
 		}
@@ -98,10 +98,20 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 	}
 }
 
-// account returns who pays for a ring. Callers that are not on the roster share one.
-func (a *attachment) account(ring wire.Ring) share.Account {
+// trialPause lies between two checks of what a relay can do through its middle relays.
+func (s *Service) trialPause() time.Duration { return max(s.node.Network.Timers.Grace, pollSlack) }
+
+// answerTo returns what a ring asks for, and who pays. Callers that have no permit and are not on the roster share one account.
+func (a *attachment) answerTo(ring wire.Ring) (payer share.Account, answer func(context.Context)) {
+	if grant, punches := a.punches.Granted(ring); punches {
+		return grant.Payer, func(ctx context.Context) {
+			if err := a.punches.Answer(ctx, a.middle.Reach().Main, ring, grant); err != nil {
+				a.log.Debug("a punch failed", "middle", a.middle.ID.Short(), "err", err)
+			}
+		}
+	}
 	caller, _ := a.follower.Roster().Get(ring.Caller)
-	return share.Volunteer(caller.Volunteer)
+	return share.Volunteer(caller.Volunteer), func(ctx context.Context) { a.callBack(ctx, ring) }
 }
 
 func (a *attachment) charge(caller share.Account, cost int64) bool {
@@ -114,9 +124,9 @@ func (a *attachment) charge(caller share.Account, cost int64) bool {
 	return true
 }
 
-// answer calls only the middle relay and relays on the roster, at the addresses
+// callBack calls only the middle relay and relays on the roster, at the addresses
 // that the record nodes have checked.
-func (a *attachment) answer(ctx context.Context, ring wire.Ring) {
+func (a *attachment) callBack(ctx context.Context, ring wire.Ring) {
 	caller := a.middle
 	if ring.Caller != caller.ID {
 		a.follower.Knows(ctx, ring.Caller)

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
+	"baton/internal/remote/punch"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/wait"
 )
@@ -38,6 +39,7 @@ type Service struct {
 	log      *slog.Logger
 	middle   *middle
 	router   *router
+	punches  *punches
 	news     wait.Signal
 	tasks    sync.WaitGroup
 	middles
@@ -47,7 +49,7 @@ type Service struct {
 }
 
 // New has client called back by outbound-only relays. Call it before any request.
-func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower, log *slog.Logger) *Service {
+func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower, mayPunch punch.Admit, log *slog.Logger) *Service {
 	s := &Service{
 		Board: transport.NewBoard(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),
 		node:  node, link: client.Link(), follower: follower, log: log,
@@ -56,11 +58,15 @@ func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower
 	}
 	s.self = roster.Relay{ID: node.Key.ID(), Region: node.Relay.Member.Terms().Region, Uplink: node.Relay.DeclaredUplink()}
 	s.router, s.Board.Ring = newRouter(s), s.middle.ring
+	s.punches = newPunches(client, punch.Config{Network: node.Network, Admit: mayPunch, Punch: s.Board.AnswerPunch, Listens: !node.Relay.OutboundOnly})
 	return s
 }
 
-// Mount serves outbound-only relays on mux.
-func (s *Service) Mount(mux *http.ServeMux) { transport.Handle(mux, wire.Attach, s.middle.serve) }
+// Mount serves outbound-only relays on mux, and those who would punch a hole to this one.
+func (s *Service) Mount(mux *http.ServeMux) {
+	transport.Handle(mux, wire.Attach, s.middle.serve)
+	transport.Handle(mux, wire.Punch, s.punches.Serve)
+}
 
 // findsOut reports whether the relay's settings leave it to find its own way.
 func (s *Service) findsOut() bool {
@@ -70,6 +76,7 @@ func (s *Service) findsOut() bool {
 // Run keeps the relay callable until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
+	s.tasks.Go(func() { s.punches.run(ctx, s.trialPause()) })
 	if s.findsOut() {
 		s.tasks.Go(func() { s.router.run(ctx) })
 	}
@@ -91,6 +98,7 @@ func (s *Service) Run(ctx context.Context) error {
 			}
 		}
 		s.follower.SetWay(way)
+		s.punches.setMiddles(verdict.Agreed.Middles)
 		s.Board.SetReachable(verdict.Agreed.Main != "")
 		s.tell(verdict.Agreed, mapping)
 		select {
@@ -137,5 +145,8 @@ func (s *Service) Status() wire.ReachStatus {
 	defer s.mu.Unlock()
 	status := s.status
 	status.Attached, status.SplicedBytes = s.middle.countAttached(), s.Board.SplicedBytes()
+	if status.Kind == wire.OutboundOnly {
+		status.Punching = s.punches.Status()
+	}
 	return status
 }

@@ -72,6 +72,20 @@ func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identit
 	return false, nil
 }
 
+// mayPunch admits the users who may read a delivery of which this relay holds lots.
+func (r *relay) mayPunch(ctx context.Context, from identity.ID, request wire.PunchRequest) (none share.Account, _ error) {
+	_, a, err := r.shelf(request.Delivery)
+	if err != nil {
+		return none, r.refusal(err)
+	}
+	if isRelay, err := r.mayRead(ctx, a, from, &request.Ticket); err != nil {
+		return none, r.refusal(err)
+	} else if isRelay {
+		return none, r.refusal(wire.Forbidden.Refuse("a punch needs a ticket"))
+	}
+	return share.Sender(a.Sender), nil
+}
+
 // volunteer returns the account of a relay. Those that are not on the roster just now share one.
 func (r *relay) volunteer(id identity.ID) share.Account {
 	listed, _ := r.follower.Roster().Get(id)

@@ -180,7 +180,7 @@ func open(s *shifts) (*relay, error) {
 	r.carriedBefore = tally.Carried
 	away := node.Relay.Away(now, node.Relay.Usable(), node.Relay.Rate())
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Started: s.started, Away: away, Log: r.log, Report: r.report, Notice: r.releases.notice})
-	r.reach = reach.New(node, r.client, r.follower, r.log)
+	r.reach = reach.New(node, r.client, r.follower, r.mayPunch, r.log)
 	r.net.Hold(follow.Holder(node.KeepEpoch, r.follower.Roster))
 	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.peers, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Placements: r.placements.all, Attended: r.isBeingUploaded, Release: r.release})
 	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.peers, Follower: r.follower, Log: r.log, Terms: r.keptTerms, Released: r.releases.known.Get, Release: r.release})
