@@ -43,7 +43,7 @@ func TestEachStepOnTheWayToANodeIsNamedWhenItFails(t *testing.T) {
 	says := func(text string) func(net.Conn) { return func(conn net.Conn) { _, _ = io.WriteString(conn, text) } }
 	const tunnel = "HTTP/1.1 200 OK\r\n\r\n"
 	for name, way := range map[string]struct{ proxy, cause, hint string }{
-		"no proxy":  {site.Listener.Addr().String(), "can't be reached", "that the proxy runs"},
+		"no proxy":  {ct.ClosedPort(t), "can't be reached", "that the proxy runs"},
 		"no tunnel": {gateway(t, says("HTTP/1.1 403 Forbidden\r\n\r\n")), "refuses connections that baton needs (HTTP 403)", "allow CONNECT"},
 		"inspection": {gateway(t, func(conn net.Conn) {
 			says(tunnel)(conn)
