@@ -18,6 +18,12 @@
 
 Every verdict now comes with the copies that are signed for, the holders that were sampled, and the age of the oldest full read among those. The reading on is gone. The first 8 MiB stay, since they find a stalled disk and cover a small delivery whole.
 
+Deleting the reading on went too far at first. The 8 MiB were also cut off after one second, so one stall of a busy disk ended the look after a few rows, which b613c1b had already mended once.
+The script `one-damaged-lot-called-safe` then said `safe` in one CI run of seven. Its log does not show the stall, but it is the only way that we found for the look to end early.
+Now a look that is cut off keeps its place and says so, and the user asks again for up to 4 s. It still never reads more than 8 MiB.
+Simply dropping the limit of a second was rejected: an asker gives up after 2 s, so a spinning disk with a hundred small lots would have counted as silent.
+The script is now a test in fake time, and two smaller tests have the slow disk.
+
 The first plan took the age from the scrub's position, which was on disk already. That was wrong twice: a lot stored a minute ago would be up to a day old, and a scrub that skips rounds after an outage would claim reads that it never made.
 So each lot's time is in the [list of signed lots](signed-lots.md). A lot that an earlier release stored has none until its first scrub, and the verdict says so.
 

@@ -68,6 +68,8 @@ type CustodyReply struct {
 	Draining  bool                        `cbor:",omitempty"`
 	Filling   delivery.LotSet             // lots that it is still fetching
 	Remnants  codec.List[custody.Remnant] `cbor:",omitempty"` // at most MaxRemnants
+	// Unread says that the disk is slow, and the relay will check more of its lots if the user asks again.
+	Unread bool `cbor:",omitempty"`
 	// ReadAge is how long ago the relay last read in full the one of these lots that has waited longest, if it knows.
 	ReadAge *time.Duration `cbor:",omitempty"`
 	// Overdue says that its scrub is far behind. It then sets Draining too, which every release takes for a source that is no copy.

@@ -127,3 +127,25 @@ func TestALongOutageMakesNoHolderOverdue(t *testing.T) {
 		}
 	})
 }
+
+// Each relay holds 70 lots, and far less than a question makes it read. An audit alone may find the damage by chance, so there are three deliveries.
+func TestOneLotThatIsDamagedInEveryCopyIsNotCalledSafe(t *testing.T) {
+	t.Parallel()
+	ct.InFakeTime(t, func(t *testing.T) {
+		c := ct.Start(t, cluster.Options{Relays: 3, Records: 1})
+		for seed := range uint64(3) {
+			path, _ := ct.Package(t, 0, 3_000_000, seed)
+			id := send(t, c, path)
+			time.Sleep(31 * time.Second) // a relay reads at most twice a minute
+			for _, relay := range c.Relays() {
+				first := ct.Must(filepath.Glob(filepath.Join(relay.Dir, "store", "lots", id+"-*.lot")))(t)[0]
+				data := ct.Must(os.ReadFile(first))(t)
+				data[16<<10] ^= 1
+				ct.Check(t, os.WriteFile(first, data, 0o600))
+			}
+			if got, _ := cluster.Last[verdict](c.User("alice").JSON(t.Context(), "custody", id)); got.Verdict != "endangered" {
+				t.Errorf("the verdict is %q, want endangered", got.Verdict)
+			}
+		}
+	})
+}

@@ -140,9 +140,25 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 			return cmp.Or(err, c.fetch(ctx, relay, answer))
 		})
 		if heard {
-			c.note(relay.ID, answer)
+			c.note(relay.ID, c.afterReading(ctx, relay, answer))
 		}
 	})
+}
+
+// afterReading asks a holder with a slow disk again until it has checked its rows or the spare time is over, and returns its last answer.
+func (c *Census) afterReading(ctx context.Context, relay network.Peer, answer holder.Answer) holder.Answer {
+	for answer.Unread && len(answer.Failed) == 0 && c.Window.Age() < spareTime && ctx.Err() == nil {
+		c.call(ctx, func(ctx context.Context) error {
+			next, err := c.audit(ctx, relay, answer.Lots)
+			if err == nil {
+				answer = next
+			} else if ctx.Err() == nil { // it is not merely slow
+				answer.Unread = false
+			}
+			return err
+		})
+	}
+	return answer
 }
 
 // call reports whether ask has succeeded in its turn.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/lotkit"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/remote/holder"
 	"baton/internal/remote/lookup"
 )
@@ -60,9 +62,35 @@ func TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas(t *testing.T) {
 	}
 }
 
+// The holder's disk is slow, so it finds a damaged lot only when it is asked for the third time.
+func TestAHolderThatIsStillReadingIsAskedAgain(t *testing.T) {
+	world := lotkit.NewWorld(1, 1)
+	d, key := world.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 1), world.NewKey()
+	memnet.InFakeTime(t, func(t *testing.T) {
+		var questions atomic.Int64
+		mux := http.NewServeMux()
+		transport.Handle(mux, wire.Custody, func(_ context.Context, _ identity.ID, request wire.CustodyRequest) (reply wire.CustodyReply, err error) {
+			time.Sleep(time.Second)
+			record := custody.Record{Delivery: d.ID, Nonce: request.Nonce}
+			if reply.Unread = questions.Add(1) < 3; reply.Unread {
+				record.Lots = delivery.Lots(0)
+			}
+			reply.Record = signed.Sign(key, world.Network.ID, record)
+			return reply, nil
+		})
+		c, relay := censusOf(t, world, d, key, mux)
+		c.vouched, c.Routine = map[identity.ID]delivery.LotSet{relay.ID: delivery.Lots(0)}, true // so that it needs no proof
+		c.ask(t.Context(), relay, delivery.Lots(0))
+		c.calls.Wait()
+		if answer, heard := c.answers[relay.ID]; !heard || answer.Lots.Len() > 0 {
+			t.Errorf("after %d questions it is heard: %t, with the lots %v", questions.Load(), heard, answer.Lots)
+		}
+	})
+}
+
 // censusOf returns the sender's census, and a relay that serves mux.
 func censusOf(t *testing.T, world *lotkit.World, d *lotkit.Delivery, key *identity.Key, mux http.Handler) (*Census, network.Peer) {
-	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+	listener, err := transport.Listen(t.Context(), memnet.NewHost().Addr(0))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -45,9 +45,10 @@ type Answer struct {
 	Failed []int
 	// StripeRoots is the sender's statement on the stripe of the first lot that it proved, if any.
 	StripeRoots signed.Message
-	// ReadAge and Overdue are those of [wire.CustodyReply]. They are only the relay's word.
+	// ReadAge, Overdue and Unread are those of [wire.CustodyReply]. They are only the relay's word.
 	ReadAge *time.Duration
 	Overdue bool
+	Unread  bool
 
 	proved excerpt // of the first spot that passed, if any
 }
@@ -120,7 +121,7 @@ func (a Auditor) open(peer network.Peer, request wire.CustodyRequest, reply wire
 		return Answer{}, transport.Blame(peer, err)
 	}
 	answer := Answer{Record: record, Signed: reply.Record, Placement: reply.Placement, Draining: reply.Draining || reply.Overdue, Filling: reply.Filling, Remnants: reply.Remnants, ReadAge: reply.ReadAge, Overdue: reply.Overdue}
-	answer.Placements = custody.Placements(reply.Placements)
+	answer.Placements, answer.Unread = custody.Placements(reply.Placements), reply.Unread
 	for i, spot := range request.Spots {
 		switch {
 		case !record.Lots.Has(spot.Lot):

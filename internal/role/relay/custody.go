@@ -32,7 +32,13 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if err != nil {
 		return reply, err
 	}
-	payer, err := r.admitAsker(ctx, shelf, a, from, request)
+	payer, isUser, err := r.admitAsker(ctx, a, from, request)
+	if err == nil && isUser { // most users ask for no proof, so the disk is read for them
+		err = r.withPiece(ctx, payer, a, func(sealed []byte) (err error) {
+			reply.Unread, err = shelf.SpotCheck(ctx, r.net.Timers.Probe/2, sealed)
+			return err
+		})
+	}
 	if err != nil {
 		return reply, err
 	}
@@ -79,20 +85,16 @@ func provesAll(record custody.Record, spots []custody.Spot, proofs []custody.Pro
 
 var errServesNoUser = wire.Unavailable.Refuse("the relay serves this delivery only to other relays just now")
 
-// admitAsker returns who pays for a request's audits. It fails for a user, and for a record node, unless a user could fetch
-// from the relay. For a user it has the disk read, since most ask for no proof.
-func (r *relay) admitAsker(ctx context.Context, shelf *lotstore.Shelf, a *statement.Admitted, from identity.ID, request wire.CustodyRequest) (payer share.Account, err error) {
+// admitAsker returns who pays for a request's audits. It fails for a user, and for a record node, unless a user could fetch from the relay.
+func (r *relay) admitAsker(ctx context.Context, a *statement.Admitted, from identity.ID, request wire.CustodyRequest) (payer share.Account, isUser bool, err error) {
 	if r.net.Newest().IsRecordNode(from) {
-		return r.volunteer(from), r.servesUsers(a)
+		return r.volunteer(from), false, r.servesUsers(a)
 	}
 	isRelay, err := r.mayRead(ctx, a, from, &request.Ticket)
 	if payer = r.reader(a, from, isRelay); err != nil || isRelay {
-		return payer, err
+		return payer, false, err
 	}
-	if err := r.servesUsers(a); err != nil {
-		return payer, err
-	}
-	return payer, r.withPiece(ctx, payer, a, func(sealed []byte) error { return shelf.SpotCheck(ctx, r.net.Timers.Probe/2, sealed) })
+	return payer, true, r.servesUsers(a)
 }
 
 func (r *relay) servesUsers(a *statement.Admitted) error {

@@ -33,10 +33,10 @@ type Shelf struct {
 
 	admitted  *statement.Admitted // nil until a file was read
 	lots      map[int]*Lot
-	seq       uint64     // the version at which the signed lots last changed
-	changed   time.Time  // and when
-	spotCheck *spotCheck // the latest
-	warmBytes int64      // see [Lot.KeepWarm]
+	seq       uint64    // the version at which the signed lots last changed
+	changed   time.Time // and when
+	spotCheck spotCheck
+	warmBytes int64 // see [Lot.KeepWarm]
 }
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.

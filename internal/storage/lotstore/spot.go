@@ -5,57 +5,57 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+
+	"baton/internal/system/wait"
 )
 
-// A spot check reads spotBytes, or for spotTime on a slow disk. The scrub reads the rest.
+// A spot check reads spotBytes, and the scrub reads the rest. One asker waits spotTime for it at most.
 const spotBytes, spotTime = 8 << 20, time.Second
 
-// A spotCheck is one look at a shelf's bytes, which serves several askers.
+// A spotCheck is the latest look at a shelf's bytes, which serves several askers.
 type spotCheck struct {
-	done    chan struct{}
-	endedAt time.Time // zero while it reads; the store's lock guards it
+	turn   wait.Mutex
+	unread []lotRow
+	readAt time.Time // of its last row
 }
 
-// SpotCheck reads some rows of the signed lots, unless that was done within every, and waits for a reading that is under way.
-// Damage withdraws a lot, and is no error. sealed is a page-aligned buffer of the piece's length. The shelf must know its delivery.
-func (h *Shelf) SpotCheck(ctx context.Context, every time.Duration, sealed []byte) error {
-	s := h.store
-	s.mu.Lock()
-	check := h.spotCheck
-	if check != nil && (check.endedAt.IsZero() || time.Since(check.endedAt) < every) {
-		s.mu.Unlock()
-		select {
-		case <-check.done:
-		case <-ctx.Done():
-		}
-		return ctx.Err()
+type lotRow struct {
+	lot *Lot
+	row int
+}
+
+// SpotCheck reads some rows of the signed lots, unless that was done within every. Damage withdraws a lot, and is no error.
+// On a slow disk it returns early with unread set, and the next call goes on with the same rows.
+// sealed is a page-aligned buffer of the piece's length. The shelf must know its delivery.
+func (h *Shelf) SpotCheck(ctx context.Context, every time.Duration, sealed []byte) (unread bool, err error) {
+	check, began := &h.spotCheck, time.Now()
+	if err := check.turn.LockContext(ctx); err != nil {
+		return false, err
 	}
-	check = &spotCheck{done: make(chan struct{})}
-	h.spotCheck = check
-	s.mu.Unlock()
-	err := readSpots(h.Signed(), sealed)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	check.endedAt = time.Now()
-	close(check.done)
-	return err
+	defer check.turn.Unlock()
+	if began.Sub(check.readAt) >= every {
+		check.unread = pickRows(h.Signed(), (spotBytes+len(sealed)-1)/len(sealed))
+	}
+	for len(check.unread) > 0 && time.Since(began) < spotTime {
+		next := check.unread[0]
+		_, err := next.lot.Verify(next.row, sealed)
+		check.unread, check.readAt = check.unread[1:], time.Now()
+		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrAbsent) {
+			return false, err
+		}
+	}
+	return len(check.unread) > 0, nil
 }
 
-// readSpots goes through the lots in a random order, and through each from a random row on.
-func readSpots(lots []*Lot, sealed []byte) error {
-	began, left := time.Now(), spotBytes
+// pickRows goes through the lots in a random order, and through each from a random row on, until it has enough.
+func pickRows(lots []*Lot, enough int) (picked []lotRow) {
 	rand.Shuffle(len(lots), func(i, j int) { lots[i], lots[j] = lots[j], lots[i] })
 	for _, lot := range lots {
 		rows := lot.Admitted().Geometry.LotRows(lot.Index())
-		for first, row := rand.N(rows), 0; row < rows && lot.IsSigned(); row++ {
-			if left <= 0 || time.Since(began) >= spotTime {
-				return nil
-			}
-			left -= len(sealed)
-			if _, err := lot.Verify((first+row)%rows, sealed); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrAbsent) {
-				return err
-			}
+		first := rand.N(rows)
+		for row := range min(rows, enough-len(picked)) {
+			picked = append(picked, lotRow{lot, (first + row) % rows})
 		}
 	}
-	return nil
+	return picked
 }

@@ -15,10 +15,11 @@ func TestASpotCheckIsBoundedInBytesAndTimeAndServesSeveralAskers(t *testing.T) {
 		pieceBytes int
 		pause      time.Duration // before each read
 		rows       int64
+		calls      int // until it is through
 	}{
-		"a small part": {4096, 0, 64},
-		"a large part": {1 << 20, 0, 8},
-		"a slow disk":  {4096, 300 * time.Millisecond, 4},
+		"a small part": {4096, 0, 64, 1},
+		"a large part": {1 << 20, 0, 8, 1},
+		"a slow disk":  {4096, 300 * time.Millisecond, 64, 16},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, disk := lotkit.NewWorld(1, 1), lotkit.NewDisk()
@@ -34,8 +35,14 @@ func TestASpotCheckIsBoundedInBytesAndTimeAndServesSeveralAskers(t *testing.T) {
 					}
 					return nil
 				})
-				for range 2 {
-					check(t, s.Shelf(d.ID).SpotCheck(t.Context(), time.Minute, buffer.New(d.Geometry.SealedBytes())))
+				for call := 1; call <= c.calls+2; call++ {
+					began := time.Now()
+					unread, err := s.Shelf(d.ID).SpotCheck(t.Context(), time.Minute, buffer.New(d.Geometry.SealedBytes()))
+					check(t, err)
+					// The header's reads may need one more call.
+					if took := time.Since(began); took > 2*time.Second || call != c.calls && unread != (call < c.calls) {
+						t.Errorf("call %d takes %s, and leaves rows unread: %t", call, took, unread)
+					}
 				}
 				const headerReads = 2 // with row 0
 				if n := reads.Load(); n < c.rows || n > c.rows+headerReads {

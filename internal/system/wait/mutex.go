@@ -1,6 +1,9 @@
 package wait
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // A Mutex is a lock that may be held across a sleep or a network call. The fake time of
 // testing/synctest goes on while a goroutine waits for it, but would stand still for a [sync.Mutex].
@@ -11,9 +14,17 @@ type Mutex struct {
 }
 
 // Lock waits for its turn. Callers get the lock in the order in which they came.
-func (m *Mutex) Lock() {
+func (m *Mutex) Lock() { _ = m.LockContext(context.Background()) }
+
+// LockContext is [Mutex.Lock], but fails without the lock if ctx ends first.
+func (m *Mutex) LockContext(ctx context.Context) error {
 	m.once.Do(func() { m.held = make(chan struct{}, 1) })
-	m.held <- struct{}{}
+	select {
+	case m.held <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // Unlock must follow a Lock.
