@@ -105,6 +105,8 @@ type (
 		effect
 		Conn Conn
 		To   network.Peer
+		// Direct has a hole punched to an outbound-only peer. If that fails so does the dial, and nothing is spliced.
+		Direct bool
 	}
 
 	// Close ends a connection. Frames that the socket has not taken are lost.

@@ -153,7 +153,7 @@ func (s *Scheduler) Offer(name frame.Lot, offer Source) {
 		o = &source{lot: l, peer: p}
 		l.sources, p.sources = append(l.sources, o), append(p.sources, o)
 	}
-	p.uplink, o.spliced = cmp.Or(offer.Uplink, p.uplink), s.isSpliced(p.to)
+	p.uplink, o.spliced = cmp.Or(offer.Uplink, p.uplink), s.isSpliced(p)
 	s.splices = s.splices || o.spliced
 	had := o.rows.Union(o.coming)
 	o.rows, o.coming, o.warm = offer.Rows.Without(offer.Coming), offer.Coming, offer.Warm

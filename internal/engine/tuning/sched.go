@@ -79,3 +79,13 @@ const (
 	// Review is how often predictions are renewed: about half of a far round trip.
 	Review = 100 * time.Millisecond
 )
+
+// Hole punching.
+const (
+	// Punches is how many peers are tried at one time, and how many tries must fail before all are expected to.
+	Punches = 16
+	// BytesForAPunch of a transfer pay for one try, whose handshakes are a five-hundredth of that.
+	BytesForAPunch = 4 << 20
+	// PunchRetry is the first rest of a peer to which a punch has failed. Each further one is four times as long.
+	PunchRetry = 5 * time.Second
+)
