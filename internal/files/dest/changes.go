@@ -1,28 +1,20 @@
 package dest
 
-// A tagger or a sync tool may write to a file at any moment, also during one of baton's own
-// writes. So every byte is read back once its file is finished. Times only tell that a file
-// is still as it was read, and only where no write can leave them as they were.
+// A tagger or a sync tool may write to a file at any moment, also during one of baton's own writes. So a file
+// counts only while it has a fingerprint that was taken before it was found right, by a guard or by a read.
+// Where fingerprints may miss a write, that read comes after the last write to the package, and what
+// this run did not write is also read before. Either way all bytes were right at one moment.
 
 import (
 	"context"
-	"hash/maphash"
-	"io/fs"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/files/tree"
-	"baton/internal/system/wait"
 )
 
-const (
-	// maxReads bounds the race with a program that keeps touching the files.
-	maxReads = 3
-	// kernelTick is longer than the step of the clock that dates writes.
-	kernelTick = 20 * time.Millisecond
-)
+// maxReads bounds the race with a program that keeps touching the files.
+const maxReads = 3
 
 // A Check reads some ranges of the contents from files, and returns where they are not the verified bytes.
 type Check func(ctx context.Context, files *View, ranges []Range) (wrong []Range, err error)
@@ -36,52 +28,23 @@ type Changed struct {
 
 func (c *Changed) Unwrap() error { return c.error }
 
-// A fingerprint changes when a file is written. The zero value is that of no file.
-type fingerprint struct {
-	written uint32 // of its size and modification time
-	touched uint32 // of its change time, which no program can set back
+// readBack returns a [Changed] unless some files, which are in order, hold the verified bytes.
+func (s *stage) readBack(ctx context.Context, files []int, check Check) error {
+	staged := s.newTree() // with no handle from before the fingerprints
+	defer staged.Release()
+	return (&View{s.shape, s.final, s.withBorrowed(readerOf(staged))}).readBack(ctx, files, check)
 }
 
-var fingerprintSeed = maphash.MakeSeed()
-
-func fingerprintOf(info fs.FileInfo) fingerprint {
-	sum := func(a, b int64) uint32 { return uint32(maphash.Comparable(fingerprintSeed, [2]int64{a, b})) }
-	return fingerprint{sum(info.Size(), info.ModTime().UnixNano()) | 1, sum(changeTime(info), 0)}
-}
-
-// same leaves out the change time where it proves nothing: some shares move it at a sync.
-func (f fingerprint) same(other fingerprint, timesTell bool) bool {
-	return f.written == other.written && (f.touched == other.touched || !timesTell)
-}
-
-// awaitTick makes a later write move the fingerprints that were just taken. One through a
-// memory map does so only if the file is also synced, or dropped from the cache, after this.
-func (d *Dest) awaitTick(ctx context.Context) error {
-	if !d.timesTell {
+func (v *View) readBack(ctx context.Context, files []int, check Check) error {
+	if len(files) == 0 {
 		return nil
 	}
-	tick := kernelTick
-	if info, err := d.area.own.Stat("."); err != nil || changeTime(info)%int64(time.Second) == 0 {
-		tick += time.Second
+	defer v.tree.Release()
+	var chosen rangeSet
+	for _, i := range files {
+		chosen.add(v.rangeOf(i))
 	}
-	return wait.Sleep(ctx, tick)
-}
-
-// readBack returns a [Changed] unless the chosen files of t hold the verified bytes.
-func (d *Dest) readBack(ctx context.Context, t *tree.Tree, chosen []bool, check Check) error {
-	defer t.Release()
-	var ranges []Range
-	for i := range chosen {
-		size := d.listing.Entries[i].Size
-		switch last := len(ranges) - 1; {
-		case !chosen[i] || size == 0:
-		case last >= 0 && ranges[last].Off+ranges[last].Length == d.layout[i]-size:
-			ranges[last].Length += size
-		default:
-			ranges = append(ranges, Range{Off: d.layout[i] - size, Length: size})
-		}
-	}
-	wrong, err := check(ctx, &View{d.shape, t}, ranges)
+	wrong, err := check(ctx, v, chosen.ranges)
 	if err != nil || len(wrong) == 0 {
 		return err
 	}
@@ -90,19 +53,17 @@ func (d *Dest) readBack(ctx context.Context, t *tree.Tree, chosen []bool, check 
 		differences[at] = Difference{r}
 	}
 	var problems tree.Problems
-	for i, certain := range d.final.suspects(differences) {
-		problems.Add(d.final.tree.Path(i), map[bool]string{true: "changed", false: "may have changed"}[certain]+" after it was verified")
+	for i, certain := range v.suspects(differences) {
+		problems.Add(v.tree.Path(i), map[bool]string{true: "changed", false: "may have changed"}[certain]+" after it was verified")
 	}
 	return &Changed{meddled(&problems), wrong}
 }
 
 // refuseRestless returns the error for entries that were touched after each of their reads.
-func (d *Dest) refuseRestless(chosen []bool) error {
+func (d *Dest) refuseRestless(entries []int) error {
 	var problems tree.Problems
-	for i := range chosen {
-		if chosen[i] {
-			problems.Add(d.final.tree.Path(i), "is touched again each time that it is verified")
-		}
+	for _, i := range entries {
+		problems.Add(d.final.tree.Path(i), "is touched again each time that it is verified")
 	}
 	return meddled(&problems)
 }
@@ -112,41 +73,36 @@ func meddled(problems *tree.Problems) error {
 		"keep taggers and sync tools out of that folder, and run the same command again")
 }
 
-// confirm returns nil if the whole package was under its final name at one moment. Its files were
-// each found right while they had the fingerprints in d.prints. Where those can't show that a file
-// has stayed so, a second read does. So it does for one whose change time never rests.
+// confirm returns nil if the whole package is under its final name, and was right at one moment. Its
+// files were each found right while they had the fingerprints in d.prints. It reads those that have others.
 func (d *Dest) confirm(ctx context.Context, check Check) error {
 	for reads := 0; ; reads++ {
-		before := d.prints
-		d.prints = make([]fingerprint, len(before))
-		found, err := d.examine(ctx, d.final.tree, d.prints)
+		found, prints, err := d.examine(ctx, d.final.tree, d.clock)
 		if err != nil {
 			return err
 		}
+		d.clock.lax = d.clock.lax || reads == maxReads
 		var problems tree.Problems
-		doubtful, strict := make([]bool, len(found)), d.timesTell && reads < maxReads
+		var doubtful []int
 		for i, f := range found {
-			if e := &d.listing.Entries[i]; f == alike {
-				doubtful[i] = e.Size > 0 && (!d.prints[i].same(before[i], strict) || reads == 0 && !d.timesTell)
-			} else if f != unwanted && found.reachable(d.listing, i) {
+			if e := &d.listing.Entries[i]; f == alike && e.Size > 0 && !d.clock.same(prints[i], d.prints[i]) {
+				doubtful = append(doubtful, i)
+			} else if f != alike && f != unwanted && found.reachable(d.listing, i) {
 				problems.Add(d.final.tree.Path(i), f.describe(e))
 			}
 		}
-		switch {
+		switch d.prints = prints; {
 		case !found.complete():
 			return meddled(&problems)
-		case !slices.Contains(doubtful, true):
+		case len(doubtful) == 0:
 			return nil
 		case reads == maxReads:
 			return d.refuseRestless(doubtful)
 		}
-		if err := d.awaitTick(ctx); err != nil {
+		if err := d.readyToRead(ctx, doubtful, false); err != nil {
 			return err
 		}
-		if err := d.uncache(ctx, d.final.tree, func(i int) bool { return doubtful[i] }); err != nil {
-			return err
-		}
-		if err := d.readBack(ctx, d.final.tree, doubtful, check); err != nil {
+		if err := d.final.readBack(ctx, doubtful, check); err != nil {
 			return err
 		}
 	}
@@ -154,7 +110,7 @@ func (d *Dest) confirm(ctx context.Context, check Check) error {
 
 // removeStrays deletes what other programs have put among the staged files.
 func (s *stage) removeStrays(ctx context.Context) error {
-	staged := &View{s.shape, s.tree}
+	staged := s.viewOf(s.tree)
 	strays, err := staged.extra(ctx, func(int) bool { return true }, s.only)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"baton/internal/lab/kit/treetest"
 )
@@ -101,10 +102,11 @@ func TestARespelledNameIsExtraOnlyIfItIsAnotherFile(t *testing.T) {
 // untimed is a file system whose times don't show every write.
 type untimed struct{ spy }
 
-func (untimed) timesTell(string) bool { return false }
+func (untimed) timekeeping(string) timekeeping { return someTimes }
 
 // tagQuietly writes to a file, and puts its time back.
 func tagQuietly(t *testing.T, path string) {
+	time.Sleep(kernelTick) // before Linux 6.13, the change time would not show it in the tick of a rename
 	before, err := os.Stat(path)
 	must(t, err)
 	tag(t, path)
@@ -256,7 +258,11 @@ func TestFilesThatAreTouchedAtEveryReadStillArrive(t *testing.T) {
 		must(t, err)
 		must(t, d.WriteAt(p.contents, 0))
 		_, err = d.Commit(t.Context(), func(ctx context.Context, files *View, ranges []Range) ([]Range, error) {
-			must(t, os.Chmod(files.tree.Path(2), 0o600))
+			at := d.final.tree
+			if !d.Existing() {
+				at = d.stage.tree
+			}
+			must(t, os.Chmod(at.Path(2), 0o600))
 			return p.check(ctx, files, ranges)
 		})
 		must(t, errors.Join(err, d.Finish()))

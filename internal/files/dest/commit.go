@@ -27,7 +27,7 @@ const (
 
 // Commit gives the package its final name, and returns that path. The caller must have written
 // or verified every wanted byte, and check must know them. Once Commit returns nil, all of the
-// package has been under that name at once, and survives a power cut. A folder that is already there
+// package was right at one moment, has that name, and survives a power cut. A folder that is already there
 // keeps what the package does not have, and the files that are equal. After a [Changed] it may be called again.
 func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error) {
 	switch {
@@ -62,14 +62,11 @@ func (d *Dest) commitStage(ctx context.Context, check Check) error {
 	if err != nil {
 		return err
 	}
-	d.present = plan
-	for i, found := range plan {
-		if found != alike {
-			d.prints[i] = d.stage.prints[i]
-		}
-	}
-	if d.stage = nil; plan[0] != alike && d.timesTell { // it was one rename
+	d.stage.guards.release()
+	if d.present, d.stage = plan, nil; plan[0] != alike && d.clock.tells { // it was one rename
 		return nil
+	} else if !d.clock.tells && mayLoseMoved(d.area.dirPath) {
+		clear(d.prints)
 	}
 	err = d.confirm(ctx, check)
 	if changed, ok := errors.AsType[*Changed](err); ok {
@@ -78,24 +75,31 @@ func (d *Dest) commitStage(ctx context.Context, check Check) error {
 	return err
 }
 
-// settle syncs the stage and reads it back, until that finds it right and it stays untouched. It returns the plan for its move.
+// settle syncs the stage and reads what is in doubt, until all is found right and stays untouched. It returns the plan for its move.
 func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err error) {
 	if err := d.area.checkInPlace(); err != nil { // before hours of reading, and again after them
 		return nil, err
 	}
 	for reads := 0; ; reads++ {
-		fresh, err := d.stage.finish(ctx)
+		if reads > 0 {
+			d.holds.release()
+		}
+		inPlace, err := d.doubtfulInPlace(ctx)
+		if err != nil {
+			return nil, err
+		}
+		staged, err := d.stage.review(ctx)
 		switch {
 		case err != nil:
 			return nil, err
-		case reads > 0 && !slices.Contains(fresh, true):
+		case reads > 0 && len(staged)+len(inPlace) == 0:
 			return plan, d.area.checkInPlace()
 		case reads == maxReads:
-			return nil, d.refuseRestless(fresh)
-		case reads == maxReads-1: // the change times never rest, so a read under the final name must decide
-			d.timesTell, d.stage.timesTell = false, false
+			return nil, d.refuseRestless(append(staged, inPlace...))
+		case reads == maxReads-1:
+			d.clock.lax = true
 		}
-		if err := d.checkStage(ctx, fresh, check); err != nil {
+		if err := d.checkStage(ctx, staged, inPlace, check); err != nil {
 			return nil, err
 		}
 		if err := d.lockFinal(ctx); err != nil {
@@ -113,23 +117,23 @@ func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err erro
 	}
 }
 
-// checkStage syncs the stage, and reads some of its files back.
-func (d *Dest) checkStage(ctx context.Context, fresh []bool, check Check) error {
-	if err := d.awaitTick(ctx); err != nil {
+// checkStage finishes some staged entries, syncs the stage, and reads those files and some in place.
+func (d *Dest) checkStage(ctx context.Context, staged, inPlace []int, check Check) error {
+	s := d.stage
+	unread, err := s.finishFiles(ctx, slices.DeleteFunc(staged, func(i int) bool { return d.listing.Entries[i].Kind != listing.File }), false)
+	if err != nil {
 		return err
 	}
-	if err := d.sync(ctx, d.stage.tree, true); err != nil {
+	if err := d.readyToRead(ctx, inPlace, false); err != nil {
+		return err
+	}
+	if err := d.sync(ctx, s.tree, true); err != nil {
 		return err
 	}
 	if err := d.volume.syncFolder(d.area.own, treeName); err != nil {
 		return tree.Failure("sync", d.area.path(treeName), err)
 	}
-	if !d.stage.syncAllReports { // a failed write may have gone unreported, so the cache is no witness
-		if err := d.uncache(ctx, d.stage.tree, func(i int) bool { return fresh[i] }); err != nil {
-			return err
-		}
-	}
-	return d.readBack(ctx, d.stage.tree, fresh, check)
+	return s.readBack(ctx, slices.Sorted(slices.Values(append(unread, inPlace...))), check)
 }
 
 // lockFinal waits until no other receive is merging into the folder under the final name, and keeps
@@ -156,6 +160,7 @@ func (d *Dest) commitExisting(ctx context.Context, check Check) error {
 	if err := d.lockFinal(ctx); err != nil {
 		return err
 	}
+	d.holds.release() // all is checked, and Windows syncs only what it can open for writing
 	if err := d.sync(ctx, d.final.tree, false); err != nil {
 		return err
 	}
@@ -173,7 +178,7 @@ func (d *Dest) commitExisting(ctx context.Context, check Check) error {
 	return d.noteUnsynced(ctx, d.syncMoves(d.moved))
 }
 
-func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
+func (d *Dest) sync(ctx context.Context, t *tree.Tree, staged bool) error {
 	defer t.Release()
 	if instead := d.wantsSyncAll(); instead || d.hasLinksToSync() {
 		if err := d.volume.syncAll(d.area.since); err != nil || instead && d.volume.syncAllReports(d.area.dirPath) {
@@ -186,10 +191,11 @@ func (d *Dest) sync(ctx context.Context, t *tree.Tree, written bool) error {
 		case !d.only.Has(i):
 		case kind == listing.Folder:
 			err = t.At(i, d.volume.syncFolder)
+		case staged && (!d.stage.syncAllReports || d.stage.inPlace(i)): // it was synced as it was finished, or has no bytes
 		case kind == listing.File:
 			err = t.At(i, d.volume.syncFile)
 		}
-		if !written && errors.Is(err, fs.ErrPermission) {
+		if !staged && errors.Is(err, fs.ErrPermission) {
 			return nil // Windows syncs only what may be written
 		}
 		return tree.Failure("sync", d.final.tree.Path(i), err)

@@ -41,7 +41,7 @@ type Options struct {
 	Proceed func(context.Context) error
 }
 
-// A Dest is a package on its way into a folder. ReadAt and WriteAt are safe
+// A Dest is a package on its way into a folder. ReadAt, WriteAt and ReadyToCheck are safe
 // for concurrent use; the other methods must not overlap with any call.
 type Dest struct {
 	*shape
@@ -53,13 +53,14 @@ type Dest struct {
 	area    *area
 	final   *View
 	present findings      // under the final name, when it was opened
-	prints  []fingerprint // of those files
+	prints  []fingerprint // of those files, from before they were read
 	stage   *stage        // nil when the package is under its final name
 	moved   []int         // the entries that an earlier run gave their final names, and never saw synced
 
 	resumed, committed bool
 	published          bool // all that is wanted has been given its final name
-	timesTell          bool // see [volume]
+	clock              *clock
+	holds              holds
 	pins               pins
 	finalLock          *flock.Flock // nil until the commit
 	finalTop           io.Closer    // see [Dest.followFinal]
@@ -116,7 +117,8 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if d.area, err = openArea(dir, id, v, d.warn); err != nil {
 		return nil, err
 	}
-	d.final, d.timesTell = d.view(filepath.Join(d.area.dirPath, l.Name)), v.timesTell(d.area.dirPath)
+	d.final, d.clock = d.view(filepath.Join(d.area.dirPath, l.Name)), newClock(ctx, d.area)
+	d.holds.possible = v.canGuard(d.area.dirPath)
 	if err := d.begin(ctx); err != nil {
 		d.abandon()
 		return nil, err
@@ -126,23 +128,25 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 
 // begin works out how far an earlier run got, and goes on from there.
 func (d *Dest) begin(ctx context.Context) error {
-	d.prints = make([]fingerprint, len(d.listing.Entries))
-	found, err := d.examine(ctx, d.final.tree, d.prints)
+	found, prints, err := d.examine(ctx, d.final.tree, d.clock)
 	if err != nil {
 		return err
 	}
-	d.present = found
+	d.present, d.prints = found, prints
 	if err := d.survey(ctx); err != nil {
 		return err
 	}
 	if found.complete() {
-		return d.readyToRead(ctx, found)
+		return d.readyToRead(ctx, d.filesThat(found.isAlike), true)
 	}
 	if err := d.refuseConflicts(ctx, found, true); err != nil {
 		return err
 	}
 	if strings.HasPrefix(d.listing.Name, ".") {
 		d.warn.once("the sender chose a hidden name, such as programs keep their settings under", d.final.tree.Path(0))
+	}
+	if err := d.readyToRead(ctx, d.filesThat(found.isAlike), true); err != nil {
+		return err
 	}
 	return d.startStage(ctx)
 }
@@ -155,12 +159,13 @@ func (d *Dest) startStage(ctx context.Context) error {
 	}
 	entries, _ := d.wanted()
 	d.pins.start(d.volume, int(entries))
-	d.stage, d.prints = newStage(d), nil
+	d.stage = newStage(d)
 	if err := d.stage.prepare(ctx, d.resumed); err != nil {
 		return err
 	}
 	d.stage.startWriteback()
-	if err := d.copyMovedBack(ctx); err != nil {
+	d.moved = nil // they are files in place now, which the merge syncs
+	if err := d.area.clear(sealedMark); err != nil {
 		return err
 	}
 	return d.area.mark(readyMark)
@@ -202,10 +207,7 @@ func (d *Dest) WriteAt(p []byte, off int64) error {
 	if d.Existing() {
 		return errNotWritable
 	}
-	if err := d.eachWantedSpan(p, off, d.stage.write); err != nil || d.stage.sweep == nil {
-		return err
-	}
-	return d.stage.sweep.wrote(Range{Off: off, Length: int64(len(p))})
+	return d.stage.writeAt(p, off)
 }
 
 // ReadAt fills p with the contents from off on, with zeros where nothing was
@@ -217,7 +219,7 @@ func (d *Dest) ReadAt(p []byte, off int64) error {
 	if d.Existing() {
 		return d.final.ReadAt(p, off)
 	}
-	return d.eachWantedSpan(p, off, d.stage.read)
+	return d.eachWantedSpan(p, off, d.stage.withBorrowed(d.stage.read))
 }
 
 func (s *shape) eachWantedSpan(p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {
@@ -229,7 +231,7 @@ func (s *shape) eachWantedSpan(p []byte, off int64, use func(i int, part []byte,
 	})
 }
 
-// Replace turns an existing Dest, whose consent replaces files, into an empty and
+// Replace turns an existing Dest, whose consent replaces files, into a
 // writable one. Commit then replaces the files that differ.
 func (d *Dest) Replace(ctx context.Context) error {
 	if !d.Existing() || !d.consent.ReplacesAny() || d.area.closed() {
@@ -282,7 +284,9 @@ func (d *Dest) release() {
 	d.pins.release()
 	if d.stage != nil {
 		_ = d.stage.release(false) // only Commit vouches for writes, and it checks this itself
+		d.stage.guards.release()
 	}
+	d.holds.release()
 	if d.finalLock != nil {
 		_ = d.finalLock.Close()
 	}

@@ -3,6 +3,7 @@
 package dest
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -354,3 +355,5 @@ func TestInspect(t *testing.T) {
 	_, err = Inspect(t.Context(), top+"-unmounted", p.listing)
 	refused(t, err, "renamed-unmounted")
 }
+
+func (s spy) syncAllReports(string) bool { return syncfsReports(cmp.Or(s.kernel, "5.8.0")) }

@@ -21,26 +21,23 @@ import (
 	system "baton/internal/system/disk"
 )
 
-// readyToRead goes between taking the fingerprints of the files under the final name, and reading them.
-func (d *Dest) readyToRead(ctx context.Context, found findings) error {
-	if found[0] != alike {
+// readyToRead goes between taking the fingerprints of some files under the final name, and reading them from the
+// device. For their first read it drops the fingerprints that may miss a write, so that a second read follows.
+func (d *Dest) readyToRead(ctx context.Context, files []int, first bool) error {
+	if len(files) == 0 {
 		return nil
 	}
-	if err := d.awaitTick(ctx); err != nil {
+	if err := d.clock.awaitTick(ctx); err != nil {
 		return err
 	}
-	return d.uncache(ctx, d.final.tree, found.isAlike)
-}
-
-// uncache has some files of t read from the device.
-func (s *shape) uncache(ctx context.Context, t *tree.Tree, chosen func(i int) bool) error {
-	t.Release() // Windows keeps the cache of a file that is open
-	defer t.Release()
-	return s.eachLeaf(ctx, func(i int) error {
-		if !chosen(i) || s.listing.Entries[i].Size == 0 {
-			return nil
+	d.final.tree.Release() // Windows keeps the cache of a file that is open
+	defer d.final.tree.Release()
+	return eachOf(ctx, files, func(i int) error {
+		tells, err := d.clock.ready(d.final.tree, i, false)
+		if first && !tells && !d.holds.add(d.final.tree, i) {
+			d.prints[i] = fingerprint{}
 		}
-		return tree.Failure("read", t.Path(i), t.At(i, uncacheFile))
+		return err
 	})
 }
 

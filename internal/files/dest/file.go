@@ -21,7 +21,7 @@ func (s *stage) open(i int) (*stagedFile, error) {
 	if err := s.takeOver(i); err != nil {
 		return nil, err
 	}
-	if s.prints[i] != (fingerprint{}) { // it is finished, and may be read-only
+	if s.dressed[i].Swap(false) {
 		if err := s.reopenLeaf(i); err != nil {
 			return nil, err
 		}
@@ -30,7 +30,10 @@ func (s *stage) open(i int) (*stagedFile, error) {
 	if first {
 		flag = os.O_CREATE
 	}
-	opened, err := s.openFile(i, flag)
+	if !s.used[i].Swap(true) && s.guards.suit(s.listing.Entries[i].Size) && s.create(i) == nil {
+		s.guards.start(s.tree, i)
+	}
+	opened, err := s.openToWrite(i, flag)
 	if err != nil {
 		return nil, err
 	}
@@ -48,10 +51,25 @@ func (s *stage) open(i int) (*stagedFile, error) {
 	return f, nil
 }
 
+func (s *stage) create(i int) error {
+	f, err := s.openFile(i, os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+func (s *stage) openToWrite(i, flag int) (*os.File, error) {
+	if held := s.guards.of(i); held != nil {
+		return held.open(flag &^ os.O_CREATE)
+	}
+	return s.openFile(i, flag)
+}
+
 func (f *stagedFile) directHandle() (*os.File, error) {
 	f.openDirect.Do(func() {
 		stopReadahead(f.File)
-		f.direct, f.directErr = f.stage.openFile(f.entry, directFlag)
+		f.direct, f.directErr = f.stage.openToWrite(f.entry, directFlag)
 	})
 	return f.direct, f.directErr
 }
@@ -59,7 +77,7 @@ func (f *stagedFile) directHandle() (*os.File, error) {
 // Close syncs the file first if a failed write might be forgotten with it.
 func (f *stagedFile) Close() error {
 	var syncErr, directErr error
-	if s := f.stage; !s.syncAllReports && s.pins.missed.Load() {
+	if s := f.stage; !s.syncAllReports && s.pins.missed.Load() && s.guards.of(f.entry) == nil {
 		syncErr = s.volume.syncOpen(f.File)
 	}
 	if f.direct != nil {

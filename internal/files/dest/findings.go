@@ -67,28 +67,45 @@ func (f finding) describe(e *listing.Entry) string {
 }
 
 // examine compares a tree on disk with the shape. It follows no link and reads no file.
-// prints, unless it is nil, gets the files' fingerprints.
-func (s *shape) examine(ctx context.Context, t *tree.Tree, prints []fingerprint) (findings, error) {
+// With a clock, it also takes the files' fingerprints.
+func (s *shape) examine(ctx context.Context, t *tree.Tree, c *clock) (found findings, prints []fingerprint, _ error) {
 	defer t.Release()
-	found := make(findings, len(s.listing.Entries))
+	if found = make(findings, len(s.listing.Entries)); c != nil {
+		prints = make([]fingerprint, len(found))
+	}
 	look := func(i int) error {
 		if found[i] = absent; !found.reachable(s.listing, i) {
 			return nil
 		}
-		f, now, err := s.look(t, i)
+		f, info, err := s.look(t, i)
 		if err != nil {
 			return tree.Failure("examine", t.Path(i), err)
 		}
 		found[i] = f
-		if prints != nil && s.listing.Entries[i].Kind == listing.File {
-			prints[i] = now
+		if c != nil && f == alike && s.listing.Entries[i].Size > 0 {
+			prints[i] = c.print(t, i, info)
 		}
 		return nil
 	}
 	if err := s.eachFolder(ctx, look); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return found, s.eachLeaf(ctx, look)
+	return found, prints, s.eachLeaf(ctx, look)
+}
+
+// filesThat returns the wanted files that have bytes and pass a test, in order.
+func (s *shape) filesThat(pass func(i int) bool) (files []int) {
+	for i := range s.listing.Entries {
+		if s.listing.Entries[i].Size > 0 && s.only.Has(i) && pass(i) {
+			files = append(files, i)
+		}
+	}
+	return files
+}
+
+// eachOf visits some entries, several at a time.
+func eachOf(ctx context.Context, entries []int, visit func(i int) error) error {
+	return tree.Each(ctx, len(entries), func(at int) error { return visit(entries[at]) })
 }
 
 // eachFolder visits the wanted folders, each after the one around it.
@@ -117,15 +134,15 @@ func (s *shape) eachLeaf(ctx context.Context, visit func(i int) error) error {
 	})
 }
 
-func (s *shape) look(t *tree.Tree, i int) (finding, fingerprint, error) {
+func (s *shape) look(t *tree.Tree, i int) (finding, fs.FileInfo, error) {
 	info, err := t.Lstat(i)
 	if errors.Is(err, fs.ErrNotExist) {
-		return absent, fingerprint{}, nil
+		return absent, nil, nil
 	} else if err != nil {
-		return absent, fingerprint{}, err
+		return absent, nil, err
 	}
 	found, err := s.judge(t, i, info)
-	return found, fingerprintOf(info), err
+	return found, info, err
 }
 
 func (s *shape) judge(t *tree.Tree, i int, info fs.FileInfo) (finding, error) {

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"baton/internal/core/listing"
+	"baton/internal/files/tree"
 )
 
 const (
@@ -19,65 +21,153 @@ const (
 	lostTimes = "this file system does not keep modification times"
 )
 
-// finish gives every entry its kind, size, time and mode, and makes the links. It returns the
-// entries that were not so yet, or were touched since: their bytes are still to be read back.
-func (s *stage) finish(ctx context.Context) (fresh []bool, err error) {
-	if err := s.release(true); err != nil {
+// review returns the files that are not finished, or were touched since, and the folders and links that
+// it had to make. It ends the guards of the finished files, which Windows would not move.
+func (s *stage) review(ctx context.Context) (doubtful []int, err error) {
+	if err := cmp.Or(s.copyBorrowed(ctx), s.release(true)); err != nil {
 		return nil, err
 	}
 	defer s.tree.Release()
-	fresh = make([]bool, len(s.listing.Entries))
+	fresh := make([]bool, len(s.listing.Entries))
 	err = s.eachFolder(ctx, func(i int) (err error) {
 		fresh[i], err = s.reopenFolder(i)
 		return s.failure("create", i, err)
 	})
-	if err == nil {
-		err = s.eachLeaf(ctx, s.takeOver)
+	if err != nil {
+		return nil, err
 	}
-	for _, step := range []struct {
-		kind   listing.Kind
-		finish func(i int, found finding) error
-	}{{listing.File, s.finishFile}, {listing.Link, s.makeLink}} {
-		if err != nil {
-			return nil, err
-		}
-		err = s.eachLeaf(ctx, func(i int) error {
-			if s.listing.Entries[i].Kind != step.kind {
-				return nil
-			}
-			found, now, err := s.look(s.tree, i)
-			if err == nil && (found != alike || step.kind == listing.File && !now.same(s.prints[i], s.timesTell)) {
-				fresh[i], err = true, step.finish(i, found)
-			}
-			return s.failure("finish", i, err)
-		})
-	}
-	return fresh, err
-}
-
-func (s *stage) finishFile(i int, found finding) error {
-	e := &s.listing.Entries[i]
-	if found != alike && found != absent {
-		if err := s.reopenLeaf(i); err != nil {
+	err = s.eachLeaf(ctx, func(i int) (err error) {
+		if err = s.takeOver(i); err != nil {
 			return err
 		}
-	}
-	return s.at(i, func(folder *os.Root, name string) error {
-		if found != alike { // it is empty, or what it lacks shows when it is read back
-			f, err := s.openIn(folder, name, i, os.O_CREATE)
-			if err != nil {
-				return err
-			}
-			if err := cmp.Or(s.volume.resize(f, e.Size), f.Close()); err != nil {
-				return err
-			}
+		fresh[i], err = s.reviewLeaf(i)
+		return s.failure("finish", i, err)
+	})
+	for i := range fresh {
+		if fresh[i] {
+			doubtful = append(doubtful, i)
 		}
-		info, err := s.dress(folder, name, e)
-		if err == nil {
-			s.prints[i] = fingerprintOf(info)
+	}
+	return doubtful, err
+}
+
+func (s *stage) reviewLeaf(i int) (fresh bool, _ error) {
+	isFile, inPlace := s.listing.Entries[i].Kind == listing.File, s.inPlace(i)
+	if isFile && !inPlace && s.prints[i] == (fingerprint{}) {
+		return true, nil
+	}
+	defer s.guards.drop(i)
+	switch found, info, err := s.look(s.tree, i); {
+	case err != nil:
+		return false, err
+	case inPlace && found == absent: // an empty file tells a rerun that this one was not moved to its place
+		return false, s.create(i)
+	case !isFile && found != alike:
+		return true, s.makeLink(i)
+	case !isFile || inPlace:
+		return false, nil
+	default:
+		return found != alike || !s.clock.same(s.clock.print(s.tree, i, info), s.prints[i]) || s.guards.of(i) != nil && !s.guards.vouch(i, info), nil
+	}
+}
+
+// finishFiles gives some files their size, time and mode, and takes their fingerprints. It returns those that no guard
+// vouches for, ready to be read. If it is early, so that other files may be written yet, it drops the fingerprints that may miss a write.
+func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unread []int, _ error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	if err := eachOf(ctx, files, s.finishFile); err != nil {
+		return nil, err
+	}
+	if err := s.clock.awaitTick(ctx); err != nil {
+		return nil, err
+	}
+	s.tree.Release() // Windows keeps the cache of a file that is open
+	unread = slices.Clone(files)
+	err := tree.Each(ctx, len(files), func(at int) error {
+		i := files[at]
+		if s.listing.Entries[i].Size == 0 || s.isVouchedFor(i) {
+			unread[at] = -1
+			return nil
+		}
+		tells, err := s.clock.ready(s.tree, i, s.syncAllReports) // or else a failed write may have gone unreported
+		if early && !tells {
+			unread[at], s.prints[i] = -1, fingerprint{}
 		}
 		return err
 	})
+	return slices.DeleteFunc(unread, func(i int) bool { return i < 0 }), err
+}
+
+// isVouchedFor asks a finished file's guard. That ends, unless the fingerprint can't take over from it.
+func (s *stage) isVouchedFor(i int) bool {
+	if s.guards.of(i) == nil {
+		return false
+	}
+	info, err := s.tree.Lstat(i)
+	vouched := err == nil && s.guards.vouch(i, info)
+	if !vouched || s.clock.tells {
+		s.guards.drop(i)
+	}
+	return vouched
+}
+
+func (s *stage) finishFile(i int) error {
+	s.follower.shut(i)
+	s.used[i].Store(true)
+	s.files.Drop(i)
+	if err := s.takeOver(i); err != nil {
+		return err
+	}
+	e := &s.listing.Entries[i]
+	found, _, err := s.look(s.tree, i)
+	if err == nil && found != alike {
+		err = s.remake(i)
+	}
+	if err != nil {
+		return s.failure("finish", i, err)
+	}
+	held := s.guards.of(i)
+	if s.dressed[i].Store(true); held != nil {
+		s.guards.sentry.rest(held, time.Unix(0, e.ModTime))
+	}
+	action := "finish"
+	err = s.at(i, func(folder *os.Root, name string) error {
+		info, err := s.dress(folder, name, e)
+		if err == nil && !s.syncAllReports { // before the fingerprint, which some shares move at a sync
+			if err = s.syncFile(folder, name, held); err != nil {
+				action = "sync"
+				s.syncErr.CompareAndSwap(nil, new(s.failure(action, i, err)))
+				return err
+			}
+			info, err = folder.Lstat(name)
+		}
+		if err == nil {
+			s.prints[i] = s.clock.printOf(folder, name, info)
+		}
+		return err
+	})
+	return s.failure(action, i, err)
+}
+
+func (s *stage) syncFile(folder *os.Root, name string, held *guard) error {
+	if held != nil {
+		return s.volume.syncOpen(held.file)
+	}
+	return s.volume.syncFile(folder, name)
+}
+
+// remake gives entry i's name to a file of the right size. It is empty, or what it lacks shows when it is read.
+func (s *stage) remake(i int) error {
+	if err := s.reopenLeaf(i); err != nil {
+		return err
+	}
+	f, err := s.openFile(i, os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(s.volume.resize(f, s.listing.Entries[i].Size), f.Close())
 }
 
 // dress gives a file its time, takes from it the permissions that the package does not give, and describes it.
@@ -106,7 +196,7 @@ func (s *stage) dress(folder *os.Root, name string, e *listing.Entry) (fs.FileIn
 	return folder.Lstat(name)
 }
 
-func (s *stage) makeLink(i int, _ finding) error {
+func (s *stage) makeLink(i int) error {
 	return s.at(i, func(folder *os.Root, name string) error {
 		if err := folder.RemoveAll(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -1,15 +1,13 @@
-//go:build linux
-
 package dest
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,6 +36,8 @@ type parcel struct {
 	dir      string // holds "film"
 	files    files  // all that is in dir
 	piece    int
+	follow   bool         // files are finished as they arrive
+	read     atomic.Int64 // bytes, by check
 }
 
 func pack(t *testing.T, content files) *parcel {
@@ -68,9 +68,15 @@ func noise(n int) string {
 
 // missing returns the pieces that d does not hold, in a shuffled order.
 func (p *parcel) missing(d *Dest) (bad []Range, err error) {
+	if d.Resumed() {
+		d.Keep(slices.Values([]Range{{Length: int64(len(p.contents))}}))
+		if err := d.ReadyToCheck(context.Background()); err != nil {
+			return nil, err
+		}
+	}
 	for off := 0; off < len(p.contents); off += p.piece {
 		want := p.contents[off:min(off+p.piece, len(p.contents))]
-		if d.Existing() || d.Resumed() {
+		if d.Existing() || d.Resumed() || d.InPlace(Range{Off: int64(off), Length: int64(len(want))}) {
 			got := bytes.Clone(want)
 			if err := d.ReadAt(got, int64(off)); err != nil {
 				return nil, err
@@ -87,6 +93,7 @@ func (p *parcel) missing(d *Dest) (bad []Range, err error) {
 // check is a [Check].
 func (p *parcel) check(_ context.Context, files *View, ranges []Range) (wrong []Range, _ error) {
 	for _, r := range ranges {
+		p.read.Add(r.Length)
 		for span := range files.layout.Spans(r) {
 			want := p.contents[r.Off+span.From : r.Off+span.To]
 			got := make([]byte, len(want))
@@ -118,6 +125,9 @@ func (p *parcel) receive(ctx context.Context, dir string, opts Options, v volume
 	}
 	if err != nil {
 		return 0, err
+	}
+	if p.follow && !d.Existing() {
+		d.Follow(ctx, p.check)
 	}
 	var count atomic.Int64
 	err = tree.Each(ctx, len(bad), func(i int) error {
@@ -219,8 +229,6 @@ func (s spy) syncFolder(in tree.Parent, name string) error {
 // syncAll is not passed on, so that tests don't wait for other programs' writes.
 func (s spy) syncAll(*os.File) error { return s.before("syncAll", "") }
 
-func (s spy) syncAllReports(string) bool { return syncfsReports(cmp.Or(s.kernel, "5.8.0")) }
-
 func (s spy) newPinner() (p pinner, err error) {
 	err = s.around("pins", "", func() error { p, err = s.disk.newPinner(); return err })
 	return p, err
@@ -241,4 +249,11 @@ func each(bad []Range) (wrong []Difference) {
 		wrong = append(wrong, Difference{r})
 	}
 	return wrong
+}
+
+func (p *parcel) wantRead(t *testing.T, when string, want int) {
+	t.Helper()
+	if got := p.read.Swap(0); got != int64(want) {
+		t.Errorf("%s: %d bytes were read back, want %d", when, got, want)
+	}
 }

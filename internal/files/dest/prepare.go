@@ -71,6 +71,7 @@ func (s *stage) reopen(ctx context.Context) (usage, error) {
 		if err == nil && info.Mode().IsRegular() && info.Size() <= s.listing.Entries[i].Size {
 			bytes.Add(allocated(info))
 			files.Add(1)
+			s.hadBytes[i] = info.Size() > 0
 		}
 		return nil // any trouble shows when it is taken over
 	})
@@ -109,6 +110,7 @@ func (s *stage) takeOver(i int) error {
 func (s *stage) reopenLeaf(i int) error {
 	s.made[i].Store(false)
 	s.prints[i] = fingerprint{}
+	s.guards.drop(i)
 	return s.failure("resume", i, s.at(i, func(folder *os.Root, name string) error {
 		info, err := folder.Lstat(name)
 		switch {
@@ -182,7 +184,7 @@ func (s *stage) tryLargest() error {
 }
 
 // checkSpace counts each file in whole blocks and at its full length, since
-// holes are written out.
+// holes are written out. One that is in place counts only if it may be replaced.
 func (s *stage) checkSpace(kept usage) error {
 	free, err := s.volume.space(s.area.dirPath)
 	if err != nil || free.totalBytes == 0 {
@@ -192,7 +194,7 @@ func (s *stage) checkSpace(kept usage) error {
 	block := min(max(free.blockBytes, 1), maxBlockBytes)
 	need := usage{-kept.bytes, -kept.files}
 	for i := range s.listing.Entries {
-		if e := &s.listing.Entries[i]; s.only.Has(i) && e.Kind != listing.Folder {
+		if e := &s.listing.Entries[i]; s.only.Has(i) && e.Kind != listing.Folder && (!s.borrows(i) || s.consent.replaces(i)) {
 			need.bytes += (e.Size + block - 1) / block * block
 			need.files++
 		}

@@ -25,18 +25,18 @@ const compareBytes = 256 << 10
 func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	defer staged.Release()
 	defer d.final.tree.Release()
-	d.prints = make([]fingerprint, len(d.listing.Entries))
-	found, err := d.examine(ctx, d.final.tree, d.prints)
+	found, prints, err := d.examineFinal(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := d.readyToRead(ctx, found); err != nil {
+	rivals := d.filesThat(func(i int) bool { return found[i] == alike && !d.stage.inPlace(i) })
+	for _, i := range rivals {
+		d.prints[i] = prints[i]
+	}
+	if err := d.readyToRead(ctx, rivals, true); err != nil {
 		return nil, err
 	}
-	err = d.eachLeaf(ctx, func(i int) error {
-		if found[i] != alike || d.listing.Entries[i].Size == 0 {
-			return nil
-		}
+	err = eachOf(ctx, rivals, func(i int) error {
 		equal, err := d.equalContent(ctx, staged, i)
 		if !equal {
 			found[i] = otherContent
@@ -81,13 +81,15 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 	}
 	var moved []int
 	for i, found := range plan {
-		if found == unwanted || found == alike || !plan.reachable(d.listing, i) {
+		if found == unwanted || found == alike {
 			continue
+		} else if d.prints[i] = d.stage.prints[i]; !plan.reachable(d.listing, i) {
+			continue // it has moved with its folder
 		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := d.moveOnceFree(ctx, i, found); err != nil {
+		if err := d.moveWithPrint(ctx, i, found); err != nil {
 			return err
 		}
 		moved = append(moved, i)
@@ -113,7 +115,7 @@ func (d *Dest) Published() string {
 func (d *Dest) followFinal() {
 	if followed, held, err := tree.Follow(d.area.dir, d.listing); err == nil { // or else it is reached by its name
 		d.final.tree.Release()
-		d.final.tree, d.finalTop = followed, held
+		d.final, d.finalTop = d.viewOf(followed), held
 	}
 }
 
@@ -142,7 +144,25 @@ func (d *Dest) syncMoves(moved []int) error {
 	return d.area.clear(readyMark, sealedMark, unsyncedMark)
 }
 
-// A virus scanner may hold a large file for minutes. After hours of reading back, that wait is cheap.
+// moveWithPrint carries a file's fingerprint over its move, which sets the change time.
+func (d *Dest) moveWithPrint(ctx context.Context, i int, found finding) error {
+	printAt := func(name string) fingerprint {
+		if info, err := d.area.dir.Lstat(name); err == nil {
+			return d.clock.printOf(d.area.dir, name, info)
+		}
+		return fingerprint{}
+	}
+	untouched := d.listing.Entries[i].Size > 0 && d.clock.same(printAt(d.area.inner(d.stagedName(i))), d.prints[i])
+	if err := d.moveOnceFree(ctx, i, found); err != nil || !untouched {
+		return err
+	}
+	if now := printAt(filepath.FromSlash(d.listing.Path(i))); now.written == d.prints[i].written {
+		d.prints[i] = now
+	}
+	return nil
+}
+
+// A virus scanner may hold a large file for minutes. After hours of downloading, that wait is cheap.
 const heldPatience, heldPause = 10 * time.Minute, 250 * time.Millisecond
 
 // moveOnceFree waits for other programs, since Windows moves no file that is open, nor a folder above one.

@@ -5,9 +5,10 @@ package dest
 import (
 	"cmp"
 	"context"
+	"iter"
+	"slices"
 
 	"baton/internal/core/fault"
-	"baton/internal/core/listing"
 	"baton/internal/files/tree"
 )
 
@@ -25,8 +26,8 @@ func (d *Dest) survey(ctx context.Context) error {
 	if !sealed || !hasTop {
 		return nil
 	}
-	staged := &View{d.shape, d.stagedTree()}
-	found, err := d.examine(ctx, staged.tree, nil)
+	staged := d.viewOf(d.stagedTree())
+	found, _, err := d.examine(ctx, staged.tree, nil)
 	if err != nil {
 		return err
 	}
@@ -50,28 +51,48 @@ func (d *Dest) survey(ctx context.Context) error {
 	return nil
 }
 
-// copyMovedBack makes the stage of an interrupted merge whole again. The caller checks the copies like all that was kept.
-func (d *Dest) copyMovedBack(ctx context.Context) error {
-	defer d.final.tree.Release()
-	moved, part := make([]bool, len(d.present)), make([]byte, compareBytes)
-	for _, i := range d.moved {
-		moved[i] = d.resumed
-	}
-	for i := range d.listing.Entries {
-		e := &d.listing.Entries[i]
-		if moved[i] = moved[i] || moved[e.Parent]; !moved[i] || e.Kind != listing.File || d.present[i] != alike {
-			continue
-		}
-		for off := int64(0); off < e.Size; off += compareBytes {
-			p := part[:min(e.Size-off, compareBytes)]
-			if d.final.tree.ReadAt(i, p, off) != nil {
-				break // it is fetched, and the commit says what is wrong with the file
-			}
-			if err := cmp.Or(d.WriteAt(p, d.layout[i]-e.Size+off), context.Cause(ctx)); err != nil {
-				return err
+// Keep names the ranges that an earlier run has written. It must come before any read or write.
+func (d *Dest) Keep(ranges iter.Seq[Range]) {
+	s := d.stage
+	var kept rangeSet
+	for r := range ranges {
+		kept.add(r)
+		for span := range d.layout.Spans(r) {
+			if s.borrows(span.Entry) && s.hadBytes[span.Entry] {
+				s.own.add(Range{Off: r.Off + span.From, Length: span.To - span.From})
 			}
 		}
 	}
-	d.moved = nil
-	return d.area.clear(sealedMark)
+	if !d.clock.tells {
+		return
+	}
+	s.kept = d.filesThat(func(i int) bool { return s.hadBytes[i] && kept.covers(d.rangeOf(i)) })
+	for _, i := range s.kept {
+		s.follower.shut(i)
+	}
+}
+
+// ReadyToCheck must come before the reads that check what was kept. Whole files have
+// their fingerprints from then on, so that check is the only read that they need where fingerprints tell.
+func (d *Dest) ReadyToCheck(ctx context.Context) error {
+	s := d.stage
+	s.follower.turn.Lock()
+	defer s.follower.turn.Unlock()
+	_, err := s.finishFiles(ctx, s.kept, true)
+	return err
+}
+
+// Unread returns how many bytes a [Check] will be asked to read, if no other program touches the files. It follows [Dest.Keep].
+func (d *Dest) Unread() (bytes int64) {
+	s := d.stage
+	for _, i := range d.filesThat(func(i int) bool {
+		if s.inPlace(i) {
+			return !d.clock.tells && (!d.holds.possible || maxHolds == 0)
+		}
+		_, kept := slices.BinarySearch(s.kept, i)
+		return !kept && !s.guards.suit(d.listing.Entries[i].Size)
+	}) {
+		bytes += d.listing.Entries[i].Size
+	}
+	return bytes
 }

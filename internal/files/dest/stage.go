@@ -1,6 +1,7 @@
 package dest
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -29,21 +30,34 @@ type stage struct {
 	area    *area
 	volume  volume
 	warn    *warner
-	final   *tree.Tree // for messages, which give the path that the user asked for
+	final   *tree.Tree // lends bytes, and gives messages the path that the user asked for
 	tree    *tree.Tree
+	newTree func() *tree.Tree
 	files   *tree.Pool[int, *stagedFile]
 	pins    *pins
 	flusher flusher
 	sweep   *sweep        // or nil
-	prints  []fingerprint // of the files that are finished, from before they were read back
+	prints  []fingerprint // of the files that are finished, from before they were found right
+	clock   *clock
+	consent Consent
+	guards  guards
+
+	follower follower
+	present  findings              // see [stage.borrows]
+	own      rangeSet              // the staged bytes of the files that borrow
+	written  rangeSet              // by this run
+	hadBytes []bool                // when this run began
+	kept     []int                 // the files that an earlier run has left whole
+	syncErr  atomic.Pointer[error] // the system tells it only once
 
 	syncAllReports bool
-	timesTell      bool
 	sweepErr       error
 
 	// made says which files this run has seen. They are not created again, so
 	// that one that is deleted meanwhile can't come back with holes.
 	made      []atomic.Bool
+	used      []atomic.Bool // by this run, so that it is too late for a guard
+	dressed   []atomic.Bool // and so perhaps read-only
 	inherited []atomic.Bool // see [stage.takeOver]
 	direct    atomic.Bool   // the file system takes direct writes
 	fast      atomic.Bool   // they are the better choice
@@ -73,14 +87,17 @@ func (t *turns) take(entry int) (done func()) {
 }
 
 func newStage(d *Dest) *stage {
+	entries := len(d.listing.Entries)
 	s := &stage{
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
-		tree:      d.stagedTree(),
-		made:      make([]atomic.Bool, len(d.listing.Entries)),
-		inherited: make([]atomic.Bool, len(d.listing.Entries)),
-		creating:  newTurns(), writing: newTurns(),
-		prints: make([]fingerprint, len(d.listing.Entries)), timesTell: d.timesTell,
+		clock: d.clock, consent: d.consent, present: d.present, tree: d.stagedTree(), newTree: d.stagedTree,
+		made: make([]atomic.Bool, entries), used: make([]atomic.Bool, entries), dressed: make([]atomic.Bool, entries), inherited: make([]atomic.Bool, entries),
+		creating: newTurns(), writing: newTurns(),
+		prints: make([]fingerprint, entries), hadBytes: make([]bool, entries), follower: follower{gates: make([]gate, entries)},
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
+	}
+	if d.volume.canGuard(d.area.dirPath) {
+		s.guards.sentry, s.guards.byEntry = newSentry(d.area, d.shape), map[int]*guard{}
 	}
 	s.files = tree.NewPool(openFiles, s.open)
 	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
@@ -127,13 +144,49 @@ func (s *stage) isDirect(i int) bool {
 	return s.listing.Entries[i].Size >= largeFileBytes && s.direct.Load() && s.fast.Load()
 }
 
+func (s *stage) writeAt(p []byte, off int64) error {
+	if err := s.eachWantedSpan(p, off, s.write); err != nil {
+		return err
+	}
+	r := Range{Off: off, Length: int64(len(p))}
+	if s.arrived(r); s.sweep == nil {
+		return nil
+	}
+	return s.sweep.wrote(r)
+}
+
+// write leaves a file that is finished or in place alone if it has those bytes: a piece may have come for its neighbour.
 func (s *stage) write(i int, p []byte, off int64) error {
-	return s.failure("write", i, s.files.Use(i, func(f *stagedFile) error {
-		if s.isDirect(i) {
-			return s.writeDirect(f, p, off)
+	if s.inPlace(i) && has(s.final, i, p, off) {
+		return nil
+	}
+	for {
+		open, err := s.useOpen(i, func(f *stagedFile) error {
+			if s.isDirect(i) {
+				return s.writeDirect(f, p, off)
+			}
+			return s.writeCached(f, p, off)
+		})
+		if open && err == nil && s.borrows(i) {
+			s.own.add(s.rangeIn(i, p, off))
 		}
-		return s.writeCached(f, p, off)
-	}))
+		if open || s.hasStaged(i, p, off) {
+			return s.failure("write", i, err)
+		}
+		s.follower.reopen(i)
+	}
+}
+
+func (s *stage) hasStaged(i int, p []byte, off int64) bool {
+	staged := s.newTree() // an old handle may be that of a file that was replaced
+	defer staged.Release()
+	return has(staged, i, p, off)
+}
+
+// has reports whether entry i of t has p at off.
+func has(t *tree.Tree, i int, p []byte, off int64) bool {
+	there := make([]byte, len(p))
+	return t.ReadAt(i, there, off) == nil && bytes.Equal(there, p)
 }
 
 func (s *stage) writeCached(f *stagedFile, p []byte, off int64) error {
@@ -150,7 +203,7 @@ func (s *stage) writeCached(f *stagedFile, p []byte, off int64) error {
 }
 
 func (s *stage) read(i int, p []byte, off int64) error {
-	return s.failure("read", i, s.files.Use(i, func(f *stagedFile) error {
+	open, err := s.useOpen(i, func(f *stagedFile) error {
 		n, err := f.ReadAt(p, off)
 		if !errors.Is(err, io.EOF) {
 			return err
@@ -158,7 +211,11 @@ func (s *stage) read(i int, p []byte, off int64) error {
 		// If zeros are the right bytes nobody will write them, so the file must hold them now.
 		clear(p[n:])
 		return s.volume.resize(f.File, s.listing.Entries[i].Size)
-	}))
+	})
+	if !open {
+		err = s.tree.ReadAt(i, p, off)
+	}
+	return s.failure("read", i, err)
 }
 
 // failure explains an error on entry i. It returns nil for nil.
@@ -185,14 +242,17 @@ func (s *stage) startWriteback() {
 	}
 }
 
-// release closes the files; with finish, once the sweep has done its work.
+// release closes the files; with finish, once the sweep has done its work and the follower its batch.
 func (s *stage) release(finish bool) error {
 	if s.sweep != nil {
 		s.sweepErr, s.sweep = s.sweep.stop(finish), nil
+	}
+	if s.follower.stop != nil {
+		s.follower.stop(finish)
 	}
 	if s.flusher.stop != nil {
 		s.flusher.stop()
 	}
 	defer s.tree.Release()
-	return cmp.Or(s.sweepErr, tree.Failure("write", s.final.Path(0), s.files.Drain()))
+	return cmp.Or(s.sweepErr, *cmp.Or(s.syncErr.Load(), new(error)), tree.Failure("write", s.final.Path(0), s.files.Drain()))
 }

@@ -2,7 +2,10 @@ package dest
 
 import (
 	"cmp"
+	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -121,8 +124,8 @@ func (w *sweep) writeBack(run int64, wait bool) error {
 		if s.listing.Entries[span.Entry].Size < largeFileBytes || !s.made[span.Entry].Load() {
 			continue
 		}
-		err := s.files.Use(span.Entry, func(f *stagedFile) error { return s.volume.writeBack(f.File, span.FileOff, span.To-span.From, wait) })
-		if err != nil && !unsupported(err) {
+		err := s.useAny(span.Entry, func(f *os.File) error { return s.volume.writeBack(f, span.FileOff, span.To-span.From, wait) })
+		if err != nil && !unsupported(err) && !errors.Is(err, fs.ErrNotExist) { // the commit finds a file that is missing
 			return s.failure("write", span.Entry, err)
 		}
 	}

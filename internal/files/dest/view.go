@@ -19,9 +19,21 @@ import (
 type View struct {
 	*shape
 	tree *tree.Tree
+	read fileReader
 }
 
-func (s *shape) view(path string) *View { return &View{s, tree.New(path, s.listing)} }
+func (s *shape) view(path string) *View { return s.viewOf(tree.New(path, s.listing)) }
+
+func (s *shape) viewOf(t *tree.Tree) *View { return &View{s, t, readerOf(t)} }
+
+func readerOf(t *tree.Tree) fileReader {
+	return func(i int, p []byte, off int64) error {
+		if err := t.ReadAt(i, p, off); err != nil {
+			return tree.Failure("read", t.Path(i), err)
+		}
+		return nil
+	}
+}
 
 // ViewOf returns the view of some entries of l, in the file or folder at path.
 func ViewOf(path string, l *listing.Listing, only listing.Selection) (*View, error) {
@@ -40,7 +52,7 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 	if err != nil {
 		return nil, err
 	}
-	found, err := v.examine(ctx, v.tree, nil)
+	found, _, err := v.examine(ctx, v.tree, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -53,13 +65,19 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 	if err := problems.Err(printable.Text(path) + " is not what was sent"); err != nil {
 		return nil, fault.Integrity.Wrap(err)
 	}
-	return v, v.uncache(ctx, v.tree, found.isAlike)
+	defer v.tree.Release()
+	return v, v.eachLeaf(ctx, func(i int) error {
+		if l.Entries[i].Size == 0 {
+			return nil
+		}
+		return tree.Failure("read", v.tree.Path(i), v.tree.At(i, uncacheFile))
+	})
 }
 
 // Present reports for each entry of l whether it is at path, with its kind, size and link target.
 func Present(ctx context.Context, path string, l *listing.Listing) ([]bool, error) {
 	v := (&shape{listing: l}).view(path)
-	found, err := v.examine(ctx, v.tree, nil)
+	found, _, err := v.examine(ctx, v.tree, nil)
 	present := make([]bool, len(found))
 	for i, f := range found {
 		present[i] = f == alike
@@ -68,14 +86,7 @@ func Present(ctx context.Context, path string, l *listing.Listing) ([]bool, erro
 }
 
 // ReadAt fills p with the contents from off on.
-func (v *View) ReadAt(p []byte, off int64) error {
-	return v.eachWantedSpan(p, off, func(i int, part []byte, fileOff int64) error {
-		if err := v.tree.ReadAt(i, part, fileOff); err != nil {
-			return tree.Failure("read", v.tree.Path(i), err)
-		}
-		return nil
-	})
-}
+func (v *View) ReadAt(p []byte, off int64) error { return v.eachWantedSpan(p, off, v.read) }
 
 // Extra returns the paths in the tree that the package does not have, leaving
 // out junk such as .DS_Store and whatever lies inside an extra folder.

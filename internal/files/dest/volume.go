@@ -17,8 +17,9 @@ import (
 type volume interface {
 	tryLock(lock *flock.Flock) (bool, error)
 	space(dir string) (space, error)
-	isLocal(dir string) bool   // whether syncAll and direct writes are known to work
-	timesTell(dir string) bool // whether every write to a synced file is known to move its change time
+	isLocal(dir string) bool  // whether syncAll and direct writes are known to work
+	canGuard(dir string) bool // see [guard]
+	timekeeping(dir string) timekeeping
 
 	mkdir(folder *os.Root, name string, mode fs.FileMode) error
 	openFile(folder *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error)

@@ -3,6 +3,7 @@ package dest
 import (
 	"io/fs"
 	"os"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,4 +22,26 @@ func changeTime(info fs.FileInfo) int64 {
 
 func renameExclusive(fromFolder int, from string, toFolder int, to string) error {
 	return unix.RenameatxNp(fromFolder, from, toFolder, to, unix.RENAME_EXCL)
+}
+
+func typeOf(dir string) string {
+	var stat unix.Statfs_t
+	_ = unix.Statfs(dir, &stat) // it is unknown then
+	return unix.ByteSliceToString(stat.Fstypename[:])
+}
+
+func (disk) timekeeping(dir string) timekeeping {
+	switch typeOf(dir) {
+	case "apfs", "hfs", "smbfs", "nfs":
+		return unknownTimes
+	case "exfat", "msdos":
+		return noTimes
+	}
+	return someTimes
+}
+
+// mayLoseMoved reports whether dir may be on an rclone mount, which passes for FUSE or NFS here. See [CheckFileSystem].
+func mayLoseMoved(dir string) bool {
+	kind := typeOf(dir)
+	return kind == "nfs" || strings.Contains(kind, "fuse")
 }

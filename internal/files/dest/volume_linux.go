@@ -56,11 +56,23 @@ func (disk) isLocal(dir string) bool {
 	return ownsItsWrites(kind) || kind == unix.OVERLAYFS_SUPER_MAGIC
 }
 
-// timesTell leaves out tmpfs, where a write through a memory map moves no time, and overlayfs, which may lie on it.
-func (disk) timesTell(dir string) bool {
-	kind := fileSystemOf(dir)
-	return ownsItsWrites(kind) && kind != unix.TMPFS_MAGIC
+const zfsMagic = 0x2fc12fc1
+
+// timekeeping does not probe tmpfs, where a write through a memory map moves no time, nor overlayfs, which may lie on it.
+func (disk) timekeeping(dir string) timekeeping {
+	switch fileSystemOf(dir) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC:
+		return trueTimes
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC, zfsMagic:
+		return unknownTimes
+	case unix.EXFAT_SUPER_MAGIC, unix.MSDOS_SUPER_MAGIC:
+		return noTimes
+	}
+	return someTimes
 }
+
+// mayLoseMoved is false here, where [CheckFileSystem] knows such a file system by its name.
+func mayLoseMoved(string) bool { return false }
 
 func changeTime(info fs.FileInfo) int64 {
 	stat, _ := info.Sys().(*syscall.Stat_t)
@@ -130,7 +142,7 @@ func (disk) newPinner() (pinner, error) {
 }
 
 func (w watches) pin(f *os.File) error {
-	_, err := unix.InotifyAddWatch(int(w), fmt.Sprint("/proc/self/fd/", f.Fd()), unix.IN_DELETE_SELF)
+	_, err := unix.InotifyAddWatch(int(w), pathOf(f), unix.IN_DELETE_SELF)
 	return err
 }
 

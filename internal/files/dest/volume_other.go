@@ -16,7 +16,6 @@ func stopReadahead(*os.File) {}
 
 func fileSystemName(string) string { return "" }
 
-func (disk) timesTell(string) bool         { return false }
 func (disk) isLocal(string) bool           { return false }
 func (disk) reserve(*os.File, int64) error { return errors.ErrUnsupported }
 func (disk) syncAll(*os.File) error        { return errors.ErrUnsupported }

@@ -124,3 +124,13 @@ func isShared(info fs.FileInfo) bool {
 	stat, _ := info.Sys().(*syscall.Stat_t)
 	return stat.Nlink > 1
 }
+
+func inodeOf(info fs.FileInfo) uint64 {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return stat.Ino
+}
+
+// Nothing keeps a writer out here.
+const maxHolds = 0
+
+func hold(*os.File) (*os.File, error) { return nil, errors.ErrUnsupported }

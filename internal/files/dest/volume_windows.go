@@ -107,3 +107,42 @@ func checkOwner(*os.Root, fs.FileInfo) error { return nil }
 
 // isShared can't tell from what package os reports.
 func isShared(fs.FileInfo) bool { return false }
+
+func inodeOf(fs.FileInfo) uint64 { return 0 }
+
+// driveOf returns the name of the file system under dir, and whether it is a share. The name is "" if that is not known.
+func driveOf(dir string) (kind string, remote bool) {
+	const remoteProtocolInfo = 13 // FileRemoteProtocolInfo, which only a share answers
+	f, err := os.Open(dir)
+	if err != nil {
+		return "", false
+	}
+	defer f.Close()
+	var name, root [windows.MAX_PATH + 1]uint16
+	var protocol [256]byte
+	_ = windows.GetVolumeInformationByHandle(windows.Handle(f.Fd()), nil, 0, nil, nil, nil, &name[0], uint32(len(name)))
+	path, err := windows.UTF16PtrFromString(dir)
+	remote = err != nil || windows.GetVolumePathName(path, &root[0], uint32(len(root))) != nil || windows.GetDriveType(&root[0]) == windows.DRIVE_REMOTE ||
+		windows.GetFileInformationByHandleEx(windows.Handle(f.Fd()), remoteProtocolInfo, &protocol[0], uint32(len(protocol))) == nil
+	return windows.UTF16ToString(name[:]), remote
+}
+
+// isOwnDrive reports whether only this Windows writes to the file system under dir. Cloud drives pose as FAT32.
+func isOwnDrive(dir string) bool {
+	kind, remote := driveOf(dir)
+	return !remote && (kind == "NTFS" || kind == "ReFS" || kind == "exFAT")
+}
+
+// timekeeping probes only shares, where no guard can take the place of the times.
+func (disk) timekeeping(dir string) timekeeping {
+	if _, remote := driveOf(dir); remote {
+		return unknownTimes
+	}
+	return someTimes
+}
+
+// mayLoseMoved reports whether dir may be on an rclone mount. See [CheckFileSystem].
+func mayLoseMoved(dir string) bool {
+	kind, _ := driveOf(dir)
+	return strings.HasPrefix(kind, "FUSE")
+}

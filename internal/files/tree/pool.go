@@ -16,7 +16,7 @@ type Pool[K comparable, H io.Closer] struct {
 	mu       sync.Mutex
 	changed  sync.Cond
 	slots    []*slot[K, H] // least recently used first
-	closing  int           // handles that left slots and are still open
+	closing  []K           // of the handles that left slots and are still open
 	closeErr error
 }
 
@@ -55,7 +55,7 @@ func (p *Pool[K, H]) acquire(key K) *slot[K, H] {
 			s = p.slots[i]
 			p.slots = slices.Delete(p.slots, i, i+1)
 		}
-		if len(p.slots)+p.closing < p.limit {
+		if len(p.slots)+len(p.closing) < p.limit {
 			s.users++
 			p.slots = append(p.slots, s)
 			return s
@@ -78,25 +78,43 @@ func (p *Pool[K, H]) release(s *slot[K, H]) {
 	p.changed.Broadcast()
 }
 
-// closeIdle closes one idle handle, if there is one. It lets go of the lock
-// meanwhile, because closing a file on a network share can take long.
+// closeIdle closes one idle handle, if there is one.
 func (p *Pool[K, H]) closeIdle() bool {
 	i := slices.IndexFunc(p.slots, func(s *slot[K, H]) bool { return s.users == 0 })
-	if i < 0 {
-		return false
+	if i >= 0 {
+		p.closeSlot(i)
 	}
+	return i >= 0
+}
+
+// closeSlot lets go of the lock meanwhile, because closing a file on a network share can take long.
+func (p *Pool[K, H]) closeSlot(i int) {
 	s := p.slots[i]
-	p.slots = slices.Delete(p.slots, i, i+1)
-	p.closing++
+	p.slots, p.closing = slices.Delete(p.slots, i, i+1), append(p.closing, s.key)
 	p.mu.Unlock()
 	err := s.handle.Close()
 	p.mu.Lock()
-	p.closing--
-	if p.closeErr == nil {
+	at := slices.Index(p.closing, s.key)
+	if p.closing = slices.Delete(p.closing, at, at+1); p.closeErr == nil {
 		p.closeErr = err
 	}
 	p.changed.Broadcast()
-	return true
+}
+
+// Drop returns once key has no open handle. An error in closing it is kept for [Pool.Drain].
+func (p *Pool[K, H]) Drop(key K) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for {
+		switch i := slices.IndexFunc(p.slots, func(s *slot[K, H]) bool { return s.key == key }); {
+		case i >= 0 && p.slots[i].users == 0:
+			p.closeSlot(i)
+		case i >= 0 || slices.Contains(p.closing, key):
+			p.changed.Wait()
+		default:
+			return
+		}
+	}
 }
 
 // Drain closes every idle handle. It returns the first error that closing a

@@ -203,6 +203,9 @@ func (t *Tree) StoredTarget(i int) (target string, err error) {
 	return target, err
 }
 
+// Use calls use with the file that is entry i, open for reading.
+func (t *Tree) Use(i int, use func(*os.File) error) error { return t.files.Use(i, use) }
+
 // ErrShort means that a file ends before the size in the listing.
 var ErrShort = errors.New("the file has become shorter")
 

@@ -91,6 +91,8 @@ func (r *reception) compare(ctx context.Context) (plan download.Plan, err error)
 	if err != nil {
 		return plan, err
 	}
+	failed := setOf(slices.Values(found.failed()))
+	r.compared = setOf(filter(p.wanted(), func(index int) bool { return p.whole(index) && !failed.Has(index) }))
 	if shared := r.differs.suspect(p, found); found.differ() {
 		if !r.Consent.ReplacesAny() { // or else the commit finds the files
 			plan.Fetch = shared

@@ -32,12 +32,12 @@ func (m *meter) see(index int) { m.show(int64(m.geometry.Span(index).Length)) }
 // unsee takes back a piece that turned out wrong.
 func (m *meter) unsee(index int) { m.show(-int64(m.geometry.Span(index).Length)) }
 
-// show keeps the display below 100% while a check may still fail.
+// show keeps the display below 100% while a check may still fail, and never takes it back.
 func (m *meter) show(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.seen += bytes
-	now := min(m.seen, m.total-(m.total+99)/100)
+	now := max(m.shown, min(m.seen, m.total-1))
 	m.tracker.Advance(now - m.shown)
 	m.shown = now
 }

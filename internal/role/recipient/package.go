@@ -78,8 +78,8 @@ func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plai
 	return plain[:span.Length], span.Offset, key.Open(plain, sealed, index)
 }
 
-// seal makes the data piece at index from the listing or the files. It notes what it reads in sums, unless that is nil.
-func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte, sums *Sums) error {
+// seal makes the data piece at index from the listing or the files. It shows saw what it has read, unless that is nil.
+func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte, saw func(plain []byte)) error {
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	clear(plain[span.Length:])
 	key, err := p.key(ctx, span)
@@ -87,8 +87,8 @@ func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte, sums 
 	case span.Listing:
 		copy(plain, p.encoded[span.Offset:])
 	case span.Length > 0:
-		if err = p.files.ReadAt(plain[:span.Length], span.Offset); err == nil && sums != nil {
-			sums.note(index, plain[:span.Length])
+		if err = p.files.ReadAt(plain[:span.Length], span.Offset); err == nil && saw != nil {
+			saw(plain[:span.Length])
 		}
 	}
 	if err == nil {
@@ -103,10 +103,14 @@ func (p *knownPackage) ranges(pieces []int) []listing.Range { return rangesOf(p.
 func rangesOf(g geometry.Geometry, pieces []int) []listing.Range {
 	var ranges []listing.Range
 	for _, index := range pieces {
-		span := g.Span(index)
-		ranges = append(ranges, listing.Range{Off: span.Offset, Length: int64(span.Length)})
+		ranges = append(ranges, rangeOf(g, index))
 	}
 	return ranges
+}
+
+func rangeOf(g geometry.Geometry, index int) listing.Range {
+	span := g.Span(index)
+	return listing.Range{Off: span.Offset, Length: int64(span.Length)}
 }
 
 // bytes returns how much of the contents pieces hold.

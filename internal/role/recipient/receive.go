@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"baton/internal/core/fault"
@@ -69,6 +70,7 @@ type reception struct {
 	marks    marks
 	filling  *filling
 	differs  differences
+	compared download.Pieces // were found right under the final name
 	path     string
 	rechecks int // of files that other programs have changed
 
@@ -238,21 +240,30 @@ func (r *reception) checkAgain(changed *dest.Changed) download.Plan {
 	return r.filling.mend(changed.Ranges)
 }
 
+func (r *reception) hasRead(bytes int64) {
+	r.stirs.Add(1)
+	r.Progress.HasRead(bytes)
+}
+
 func (r *reception) commit(ctx context.Context) (err error) {
-	if r.filling != nil {
-		r.filling.meter.finish()
-	}
 	if err := r.pkg.keepListing(); err != nil {
 		return err
 	}
-	defer r.localPhase(ctx, "syncing")()
+	r.Progress.Rename("syncing")
+	defer r.localWork(ctx)()
 	r.keepLock() // the files may be taken away as soon as they have their name
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
-		defer r.Progress.Phase("syncing", 0)
-		return r.pkg.sums.readBack(ctx, files, ranges, r.Progress)
+		_, bytes := r.pkg.bytes(slices.Values(piecesOf(r.geometry, ranges)))
+		r.Progress.Expect(bytes)
+		r.Progress.Rename("reading the files back")
+		defer r.Progress.Rename("syncing")
+		return r.pkg.sums.readBack(ctx, files, ranges, r.hasRead)
 	})
-	if err != nil {
+	if r.Progress.Expect(0); err != nil {
 		return err
+	}
+	if r.filling != nil {
+		r.filling.meter.finish()
 	}
 	r.keepLock()
 	r.lookout.stop()

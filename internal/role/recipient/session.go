@@ -75,6 +75,11 @@ func (s *session) close() {
 // for as long as that disk answers, so that no timeout ends the sync of a huge package.
 func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	s.Progress.Phase(name, 0)
+	return s.localWork(ctx)
+}
+
+// localWork is [session.localPhase] within the present phase.
+func (s *session) localWork(ctx context.Context) (done func()) {
 	pulse := newTasks(ctx)
 	pulse.spawn(func(ctx context.Context) {
 		for disk := (dest.Pulse{Dir: s.Out}); wait.Sleep(ctx, reportEvery) == nil; {

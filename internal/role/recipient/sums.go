@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -19,12 +18,13 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/files/dest"
 	"baton/internal/files/tree"
+	"baton/internal/system/buffer"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 )
 
-// readBackWorkers hide a share's round trips, and are few enough for a spinning disk to read in order.
-const readBackWorkers = 8
+// rowBytes are read in one go, before the reader judges its pace or lets another read.
+const rowBytes = 32 << 20
 
 // Sums hold a checksum of the wanted bytes of each piece, as those were when the piece was verified.
 // So they tell whether a file has changed since, with no key and no holder. They are safe for concurrent use.
@@ -34,10 +34,14 @@ type Sums struct {
 	layout   listing.Layout
 	only     listing.Selection
 	byPiece  []atomic.Uint64
+	reader   tree.Reader
+	rooms    sync.Pool
 }
 
 func newSums(p *knownPackage) *Sums {
-	return &Sums{p.geometry, p.listing, p.listing.Layout(), p.only, make([]atomic.Uint64, p.geometry.Pieces())}
+	s := &Sums{geometry: p.geometry, listing: p.listing, layout: p.listing.Layout(), only: p.only, byPiece: make([]atomic.Uint64, p.geometry.Pieces())}
+	s.rooms.New = func() any { return new(buffer.New(s.geometry.SealedBytes())) }
+	return s
 }
 
 // wanted returns the parts of a piece's plaintext that go to disk.
@@ -67,10 +71,11 @@ func (s *Sums) of(index int, plain []byte) uint64 {
 func (s *Sums) note(index int, plain []byte) { s.byPiece[index].Store(s.of(index, plain)) }
 
 // read reads a piece into room, and reports whether it is as it was noted.
-func (s *Sums) read(files contents, index int, room []byte) (plain []byte, same bool, err error) {
+func (s *Sums) read(files contents, index int, room []byte, hasRead func()) (plain []byte, same bool, err error) {
 	span := s.geometry.Span(index)
 	plain = room[:span.Length]
 	err = files.ReadAt(plain, span.Offset)
+	hasRead()
 	return plain, err == nil && s.of(index, plain) == s.byPiece[index].Load(), err
 }
 
@@ -93,13 +98,18 @@ func piecesOf(g geometry.Geometry, ranges []listing.Range) (pieces []int) {
 	return slices.Compact(pieces)
 }
 
-// readBack does the work of a [dest.Check].
-func (s *Sums) readBack(ctx context.Context, files contents, ranges []listing.Range, tracker *progress.Tracker) ([]listing.Range, error) {
+// isMissing reports whether a read has failed because the bytes are no longer there.
+func isMissing(err error) bool {
+	return disk.Lost(err) || errors.Is(err, tree.ErrShort) || errors.Is(err, fs.ErrNotExist)
+}
+
+// readBack does the work of a [dest.Check], and counts the bytes as it goes.
+func (s *Sums) readBack(ctx context.Context, files contents, ranges []listing.Range, count func(bytes int64)) ([]listing.Range, error) {
 	var mu sync.Mutex
 	var wrong []int
-	err := s.each(ctx, piecesOf(s.geometry, ranges), "reading the files back", tracker, func(index int, room []byte) error {
-		_, same, err := s.read(files, index, room)
-		if err != nil && !disk.Lost(err) && !errors.Is(err, tree.ErrShort) && !errors.Is(err, fs.ErrNotExist) {
+	err := s.each(ctx, piecesOf(s.geometry, ranges), func(index int, room []byte, hasRead func()) error {
+		plain, same, err := s.read(files, index, room, hasRead)
+		if count(int64(len(plain))); err != nil && !isMissing(err) {
 			return err
 		} else if !same {
 			mu.Lock()
@@ -115,35 +125,31 @@ func (s *Sums) readBack(ctx context.Context, files contents, ranges []listing.Ra
 // noteAll takes files as they are.
 func (s *Sums) noteAll(ctx context.Context, files contents, tracker *progress.Tracker) error {
 	pieces := slices.Collect(between(s.geometry.ListingPieces(), s.geometry.Pieces()))
-	return s.each(ctx, pieces, "reading the files", tracker, func(index int, room []byte) error {
-		plain, _, err := s.read(files, index, room)
+	tracker.Phase("reading the files", s.geometry.ContentBytes)
+	return s.each(ctx, pieces, func(index int, room []byte, hasRead func()) error {
+		plain, _, err := s.read(files, index, room, hasRead)
 		s.note(index, plain)
+		tracker.Advance(int64(len(plain)))
 		return err
 	})
 }
 
-// each calls read for some pieces, in order and side by side.
-func (s *Sums) each(ctx context.Context, pieces []int, phase string, tracker *progress.Tracker, read func(index int, room []byte) error) error {
-	total := int64(0)
-	for _, index := range pieces {
-		total += int64(s.geometry.Span(index).Length)
-	}
-	tracker.Phase(phase, total)
-	var next atomic.Int64
-	workers, ctx := errgroup.WithContext(ctx)
-	for range min(readBackWorkers, len(pieces)) {
-		workers.Go(func() error {
-			room := make([]byte, s.geometry.PieceBytes)
-			for at := int(next.Add(1)); at <= len(pieces) && ctx.Err() == nil; at = int(next.Add(1)) {
-				if err := read(pieces[at-1], room); err != nil {
-					return err
-				}
-				tracker.Advance(int64(s.geometry.Span(pieces[at-1]).Length))
+// each calls read for some pieces, as [tree.Reader.Row] does. room holds a sealed piece.
+func (s *Sums) each(ctx context.Context, pieces []int, read func(index int, room []byte, hasRead func()) error) error {
+	for row := range slices.Chunk(pieces, rowBytes/s.geometry.PieceBytes) {
+		err := s.reader.Row(len(row), func(at int, hasRead func()) error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
 			}
-			return context.Cause(ctx)
+			room := s.rooms.Get().(*[]byte)
+			defer s.rooms.Put(room)
+			return read(row[at], *room, hasRead)
 		})
+		if err != nil {
+			return err
+		}
 	}
-	return workers.Wait()
+	return nil
 }
 
 // verified are contents that give only the bytes which were verified. They are not for concurrent use.
@@ -162,7 +168,7 @@ func (v *verified) ReadAt(p []byte, off int64) error {
 	for g := v.sums.geometry; len(p) > 0; {
 		if index := pieceAt(g, off); index != v.index {
 			v.index = 0
-			plain, same, err := v.sums.read(v.files, index, v.plain)
+			plain, same, err := v.sums.read(v.files, index, v.plain, func() {})
 			if err != nil {
 				return err
 			} else if !same {

@@ -8,7 +8,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
-	"baton/internal/system/progress"
 )
 
 type memory []byte
@@ -41,7 +40,7 @@ func noted(t *testing.T, only ...string) (*Sums, memory) {
 func TestAReadBackFindsThePiecesWhoseWantedBytesChanged(t *testing.T) {
 	sums, files := noted(t, "a", "c")
 	files[6], files[10] = 'X', 'X'
-	wrong, err := sums.readBack(t.Context(), files, []listing.Range{{Off: 0, Length: 6}, {Off: 9, Length: 2}}, progress.New(nil))
+	wrong, err := sums.readBack(t.Context(), files, []listing.Range{{Off: 0, Length: 6}, {Off: 9, Length: 2}}, func(int64) {})
 	if check(t, err); !slices.Equal(wrong, []listing.Range{{Off: 8, Length: 3}}) {
 		t.Errorf("wrong are %v", wrong)
 	}

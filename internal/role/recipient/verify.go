@@ -2,7 +2,6 @@ package recipient
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -10,12 +9,7 @@ import (
 
 	"baton/internal/core/digest"
 	"baton/internal/core/merkle"
-	"baton/internal/system/buffer"
-	"baton/internal/system/disk"
 )
-
-// verifyBytes bounds the pieces that are being read back.
-const verifyBytes = 32 << 20
 
 // A verifier checks files against the root, by sealing them again. A lot that is
 // all there needs only its root. Any other needs its piece hashes from a holder.
@@ -41,6 +35,10 @@ type findings struct {
 }
 
 func (f findings) differ() bool { return len(f.wrong)+len(f.mixed) > 0 }
+
+func (f findings) failed() []int {
+	return slices.Concat(f.wrong, f.unproven, slices.Concat(f.mixed...))
+}
 
 // A resealed is what is kept of a piece that was sealed again.
 type resealed struct {
@@ -87,47 +85,38 @@ func (v *verifier) checkStripe(ctx context.Context, stripe int) error {
 
 // reseal reads in order, which a spinning disk needs, and hashes side by side.
 func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error) {
-	pieces, next := make([]resealed, to-from), make(chan int, to-from)
-	for index := range between(from, to) {
-		if v.pkg.implied(index) || v.has(index) {
-			next <- index
+	if _, err := v.pkg.key(ctx, v.geometry.Span(from)); err != nil { // no other reads shall wait for it
+		return nil, err
+	}
+	pieces := make([]resealed, to-from)
+	chosen := slices.Collect(filter(between(from, to), func(index int) bool { return v.pkg.implied(index) || v.has(index) }))
+	return pieces, v.pkg.sums.each(ctx, chosen, func(index int, sealed []byte, hasRead func()) error {
+		switch piece, err := v.resealOne(ctx, index, sealed, hasRead); {
+		case err == nil:
+			pieces[index-from] = piece
+		case v.mending && isMissing(err):
+			pieces[index-from].made = true
+		default:
+			return err
 		}
-	}
-	close(next)
-	workers, ctx := errgroup.WithContext(ctx)
-	for range min(runtime.GOMAXPROCS(0), len(next), verifyBytes/v.geometry.PieceBytes) {
-		workers.Go(func() error {
-			sealed := buffer.New(v.geometry.SealedBytes())
-			for index := range next {
-				if ctx.Err() != nil {
-					return context.Cause(ctx)
-				}
-				switch piece, err := v.resealOne(ctx, index, sealed); {
-				case err == nil:
-					pieces[index-from] = piece
-				case v.mending && disk.Lost(err):
-					pieces[index-from].made = true
-				default:
-					return err
-				}
-				if v.wants(index) {
-					v.stirs.Add(1)
-					v.read(index)
-				}
-			}
-			return nil
-		})
-	}
-	return pieces, workers.Wait()
+		if v.wants(index) {
+			v.stirs.Add(1)
+			v.read(index)
+		}
+		return nil
+	})
 }
 
 // resealOne takes the hash of a piece that is only partly on disk from its witness, if that fits the bytes.
-func (v *verifier) resealOne(ctx context.Context, index int, sealed []byte) (resealed, error) {
+func (v *verifier) resealOne(ctx context.Context, index int, sealed []byte, hasRead func()) (resealed, error) {
 	if v.pkg.implied(index) || v.pkg.whole(index) {
-		err := v.pkg.seal(ctx, index, sealed, v.pkg.sums)
+		err := v.pkg.seal(ctx, index, sealed, func(plain []byte) {
+			hasRead()
+			v.pkg.sums.note(index, plain)
+		})
 		return resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}, err
 	}
-	plain, _, err := v.pkg.sums.read(v.pkg.files, index, sealed)
+	plain, _, err := v.pkg.sums.read(v.pkg.files, index, sealed, hasRead)
 	v.pkg.sums.note(index, plain)
 	if kept := v.ledger.witness(index); kept == v.pkg.sums.witness(index, kept.piece, plain) {
 		return resealed{kept.piece, v.marks.get(index), true}, err

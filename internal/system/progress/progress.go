@@ -18,10 +18,14 @@ type Snapshot struct {
 	Delivery    string // its id, once known
 	Phase       string
 	Done, Total int64      // bytes; Total is 0 in a phase that has no measure
+	Unread      int64      // bytes that are still to be read back, before Done can reach Total
 	Waiting     string     // the passing trouble that holds the work up, or ""
 	Turn        fault.Turn // if that is a line
 	LacksRelays bool       // see [fault.ForLackOfRelays]
 }
+
+// Left returns the bytes that are still to be moved or read.
+func (s Snapshot) Left() int64 { return max(s.Total-s.Done, 0) + s.Unread }
 
 // A Tracker is safe for concurrent use.
 type Tracker struct {
@@ -71,6 +75,28 @@ func (t *Tracker) PhaseFrom(name string, doneBytes, totalBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.state, t.moved = Snapshot{Delivery: t.state.Delivery, Phase: name, Done: doneBytes, Total: totalBytes}, time.Now()
+}
+
+// Rename is [Tracker.Phase] for a part that goes on with the same measure.
+func (t *Tracker) Rename(name string) {
+	t.mu.Lock()
+	t.state.Phase = name
+	t.mu.Unlock()
+	t.Advance(0)
+}
+
+// Expect sets the bytes that are still to be read back.
+func (t *Tracker) Expect(unread int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.Unread = unread
+}
+
+// HasRead takes some from those, which counts as progress. It does not end a wait, since reading goes on beside the rest.
+func (t *Tracker) HasRead(bytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.state.Unread, t.moved = max(t.state.Unread-bytes, 0), time.Now()
 }
 
 // Advance adds finished bytes to the phase. It counts as progress also for 0.

@@ -1,0 +1,132 @@
+package dest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/maphash"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"baton/internal/files/tree"
+	system "baton/internal/system/disk"
+	"baton/internal/system/wait"
+)
+
+// kernelTick is longer than the step of the clock that dates writes.
+const kernelTick = 20 * time.Millisecond
+
+// A fingerprint changes when a file is written. The zero value fits no file.
+type fingerprint struct {
+	written uint32 // of its size and modification time
+	touched uint32 // of its change time, which no program can set back
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+// A timekeeping is what is known of a file system's change times.
+type timekeeping uint8
+
+const (
+	someTimes    timekeeping = iota // a write may leave them as they were
+	noTimes                         // it stores none, so they may move with no write
+	unknownTimes                    // a probe must tell, and the system may have them cached
+	trueTimes                       // every write to a file that has no writer yet moves them
+)
+
+// A clock takes and compares the fingerprints of one file system.
+type clock struct {
+	keeping timekeeping
+	tells   bool // an equal fingerprint shows that the file has not changed
+	lax     bool // the change times never rest, and are left out
+	local   bool // the system tells who has a file open
+	tick    time.Duration
+}
+
+func newClock(ctx context.Context, a *area) *clock {
+	c := &clock{keeping: a.volume.timekeeping(a.dirPath), local: a.volume.isLocal(a.dirPath), tick: kernelTick}
+	if info, err := a.own.Stat("."); err != nil || changeTime(info)%int64(time.Second) == 0 {
+		c.tick += time.Second
+	}
+	c.tells, c.lax = c.keeping == trueTimes || c.keeping == unknownTimes && c.probe(ctx, a), c.keeping == noTimes
+	return c
+}
+
+// probe reports whether a write that puts the modification time back moves the fingerprint, and a sync does not.
+func (c *clock) probe(ctx context.Context, a *area) bool {
+	const name = "times"
+	defer a.own.Remove(name) //nolint:errcheck // it goes with the area
+	failed, old := a.clear(name), time.Unix(1e9, 0)
+	after := func(err error) fingerprint {
+		info, statErr := a.own.Lstat(name)
+		if failed = cmp.Or(failed, err, statErr); failed != nil || changeTime(info) == old.UnixNano() {
+			return fingerprint{}
+		}
+		return c.printOf(a.own, name, info)
+	}
+	write := func() fingerprint {
+		return after(cmp.Or(a.own.WriteFile(name, []byte{1}, 0o600), a.volume.chtimes(a.own, name, old), a.volume.syncFile(a.own, name)))
+	}
+	first := write()
+	return first != fingerprint{} && wait.Sleep(ctx, c.tick) == nil && after(a.volume.syncFile(a.own, name)) == first && write() != first && failed == nil
+}
+
+// printOf returns the fingerprint of the file that info has just described.
+func (c *clock) printOf(parent tree.Parent, name string, info fs.FileInfo) fingerprint {
+	change := system.Change{Time: changeTime(info)}
+	if c.keeping == trueTimes {
+		change.Count = inodeOf(info) // files that were finished together may have equal times
+	} else if c.keeping == unknownTimes && info.Mode().IsRegular() {
+		_ = withFile(parent, name, tree.ReadOnly, func(f *os.File) error { // whoever reads it says what is wrong
+			fresh, err := system.ChangeOf(f)
+			if now, statErr := f.Stat(); err == nil && statErr == nil {
+				change, info = fresh, now
+			}
+			return nil
+		})
+	}
+	written := maphash.Comparable(fingerprintSeed, [2]int64{info.Size(), info.ModTime().UnixNano()})
+	return fingerprint{uint32(written) | 1, uint32(maphash.Comparable(fingerprintSeed, change))}
+}
+
+// print is printOf for entry i of t. It is zero if info is nil, or the folder has gone.
+func (c *clock) print(t *tree.Tree, i int, info fs.FileInfo) (now fingerprint) {
+	if info != nil {
+		_ = t.At(i, func(parent tree.Parent, name string) error {
+			now = c.printOf(parent, name, info)
+			return nil
+		})
+	}
+	return now
+}
+
+func (c *clock) same(a, b fingerprint) bool {
+	return a.written == b.written && a.written != 0 && (a.touched == b.touched || c.lax)
+}
+
+// awaitTick makes a later write move the fingerprints that were just taken.
+func (c *clock) awaitTick(ctx context.Context) error {
+	if !c.tells {
+		return nil
+	}
+	return wait.Sleep(ctx, c.tick)
+}
+
+// ready goes between the tick and the read of a file, and reports whether its fingerprint will then show every write.
+// A write through a memory map moves it only once the file is written out, and one that is under way does not.
+// Unless the cache is a witness, the read comes from the device.
+func (c *clock) ready(t *tree.Tree, i int, cacheIsWitness bool) (tells bool, _ error) {
+	f, err := t.Open(i)
+	if err != nil {
+		return false, tree.Failure("read", t.Path(i), err)
+	}
+	alone := !c.local || !errors.Is(system.CheckNoWriter(f), syscall.EAGAIN)
+	if alone && cacheIsWitness {
+		err = f.Close()
+	} else {
+		err = system.CloseUncached(f)
+	}
+	return c.tells && alone, tree.Failure("read", t.Path(i), err)
+}

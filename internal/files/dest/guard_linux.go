@@ -1,0 +1,137 @@
+package dest
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	system "baton/internal/system/disk"
+)
+
+const (
+	// maxGuards is more than the large files that a download has begun and not ended. Each pins an inode and takes a descriptor.
+	maxGuards = 256
+	// writes are the events of a change. One through a memory map has none, but its file is closed in the end.
+	// A watch ends with its first event, so the queue stays short with nobody reading it.
+	writes = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ONESHOT
+)
+
+// A sentry guards files with inotify, which does not say who wrote. But it can leave out what is done through a name
+// that has been deleted. So baton writes through such a name, and any event is another's, even within this process.
+type sentry struct {
+	leastBytes int64
+	most       int
+	events     int
+	names      *os.File // the folder for those names
+
+	mu    sync.Mutex
+	quiet map[int]bool // the watches that have had no event
+}
+
+// canGuard lists the file systems that only this kernel writes to, and that have hard links and leases.
+func (disk) canGuard(dir string) bool {
+	kind := fileSystemOf(dir)
+	return ownsItsWrites(kind) || kind == zfsMagic
+}
+
+// newSentry returns nil if there can be none. A small file costs less to read from the cache than to guard.
+func newSentry(a *area, s *shape) *sentry {
+	var limit unix.Rlimit
+	if !s.hasLargeFiles() || unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil || a.own.MkdirAll(movingFolder, 0o700) != nil {
+		return nil
+	}
+	names, err := a.own.Open(movingFolder)
+	if err != nil {
+		return nil
+	}
+	events, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	if err != nil {
+		_ = names.Close()
+		return nil
+	}
+	return &sentry{leastBytes: largeFileBytes, most: int(min(maxGuards, limit.Cur/16)), events: events, names: names, quiet: map[int]bool{}}
+}
+
+func pathOf(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
+
+func (w *sentry) start(f *os.File) (*guard, error) {
+	folder, name := int(w.names.Fd()), rand.Text()
+	if err := unix.Linkat(unix.AT_FDCWD, pathOf(f), folder, name, unix.AT_SYMLINK_FOLLOW); err != nil {
+		return nil, err
+	}
+	fd, err := unix.Openat(folder, name, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_LARGEFILE|unix.O_NONBLOCK, 0)
+	unlinkErr := unix.Unlinkat(folder, name, 0)
+	if err != nil {
+		return nil, err
+	}
+	g := &guard{file: os.NewFile(uintptr(fd), f.Name())}
+	w.mu.Lock()
+	// Another program that would hide in the same way must make a link, which changes an attribute.
+	g.watch, err = unix.InotifyAddWatch(w.events, pathOf(g.file), writes|unix.IN_ATTRIB|unix.IN_EXCL_UNLINK)
+	w.quiet[g.watch] = true
+	w.mu.Unlock()
+	if err := cmp.Or(unlinkErr, err, system.CheckNoWriter(g.file)); err != nil {
+		w.end(g)
+		return nil, errors.Join(err, g.file.Close())
+	}
+	return g, nil
+}
+
+// open returns a handle whose writes count as baton's.
+func (g *guard) open(flag int) (*os.File, error) {
+	var fd int
+	err := uninterrupted(func() (err error) {
+		fd, err = unix.Open(pathOf(g.file), unix.O_RDWR|unix.O_CLOEXEC|unix.O_LARGEFILE|flag, 0)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), g.file.Name()), nil
+}
+
+// rest comes once those handles are closed, and lets baton set the file's attributes. From now on no name hides a write.
+func (w *sentry) rest(g *guard, _ time.Time) {
+	if watch, _ := unix.InotifyAddWatch(w.events, pathOf(g.file), writes); watch != g.watch { // the old one has had its event
+		w.end(g)
+		g.watch = watch
+	}
+}
+
+// vouch asks for the writers first: one that has closed the file has left its event by then.
+func (w *sentry) vouch(g *guard) bool {
+	alone := system.CheckNoWriter(g.file) == nil
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for room := make([]byte, 64*unix.SizeofInotifyEvent); ; {
+		n, err := unix.Read(w.events, room)
+		if err != nil {
+			return errors.Is(err, unix.EAGAIN) && alone && w.quiet[g.watch]
+		}
+		for at := 0; at < n; at += unix.SizeofInotifyEvent { // the events of a file have no names
+			if binary.NativeEndian.Uint32(room[at+4:])&unix.IN_Q_OVERFLOW != 0 {
+				clear(w.quiet)
+			}
+			delete(w.quiet, int(binary.NativeEndian.Uint32(room[at:])))
+		}
+	}
+}
+
+func (w *sentry) end(g *guard) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.quiet, g.watch)
+	_, _ = unix.InotifyRmWatch(w.events, uint32(g.watch)) // it may have ended by itself
+}
+
+func (w *sentry) close() {
+	_ = w.names.Close()
+	_ = unix.Close(w.events)
+}

@@ -1,0 +1,225 @@
+package dest
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"baton/internal/lab/kit/treetest"
+)
+
+// unguarded is a file system with no guards, and with times of some kind.
+type unguarded struct {
+	disk
+	keeping timekeeping
+}
+
+func (unguarded) canGuard(string) bool             { return false }
+func (unguarded) syncAllReports(string) bool       { return false }
+func (v unguarded) timekeeping(string) timekeeping { return v.keeping }
+
+// undated fails the probe of its times.
+type undated struct{ unguarded }
+
+func (undated) chtimes(*os.Root, string, time.Time) error { return unix.EPERM }
+
+func needTrueTimes(t *testing.T) {
+	t.Helper()
+	if (disk{}).timekeeping(t.TempDir()) != trueTimes {
+		t.Skip("the temporary folder is not on ext4 or its like")
+	}
+}
+
+// awaitFollower returns once every whole file is finished.
+func awaitFollower(d *Dest) {
+	for f, left := &d.stage.follower, 1; left > 0; time.Sleep(time.Millisecond) {
+		f.turn.Lock()
+		f.mu.Lock()
+		left = len(f.queue)
+		f.mu.Unlock()
+		f.turn.Unlock()
+	}
+}
+
+// The counts leave out the caller's own check of what was kept or is in place.
+func TestEachByteIsReadNoMoreOftenThanTheFileSystemNeeds(t *testing.T) {
+	needTrueTimes(t)
+	const small, large = 5, largeFileBytes
+	p := pack(t, files{"film/a": noise(large), "film/b": "small"})
+	p.follow = true
+	for name, c := range map[string]struct {
+		volume                       volume
+		fresh, merge, resumed, there int
+	}{
+		"a local disk":         {disk{}, small, small, 0, 0},
+		"guards, and no times": {untimed{failing(nil)}, small, large + small, small, large + small},
+		"times, and no guards": {unguarded{keeping: unknownTimes}, large + small, small, 0, 0},
+		"neither":              {unguarded{keeping: someTimes}, large + small, large + small, large + small, large + small},
+		"a failed probe":       {undated{unguarded{keeping: unknownTimes}}, large + small, large + small, large + small, large + small},
+	} {
+		out := t.TempDir()
+		p.mustReceive(t, out, Options{}, c.volume)
+		p.wantRead(t, name+", fresh", c.fresh)
+		p.mustReceive(t, out, Options{}, c.volume)
+		p.wantRead(t, name+", all there", c.there)
+
+		must(t, os.Remove(filepath.Join(out, "film/b")))
+		if written := p.mustReceive(t, out, Options{}, c.volume); written != 1 {
+			t.Errorf("%s: a merge wrote %d pieces", name, written)
+		}
+		p.wantRead(t, name+", a merge", c.merge)
+		expect(t, out, p.files)
+
+		out = t.TempDir()
+		d, err := open(t.Context(), out, p.listing, Options{}, c.volume)
+		must(t, err)
+		must(t, errors.Join(d.WriteAt(p.contents, 0), d.Close()))
+		p.mustReceive(t, out, Options{}, c.volume)
+		p.wantRead(t, name+", resumed", c.resumed)
+		expect(t, out, p.files)
+	}
+}
+
+// meddlers change the head of a large file. All but the first are baton's own process, as in a program that uses the Go package.
+var meddlers = map[string]func(t *testing.T, path string){
+	"another process": func(t *testing.T, path string) {
+		must(t, exec.CommandContext(t.Context(), "sh", "-c", `printf TAG 1<>"$0"`, path).Run())
+	},
+	"a write with its time put back": tagQuietly,
+	"a writer that stays": func(t *testing.T, path string) {
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		must(t, err)
+		t.Cleanup(func() { must(t, f.Close()) })
+		_, err = f.WriteString("TAG")
+		must(t, err)
+	},
+	"a map": func(t *testing.T, path string) { must(t, unix.Munmap(tagMapped(t, path))) },
+	"a map that stays": func(t *testing.T, path string) {
+		head := tagMapped(t, path)
+		t.Cleanup(func() { must(t, unix.Munmap(head)) })
+	},
+	"a cut by name": func(t *testing.T, path string) {
+		must(t, errors.Join(os.Truncate(path, 0), os.Truncate(path, largeFileBytes)))
+	},
+	"a deleted hard link": func(t *testing.T, path string) {
+		other := filepath.Join(t.TempDir(), "other")
+		must(t, os.Link(path, other))
+		f, err := os.OpenFile(other, os.O_WRONLY, 0)
+		must(t, errors.Join(err, os.Remove(other)))
+		_, err = f.WriteString("TAG")
+		must(t, errors.Join(err, f.Close()))
+	},
+	"a copy in its place": func(t *testing.T, path string) {
+		must(t, errors.Join(os.WriteFile(path+".new", make([]byte, largeFileBytes), 0o600), os.Rename(path+".new", path)))
+	},
+	"another folder in its place": func(t *testing.T, path string) {
+		folder := filepath.Dir(path)
+		must(t, errors.Join(os.Rename(folder, filepath.Join(t.TempDir(), "away")), os.Mkdir(folder, 0o700), os.WriteFile(path, make([]byte, largeFileBytes), 0o600)))
+	},
+}
+
+func tagMapped(t *testing.T, path string) []byte {
+	t.Helper()
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer f.Close()
+	head, err := unix.Mmap(int(f.Fd()), 0, blockBytes, unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	copy(head, "TAG")
+	return head
+}
+
+func TestEveryKindOfWriteIsNoticedBeforeAndAfterAFileIsWhole(t *testing.T) {
+	const half = largeFileBytes / 2
+	p := pack(t, files{"film/reel/a": noise(largeFileBytes)})
+	for kind, v := range map[string]volume{"local": disk{}, "untimed": untimed{failing(nil)}, "share": unguarded{keeping: unknownTimes}} {
+		for name, meddle := range meddlers {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				for _, after := range []int64{0, half} {
+					d, err := open(t.Context(), t.TempDir(), p.listing, Options{}, v)
+					must(t, err)
+					d.Follow(t.Context(), p.check)
+					for _, off := range []int64{0, half} {
+						must(t, d.WriteAt(p.contents[off:][:half], off))
+						if awaitFollower(d); off == after {
+							meddle(t, d.stage.tree.Path(2))
+						}
+					}
+					wantChanged(t, p, d, Range{Length: largeFileBytes})
+					must(t, d.Discard())
+				}
+			})
+		}
+	}
+}
+
+func TestGuardsEndWithTheirFilesAndAFileBeyondTheLimitIsRead(t *testing.T) {
+	needTrueTimes(t)
+	p, out := pack(t, files{"film/a": noise(largeFileBytes), "film/b": noise(largeFileBytes), "film/c": noise(largeFileBytes)}), t.TempDir()
+	d, err := Open(t.Context(), out, p.listing, Options{})
+	must(t, err)
+	d.stage.guards.sentry.most = 1
+	d.Follow(t.Context(), p.check)
+	must(t, d.WriteAt(p.contents[:2*largeFileBytes], 0))
+	awaitFollower(d)
+	p.wantRead(t, "during the download", largeFileBytes)
+	must(t, d.WriteAt(p.contents[2*largeFileBytes-1:], 2*largeFileBytes-1))
+	_, err = d.Commit(t.Context(), p.check)
+	must(t, errors.Join(err, d.Finish()))
+	p.wantRead(t, "afterwards", 0)
+	expect(t, out, p.files)
+}
+
+func TestAFileInPlaceThatDiffersInOnePieceGetsOnlyThat(t *testing.T) {
+	p := pack(t, files{"film/a": "aaaabbbbcccc", "film/b": "dddd"})
+	for _, there := range []files{{"film/a": "aaaaXbbbcccc"}, {"film/a": "aaaaXbbbcccc", "film/b": "dddd"}} {
+		out := treetest.Write(t, t.TempDir(), there)
+		if written := p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true}}, disk{}); written != 3-len(there) {
+			t.Errorf("%d pieces were written", written)
+		}
+		expect(t, out, p.files)
+	}
+}
+
+func TestAFileInPlaceThatChangesOrGoesAfterItsCheckIsFetched(t *testing.T) {
+	p := pack(t, files{"film/a": "aaaa", "film/b": "bbbb"})
+	for _, meddle := range []func(*testing.T, string){tagQuietly, func(t *testing.T, path string) { must(t, os.Remove(path)) }} {
+		out := treetest.Write(t, t.TempDir(), files{"film/a": "aaaa"})
+		d, err := Open(t.Context(), out, p.listing, Options{Consent: Consent{Overwrite: true}})
+		must(t, err)
+		must(t, d.WriteAt(p.contents[4:], 4))
+		meddle(t, filepath.Join(out, "film/a"))
+		wantChanged(t, p, d, Range{Length: 4})
+		must(t, d.WriteAt(p.contents[:4], 0))
+		_, err = d.Commit(t.Context(), p.check)
+		must(t, errors.Join(err, d.Finish()))
+		expect(t, out, p.files)
+	}
+}
+
+func TestARangeSetKnowsItsGaps(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var set rangeSet
+		has := make([]bool, 40)
+		draw := func() Range { return Range{Off: random.Int64N(30), Length: 1 + random.Int64N(10)} }
+		for range 6 {
+			added, asked := draw(), draw()
+			set.add(added)
+			copy(has[added.Off:], slices.Repeat([]bool{true}, int(added.Length)))
+			gaps := set.gaps(asked)
+			for off := asked.Off; off < endOf(asked); off++ {
+				if has[off] == slices.ContainsFunc(gaps, func(gap Range) bool { return gap.Off <= off && off < endOf(gap) }) {
+					t.Fatalf("%v has the gaps %v in %v", set.ranges, gaps, asked)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package dest
+
+// A file of the right size under the final name lends the stage its bytes, so they are checked where they are.
+// It stays in place unless some prove wrong. Then the right ones go to the stage, and the commit copies the rest.
+
+import (
+	"cmp"
+	"context"
+)
+
+// InPlace reports whether files under the final name may hold all of r. [Dest.ReadAt] reads those,
+// and they can't be trusted before they are checked.
+func (d *Dest) InPlace(r Range) bool {
+	for span := range d.layout.Spans(r) {
+		if d.present[span.Entry] != alike {
+			return false
+		}
+	}
+	return true
+}
+
+// borrows reports whether the bytes of entry i that the stage lacks are read from the final tree.
+func (s *stage) borrows(i int) bool { return s.present[i] == alike && s.listing.Entries[i].Size > 0 }
+
+// inPlace reports whether all of them are.
+func (s *stage) inPlace(i int) bool { return s.borrows(i) && !s.own.touches(s.rangeOf(i)) }
+
+// A fileReader fills p from off on in the file that is entry i.
+type fileReader = func(i int, p []byte, off int64) error
+
+// withBorrowed adds the borrowed bytes to a reader of the staged ones.
+func (s *stage) withBorrowed(staged fileReader) fileReader {
+	return func(i int, p []byte, off int64) error {
+		if !s.borrows(i) {
+			return staged(i, p, off)
+		}
+		r, at := s.rangeIn(i, p, off), int64(0)
+		upTo := func(end int64, read fileReader) (err error) {
+			if end > at {
+				err = read(i, p[at:end], off+at)
+			}
+			at = end
+			return err
+		}
+		for _, gap := range s.own.gaps(r) {
+			if err := cmp.Or(upTo(gap.Off-r.Off, staged), upTo(endOf(gap)-r.Off, readerOf(s.final))); err != nil {
+				return err
+			}
+		}
+		return upTo(r.Length, staged)
+	}
+}
+
+// copyBorrowed completes the files that have both staged and borrowed bytes. They are then read back like any that is in doubt.
+func (s *stage) copyBorrowed(ctx context.Context) error {
+	defer s.final.Release()
+	part := make([]byte, bounceBytes)
+	for i := range s.listing.Entries {
+		if !s.borrows(i) || s.inPlace(i) {
+			continue
+		}
+		whole := s.rangeOf(i)
+		gaps := s.own.gaps(whole)
+		for _, gap := range gaps {
+			for off := gap.Off; off < endOf(gap); off += bounceBytes {
+				p := part[:min(endOf(gap)-off, bounceBytes)]
+				if s.final.ReadAt(i, p, off-whole.Off) != nil {
+					break // the read back finds it missing
+				}
+				if err := cmp.Or(s.writeAt(p, off), context.Cause(ctx)); err != nil {
+					return err
+				}
+			}
+		}
+		if s.own.add(whole); len(gaps) > 0 {
+			s.files.Drop(i)
+			s.guards.drop(i)
+		}
+	}
+	return nil
+}
+
+// examineFinal looks at the final tree. A file that has gone from its place is missing from the stage from now on.
+func (d *Dest) examineFinal(ctx context.Context) (findings, []fingerprint, error) {
+	found, prints, err := d.examine(ctx, d.final.tree, d.clock)
+	for i, f := range found {
+		if err == nil && f != alike && d.stage.borrows(i) {
+			d.present[i] = f
+		}
+	}
+	return found, prints, err
+}
+
+// doubtfulInPlace returns the files in place that are not known to be as they were read, and takes their fingerprints anew.
+func (d *Dest) doubtfulInPlace(ctx context.Context) (doubtful []int, _ error) {
+	if d.present[0] != alike {
+		return nil, nil
+	}
+	_, prints, err := d.examineFinal(ctx)
+	for i, now := range prints {
+		if err == nil && d.stage.inPlace(i) && !d.clock.same(now, d.prints[i]) {
+			doubtful, d.prints[i] = append(doubtful, i), now
+		}
+	}
+	return doubtful, err
+}
