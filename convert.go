@@ -134,7 +134,7 @@ func revokedOf(e *sender.RevokedError) *RevokedError {
 }
 
 func progressOf(s progress.Snapshot) Progress {
-	return Progress{Delivery: s.Delivery, Phase: s.Phase, Done: s.Done, Total: s.Total, Waiting: s.Waiting, Turn: Turn(s.Turn), LacksRelays: s.LacksRelays}
+	return Progress{Delivery: s.Delivery, Phase: s.Phase, Done: s.Done, Total: s.Total, Unread: s.Unread, Waiting: s.Waiting, Turn: Turn(s.Turn), LacksRelays: s.LacksRelays}
 }
 
 // A listing may have millions of entries, and its methods are called once for each. So its two forms

@@ -81,7 +81,7 @@ func (ts *transfers) observe(ctx context.Context, t *transfer, j job) (outcome, 
 func (ts *transfers) advance(t *transfer, now baton.Progress) {
 	ts.mu.Lock()
 	due := now.Done != t.Done && now.Done > 0 && time.Since(t.noted) > noteEvery
-	t.Phase, t.Done, t.Total, t.Waiting, t.LacksRelays = now.Phase, now.Done, now.Total, now.Waiting, now.LacksRelays
+	t.Phase, t.Done, t.Total, t.Unread, t.Waiting, t.LacksRelays = now.Phase, now.Done, now.Total, now.Unread, now.Waiting, now.LacksRelays
 	t.InLine, t.WaitSeconds = now.Turn.Place, now.Turn.Wait.Seconds()
 	if now.Delivery != "" && now.Delivery != t.Delivery {
 		t.Delivery, due = now.Delivery, true

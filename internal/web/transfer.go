@@ -49,6 +49,7 @@ type transferView struct {
 	Phase       string  `json:"phase"`
 	Done        int64   `json:"done"`
 	Total       int64   `json:"total"`
+	Unread      int64   `json:"unread,omitempty"`
 	Waiting     string  `json:"waiting,omitempty"`
 	LacksRelays bool    `json:"lacks_relays,omitempty"` // that is what it waits for
 	Silent      bool    `json:"silent,omitempty"`       // the folder of a running receive does not answer

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/cli/units"
 	"baton/internal/system/progress"
 )
 
@@ -74,5 +75,20 @@ func TestBarFitsAndIsNeverFullEarly(t *testing.T) {
 	pace.observe(state, time.Unix(0, 0))
 	if got, want := barLine(state, &pace, 40), "receiving [=================== ] 99%,..."; got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestTheTimeLeftIncludesWhatIsStillToBeRead(t *testing.T) {
+	for want, states := range map[string][2]progress.Snapshot{
+		"1.0 MB/s, " + units.Duration(20*time.Second).String(): {{Total: 10e6, Unread: 10e6}, {Done: 1e6, Total: 10e6, Unread: 10e6}},
+		"1.0 MB/s, " + units.Duration(10*time.Second).String(): {{Total: 10e6, Unread: 10e6}, {Done: 1e6, Total: 10e6, Unread: 9e6}},
+		"2.0 MB/s, " + units.Duration(5*time.Second).String():  {{Done: 10e6 - 1, Total: 10e6, Unread: 10e6}, {Done: 10e6 - 1, Total: 10e6, Unread: 8e6}},
+	} {
+		var pace meter
+		pace.observe(states[0], time.Unix(0, 0))
+		pace.observe(states[1], time.Unix(1, 0))
+		if got := figures(states[1], &pace); !strings.HasSuffix(got, want+" left") {
+			t.Errorf("got %q, want %q left", got, want)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package output
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -20,8 +21,8 @@ const (
 )
 
 type sample struct {
-	at   time.Time
-	done int64
+	at         time.Time
+	done, left int64
 }
 
 // A meter knows the recent rate of one phase.
@@ -34,18 +35,20 @@ func (m *meter) observe(state progress.Snapshot, now time.Time) {
 	if state.Phase != m.phase {
 		*m = meter{phase: state.Phase}
 	}
-	m.samples = append(m.samples, sample{now, state.Done})
+	m.samples = append(m.samples, sample{now, state.Done, state.Left()})
 	for now.Sub(m.samples[0].at) > paceWindow {
 		m.samples = m.samples[1:]
 	}
 }
 
-func (m *meter) bytesPerSecond() float64 {
+// bytesPerSecond returns the rate to show, and that at which the work that is left goes down. They differ while files are read back beside a download.
+func (m *meter) bytesPerSecond() (shown, working float64) {
 	first, last := m.samples[0], m.samples[len(m.samples)-1]
-	if span := last.at.Sub(first.at); span > 0 {
-		return float64(last.done-first.done) / span.Seconds()
+	if span := last.at.Sub(first.at).Seconds(); span > 0 {
+		working = float64(first.left-last.left) / span
+		return cmp.Or(float64(last.done-first.done)/span, working), working
 	}
-	return 0
+	return 0, 0
 }
 
 // figures says how far the phase is. It rounds down, so 100% means all.
@@ -57,8 +60,8 @@ func figures(state progress.Snapshot, pace *meter) string {
 	if state.Waiting != "" {
 		return text + " (waiting: " + strings.ReplaceAll(Safe(state.Waiting), "\n", "; ") + ")"
 	}
-	if rate := pace.bytesPerSecond(); rate >= 1 && state.Total > state.Done {
-		left := time.Duration(min(float64(state.Total-state.Done)/rate+1, 1e9)) * time.Second
+	if rate, working := pace.bytesPerSecond(); working >= 1 && state.Left() > 0 {
+		left := time.Duration(min(float64(state.Left())/working+1, 1e9)) * time.Second
 		text += fmt.Sprintf(", %s, %s left", units.Rate(rate), units.Duration(left))
 	}
 	return text

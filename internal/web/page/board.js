@@ -15,13 +15,17 @@ export const uploadOf = (id) => transfersOf(id).find((t) => t.sending);
 
 const samples = new Map(); // the last ten seconds of each running transfer
 
-function rateOf(t) {
-  const now = performance.now();
+// measure gives a transfer its rate, and a time left that includes what is still to be read back.
+function measure(t) {
+  const now = performance.now(), left = Math.max(t.total - t.done, 0) + (t.unread ?? 0);
   const recent = (samples.get(t.number) ?? []).filter((s) => s.phase === t.phase && s.done <= t.done && now - s.at < 10_000);
   // The first step is left out: a resumed transfer jumps to where it had stopped.
-  if (t.done > 0) recent.push({ at: now, phase: t.phase, done: t.done });
+  if (t.done > 0) recent.push({ at: now, phase: t.phase, done: t.done, left });
   samples.set(t.number, recent);
-  return recent.length > 2 ? (t.done - recent[0].done) / ((now - recent[0].at) / 1000) : 0;
+  const perSecond = (bytes) => (recent.length > 2 ? bytes / ((now - recent[0].at) / 1000) : 0);
+  const working = perSecond(recent[0]?.left - left);
+  t.rate = perSecond(t.done - recent[0]?.done) || working;
+  t.secondsLeft = working > 0 ? left / working : 0;
 }
 
 function announce(t) {
@@ -36,7 +40,7 @@ export async function watchTransfers(signal) {
       const before = new Map(board.transfers.map((t) => [t.number, t.state]));
       Object.assign(board, await get(`transfers?seen=${board.version}`, signal), { offline: false });
       for (const t of board.transfers) {
-        if (t.state === "running") t.rate = rateOf(t);
+        if (t.state === "running") measure(t);
         else samples.delete(t.number);
         if (before.get(t.number) === "running") announce(t);
       }

@@ -45,7 +45,7 @@ function summary(t) {
   if (t.state === "running" && t.waiting && t.in_line) return parts(`Number ${t.in_line} in line`, t.wait_seconds > 0 && `about ${duration(t.wait_seconds)} to go`);
   if (t.state === "running") {
     const moving = t.rate > 0 && !t.waiting && !t.silent;
-    return parts(sentence(t.phase || "starting"), amount, moving && `${size(t.rate)}/s`, moving && t.total > t.done && `${duration((t.total - t.done) / t.rate)} left`);
+    return parts(sentence(t.phase || "starting"), amount, moving && `${size(t.rate)}/s`, moving && t.secondsLeft > 0 && `${duration(t.secondsLeft)} left`);
   }
   if (t.arrived && t.state !== "done") return `All files have arrived and are verified. ${isIdle(t) ? "Resume to sign your receipt." : `${endings[t.state][1]} Your receipt may not be on record.`}`;
   if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
