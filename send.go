@@ -3,9 +3,7 @@ package baton
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"time"
 
@@ -45,7 +43,7 @@ type SendOptions struct {
 	Expires time.Duration  // from the handoff until the data is deleted; 0 is never
 	Keep    *time.Duration // from the last receipt until the data is deleted; nil is [DefaultKeep]
 
-	// HashList names a file, outside the package, that gets an ASC MHL hash list. That reads the source once more.
+	// HashList names a file, outside the package, that gets an ASC MHL hash list.
 	HashList string
 	Limit    int64 // bytes a second; 0 is none
 	// Again makes a new delivery where the call would report an earlier one, or fail with a [*DiffersError]
@@ -158,42 +156,17 @@ func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Res
 	return sendListed(ctx, user, options, o)
 }
 
-// sendListed makes the hash list after the handoff, from a scan that is older than the
-// send's. So it is of the bytes that were sent, or the source is found to have changed.
+// sendListed checks the place of the hash list before the upload, and writes the list after the handoff.
 func sendListed(ctx context.Context, user *account.Account, options sender.Options, o SendOptions) (sender.Result, error) {
 	if err := resolve(&o.HashList); err != nil {
 		return sender.Result{}, err
 	}
-	files, err := user.Scan(ctx, options, func(string) {}) // the send warns
-	if err != nil {
-		return sender.Result{}, err
+	listOf := func(l *listing.Listing) mhl.List {
+		return mhl.List{Listing: l, Version: Version(), Comment: "baton package " + digest.Sum("hash list", []byte(l.Name)).String()[:16]}
 	}
-	defer files.Close()
-	name := files.Listing().Name
-	list := mhl.List{Listing: files.Listing(), Version: Version(), Comment: "baton package " + digest.Sum("hash list", []byte(name)).String()[:16]}
 	for _, path := range account.Sources(options) {
-		if err := list.CheckPlace(o.HashList, path); err != nil {
-			return sender.Result{}, err
-		}
+		options.Scanned = append(options.Scanned, func(found *source.Source) error { return listOf(found.Listing()).CheckPlace(o.HashList, path) })
 	}
-	var before mhl.Hashes
-	if !files.TimesTell() { // so a read on each side of the send must show that nothing changed
-		if before, err = list.Hash(ctx, files.ReadAt, user.Progress); err != nil {
-			return sender.Result{}, err
-		}
-	}
-	options.Afterwards = func(ctx context.Context, sent sender.Result) error {
-		hashes, err := list.Hash(ctx, files.ReadAt, user.Progress)
-		same := err == nil && (before == nil || slices.Equal(before, hashes))
-		if same {
-			same, err = files.Unchanged(ctx)
-		}
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if !same {
-			return fault.Local.Errorf("delivery %s is handed off, but no hash list is written: %w", sent.Delivery.Short(), cmp.Or(err, errors.New("the source was touched meanwhile")))
-		}
-		return list.Store(o.HashList, hashes)
-	}
+	options.Hashed = func(l *listing.Listing, hashes mhl.Hashes) error { return listOf(l).Store(o.HashList, hashes) }
 	return user.Send(ctx, options)
 }

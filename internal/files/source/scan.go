@@ -33,7 +33,7 @@ type Options struct {
 // Scan lists the file or folder at path, and opens each file once to see that
 // it can be read. If anything can't be sent, the error, of class
 // [fault.Local], names all of it.
-func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
+func Scan(ctx context.Context, path string, opts Options) (_ *Source, err error) {
 	if opts.Warn == nil {
 		opts.Warn = func(string) {}
 	}
@@ -41,13 +41,18 @@ func Scan(ctx context.Context, path string, opts Options) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer s.tree.Release()
+	defer func() {
+		if s.tree.Release(); err != nil {
+			s.guards.release()
+		}
+	}()
 	var problems tree.Problems
 	if err := s.findNames(ctx, opts, &problems); err != nil {
 		return nil, err
 	}
-	s.fingerprints, s.wasRead = make([]fingerprint, len(s.listing.Entries)), make([]atomic.Bool, len(s.listing.Entries))
-	err = tree.Each(ctx, len(s.fingerprints), func(i int) error {
+	entries := len(s.listing.Entries)
+	s.fingerprints, s.evidence, s.wasRead = make([]fingerprint, entries), make([]evidence, entries), make([]atomic.Bool, entries)
+	err = tree.Each(ctx, entries, func(i int) error {
 		defer s.walker.advance()
 		if err := s.examine(i); err != nil {
 			problems.AddError(s.tree.Path(i), err)
@@ -94,7 +99,9 @@ func locate(path string, opts Options) (*Source, error) {
 		top = listing.Entry{Kind: tree.KindOf(w.parts[0].mode)}
 	}
 	l := &listing.Listing{Name: w.name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{top}}
-	return &Source{listing: l, tree: tree.New(w.top, l), walker: w}, nil
+	s := &Source{listing: l, tree: tree.New(w.top, l), walker: w}
+	s.tree.ReadThrough(s.openToRead)
+	return s, nil
 }
 
 func newWalker(path string, opts Options) (w walker, err error) {
@@ -222,9 +229,7 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 	if info.Size() == 0 { // nothing will read it later
 		return info, tree.CheckEnd(f, 0)
 	}
-	if !s.settle(f, fingerprintOf(info)) {
-		s.unsettled.Store(true)
-	}
+	s.evidence[i] = s.findEvidence(i, f, info)
 	return info, nil
 }
 

@@ -5,8 +5,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"baton/internal/system/disk"
 )
 
 type volumes struct{}
@@ -17,8 +15,6 @@ func (*volumes) keepsChangeTimes(file *os.File) bool {
 	name := unix.ByteSliceToString(volume.Fstypename[:])
 	return err == nil && (name == "apfs" || name == "hfs")
 }
-
-func dropPages(file *os.File) error { return disk.CloseUncached(file) }
 
 func hasWriter(*os.File) (written, known bool) { return false, false }
 

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/system/disk"
 )
 
 // volumes remembers each device's type of file system, since asking a share
@@ -47,15 +49,14 @@ func (v *volumes) cleanMappedPages(file *os.File) bool {
 }
 
 // dropPages is lighter than disk.CloseUncached, which reads all of a file that stays cached.
-func dropPages(file *os.File) error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
+func dropPages(file *os.File) (closed bool) {
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // a file system that refuses has no such cache, or fails the read too
+	return false
+}
 
-// hasWriter asks for a read lease, which a file's owner gets only while no program has it open or mapped for writing.
 func hasWriter(file *os.File) (written, known bool) {
-	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
-		return true, errors.Is(err, unix.EAGAIN)
-	}
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
-	return false, true
+	err := disk.CheckNoWriter(file)
+	return err != nil, err == nil || errors.Is(err, unix.EAGAIN)
 }
 
 // awaitWrite returns once a write through the cache that is under way has ended, however long that stands still.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/listing"
 	"baton/internal/lab/kit/treetest"
 )
 
@@ -48,5 +49,19 @@ func TestTimesTellNothingWhileAFileHasAWriter(t *testing.T) {
 	must(t, file.Close())
 	if after, _ := scan(t, path); during.TimesTell() || after.TimesTell() && after.Stamp() == during.Stamp() {
 		t.Error("a scan beside a writer is trusted")
+	}
+}
+
+func TestOnlyTheFileWithAWriterIsReadTwice(t *testing.T) {
+	dir := film(t, treetest.Files{"a": "frame", "b": "frame"})
+	if s, _ := scan(t, dir); !s.TimesTell() {
+		t.Skip("all files on this file system are read twice")
+	}
+	writer, err := os.OpenFile(filepath.Join(dir, "b"), os.O_WRONLY, 0)
+	must(t, err)
+	defer writer.Close()
+	s, _ := scan(t, dir)
+	if a, b := s.NeedsSecondRead(listing.Range{Length: 5}), s.NeedsSecondRead(listing.Range{Off: 4, Length: 2}); a || !b {
+		t.Errorf("a second read is needed without a writer: %v, and with one: %v", a, b)
 	}
 }

@@ -1,10 +1,6 @@
 package source
 
-import (
-	"os"
-
-	"baton/internal/system/disk"
-)
+import "os"
 
 type volumes struct{}
 
@@ -12,8 +8,6 @@ type volumes struct{}
 func (*volumes) keepsChangeTimes(*os.File) bool { return false }
 
 func (*volumes) cleanMappedPages(*os.File) bool { return false }
-
-func dropPages(file *os.File) error { return disk.CloseUncached(file) }
 
 func hasWriter(*os.File) (written, known bool) { return false, false }
 

@@ -30,7 +30,9 @@ type Source struct {
 	keptJunk     bool
 
 	volumes   volumes
-	unsettled atomic.Bool
+	evidence  []evidence // by entry; nil if the source is only assumed
+	guards    guards
+	unsettled atomic.Bool // some evidence is not byTimes
 }
 
 // A fingerprint holds what shows a change to a file whose size and time were put back.
@@ -105,7 +107,7 @@ func (s *Source) Stamp() digest.Hash {
 // Unchanged looks at every entry again and reports whether none was added,
 // removed or touched since the scan. What the scan skipped does not count.
 func (s *Source) Unchanged(ctx context.Context) (bool, error) {
-	s.tree.Release() // an open handle may lead to something that was since replaced
+	s.Refresh() // an open handle may lead to something that was since replaced
 	err := s.compareNames(ctx)
 	if err == nil {
 		err = tree.Each(ctx, len(s.listing.Entries), s.compareEntry)
@@ -156,8 +158,8 @@ func (s *Source) compareEntry(i int) error {
 		var info fs.FileInfo
 		if info, err = s.tree.Lstat(i); err == nil && (!s.sameFile(i, info) || fingerprintOf(info) != s.fingerprints[i]) {
 			return errChanged
-		} else if err == nil {
-			err = s.uncacheEntry(i)
+		} else if err == nil && s.evidence[i] == byGuard && !s.guards.holds(s.tree, i, info) {
+			return errChanged
 		}
 	case listing.Link:
 		var target string
@@ -172,8 +174,9 @@ func (s *Source) compareEntry(i int) error {
 	return nil
 }
 
-// Close closes the files that s keeps open.
+// Close closes the files that s keeps open. On Windows, nobody can change them until then.
 func (s *Source) Close() error {
+	s.guards.release()
 	s.tree.Release()
 	return nil
 }

@@ -73,6 +73,9 @@ func NewIn(root *os.Root, top string, l *listing.Listing) *Tree {
 // any other use of the tree.
 func (t *Tree) Graft(i int, path string) { t.grafts[i] = path }
 
+// ReadThrough has [Tree.ReadAt] get its handles from open. It must come before any other use of the tree.
+func (t *Tree) ReadThrough(open func(i int) (*os.File, error)) { t.files = NewPool(MaxFiles, open) }
+
 // Grafted returns the path that entry i was given, or "".
 func (t *Tree) Grafted(i int) string { return t.grafts[i] }
 

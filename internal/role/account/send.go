@@ -82,7 +82,7 @@ func (a *Account) requireDrives(options *sender.Options, notes *[]string) error 
 			}
 		}
 	}
-	options.Scanned = func(found *source.Source) error { return checkFolders(drives, found, absent) }
+	options.Scanned = append(slices.Clip(options.Scanned), func(found *source.Source) error { return checkFolders(drives, found, absent) })
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -76,7 +75,7 @@ func (s *send) newEncoder() (*encoder, error) {
 	return &encoder{
 		id: s.attempt.id(), g: offer.Geometry, key: crypt.PackageKey(s.Home.Key, offer.Salt),
 		listing: s.listing, contents: s.source, sender: s.Home.Key, network: s.Home.Network.ID,
-		journal: s.journal, code: parity.New(offer.Geometry),
+		journal: s.journal, code: parity.New(offer.Geometry), hasher: s.attemptsHasher(),
 	}, nil
 }
 
@@ -123,36 +122,4 @@ func (s *send) matchBytes(compare func() error) error {
 	}
 	s.attempt.note(s.source)
 	return s.journal.save(s.attempt)
-}
-
-// checkSource makes sure, before the seal, that all pieces come from one state
-// of the source.
-func (s *send) checkSource(ctx context.Context, e *encoder) error {
-	const rereads = 2
-	compare := func() error { return s.compareAll(ctx, e) }
-	for read := 0; ; read++ {
-		switch same, err := s.source.Unchanged(ctx); {
-		case err != nil:
-			return err
-		case same && read == 0 && !s.source.TimesTell():
-			return compare()
-		case same:
-			return nil
-		case read == rereads:
-			return errChanged
-		}
-		if err := s.scan(ctx, nil); err != nil {
-			return err
-		}
-		if err := s.checkDrives(true); err != nil {
-			return err
-		}
-		e.contents = s.source
-		if then, err := s.adoptListing(); then == nil {
-			return cmp.Or(err, errChanged)
-		}
-		if err := s.matchBytes(compare); err != nil {
-			return err
-		}
-	}
 }

@@ -16,11 +16,13 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
+	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
 	"baton/internal/core/opening"
 	"baton/internal/core/parity"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/files/mhl"
 	"baton/internal/files/tree"
 	"baton/internal/system/buffer"
 )
@@ -47,7 +49,8 @@ type encoder struct {
 	network  identity.ID
 	journal  *journal
 	code     *parity.Code
-	reader   reader
+	reader   tree.Reader
+	hasher   *mhl.Hasher // or nil
 
 	makeCompared sync.Once
 	compared     *buffer.Pool // for the pieces that are read back
@@ -78,42 +81,46 @@ func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([
 	for column, sealed := range into {
 		pieces[column] = piece{lot: e.g.Lot(stripe, column), row: row, sealed: sealed}
 	}
-	if err := e.compute(ctx, pieces, whole); err != nil {
-		return nil, nil, err
+	if whole {
+		err = e.encodeWhole(ctx, packageRow, noted, pieces)
+	} else {
+		err = e.encodeSome(ctx, packageRow, noted, pieces)
 	}
 	hashes, signatures := make([]digest.Hash, len(pieces)), make([]identity.Signature, len(pieces))
 	for column, p := range pieces {
 		hashes[column], signatures[column] = p.hash, p.signature
 	}
-	return hashes, signatures, e.note(packageRow, noted, pieces)
+	return hashes, signatures, err
 }
 
-// compute fills those of a row's pieces that have a buffer.
-func (e *encoder) compute(ctx context.Context, pieces []piece, whole bool) error {
-	var err error
-	if whole {
-		err = e.reader.row(e.g.Data, func(column int, hasRead func()) error { return e.seal(ctx, &pieces[column], hasRead) })
-	} else { // these lie apart, and say nothing of the source's pace
-		wanted := slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return p.sealed == nil })
-		err = tree.Each(ctx, len(wanted), func(i int) error { return e.seal(ctx, &pieces[e.g.Column(wanted[i].lot)], func() {}) })
-	}
-	if err != nil || !whole {
-		return err
-	}
-	if err := e.addParity(pieces); err != nil {
-		return err
-	}
-	return inParallel(e.g.Parity, func(i int) error {
-		e.sign(&pieces[e.g.Data+i])
-		return nil
+func (e *encoder) encodeWhole(ctx context.Context, row int, noted []digest.Hash, pieces []piece) error {
+	return e.listed(row, func(pass passer) error {
+		err := e.reader.Row(e.g.Data, func(column int, hasRead func()) error { return e.seal(ctx, &pieces[column], pass(column, hasRead)) })
+		if err != nil {
+			return err
+		} else if err := e.addParity(pieces); err != nil {
+			return err
+		}
+		err = inParallel(e.g.Parity, func(i int) error {
+			e.sign(&pieces[e.g.Data+i])
+			return nil
+		})
+		return cmp.Or(err, e.note(row, noted, pieces))
 	})
 }
 
-func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
-	if err := context.Cause(ctx); err != nil {
+// encodeSome fills the pieces that have a buffer. They lie apart, and say nothing of the source's pace.
+func (e *encoder) encodeSome(ctx context.Context, row int, noted []digest.Hash, pieces []piece) error {
+	wanted := slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return p.sealed == nil })
+	err := tree.Each(ctx, len(wanted), func(i int) error { return e.seal(ctx, &pieces[e.g.Column(wanted[i].lot)], func([]byte, int64) {}) })
+	if err != nil {
 		return err
 	}
-	sum, err := e.sealInto(p.sealed, e.g.Index(p.lot, p.row), hasRead)
+	return e.note(row, noted, pieces)
+}
+
+func (e *encoder) seal(ctx context.Context, p *piece, hasRead afterRead) error {
+	sum, err := e.sealInto(ctx, p.sealed, e.g.Index(p.lot, p.row), hasRead)
 	if err != nil {
 		return err
 	}
@@ -122,55 +129,91 @@ func (e *encoder) seal(ctx context.Context, p *piece, hasRead func()) error {
 	return nil
 }
 
+// An afterRead is called once for a piece, with its part of the contents. That is empty if the read has failed.
+type afterRead func(part []byte, off int64)
+
 // sealInto reads the piece at index and seals it in place. It returns its sum.
-func (e *encoder) sealInto(sealed []byte, index int, hasRead func()) (uint64, error) {
+func (e *encoder) sealInto(ctx context.Context, sealed []byte, index int, hasRead afterRead) (uint64, error) {
 	span, key, plain := e.g.Span(index), e.key, crypt.Plain(sealed)
+	var part []byte
+	err := context.Cause(ctx)
 	if span.Listing {
 		copy(plain, e.listing[span.Offset:])
 		key = key.Listing()
-	} else if span.Length > 0 {
-		if err := e.contents.ReadAt(plain[:span.Length], span.Offset); err != nil {
-			return 0, err
+	} else if span.Length > 0 && err == nil {
+		if err = e.contents.ReadAt(plain[:span.Length], span.Offset); err == nil {
+			part = plain[:span.Length]
 		}
 	}
-	hasRead()
+	if hasRead(part, span.Offset); err != nil {
+		return 0, err
+	}
 	clear(plain[span.Length:])
 	sum := opening.PieceSum(plain[:span.Length])
 	key.Seal(sealed, plain, index)
 	return sum, nil
 }
 
-// compare returns errChanged unless some rows of a stripe give the hashes that the journal has. Parity
-// follows from the rest, so it needs neither that nor a row of memory. advance gets the bytes of each row.
-func (e *encoder) compare(ctx context.Context, stripe int, rows delivery.RowSet, advance func(bytes int64)) error {
-	e.makeCompared.Do(func() { e.compared = buffer.NewPool((readDepth + 1) << 20) })
-	for row := range rows.All() {
-		noted, err := e.journal.row(e.g, e.g.FirstRow(stripe)+row)
-		if err != nil || noted == nil {
-			return cmp.Or(err, e.journal.errLost())
-		}
-		sums := make([]uint64, e.g.Data)
-		err = e.reader.row(e.g.Data, func(column int, hasRead func()) error {
-			sealed, err := e.compared.Get(ctx, e.g.SealedBytes())
-			if err != nil {
-				return err
-			}
-			defer e.compared.Put(sealed)
-			sums[column], err = e.sealInto(sealed, e.g.Index(e.g.Lot(stripe, column), row), hasRead)
-			if err == nil && merkle.Piece(sealed) != noted[column] {
-				return errChanged
-			}
-			return err
-		})
-		if err == nil {
-			err = e.journal.putSums(e.g, e.g.FirstRow(stripe)+row, noted, sums)
-		}
+// reread returns the hashes and the sums of a row's data pieces. Parity follows from those,
+// so it needs neither that nor a row of memory.
+func (e *encoder) reread(ctx context.Context, row int, pass passer) ([]digest.Hash, []uint64, error) {
+	e.makeCompared.Do(func() { e.compared = buffer.NewPool(tree.MaxFiles * buffer.RoundUp(e.g.SealedBytes())) }) // so no read waits for one
+	hashes, sums := make([]digest.Hash, e.g.Data), make([]uint64, e.g.Data)
+	err := e.reader.Row(e.g.Data, func(column int, hasRead func()) error {
+		after := pass(column, hasRead)
+		sealed, err := e.compared.Get(ctx, e.g.SealedBytes())
 		if err != nil {
+			after(nil, 0)
+			return err
+		}
+		defer e.compared.Put(sealed)
+		if sums[column], err = e.sealInto(ctx, sealed, row*e.g.Data+column, after); err == nil {
+			hashes[column] = merkle.Piece(sealed)
+		}
+		return err
+	})
+	return hashes, sums, err
+}
+
+func (e *encoder) peek(ctx context.Context, row int) (digest.Hash, error) {
+	hashes, _, err := e.reread(ctx, row, passNothing)
+	return rowSum(hashes), err
+}
+
+// compare returns errChanged unless a row of the package gives the hashes that the journal has.
+func (e *encoder) compare(ctx context.Context, row int) error {
+	noted, err := e.journal.row(e.g, row)
+	if err != nil || noted == nil {
+		return cmp.Or(err, e.journal.errLost())
+	}
+	return e.listed(row, func(pass passer) error {
+		hashes, sums, err := e.reread(ctx, row, pass)
+		if err != nil {
+			return err
+		} else if !slices.Equal(hashes, noted[:e.g.Data]) {
+			return errChanged
+		}
+		return e.journal.putSums(e.g, row, noted, sums)
+	})
+}
+
+// compareRows compares some rows of a stripe. advance gets the bytes of each.
+func (e *encoder) compareRows(ctx context.Context, stripe int, rows delivery.RowSet, advance func(bytes int64)) error {
+	for row := range rows.All() {
+		if err := e.compare(ctx, e.g.FirstRow(stripe)+row); err != nil {
 			return err
 		}
 		advance(e.rowBytes())
 	}
 	return nil
+}
+
+// contentsOf returns the part of the contents that a row of the package holds.
+func (e *encoder) contentsOf(row int) listing.Range {
+	start := func(row int) int64 {
+		return min(int64(max(row*e.g.Data-e.g.ListingPieces(), 0))*int64(e.g.PieceBytes), e.g.ContentBytes)
+	}
+	return listing.Range{Off: start(row), Length: start(row+1) - start(row)}
 }
 
 // rowBytes returns a row's share of the contents.

@@ -155,7 +155,7 @@ func (s *send) open(a *attempt) (err error) {
 		return nil
 	}
 	s.closeJournal()
-	s.attempt, s.earlier, s.unsure, s.saved = a, nil, false, nil
+	s.attempt, s.earlier, s.unsure, s.saved, s.hasher, s.shownDone = a, nil, false, nil, nil, 0
 	s.journal, err = openJournal(s.Home.Disk, a, s.what())
 	return err
 }

@@ -74,7 +74,7 @@ func (s *send) sumRest(ctx context.Context, e *encoder) error {
 		s.Progress.Phase(comparingPhase, int64(left)*e.rowBytes())
 	}
 	for stripe := 0; stripe < len(lacking) && err == nil; stripe++ {
-		err = e.compare(ctx, stripe, lacking[stripe], s.Progress.Advance)
+		err = e.compareRows(ctx, stripe, lacking[stripe], s.Progress.Advance)
 	}
 	return err
 }

@@ -1,126 +1,178 @@
 package sender
 
+// A send never mixes two versions of its source. Where the system does not vouch for that, the bytes must show it:
+// all rows are of one moment if each was read alike before that moment and after it, whichever of the two reads was sent.
+//
+// So a read-back begins at the end of the source, and reads towards the upload. When they meet, every row
+// has been read once, and that is the moment. The upload then reads the rest for the second time, and
+// the read-back reads the beginning. The rows of earlier runs have had their first read.
+//
+// Sending rows of an unproven source is safe, since a piece's nonce follows its text, and the seal waits for the proof.
+
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
-	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
-	"baton/internal/engine/upload"
 	"baton/internal/system/wait"
 )
 
-const comparingPhase = "comparing the source with what was sent"
-
-// A bookmark says which stripes are still to be compared with a source that was touched.
-type bookmark struct {
-	Stamp     digest.Hash // of that source
-	Next, End int
+// sourceRows are what a read-back reads, by the rows of the package.
+type sourceRows interface {
+	// peek returns the [rowSum] of a row that the upload has not read yet.
+	peek(ctx context.Context, row int) (digest.Hash, error)
+	// compare returns errChanged unless a row is as the upload has read it.
+	compare(ctx context.Context, row int) error
+	// isUnlisted reports whether the hash list can go on with some of a row.
+	isUnlisted(row int) bool
 }
 
-// A readBack compares the rows of earlier runs with the source, while the upload goes on. That is
-// safe, since a piece's nonce follows its text, and the seal waits for the comparison.
+// A rowCheck is what a read-back knows of one row.
+type rowCheck struct {
+	twice   bool        // it needs a read on each side of the moment
+	encoded bool        // the upload has read it, perhaps in an earlier run
+	owed    bool        // it is still to be compared with that
+	peeked  digest.Hash // its sum, if the read-back came to it first
+}
+
+func (c rowCheck) awaitsFirstRead() bool { return c.twice && !c.encoded && c.peeked == digest.Hash{} }
+
+// A readBack does the reads that the upload itself does not need, while that goes on.
 type readBack struct {
-	left atomic.Int64 // bytes
-	stop context.CancelFunc
-	done chan struct{}
-	err  error
+	source  sourceRows
+	refresh func() // marks the moment: no later read comes from an older cache
+	hasRead func() // is called after each row
+
+	mu     wait.Mutex // is held while either side reads a row, so that they take turns
+	rows   []rowCheck
+	unread int // rows that await their first read; the moment has passed at 0
+
+	earlierEnd     int          // the rows of earlier runs lie below this
+	reads, encodes int64        // rows for the read-back, and for the upload, at the start
+	read, encoded  atomic.Int64 // of those
+	stepped        wait.Signal  // by the upload
 }
 
-// beginReadBack starts on the rows in encoded, where an earlier run with the same source left off.
-func (r *run) beginReadBack(ctx context.Context, encoded []delivery.RowSet) (*readBack, error) {
-	a, e, stamp := r.attempt, r.encoder, r.source.Stamp()
-	if a.Bookmark == nil || a.Bookmark.Stamp != stamp || !r.source.TimesTell() {
-		// From now on the journal may have rows of two sources, so neither is trusted.
-		a.Stamp, a.Bookmark = digest.Hash{}, &bookmark{Stamp: stamp}
-		for stripe, rows := range encoded {
-			if rows.Len() > 0 {
-				a.Bookmark.End = stripe + 1
-			}
+func newReadBack(source sourceRows, rows []rowCheck, refresh, hasRead func()) *readBack {
+	b := &readBack{source: source, refresh: refresh, hasRead: hasRead, rows: rows, stepped: wait.NewSignal()}
+	for row, c := range rows {
+		if c.awaitsFirstRead() {
+			b.unread++
 		}
-		if err := r.journal.save(a); err != nil {
-			return nil, err
+		if c.awaitsFirstRead() || c.owed {
+			b.reads++
+		}
+		if c.encoded {
+			b.earlierEnd = row + 1
+		} else {
+			b.encodes++
 		}
 	}
-	b := &readBack{done: make(chan struct{})}
-	for _, rows := range encoded[a.Bookmark.Next:a.Bookmark.End] {
-		b.left.Add(int64(rows.Len()) * e.rowBytes())
+	if b.unread == 0 {
+		refresh()
 	}
-	ctx, b.stop = context.WithCancel(ctx)
-	go func() {
-		defer close(b.done)
-		if b.err = r.compareEarlier(ctx, b, encoded); b.err != nil && ctx.Err() == nil {
-			r.host.Post(upload.Failed{Err: b.err})
-		}
-	}()
-	return b, nil
+	return b
 }
 
-func (r *run) compareEarlier(ctx context.Context, b *readBack, encoded []delivery.RowSet) error {
-	for mark := r.attempt.Bookmark; mark.Next < mark.End; {
-		err := r.encoder.compare(ctx, mark.Next, encoded[mark.Next], func(bytes int64) {
-			if b.left.Add(-bytes); r.comparing.Load() {
-				r.Progress.Advance(bytes)
+// rowSum names a row by the hashes of its data pieces.
+func rowSum(hashes []digest.Hash) digest.Hash { return digest.Sum("row", digest.Join(hashes)) }
+
+// resumes reports whether an earlier run has read any row.
+func (b *readBack) resumes() bool { return b.earlierEnd > 0 }
+
+// encode gives the upload its turn to read a row. read returns the [rowSum].
+func (b *readBack) encode(row int, read func() (digest.Hash, error)) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c := &b.rows[row]
+	sum, err := read()
+	switch {
+	case err != nil || c.encoded:
+		return err
+	case c.peeked != digest.Hash{} && c.peeked != sum:
+		return errChanged
+	}
+	if c.owed = c.twice && b.unread > 0; c.awaitsFirstRead() {
+		b.countFirstRead()
+	}
+	c.encoded = true
+	b.encoded.Add(1)
+	b.stepped.Raise()
+	return nil
+}
+
+func (b *readBack) countFirstRead() {
+	if b.unread--; b.unread == 0 {
+		b.refresh()
+	}
+}
+
+// meetUpload returns once the moment has passed.
+func (b *readBack) meetUpload(ctx context.Context) error {
+	for fromEnd := range len(b.rows) {
+		row := len(b.rows) - 1 - fromEnd
+		err := b.step(ctx, row, rowCheck.awaitsFirstRead, func(c *rowCheck) error {
+			sum, err := b.source.peek(ctx, row)
+			if err == nil {
+				c.peeked = sum
+				b.countFirstRead()
+				b.read.Add(1)
 			}
+			return err
 		})
 		if err != nil {
 			return err
 		}
-		mark.Next++
-		if err := r.journal.save(r.attempt); err != nil {
+	}
+	return nil
+}
+
+// compare reads those of the rows below end that are owed, or that the hash list lacks. Before the moment,
+// a row that needs two reads stays owed.
+func (b *readBack) compare(ctx context.Context, from, end int) error {
+	for row := from; row < end; row++ {
+		due := func(c rowCheck) bool { return c.owed || c.encoded && b.source.isUnlisted(row) }
+		err := b.step(ctx, row, due, func(c *rowCheck) error {
+			err := b.source.compare(ctx, row)
+			if err == nil && c.owed && (!c.twice || b.unread == 0) {
+				c.owed = false
+				b.read.Add(1)
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
-	r.attempt.note(r.source)
-	r.unsure = false
-	return r.journal.save(r.attempt)
+	return nil
 }
 
-// awaitReadBack returns once any read-back has found the same bytes.
-func (r *run) awaitReadBack(ctx context.Context) error {
-	b := r.readBack
-	if b == nil {
-		return nil
-	}
-	if left := b.left.Load(); left > 0 {
-		r.Progress.Phase(comparingPhase, left)
-	}
-	if err := wait.Until(ctx, b.done); err != nil {
-		return err
-	}
-	return b.err
-}
-
-func (b *readBack) close() {
-	b.stop()
-	<-b.done
-}
-
-// compareAll returns errChanged unless the source gives the rows that the journal has.
-func (s *send) compareAll(ctx context.Context, e *encoder) error {
-	s.Progress.Phase(comparingPhase, e.g.ContentBytes)
-	encoded, err := e.encodedRows()
-	for stripe := 0; stripe < len(encoded) && err == nil; stripe++ {
-		err = e.compare(ctx, stripe, encoded[stripe], s.Progress.Advance)
-	}
-	return err
-}
-
-// encodeRest notes the hashes of the rows that the journal lacks.
-func (s *send) encodeRest(ctx context.Context, e *encoder) error {
-	s.Progress.Phase(comparingPhase, e.g.ContentBytes)
-	into := make([][]byte, e.g.Width())
-	for column := range into {
-		into[column] = make([]byte, e.g.SealedBytes())
-	}
-	encoded, err := e.encodedRows()
-	for stripe, rows := range encoded {
-		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
-			if !rows.Has(row) {
-				_, _, err = e.encode(ctx, stripe, row, into)
-			}
-			s.Progress.Advance(e.rowBytes())
+// step reads a row in its turn, if that is still due then.
+func (b *readBack) step(ctx context.Context, row int, due func(rowCheck) bool, read func(*rowCheck) error) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for due(b.rows[row]) && ctx.Err() == nil {
+		if !b.isAhead() {
+			defer b.hasRead()
+			return read(&b.rows[row])
 		}
+		b.mu.Unlock()
+		b.stepped.Await(ctx)
+		b.mu.Lock()
 	}
-	return err
+	return context.Cause(ctx)
+}
+
+// isAhead keeps a first run in step with its upload, which loads the disk evenly and leaves the most time between
+// two reads of a row. A rerun does not wait, since all that it uploads is in vain if the source has changed.
+func (b *readBack) isAhead() bool {
+	return !b.resumes() && min(b.read.Load()+1, b.reads)*b.encodes > b.encoded.Load()*b.reads
+}
+
+// readsTwice reports whether any row needs two reads.
+func (b *readBack) readsTwice() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.rows, func(c rowCheck) bool { return c.twice })
 }

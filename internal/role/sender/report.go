@@ -15,14 +15,47 @@ func (r *run) showPhase(phase upload.Phase, done int64) {
 	}
 }
 
-// report shows how far the upload has ever come, in bytes of the contents.
+// done returns how far the send has ever come, in bytes of the contents. The upload and the read-back both have
+// to end, so it follows whichever is further behind, and the time left is that of the slower one.
+func (r *run) done() int64 {
+	g := r.encoder.g
+	done := int64(float64(r.shown.Sent) / float64(g.UploadBytes()) * float64(g.ContentBytes))
+	if b := r.reading; b != nil && b.reads > 0 {
+		// All the reading stands for no more than the upload had left, or for 1% if that was less.
+		rows := min(float64(b.reads), max(float64(b.encodes), float64(g.Rows())/100))
+		left := rows / float64(g.Rows()) * float64(b.reads-b.read.Load()) / float64(b.reads)
+		done = min(done, int64((1-left)*float64(g.ContentBytes)))
+	}
+	r.shownDone = max(r.shownDone, done)
+	return r.shownDone
+}
+
+// showReading shows that the read-back has done a row.
+func (r *run) showReading() {
+	r.showing.Lock()
+	defer r.showing.Unlock()
+	if shown, done := r.Progress.Snapshot(), r.done(); r.comparing.Load() || shown.Phase == phaseNames[upload.Uploading] && done > shown.Done {
+		r.Progress.Advance(done - shown.Done)
+	}
+}
+
+// showComparing says that only the read-back is left. The count goes on from where the upload's was.
+func (r *run) showComparing() {
+	r.showing.Lock()
+	defer r.showing.Unlock()
+	r.comparing.Store(true)
+	r.Progress.PhaseFrom(comparingPhase, r.done(), r.encoder.g.ContentBytes)
+}
+
+// report shows the upload's state.
 func (r *run) report(now upload.Report) {
-	if r.comparing.Load() {
+	r.showing.Lock()
+	defer r.showing.Unlock()
+	now.Phase, now.Sent = max(now.Phase, r.shown.Phase), max(now.Sent, r.shown.Sent)
+	if r.shown = now; r.comparing.Load() {
 		return
 	}
-	now.Phase, now.Sent = max(now.Phase, r.shown.Phase), max(now.Sent, r.shown.Sent)
-	shown, g := r.Progress.Snapshot(), r.encoder.g
-	done := int64(float64(now.Sent) / float64(g.UploadBytes()) * float64(g.ContentBytes))
+	shown, done := r.Progress.Snapshot(), r.done()
 	if shown.Phase == phaseNames[upload.Uploading] {
 		if done > shown.Done || now.Advanced {
 			r.Progress.Advance(done - shown.Done)
@@ -30,7 +63,7 @@ func (r *run) report(now upload.Report) {
 	} else if now.Advanced && now.Phase != upload.Admitting {
 		r.Progress.Advance(0)
 	}
-	if r.shown = now; shown.Phase != phaseNames[now.Phase] {
+	if shown.Phase != phaseNames[now.Phase] {
 		r.showPhase(now.Phase, done)
 	}
 	if now.Waiting != nil {

@@ -1,6 +1,8 @@
 package sender
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"baton/internal/core/geometry"
@@ -29,4 +31,31 @@ func TestTheUploadsProgressGoesOnAfterTheSourceCheck(t *testing.T) {
 	tracker.Advance(g.ContentBytes)
 	wantShown("after the check", g.UploadBytes()/2, 60e6)
 	wantShown("at the end", g.UploadBytes(), 120e6)
+}
+
+func TestTheProgressOfARerunFollowsItsReading(t *testing.T) {
+	g, err := geometry.Plan(1000, 6.6e9)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows, tracker := make([]rowCheck, g.Rows()), progress.New(nil)
+	earlier := len(rows) * 9 / 10
+	for row := range earlier {
+		rows[row] = rowCheck{encoded: true, owed: true}
+	}
+	r := &run{send: &send{Options: Options{Progress: tracker}}, encoder: &encoder{g: g}}
+	var shown []int64
+	r.reading = &reading{readBack: newReadBack(newShare(len(rows)), rows, func() {}, func() {
+		r.showReading()
+		shown = append(shown, tracker.Snapshot().Done)
+	})}
+	r.report(upload.Report{Phase: upload.Uploading, Sent: g.UploadBytes(), Advanced: true})
+	err = r.reading.compare(t.Context(), 0, earlier/2)
+	r.showComparing()
+	if err := errors.Join(err, r.reading.compare(t.Context(), 0, earlier)); err != nil {
+		t.Fatal(err)
+	}
+	if half := float64(shown[earlier/2]) / float64(g.ContentBytes); !slices.IsSorted(shown) || half < 0.94 || half > 0.96 || shown[earlier-1] != g.ContentBytes {
+		t.Errorf("it does not go evenly from 90%% to the end: %v", shown)
+	}
 }

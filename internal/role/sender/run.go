@@ -34,10 +34,10 @@ import (
 // A run does the jobs of one upload machine.
 type run struct {
 	*send
-	host     *host.Host
-	encoder  *encoder
-	readBack *readBack      // or nil
-	known    *record.Record // what an earlier run put on record, or nil
+	host    *host.Host
+	encoder *encoder
+	reading *reading       // nil in a head start
+	known   *record.Record // what an earlier run put on record, or nil
 	// admitted is set by the Admit job, before any job that needs it.
 	admitted *statement.Admitted
 
@@ -47,8 +47,10 @@ type run struct {
 	confirmed    atomic.Bool  // the offer is on record
 	certificates atomic.Int64 // that this run has put to the vote
 	comparing    atomic.Bool  // the source check has the user's attention
-	shown        upload.Report
-	expires      time.Time // by the record
+	expires      time.Time    // by the record
+
+	showing sync.Mutex // also for shownDone
+	shown   upload.Report
 }
 
 // Why a receipt is false.
@@ -88,11 +90,10 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 		if err := r.distrustNewRows(config.Earlier.Encoded); err != nil {
 			return Result{}, err
 		}
-	} else if s.unsure {
-		if r.readBack, err = r.beginReadBack(ctx, config.Earlier.Encoded); err != nil {
-			return Result{}, err
-		}
-		defer r.readBack.close()
+	} else if err := r.beginReadBack(ctx, config.Earlier); err != nil {
+		return Result{}, err
+	} else {
+		defer r.reading.close()
 	}
 	if known != nil {
 		r.expires = known.ExpiresAt
@@ -176,15 +177,7 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		if err := r.awaitSaved(); err != nil {
 			return nil, err
 		}
-		r.comparing.Store(true)
-		defer r.comparing.Store(false)
-		if err := r.awaitReadBack(ctx); err != nil {
-			return nil, err
-		}
-		if err := r.sumRest(ctx, r.encoder); err != nil {
-			return nil, err
-		}
-		if err := r.checkSource(ctx, r.encoder); err != nil {
+		if err := r.checkSource(ctx); err != nil {
 			return nil, err
 		}
 		r.memo.keepLock(r.encoder)
@@ -212,8 +205,19 @@ func (r *run) encode(ctx context.Context, job upload.Encode) (machine.Event, err
 			into[column] = r.host.Bytes(buffer)
 		}
 	}
-	hashes, signatures, err := r.encoder.encode(ctx, job.Stripe, job.Row, into)
-	return upload.Encoded{Stripe: job.Stripe, Row: job.Row, Hashes: hashes, Signatures: signatures}, err
+	e, done := r.encoder, upload.Encoded{Stripe: job.Stripe, Row: job.Row}
+	read := func() (_ digest.Hash, err error) {
+		if done.Hashes, done.Signatures, err = e.encode(ctx, job.Stripe, job.Row, into); err != nil {
+			return digest.Hash{}, err
+		}
+		return rowSum(done.Hashes[:e.g.Data]), nil
+	}
+	if r.reading == nil {
+		_, err := read()
+		return done, err
+	}
+	err := r.reading.encode(e.g.FirstRow(job.Stripe)+job.Row, read)
+	return done, err
 }
 
 func (r *run) signRoots(stripe int) (machine.Event, error) {

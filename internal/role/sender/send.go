@@ -31,6 +31,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/engine/tuning"
+	"baton/internal/files/mhl"
 	"baton/internal/files/source"
 	"baton/internal/home"
 	"baton/internal/remote/follow"
@@ -69,10 +70,10 @@ type Options struct {
 	// Later are those whom the caller adds after the handoff, so the send does not warn that a new delivery lacks them.
 	Later Addressees
 
-	// Afterwards, if not nil, is work that follows the handoff. It may take hours, so the copies are then counted again.
-	Afterwards func(context.Context, Result) error
-	// Scanned, if not nil, may refuse what a scan has found.
-	Scanned func(*source.Source) error
+	// Hashed, if not nil, gets the hashes of the files that were sent, after the handoff. The copies are then counted again.
+	Hashed func(*listing.Listing, mhl.Hashes) error
+	// Each of Scanned may refuse what a scan has found.
+	Scanned []func(*source.Source) error
 	// Noted, if not nil, keeps the caller's own notes of the result. It is the last thing that may take time.
 	Noted func(Result)
 	// Offered, if not nil, is told of each new delivery before its upload, and must not block.
@@ -109,12 +110,14 @@ type send struct {
 	journal   *journal
 	source    *source.Source
 	listing   []byte
-	adopted   bool // the listing is that of an earlier scan
-	touched   bool // whose times or modes were others
-	unscanned bool // the source is only assumed, for a head start
-	unread    bool // the delivery was found finished, with no look at the source
-	dry       bool // it only says what a send would do, and changes no journal
-	unsure    bool // the source was touched between two runs, and is still to be read back
+	hasher    *mhl.Hasher // of the attempt; see attemptsHasher
+	shownDone int64       // the most bytes of the attempt that were shown as done
+	adopted   bool        // the listing is that of an earlier scan
+	touched   bool        // whose times or modes were others
+	unscanned bool        // the source is only assumed, for a head start
+	unread    bool        // the delivery was found finished, with no look at the source
+	dry       bool        // it only says what a send would do, and changes no journal
+	unsure    bool        // the source was touched between two runs, and is still to be read back
 
 	own        []*attempt                  // of the same paths to the same people, in the order in which they are tried
 	serial     int                         // the highest of the home's attempts
@@ -146,7 +149,7 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 		opts.Noted(result)
 	}
 	first := result
-	opts.Resume, opts.Afterwards = first.Delivery, nil
+	opts.Resume, opts.Hashed = first.Delivery, nil
 	for err == nil && result.Safe && wait.Since(result.lapses) > 0 { // a pause, or a slow disk under the home
 		if result, err = sendOnce(ctx, opts); result.Delivery == first.Delivery {
 			result.Repeated = first.Repeated
@@ -251,12 +254,15 @@ func (o *Options) normalize() (err error) {
 // Scan lists what a send with these options takes. Only a send's later scans have no warn.
 func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, error) {
 	found, err := source.Scan(ctx, o.Path, o.scanOptions(warn))
-	if err == nil && o.Scanned != nil {
-		if err := o.Scanned(found); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	for _, check := range o.Scanned {
+		if err := check(found); err != nil {
 			return nil, errors.Join(err, found.Close())
 		}
 	}
-	return found, err
+	return found, nil
 }
 
 func (o *Options) scanOptions(warn func(string)) source.Options {
@@ -298,15 +304,10 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 // conclude returns a result that is true when it returns.
 func (s *send) conclude(ctx context.Context) (Result, error) {
 	result, err := s.deliver(ctx)
-	if err != nil || s.Afterwards == nil {
+	if err != nil || s.Hashed == nil {
 		return result, err
 	}
-	if s.unread {
-		if err := s.checkResumedSource(ctx, result.Delivery); err != nil {
-			return result, err
-		}
-	}
-	if err := s.Afterwards(ctx, result); err != nil {
+	if err := s.listHashes(ctx, result); err != nil {
 		return result, err
 	}
 	s.Resume, s.own = result.Delivery, []*attempt{s.attempt}

@@ -1,4 +1,4 @@
-package sender
+package tree_test
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"baton/internal/files/tree"
 	"baton/internal/lab/kit/treetest"
 )
 
@@ -31,22 +32,22 @@ func share(trip time.Duration) device { return func() { time.Sleep(trip) } }
 func TestAReaderFindsTheQuickerWayAlsoWhenThatChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rows, pieces = 1000, 64
-		var r reader
+		var r tree.Reader
 		for _, c := range []struct {
 			name  string
 			read  device
 			least time.Duration // for a piece
 		}{
 			{"a disk", spinning(), 6 * time.Millisecond},
-			{"small files on a share", share(400 * time.Millisecond), 400 * time.Millisecond / readDepth},
-			{"large files on it", share(160 * time.Millisecond), 160 * time.Millisecond / readDepth},
+			{"small files on a share", share(400 * time.Millisecond), 400 * time.Millisecond / tree.MaxFiles},
+			{"large files on it", share(160 * time.Millisecond), 160 * time.Millisecond / tree.MaxFiles},
 			{"the disk again", spinning(), 6 * time.Millisecond},
 		} {
 			began := time.Now()
 			for range rows {
 				var mu sync.Mutex
 				seen := map[int]bool{}
-				treetest.Must(t, r.row(pieces, func(i int, hasRead func()) error {
+				treetest.Must(t, r.Row(pieces, func(i int, hasRead func()) error {
 					c.read()
 					hasRead()
 					time.Sleep(time.Millisecond)
@@ -67,10 +68,10 @@ func TestAReaderFindsTheQuickerWayAlsoWhenThatChanges(t *testing.T) {
 }
 
 func TestAReaderStopsAtAnError(t *testing.T) {
-	var r reader
+	var r tree.Reader
 	broken := errors.New("broken")
 	for range 3 { // both ways of reading
-		if err := r.row(64, func(int, func()) error { return broken }); !errors.Is(err, broken) {
+		if err := r.Row(64, func(int, func()) error { return broken }); !errors.Is(err, broken) {
 			t.Fatal(err)
 		}
 	}

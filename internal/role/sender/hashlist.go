@@ -1,0 +1,90 @@
+package sender
+
+// The hashes of a hash list come from the rows that a send reads anyway. Each of those is either
+// noted in the journal or compared with it, so the list is of the very bytes that were sent.
+
+import (
+	"context"
+	"errors"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/files/mhl"
+)
+
+// attemptsHasher returns nil unless a hash list is wanted.
+func (s *send) attemptsHasher() *mhl.Hasher {
+	if s.hasher == nil && s.Hashed != nil {
+		s.hasher = mhl.List{Listing: s.source.Listing()}.NewHasher()
+	}
+	return s.hasher
+}
+
+func (e *encoder) isUnlisted(row int) bool {
+	return e.hasher != nil && e.hasher.Wants(e.contentsOf(row))
+}
+
+// A passer returns what is done once a column of a row is read. hasRead is that of [tree.Reader.Row].
+type passer func(column int, hasRead func()) afterRead
+
+func passNothing(_ int, hasRead func()) afterRead { return func([]byte, int64) { hasRead() } }
+
+// listed calls read, which reads a row and notes or compares it. Its bytes go to the hash list in order, and count only if read succeeds.
+func (e *encoder) listed(row int, read func(passer) error) error {
+	if !e.isUnlisted(row) {
+		return read(passNothing)
+	}
+	turns := make([]chan struct{}, e.g.Data+1)
+	for column := range turns {
+		turns[column] = make(chan struct{})
+	}
+	close(turns[0])
+	err := read(func(column int, hasRead func()) afterRead {
+		return func(part []byte, off int64) {
+			hasRead()
+			if <-turns[column]; len(part) > 0 { // the reader begins the columns in order
+				e.hasher.Add(part, off)
+			}
+			close(turns[column+1])
+		}
+	})
+	if err != nil {
+		e.hasher.Forget(e.contentsOf(row))
+	}
+	return err
+}
+
+// listHashes gives [Options.Hashed] the hashes of a delivery that is handed off.
+func (s *send) listHashes(ctx context.Context, sent Result) error {
+	if s.unread {
+		if err := s.checkResumedSource(ctx, sent.Delivery); err != nil {
+			return err
+		}
+	}
+	switch err := s.hashRest(ctx, sent); {
+	case err == nil:
+		return s.Hashed(s.source.Listing(), s.hasher.Hashes())
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case errors.Is(err, errChanged):
+		return fault.Local.Errorf("delivery %s is handed off, but no hash list is written: the source has changed since", sent.Delivery.Short())
+	default:
+		return fault.Local.Errorf("delivery %s is handed off, but no hash list is written: %w", sent.Delivery.Short(), err)
+	}
+}
+
+// hashRest reads what this run has not, which is everything if it only reports an earlier delivery.
+func (s *send) hashRest(ctx context.Context, sent Result) error {
+	e, err := s.newEncoder()
+	if err != nil || e.hasher.Has(listing.Range{Length: e.g.ContentBytes}) {
+		return err
+	}
+	err = s.matchRoot(ctx, e, sent.Root)
+	for row := 0; row < e.g.Rows() && err == nil; row++ {
+		if e.isUnlisted(row) {
+			err = e.compare(ctx, row)
+			s.Progress.Advance(0)
+		}
+	}
+	return err
+}
