@@ -30,6 +30,7 @@ func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressee
 		return Addressees{}, err
 	}
 	s.useSource(found)
+	s.adoptMoved()
 	to := s.addressees()
 	err = s.tryEarlier(ctx, func(a *attempt) error {
 		s.attempt = a

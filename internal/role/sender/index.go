@@ -27,8 +27,11 @@ const workKind = "send"
 // A key is the same for two commands that send the same paths to the same people.
 type key = string
 
-// keys returns the command's key by where its paths lead, and by how they were typed.
-func (o *Options) keys() []key { return []key{o.resolved().key(), o.key()} }
+// keysInPlace returns the command's key by where its paths lead, and by how they were typed.
+func (o *Options) keysInPlace() []key { return []key{o.resolved().key(), o.key()} }
+
+// keys returns all by which a later command finds this one's delivery.
+func (o *Options) keys() []key { return append(o.keysInPlace(), o.keyOnDrives()) }
 
 func (o *Options) key() key {
 	what, to := o.pathsAndPeople()
@@ -49,15 +52,24 @@ func (o *Options) pathsAndPeople() (what, to []byte) {
 
 // resolved returns the same command with no symbolic link on the way to its paths.
 func (o *Options) resolved() *Options {
-	resolve := func(path string) string {
+	return o.withPaths(func(path string) string {
 		resolved, err := disk.RealPath(path)
 		if err != nil { // so the scan fails
 			return path
-		} else if name := filepath.Base(path); name != filepath.Base(resolved) { // under which it arrives
-			return resolved + "\x00" + name
 		}
-		return resolved
+		return withOwnName(resolved, resolved, path)
+	})
+}
+
+// withOwnName adds to place the name under which a path arrives, if that is not the name of what it leads to.
+func withOwnName(place, resolved, typed string) string {
+	if name := filepath.Base(typed); name != filepath.Base(resolved) {
+		return place + "\x00" + name
 	}
+	return place
+}
+
+func (o *Options) withPaths(resolve func(path string) string) *Options {
 	direct := *o
 	direct.Parts = nil
 	for _, part := range o.Parts {
@@ -75,14 +87,14 @@ func (o *Options) lock() (unlock func(), _ error) {
 	if err != nil {
 		return nil, err
 	}
-	return disk.Lock(filepath.Join(dir, o.keys()[0]), o.what())
+	return disk.Lock(filepath.Join(dir, o.resolved().key()), o.what())
 }
 
 func (o *Options) what() string { return "send " + printable.Text(o.Path) }
 
 // newJournalDir makes the folder for the journal of a new delivery.
 func (o *Options) newJournalDir(id delivery.ID) (string, error) {
-	return o.Home.WorkDir(workKind, o.keys()[0]+"-"+id.String())
+	return o.Home.WorkDir(workKind, o.resolved().key()+"-"+id.String())
 }
 
 // An index is what the home's journals say.
@@ -109,10 +121,12 @@ func (o *Options) readIndex() (index, error) {
 			all.attempts = append(all.attempts, a)
 		}
 	}
-	slices.SortFunc(all.attempts, func(a, b *attempt) int {
-		return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(b.terms().Time, a.terms().Time))
-	})
+	slices.SortFunc(all.attempts, newestFirst)
 	return all, nil
+}
+
+func newestFirst(a, b *attempt) int {
+	return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(b.terms().Time, a.terms().Time))
 }
 
 // parseJournalDir returns what the name of a journal's folder says. An earlier release's has no delivery.
@@ -129,7 +143,7 @@ func (s *send) findEarlier() error {
 	if err != nil {
 		return err
 	}
-	keys := s.keys()
+	keys, onDrives := s.keysInPlace(), s.keyOnDrives()
 	for dir, err := range all.unread {
 		if k, _, _ := parseJournalDir(dir); slices.Contains(keys, k) {
 			return err
@@ -144,6 +158,8 @@ func (s *send) findEarlier() error {
 		}
 		if slices.ContainsFunc(a.Keys, func(k key) bool { return slices.Contains(keys, k) }) {
 			s.own = append(s.own, a)
+		} else if slices.Contains(a.Keys, onDrives) {
+			s.elsewhere = append(s.elsewhere, a)
 		}
 	}
 	return nil

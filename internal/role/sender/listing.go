@@ -10,7 +10,7 @@ import (
 )
 
 // adoptListing returns the attempt's listing if the last scan has the same files, and otherwise nil. The scan may have
-// another title and note, and before the handoff other times and modes. The send then goes on with the
+// another title and note, the name of another mount point, and before the handoff other times and modes. The send then goes on with the
 // attempt's listing, which relays already hold.
 func (s *send) adoptListing() (*listing.Listing, error) {
 	s.restoreListing()
@@ -23,7 +23,7 @@ func (s *send) adoptListing() (*listing.Listing, error) {
 	}
 	now := *s.source.Listing()
 	touched := !slices.Equal(now.Entries, then.Entries)
-	if now.Title, now.Note = then.Title, then.Note; !then.SameFiles(&now) || touched && s.attempt.HandedOff && s.entriesHash() != s.attempt.Touched {
+	if now.Name, now.Title, now.Note = then.Name, then.Title, then.Note; !then.SameFiles(&now) || touched && s.attempt.HandedOff && s.entriesHash() != s.attempt.Touched {
 		return nil, nil //nolint:nilnil // other files are no error
 	}
 	s.listing, s.adopted, s.touched = encoded, true, touched

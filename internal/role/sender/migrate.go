@@ -53,7 +53,7 @@ func (a *attempt) readReleased(data []byte) (err error) {
 
 // hadJournal reports whether such a release gave this command the journal of a.
 func (o *Options) hadJournal(a *attempt) bool {
-	offer, names := a.terms(), o.keys()
+	offer, names := a.terms(), o.keysInPlace()
 	for _, way := range []*Options{o, o.resolved()} {
 		what, to := way.pathsAndPeople()
 		if !offer.Holders.IsZero() {

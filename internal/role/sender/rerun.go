@@ -24,23 +24,29 @@ import (
 // errStartAnew means that the send can't go on with an attempt.
 var errStartAnew = errors.New("the earlier attempt can't go on")
 
-const otherBytes = "has other files: the source has changed"
+const (
+	otherBytes    = "has other files: the source has changed"
+	scanningPhase = "scanning"
+)
 
 // deliver goes on with an earlier delivery, or else makes a new one.
 func (s *send) deliver(ctx context.Context) (Result, error) {
 	if s.Resume != (delivery.ID{}) {
+		if err := s.followResumed(ctx); err != nil {
+			return Result{}, err
+		}
 		if result, finished, err := s.resumeFinished(ctx); finished || err != nil {
 			s.unread = true
 			return result, err
 		}
 	}
-	const scanning = "scanning"
-	s.Progress.Phase(scanning, 0)
+	s.Progress.Phase(scanningPhase, 0)
 	if err := s.firstScan(ctx); err != nil {
 		return Result{}, err
-	} else if s.serial+len(s.own) > 0 && s.Progress.Snapshot().Phase == scanning { // and not that of a head start
+	} else if s.serial+len(s.own) > 0 && s.Progress.Snapshot().Phase == scanningPhase { // and not that of a head start
 		s.Progress.Phase("asking about earlier deliveries", 0)
 	}
+	s.adoptMoved()
 	result, err := s.goOn(ctx)
 	for errors.Is(err, errStartAnew) {
 		if err := s.beginNew(ctx); err != nil {
@@ -85,7 +91,7 @@ func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 // beginNew offers a new delivery. Nothing is cancelled until nothing can refuse that.
 func (s *send) beginNew(ctx context.Context) error {
 	err := s.checkRevoked(ctx)
-	if err == nil && len(s.own) > 0 { // otherwise both go on beside the offer
+	if err == nil && !s.lookedUp { // otherwise both go on beside the offer
 		err = cmp.Or(s.fetched(), s.lookUp(ctx, s.addressees()))
 	}
 	if err == nil {
@@ -128,7 +134,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 		err = s.warnOfEdits(ctx, known)
 	}
 	if err == nil {
-		err = s.leavePassed(ctx, false)
+		err = cmp.Or(s.noteMove(), s.leavePassed(ctx, false))
 	}
 	switch {
 	case err != nil:

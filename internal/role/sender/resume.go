@@ -24,15 +24,19 @@ var ErrCancelled = errors.New("this delivery was cancelled")
 
 // openFirst opens the attempt that the send looks at first, if it has any: that of [Options.Resume], or the newest.
 func (s *send) openFirst() error {
-	if at := slices.IndexFunc(s.own, func(a *attempt) bool { return a.id() == s.Resume }); at > 0 {
-		s.own = slices.Concat(s.own[at:at+1], s.own[:at], s.own[at+1:])
-	}
+	s.putResumedFirst()
 	if len(s.own) == 0 {
 		return nil
 	} else if err := s.reopen(s.own[0]); err != nil {
 		return err
 	}
 	return s.scanAsBefore()
+}
+
+func (s *send) putResumedFirst() {
+	if at := slices.IndexFunc(s.own, func(a *attempt) bool { return a.id() == s.Resume }); at > 0 {
+		s.own = slices.Concat(s.own[at:at+1], s.own[:at], s.own[at+1:])
+	}
 }
 
 // resumeFinished reports the delivery of [Options.Resume] if that is handed off, and refuses one that is not this command's.

@@ -105,10 +105,11 @@ type journalled struct {
 // One whose journal can't be read may do so.
 func (s *send) overlapping() (found []journalled, _ error) {
 	all, err := s.readIndex()
-	places := s.places(s.source)
+	places, onDrives := s.places(s.source), s.keyOnDrives()
 	for _, a := range all.attempts {
 		d := journalled{dir: a.dir}
-		if overlaps := a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places); !overlaps {
+		overlaps := a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places) || slices.Contains(a.Keys, onDrives) && s.hasMoved(a)
+		if !overlaps {
 			if d.byFiles = a; !a.isOfEarlierRelease() {
 				continue
 			}

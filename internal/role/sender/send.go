@@ -120,6 +120,8 @@ type send struct {
 	unsure    bool        // the source was touched between two runs, and is still to be read back
 
 	own        []*attempt                  // of the same paths to the same people, in the order in which they are tried
+	elsewhere  []*attempt                  // of the same paths on a drive that was mounted elsewhere, until a scan tells whether that was this source
+	moved      []*attempt                  // those of own that were elsewhere
 	serial     int                         // the highest of the home's attempts
 	passed     []passed                    // of which the user is still to be told
 	attempt    *attempt                    // the present one, whose journal is open
@@ -134,6 +136,7 @@ type send struct {
 	caching     sync.WaitGroup
 	firstAt     time.Time
 	fetched     func() error // waits for it, and for the recipients
+	lookedUp    bool         // fetched covers the recipients
 	users       map[identity.ID]quorum.User
 }
 
@@ -281,7 +284,8 @@ func (o *Options) scanOptions(warn func(string)) source.Options {
 func (s *send) run(ctx context.Context) (result Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var fetching errgroup.Group
-	resumed := len(s.own) > 0
+	resumed := len(s.own)+len(s.elsewhere) > 0
+	s.lookedUp = !resumed
 	fetching.Go(func() error {
 		err := s.fetchPeers(ctx, resumed)
 		if err != nil {

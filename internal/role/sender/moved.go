@@ -1,0 +1,77 @@
+package sender
+
+// A drive may come back under another mount point or letter. Two commands have the same source if their paths
+// are the same from the top of their drives, and their files have the same names, sizes and dates.
+// The later one is then a rerun like any other.
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/core/listing"
+	"baton/internal/system/disk"
+)
+
+// keyOnDrives is the command's key by its paths from the top of their drives.
+func (o *Options) keyOnDrives() key {
+	return o.withPaths(func(path string) string {
+		resolved, mount, err := disk.Locate(path)
+		if err != nil { // so the scan fails
+			return path
+		}
+		inner, _ := filepath.Rel(mount, resolved) // both are full paths on one drive
+		return "\x00" + withOwnName(inner, resolved, path)
+	}).key()
+}
+
+// hasMoved reports whether the last scan is of a's source. a must have the command's [Options.keyOnDrives].
+func (s *send) hasMoved(a *attempt) bool {
+	now := s.source.Listing()
+	if a.terms().Geometry.ContentBytes != now.ContentBytes() {
+		return false
+	}
+	encoded, _ := s.readListing(a.id()) // without it, nothing shows that
+	then, err := listing.Decode(encoded)
+	return err == nil && slices.EqualFunc(then.Entries, now.Entries, func(a, b listing.Entry) bool {
+		a.Mode = b.Mode // which many drives take from the options of their mount
+		return a == b
+	})
+}
+
+// adoptMoved counts those attempts as the command's own whose source the last scan has found elsewhere.
+func (s *send) adoptMoved() {
+	for _, a := range s.elsewhere {
+		if s.hasMoved(a) {
+			s.own, s.moved = append(s.own, a), append(s.moved, a)
+			slices.SortStableFunc(s.own, newestFirst)
+			s.putResumedFirst()
+		}
+	}
+	s.elsewhere = nil
+}
+
+// followResumed opens the attempt of [Options.Resume] if its source has moved, which only a scan can tell.
+func (s *send) followResumed(ctx context.Context) error {
+	if !slices.ContainsFunc(s.elsewhere, func(a *attempt) bool { return a.id() == s.Resume }) {
+		return nil
+	}
+	s.Progress.Phase(scanningPhase, 0)
+	if err := s.scan(ctx, nil); err != nil {
+		return err
+	}
+	s.adoptMoved()
+	return s.openFirst()
+}
+
+// noteMove gives the present attempt its new place, if it has moved. Another drive at the old place then does not
+// pass for its changed source. Its revocations cover both places.
+func (s *send) noteMove() error {
+	a := s.attempt
+	if !slices.Contains(s.moved, a) {
+		return nil
+	}
+	places := slices.Concat(stringsOf(a.Paths), s.places(s.source))
+	a.Keys, a.Paths, a.Mounts = s.keys(), bytesOf(slices.Compact(slices.Sorted(slices.Values(places)))), bytesOf(s.source.MountPoints())
+	return s.journal.save(a)
+}
