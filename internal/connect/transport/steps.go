@@ -36,10 +36,19 @@ func dialFailure(err error) error {
 	return err
 }
 
+// ErrBusy means that a server had no time for a handshake. Nothing proves who said so.
+var ErrBusy = errors.New("it is too busy to take another caller")
+
+// busyAlert is TLS's "internal error", which a [Server] sends when its Turn fails.
+const busyAlert = tls.AlertError(80)
+
 // handshakeFailure explains why a connection that was made did not prove its peer.
 func handshakeFailure(err error) error {
 	_, plain := errors.AsType[tls.RecordHeaderError](err)
+	remote, _ := errors.AsType[*net.OpError](err)
 	switch {
+	case remote != nil && remote.Err.Error() == busyAlert.Error(): // the type of a received alert is private
+		return ErrBusy
 	case errors.Is(err, ErrWrongKey) || errors.Is(err, context.Canceled):
 		return err
 	case errors.Is(err, errForeignCertificate):

@@ -85,10 +85,11 @@ func Serve(mux *http.ServeMux, net *network.Network) {
 // Seek asks whoever is at the record nodes' addresses, and some relays, for later
 // epochs. It returns once it has one, or all have had their say.
 func Seek(ctx context.Context, client *transport.Client, net *network.Network) {
-	seek(ctx, client, net.Newest(), mostAsked)
+	net = net.Newest()
+	seek(ctx, client, net, net.Records, mostAsked)
 }
 
-func seek(ctx context.Context, client *transport.Client, net *network.Network, relays int) {
+func seek(ctx context.Context, client *transport.Client, net *network.Network, nodes []network.Peer, relays int) {
 	ctx, cancel := context.WithTimeout(ctx, seekTimeout)
 	defer cancel()
 	client = client.Fleeting() // or idle connections to the relays could fill a router, and keep the record nodes out of reach
@@ -105,7 +106,7 @@ func seek(ctx context.Context, client *transport.Client, net *network.Network, r
 			_ = ask(network.Peer{ID: id, Addr: addr})
 		}
 	}
-	for _, node := range net.Records {
+	for _, node := range nodes {
 		group.Go(func() {
 			if errors.Is(ask(node), transport.ErrWrongKey) { // a successor may have the address
 				askWhoever(node.Addr)
@@ -134,6 +135,11 @@ type Seeker struct {
 
 // Start begins a search for the epoch after net, unless it is known or one has just begun.
 func (s *Seeker) Start(ctx context.Context, client *transport.Client, net *network.Network) {
+	s.StartAt(ctx, client, net, net.Records)
+}
+
+// StartAt is [Seeker.Start], but asks only at the addresses of some of the record nodes.
+func (s *Seeker) StartAt(ctx context.Context, client *transport.Client, net *network.Network, nodes []network.Peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.from != net || time.Since(s.next) > longestGap {
@@ -142,7 +148,7 @@ func (s *Seeker) Start(ctx context.Context, client *transport.Client, net *netwo
 	if net.Newest() != net || time.Now().Before(s.next) {
 		return
 	}
-	go seek(context.WithoutCancel(ctx), client, net, min(fewestAsked<<s.tries, mostAsked))
+	go seek(context.WithoutCancel(ctx), client, net, nodes, min(fewestAsked<<s.tries, mostAsked))
 	s.next = time.Now().Add(min(firstGap<<s.tries, longestGap))
 	s.tries = min(s.tries+1, 8)
 }

@@ -16,7 +16,7 @@ const MovedHint = "the network may have moved to other record nodes: get its pre
 func Unanswered(err error) bool {
 	_, refused := errors.AsType[*wire.Refusal](err)
 	_, byProxy := errors.AsType[*transport.ProxyError](err)
-	return err != nil && !refused && !byProxy
+	return err != nil && !refused && !byProxy && !errors.Is(err, transport.ErrBusy)
 }
 
 // CutOff adds [MovedHint] to the error of one whom no record node answers, so that none can tell of a later epoch.

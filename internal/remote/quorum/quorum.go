@@ -43,6 +43,11 @@ var (
 	// record nodes' rosters. It is of class [fault.Later]: hold another roll call.
 	// It comes in a [record.Uncredited].
 	ErrShort = errors.New("the roll call is short")
+	// ErrOverloaded is a record node's answer to a caller whose turn did not come in time.
+	ErrOverloaded = &wire.Refusal{
+		Code: wire.Busy, Reason: "the record nodes are busy with other callers",
+		Hint: "try again soon; if this lasts, the network's operator must give the record nodes more CPU",
+	}
 )
 
 const (
@@ -158,7 +163,7 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	silence := time.After(chain.Patience)
 	seek := func() { // an honest node that answers would know of a later epoch
 		if t.good+len(t.refusals) <= c.net.Faulty {
-			c.seeker.Start(ctx, c.client, c.net)
+			c.seeker.StartAt(ctx, c.client, c.net, t.unreached) // a second connection would only add to the load of one that is slow
 		}
 	}
 	defer func() {

@@ -20,14 +20,15 @@ import (
 // A tally turns the nodes' refusals into one error. It believes a refusal only
 // from more nodes than may lie or be left out of a quorum.
 type tally struct {
-	net      *network.Network
-	delivery delivery.ID
-	good     int
-	back     int // of those that failed, how many serve again, so that the next try can do without a silent one
-	heard    []identity.ID
-	errs     []error
-	refusals []*wire.Refusal // those that are more than passing trouble
-	released bool            // a refusal proved it
+	net       *network.Network
+	delivery  delivery.ID
+	good      int
+	back      int // of those that failed, how many serve again, so that the next try can do without a silent one
+	heard     []identity.ID
+	errs      []error
+	unreached []network.Peer  // those whose calls failed with no word from them
+	refusals  []*wire.Refusal // those that are more than passing trouble
+	released  bool            // a refusal proved it
 }
 
 func (t *tally) count(node network.Peer, err error) {
@@ -36,7 +37,13 @@ func (t *tally) count(node network.Peer, err error) {
 		return
 	}
 	t.errs = append(t.errs, err)
+	if chain.Unanswered(err) {
+		t.unreached = append(t.unreached, node)
+	}
 	refusal, ok := errors.AsType[*wire.Refusal](err)
+	if errors.Is(err, transport.ErrBusy) {
+		refusal, ok = ErrOverloaded, true
+	}
 	if !ok || refusal.Code == wire.Unavailable {
 		return
 	}

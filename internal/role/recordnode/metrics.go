@@ -20,6 +20,7 @@ const (
 
 type metrics struct {
 	calls      *prometheus.CounterVec
+	busy       *prometheus.CounterVec
 	merges     *prometheus.CounterVec
 	commits    prometheus.Counter
 	releases   prometheus.Counter
@@ -35,12 +36,13 @@ func newMetrics(n *node) *metrics {
 	}
 	m := &metrics{
 		calls:    prometheus.NewCounterVec(counter("calls_total", "Calls served, by call and by outcome."), []string{"call", "outcome"}),
+		busy:     prometheus.NewCounterVec(counter("busy_total", "Handshakes and calls that were turned away for lack of CPU."), []string{"step"}),
 		merges:   prometheus.NewCounterVec(counter("merges_total", "Merges from other record nodes, by outcome."), []string{"outcome"}),
 		commits:  prometheus.NewCounter(counter("commits_total", "Synced commits of the store.")),
 		releases: prometheus.NewCounter(counter("releases_total", "Live deliveries that were released.")),
 	}
 	m.collectors = []prometheus.Collector{
-		m.calls, m.merges, m.commits, m.releases,
+		m.calls, m.busy, m.merges, m.commits, m.releases,
 		gauge("live_deliveries", "Deliveries that are admitted and not released.", func(f figures) float64 { return float64(f.deliveries) }),
 		gauge("promised_bytes", "Space that live deliveries take on relays.", func(f figures) float64 { return float64(f.stored) }),
 		gauge("waiting_offers", "Offers that wait for room.", func(f figures) float64 { return float64(f.waiting) }),

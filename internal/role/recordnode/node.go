@@ -159,7 +159,11 @@ func (n *node) run(ctx context.Context, config Config) error {
 	n.registry.Mount(mux)
 	chain.Serve(mux, n.net)
 	conns := transport.MaxConns(maxConns, otherFiles)
-	server := transport.Server{Key: n.key, Link: n.client.Link(), Handler: n.inEpoch(n.limited(mux)), MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log}
+	lines := newLines(n)
+	server := transport.Server{
+		Key: n.key, Link: n.client.Link(), Turn: lines.greet, Handler: lines.inTurn(n.inEpoch(n.limited(mux))),
+		MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log,
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })

@@ -30,7 +30,7 @@ type edition struct {
 }
 
 func (s *Service) watch(ctx context.Context, from identity.ID, request wire.WatchRequest) (transport.Encoded, error) {
-	if !s.lists(from) {
+	if !s.Lists(from) {
 		if err := s.config.Members.Insider(from); err != nil {
 			return nil, err
 		}
@@ -51,7 +51,8 @@ func (s *Service) watch(ctx context.Context, from identity.ID, request wire.Watc
 	return e.encoded(), nil
 }
 
-func (s *Service) lists(id identity.ID) bool {
+// Lists reports whether a relay is in this node's view.
+func (s *Service) Lists(id identity.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.members[id] != nil

@@ -1,0 +1,76 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/turns"
+)
+
+// turnPatience leaves a caller whose turn comes 3 s of its query's time, and tells the others before they give up.
+const turnPatience = 8 * time.Second
+
+// lines keep a node that is short of CPU from working on all its callers at once, and so finishing none.
+// Handshakes have a line of their own, which moves only as fast as the node gets through its other work.
+type lines struct {
+	*node
+	handshakes, calls *turns.Line
+
+	mu      sync.Mutex
+	sources map[identity.ID]netip.Prefix // from where each record node last called
+}
+
+func newLines(n *node) *lines {
+	cores := runtime.GOMAXPROCS(0)
+	return &lines{node: n, handshakes: turns.NewLine(cores, turnPatience), calls: turns.NewLine(cores, turnPatience), sources: map[identity.ID]netip.Prefix{}}
+}
+
+// greet waits for a handshake's turn. No key is proved yet, so the record nodes' addresses get every other turn.
+func (l *lines) greet(ctx context.Context, source netip.Prefix) error {
+	l.mu.Lock()
+	ofPeer := slices.ContainsFunc(l.now().Records, func(peer network.Peer) bool { return l.sources[peer.ID] == source })
+	l.mu.Unlock()
+	_, err := l.handshakes.Wait(ctx, strconv.FormatBool(ofPeer), source.String())
+	l.countBusy("handshake", err)
+	return err
+}
+
+// inTurn makes calls wait for their turns. Those of record nodes never wait, since others' work
+// depends on them. Nor do the polls of listed relays, which would otherwise seem to have left.
+func (l *lines) inTurn(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch from, source := transport.Caller(r), transport.Source(r); {
+		case l.term.Load().admits(from):
+			l.mu.Lock()
+			l.sources[from] = source
+			l.mu.Unlock()
+		case r.URL.Path == wire.Watch.Path && l.registry.Lists(from):
+		default:
+			end, err := l.calls.Wait(r.Context(), source.String(), string(from[:]))
+			if l.countBusy("call", err); err != nil {
+				transport.Refuse(w, quorum.ErrOverloaded)
+				return
+			}
+			defer end()
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (l *lines) countBusy(step string, err error) {
+	if errors.Is(err, turns.ErrBusy) {
+		l.metrics.busy.WithLabelValues(step).Inc()
+	}
+}
