@@ -3,6 +3,7 @@ package recordnode
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/netip"
 	"runtime"
@@ -11,9 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/turns"
@@ -25,22 +27,26 @@ const turnPatience = 8 * time.Second
 // lines keep a node that is short of CPU from working on all its callers at once, and so finishing none.
 // Handshakes have a line of their own, which moves only as fast as the node gets through its other work.
 type lines struct {
-	*node
+	isPeer, isRelay   func(identity.ID) bool
+	busy              *prometheus.CounterVec
 	handshakes, calls *turns.Line
 
 	mu      sync.Mutex
 	sources map[identity.ID]netip.Prefix // from where each record node last called
 }
 
-func newLines(n *node) *lines {
+func newLines(patience time.Duration, isPeer, isRelay func(identity.ID) bool, busy *prometheus.CounterVec) *lines {
 	cores := runtime.GOMAXPROCS(0)
-	return &lines{node: n, handshakes: turns.NewLine(cores, turnPatience), calls: turns.NewLine(cores, turnPatience), sources: map[identity.ID]netip.Prefix{}}
+	return &lines{
+		isPeer: isPeer, isRelay: isRelay, busy: busy,
+		handshakes: turns.NewLine(cores, patience), calls: turns.NewLine(cores, patience), sources: map[identity.ID]netip.Prefix{},
+	}
 }
 
 // greet waits for a handshake's turn. No key is proved yet, so the record nodes' addresses get every other turn.
 func (l *lines) greet(ctx context.Context, source netip.Prefix) error {
 	l.mu.Lock()
-	ofPeer := slices.ContainsFunc(l.now().Records, func(peer network.Peer) bool { return l.sources[peer.ID] == source })
+	ofPeer := slices.Contains(slices.Collect(maps.Values(l.sources)), source)
 	l.mu.Unlock()
 	_, err := l.handshakes.Wait(ctx, strconv.FormatBool(ofPeer), source.String())
 	l.countBusy("handshake", err)
@@ -52,11 +58,11 @@ func (l *lines) greet(ctx context.Context, source netip.Prefix) error {
 func (l *lines) inTurn(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch from, source := transport.Caller(r), transport.Source(r); {
-		case l.term.Load().admits(from):
+		case l.isPeer(from):
 			l.mu.Lock()
 			l.sources[from] = source
 			l.mu.Unlock()
-		case r.URL.Path == wire.Watch.Path && l.registry.Lists(from):
+		case r.URL.Path == wire.Watch.Path && l.isRelay(from):
 		default:
 			end, err := l.calls.Wait(r.Context(), source.String(), string(from[:]))
 			if l.countBusy("call", err); err != nil {
@@ -71,6 +77,6 @@ func (l *lines) inTurn(next http.Handler) http.Handler {
 
 func (l *lines) countBusy(step string, err error) {
 	if errors.Is(err, turns.ErrBusy) {
-		l.metrics.busy.WithLabelValues(step).Inc()
+		l.busy.WithLabelValues(step).Inc()
 	}
 }

@@ -159,7 +159,8 @@ func (n *node) run(ctx context.Context, config Config) error {
 	n.registry.Mount(mux)
 	chain.Serve(mux, n.net)
 	conns := transport.MaxConns(maxConns, otherFiles)
-	lines := newLines(n)
+	isPeer := func(id identity.ID) bool { return n.term.Load().admits(id) }
+	lines := newLines(turnPatience, isPeer, n.registry.Lists, n.metrics.busy)
 	server := transport.Server{
 		Key: n.key, Link: n.client.Link(), Turn: lines.greet, Handler: lines.inTurn(n.inEpoch(n.limited(mux))),
 		MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log,

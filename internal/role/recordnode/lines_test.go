@@ -1,0 +1,100 @@
+package recordnode
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
+)
+
+func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
+	inFakeTime(t, func(t *testing.T) {
+		const patience, crowd = 10 * time.Millisecond, 50
+		own, peerKey, relayKey := identity.NewKey(), identity.NewKey(), identity.NewKey()
+		is := func(key *identity.Key) func(identity.ID) bool {
+			return func(id identity.ID) bool { return id == key.ID() }
+		}
+		l := newLines(patience, is(peerKey), is(relayKey), prometheus.NewCounterVec(prometheus.CounterOpts{Name: "busy"}, []string{"step"}))
+		fillLines := func() {
+			time.Sleep(time.Second)
+			for i := range byte(crowd) {
+				source := netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, i}), 32)
+				go func() { _ = l.greet(t.Context(), source) }()
+				go func() { _, _ = l.calls.Wait(t.Context(), source.String(), "") }()
+			}
+			synctest.Wait()
+		}
+		var crowded atomic.Bool
+		greet := func(ctx context.Context, source netip.Prefix) error {
+			if crowded.Load() {
+				fillLines()
+			}
+			return l.greet(ctx, source)
+		}
+		mux, listener := http.NewServeMux(), listen(t)
+		transport.ServeEcho(mux)
+		transport.Handle(mux, wire.Watch, func(context.Context, identity.ID, wire.WatchRequest) (none wire.WatchReply, _ error) {
+			return none, nil
+		})
+		server := transport.Server{Key: own, Link: &transport.Link{}, Turn: greet, Handler: l.inTurn(mux), MaxConns: 10, Log: quiet}
+		background(t, func(ctx context.Context) { _ = server.Serve(ctx, listener) })
+		node := network.Peer{ID: own.ID(), Addr: listener.Addr().String()}
+
+		echo := func(c *transport.Client) error {
+			_, err := transport.Do(t.Context(), c, node, wire.Echo, nil)
+			return err
+		}
+		poll := func(c *transport.Client) error {
+			_, err := transport.Do(t.Context(), c, node, wire.Watch, wire.WatchRequest{})
+			return err
+		}
+		connected := func(key *identity.Key) *transport.Client {
+			c := transport.NewClient(key, &transport.Link{})
+			t.Cleanup(c.Close)
+			check(t, echo(c))
+			return c
+		}
+		peer, relay, user := connected(peerKey), connected(relayKey), connected(identity.NewKey())
+		for name, c := range map[string]struct {
+			call   func(*transport.Client) error
+			caller *transport.Client
+			busy   bool
+		}{
+			"a record node's call": {echo, peer, false},
+			"a relay's poll":       {poll, relay, false},
+			"a relay's other call": {echo, relay, true},
+			"a user's poll":        {poll, user, true},
+		} {
+			fillLines()
+			if err := c.call(c.caller); wire.Busy.Has(err) != c.busy || !c.busy && err != nil {
+				t.Errorf("%s got %v", name, err)
+			}
+		}
+
+		crowded.Store(true)
+		peer.Close()
+		if err := echo(peer); err != nil {
+			t.Errorf("a record node's handshake got %v", err)
+		}
+		l.mu.Lock()
+		clear(l.sources) // the test's callers all have one address
+		l.mu.Unlock()
+		user.Close()
+		if err := echo(user); !errors.Is(err, transport.ErrBusy) || !fault.Later.Has(err) || chain.Unanswered(err) {
+			t.Errorf("a user's handshake got %v", err)
+		}
+	})
+}
