@@ -56,6 +56,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [jam](jam.md): the three loops that fed a jam among slow relays, and a fast first holder.
 - [flows-follow-need](flows-follow-need.md): as many connections as the link needs, and what a byte costs on them.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.
+- [taking-turns](taking-turns.md): record nodes that are short of CPU finish earlier callers before they greet new ones.
 - [transport](transport.md): mutual TLS with the id in the certificate.
 - [cpu](cpu.md): what a byte costs in CPU, and what was cut.
 

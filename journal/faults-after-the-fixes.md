@@ -142,7 +142,7 @@ Each seed ran once, on ten cores that the searches and other work shared, with t
 | 92001 to 92021 | two | 92014, 92015 | the other 19 |
 | 92022 to 92060 | one | 38 | 92048 |
 
-Two at a time was too many for those cores. The rules were `silent` (1,909 times), `hang` (258) and `grudge` (4), and none about data or answers. Nearly all are [queries on starved record nodes](bugs/queries-give-up.md#open-starved-record-nodes), which is open.
+Two at a time was too many for those cores. The rules were `silent` (1,909 times), `hang` (258) and `grudge` (4), and none about data or answers. Nearly all are [queries on starved record nodes](bugs/queries-give-up.md#starved-record-nodes), which were mended later.
 The others are a link's claim in 92003, and two sends in 51015, which a rerun finished once the crowd had gone. Those sends still advanced among four lying relays of eight, with pauses of up to 33 s. That starvation caused this too is only inferred.
 
 Seven of the first row ran once more, one at a time and on later commits, to tell the load from the seed. That mends nothing. Six passed, and in 51015 two queries broke a rule, but no send.

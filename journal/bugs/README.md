@@ -7,7 +7,7 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | Rows | Cause | State | Cost |
 |---|---|---|---|
 | K6 | [In simulation, doubled churn on a full network lost deliveries](doubled-churn-loses.md) | mended; where many relays are outbound-only, by admitting less | while a relay fetches a last copy, its repair uses at most 90% of its declared link. With half of the relays outbound-only, about 15% less is admitted |
-| K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | partly: record nodes that get far too little CPU answer almost none of a crowd's queries in time, and a starved list or verdict can pass 15 s | a call a second to a node that is down, while a round waits for a silent one |
+| K2, X9 | [Queries gave up though a quorum was running](queries-give-up.md) | mended: record nodes that are short of CPU answer as many as they can, and tell the rest that they are busy | a call a second to a node that is down, while a round waits for a silent one |
 | K5 | [Liars in a change of epoch could freeze deliveries, or hide a release](liars-in-a-change-of-epoch.md) | partly: what is left takes more than f faulty nodes in one epoch, and is a stated limit | a signature for each node and release. A change waits 3 s for a dead node if a release is half voted |
 | K7 (damage before an upgrade) | [Damage from before a record node's checksums is summed as it is](old-damage-blessed.md) | partly: no fix is possible for a node's own notes, which the script flips | one more pass over the store, in the background, at an upgrade from before da7122e |
 | none | [A liar could date a link, and an expiry went back and forth](times-that-move.md) | mended, for links that are signed for from now on | a new term ends up to a second later. Each node signs one more stamp for a link. Commit 2609d00 can't read a record in which a link's owner has signed |

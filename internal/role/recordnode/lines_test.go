@@ -22,13 +22,17 @@ import (
 
 func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
-		const patience, crowd = 10 * time.Millisecond, 50
+		const patience, crowd = 10500 * time.Microsecond, 50
 		own, peerKey, relayKey := identity.NewKey(), identity.NewKey(), identity.NewKey()
 		is := func(key *identity.Key) func(identity.ID) bool {
 			return func(id identity.ID) bool { return id == key.ID() }
 		}
 		l := newLines(patience, is(peerKey), is(relayKey), prometheus.NewCounterVec(prometheus.CounterOpts{Name: "busy"}, []string{"step"}))
-		fillLines := func() {
+		var crowded atomic.Bool
+		fillLines := func() { // just ahead of a caller
+			if !crowded.Load() {
+				return
+			}
 			time.Sleep(time.Second)
 			for i := range byte(crowd) {
 				source := netip.PrefixFrom(netip.AddrFrom4([4]byte{192, 0, 2, i}), 32)
@@ -37,19 +41,14 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 			}
 			synctest.Wait()
 		}
-		var crowded atomic.Bool
-		greet := func(ctx context.Context, source netip.Prefix) error {
-			if crowded.Load() {
-				fillLines()
-			}
-			return l.greet(ctx, source)
-		}
 		mux, listener := http.NewServeMux(), listen(t)
 		transport.ServeEcho(mux)
 		transport.Handle(mux, wire.Watch, func(context.Context, identity.ID, wire.WatchRequest) (none wire.WatchReply, _ error) {
 			return none, nil
 		})
-		server := transport.Server{Key: own, Link: &transport.Link{}, Turn: greet, Handler: l.inTurn(mux), MaxConns: 10, Log: quiet}
+		greet := func(ctx context.Context, source netip.Prefix) error { fillLines(); return l.greet(ctx, source) }
+		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fillLines(); l.inTurn(mux).ServeHTTP(w, r) })
+		server := transport.Server{Key: own, Link: &transport.Link{}, Turn: greet, Handler: handler, MaxConns: 10, Log: quiet}
 		background(t, func(ctx context.Context) { _ = server.Serve(ctx, listener) })
 		node := network.Peer{ID: own.ID(), Addr: listener.Addr().String()}
 
@@ -68,6 +67,7 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 			return c
 		}
 		peer, relay, user := connected(peerKey), connected(relayKey), connected(identity.NewKey())
+		crowded.Store(true)
 		for name, c := range map[string]struct {
 			call   func(*transport.Client) error
 			caller *transport.Client
@@ -78,13 +78,11 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 			"a relay's other call": {echo, relay, true},
 			"a user's poll":        {poll, user, true},
 		} {
-			fillLines()
 			if err := c.call(c.caller); wire.Busy.Has(err) != c.busy || !c.busy && err != nil {
 				t.Errorf("%s got %v", name, err)
 			}
 		}
 
-		crowded.Store(true)
 		peer.Close()
 		if err := echo(peer); err != nil {
 			t.Errorf("a record node's handshake got %v", err)
