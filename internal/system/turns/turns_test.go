@@ -15,7 +15,7 @@ func TestAddressesTakeTurnsAndSoDoTheKeysAtEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		line := NewLine(1, time.Minute)
 		served := make(chan string, 8)
-		for _, caller := range strings.Fields("z0 a1 a1 a1 a1 a2 b3 c4") {
+		for caller := range strings.FieldsSeq("z0 a1 a1 a1 a1 a2 b3 c4") {
 			go func() {
 				if _, err := line.Wait(t.Context(), caller[:1], caller[1:]); err == nil {
 					served <- caller
