@@ -130,6 +130,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := l.play(ctx, random); err != nil {
 		return err
 	}
+	if l.links != nil {
+		bytes, err := l.links.punchedBytes(ctx)
+		l.check(err)
+		l.history.Add(history.Event{Punched: &bytes})
+	}
 	return l.inspect()
 }
 

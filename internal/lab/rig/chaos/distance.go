@@ -33,7 +33,7 @@ func (*links) moveClientsAway(ctx context.Context, congestion string) (stop func
 		ip rule add pref 2 table local; ip rule del pref 0
 		ip route change local 127.0.0.1 dev lo table local congctl lock %[2]s`, farMTU, congestion)
 	marking := fmt.Sprintf(`table ip far { chain out { type route hook output priority 20;
-		meta l4proto tcp ct mark %d meta priority none meta mark set 1; }; }`, clients)
+		meta l4proto tcp ct mark { %d, %d-0xffffffff } meta priority none meta mark set 1; }; }`, clients, clientFirst)
 	if err := errors.Join(run(ctx, routes, "sh", "-e"), run(ctx, marking, "nft", "-f", "-")); err != nil {
 		return nil, errors.Join(err, device.Close())
 	}

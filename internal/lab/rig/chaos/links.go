@@ -20,7 +20,7 @@ const clients = 0
 
 func newLinks(ctx context.Context) (*links, error) {
 	const marking = `table ip mark_connections { chain out { type filter hook output priority 0; }; }`
-	err := errors.Join(run(ctx, marking, "nft", "-f", "-"), run(ctx, "", "tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"))
+	err := errors.Join(run(ctx, marking+"\n"+punchRules, "nft", "-f", "-"), run(ctx, "", "tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"))
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func newLinks(ctx context.Context) (*links, error) {
 
 // enrol marks the connections that a node opens.
 func (*links) enrol(ctx context.Context, party int) error {
-	return run(ctx, fmt.Sprintf("add rule ip mark_connections out ct state new meta skgid %[1]d ct mark set %[1]d", party), "nft", "-f", "-")
+	return run(ctx, fmt.Sprintf("add rule ip mark_connections out ct state new meta skgid %[1]d ct mark set %[1]d", party)+punchMarks(party), "nft", "-f", "-")
 }
 
 // A flow is all packets from some parties to others.
@@ -37,16 +37,18 @@ type flow struct{ from, to []int }
 
 func (f flow) back() flow { return flow{f.to, f.from} }
 
-func (f flow) rules(action string) string {
-	set := func(parties []int) string {
-		var numbers []string
-		for _, party := range parties {
-			numbers = append(numbers, strconv.Itoa(party))
-		}
-		return "{ " + strings.Join(numbers, ", ") + " }"
+// set returns the parties' numbers for nft, each with the given bits.
+func set(parties []int, bits int) string {
+	var numbers []string
+	for _, party := range parties {
+		numbers = append(numbers, strconv.Itoa(party|bits))
 	}
+	return "{ " + strings.Join(numbers, ", ") + " }"
+}
+
+func (f flow) rules(action string) string {
 	return fmt.Sprintf("ct direction original ct mark %[1]s tcp dport %[2]s %[3]s; ct direction reply tcp sport %[1]s ct mark %[2]s %[3]s; ",
-		set(f.from), set(f.to), action)
+		set(f.from, 0), set(f.to, 0), action) + f.punchedRules(action)
 }
 
 // apply subjects flows to an action at a hook, until undo.

@@ -74,6 +74,7 @@ const (
 	Restricted = "deliveries handed off with a restriction"
 	Raced      = "links refused to a second home"
 	LiveFaults = "faults on nodes with live work"
+	Punched    = "MB sent on punched connections"
 )
 
 // Add adds other's counts to c.
@@ -230,6 +231,8 @@ func index(events []history.Event, skew time.Duration) *checker {
 			c.changes = append(c.changes, change{at, e.Change})
 		case e.Census != nil:
 			c.censuses = append(c.censuses, census{at, e.Census})
+		case e.Punched != nil:
+			c.Counts[Punched] += int(*e.Punched / 1e6)
 		}
 	}
 	c.noteOwners()

@@ -41,6 +41,7 @@ type Event struct {
 	Search  *Search  `json:"search,omitempty"`
 	Change  *Change  `json:"change,omitempty"`
 	Chain   *Chain   `json:"chain,omitempty"`
+	Punched *int64   `json:"punched,omitempty"` // the bytes that relays sent on punched connections
 }
 
 // A Setting describes a run.

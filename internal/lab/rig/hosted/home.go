@@ -20,28 +20,14 @@ const (
 	PCP       Mapping = "PCP"
 )
 
-// homeRules translate addresses and let nothing in, but for what miniupnpd adds to its chains.
-const homeRules = `table inet filter {
-	chain miniupnpd {}
-	chain prerouting_miniupnpd {}
-	chain postrouting_miniupnpd {}
-	chain input { type filter hook input priority 0; iifname != { "lo", "lan" } drop; }
-	chain forward { type filter hook forward priority 0; policy drop; iifname "lan" accept; ct state established,related accept; jump miniupnpd; }
-	chain prerouting { type nat hook prerouting priority -100; jump prerouting_miniupnpd; }
-	chain postrouting { type nat hook postrouting priority 100; oifname != "lan" masquerade; }
-}`
-
-// MakeHome turns h's namespace into a home router, with the host's programs on a private
+// MakeHome turns h's namespace into its [Router], with the host's programs on a private
 // network behind it. h's link must be a device of its name. route is options for their route.
 func (h *Host) MakeHome(ctx context.Context, route string) error {
-	h.home, h.OutboundOnly = true, true
-	return Script(ctx, fmt.Sprintf(`ip netns add %[1]s-home; ip -n %[1]s-home link set lo up
-		ip -n %[1]s link add lan type veth peer name eth0 netns %[1]s-home
-		ip -n %[1]s address add 192.168.1.1/24 dev lan; ip -n %[1]s link set lan up
-		ip -n %[1]s-home address add 192.168.1.2/24 dev eth0; ip -n %[1]s-home link set eth0 up
-		ip -n %[1]s-home route add default via 192.168.1.1 %[2]s
-		ip netns exec %[1]s sh -c 'echo 1 > /proc/sys/net/ipv4/ip_forward'
-		echo '%[3]s' | ip netns exec %[1]s nft -f -`, h.Name, route, homeRules))
+	if h.OutboundOnly = true; h.Router == NoRouter {
+		return h.onRouter(ctx, fmt.Sprintf(`nft "table inet filter { chain input { type filter hook input priority 0; iifname != lo tcp dport %d drop; }; }"`, nodePort))
+	}
+	h.home = true
+	return Script(ctx, h.Router.script(h.Name, h.namespace(), route))
 }
 
 // StartMapping runs miniupnpd on h's router, with its files in dir, until ctx ends.

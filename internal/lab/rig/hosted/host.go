@@ -30,6 +30,7 @@ type Host struct {
 	Machine      int            // that runs it
 	Remote       bool           // that is another one
 	OutboundOnly bool           // nothing gets in but by a mapped port
+	Router       Router         // that keeps callers out, in that case
 
 	home bool // see [Host.MakeHome]
 }
