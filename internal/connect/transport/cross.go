@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"syscall"
@@ -60,7 +61,7 @@ func (f *foothold) cross(ctx context.Context, to netip.AddrPort, listen bool) (n
 	}
 	conn, err := race(ctx, ways)
 	if err != nil {
-		return nil, errors.Join(ErrNoCrossing, err)
+		return nil, fmt.Errorf("%w: %w", ErrNoCrossing, err)
 	}
 	return conn, nil
 }
@@ -68,8 +69,9 @@ func (f *foothold) cross(ctx context.Context, to netip.AddrPort, listen bool) (n
 // keepDialling tries again after a reset, with which some routers answer a packet that comes too early.
 func (f *foothold) keepDialling(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
 	for pause := firstRedial; ; pause *= 2 {
+		again := time.After(pause)
 		conn, err := f.ports.dialFrom(ctx, f.port(), to.String())
-		if err == nil || wait.Sleep(ctx, pause) != nil {
+		if err == nil || wait.Until(ctx, again) != nil {
 			return conn, err
 		}
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -58,8 +59,9 @@ func readNote[Body any](r io.Reader) (body Body, err error) {
 	return body, binary.Read(r, binary.BigEndian, &body)
 }
 
-// expectNote reads a whole note, which must be of the given kind.
+// expectNote reads a whole note, which must be of the given kind, and the last thing that r brings.
 func expectNote[Body any](r io.Reader, kind noteKind) (none Body, _ error) {
+	r = bufio.NewReader(r) // a read that fills its buffer would wait its turn at a [Link]'s limit, and make this end late
 	if err := expectBytes(r, byte(kind)); err != nil {
 		return none, err
 	}
