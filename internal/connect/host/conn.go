@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
-	"baton/internal/core/network"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
@@ -37,8 +36,11 @@ func (h *Host) add(number machine.Conn) *conn {
 	return c
 }
 
-func (h *Host) dial(number machine.Conn, to network.Peer) {
-	c := h.add(number)
+func (h *Host) dial(order machine.Dial) {
+	c, dial := h.add(order.Conn), h.config.Client.Dial
+	if order.Direct {
+		dial = h.config.Punch
+	}
 	c.send(frame.Ours())
 	abandoned, cancel := context.WithCancel(context.Background())
 	c.cancel = cancel
@@ -47,7 +49,7 @@ func (h *Host) dial(number machine.Conn, to network.Peer) {
 		dialling, stop := context.WithCancel(context.WithoutCancel(run)) // the end of the run leaves every connection
 		defer stop()
 		defer context.AfterFunc(abandoned, stop)()
-		stream, err := h.config.Client.Dial(dialling, to)
+		stream, err := dial(dialling, order.To)
 		h.Inspect(func() {
 			switch {
 			case err != nil:

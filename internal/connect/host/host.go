@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/network"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
 )
@@ -28,6 +29,8 @@ var (
 type Config struct {
 	Machine machine.Machine
 	Client  *transport.Client // dials
+	// Punch makes the dials that are [machine.Dial.Direct], if the machine asks for any.
+	Punch func(context.Context, network.Peer) (*transport.Stream, error)
 
 	// Do does a job, and returns its event or nil. It may call Bytes and Post, and
 	// must return soon after ctx ends.
@@ -180,7 +183,7 @@ func (h *Host) carryOut(effect machine.Effect, from *conn, data []byte) {
 	case machine.Return:
 		h.held += h.buffers.takeBack(e.Buffer)
 	case machine.Dial:
-		h.dial(e.Conn, e.To)
+		h.dial(e)
 	case machine.Close:
 		if c := h.conns[e.Conn]; c != nil {
 			c.leave()

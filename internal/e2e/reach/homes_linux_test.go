@@ -81,12 +81,16 @@ func (h *home) is(kind wire.ReachKind) error {
 	return err
 }
 
-func TestRelaysBehindHomeRouters(t *testing.T) {
-	for _, program := range []string{"miniupnpd", "conntrack", "nft", "nsenter"} {
+func needPrograms(t *testing.T, programs ...string) {
+	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip(err)
 		}
 	}
+}
+
+func TestRelaysBehindHomeRouters(t *testing.T) {
+	needPrograms(t, "miniupnpd", "conntrack", "nft", "nsenter")
 	t.Parallel()
 	ct.Reserve(t, 13)
 	if !hosted.InIsolation(t, "BATON_TEST_BINARY="+ct.Binary(t)) {

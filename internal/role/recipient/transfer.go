@@ -21,6 +21,7 @@ import (
 	"baton/internal/engine/rebuild"
 	"baton/internal/engine/tuning"
 	"baton/internal/remote/holder"
+	"baton/internal/remote/punch"
 	"baton/internal/system/buffer"
 )
 
@@ -88,11 +89,12 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 	m := download.New(download.Config{
 		MaxConns: 2 * transport.MaxFlows(),
 		Delivery: t.Delivery, Geometry: t.geometry, Copies: t.record.Admitted.Copies, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
-		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole,
+		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole, Punches: true,
 	})
 	t.errand = e
 	t.host = host.New(host.Config{
 		Machine: m, Client: t.relays, Do: t.do, Lane: laneOf, Workers: laneWorkers,
+		Punch:       punch.NewCaller(t.Home.Network, t.relays, t.Delivery, t.me.Ticket).Dial,
 		BufferBytes: tuning.DownloadBytes, AlignedAt: crypt.NonceBytes,
 	})
 	t.lookout = newLookout(ctx, t)
