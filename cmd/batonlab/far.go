@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
 	"baton/internal/lab/rig"
+	"baton/internal/lab/rig/hosted"
 )
 
 func init() {
@@ -57,6 +59,12 @@ func init() {
 	flags.DurationVar(&c.Queue, "queue", 50*time.Millisecond, "how much a link queues before it drops")
 	flags.StringVar(&c.Congestion, "congestion", "bbr", "bbr or cubic, on every host, whatever a socket asks for")
 	flags.IntVar(&c.Relays, "relays", 12, "beside 5 record nodes")
+	flags.IntVar(&c.Outbound, "outbound", 0, "put this many of the relays behind routers, with no open port")
+	flags.Func("router", fmt.Sprint("put each user behind a router of this `KIND`, one of ", hosted.Routers()), func(name string) error {
+		router, err := hosted.RouterNamed(name)
+		c.Router = &router
+		return err
+	})
 	flags.Var(&uplink, "uplink", "each relay's rate (default 1Gbit, or with --sites a mix of 100, 250 and 600Mbit)")
 	flags.BoolVar(&c.Sites, "sites", false, "spread everybody over three sites that are 80, 160 and 250 ms apart")
 	flags.Float64Var(&c.BrokenPercent, "broken", 0, "the `PERCENT` of relays whose paths to half of the relays and users are dead or very lossy")
@@ -80,6 +88,8 @@ func checkFar(c rig.Far) error {
 		return fault.Usage.Errorf("--loss must be 0 to 50, and --broken 0 to 100")
 	case c.Kill < 0 || c.Kill > 2 || c.Kill > 0 && (c.Senders > 1 || c.Relays-c.Kill < 3):
 		return fault.Usage.Errorf("--kill must be 1 or 2, with one sender, and leave three relays")
+	case c.Outbound < 0 || c.Relays-c.Outbound < 3:
+		return fault.Usage.Errorf("--outbound can't be negative, and must leave three relays with an open port")
 	case c.MTU < 576 || c.MTU > 9000:
 		return fault.Usage.Errorf("--mtu must be 576 to 9000")
 	case c.Congestion != "bbr" && c.Congestion != "cubic":

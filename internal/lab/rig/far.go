@@ -37,6 +37,7 @@ type Far struct {
 	Congestion string        // of every host
 
 	Relays        int
+	Outbound      int     // of those, behind routers that keep ports
 	RelayMbit     float64 // 0 is 1,000, or at sites a mix of 100, 250 and 600
 	Sites         bool
 	BrokenPercent float64 // of the relays
@@ -65,7 +66,7 @@ func (f Far) Plan() Plan {
 		p.Records = append(p.Records, link(i, links.FastMbit))
 	}
 	for i, rank := range rand.New(rand.NewPCG(f.Seed, 0)).Perm(f.Relays) {
-		p.Relays = append(p.Relays, workload.Relay{Link: link(i, cmp.Or(f.RelayMbit, rates[i%len(rates)]))})
+		p.Relays = append(p.Relays, workload.Relay{Link: link(i, cmp.Or(f.RelayMbit, rates[i%len(rates)])), OutboundOnly: i >= f.Relays-f.Outbound})
 		if rank < int(math.Ceil(float64(f.Relays)*f.BrokenPercent/100)) {
 			p.Broken[i] = true
 		}
@@ -92,6 +93,8 @@ type FarTransfer struct {
 	Moved float64 `json:"moved"` // through the command's sockets
 	Wire  float64 `json:"wire"`  // over its link, with headers and what TCP sent again
 	Usual float64 `json:"usual"` // the share of the link that its median second filled
+	// Direct is the share of Wire that came straight from outbound-only relays.
+	Direct float64 `json:"direct,omitempty"`
 	Cost
 	Failure string `json:"failure,omitempty"`
 }
@@ -115,7 +118,7 @@ func (f Far) Report(played Played) FarReport {
 		t := FarTransfer{
 			Host: trip.Host, Site: trip.Link.Region, Seconds: round(seconds), Stretch: round(seconds * rate * float64(f.MTU-tcpIPBytes) / float64(f.MTU) / size),
 			Moved: round(float64(trip.Moved) / size), Wire: round(float64(trip.Wire) / size), Usual: round(float64(trip.Usual) / rate),
-			Cost: Cost{round(trip.CPUSeconds), trip.PeakBytes}, Failure: trip.Error,
+			Cost: Cost{round(trip.CPUSeconds), trip.PeakBytes}, Failure: trip.Error, Direct: round(float64(trip.Direct) / float64(max(trip.Wire, 1))),
 		}
 		if f.Trip > 0 {
 			t.Trips = round(seconds / f.Trip.Seconds())
@@ -136,6 +139,9 @@ func (r FarReport) Text() string {
 		for _, t := range transfers {
 			fmt.Fprintf(&text, "%-7s %-7s site %d %7.2f s, stretch %.3f, %.1f round trips, moved %.3f, wire %.3f, usually %.2f of the link, %.1f CPU s, %d MB",
 				verb, t.Host, t.Site, t.Seconds, t.Stretch, t.Trips, t.Moved, t.Wire, t.Usual, t.CPUSeconds, t.PeakBytes/1e6)
+			if t.Direct > 0 {
+				fmt.Fprintf(&text, ", %.1f%% straight from outbound-only relays", 100*t.Direct)
+			}
 			if t.Failure != "" {
 				text.WriteString(" FAILED: " + t.Failure)
 			}

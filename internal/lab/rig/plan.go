@@ -62,6 +62,8 @@ type Users struct {
 	Loss  float64       // the share of packets, each way
 	MTU   int
 	Cores int // to which each is held, or 0
+	// Router, if not nil, stands before each.
+	Router *hosted.Router
 }
 
 // PlanOf returns the plan that plays w as the seeded host does.
@@ -97,6 +99,9 @@ func (r *run) cast() {
 			at := add(trip.Link, links.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
 			at.SetRates(r.Directions(trip.Mbit, user > 0))
 			at.Cores, fastest = r.Users.Cores, max(fastest, trip.Mbit)
+			if r.Users.Router != nil {
+				at.OutboundOnly, at.Router = true, *r.Users.Router
+			}
 			r.users = append(r.users, &traveller{Trip: trip, parcel: p, recipient: user - 1, port: at})
 		}
 		p.users = r.users[len(r.users)-1-len(d.Recipients):]

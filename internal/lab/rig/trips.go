@@ -197,6 +197,7 @@ func (r *run) time(ctx context.Context, t *traveller, c client.Call, then func(*
 	trip, watched := r.tripOf(t, ""), watchLink(t)
 	c.Args, c.Then = append(c.Args, r.Flags...), func(done *history.Command) {
 		trip.Wire, trip.Usual = watched()
+		trip.Direct = t.port.FromHomes()
 		then(done)
 	}
 	command, result := r.clients.Once(ctx, c)

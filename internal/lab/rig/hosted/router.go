@@ -21,7 +21,7 @@ const (
 )
 
 func (r Router) String() string {
-	return [routerCount]string{"keeps ports", "shifts ports", "random ports", "full cone", "resets", "two in a row", "no router"}[r]
+	return [routerCount]string{"keeps-ports", "shifts-ports", "random-ports", "full-cone", "resets", "two-in-a-row", "none"}[r]
 }
 
 // Routers returns every kind.
@@ -30,6 +30,16 @@ func Routers() (all []Router) {
 		all = append(all, r)
 	}
 	return all
+}
+
+// RouterNamed undoes [Router.String].
+func RouterNamed(name string) (Router, error) {
+	for r := range routerCount {
+		if r.String() == name {
+			return r, nil
+		}
+	}
+	return 0, fmt.Errorf("%q is none of the routers %v", name, Routers())
 }
 
 // homeRules translate addresses and let nothing in, but for what miniupnpd adds to its chains.

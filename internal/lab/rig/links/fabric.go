@@ -28,6 +28,7 @@ type packet struct {
 	extra  int // bytes that it takes of a link beyond those
 	due    time.Duration
 	passed bool // the downlink
+	home   bool // an outbound-only host of this machine has sent it
 }
 
 func (n *Net) now() time.Duration { return time.Since(n.began) }
@@ -118,7 +119,7 @@ func (n *Net) collect(from *Port) {
 		if rand.Float64() < loss {
 			continue
 		}
-		if next := (&packet{data: slices.Clone(buffer[:size]), extra: wire - size, due: left + delay}); to.Remote {
+		if next := (&packet{data: slices.Clone(buffer[:size]), extra: wire - size, due: left + delay, home: from.OutboundOnly}); to.Remote {
 			n.trunks[to.Machine].carry(next, n.now)
 		} else {
 			to.expect(next)
@@ -170,7 +171,10 @@ func (p *Port) next(now time.Duration) (data []byte, wait time.Duration) {
 		}
 		first, _ := heap.Pop(&p.coming).(*packet)
 		if first.passed {
-			p.received.Add(int64(len(first.data) + first.extra))
+			bytes := int64(len(first.data) + first.extra)
+			if p.received.Add(bytes); first.home {
+				p.fromHomes.Add(bytes)
+			}
 			return first.data, 0
 		}
 		if first.due, first.passed = p.pass(&p.down, first.due, len(first.data)+first.extra); first.passed {

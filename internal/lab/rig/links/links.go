@@ -51,6 +51,7 @@ type Port struct {
 	// The rest is for packets that pass through this process.
 	device         *os.File
 	sent, received atomic.Int64
+	fromHomes      atomic.Int64
 	slowed, cutOff atomic.Bool
 	throttled      atomic.Bool
 
@@ -124,6 +125,9 @@ func (p *Port) Moved() (sent, received int64) {
 	}
 	return p.sent.Load(), p.received.Load()
 }
+
+// FromHomes returns the bytes that outbound-only hosts have sent straight to p. It is 0 on the machines' own network.
+func (p *Port) FromHomes() int64 { return p.fromHomes.Load() }
 
 // Backlog returns what the queues of p's link would add to a ping now. It is 0 on the machines' own network.
 func (p *Port) Backlog() time.Duration {
