@@ -99,7 +99,7 @@ func (o ReceiveOptions) receiving(user *account.Account, id deliveryID) (recipie
 	options.Out, options.Only, options.Entries = o.Out, o.Only, o.Entries
 	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
 	list := newHashList(id)
-	if o.HashList != "" { // a preview would wait for holders with no hold on the release
+	if options.Hashed = o.HashList != ""; options.Hashed { // a preview would wait for holders with no hold on the release
 		options.Vet = func(files *listing.Listing, only listing.Selection) error {
 			list.Listing, list.Only = files, only
 			return list.CheckPlace(o.HashList, filepath.Join(o.Out, files.Name))
@@ -163,7 +163,9 @@ func check(ctx context.Context, user *account.Account, id deliveryID, path, hash
 	if err := list.CheckPlace(hashList, path); err != nil {
 		return err
 	}
-	sums, err := recipient.Check(ctx, user.Receiving(id), path)
+	options := user.Receiving(id)
+	options.Hashed = true
+	sums, err := recipient.Check(ctx, options, path)
 	if err != nil {
 		return err
 	}
@@ -174,15 +176,13 @@ func newHashList(id deliveryID) mhl.List {
 	return mhl.List{Version: Version(), Comment: "baton delivery " + id.String()}
 }
 
-// saveHashList writes the list of the package at path to file, unless its bytes are no longer those behind sums.
+// saveHashList writes the list of the package at path to file. Its hashes are those of the bytes that were verified.
 func saveHashList(ctx context.Context, user *account.Account, list mhl.List, file, path string, sums *recipient.Sums) error {
-	return sums.Read(path, func(read func([]byte, int64) error) error {
-		hashes, err := list.Hash(ctx, read, user.Progress)
-		if err != nil {
-			return err
-		}
-		return list.Store(file, hashes)
-	})
+	hashes, err := sums.Hashes(ctx, path, user.Progress)
+	if err != nil {
+		return err
+	}
+	return list.Store(file, hashes)
 }
 
 // previewHashList returns the list of the files that o chooses.

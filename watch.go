@@ -248,7 +248,7 @@ func (w *watcher) fetch(ctx context.Context, id deliveryID, dir string) (watch.F
 
 func (w *watcher) receive(ctx context.Context, user *account.Account, id deliveryID, dir string) (watch.Fetched, error) {
 	options := user.Receiving(id)
-	options.Out = dir
+	options.Out, options.Hashed = dir, w.HashList
 	got, err := user.Receive(ctx, options)
 	if err != nil {
 		return watch.Fetched{}, err

@@ -89,7 +89,7 @@ func (h *Hasher) Forget(r listing.Range) {
 	}
 }
 
-// Finish reads what the files still lack, one file at a time, which a spinning disk needs. No other call may overlap with it.
+// Finish reads what the files still lack, one file at a time, which a spinning disk needs. Only read may call h meanwhile.
 func (h *Hasher) Finish(ctx context.Context, read reader, tracker *progress.Tracker) (Hashes, error) {
 	var done int64
 	for _, taken := range h.taken {

@@ -14,9 +14,9 @@ const (
 	// firstLead lets single reads seek a few times, unless that is much of a row's time.
 	// mostLead bounds how long they go on once they are the slower way.
 	firstLead, mostLead = 60 * time.Millisecond, time.Second
-	// The quicker way is kept for some rows before the other is tried, and four times as long after each win.
+	// The quicker way is kept for some rows before the other is tried, and longer after each win.
 	// Single reads start with more, since a row of many costs a disk most of a second, and a try costs a share only firstLead.
-	firstSingly, longestRun = 16, 128
+	firstSingly, longestSingly, longestMany = 16, 1024, 128
 )
 
 // A Reader decides how many pieces of a row are read at once. A spinning disk is quickest with one at a
@@ -91,9 +91,9 @@ func (r *Reader) learn(took time.Duration, pieces int, widened bool) {
 		r.singly++
 	case r.singly == 0:
 		r.singly, r.pace, r.lead = max(r.singlyRun, firstSingly), took/time.Duration(pieces), min(firstLead, took/8)
-		r.singlyRun = min(4*r.singly, longestRun)
+		r.singlyRun = min(8*r.singly, longestSingly)
 	case widened:
-		r.singly, r.singlyRun, r.manyRun = -r.manyRun, 0, min(max(4*r.manyRun, 4), longestRun)
+		r.singly, r.singlyRun, r.manyRun = -r.manyRun, 0, min(max(2*r.manyRun, 1), longestMany)
 	default:
 		gain := time.Duration(pieces)*r.pace - took
 		if r.singly, r.lead = r.singly-1, min(r.lead+gain, mostLead); gain > 0 {

@@ -30,7 +30,7 @@ func (s *session) check(ctx context.Context, path string) (*Sums, error) {
 	}
 	c := &inspection{transfer: t, path: path}
 	err = t.run(ctx, c, false)
-	if c.view != nil {
+	if t.pkg.sums.endTrail(err == nil); c.view != nil {
 		_ = c.view.Close() // it was only read
 	}
 	return t.pkg.sums, err
@@ -58,7 +58,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 		if c.view, err = dest.Inspect(ctx, c.path, c.pkg.listing); err != nil {
 			return nil, suggestInner(err, filepath.Join(c.path, c.pkg.listing.Name))
 		}
-		c.pkg.files, c.pkg.sums = c.view, newSums(c.pkg)
+		c.useFiles(ctx, c.view)
 		return download.Plan{Check: true}, nil
 	case download.Check:
 		return c.checkBytes(ctx)

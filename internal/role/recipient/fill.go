@@ -19,6 +19,8 @@ type filling struct {
 	kept    func(index int) bool // from an earlier run, or in files under the final name, and not yet checked
 	earlier func(index int) bool // the former
 	meter   *meter
+
+	readsBack bool // all that it writes, so a hash list can wait for that
 }
 
 // fill plans to fetch what is missing while it checks what was kept.
@@ -45,8 +47,8 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	unchecked := func(index int) bool { return earlier(index) || kept(index) && !r.compared.Has(index) }
 	plan.Held = setOf(filter(filter(p.wanted(), kept), p.whole))
 	plan.Fetch = setOf(filter(p.wanted(), func(index int) bool { return !kept(index) }))
-	if r.dest.TakesAnyOrder() {
-		plan.First = download.OwnStripe(r.geometry, r.Home.Key.ID())
+	if own := download.OwnStripe(r.geometry, r.Home.Key.ID()); r.dest.TakesAnyOrder() && p.sums.mayBeginAt(own) {
+		plan.First = own
 	}
 	count, _ := p.bytes(filter(p.wanted(), unchecked))
 	plan.Check = count > 0
@@ -59,8 +61,9 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 		meter.see(index)
 		meter.pass(index)
 	}
-	r.Progress.Expect(r.dest.Unread())
-	r.filling = &filling{r, l, unchecked, earlier, meter}
+	unread := r.dest.Unread()
+	r.Progress.Expect(unread)
+	r.filling = &filling{r, l, unchecked, earlier, meter, unread == p.only.Bytes(p.listing)}
 	r.tally.Store(&tally{meter, l, p.only.Bytes(p.listing)})
 	return plan, nil
 }
@@ -105,10 +108,11 @@ func (f *filling) write(ctx context.Context, index int, sealed []byte) (held boo
 	if err != nil {
 		return false, err
 	}
-	f.pkg.sums.note(index, plain)
+	sum := f.pkg.sums.note(index, plain)
 	if err := f.dest.WriteAt(plain, off); err != nil {
 		return false, err
 	}
+	f.pkg.sums.pass(index, plain, sum, !f.readsBack)
 	f.marks.set(index, sealed)
 	f.meter.see(index)
 	f.meter.pass(index)

@@ -30,7 +30,7 @@ func Receive(ctx context.Context, opts Options) (Result, error) {
 	if err != nil || !part.looksWhole {
 		return part, err
 	}
-	whole, err := receiveChosen(ctx, Options{Home: opts.Home, Client: opts.Client, Progress: opts.Progress, Delivery: opts.Delivery, Records: opts.Records, Out: opts.Out, unasked: true})
+	whole, err := receiveChosen(ctx, Options{Home: opts.Home, Client: opts.Client, Progress: opts.Progress, Delivery: opts.Delivery, Records: opts.Records, Out: opts.Out, Hashed: opts.Hashed, unasked: true})
 	if fault.Local.Has(err) {
 		opts.Progress.Warn("every file is there now, but can't be signed for: " + err.Error())
 		return part, nil
@@ -123,6 +123,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 }
 
 func (r *reception) close() {
+	r.pkg.sums.endTrail(false)
 	if r.reporter.stop(); r.filling != nil {
 		r.filling.ledger.close()
 	}
@@ -195,7 +196,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	} else if err != nil {
 		return plan, err
 	}
-	p.files, p.sums = r.dest, newSums(p)
+	r.useFiles(ctx, r.dest)
 	r.opened.Store(true)
 	// A full home must not keep a package that is there from its receipt.
 	switch err := places.Note(r.dest.PartialPath()); {
@@ -223,6 +224,7 @@ func (r *reception) replace(ctx context.Context, wrong []dest.Difference) (plan 
 	case r.released():
 		return plan, ended(r.record)
 	}
+	r.pkg.sums.endTrail(true) // no read may overlap with the next call
 	if err := r.dest.Replace(ctx); err != nil {
 		return plan, err
 	}
@@ -251,6 +253,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	}
 	r.Progress.Rename("syncing")
 	defer r.localWork(ctx)()
+	r.pkg.sums.endTrail(true)
 	r.keepLock() // the files may be taken away as soon as they have their name
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		_, bytes := r.pkg.bytes(slices.Values(piecesOf(r.geometry, ranges)))

@@ -24,6 +24,7 @@ type Options struct {
 	Client   *transport.Client
 	Progress *progress.Tracker
 	Delivery delivery.ID
+	Hashed   bool // [Sums.Hashes] will be asked for
 
 	// What the caller has fetched already. Each may be nil.
 	Records   *quorum.Client

@@ -35,6 +35,7 @@ type Sums struct {
 	only     listing.Selection
 	byPiece  []atomic.Uint64
 	reader   tree.Reader
+	trail    *trail // or nil
 	rooms    sync.Pool
 }
 
@@ -68,7 +69,13 @@ func (s *Sums) of(index int, plain []byte) uint64 {
 }
 
 // note takes a piece's plaintext. If that then fails its check, the right one must be noted before any use.
-func (s *Sums) note(index int, plain []byte) { s.byPiece[index].Store(s.of(index, plain)) }
+func (s *Sums) note(index int, plain []byte) (sum uint64) {
+	sum = s.of(index, plain)
+	if old := s.byPiece[index].Swap(sum); old != 0 && old != sum {
+		s.forget(index)
+	}
+	return sum
+}
 
 // read reads a piece into room, and reports whether it is as it was noted.
 func (s *Sums) read(files contents, index int, room []byte, hasRead func()) (plain []byte, same bool, err error) {
@@ -76,7 +83,11 @@ func (s *Sums) read(files contents, index int, room []byte, hasRead func()) (pla
 	plain = room[:span.Length]
 	err = files.ReadAt(plain, span.Offset)
 	hasRead()
-	return plain, err == nil && s.of(index, plain) == s.byPiece[index].Load(), err
+	sum := s.of(index, plain)
+	if same = err == nil && sum == s.byPiece[index].Load(); same {
+		s.pass(index, plain, sum, true)
+	}
+	return plain, same, err
 }
 
 // lock is for when all is wanted, and every piece is noted.

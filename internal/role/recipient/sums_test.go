@@ -3,11 +3,15 @@ package recipient
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
+	"baton/internal/system/progress"
 )
 
 type memory []byte
@@ -56,5 +60,50 @@ func TestAGuardGivesOnlyVerifiedBytes(t *testing.T) {
 	files[7] = 'X'
 	if err := sums.guard(files).ReadAt(got, 2); !fault.Local.Has(err) {
 		t.Errorf("a changed byte gives %v", err)
+	}
+}
+
+// counted are contents that count their reads.
+type counted struct {
+	memory
+	reads atomic.Int32
+}
+
+func (c *counted) ReadAt(p []byte, off int64) error {
+	c.reads.Add(1)
+	return c.memory.ReadAt(p, off)
+}
+
+func TestAHashListReadsOnlyThePiecesThatCameEarly(t *testing.T) {
+	for early, order := range map[int32][]int{0: {1, 2, 3}, 1: {2, 1, 3}} {
+		sums, files := noted(t)
+		disk := &counted{memory: files}
+		sums.startHashes(t.Context(), disk)
+		sums.pass(1, []byte("XXXX"), sums.note(1, []byte("XXXX")), false)
+		for _, index := range order {
+			plain := files[4*(index-1) : min(4*index, len(files))]
+			sums.pass(index, plain, sums.note(index, plain), true)
+		}
+		sums.endTrail(true)
+		hashes, err := sums.Hashes(t.Context(), t.TempDir(), progress.New(nil)) // there is nothing to read there
+		check(t, err)
+		if want := []uint64{xxhash.Sum64String("aaaaaa"), xxhash.Sum64String("bbb"), xxhash.Sum64String("cc")}; !slices.Equal(hashes[1:], want) || disk.reads.Load() != early {
+			t.Errorf("the order %v gives %x after %d reads, want %x after %d", order, hashes[1:], disk.reads.Load(), want, early)
+		}
+	}
+}
+
+func TestProgressNeverRunsBackwards(t *testing.T) {
+	sums, _ := noted(t)
+	tracker := progress.New(nil)
+	m := newMeter(sums.geometry, tracker, "receiving", 11)
+	for at, step := range []struct {
+		do    func(int)
+		index int
+		want  int64
+	}{{m.see, 1, 4}, {m.unsee, 1, 4}, {m.see, 1, 4}, {m.see, 2, 8}, {m.see, 3, 10}, {m.see, 3, 10}} {
+		if step.do(step.index); tracker.Snapshot().Done != step.want {
+			t.Errorf("step %d shows %d bytes, want %d", at, tracker.Snapshot().Done, step.want)
+		}
 	}
 }

@@ -105,6 +105,13 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 	return t.host.Run(ctx)
 }
 
+// useFiles says where the package's bytes are.
+func (t *transfer) useFiles(ctx context.Context, files contents) {
+	if t.pkg.files, t.pkg.sums = files, newSums(t.pkg); t.Hashed {
+		t.pkg.sums.startHashes(ctx, files)
+	}
+}
+
 func (s *session) isRoot(lot int, hashes []digest.Hash) bool {
 	return merkle.Lot(s.Delivery, lot, hashes) == s.lotRoots[lot]
 }
