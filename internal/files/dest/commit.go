@@ -1,6 +1,7 @@
 package dest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -78,6 +79,9 @@ func (d *Dest) commitStage(ctx context.Context, check Check) error {
 // settle syncs the stage and reads what is in doubt, until all is found right and stays untouched. It returns the plan for its move.
 func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err error) {
 	if err := d.area.checkInPlace(); err != nil { // before hours of reading, and again after them
+		return nil, err
+	}
+	if err := cmp.Or(d.stage.copyBorrowed(ctx), d.stage.release(true)); err != nil {
 		return nil, err
 	}
 	for reads := 0; ; reads++ {

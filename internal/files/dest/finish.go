@@ -24,9 +24,6 @@ const (
 // review returns the files that are not finished, or were touched since, and the folders and links that
 // it had to make. It ends the guards of the finished files, which Windows would not move.
 func (s *stage) review(ctx context.Context) (doubtful []int, err error) {
-	if err := cmp.Or(s.copyBorrowed(ctx), s.release(true)); err != nil {
-		return nil, err
-	}
 	defer s.tree.Release()
 	fresh := make([]bool, len(s.listing.Entries))
 	err = s.eachFolder(ctx, func(i int) (err error) {
@@ -106,11 +103,16 @@ func (s *stage) isVouchedFor(i int) bool {
 		return false
 	}
 	info, err := s.tree.Lstat(i)
-	vouched := err == nil && s.guards.vouch(i, info)
+	vouched := err == nil && s.isFilled(i) && s.guards.vouch(i, info)
 	if !vouched || s.clock.tells {
 		s.guards.drop(i)
 	}
 	return vouched
+}
+
+// isFilled reports whether every byte of entry i was written by this run, or kept and so checked by it.
+func (s *stage) isFilled(i int) bool {
+	return !slices.ContainsFunc(s.written.gaps(s.rangeOf(i)), func(gap Range) bool { return !s.kept.covers(gap) })
 }
 
 func (s *stage) finishFile(i int) error {

@@ -89,10 +89,9 @@ func (s *stage) followBatch(ctx context.Context, check Check) (worked bool) {
 
 // arrived notes that r is written.
 func (s *stage) arrived(r Range) {
-	if s.follower.wake == nil {
+	if s.written.add(r); s.follower.wake == nil {
 		return
 	}
-	s.written.add(r)
 	for span := range s.layout.Spans(r) {
 		if i, all := span.Entry, s.rangeOf(span.Entry); s.only.Has(i) && s.written.covers(all) && (!s.borrows(i) || s.own.covers(all)) {
 			s.follower.update(i, func(g *gate) { g.whole = true })

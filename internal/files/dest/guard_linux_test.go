@@ -204,6 +204,22 @@ func TestAFileInPlaceThatChangesOrGoesAfterItsCheckIsFetched(t *testing.T) {
 	}
 }
 
+func TestAGuardVouchesOnlyForBytesThatWereWritten(t *testing.T) {
+	p := pack(t, files{"film/a": noise(largeFileBytes), "film/b": "b"})
+	for _, there := range []files{nil, {"film/a": string(p.contents[:largeFileBytes-3]) + "TAG"}} {
+		out := treetest.Write(t, t.TempDir(), there)
+		d, err := Open(t.Context(), out, p.listing, Options{Consent: Consent{Overwrite: true}})
+		must(t, err)
+		if there != nil {
+			must(t, d.WriteAt(p.contents[:1<<20], 0)) // the file in place has these
+		}
+		must(t, errors.Join(d.WriteAt(p.contents[1<<20:], 1<<20), os.RemoveAll(filepath.Join(out, "film/a"))))
+		d.final.tree.Release()
+		wantChanged(t, p, d, Range{Length: largeFileBytes})
+		must(t, d.Close())
+	}
+}
+
 func TestARangeSetKnowsItsGaps(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {

@@ -54,9 +54,8 @@ func (d *Dest) survey(ctx context.Context) error {
 // Keep names the ranges that an earlier run has written. It must come before any read or write.
 func (d *Dest) Keep(ranges iter.Seq[Range]) {
 	s := d.stage
-	var kept rangeSet
 	for r := range ranges {
-		kept.add(r)
+		s.kept.add(r)
 		for span := range d.layout.Spans(r) {
 			if s.borrows(span.Entry) && s.hadBytes[span.Entry] {
 				s.own.add(Range{Off: r.Off + span.From, Length: span.To - span.From})
@@ -66,8 +65,8 @@ func (d *Dest) Keep(ranges iter.Seq[Range]) {
 	if !d.clock.tells {
 		return
 	}
-	s.kept = d.filesThat(func(i int) bool { return s.hadBytes[i] && kept.covers(d.rangeOf(i)) })
-	for _, i := range s.kept {
+	s.keptWhole = d.filesThat(func(i int) bool { return s.hadBytes[i] && s.kept.covers(d.rangeOf(i)) })
+	for _, i := range s.keptWhole {
 		s.follower.shut(i)
 	}
 }
@@ -78,7 +77,7 @@ func (d *Dest) ReadyToCheck(ctx context.Context) error {
 	s := d.stage
 	s.follower.turn.Lock()
 	defer s.follower.turn.Unlock()
-	_, err := s.finishFiles(ctx, s.kept, true)
+	_, err := s.finishFiles(ctx, s.keptWhole, true)
 	return err
 }
 
@@ -89,7 +88,7 @@ func (d *Dest) Unread() (bytes int64) {
 		if s.inPlace(i) {
 			return !d.clock.tells && (!d.holds.possible || maxHolds == 0)
 		}
-		_, kept := slices.BinarySearch(s.kept, i)
+		_, kept := slices.BinarySearch(s.keptWhole, i)
 		return !kept && !s.guards.suit(d.listing.Entries[i].Size)
 	}) {
 		bytes += d.listing.Entries[i].Size

@@ -42,13 +42,14 @@ type stage struct {
 	consent Consent
 	guards  guards
 
-	follower follower
-	present  findings              // see [stage.borrows]
-	own      rangeSet              // the staged bytes of the files that borrow
-	written  rangeSet              // by this run
-	hadBytes []bool                // when this run began
-	kept     []int                 // the files that an earlier run has left whole
-	syncErr  atomic.Pointer[error] // the system tells it only once
+	follower  follower
+	present   findings              // see [stage.borrows]
+	own       rangeSet              // the staged bytes of the files that borrow
+	written   rangeSet              // by this run
+	hadBytes  []bool                // when this run began
+	kept      rangeSet              // from an earlier run
+	keptWhole []int                 // the files that lie in that
+	syncErr   atomic.Pointer[error] // the system tells it only once
 
 	syncAllReports bool
 	sweepErr       error
