@@ -49,7 +49,8 @@ func (b *Board) introduce(ctx context.Context, caller *socket, n note) {
 		return
 	}
 	ends := [2]*socket{caller, attached}
-	context.AfterFunc(ctx, func() { _, _ = caller.Close(), attached.Close() })
+	context.AfterFunc(ctx, func() { _ = caller.Close() })
+	go attached.closeOn(caller.closed) // only the caller's connection counts against the server's limit
 	var trips [2]time.Duration
 	for i, end := range ends {
 		told, err := expectNote[distance](end, distanceNote)
