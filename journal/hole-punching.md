@@ -1,7 +1,7 @@
 # Hole punching
 
 Half of the relays have no open port, and recipients could reach them only through a splice, which costs a reachable relay as much as serving the bytes itself.
-In a model of 2,000 relays, that bounded recipients to 38% of all uplink, where 79% was left after repair. The rules are in [the manual](../docs/custody.md#relays-without-an-open-port).
+In a model of 2,000 relays, that bounded recipients to 38% of all uplink, where 79% was left after repair. The rules are in [the manual](../docs/custody.md#hole-punching).
 
 ## Libraries
 
@@ -28,3 +28,32 @@ The last two were judged by their designs, and not tried.
 | A direct dial is punched or fails, and the scheduler decides what follows | racing a punch against a splice in the dialler | A race delays the splice by its head start, and hides from the scheduler what it got. |
 
 Guessing the ports of a router that changes them was left out. It takes hundreds of dials for each connection, which looks like a port scan and breaks the bound on the rate.
+
+## Behind real routers
+
+`TestPunchesThroughEveryKindOfRouter` puts a relay and a recipient behind each of seven kinds of router, made with nftables. The round trip between them is 90 ms, and 50 ms from each to a middle relay.
+A trial build dialled each pair up to 20 times there:
+
+| Pairs | Dials that worked | Time of a dial |
+|---|---|---|
+| The 38 that the design allows | 760 of 760 | 1.0 s for the first, which gets the permit; 0.39 s for later ones |
+| The 7 in which the relay's router picks ports at random | none | refused in under 0.8 s, with no packet between the two |
+| The 4 in which the recipient's does, and the relay's filters by port | none | 7.3 s, for a try through each middle relay |
+
+All of those routers are Linux's connection tracking under different rules, and the paths lose nothing. So this says nothing of the share that works on the Internet.
+
+**The first run failed for 12 of the 38 pairs**, all those in which the recipient's side answers with a reset and the relay's is silent. The cause was `--limit`. The link lets a short read pass ahead of the pieces
+only if it does not fill its buffer, and the introduction was read in three exact steps. Each waited half a second for its turn, and by then the relay had used up its dials. One buffered read mended it, and took a dial from 2.0 s to 0.39 s.
+A test with no download beside the punch would not have found it.
+
+## What it gains and costs
+
+[Performance](../docs/performance.md#hole-punching) has the figures, which compare the commit that connects the punch to the scheduler with its parent. Where the reachable relays were the limit, a download took 21.0 s in place of 28.7 s.
+Where every punch failed, the medians moved by -2% to +0.4%, which is within the spread of the runs. Tries added up to 0.5% to the bytes on the link for 25 MB, and about 0.1% or less for 150 MB.
+
+The outbound-only half gave 26 to 35% of the bytes in the first case, where half would have been best. I have not traced why. Placement gives them only about 43% of the copies, and a download of 20 s spends its first seconds without them.
+
+## The fault runs
+
+Those runs are on loopback, and told a connection's two parties by a node's port and the group that dialled. A punched connection has neither, so it would have passed through every partition.
+The lab now learns a client's port from the first bytes of its note, marks the connection with the relay that dials it, and drops the resets that loopback would send at once. `TestFaultsStrikePunchedConnections` checks that.

@@ -18,7 +18,7 @@ and the record nodes' dial-back ran on such relays unchanged, at the first try.
 | The attachment is a held poll | a stream with pings | It is an ordinary call, and its own sign of life. |
 | Middle relays are drawn, and replaced after 3 to 9 hours | keeping each while it works | Colluders who stay would collect attachments as honest relays leave, as they would copies. |
 
-None of the alternatives was built. Hole punching was not either: the senders that are left behind are the slowest, and pay for handshakes with more holders, not for splices.
+None of the alternatives was built. [Hole punching](hole-punching.md) came later, and only for recipients: the senders that are left behind are the slowest, and pay for handshakes with more holders, not for splices.
 
 ## Mapping ports
 
