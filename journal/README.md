@@ -23,6 +23,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
 - [other-systems](other-systems.md): what ZFS, macOS and Windows do otherwise, URLs as paths, and a link in a file.
 - [proxies](proxies.md): sparing a password that a proxy has refused, and naming a refusal once.
+- [gateways](gateways.md): one name on port 443 for a whole network: how gateways are named, who may pass, and what it costs.
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
 - [what-was-checked](what-was-checked.md): verdicts that say what they rest on, overdue scrubs, and reports of refused downloads.
 - [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.

@@ -113,7 +113,7 @@ func TestNodesCannotDecrypt(t *testing.T) {
 	if !decrypts("recipient") {
 		t.Fatal("the check does not see that a recipient decrypts")
 	}
-	for _, role := range []string{"relay", "keeper", "recordnode", "registry"} {
+	for _, role := range []string{"relay", "keeper", "recordnode", "registry", "gateway"} {
 		if decrypts(role) {
 			t.Errorf("the role %s can reach core/crypt", role)
 		}

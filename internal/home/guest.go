@@ -58,7 +58,7 @@ func (h *Home) Heed(ctx context.Context, link network.DeliveryLink) error {
 	if h.Network.First().Hash() != net.First().Hash() {
 		return fault.WithHint(fmt.Errorf("the link is for another network than %q, which %s is on", h.Network.Name, h.Dir), "set "+Variable+" to another folder")
 	}
-	if err := h.Network.Follow(net.Links(epoch.First)...); err != nil {
+	if err := h.Network.Learn(net); err != nil {
 		return fmt.Errorf("the link's record nodes: %w", err)
 	}
 	h.linked.Store(&link.Locator)

@@ -11,7 +11,6 @@ import (
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/codec"
-	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -118,7 +117,7 @@ func (h *Home) takeUpEpochs() error {
 	if known == nil || known.First().Hash() != h.Network.First().Hash() {
 		return nil // the invite has all that is needed, as a rule
 	}
-	return h.Network.Follow(known.Links(epoch.First)...)
+	return h.Network.Learn(known)
 }
 
 // makeKey gives h a key that survives a power cut, unless it has one.
@@ -179,7 +178,7 @@ func (h *Home) register(ctx context.Context, token network.Token, tracker *progr
 	if _, err := h.Member.Check(h.Network, h.Key.ID(), network.User); err != nil {
 		return fault.WithHint(fault.Usage.Errorf("this is no invite for a user: %w", err), "a relay's invite goes to `baton relay init`")
 	}
-	client := transport.NewClient(h.Key, &transport.Link{})
+	client := transport.NewUserClient(h.Key, &transport.Link{}, h.Network)
 	defer client.Close()
 	records := quorum.New(h.Network, h.Key, client)
 	tracker.Phase("joining", 0)

@@ -28,7 +28,7 @@ type Cluster struct {
 	Users   map[string]User `json:"users"`
 }
 
-// A Node is a relay or a record node.
+// A Node is a relay, a record node or a gateway.
 type Node struct {
 	Name    string       `json:"name"`
 	Role    nodedir.Role `json:"role"`

@@ -51,6 +51,7 @@ func upCommand(dir *string) *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&options.Relays, "relays", defaultRelays, "how many relays")
 	flags.IntVar(&options.OutboundOnly, "outbound-only", 0, outboundUsage)
+	flags.StringArrayVar(&options.Gateways, "gateway", nil, "also start a gateway at this `address`; :0 is any free loopback port")
 	flags.IntVar(&options.Records, "records", defaultRecords, "how many record nodes")
 	flags.StringSliceVar(&options.Users, "users", defaultUsers, "the users' `names`")
 	flags.Var((*units.Size)(&options.Capacity), "capacity", "the space that each relay offers")

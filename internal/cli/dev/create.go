@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 
@@ -32,7 +33,7 @@ func newNode(options Options, role nodedir.Role, index int, key *identity.Key, a
 }
 
 // create makes the folders of a new cluster. It starts nothing.
-func create(options Options, ports *portPool) (*Cluster, error) {
+func create(ctx context.Context, options Options, ports *portPool) (*Cluster, error) {
 	c := &Cluster{Network: filepath.Join(options.Dir, authority.NetworkFile), Users: map[string]User{}}
 	described := &network.Network{
 		Name: "dev", Faulty: network.DefaultFaulty(options.Records), Private: true,
@@ -48,6 +49,10 @@ func create(options Options, ports *portPool) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	gateways, err := createGateways(ctx, options, operator, ports)
+	if err != nil {
+		return nil, err
+	}
 	var group errgroup.Group
 	for i, node := range c.Nodes {
 		group.Go(func() error {
@@ -57,7 +62,9 @@ func create(options Options, ports *portPool) (*Cluster, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return c, c.createRelays(options, operator, ports)
+	err = c.createRelays(options, operator, ports)
+	c.Nodes = append(c.Nodes, gateways...)
+	return c, err
 }
 
 // createRelays makes the folders of options.Relays more relays.

@@ -129,6 +129,9 @@ func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node
 				if node.Role == nodedir.Record {
 					return operate.RecordReady(ctx, client, node.Peer())
 				}
+				if node.Role == nodedir.Gateway {
+					return gatewayReady(ctx, client, node)
+				}
 				boots[i], err = transport.Do(ctx, client, node.Peer(), wire.DialBack, wire.None{})
 				if err != nil && isResting(ctx, node) {
 					return nil

@@ -38,6 +38,7 @@ type Options struct {
 	Relays       int    // [NoRelays] for none
 	OutboundOnly int    // of those
 	Records      int
+	Gateways     []string // their addresses; see [AnyPort]
 	Users        []string
 	Capacity     int64 // of each relay, in bytes
 	TimeScale    int
@@ -73,6 +74,15 @@ func (o Options) check() error {
 			return fault.Usage.Errorf("the user %.80q is named twice, or can't name a folder", name)
 		}
 	}
+	for i, addr := range o.Gateways {
+		if addr == AnyPort {
+			continue
+		} else if err := cmp.Or(network.CheckGatewayAddr(addr), (&network.Network{Private: true}).CheckAddr(addr)); err != nil {
+			return err
+		} else if slices.Contains(o.Gateways[:i], addr) {
+			return fault.Usage.Errorf("the gateway %s is given twice", addr)
+		}
+	}
 	if o.OutboundOnly < 0 || o.OutboundOnly > o.Relays {
 		return fault.Usage.Errorf("--outbound-only must be 0 to %d, the number of relays", o.Relays)
 	}
@@ -105,11 +115,11 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	c, err := Load(options.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		var ports *portPool
-		if ports, err = reserve(ctx, options.Records+options.Relays, nil); err != nil {
+		if ports, err = reserve(ctx, options.Records+options.Relays+len(options.Gateways), nil); err != nil {
 			return nil, err
 		}
 		defer ports.release()
-		c, err = create(options, ports)
+		c, err = create(ctx, options, ports)
 	} else if err == nil {
 		err = c.checkStopped(options.Dir)
 		for _, node := range c.Nodes { // the program that made it may be older, or gone

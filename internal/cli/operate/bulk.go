@@ -20,7 +20,7 @@ const bulkPeers = 2
 
 // checkBulk finds a path that carries small packets and silently drops full ones.
 // Nodes then seem up, and every transfer hangs.
-func checkBulk(ctx context.Context, n *network.Network, relays *roster.Roster) []finding {
+func checkBulk(ctx context.Context, n *network.Network, key *identity.Key, relays *roster.Roster) []finding {
 	records, listed := n.Newest().Records, relays.Relays()
 	var peers []network.Peer
 	for _, i := range rand.Perm(len(records))[:min(len(records), bulkPeers)] {
@@ -30,7 +30,7 @@ func checkBulk(ctx context.Context, n *network.Network, relays *roster.Roster) [
 		peers = append(peers, listed[i].Peer())
 	}
 	// Both echoes take one connection, so that a slow way to make it is not taken for dropped packets.
-	client := transport.NewClient(identity.NewKey(), new(transport.Link))
+	client := transport.NewUserClient(key, new(transport.Link), n).As(identity.NewKey())
 	defer client.Close()
 	small := echoing(ctx, client, peers, 1)
 	if len(small) == 0 {

@@ -72,6 +72,9 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 		if c.newKey {
 			next += "\nThe folder has a new key: back it up again."
 		}
+		if c.newKey && len(operator.Network.Gateways()) > 0 {
+			next += "\nOnce the change is in effect, run `baton network gateways` to sign their list with the new key."
+		}
 		return reportDraft(cmd, operator.Network, draft, file, next)
 	}
 	return cmd
@@ -112,14 +115,17 @@ func (c change) sign(ctx context.Context, operator *authority.Authority) (none s
 	return operator.Sign(draft, c.spareDir)
 }
 
-func (c change) records(n *network.Network) ([]network.Peer, error) {
+// isCalled reports whether name is a node's address, its id or the start of that.
+func isCalled(p network.Peer, name string) bool {
 	const leastPrefix = 6
+	return p.Addr == name || p.ID.Short() == name || len(name) >= leastPrefix && strings.HasPrefix(p.ID.String(), name)
+}
+
+func (c change) records(n *network.Network) ([]network.Peer, error) {
 	records := slices.Clone(n.Records)
 	for _, name := range c.remove {
 		before := len(records)
-		records = slices.DeleteFunc(records, func(p network.Peer) bool {
-			return p.Addr == name || p.ID.Short() == name || len(name) >= leastPrefix && strings.HasPrefix(p.ID.String(), name)
-		})
+		records = slices.DeleteFunc(records, func(p network.Peer) bool { return isCalled(p, name) })
 		if before-len(records) != 1 {
 			return nil, fault.WithHint(fault.Usage.Errorf("%.80q names %d record nodes, not one", name, before-len(records)), "`baton network status` lists them")
 		}

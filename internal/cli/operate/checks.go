@@ -35,10 +35,10 @@ const (
 )
 
 // probe finds the step at which the way to a node fails.
-func probe(ctx context.Context, node network.Peer) error {
+func probe(ctx context.Context, n *network.Network, node network.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	return transport.NewClient(identity.NewKey(), new(transport.Link)).Probe(ctx, node)
+	return transport.NewUserClient(identity.NewKey(), new(transport.Link), n).Probe(ctx, node)
 }
 
 // checkRecords waits for the [probe] of one of them on way only if none has answered.
@@ -94,14 +94,14 @@ func checkClock(survey follow.Survey) finding {
 }
 
 // checkRelays calls a sample of the relays, as a sender or a recipient would.
-func checkRelays(ctx context.Context, r *roster.Roster) finding {
+func checkRelays(ctx context.Context, n *network.Network, key *identity.Key, r *roster.Roster) finding {
 	relays := r.Relays()
 	if len(relays) == 0 {
 		return finding{"relays", problem, "no relay is up", "ask the network's operator"}
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	client := transport.NewClient(identity.NewKey(), new(transport.Link))
+	client := transport.NewUserClient(key, new(transport.Link), n).As(identity.NewKey())
 	defer client.Close()
 	errs := make([]error, min(len(relays), sampledRelays))
 	var group sync.WaitGroup

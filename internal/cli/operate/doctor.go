@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -87,7 +88,7 @@ func examineHome(ctx context.Context) []finding {
 	survey, findings := examineNetwork(ctx, h.Network, h.Key)
 	findings = append([]finding{{"identity", passed, h.ID().Short() + " in " + h.Dir, ""}}, findings...)
 	if len(survey.Roster.Relays()) > 0 || findings[1].Result != problem {
-		findings = append(findings, checkRelays(ctx, survey.Roster))
+		findings = append(findings, checkRelays(ctx, h.Network, h.Key, survey.Roster))
 	}
 	return append(findings, checkDisk(h.Dir, leastFreeBytes))
 }
@@ -112,7 +113,9 @@ func examineNode(ctx context.Context, dir string) []finding {
 	if network[0].Hint == outsiderHint && running {
 		network[0] = explainOutsider(ctx, node, network[0])
 	}
-	if findings = append(findings, network...); running {
+	if findings = append(findings, network...); node.Role == nodedir.Gateway {
+		findings = append(findings, checkRelays(ctx, node.Network, node.Key, survey.Roster))
+	} else if running {
 		findings = append(findings, checkReachability(ctx, node, survey))
 	}
 	return append(findings, checkStore(ctx, node, running))
@@ -134,7 +137,7 @@ func explainOutsider(ctx context.Context, node *nodedir.Node, f finding) finding
 // examineNetwork checks the record nodes first, and then the clock if it can.
 func examineNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, []finding) {
 	way := make(chan error, 1)
-	go func() { way <- probe(ctx, n.Newest().Records[0]) }()
+	go func() { way <- probe(ctx, n, n.Newest().Records[0]) }()
 	survey, err := surveyNetwork(ctx, n, key)
 	if errors.Is(err, follow.ErrOutsider) {
 		return survey, []finding{{"record nodes", problem, err.Error(), outsiderHint}}
@@ -143,5 +146,5 @@ func examineNetwork(ctx context.Context, n *network.Network, key *identity.Key) 
 	if err == nil {
 		findings = append(findings, checkClock(survey))
 	}
-	return survey, append(findings, checkBulk(ctx, n, survey.Roster)...)
+	return survey, slices.Concat(findings, checkGateways(ctx, n), checkBulk(ctx, n, key, survey.Roster))
 }

@@ -16,14 +16,15 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/files/letter"
+	"baton/internal/remote/follow"
 	"baton/internal/role/recordnode"
 	"baton/internal/role/relay"
 	"baton/internal/storage/nodedir"
 )
 
-// Commands returns `baton network`, `record`, `relay` and `doctor`.
+// Commands returns `baton network`, `record`, `relay`, `gateway` and `doctor`.
 func Commands() []*cobra.Command {
-	return []*cobra.Command{networkCommand(), recordCommand(), relayCommand(), doctorCommand()}
+	return []*cobra.Command{networkCommand(), recordCommand(), relayCommand(), gatewayCommand(), doctorCommand()}
 }
 
 // ReadInvite reads the invite that arg is, or is the file of, or with "-" the
@@ -45,7 +46,7 @@ func ReadInvite(stdin io.Reader, arg string) (network.Token, error) {
 }
 
 // dataOf names what a node makes in its store when it first runs.
-var dataOf = map[nodedir.Role]string{nodedir.Relay: relay.LotsFolder, nodedir.Record: recordnode.StoreFile}
+var dataOf = map[nodedir.Role]string{nodedir.Relay: relay.LotsFolder, nodedir.Record: recordnode.StoreFile, nodedir.Gateway: follow.CacheFile}
 
 // A folder is the --dir of a role's commands.
 type folder struct {

@@ -49,6 +49,8 @@ type networkStatus struct {
 	Quorum    int            `json:"quorum"`
 	Records   []recordStatus `json:"records"`
 	Relays    []relayEntry   `json:"relays"`
+
+	Gateways []gatewayStatus `json:"gateways,omitempty"`
 }
 
 type recordStatus struct {
@@ -111,6 +113,7 @@ func networkStatusCommand() *cobra.Command {
 			pending = operator.Pending()
 		}
 		status := summarize(callRoll(cmd.Context(), n.Newest(), key, pending), survey)
+		status.Gateways = probeGateways(cmd.Context(), n)
 		if err := output.For(cmd).Result("network", status, status.text(*listRelays)); err != nil {
 			return err
 		}
@@ -227,6 +230,9 @@ func (s networkStatus) text(listRelays bool) string {
 		}
 		return row
 	}))
+	if len(s.Gateways) > 0 {
+		text.WriteString("\n" + gatewaysText(s.Gateways))
+	}
 	for _, step := range s.Next {
 		text.WriteString("\nNext: " + step + ".")
 	}

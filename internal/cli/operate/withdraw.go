@@ -75,7 +75,7 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	if unused && note.Count == 0 {
 		return note, fault.Usage.Errorf("--unused is for a shared invite or an invite key")
 	}
-	client := transport.NewClient(operator.Key, new(transport.Link))
+	client := transport.NewUserClient(operator.Key, new(transport.Link), operator.Network)
 	defer client.Close()
 	records := quorum.New(operator.Network, operator.Key, client)
 	if note.Count == 0 {

@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 )
 
@@ -194,7 +195,7 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 		})
 		if err == nil {
 			_ = conn.SetDeadline(time.Time{})
-			b.splices.join(conn.socket, attached, from, func() { d.accepted.touch(conn) })
+			b.splices.join(conn.socket, attached, func() { d.accepted.touch(conn) }, payer{account: share.Address(from)})
 		}
 	}
 	return false

@@ -15,6 +15,7 @@ import (
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/share"
 	"baton/internal/core/wire"
 )
 
@@ -100,7 +101,7 @@ func TestCallersShareASplicesRateByAddress(t *testing.T) {
 		caller, callerEnd := net.Pipe()
 		attached, attachedEnd := net.Pipe()
 		context.AfterFunc(ctx, func() { _ = caller.Close() })
-		go s.join(newSocket(callerEnd, &got[who]), newSocket(attachedEnd, new(Link)), netip.PrefixFrom(netip.AddrFrom4([4]byte{3: byte(who)}), 32), func() {})
+		go s.join(newSocket(callerEnd, &got[who]), newSocket(attachedEnd, new(Link)), func() {}, payer{account: share.Address(netip.PrefixFrom(netip.AddrFrom4([4]byte{3: byte(who)}), 32))})
 		go io.Copy(io.Discard, caller)                              //nolint:errcheck // it ends with the test
 		go io.Copy(attached, bytes.NewReader(make([]byte, 4*rate))) //nolint:errcheck // likewise
 	}

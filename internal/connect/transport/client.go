@@ -45,7 +45,8 @@ type Client struct {
 	pool *http.Transport
 	tcp  func(ctx context.Context, addr string) (net.Conn, error)
 	// board is nil but for a relay.
-	board *Board
+	board  *Board
+	detour detour
 	// sparing says that it is the result of [Client.Sparing].
 	sparing bool
 	shut    chan struct{} // see [Client.Shut]
@@ -129,38 +130,64 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	return conn, err
 }
 
-// connect opens a connection to any address of peer, and asks for protocols.
+// connect opens a connection to peer, and asks for protocols.
 func (c *Client) connect(ctx context.Context, peer network.Peer, protocols ...string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	open := func(ctx context.Context, s *socket) (net.Conn, error) { return c.open(ctx, s, peer.ID, protocols) }
-	var ways []way
-	var middles []string
-	for _, addr := range network.Addrs(peer.Addr) {
+	conn, err := c.connectAnyhow(ctx, peer, protocols)
+	noteObstacle(ctx, peer.Addr, err)
+	return conn, err
+}
+
+// sortAddrs returns a list's direct addresses, and those of its middle relays in a random order.
+func sortAddrs(list string) (direct, middles []string) {
+	for _, addr := range network.Addrs(list) {
 		if middle, via := network.Middle(addr); via && len(middles) < roster.MiddleCount {
 			middles = append(middles, middle)
-		} else if !via && len(ways) < network.Families {
-			ways = append(ways, way{headStart: headStart, open: func(ctx context.Context, accepted func()) (net.Conn, error) {
-				raw, err := c.tcp(ctx, addr)
-				if err != nil {
-					return nil, err
-				}
-				accepted()
-				s := newSocket(raw, c.link)
-				if proxy, _ := ProxyFor(addr); proxy == nil {
-					s.pathTrip = kernelTrip(s.Conn)
-				}
-				return open(ctx, s)
-			}})
+		} else if !via && len(direct) < network.Families {
+			direct = append(direct, addr)
 		}
 	}
 	rand.Shuffle(len(middles), reflect.Swapper(middles))
+	return direct, middles
+}
+
+// connectDirectly uses any address of peer, and no gateway.
+func (c *Client) connectDirectly(ctx context.Context, peer network.Peer, protocols []string) (net.Conn, error) {
+	open := func(ctx context.Context, s *socket) (net.Conn, error) { return c.open(ctx, s, peer.ID, protocols) }
+	var ways []way
+	direct, middles := sortAddrs(peer.Addr)
+	for _, addr := range direct {
+		ways = append(ways, way{headStart: headStart, open: func(ctx context.Context, accepted func()) (net.Conn, error) {
+			raw, err := c.tcp(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			accepted()
+			s := newSocket(raw, c.link)
+			if proxy, _ := ProxyFor(addr); proxy == nil {
+				s.pathTrip = kernelTrip(s.Conn)
+			}
+			return shakeHands(ctx, s, naming(c.tls, addr), peer.ID, protocols)
+		}})
+	}
 	return race(ctx, append(ways, c.waysThrough(middles, peer.ID, open)...))
 }
 
 // open shakes hands with the peer at the other end of s.
 func (c *Client) open(ctx context.Context, s *socket, peer identity.ID, protocols []string) (net.Conn, error) {
-	config := c.tls.Clone()
+	return shakeHands(ctx, s, c.tls.Clone(), peer, protocols)
+}
+
+// naming returns a copy of config whose handshake shows addr's name, by which some firewalls let it pass.
+func naming(config *tls.Config, addr string) *tls.Config {
+	config = config.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(addr)
+	return config
+}
+
+// shakeHands changes config.
+func shakeHands(ctx context.Context, s *socket, config *tls.Config, peer identity.ID, protocols []string) (net.Conn, error) {
 	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		got, err := provenID(state)

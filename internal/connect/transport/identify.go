@@ -13,7 +13,7 @@ func (c *Client) Identify(ctx context.Context, addr string) (identity.ID, error)
 	if err != nil {
 		return identity.ID{}, err
 	}
-	conn := tls.Client(raw, c.tls.Clone())
+	conn := tls.Client(raw, naming(c.tls, addr))
 	defer conn.Close()
 	var id identity.ID
 	if err = conn.HandshakeContext(ctx); err == nil {

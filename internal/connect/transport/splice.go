@@ -1,60 +1,79 @@
 package transport
 
 import (
-	"net/netip"
 	"sync"
 	"sync/atomic"
 
+	"baton/internal/core/identity"
+	"baton/internal/core/share"
 	"baton/internal/system/wait"
 )
 
 // spliceBytes is the most that a splice holds in each direction.
 const spliceBytes = recordBytes + headBytes
 
-// splices are the connections that a middle relay passes on. They share one rate,
-// and their callers' addresses take turns at it, however many connections each has.
+// splices are the connections that a middle relay or a gateway passes on. They share
+// one rate, and their payers take turns at it, however many connections each has.
 type splices struct {
 	throttle throttle
 	bytes    atomic.Int64
 
-	mu      sync.Mutex
-	callers map[netip.Prefix]*spliceCaller
+	mu     sync.Mutex
+	queues map[payer]*queue
 }
 
-type spliceCaller struct {
+// A payer is an account, or one of the keys that share an account.
+type payer struct {
+	account share.Account
+	key     identity.ID
+}
+
+type queue struct {
 	turn    wait.Mutex
 	splices int
 }
 
 func newSplices(rate int64) *splices {
-	return &splices{throttle: newThrottle(rate), callers: map[netip.Prefix]*spliceCaller{}}
+	return &splices{throttle: newThrottle(rate), queues: map[payer]*queue{}}
 }
 
 // join passes bytes both ways until either end closes, and calls moved for each step.
-func (s *splices) join(caller, attached *socket, from netip.Prefix, moved func()) {
-	payer := s.count(from, 1)
-	defer s.count(from, -1)
+// A step waits for the turn of each of payers, of which the narrowest comes first.
+func (s *splices) join(caller, target *socket, moved func(), payers ...payer) {
+	var queues []*queue
+	for _, p := range payers {
+		queues = append(queues, s.count(p, 1))
+		defer s.count(p, -1)
+	}
 	var both sync.WaitGroup
-	both.Go(func() { s.pass(caller, attached, payer, moved) })
-	s.pass(attached, caller, payer, moved)
+	both.Go(func() { s.pass(caller, target, queues, moved) })
+	s.pass(target, caller, queues, moved)
 	both.Wait()
 }
 
-func (s *splices) count(from netip.Prefix, change int) *spliceCaller {
+func (s *splices) count(p payer, change int) *queue {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.callers[from]
-	if c == nil {
-		c = new(spliceCaller)
-		s.callers[from] = c
+	q := s.queues[p]
+	if q == nil {
+		q = new(queue)
+		s.queues[p] = q
 	}
-	if c.splices += change; c.splices == 0 {
-		delete(s.callers, from)
+	if q.splices += change; q.splices == 0 {
+		delete(s.queues, p)
 	}
-	return c
+	return q
 }
 
-func (s *splices) pass(from, to *socket, payer *spliceCaller, moved func()) {
+func (s *splices) take(bytes int, queues []*queue, closed <-chan struct{}) {
+	for _, q := range queues {
+		q.turn.Lock()
+		defer q.turn.Unlock()
+	}
+	s.throttle.take(bytes, false, nil, closed)
+}
+
+func (s *splices) pass(from, to *socket, queues []*queue, moved func()) {
 	defer from.Close()
 	defer to.Close()
 	buffer := s.throttle.turn(make([]byte, spliceBytes))
@@ -64,9 +83,7 @@ func (s *splices) pass(from, to *socket, payer *spliceCaller, moved func()) {
 			return
 		}
 		n += from.readReady(from, buffer[n:])
-		payer.turn.Lock()
-		s.throttle.take(n, false, nil, to.closed)
-		payer.turn.Unlock()
+		s.take(n, queues, to.closed)
 		if _, err := to.Write(buffer[:n]); err != nil {
 			return
 		}

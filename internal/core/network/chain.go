@@ -25,12 +25,14 @@ type place struct {
 	retired chan struct{}
 	made    sync.Once // of retired
 
-	holder atomic.Pointer[Holder] // set only in the first
+	// These are set only in the first.
+	holder   atomic.Pointer[Holder]
+	gateways atomic.Pointer[signedGateways]
 }
 
 // A Holder is where a program keeps its network's file.
 type Holder interface {
-	// Keep stores the file of a new epoch. After an error the epoch is not taken up.
+	// Keep stores the file with a new epoch or list of gateways. After an error that is not taken up.
 	Keep(newest *Network) error
 	// Others returns whom to ask for epochs when the record nodes are all gone.
 	Others() []Peer

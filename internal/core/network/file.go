@@ -32,6 +32,8 @@ type file struct {
 	*Network
 	Epochs [][]byte `json:"epochs,omitempty"`
 	Draft  []byte   `json:"draft,omitempty"`
+	// Gateways is a signed [GatewayList]. Released programs skip it.
+	Gateways []byte `json:"gateways,omitempty"`
 }
 
 // DefaultFaulty returns the most record nodes, out of n, that may lie.
@@ -62,6 +64,9 @@ func ParseWithDraft(data []byte) (*Network, *signed.Message, error) {
 		}
 	}
 	n, err := parsed.assemble(links)
+	if err == nil && parsed.Gateways != nil {
+		err = n.parseGateways(parsed.Gateways)
+	}
 	if err != nil || parsed.Draft == nil {
 		return n, nil, err
 	}
@@ -73,6 +78,17 @@ func ParseWithDraft(data []byte) (*Network, *signed.Message, error) {
 		return nil, nil, fault.Usage.Errorf("the draft: %s", err.Error())
 	}
 	return n, &draft, nil
+}
+
+func (n *Network) parseGateways(encoded []byte) error {
+	list, err := codec.Decode[signed.Message](encoded)
+	if err == nil {
+		err = n.TakeGateways(&list)
+	}
+	if err != nil {
+		return fault.Usage.Errorf("the gateways: %s", err.Error())
+	}
+	return nil
 }
 
 // assemble checks a first epoch and its chain, and returns the last.
@@ -97,6 +113,9 @@ func (n *Network) MarshalWithDraft(draft *signed.Message) []byte {
 	}
 	if draft != nil {
 		f.Draft = codec.Encode(draft)
+	}
+	if list := n.knownGateways(); list.message != nil && list.Epoch <= n.Epoch {
+		f.Gateways = codec.Encode(list.message)
 	}
 	data, err := json.MarshalIndent(f, "", "  ")
 	if err != nil {

@@ -33,7 +33,9 @@ const (
 	maxLocatorBytes = (MaxLinkChars-len("baton-link-2."))*3/4 - checksumBytes - 2 - LinkLockBytes - 2*digest.Size
 	// mostLocated is how many record nodes a locator has before relays get their turn.
 	mostLocated = 5
-	portBytes   = 2
+	// mostGateways is how many gateways it has.
+	mostGateways = 2
+	portBytes    = 2
 )
 
 // An address is packed as a byte for its kind, the host and the port. A name's kind is nameKind plus the number of
@@ -47,15 +49,20 @@ const (
 var errNoAddrs = errors.New("it has no valid addresses")
 
 // Locate returns a locator with as many addresses as fit, and at least one. It has some relays
-// if it can, since those outlast a change of all record nodes.
+// if it can, since those outlast a change of all record nodes. It begins with a gateway if there is one.
 func (n *Network) Locate(relays []Peer) Locator {
 	some := min(len(n.Records), mostLocated)
 	l := Locator{File: n.FileHash()}
-	for i, peer := range slices.Concat(n.Records[:some], relays, n.Records[some:]) {
+	peers, gateways := slices.Concat(n.Records[:some], relays, n.Records[some:]), n.Gateways()
+	gateways = gateways[:min(len(gateways), mostGateways)]
+	for i, gateway := range gateways {
+		peers = slices.Insert(peers, 2*i, gateway.Peer()) // so that long names leave room for a record node
+	}
+	for i, peer := range peers {
 		addrs := Addrs(peer.Addr)
 		if OutboundOnly(peer.Addr) {
 			continue
-		} else if i >= Families { // the first ones have both families, for a machine that has only one
+		} else if i >= Families+len(gateways) { // the first ones have both families, for a machine that has only one
 			addrs = addrs[:min(len(addrs), 1)]
 		}
 		for _, addr := range addrs {

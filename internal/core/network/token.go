@@ -27,6 +27,7 @@ type Token struct {
 
 // shortInvite is the format of a network that has changed, since its file grows with each change.
 // Until then an invite has the file, so that relays can be set up before any node runs.
+// A user's is also short if the network has gateways, since a locator names them.
 const shortInvite = "3"
 
 type shortInviteBody struct {
@@ -101,7 +102,7 @@ func (t Token) String() string {
 	if t.Network != nil {
 		t.Locator, t.Epoch = t.Network.Locate(nil), t.Network.Epoch
 	}
-	if t.Network == nil || t.Epoch != epoch.First {
+	if t.Network == nil || t.Epoch != epoch.First || t.Terms().Role == User && len(t.Network.Gateways()) > 0 {
 		return inviteForm.write(shortInvite, codec.Encode(shortInviteBody{Locator: t.Locator.pack(), Epoch: t.Epoch, Invite: t.Invite, Bearer: t.Bearer, Name: t.Name}))
 	}
 	body, format := codec.Encode(t), "2" // so that an older program says why it can't read it

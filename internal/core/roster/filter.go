@@ -24,8 +24,15 @@ func (f Filter) IsZero() bool { return len(f.Regions)+len(f.Volunteers) == 0 }
 // Allows reports whether r may hold a copy. Under any restriction one that is
 // outbound-only may not, since its bytes would pass through relays of its own choice.
 func (f Filter) Allows(r *Relay) bool {
+	return f.IsZero() || f.matches(r.Region, r.Volunteer) && !r.OutboundOnly()
+}
+
+// Carries reports whether g may pass pieces on.
+func (f Filter) Carries(g network.Gateway) bool { return f.matches(g.Region, g.Volunteer) }
+
+func (f Filter) matches(region, volunteer string) bool {
 	has := func(names []string, name string) bool { return len(names) == 0 || slices.Contains(names, name) }
-	return f.IsZero() || has(f.Regions, r.Region) && has(f.Volunteers, r.Volunteer) && !r.OutboundOnly()
+	return has(f.Regions, region) && has(f.Volunteers, volunteer)
 }
 
 // Sorted returns a copy of f with each name once, in order.

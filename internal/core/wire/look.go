@@ -11,13 +11,16 @@ import (
 // The calls of one who has a link, and has not used it.
 var (
 	// RecordLook asks a record node for what it takes to read a listing.
-	RecordLook = Call[LookRequest, LookReply]{"/v2/record/look", 2 << 10, record.MaxAttachmentBytes + 64<<10}
+	RecordLook = Call[LookRequest, LookReply]{"/v2/record/look", 2 << 10, record.MaxAttachmentBytes + 64<<10 + MaxLookWidenings*(4<<10)}
 	// ListingPiece asks a relay for a piece of a listing.
 	ListingPiece = Call[ListingRequest, ListingReply]{"/v2/listing", 2 << 10, 5 << 20}
 )
 
 // MaxReferrals is the most holders in a [ListingReply].
 const MaxReferrals = 4
+
+// MaxLookWidenings keeps a [LookReply] within its limit.
+const MaxLookWidenings = 64
 
 // A LookRequest has a statement.Look of the link's key.
 type LookRequest struct {
@@ -32,8 +35,9 @@ type LookReply struct {
 	From       network.Name             // the sender's
 	ListingKey []byte                   // wrapped for the link
 	Keepers    codec.List[network.Peer]
-	LotRoots   []byte `cbor:",omitempty"`
-	Lapses     int64  `cbor:",omitempty"` // in Unix milliseconds
+	LotRoots   []byte                     `cbor:",omitempty"`
+	Lapses     int64                      `cbor:",omitempty"` // in Unix milliseconds
+	Widenings  codec.List[signed.Message] `cbor:",omitempty"` // which say through which gateways the listing may pass
 }
 
 // A ListingRequest names a piece by its place in the package.

@@ -9,6 +9,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/signed"
 )
 
 // The calls that keep the roster.
@@ -81,6 +82,7 @@ type WatchReply struct {
 	Backlog  Backlog                 // of all relays in the view
 	Unknown  int                     `cbor:",omitempty"` // deliveries in custody that may be lost, since holders are silent
 	Checked  *custody.Overview       `cbor:",omitempty"` // what the node's verdicts rest on
+	Gateways *signed.Message         `cbor:",omitempty"` // a network.GatewayList, for all but relays
 	Time     int64                   // the node's clock, in Unix seconds; only ever warned about
 }
 

@@ -26,7 +26,8 @@ type Options struct {
 	Binary          string // the baton program; see [Build] and [InProcess]
 	Dir             string
 	Relays, Records int
-	OutboundOnly    int // the last so many of the relays
+	OutboundOnly    int      // the last so many of the relays
+	Gateways        []string // their addresses; ":0" is any
 	Users           []string
 	Capacity        int64 // of each relay, in bytes
 	TimeScale       int
@@ -89,6 +90,9 @@ func (o Options) flags() []string {
 		if value != 0 {
 			flags = append(flags, name, strconv.FormatInt(value, 10))
 		}
+	}
+	for _, addr := range o.Gateways {
+		flags = append(flags, "--gateway", addr)
 	}
 	if len(o.Users) > 0 {
 		flags = append(flags, "--users", strings.Join(o.Users, ","))
@@ -256,6 +260,11 @@ func (c *Cluster) Relays() []*Node {
 // Records returns all record nodes, dead ones too.
 func (c *Cluster) Records() []*Node {
 	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.Role != "record" })
+}
+
+// Gateways returns all gateways, dead ones too.
+func (c *Cluster) Gateways() []*Node {
+	return slices.DeleteFunc(c.Nodes(), func(n *Node) bool { return n.Role != "gateway" })
 }
 
 // Node returns the node with the given name or id, or nil.

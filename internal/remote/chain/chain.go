@@ -73,16 +73,19 @@ func Tell(ctx context.Context, client *transport.Client, net *network.Network, n
 	return nil
 }
 
-// Serve answers [wire.FirstEpoch] and [wire.Epochs] on mux.
+// Serve answers [wire.FirstEpoch], [wire.Epochs] and [wire.Gateways] on mux.
 func Serve(mux *http.ServeMux, net *network.Network) {
 	transport.Handle(mux, wire.FirstEpoch, func(context.Context, identity.ID, wire.None) ([]byte, error) { return net.First().Marshal(), nil })
+	transport.Handle(mux, wire.Gateways, func(_ context.Context, _ identity.ID, news wire.GatewayNews) (wire.GatewayNews, error) {
+		return serveGateways(net, news)
+	})
 	transport.Handle(mux, wire.Epochs, func(_ context.Context, _ identity.ID, after epoch.Number) (wire.Chain, error) {
 		links := net.Newest().Links(after)
 		return wire.Chain{Links: links[:min(len(links), wire.MaxLinks)]}, nil
 	})
 }
 
-// Seek asks whoever is at the record nodes' addresses, and some relays, for later
+// Seek asks whoever is at the record nodes' and gateways' addresses, and some relays, for later
 // epochs. It returns once it has one, or all have had their say.
 func Seek(ctx context.Context, client *transport.Client, net *network.Network) {
 	net = net.Newest()
@@ -94,8 +97,8 @@ func seek(ctx context.Context, client *transport.Client, net *network.Network, n
 	defer cancel()
 	client = client.Fleeting() // or idle connections to the relays could fill a router, and keep the record nodes out of reach
 	var group sync.WaitGroup
-	ask := func(peer network.Peer) error {
-		err := Ask(ctx, client, net, peer)
+	ask := func(peer network.Peer, question func(context.Context, *transport.Client, *network.Network, network.Peer) error) error {
+		err := question(ctx, client, net, peer)
 		if err == nil && net.Newest() != net {
 			cancel()
 		}
@@ -103,12 +106,15 @@ func seek(ctx context.Context, client *transport.Client, net *network.Network, n
 	}
 	askWhoever := func(addr string) {
 		if id, err := client.Identify(ctx, network.Addrs(addr)[0]); err == nil {
-			_ = ask(network.Peer{ID: id, Addr: addr})
+			_ = ask(network.Peer{ID: id, Addr: addr}, askAll)
 		}
+	}
+	for _, gateway := range net.Gateways() {
+		group.Go(func() { askWhoever(gateway.Addr) })
 	}
 	for _, node := range nodes {
 		group.Go(func() {
-			if errors.Is(ask(node), transport.ErrWrongKey) { // a successor may have the address
+			if errors.Is(ask(node, Ask), transport.ErrWrongKey) { // a successor may have the address
 				askWhoever(node.Addr)
 			}
 		})
@@ -118,7 +124,7 @@ func seek(ctx context.Context, client *transport.Client, net *network.Network, n
 		if others[i].ID == (identity.ID{}) { // a link has only addresses
 			group.Go(func() { askWhoever(others[i].Addr) })
 		} else {
-			group.Go(func() { _ = ask(others[i]) })
+			group.Go(func() { _ = ask(others[i], Ask) })
 		}
 	}
 	group.Wait()

@@ -77,7 +77,8 @@ func Fetch(ctx context.Context, where network.Locator, since epoch.Number) (*net
 	tracker.Phase("finding the network", 0)
 	return progress.Await(ctx, tracker, func() (*network.Network, error) {
 		return FirstOf(ctx, where.Peers(), func(ctx context.Context, peer network.Peer, _ func(...network.Peer)) (*network.Network, error) {
-			return fetchFrom(ctx, client, peer, where.File, since)
+			net, err := fetchFrom(ctx, client, peer, where.File, since)
+			return net, transport.AskToAllow(err, where.Addrs)
 		})
 	})
 }
@@ -93,7 +94,7 @@ func fetchFrom(ctx context.Context, client *transport.Client, peer network.Peer,
 	net, err := network.Parse(data)
 	if err != nil || net.FileHash() != file {
 		return nil, transport.Blame(peer, errors.New("it is of another network, or has another file of it"))
-	} else if err := Ask(ctx, client, net, peer); err != nil {
+	} else if err := askAll(ctx, client, net, peer); err != nil {
 		return nil, err
 	} else if net = net.Newest(); net.Epoch < since {
 		return nil, transport.Blame(peer, fmt.Errorf("it has not heard of epoch %d", since))

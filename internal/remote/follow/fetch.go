@@ -139,6 +139,7 @@ func (v *views) askEach(ctx context.Context, client *transport.Client) (outcomes
 		request := wire.WatchRequest{From: s.at}
 		go func() {
 			reply, err := chain.Do(ctx, client, v.net, s.peer, wire.Watch, request)
+			_ = v.net.TakePresentGateways(reply.Gateways) // one node may lie, and the next fetch brings the list again
 			results <- outcome{i, reply, err}
 		}()
 	}

@@ -95,12 +95,16 @@ func New(config Config) *Follower {
 	return f
 }
 
-func (f *Follower) cacheFile() string { return cacheOf(f.config.Node) }
+func (f *Follower) cacheFile() string { return CacheOf(f.config.Node) }
 
-func cacheOf(node *nodedir.Node) string { return filepath.Join(node.StoreDir, "roster.cbor") }
+// CacheFile is the name of the roster in a node's store.
+const CacheFile = "roster.cbor"
+
+// CacheOf returns the file in which a node keeps the roster.
+func CacheOf(node *nodedir.Node) string { return filepath.Join(node.StoreDir, CacheFile) }
 
 // Saved returns the last roster that a relay saved. It may be empty.
-func Saved(node *nodedir.Node) *roster.Roster { return Cached(node.Network, cacheOf(node)) }
+func Saved(node *nodedir.Node) *roster.Roster { return Cached(node.Network, CacheOf(node)) }
 
 // Mount answers dial-backs and echoes on mux, and those who seek the network's epochs.
 func (f *Follower) Mount(mux *http.ServeMux) {

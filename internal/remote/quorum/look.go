@@ -29,6 +29,7 @@ type Cover struct {
 	SenderName string
 	Lapses     time.Time // the median of the nodes' words; zero is never
 	Keepers    []network.Peer
+	Holders    roster.Filter    // with the widenings
 	Passes     []signed.Message // for relays; any one will do
 }
 
@@ -39,12 +40,13 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 	look := statement.Look{Delivery: id, Link: link.ID(), Looker: c.key.ID()}
 	request := wire.LookRequest{Look: signed.Sign(link, c.net.ID, look)}
 	var lapses []int64
+	widenings := statement.Widenings{}
 	err := gatherForLink(ctx, c, round[wire.LookReply]{
 		what: "look at the link", ask: calling(c, wire.RecordLook, request),
 		take: func(node network.Peer, reply wire.LookReply) error {
 			r, err := c.openCover(node, look, reply)
 			if err == nil {
-				err = open(r.Admitted, reply.ListingKey)
+				err = errors.Join(open(r.Admitted, reply.ListingKey), widenings.Take(reply.Widenings, c.net.ID, r.Admitted))
 			}
 			if err != nil {
 				return err
@@ -63,6 +65,7 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 		return cover, unusable(err)
 	}
 	slices.Sort(lapses)
+	cover.Holders = widenings.Apply(cover.Admitted.Holders)
 	cover.Lapses, request.LotRoots = record.Claimed(lapses[len(lapses)/2]), true
 	cover.LotRoots, err = chain.FirstOf(ctx, c.preferred(0), func(ctx context.Context, node network.Peer, _ func(...network.Peer)) ([]digest.Hash, error) {
 		reply, err := do(ctx, c, node, wire.RecordLook, request)

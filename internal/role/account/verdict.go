@@ -3,7 +3,6 @@ package account
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"baton/internal/remote/holder"
 	"baton/internal/role/recipient"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // Unknown is the verdict on a delivery whose relays could not be asked, or not in time.
@@ -45,7 +45,7 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	ctx, stop := transport.WhileMoving(ctx, judgeTime) // so that the time for the answers' bytes does not count
 	defer stop()
 	quiet := a.Reporting(progress.New(func(string) {}))
-	roster := sync.OnceValues(func() (follow.Survey, error) {
+	roster := wait.OnceValues(func() (follow.Survey, error) {
 		return follow.Ask(ctx, a.Home.Network, a.Client, a.Home.RosterFile())
 	})
 	window := holder.NewWindow(a.Client.Link())

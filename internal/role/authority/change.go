@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
-	"baton/internal/core/epoch"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -48,7 +47,7 @@ func Adopt(n *network.Network, file string) (*network.Network, *signed.Message, 
 	if given.First().Hash() != n.First().Hash() {
 		return nil, nil, fault.Usage.Errorf("%s is of another network than %s", file, n.ID.Short())
 	}
-	return given, draft, n.Follow(given.Links(epoch.First)...)
+	return given, draft, n.Learn(given)
 }
 
 // Pending returns the draft that was signed for the next epoch, or nil.
@@ -82,7 +81,7 @@ func (a *Authority) hold() {
 // Refresh asks the network for later epochs, if it can be reached, and takes up the
 // newest that is known. No other call may be under way.
 func (a *Authority) Refresh(ctx context.Context) error {
-	client := transport.NewClient(a.Key, new(transport.Link))
+	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()

@@ -76,7 +76,7 @@ func (f *finder) refreshRoster() {
 // aim points f at a delivery. Its calls keep no connection, since those to all whom it asks could fill a router.
 func (f *finder) aim(rec *record.Record, ticket identity.Signature) {
 	s := f.session
-	f.lookup = lookup.Finder{Client: s.relays.Fleeting(), Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
+	f.lookup = lookup.Finder{Client: s.relays.Within(rec.Holders).Fleeting(), Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
 	read := func(ctx context.Context) (custody.RollCall, error) {
 		if rec.Certificate == nil || len(rec.Release) > 0 {
 			return custody.RollCall{}, nil

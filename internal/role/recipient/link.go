@@ -3,7 +3,6 @@ package recipient
 import (
 	"context"
 
-	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -25,7 +24,7 @@ func (s *session) actAs(ctx context.Context, me record.Recipient) error {
 		return fault.WithHint(fault.NotFound.Errorf("this home has lost its link to delivery %s", s.Delivery.Short()), "run `baton receive` with the link again")
 	}
 	if s.named = key; !s.senderWithdrawn(ctx) {
-		s.relays = transport.NewClient(key, s.Client.Link())
+		s.relays = s.Client.As(key)
 	}
 	return nil
 }

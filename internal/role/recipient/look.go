@@ -46,6 +46,7 @@ func LookBy(ctx context.Context, opts Options, link *identity.Key) (_ *Look, err
 		}
 		return err
 	})
+	l.opts.Client = opts.Client.ShowingLink(link, opts.Delivery).Within(l.Holders) // gateways know nothing of the home yet
 	return l, err
 }
 

@@ -93,7 +93,7 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 	})
 	t.errand = e
 	t.host = host.New(host.Config{
-		Machine: m, Client: t.relays, Do: t.do, Lane: laneOf, Workers: laneWorkers,
+		Machine: m, Client: t.relays.Within(t.record.Holders), Do: t.do, Lane: laneOf, Workers: laneWorkers,
 		Punch:       punch.NewCaller(t.Home.Network, t.relays, t.Delivery, t.me.Ticket).Dial,
 		BufferBytes: tuning.DownloadBytes, AlignedAt: crypt.NonceBytes,
 	})
@@ -240,7 +240,7 @@ func (t *transfer) audit(ctx context.Context, job download.Audit) {
 		Delivery: t.Delivery, Ticket: t.me.Ticket, Nonce: holder.NewNonce(),
 		Spots: []custody.Spot{{Lot: job.Piece.Lot.Index, Row: job.Piece.Row}},
 	}
-	_, _ = transport.Do(ctx, t.relays, job.Peer, wire.Custody, request) // the point is that the relay looks
+	_, _ = transport.Do(ctx, t.relays.Within(t.record.Holders), job.Peer, wire.Custody, request) // the point is that the relay looks
 }
 
 // setOf collects pieces for the machine.

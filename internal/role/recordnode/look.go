@@ -37,6 +37,7 @@ func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequ
 	}
 	reply.Pass = signed.Sign(n.key, n.net.ID, look)
 	reply.Entries, reply.From = b.Set.Cover(look.Link)
+	reply.Widenings = r.Widenings[:min(len(r.Widenings), wire.MaxLookWidenings)]
 	if at := r.LinkLapses(line); !at.IsZero() {
 		reply.Lapses = at.UnixMilli()
 	}

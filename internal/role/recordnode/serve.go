@@ -40,6 +40,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordList, unlessWithdrawn(n, n.list))
 	handle(n, mux, wire.RecordReleases, whenReady(n, n.releases))
 	handle(n, mux, wire.RecordReaders, whenReady(n, n.readers))
+	handle(n, mux, wire.RecordPayer, whenReady(n, n.payer))
 	handle(n, mux, wire.RecordJoin, whenReady(n, n.join))
 	handle(n, mux, wire.RecordMembers, whenReady(n, n.joined))
 	handle(n, mux, wire.RecordMembersOf, whenReady(n, n.joinedBy))

@@ -83,7 +83,7 @@ func (n *node) Withdrawn(serial network.Serial) bool { return n.store.isWithdraw
 // Insider implements [registry.Members]. A guest is one while it has something to fetch.
 func (n *node) Insider(id identity.ID) error {
 	err := n.checkInvited(id)
-	if err != nil && n.store.awaitsGuest(id) {
+	if err != nil && (n.net.IsGateway(id) || n.store.awaitsGuest(id)) {
 		return nil
 	}
 	return err

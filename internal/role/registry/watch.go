@@ -90,6 +90,9 @@ func (s *Service) compose(readers readership) edition {
 		At: s.ledger.Cursor(), Settled: s.settled(), CheckIn: readers.checkIn,
 		Interval: s.pace().CheckIn, Backlog: s.shownBacklog(), Unknown: s.verdicts.Unknown, Checked: s.shownChecks(), Time: time.Now().Unix(),
 	}
+	if !readers.relay {
+		reply.Gateways = s.config.Node.Network.SignedGateways()
+	}
 	reply.Delta, reply.Released = s.ledger.Since(readers.from)
 	if !readers.relay {
 		reply.Released = nil

@@ -1,4 +1,4 @@
-// Package nodedir is the folder of a relay or a record node. Its key and
+// Package nodedir is the folder of a relay, a record node or a gateway. Its key and
 // settings are in identity/, which is all that needs a backup. Everything else
 // is in the store, whose marker tells a missing disk from an empty one.
 package nodedir
@@ -24,8 +24,9 @@ type Role string
 
 // The roles.
 const (
-	Relay  Role = "relay"
-	Record Role = "record"
+	Relay   Role = "relay"
+	Record  Role = "record"
+	Gateway Role = "gateway"
 )
 
 // The files in identity/.
@@ -38,6 +39,9 @@ const (
 )
 
 const settingsFormat = 1
+
+// leastGatewayLimit is 1 Mbit/s.
+const leastGatewayLimit = 125_000
 
 // RelaySettings are a relay's own. Rates are in bytes a second.
 type RelaySettings struct {
@@ -82,6 +86,8 @@ type Node struct {
 	Relay    RelaySettings
 	// ProgramURL is where a record node says that the operator offers the program, or "".
 	ProgramURL string
+	// GatewayLimit is the bytes a second that a gateway shares among its callers.
+	GatewayLimit int64
 
 	former []string // see [Node.LocalAddrs]
 	unlock func()
@@ -97,7 +103,8 @@ type settings struct {
 	Member []byte        `json:"membership,omitempty"`
 	Invite string        `json:"shared_invite,omitempty"`
 
-	ProgramURL string `json:"program_url,omitempty"`
+	ProgramURL   string `json:"program_url,omitempty"`
+	GatewayLimit int64  `json:"gateway_limit,omitempty"`
 }
 
 func identityPath(dir, name string) string { return filepath.Join(dir, "identity", name) }

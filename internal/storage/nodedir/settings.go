@@ -82,7 +82,7 @@ func (n *Node) Save() error {
 			return err
 		}
 	}
-	s := settings{Format: settingsFormat, Role: n.Role, Listen: n.Listen, Former: n.former, Store: n.StoreDir, Relay: n.Relay, ProgramURL: n.ProgramURL}
+	s := settings{Format: settingsFormat, Role: n.Role, Listen: n.Listen, Former: n.former, Store: n.StoreDir, Relay: n.Relay, ProgramURL: n.ProgramURL, GatewayLimit: n.GatewayLimit}
 	if n.HasOwnStore() {
 		s.Store, _ = filepath.Rel(n.Dir, n.StoreDir)
 	}
@@ -126,7 +126,7 @@ func (s settings) node(dir string) (n *Node, err error) {
 	if s.Format != settingsFormat {
 		return nil, fmt.Errorf("settings of format %d; this program reads format %d", s.Format, settingsFormat)
 	}
-	n = &Node{Role: s.Role, Dir: dir, StoreDir: s.Store, Listen: s.Listen, former: s.Former, Relay: s.Relay, ProgramURL: s.ProgramURL}
+	n = &Node{Role: s.Role, Dir: dir, StoreDir: s.Store, Listen: s.Listen, former: s.Former, Relay: s.Relay, ProgramURL: s.ProgramURL, GatewayLimit: s.GatewayLimit}
 	if !filepath.IsAbs(n.StoreDir) {
 		n.StoreDir = filepath.Join(dir, n.StoreDir)
 	}
@@ -144,7 +144,9 @@ func (n *Node) validate() error {
 	switch {
 	case n.Role == Relay:
 		return n.validateRelay()
-	case n.Role != Record:
+	case n.Role == Gateway && n.GatewayLimit < leastGatewayLimit:
+		return errors.New("a gateway's limit must be at least 1Mbit")
+	case n.Role != Record && n.Role != Gateway:
 		return fmt.Errorf("unknown role %.32q", n.Role)
 	case n.ProgramURL != "":
 		return network.CheckProgramURL(n.ProgramURL)

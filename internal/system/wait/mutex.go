@@ -40,3 +40,13 @@ func OnceValue[T any](f func() T) func() T {
 		return once()
 	}
 }
+
+// OnceValues is [OnceValue] for a function that may fail.
+func OnceValues[T any](f func() (T, error)) func() (T, error) {
+	var err error
+	once := OnceValue(func() (value T) { value, err = f(); return value })
+	return func() (T, error) {
+		value := once()
+		return value, err
+	}
+}

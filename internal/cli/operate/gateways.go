@@ -1,0 +1,136 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/cli/output"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/role/authority"
+)
+
+// A gatewayChange is what `baton network gateways` is asked for.
+type gatewayChange struct {
+	add, region, volunteer string
+	remove                 []string
+}
+
+func gatewaysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "gateways --dir DIR [--add CARD] [--remove GATEWAY]", Short: "List, add or remove the network's gateways", Args: cobra.NoArgs,
+		Long: `List the network's gateways, or change them. The root key signs the list, and the
+record nodes take it up at once. Invites and links that are made from then on name
+a gateway, and members learn of it with their next transfer.`,
+	}
+	dir := authorityFlag(cmd)
+	var c gatewayChange
+	cmd.Flags().StringVar(&c.add, "add", "", "name the gateway with this `card`, or replace its entry")
+	cmd.Flags().StringVar(&c.region, "region", "", "the added gateway's `region`, for deliveries that are sent with --regions")
+	cmd.Flags().StringVar(&c.volunteer, "volunteer", "", "the `name` of who runs it, for deliveries that are sent with --volunteers")
+	cmd.Flags().StringArrayVar(&c.remove, "remove", nil, "take out the `gateway` with this id, start of an id, or address")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		operator, err := authority.Open(*dir)
+		if err == nil {
+			err = operator.Refresh(cmd.Context())
+		}
+		if err != nil {
+			return err
+		}
+		n := operator.Network
+		operator.SwapGateways(cmd.Context()) // the folder may be from a backup
+		gateways, err := c.apply(n.Gateways())
+		if err == nil {
+			err = operator.SetGateways(gateways)
+		}
+		if err != nil {
+			return err
+		}
+		if agreed := operator.SwapGateways(cmd.Context()); n.SignedGateways() != nil && agreed < n.Quorum() {
+			output.For(cmd).Warn(fmt.Sprintf("only %d of the %d record nodes have this list: run `baton network gateways` again when they can be reached, "+
+				"or give this folder's %s to a gateway with `baton network update`", agreed, len(n.Records), authority.NetworkFile))
+		}
+		states := probeGateways(cmd.Context(), n)
+		return output.For(cmd).Result("gateways", struct {
+			Gateways []gatewayStatus `json:"gateways"`
+		}{states}, cmp.Or(gatewaysText(states), "The network has no gateways."))
+	}
+	return cmd
+}
+
+func (c gatewayChange) apply(known []network.Gateway) ([]network.Gateway, error) {
+	gateways := slices.Clone(known)
+	for _, name := range c.remove {
+		before := len(gateways)
+		gateways = slices.DeleteFunc(gateways, func(g network.Gateway) bool { return isCalled(g.Peer(), name) })
+		if before-len(gateways) != 1 {
+			return nil, fault.WithHint(fault.Usage.Errorf("%.80q names %d gateways, not one", name, before-len(gateways)), "`baton network gateways` lists them")
+		}
+	}
+	if c.add == "" {
+		if c.region+c.volunteer != "" {
+			return nil, fault.Usage.Errorf("--region and --volunteer describe the gateway that --add names")
+		}
+		return gateways, nil
+	}
+	peer, err := readCard(c.add)
+	gateways = slices.DeleteFunc(gateways, func(g network.Gateway) bool { return g.ID == peer.ID })
+	return append(gateways, network.Gateway{ID: peer.ID, Addr: peer.Addr, Region: c.region, Volunteer: c.volunteer}), err
+}
+
+type gatewayStatus struct {
+	network.Gateway
+	Up      bool   `json:"up"`
+	Problem string `json:"problem,omitempty"`
+}
+
+func probeGateways(ctx context.Context, n *network.Network) []gatewayStatus {
+	gateways := n.Gateways()
+	states := make([]gatewayStatus, len(gateways))
+	var group sync.WaitGroup
+	for i, g := range gateways {
+		group.Go(func() {
+			states[i] = gatewayStatus{Gateway: g, Up: true}
+			if err := probe(ctx, n, g.Peer()); err != nil {
+				states[i].Up, states[i].Problem = false, err.Error()
+			}
+		})
+	}
+	group.Wait()
+	return states
+}
+
+func gatewaysText(states []gatewayStatus) string {
+	var text strings.Builder
+	for _, g := range states {
+		fmt.Fprintf(&text, "Gateway %s at %s", g.ID.Short(), g.Addr)
+		if g.Region != "" {
+			text.WriteString(" in " + g.Region)
+		}
+		if g.Volunteer != "" {
+			text.WriteString(", run by " + g.Volunteer)
+		}
+		fmt.Fprintf(&text, ": %s\n", cmp.Or(g.Problem, "up"))
+	}
+	return text.String()
+}
+
+// checkGateways only warns, since the other checks show whether this machine needs them.
+func checkGateways(ctx context.Context, n *network.Network) []finding {
+	states := probeGateways(ctx, n)
+	if len(states) == 0 {
+		return nil
+	}
+	down := slices.DeleteFunc(slices.Clone(states), func(g gatewayStatus) bool { return g.Up })
+	f := finding{Check: "gateways", Result: passed, Detail: fmt.Sprintf("%d of %d answer", len(states)-len(down), len(states))}
+	if len(down) > 0 {
+		f.Result, f.Detail = warned, f.Detail+"; "+down[0].Problem
+	}
+	return []finding{f}
+}

@@ -1,0 +1,259 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+)
+
+const (
+	// detourHeadStart is what a whole connection gets, direct or not, before the next way is tried beside it.
+	detourHeadStart = 1500 * time.Millisecond
+	// gatewayTries is how often one dial asks a gateway.
+	gatewayTries = 3
+	// After blockedAfter connections in a row that only a gateway could make, gateways are tried first.
+	blockedAfter = 3
+	// retryAfter is how long a way that has failed is tried last.
+	retryAfter = time.Minute
+)
+
+var errNoGateway = errors.New("none of the network's gateways can be reached")
+
+var errRestricted = fault.WithHint(errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none"),
+	"use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again")
+
+// A detour is a client's way through gateways. The zero value has none.
+type detour struct {
+	*routes
+	proof  *tls.Config // has the key that gateways see
+	linkTo delivery.ID // if that is a link's key
+	only   roster.Filter
+}
+
+// routes is what some clients have learnt of the ways into a network.
+type routes struct {
+	net *network.Network
+
+	mu       sync.Mutex
+	detours  int       // connections through gateways since the last direct one
+	directAt time.Time // when a direct dial last worked, or had another chance
+	failedAt map[identity.ID]time.Time
+}
+
+// NewUserClient is [NewClient] for a user of n. It goes through n's gateways when direct calls fail.
+func NewUserClient(key *identity.Key, link *Link, n *network.Network) *Client {
+	c := NewClient(key, link)
+	c.detour = detour{routes: &routes{net: n, failedAt: map[identity.ID]time.Time{}}, proof: c.tls}
+	return c
+}
+
+// As returns a new client that proves key to nodes, and goes through gateways as c does.
+func (c *Client) As(key *identity.Key) *Client {
+	as := NewClient(key, c.link)
+	as.detour = c.detour
+	return as
+}
+
+// ShowingLink returns a client like c that proves the key of an unused link to gateways.
+func (c *Client) ShowingLink(key *identity.Key, to delivery.ID) *Client {
+	d := c.detour
+	d.proof, d.linkTo = tlsConfig(key), to
+	return c.withDetour(d)
+}
+
+// Within returns a client like c for a delivery's pieces. It uses only the gateways that the delivery's restriction allows.
+func (c *Client) Within(only roster.Filter) *Client {
+	if only.IsZero() {
+		return c
+	}
+	d := c.detour
+	d.only = only
+	return c.withDetour(d)
+}
+
+// withDetour returns a client that keeps no connection, and so needs no closing.
+func (c *Client) withDetour(d detour) *Client {
+	other := c.Fleeting()
+	other.detour, other.pool.DialContext = d, other.dial
+	return other
+}
+
+// gateways returns those through which peer may be reached.
+func (d detour) gateways(peer identity.ID) []network.Gateway {
+	if d.routes == nil || d.net.IsGateway(peer) {
+		return nil
+	}
+	return d.net.Gateways()
+}
+
+// connectAnyhow is [Client.connectDirectly] that also tries gateways.
+func (c *Client) connectAnyhow(ctx context.Context, peer network.Peer, protocols []string) (net.Conn, error) {
+	d, all := c.detour, c.detour.gateways(peer.ID)
+	if len(all) == 0 {
+		return c.connectDirectly(ctx, peer, protocols)
+	}
+	allowed, blocked := d.plan(all)
+	tries := min(len(allowed), gatewayTries)
+	if tries > 0 && network.OutboundOnly(peer.Addr) { // a gateway draws another middle relay each time
+		tries = gatewayTries
+	}
+	var ways []way
+	var answered atomic.Bool // some gateway has, so the node itself is down or not for this caller
+	failures := make([]error, tries)
+	for i := range tries {
+		ways = append(ways, way{headStart: detourHeadStart, open: func(ctx context.Context, _ func()) (conn net.Conn, _ error) {
+			conn, failures[i] = c.connectThrough(ctx, allowed[i%len(allowed)], peer.ID, protocols)
+			if _, is := errors.AsType[GatewayError](failures[i]); is {
+				answered.Store(true)
+			}
+			return conn, failures[i]
+		}})
+	}
+	var directFailure error
+	direct := way{headStart: detourHeadStart, open: func(ctx context.Context, _ func()) (conn net.Conn, _ error) {
+		if blocked && answered.Load() { // a firewall that drops packets would only hold that news back
+			directFailure = errForbidden
+		} else if conn, directFailure = c.connectDirectly(ctx, peer, protocols); directFailure == nil {
+			d.change(func() { d.detours, d.directAt = 0, time.Now() })
+		}
+		return conn, directFailure
+	}}
+	if blocked {
+		ways = append(ways, direct)
+	} else {
+		ways = slices.Insert(ways, 0, direct)
+	}
+	conn, err := race(ctx, ways)
+	if err != nil { // so every way has ended
+		return nil, d.explain(directFailure, failures)
+	}
+	return conn, nil
+}
+
+func (r *routes) change(apply func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	apply()
+}
+
+// plan returns the gateways to try, in a random order that spreads flows over them, and whether to try them first.
+func (d detour) plan(all []network.Gateway) (allowed []network.Gateway, blocked bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var failing []network.Gateway
+	for _, g := range all {
+		switch {
+		case !d.only.Carries(g):
+		case time.Since(d.failedAt[g.ID]) < retryAfter:
+			failing = append(failing, g)
+		default:
+			allowed = append(allowed, g)
+		}
+	}
+	rand.Shuffle(len(allowed), reflect.Swapper(allowed))
+	rand.Shuffle(len(failing), reflect.Swapper(failing))
+	if blocked = d.detours >= blockedAfter; blocked && time.Since(d.directAt) > retryAfter {
+		blocked, d.directAt = false, time.Now()
+	}
+	return append(allowed, failing...), blocked
+}
+
+// noteDetour counts a connection through a gateway, unless direct ones work too: the fault is then one node's.
+func (r *routes) noteDetour() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.detours > 0 || time.Since(r.directAt) > retryAfter {
+		if r.detours++; r.detours == blockedAfter {
+			r.directAt = time.Now()
+		}
+	}
+}
+
+// explain returns the one failure that says most, of a dial in which all ways failed.
+func (r *routes) explain(direct error, detours []error) error {
+	shut := errors.Is(direct, errForbidden)
+	r.change(func() { shut = shut || r.detours > 0 })
+	if !shut {
+		return direct
+	}
+	if len(detours) == 0 {
+		return errRestricted
+	}
+	for _, err := range detours {
+		if _, unreached := errors.AsType[entryError](err); !unreached {
+			return err
+		}
+	}
+	var addrs []string
+	for _, g := range r.net.Gateways() {
+		addrs = append(addrs, g.Addr)
+	}
+	if _, byProxy := errors.AsType[*ProxyError](detours[0]); byProxy {
+		return AskToAllow(detours[0], addrs)
+	}
+	return fault.WithHint(fmt.Errorf("%w: %w", errNoGateway, detours[0]),
+		cmp.Or(fault.Hint(detours[0]), "check this computer's connection")+"; the gateways are "+strings.Join(addrs, " and "))
+}
+
+// An entryError means that a gateway itself was not reached.
+type entryError struct{ error }
+
+func (e entryError) Unwrap() error { return e.error }
+
+func (c *Client) connectThrough(ctx context.Context, g network.Gateway, peer identity.ID, protocols []string) (net.Conn, error) {
+	outer, err := c.enter(ctx, g)
+	if err != nil {
+		c.detour.change(func() { c.detour.failedAt[g.ID] = time.Now() })
+		return nil, entryError{err}
+	}
+	if err := askFor(ctx, outer, passage{peer, c.detour.linkTo}); err != nil {
+		_ = outer.Close()
+		return nil, fmt.Errorf("the gateway %s: %w", g.Addr, err)
+	}
+	conn, err := c.open(ctx, newSocket(outer, new(Link)), peer, protocols) // the outer socket counts the bytes
+	if err == nil {
+		c.detour.noteDetour()
+	}
+	return conn, err
+}
+
+// enter opens a stream to a gateway.
+func (c *Client) enter(ctx context.Context, g network.Gateway) (net.Conn, error) {
+	raw, err := c.tcp(ctx, g.Addr)
+	if err != nil {
+		return nil, err
+	}
+	return shakeHands(ctx, newSocket(raw, c.link), naming(c.detour.proof, g.Addr), g.ID, []string{streamProtocol})
+}
+
+// askFor has the gateway on conn join it to a node.
+func askFor(ctx context.Context, conn net.Conn, asked passage) error {
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	answer := make([]byte, 1)
+	err := binary.Write(conn, binary.BigEndian, asked)
+	if err == nil {
+		_, err = io.ReadFull(conn, answer)
+	}
+	if err == nil && answer[0] != 0 {
+		return GatewayError(answer[0])
+	}
+	return cmp.Or(ctx.Err(), err)
+}

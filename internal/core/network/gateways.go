@@ -1,0 +1,157 @@
+package network
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"baton/internal/core/epoch"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+)
+
+const (
+	// MaxGateways is the most gateways that a network has.
+	MaxGateways = 16
+	// maxGatewayHost leaves room in a link for a record node beside the gateway.
+	maxGatewayHost = 64
+)
+
+// A Gateway passes connections on to record nodes and relays, for users who can't call those directly.
+type Gateway struct {
+	ID        identity.ID `cbor:"1,keyasint" json:"id"`
+	Addr      string      `cbor:"2,keyasint" json:"addr"`
+	Region    string      `cbor:"3,keyasint,omitzero" json:"region"`
+	Volunteer string      `cbor:"4,keyasint,omitzero" json:"volunteer"`
+}
+
+// Peer returns what is needed to call g.
+func (g Gateway) Peer() Peer { return Peer{ID: g.ID, Addr: g.Addr} }
+
+// A GatewayList is what the root key signs to name all gateways. It is no part of an [Epoch],
+// since released programs could not follow an epoch with a new field. See journal/gateways.md.
+type GatewayList struct {
+	Epoch    epoch.Number `cbor:"1,keyasint,omitzero"` // whose root key has signed
+	Serial   int64        `cbor:"2,keyasint"`          // orders the lists of one epoch
+	Gateways []Gateway    `cbor:"3,keyasint,omitempty"`
+}
+
+// Kind implements [signed.Body].
+func (GatewayList) Kind() signed.Kind { return "gateways" }
+
+func (l GatewayList) follows(other GatewayList) bool {
+	return cmp.Or(cmp.Compare(l.Epoch, other.Epoch), cmp.Compare(l.Serial, other.Serial)) > 0
+}
+
+type signedGateways struct {
+	GatewayList
+	message *signed.Message
+}
+
+func (n *Network) knownGateways() *signedGateways {
+	return cmp.Or(n.First().gateways.Load(), new(signedGateways))
+}
+
+// Gateways returns those of the latest list that is known. The caller must not change them.
+func (n *Network) Gateways() []Gateway { return n.knownGateways().Gateways }
+
+// SignedGateways returns the latest [GatewayList] that is known, or nil.
+func (n *Network) SignedGateways() *signed.Message { return n.knownGateways().message }
+
+// IsGateway reports whether id is one of [Network.Gateways].
+func (n *Network) IsGateway(id identity.ID) bool {
+	return slices.ContainsFunc(n.Gateways(), func(g Gateway) bool { return g.ID == id })
+}
+
+// NextGateways returns a list that follows the known one. Its serial is at least now,
+// so that it also follows those that a folder from a backup does not know.
+func (n *Network) NextGateways(gateways []Gateway, now int64) GatewayList {
+	return GatewayList{n.Newest().Epoch, max(n.knownGateways().Serial+1, now), gateways}
+}
+
+// CheckGateways reports, with class [fault.Usage], why n can't have these gateways.
+func (n *Network) CheckGateways(gateways []Gateway) error {
+	if len(gateways) > MaxGateways {
+		return fault.Usage.Errorf("a network has at most %d gateways", MaxGateways)
+	}
+	for i, g := range gateways {
+		if slices.ContainsFunc(gateways[:i], func(other Gateway) bool { return other.ID == g.ID || other.Addr == g.Addr }) {
+			return fault.Usage.Errorf("gateway %s at %.80q: its key or address is listed twice", g.ID.Short(), g.Addr)
+		}
+		if err := cmp.Or(CheckGatewayAddr(g.Addr), n.CheckAddr(g.Addr), CheckLabel("region", g.Region), CheckLabel("volunteer", g.Volunteer)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckGatewayAddr reports why no gateway can have addr.
+func CheckGatewayAddr(addr string) error {
+	host, _, err := SplitAddr(addr)
+	if len(host) > maxGatewayHost {
+		return fault.Usage.Errorf("a gateway's name has at most %d characters, since links carry it", maxGatewayHost)
+	}
+	return err
+}
+
+// ErrFormerRoot means that a list of gateways is signed by a root key that has been replaced.
+var ErrFormerRoot = errors.New("the list of gateways is not signed by the network's present root key")
+
+// TakePresentGateways is [Network.TakeGateways] for a node, which takes no news from a replaced root key.
+func (n *Network) TakePresentGateways(m *signed.Message) error {
+	if m != nil && m.Author.ID() != n.Newest().Root() {
+		return ErrFormerRoot
+	}
+	return n.TakeGateways(m)
+}
+
+// TakeGateways takes up the list in m if it follows the known one. A list proves itself,
+// so it may come from anyone. m may be nil. It is safe for concurrent use.
+func (n *Network) TakeGateways(m *signed.Message) error {
+	if known := n.SignedGateways(); m == nil || known != nil && known.Hash() == m.Hash() {
+		return nil
+	}
+	list, err := signed.Open[GatewayList](*m, n.ID)
+	if err != nil {
+		return err
+	}
+	signedIn, err := n.At(list.Epoch)
+	if err != nil {
+		return err
+	} else if m.Author.ID() != signedIn.Root() {
+		return fault.Integrity.Errorf("the list of gateways is not signed by the network's root key")
+	} else if err := n.CheckGateways(list.Gateways); err != nil {
+		return fault.Integrity.Errorf("the list of gateways: %s", err.Error())
+	}
+	return n.keepGateways(&signedGateways{list, m})
+}
+
+// keepGateways holds the last epoch's lock, or the file that it stores could replace that of a later epoch.
+func (n *Network) keepGateways(list *signedGateways) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if next := n.next.Load(); next != nil {
+		return next.keepGateways(list)
+	}
+	first, before := n.First(), n.knownGateways()
+	if !list.follows(before.GatewayList) {
+		return nil
+	}
+	first.gateways.Store(list)
+	if h := first.holder.Load(); h != nil {
+		if err := (*h).Keep(n); err != nil {
+			first.gateways.Store(before)
+			return err
+		}
+	}
+	return nil
+}
+
+// Learn takes up the epochs and the gateways that another copy of the network knows.
+func (n *Network) Learn(other *Network) error {
+	if err := n.Follow(other.Newest().Links(epoch.First)...); err != nil {
+		return err
+	}
+	return n.TakeGateways(other.SignedGateways())
+}

@@ -1,0 +1,32 @@
+package wire
+
+import (
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+)
+
+// The calls that gateways need.
+var (
+	// Gateways swaps lists of gateways, so that both sides have the later one. Every node answers anyone.
+	Gateways = Call[GatewayNews, GatewayNews]{"/v2/gateways", 8 << 10, 8 << 10}
+	// RecordPayer asks whose share of a gateway a key may use. It is for gateways.
+	RecordPayer = Call[Caller, Payer]{"/v2/record/payer", 128, 128}
+)
+
+// GatewayNews has a signed network.GatewayList, if one is known.
+type GatewayNews struct {
+	List *signed.Message `cbor:",omitempty"`
+}
+
+// A Caller is a key that has been proved to a gateway.
+type Caller struct {
+	Key identity.ID
+	// Delivery is set for the key of an unused link, which record nodes find only by that.
+	Delivery delivery.ID `cbor:",omitzero"`
+}
+
+// A Payer is the member that a key belongs to, or who has sent it a link. It is zero if the key has no business with relays.
+type Payer struct {
+	Member identity.ID `cbor:",omitzero"`
+}

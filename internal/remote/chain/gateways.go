@@ -1,0 +1,50 @@
+package chain
+
+import (
+	"context"
+	"errors"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/system/wait"
+)
+
+func serveGateways(net *network.Network, news wire.GatewayNews) (wire.GatewayNews, error) {
+	if err := net.TakePresentGateways(news.List); err != nil && !errors.Is(err, network.ErrFormerRoot) {
+		return wire.GatewayNews{}, err
+	}
+	return wire.GatewayNews{List: net.SignedGateways()}, nil
+}
+
+// askAll is [Ask] that also takes up the gateways that peer knows. A released program knows none.
+func askAll(ctx context.Context, client *transport.Client, net *network.Network, peer network.Peer) error {
+	if err := Ask(ctx, client, net, peer); err != nil {
+		return err
+	}
+	news, err := transport.Do(ctx, client, peer, wire.Gateways, wire.GatewayNews{})
+	if errors.Is(err, transport.ErrOlder) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return transport.Blame(peer, net.TakeGateways(news.List))
+}
+
+// SwapGateways gives net's list of gateways to every record node, and takes up a later one.
+// It returns how many nodes have the list that it gave.
+func SwapGateways(ctx context.Context, client *transport.Client, net *network.Network) (agreed int) {
+	own := wire.GatewayNews{List: net.SignedGateways()}
+	for news, err := range wait.Each(net.Newest().Records, func(node network.Peer) (wire.GatewayNews, error) {
+		return transport.Do(ctx, client, node, wire.Gateways, own)
+	}) {
+		if err != nil || news.List == nil {
+			continue
+		}
+		if own.List != nil && news.List.Hash() == own.List.Hash() {
+			agreed++
+		}
+		_ = net.TakePresentGateways(news.List) // one node may lie
+	}
+	return agreed
+}

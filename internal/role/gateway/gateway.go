@@ -1,0 +1,146 @@
+// Package gateway is the node through which users behind a strict proxy or firewall reach
+// record nodes and relays. TLS runs from end to end, so a gateway is trusted for nothing.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/share"
+	"baton/internal/core/wire"
+	"baton/internal/remote/chain"
+	"baton/internal/storage/nodedir"
+)
+
+const (
+	maxConns = 16384
+	// Strangers together get this many connections and bytes a second, and an eighth of the gateway at most.
+	strangerConns, strangerRate, strangerPart = 1024, 1_000_000, 8
+	// addressConns is what any address may have however full the gateway is.
+	addressConns = 64
+)
+
+// A Config is what a gateway runs with.
+type Config struct {
+	Node    *nodedir.Node
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	// Health is told, again and again, why the gateway can't serve relays, or nil.
+	Health func(error)
+}
+
+type gateway struct {
+	net    *network.Network
+	relays *directory
+	keys   *keys
+
+	mu                 sync.Mutex
+	members, strangers *share.Pool // of connections
+}
+
+// Run serves as a gateway until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) error {
+	node, client := config.Node, transport.NewLocalClient(config.Node.Key)
+	defer client.Shut()
+	conns := transport.MaxConns(2*maxConns, transport.MaxFlows()) / 2 // each takes a second socket, to its node
+	forStrangers := min(strangerConns, conns/strangerPart)
+	g := &gateway{
+		net: node.Network, relays: newDirectory(config, client),
+		keys: newKeys(func(ctx context.Context, key wire.Caller) (identity.ID, error) {
+			return askPayer(ctx, client, node.Network, key)
+		}),
+		// As many as strangers have are left for handshakes.
+		members: share.NewPool(int64(conns - 2*forStrangers)), strangers: share.NewPool(int64(forStrangers)),
+	}
+	g.net.Hold(chain.Holder{Save: node.KeepEpoch, Relays: g.relays.peers})
+	slow := min(strangerRate, node.GatewayLimit/strangerPart)
+	passage := transport.NewGateway(g.net, g.admit, node.GatewayLimit-slow, slow)
+	if err := g.measure(config.Metrics, passage); err != nil {
+		return err
+	}
+	listener, err := transport.Listen(ctx, node.Listen)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	chain.Serve(mux, g.net)
+	group, ctx := errgroup.WithContext(ctx)
+	server := transport.Server{
+		Key: node.Key, Link: new(transport.Link), Handler: paced(mux, slow), MaxConns: conns, Share: addressConns, Log: config.Log,
+		Streams: func(stream *transport.Stream) { passage.Serve(ctx, stream) },
+	}
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error { g.relays.follow(ctx); return nil })
+	group.Go(func() error { g.keys.review(ctx, reviewEvery(g.net)); return nil })
+	return group.Wait()
+}
+
+// admit is a [transport.Admit]. Anyone may reach a record node: to join, to use a link, or to hear why a key is refused.
+func (g *gateway) admit(ctx context.Context, caller wire.Caller, from netip.Prefix, node identity.ID) (transport.Permit, error) {
+	permit, refusal := g.keys.permit(ctx, caller, from)
+	pool, account := g.members, share.Sender(permit.Payer)
+	if refusal != nil {
+		permit = transport.Permit{Withdrawn: context.Background(), Release: func() {}}
+		pool, account = g.strangers, share.Address(from)
+	}
+	var err error
+	if permit.Addr, err = g.locate(ctx, node, refusal); err == nil && !g.charge(pool, account, 1) {
+		err = transport.ErrGatewayFull
+	}
+	releaseKey := permit.Release
+	if err != nil {
+		releaseKey()
+		return transport.Permit{}, err
+	}
+	permit.Release = func() { releaseKey(); g.charge(pool, account, -1) }
+	return permit, nil
+}
+
+// locate returns a node's address. A caller whose key has met a refusal learns nothing of relays.
+func (g *gateway) locate(ctx context.Context, node identity.ID, refusal error) (string, error) {
+	for _, record := range g.net.Newest().Records {
+		if record.ID == node {
+			return record.Addr, nil
+		}
+	}
+	if refusal != nil {
+		return "", refusal
+	}
+	return g.relays.find(ctx, node)
+}
+
+// charge takes connections from a pool if they fit, or gives them back.
+func (g *gateway) charge(pool *share.Pool, account share.Account, conns int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if conns > 0 && !pool.Fits(account, conns) {
+		return false
+	}
+	pool.Add(account, conns)
+	return true
+}
+
+func (g *gateway) measure(metrics prometheus.Registerer, passage *transport.Gateway) error {
+	open := func(callers string, pool *share.Pool) error {
+		return metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "baton_gateway_connections", Help: "Connections that are being passed on.", ConstLabels: prometheus.Labels{"callers": callers},
+		}, func() float64 {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			return float64(pool.Used())
+		}))
+	}
+	return errors.Join(open("known", g.members), open("strangers", g.strangers), metrics.Register(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "baton_gateway_passed_bytes_total", Help: "Bytes passed on, in both directions."},
+		func() float64 { return float64(passage.PassedBytes()) })))
+}

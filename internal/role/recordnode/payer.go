@@ -1,0 +1,55 @@
+package recordnode
+
+import (
+	"context"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+// payer tells a gateway whose share a key may use: a member's own, or that of the sender of a good link.
+func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (wire.Payer, error) {
+	key := caller.Key
+	if !n.net.IsGateway(from) {
+		return wire.Payer{}, wire.Forbidden.Refuse("that is for the network's gateways")
+	}
+	if err := n.checkInvited(key); err == nil {
+		return wire.Payer{Member: key}, nil
+	} else if !wire.Forbidden.Has(err) {
+		return wire.Payer{}, err
+	}
+	return query(n.store, func(tx *bolt.Tx) (wire.Payer, error) {
+		deliveries := [][]byte{caller.Delivery[:]}
+		for id := range scan(tx.Bucket(partiesBucket), key[:], nil) {
+			deliveries = append(deliveries, id)
+		}
+		for _, id := range deliveries {
+			if tx.Bucket(liveBucket).Get(id) == nil {
+				continue
+			}
+			b, err := n.store.ballotIn(tx, delivery.ID(id))
+			if err != nil {
+				return wire.Payer{}, err
+			}
+			if r := b.Set.Record(); hasGoodLink(r, key, withdrawals(tx)) {
+				return wire.Payer{Member: r.Sender}, nil
+			}
+		}
+		return wire.Payer{}, nil
+	})
+}
+
+// hasGoodLink reports whether key owns a link to r, or is that of a link which can still be used.
+func hasGoodLink(r *record.Record, key identity.ID, withdrawn func(identity.ID) bool) bool {
+	line, named := r.Recipient(key)
+	if !named || line.Revoked || r.Void(line, withdrawn) {
+		return false
+	}
+	_, spent := r.Unused(key, time.Now())
+	return line.Owner == key || spent == nil
+}

@@ -1,0 +1,55 @@
+# Gateways: one name on port 443 for a whole network
+
+## The problem
+
+A model that tried baton as a post house found that Debian's stock Squid refused every node, since it allows CONNECT only to port 443.
+Moving all nodes to port 443 helped only until the proxy had a list of allowed names, since relays are called by bare IP address.
+So a network can name gateways, which pass connections on to its nodes.
+
+## How the network names them
+
+| Option | Why not |
+|---|---|
+| A field in the signed epoch | Released programs reject unknown fields in signed bytes. Adding a gateway would strand every relay that has not upgraded. It would also need the record nodes' operators to approve, and a handover of the record |
+| A plain field in the first epoch's file | Links carry that file's hash, so it can never change |
+| A setting of each record node, as the program's address is | Five operators must act alike, and a house that reaches only a gateway can't check the list |
+| A relay with a flag, on the roster | Only members read the roster, and a proxy's administrator needs a short list that seldom changes |
+| **A list of its own, signed by the root key** | chosen |
+
+The list is a further key of the JSON file, which released programs skip. Lists are ordered by epoch and then by serial, so a new root key outranks anything that a stolen one signs.
+The operator gives a list to the record nodes, and gateways repeat that every minute, so the record nodes needed no new merge. Users get it with the roster, at no extra round trip.
+
+## How a caller proves its key
+
+| Option | Cost |
+|---|---|
+| A plain note ahead of TLS, as a middle relay takes, with a signed challenge | It is not TLS, so firewalls that check port 443 for a handshake with an allowed name would stop it. Nothing binds the later bytes to the signature |
+| TLS with the gateway, which both drop after the request | Saves one encryption, but a second handshake in the clear looks like an attack to the same firewalls |
+| **TLS with the gateway, and the caller's own TLS with the node inside it** | Each byte is encrypted twice. The handshake's signature is the proof, so there is no new cryptography |
+
+Each connection to a node has a connection to the gateway of its own. One shared connection would save handshakes, but one lost packet would then stall all flows, and the scheduler could no longer tell relays apart.
+
+## Who may pass
+
+The gateway asks the record nodes who pays for a key: a member for itself, and a sender for its links. It believes three of five, since one may lie and another may lag behind a revocation.
+It asks again every minute, and cuts the connections of a key that is no longer good. While the record nodes are silent it keeps its last answer, as relays do.
+A signed pass that the caller carries would have spared those calls, but it can't be taken back, and it needs clocks that agree.
+
+Every key may reach record nodes, within the strangers' allowance. A refused key needs that too, or a revoked house would hear "the gateway refuses" and never "the sender has revoked you".
+
+One who only looks at a link has a home that nobody knows, so it proves the link's key to the gateway. I assumed that record nodes index that key as they do a recipient's. They don't, and the first test failed on it. The caller now names the delivery as well.
+
+Bytes take turns by sender, and among one sender's links by key, in the middle relay's own code. In fake time, at a limit of 1.6 MB/s, a member with 16 connections got 682 kB/s, one with 2 got 695 kB/s, and all strangers 197 kB/s.
+Turns mean nothing unless the gateway is the bottleneck, so `--limit` is required.
+
+## When a client uses one
+
+A gateway's traffic costs its operator money, so direct calls come first, with a head start of 1.5 s. After three connections that only a gateway could make, with no direct one in the last minute, gateways come first, and one dial a minute tries the direct way again.
+Without that memory, a firewall that drops packets would cost every dial 1.5 s, and a proxy would log a denial for each.
+
+Each dial draws a gateway at random, so flows spread over all of them. Choosing the nearest would be quicker for small calls, and is not built.
+
+## Restricted deliveries
+
+A gateway can't see which delivery a connection carries. So the user's program keeps the rule: pieces, audits and listings go only through gateways whose region and volunteer the restriction allows.
+Calls to record nodes carry no piece, and take any gateway. A look now brings the sender's widenings, or `widen` could not have helped a house that has not used its link.
