@@ -42,6 +42,8 @@ require (
 
 require github.com/libp2p/go-reuseport v0.4.0
 
+require github.com/mattn/go-ieproxy v0.0.12
+
 require (
 	filippo.io/hpke v0.4.0 // indirect
 	github.com/VividCortex/ewma v1.2.0 // indirect

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"baton"
+	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/remote/chain"
@@ -78,7 +79,7 @@ func inPageWords(warning string) string {
 func problemOf(err error) *problem {
 	hint := strings.TrimSuffix(fault.Hint(err), "; or "+chain.MovedHint) // the page can't take that step, and keeps the rest
 	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(hint)), Outage: errors.As(err, new(outage))}
-	if p.aboutLink(err) {
+	if p.aboutProxy() || p.aboutLink(err) {
 		return p
 	} else if blocking, is := errors.AsType[*baton.InTheWay](err); is {
 		return p.about(blocking)
@@ -95,6 +96,22 @@ func problemOf(err error) *problem {
 		}
 	}
 	return p
+}
+
+// aboutProxy reports whether p's hint concerns the way out of the office, and then puts it in the page's words.
+// What a proxy refuses is no outage of the network.
+func (p *problem) aboutProxy() bool {
+	switch {
+	case strings.Contains(p.Hint, transport.LoginForm):
+		p.Hint, p.Remedy, p.Outage = "Enter the user name and password that you use for your office's proxy.", "proxy", false
+	case strings.Contains(p.Hint, "HTTPS_PROXY"):
+		p.Hint, p.Remedy = "Check this computer's connection. If your office has a proxy, enter its address.", "proxy"
+	case strings.HasPrefix(p.Hint, "ask whoever runs the proxy"):
+		p.Outage = false
+	default:
+		return false
+	}
+	return true
 }
 
 // aboutSend reports whether err refuses a send for the sake of an earlier delivery, and then gives p the next step.

@@ -103,6 +103,7 @@ func (s *server) routes() http.Handler {
 	api.Handle("GET /api/me", answer(s.me))
 	api.Handle("POST /api/folder", change(browse))
 	api.Handle("POST /api/folder/new", change(makeFolder))
+	api.Handle("POST /api/proxy", change(setProxy))
 	api.Handle("POST /api/link/look", change(s.look))
 	api.Handle("POST /api/link", change(s.receiveByLink))
 	api.Handle("GET /api/transfers", answer(s.watch))
@@ -113,6 +114,10 @@ func (s *server) routes() http.Handler {
 	site.Handle("/api/", s.gate.signedIn(api))
 	site.HandleFunc("/", serveFile)
 	return s.gate.guard(site)
+}
+
+func setProxy(_ context.Context, proxy baton.Proxy) (struct{}, error) {
+	return struct{}{}, baton.SetProxy(proxy)
 }
 
 // contentTypes are fixed, since a system's own table may call a script plain text.

@@ -23,6 +23,8 @@ const (
 
 var regions = []string{"americas", "europe", "asia"}
 
+func volunteerOf(index int) string { return fmt.Sprint("volunteer-", index) }
+
 func newNode(options Options, role nodedir.Role, index int, key *identity.Key, addr string) Node {
 	name := fmt.Sprintf("%s-%d", role, index)
 	dir := filepath.Join(options.Dir, name)
@@ -78,7 +80,7 @@ func (c *Cluster) createRelays(options Options, operator *authority.Authority, p
 		node.OutboundOnly = i >= first+options.Relays-options.OutboundOnly
 		c.Nodes = append(c.Nodes, node)
 		group.Go(func() error {
-			volunteer := fmt.Sprintf("volunteer-%d", i)
+			volunteer := volunteerOf(i)
 			token, _, err := operator.Invite(network.Invite{Role: network.Relay, Volunteer: volunteer, Region: regions[i%len(regions)]}, volunteer)
 			if err != nil {
 				return err

@@ -16,7 +16,7 @@ const AnyPort = ":0"
 
 const gatewayLimit = 10_000_000_000 / 8
 
-// createGateways names the gateways in the network's file, and makes their folders. They are dealt over the relays' regions.
+// createGateways names the gateways in the network's file, and makes their folders. They are dealt over the relays' regions and volunteers.
 func createGateways(ctx context.Context, options Options, operator *authority.Authority, ports *portPool) (nodes []Node, _ error) {
 	var named []network.Gateway
 	var folders []*nodedir.Node
@@ -26,7 +26,7 @@ func createGateways(ctx context.Context, options Options, operator *authority.Au
 		}
 		key := identity.NewKey()
 		node := newNode(options, nodedir.Gateway, i, key, addr)
-		nodes, named = append(nodes, node), append(named, network.Gateway{ID: node.ID, Addr: addr, Region: regions[i%len(regions)], Volunteer: node.Name})
+		nodes, named = append(nodes, node), append(named, network.Gateway{ID: node.ID, Addr: addr, Region: regions[i%len(regions)], Volunteer: volunteerOf(i)})
 		folders = append(folders, &nodedir.Node{
 			Role: nodedir.Gateway, Dir: node.Dir, Key: key, Network: operator.Network, Listen: listenAt(ctx, addr), GatewayLimit: gatewayLimit,
 		})

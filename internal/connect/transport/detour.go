@@ -62,6 +62,12 @@ type routes struct {
 func NewUserClient(key *identity.Key, link *Link, n *network.Network) *Client {
 	c := NewClient(key, link)
 	c.detour = detour{routes: &routes{net: n, failedAt: map[identity.ID]time.Time{}}, proof: c.tls}
+	c.tcp = func(ctx context.Context, addr string) (net.Conn, error) {
+		if !likeAGateway(addr) || slices.ContainsFunc(n.Newest().Records, func(node network.Peer) bool { return node.Addr == addr }) {
+			return dialTCP(ctx, addr)
+		}
+		return dialLikeABrowser(ctx, addr)
+	}
 	return c
 }
 
@@ -123,6 +129,8 @@ func (c *Client) connectAnyhow(ctx context.Context, peer network.Peer, protocols
 			conn, failures[i] = c.connectThrough(ctx, allowed[i%len(allowed)], peer.ID, protocols)
 			if _, is := errors.AsType[GatewayError](failures[i]); is {
 				answered.Store(true)
+			} else if isProxyError(failures[i]) && d.neverDirect() { // the direct dial may hang for longer than a query lasts
+				noteObstacle(ctx, peer.Addr, d.explainEntry(failures[i]))
 			}
 			return conn, failures[i]
 		}})
@@ -191,7 +199,7 @@ func (r *routes) noteDetour() {
 func (r *routes) explain(direct error, detours []error) error {
 	shut := errors.Is(direct, errForbidden)
 	r.change(func() { shut = shut || r.detours > 0 })
-	if !shut {
+	if !shut && (!r.neverDirect() || !slices.ContainsFunc(detours, isProxyError)) {
 		return direct
 	}
 	if len(detours) == 0 {
@@ -202,15 +210,25 @@ func (r *routes) explain(direct error, detours []error) error {
 			return err
 		}
 	}
+	return r.explainEntry(detours[0])
+}
+
+func (r *routes) neverDirect() (never bool) {
+	r.change(func() { never = r.directAt.IsZero() })
+	return never
+}
+
+// explainEntry says what to do if no gateway can be reached, and one has failed with err.
+func (r *routes) explainEntry(err error) error {
 	var addrs []string
 	for _, g := range r.net.Gateways() {
 		addrs = append(addrs, g.Addr)
 	}
-	if _, byProxy := errors.AsType[*ProxyError](detours[0]); byProxy {
-		return AskToAllow(detours[0], addrs)
+	if isProxyError(err) {
+		return AskToAllow(err, addrs)
 	}
-	return fault.WithHint(fmt.Errorf("%w: %w", errNoGateway, detours[0]),
-		cmp.Or(fault.Hint(detours[0]), "check this computer's connection")+"; the gateways are "+strings.Join(addrs, " and "))
+	return fault.WithHint(fmt.Errorf("%w: %w", errNoGateway, err),
+		cmp.Or(fault.Hint(err), "check this computer's connection")+"; the gateways are "+strings.Join(addrs, " and "))
 }
 
 // An entryError means that a gateway itself was not reached.

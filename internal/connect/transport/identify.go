@@ -10,6 +10,9 @@ import (
 // Identify returns the identity that answers at addr, whichever it is.
 func (c *Client) Identify(ctx context.Context, addr string) (identity.ID, error) {
 	raw, err := c.tcp(ctx, addr)
+	if likeAGateway(addr) { // its failure says more than those of the nodes, which come later
+		noteObstacle(ctx, addr, AskToAllow(err, []string{addr}))
+	}
 	if err != nil {
 		return identity.ID{}, err
 	}

@@ -31,10 +31,31 @@ func TestNoProxy(t *testing.T) {
 func TestBadProxySettingKeepsItsPassword(t *testing.T) {
 	t.Setenv("NO_PROXY", "")
 	t.Setenv("no_proxy", "")
-	for _, setting := range []string{"socks5://u:hunter2@p:1", "http://u:hunter2%zz@p:1", "http://u:1/hunter2@p:1", "http://u:hunter2@"} {
+	for _, setting := range []string{"socks5://u:hunter2@p:1", "http://u:hunter2@p:1/path", "http://u:hunter2", "http://u:hunter2@"} {
 		t.Setenv("HTTPS_PROXY", setting)
 		if _, err := ProxyFor("a.org:1"); !errors.Is(err, ErrProxyRefused) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%s: %v", setting, err)
+		}
+	}
+}
+
+func TestALoginIsReadAsItIsTyped(t *testing.T) {
+	for setting, want := range map[string]string{
+		"p:1":                              "http p:1  ",
+		"HTTPS://p/":                       "https p:443  ",
+		`http://POST\ann:a#b/c?d@p:1`:      `http p:1 POST\ann a#b/c?d`,
+		"ann@post.example:p@ss: wörd@p:1":  "http p:1 ann@post.example p@ss: wörd",
+		"http://POST%5Cann:a%40b+c@[::1]":  `http [::1]:80 POST\ann a@b+c`,
+		"\"http://ann:100%sure@p:1\" \r\n": "http p:1 ann 100%sure",
+		"ann:x://y@p:1":                    "http p:1 ann x://y",
+	} {
+		proxy := parseProxy(setting)
+		if proxy == nil {
+			t.Fatalf("%q is refused", setting)
+		}
+		password, _ := proxy.User.Password()
+		if got := strings.Join([]string{proxy.Scheme, proxy.Host, proxy.User.Username(), password}, " "); got != want {
+			t.Errorf("%q reads as %q", setting, got)
 		}
 	}
 }

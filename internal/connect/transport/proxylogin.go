@@ -13,6 +13,9 @@ import (
 	"baton/internal/core/fault"
 )
 
+// LoginForm is in the hint of every error that another login may mend.
+const LoginForm = "http://USER:PASSWORD@HOST:PORT"
+
 // Office accounts lock after about ten failed logins, and baton opens dozens of connections
 // at once. So a password is tried by few connections until the proxy has accepted it, and
 // after a refusal by one at a time, at growing pauses. See journal/proxies.md.
@@ -105,12 +108,12 @@ func (l *login) note(asked time.Time, answer *http.Response) error {
 // explain needs l.mu. A login that has worked may be refused only because the office's
 // directory is down for a moment, so that refusal is passing trouble.
 func (l *login) explain(header http.Header) error {
-	what, hint := "rejects the user name or password", "put your present password into HTTPS_PROXY, as http://USER:PASSWORD@HOST:PORT, and start baton again"
+	what, hint := "rejects the user name or password", "put your present password into HTTPS_PROXY, as "+LoginForm+", and start baton again"
 	if kinds := loginKinds(header); len(kinds) > 0 && !slices.Contains(kinds, "Basic") {
 		what = "accepts only " + strings.Join(kinds, " or ") + " logins, which baton can't make"
 		hint = "ask whoever runs the proxy to allow Basic logins, or to let this computer reach baton's nodes without a login"
 	} else if l.proxy.User == nil {
-		what, hint = "asks for a user name and a password", "set HTTPS_PROXY to http://USER:PASSWORD@HOST:PORT"
+		what, hint = "asks for a user name and a password", "set HTTPS_PROXY to "+LoginForm
 	}
 	if l.accepted {
 		return fault.WithHint(&ProxyError{text: fmt.Sprintf("the proxy %s now %s (HTTP 407)", l.proxy.Host, what)}, hint)
@@ -135,6 +138,7 @@ type web struct{ *http.Transport }
 
 func newWeb() web {
 	pool := http.DefaultTransport.(*http.Transport).Clone()
+	pool.Proxy = webProxy
 	pool.OnProxyConnectResponse = func(_ context.Context, proxy *url.URL, _ *http.Request, answer *http.Response) error {
 		return loginAt(proxy).note(time.Now(), answer)
 	}

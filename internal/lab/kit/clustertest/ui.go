@@ -20,6 +20,7 @@ func StartUI(t testing.TB, user *cluster.User) *UI {
 	t.Helper()
 	u := &UI{cmd: exec.CommandContext(t.Context(), user.Binary, "ui")}
 	u.cmd.Env = append(os.Environ(), "BATON_HOME="+user.Home, "HOME="+t.TempDir())
+	u.cmd.Env = append(u.cmd.Env, user.Env...)
 	u.links = bufio.NewScanner(Must(u.cmd.StdoutPipe())(t))
 	Check(t, u.cmd.Start())
 	t.Cleanup(u.Kill)
