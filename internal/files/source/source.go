@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 
 	"baton/internal/core/digest"
-	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
+	"baton/internal/system/wait"
 )
 
 // A Source is a file or folder as [Scan] found it. It is safe for concurrent use.
@@ -33,6 +33,9 @@ type Source struct {
 	evidence  []evidence // by entry; nil if the source is only assumed
 	guards    guards
 	unsettled atomic.Bool // some evidence is not byTimes
+
+	smallTurn  wait.Mutex    // see [Source.readSmallFiles]
+	smallReads chan struct{} // has a token for each that is under way
 }
 
 // A fingerprint holds what shows a change to a file whose size and time were put back.
@@ -46,37 +49,6 @@ var errChanged = errors.New("it changed after the send began")
 // Listing returns the package's listing, which the caller must not change.
 // Scanning an unchanged source again gives an equal one.
 func (s *Source) Listing() *listing.Listing { return s.listing }
-
-// ReadAt fills p with the contents from off on. It fails with [fault.Local]
-// if a file can't be read, is gone, goes on past its size, or has another size or
-// modification time than it had. Subtler changes are left to [Source.Unchanged], so that the
-// caller can read again and see whether any byte differs.
-func (s *Source) ReadAt(p []byte, off int64) error {
-	return tree.EachSpan(s.layout, p, off, func(i int, part []byte, fileOff int64) error {
-		err := s.tree.ReadAt(i, part, fileOff)
-		if err == nil {
-			err = s.checkAfterRead(i)
-		}
-		if err == nil && fileOff+int64(len(part)) == s.listing.Entries[i].Size {
-			if err = s.tree.CheckEnd(i); s.wasRead != nil && !s.wasRead[i].Swap(true) {
-				s.walker.advance() // a piece can hold thousands of files
-			}
-		}
-		if err == nil {
-			return nil
-		}
-		return fault.WithHint(tree.Failure("read", s.tree.Path(i), err),
-			"send again once the files can be read and nothing is writing to them")
-	})
-}
-
-func (s *Source) checkAfterRead(i int) error {
-	info, err := s.tree.Lstat(i)
-	if err == nil && !s.sameFile(i, info) {
-		return errChanged
-	}
-	return err
-}
 
 func (s *Source) sameFile(i int, info fs.FileInfo) bool {
 	e := &s.listing.Entries[i]

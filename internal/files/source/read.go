@@ -1,0 +1,67 @@
+package source
+
+import (
+	"cmp"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/files/tree"
+)
+
+// ReadAt fills p with the contents from off on. It fails with [fault.Local]
+// if a file can't be read, is gone, goes on past its size, or has another size or
+// modification time than it had. Subtler changes are left to [Source.Unchanged], so that the
+// caller can read again and see whether any byte differs.
+func (s *Source) ReadAt(p []byte, off int64) error {
+	files := 0
+	for range s.layout.Spans(listing.Range{Off: off, Length: int64(len(p))}) {
+		if files++; files > tree.MaxFiles {
+			return s.readSmallFiles(p, off)
+		}
+	}
+	return tree.EachSpan(s.layout, p, off, s.readPart)
+}
+
+// readSmallFiles reads neighbours side by side, and begins on another caller's files only after its own. A share
+// needs many reads at once. On a spinning disk, reads from several parts of the package would cost a seek for each file.
+func (s *Source) readSmallFiles(p []byte, off int64) error {
+	var reads errgroup.Group
+	s.smallTurn.Lock()
+	err := tree.EachSpan(s.layout, p, off, func(i int, part []byte, fileOff int64) error {
+		s.smallReads <- struct{}{}
+		reads.Go(func() error {
+			defer func() { <-s.smallReads }()
+			return s.readPart(i, part, fileOff)
+		})
+		return nil
+	})
+	s.smallTurn.Unlock()
+	return cmp.Or(reads.Wait(), err)
+}
+
+func (s *Source) readPart(i int, part []byte, fileOff int64) error {
+	err := s.tree.ReadAt(i, part, fileOff)
+	if err == nil {
+		err = s.checkAfterRead(i)
+	}
+	if err == nil && fileOff+int64(len(part)) == s.listing.Entries[i].Size {
+		if err = s.tree.CheckEnd(i); s.wasRead != nil && !s.wasRead[i].Swap(true) {
+			s.walker.advance() // a piece can hold thousands of files
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	return fault.WithHint(tree.Failure("read", s.tree.Path(i), err),
+		"send again once the files can be read and nothing is writing to them")
+}
+
+func (s *Source) checkAfterRead(i int) error {
+	info, err := s.tree.Lstat(i)
+	if err == nil && !s.sameFile(i, info) {
+		return errChanged
+	}
+	return err
+}
