@@ -36,6 +36,17 @@ type Reader struct {
 func (r *Reader) Row(n int, do func(i int, hasRead func()) error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.singly != 0 || n <= readDepth {
+		return r.read(n, do)
+	}
+	// One round of many reads is enough to time them, and a whole row would cost a disk over a second.
+	if err := r.read(readDepth, do); err != nil {
+		return err
+	}
+	return r.read(n-readDepth, func(i int, hasRead func()) error { return do(readDepth+i, hasRead) })
+}
+
+func (r *Reader) read(n int, do func(i int, hasRead func()) error) error {
 	turns, began := make(chan struct{}, readDepth), time.Now()
 	var widened atomic.Bool
 	widen := func() {

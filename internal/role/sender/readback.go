@@ -164,10 +164,12 @@ func (b *readBack) step(ctx context.Context, row int, due func(rowCheck) bool, r
 	return context.Cause(ctx)
 }
 
-// isAhead keeps a first run in step with its upload, which loads the disk evenly and leaves the most time between
-// two reads of a row. A rerun does not wait, since all that it uploads is in vain if the source has changed.
+// isAhead keeps a first run in step with its upload, which loads the disk evenly and leaves much time between two
+// reads of a row. It may lead by an eighth, and so makes use of a spell in which the link is the slower one.
+// A rerun does not wait, since all that it uploads is in vain if the source has changed.
 func (b *readBack) isAhead() bool {
-	return !b.resumes() && min(b.read.Load()+1, b.reads)*b.encodes > b.encoded.Load()*b.reads
+	next := min(b.read.Load()+1, b.reads) - b.reads/8
+	return !b.resumes() && next*b.encodes > b.encoded.Load()*b.reads
 }
 
 // readsTwice reports whether any row needs two reads.
