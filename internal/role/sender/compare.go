@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"baton/internal/core/digest"
 	"baton/internal/engine/upload"
@@ -27,7 +28,8 @@ type reading struct {
 	done chan struct{}
 	err  error
 	// gaveUp says that a read has failed, as it does for a file that was only touched. The check before the seal then reads all.
-	gaveUp bool
+	gaveUp  bool
+	keeping sync.WaitGroup // see [run.keepList]
 }
 
 // beginReadBack sets r.reading. earlier is nil in a first run.
@@ -40,6 +42,9 @@ func (r *run) beginReadBack(ctx context.Context, earlier *upload.Earlier) error 
 	b := &reading{readBack: newReadBack(r.encoder, r.rowChecks(earlier), r.source.Refresh, r.showReading), done: make(chan struct{})}
 	ctx, b.stop = context.WithCancel(ctx)
 	r.reading = b
+	if r.encoder.hasher != nil {
+		b.keeping.Go(func() { r.keepList(ctx) })
+	}
 	go func() {
 		defer close(b.done)
 		switch err := r.readBack(ctx); {
@@ -58,6 +63,7 @@ func (r *run) beginReadBack(ctx context.Context, earlier *upload.Earlier) error 
 func (b *reading) close() {
 	b.stop()
 	<-b.done
+	b.keeping.Wait()
 }
 
 // placeBookmark marks all rows of earlier runs to be compared, unless a run with the same source has begun on that.

@@ -4,12 +4,20 @@ package sender
 // noted in the journal or compared with it, so the list is of the very bytes that were sent.
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/engine/upload"
 	"baton/internal/files/mhl"
+	"baton/internal/system/disk"
+	"baton/internal/system/wait"
 )
 
 // attemptsHasher returns nil unless a hash list is wanted.
@@ -87,4 +95,55 @@ func (s *send) hashRest(ctx context.Context, sent Result) error {
 		}
 	}
 	return err
+}
+
+// hashesKeptEach bounds what a rerun after a kill reads again for its hash list.
+const hashesKeptEach = time.Minute
+
+func (j *journal) listFile() string { return filepath.Join(j.dir, "list") }
+
+// forgetList deletes the hashes that were kept for a hash list.
+func (j *journal) forgetList() error {
+	if err := j.disk.FS().Remove(j.listFile()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fault.Local.Wrap(err)
+	}
+	return fault.Local.Wrap(j.disk.FS().SyncDir(j.dir))
+}
+
+// resumeList goes on with the hashes that an earlier run has kept. They are of the journal's rows only while none of those is
+// read anew. So a run deletes them if the journal has lost such a row, or if it makes no list and so can't tell.
+func (e *encoder) resumeList(earlier *upload.Earlier) error {
+	if e.hasher == nil || earlier == nil {
+		return e.journal.forgetList()
+	}
+	data, _ := disk.ReadFile(e.journal.listFile()) // without it, the rows are read again
+	sum := e.journal.entrySum("journal list", 0, data[min(digest.Size, len(data)):])
+	if kept, sound := bytes.CutPrefix(data, sum[:]); !sound || e.hasher.UnmarshalBinary(kept) != nil {
+		return e.journal.forgetList()
+	}
+	for stripe, rows := range earlier.Encoded {
+		for row := range e.g.RowsIn(stripe) {
+			if !rows.Has(row) && e.hasher.HasAny(e.contentsOf(e.g.FirstRow(stripe)+row)) {
+				e.hasher.Forget(listing.Range{Length: e.g.ContentBytes})
+				return e.journal.forgetList()
+			}
+		}
+	}
+	return nil
+}
+
+// keepList saves the hashes so far from time to time, and once more when ctx ends.
+func (r *run) keepList(ctx context.Context) {
+	for last := false; !last; {
+		last = wait.Sleep(ctx, hashesKeptEach) != nil
+		r.reading.mu.Lock() // between two rows, all that the hasher has is in the journal
+		data, err := r.encoder.hasher.MarshalBinary()
+		r.reading.mu.Unlock()
+		if j := r.journal; err == nil && j.sync() == nil {
+			sum := j.entrySum("journal list", 0, data)
+			_ = j.disk.WriteFile(j.listFile(), append(sum[:], data...), 0o600) // without it, a rerun reads more
+		}
+	}
 }

@@ -178,7 +178,7 @@ func (j *journal) begin(a *attempt) (saved func() error) {
 }
 
 func (j *journal) forgetRows() error {
-	return fault.Local.Wrap(errors.Join(j.hashes.Truncate(0), j.relays.Truncate(0)))
+	return fault.Local.Wrap(errors.Join(j.hashes.Truncate(0), j.relays.Truncate(0), j.forgetList()))
 }
 
 func (j *journal) save(a *attempt) error {

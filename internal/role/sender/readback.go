@@ -133,11 +133,12 @@ func (b *readBack) meetUpload(ctx context.Context) error {
 func (b *readBack) compare(ctx context.Context, from, end int) error {
 	for row := from; row < end; row++ {
 		due := func(c rowCheck) bool { return c.owed || c.encoded && b.source.isUnlisted(row) }
-		err := b.step(ctx, row, due, func(c *rowCheck) error {
-			err := b.source.compare(ctx, row)
-			if err == nil && c.owed && (!c.twice || b.unread == 0) {
-				c.owed = false
-				b.read.Add(1)
+		err := b.step(ctx, row, due, func(*rowCheck) error {
+			// A file's hash needs its rows in order. Taking one row a turn, it would never catch up with the upload.
+			const mostRows = 4
+			err := b.compareRow(ctx, row)
+			for next := row + 1; err == nil && next < min(row+mostRows, len(b.rows)) && b.rows[next].encoded && b.source.isUnlisted(next); next++ {
+				err = b.compareRow(ctx, next)
 			}
 			return err
 		})
@@ -146,6 +147,15 @@ func (b *readBack) compare(ctx context.Context, from, end int) error {
 		}
 	}
 	return nil
+}
+
+func (b *readBack) compareRow(ctx context.Context, row int) error {
+	err := b.source.compare(ctx, row)
+	if c := &b.rows[row]; err == nil && c.owed && (!c.twice || b.unread == 0) {
+		c.owed = false
+		b.read.Add(1)
+	}
+	return err
 }
 
 // step reads a row in its turn, if that is still due then.

@@ -79,6 +79,9 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if err != nil {
 		return Result{}, err
 	}
+	if err := e.resumeList(config.Earlier); err != nil {
+		return Result{}, err
+	}
 	const callsAtOnce = 16 // more than the machine has kinds of
 	uploading := upload.New(config)
 	r.host = host.New(host.Config{
