@@ -87,3 +87,51 @@ func TestFastFirstHoldersGiveABoastNoMoreLots(t *testing.T) {
 		t.Errorf("one relay in a hundred boasts, and they have %d of %d copies", boasted, all)
 	}
 }
+
+func TestThePoolFollowsTheRecipientsAndWhatTheyFetch(t *testing.T) {
+	for _, c := range []struct {
+		bytes            int64
+		recipients, pool int
+	}{{6e12, 1, 261}, {6e12, 20, 320}, {6e12, 40, 640}, {6e12, 1000, 768}, {50e9, 40, 640}, {5e9, 40, 320}} {
+		if pool := placement.ForUpload(plan(t, c.bytes), 3, c.recipients).Spread; pool != c.pool {
+			t.Errorf("%d bytes for %d recipients get a pool of %d, not %d", c.bytes, c.recipients, pool, c.pool)
+		}
+	}
+}
+
+// One relay in fifty boasts, and they collude.
+func TestAWidePoolGivesColludersNoMoreThanTheUsualOne(t *testing.T) {
+	g, boasts := plan(t, 50e9), func(r roster.Relay) bool { return r.Uplink > 10e6 }
+	r := network(2000, func(i int, r *roster.Relay) {
+		halfOutboundOnly(i, r)
+		if r.Uplink = 10e6; i/2%50 == 0 {
+			r.Uplink = 10e9
+		}
+	})
+	theirCopies := func(recipients int) (copies int) {
+		for seed := range uint64(4) {
+			placer := placement.New(placement.ForUpload(g, 3, recipients), r, seeded(seed))
+			holders, err := placeAll(placer, g, 3)
+			if err != nil || placer.Share() > g.Parity {
+				t.Fatalf("%v; a volunteer may have %d lots of a stripe", err, placer.Share())
+			}
+			for stripe := range slices.Chunk(holders, g.Width()) {
+				theirs := 0
+				for _, relays := range stripe {
+					honest := len(slices.DeleteFunc(slices.Clone(relays), boasts))
+					if copies += len(relays) - honest; honest == 0 {
+						theirs++
+					}
+				}
+				if theirs > 1 {
+					t.Errorf("seed %d, for %d recipients: they have every copy of %d lots of one stripe", seed, recipients, theirs)
+				}
+			}
+		}
+		t.Logf("for %d recipients they have %.1f%% of the copies", recipients, 100*float64(copies)/float64(4*3*g.Lots()))
+		return copies
+	}
+	if usual, wide := theirCopies(1), theirCopies(1000); wide > usual*11/10 { // seeds differ by so much
+		t.Errorf("they have %d copies in the widest pool, and %d in the usual one", wide, usual)
+	}
+}

@@ -26,6 +26,8 @@ const (
 	mostUplink = 12_500_000_000
 	// mostSpread keeps a clean roll call within minutes at 5% churn an hour.
 	mostSpread = 384
+	// mostCrowdSpread is for large packages, whose senders hardly notice a roll call in two turns.
+	mostCrowdSpread = 2 * mostSpread
 )
 
 // Uplink returns the bytes a second that r is taken to send.
@@ -76,12 +78,16 @@ func HandoffSpread(g geometry.Geometry, copies int) int {
 // package for a crowd lies on more relays than its handoff needs, and on more that they can call.
 func ForUpload(g geometry.Geometry, copies, recipients int) Config {
 	const (
-		relaysEach   = 8         // for each recipient, whose link is taken to be a few relays' spare uplink
-		bytesOnRelay = 256 << 20 // that a further relay must serve to be worth the sender's handshake
+		// For each recipient, whose link is taken to be a few relays' spare uplink. Twice as many leave room
+		// for other crowds, but the sender can't keep connections to them all.
+		relaysEach = 8
+		// What a further relay must serve to be worth the sender's handshake, and its turns on the connections.
+		bytesForAHandshake, bytesForTurns = 256 << 20, 2 << 30
 	)
+	relays, served := int64(recipients)*relaysEach, int64(recipients)*g.ContentBytes
+	wanted := int(max(min(relays, served/bytesForAHandshake, mostSpread), min(2*relays, served/bytesForTurns, mostCrowdSpread)))
 	spread := HandoffSpread(g, copies)
-	wanted := min(int64(recipients)*relaysEach, int64(recipients)*g.ContentBytes/bytesOnRelay, mostSpread)
-	return Config{Geometry: g, Copies: copies, Spread: max(spread, int(wanted)), Crowd: wanted > int64(spread)}
+	return Config{Geometry: g, Copies: copies, Spread: max(spread, wanted), Crowd: wanted > spread}
 }
 
 // Feasible reports whether r has enough volunteers for the copies, and enough with an

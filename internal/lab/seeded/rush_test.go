@@ -59,3 +59,19 @@ func TestARushRefusesWhatItCannotMeasure(t *testing.T) {
 		}
 	}
 }
+
+// The package is small, but its recipients are so many that it gets the widest pool.
+func TestASendToMoreHoldersThanConnectionsKeepsToTheLimit(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	r := smallRush(1000, 500, 0.1)
+	r.Packages, r.Sends, r.Recipients, r.Bytes, r.For = 0, 1, 1000, 4e9, 0
+	var net *Network
+	result := r.Scenario().Run(1, func(n *Network) error {
+		net = n
+		return nil
+	})
+	if result.Broken != nil || besidesSpeed(result.Missed) != nil || len(net.Deliveries[0].rollCall) <= mostConns {
+		t.Errorf("broken: %v; missed: %v; the roll call has %d holders", result.Broken, result.Missed, len(net.Deliveries[0].rollCall))
+	}
+}
