@@ -29,7 +29,7 @@ type Window struct {
 }
 
 // arrived returns the bytes of the package that have crossed the user's link. For a recipient that includes those
-// of pieces that are not yet whole, which vary by a hundredth of a minute's bytes.
+// of pieces that are not yet whole and those in its sockets, which vary by a hundredth of a minute's bytes.
 func (t *Transfer) arrived() float64 {
 	if t.Sends() {
 		return float64(t.Kept) / parity
@@ -38,7 +38,7 @@ func (t *Transfer) arrived() float64 {
 	if !running {
 		return float64(t.Kept)
 	}
-	return float64(t.Kept + min(max(m.Totals().Kept-t.Kept, 0), int64(t.Memory)))
+	return float64(t.Kept + min(max(m.Totals().Kept-t.Kept, 0), int64(t.Memory)) + t.Unread())
 }
 
 func (net *Network) uplinkCarried() (bytes float64) {
