@@ -13,7 +13,7 @@ import (
 )
 
 // softMemoryBytes is where the collector starts to work harder. It leaves room
-// under the promised 512 MB for what the Go runtime does not count.
+// under the promised 512 MB for what the Go runtime does not count. Only a link of several Gbit/s needs more.
 const softMemoryBytes = 440_000_000
 
 // sendThreads can fill 10 Gbit/s, and more spend their time looking for work. A receive
@@ -26,7 +26,7 @@ func fitRuntime(cmd *cobra.Command, transfers int64, threads int) {
 		return
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(transfers * softMemoryBytes)
+		program.LimitMemory(transfers * softMemoryBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		paceCollector()

@@ -195,7 +195,7 @@ func relayRunCommand(f *folder) *cobra.Command {
 			time.Local = zone // for its hours, and so for its log
 		}
 		if program.OwnsProcess(cmd) {
-			limitMemory(relay.SoftMemoryBytes)
+			program.LimitMemory(relay.SoftMemoryBytes)
 			runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relay.Threads(node.Relay.Rate())))
 		}
 		return d.run(cmd, node, func(ctx context.Context) error {

@@ -16,6 +16,7 @@ const (
 // A window is the memory for pieces that are under way.
 type window struct {
 	bytes int
+	rate  float64
 	kept  int64 // all that had arrived, at the last fit
 	at    time.Time
 }
@@ -43,12 +44,12 @@ func (m *Machine) fitMemory() {
 		}
 		w.bytes = max(w.bytes, int(tuning.OpenTrips*(trips/heard).Seconds()*rate))
 	}
-	w.kept, w.at = totals.Kept, m.now
+	w.rate, w.kept, w.at = totals.LinkRate, totals.Kept, m.now
 }
 
 func (m *Machine) limitMemory() {
 	sums := m.sums * m.g.SealedBytes() // they take nothing from the pulls
-	m.budget.Limit = min(rebuildBytes+m.window.bytes+sums, tuning.BesideListing(m.g.ListingBytes))
+	m.budget.Limit = min(rebuildBytes+m.window.bytes+sums, tuning.BesideListing(m.g.ListingBytes, m.window.rate))
 	if len(m.taking)*m.g.PieceBytes > unwrittenBytes {
 		m.budget.Limit = 0
 	}

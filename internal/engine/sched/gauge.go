@@ -73,10 +73,12 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 		s.believe()
 		if s.short() {
 			s.width *= tuning.Gain
+			s.noteGap()
 		}
 	case s.trial.width == 0:
 		f.quickest = min(cmp.Or(f.quickest, took), took)
 		s.width *= tuning.Fade
+		s.gaps *= tuning.GapFade
 	}
 	s.fitPlaces()
 }

@@ -4,9 +4,12 @@ import "time"
 
 // The recipient's machine.
 const (
-	// DownloadBytes bounds the pieces in a recipient's memory. It covers three round trips of
-	// 80 ms at 10 Gbit/s, and leaves room within 512 MB for the collector.
+	// DownloadBytes bounds the pieces in a recipient's memory, and leaves room within 512 MB for the collector.
 	DownloadBytes = 352 << 20
+	// OnTheWay is how long a piece from a far holder keeps its buffer. A link that carries more than
+	// DownloadBytes in that time gets that much instead, up to MostMemory.
+	OnTheWay   = 500 * time.Millisecond
+	MostMemory = 1 << 30
 
 	// A piece for each holder may be under way, since slow ones fill a link only together. The least
 	// keeps a disk and all cores busy, and leaves a third of the 64 MiB that a kill may cost to the
@@ -47,8 +50,9 @@ const (
 	Refresh = 5 * time.Minute
 )
 
-// BesideListing returns what a listing, which takes some times its length once it is
-// decoded, leaves of DownloadBytes to a user's pieces.
-func BesideListing(listingBytes int64) int {
-	return int(max(DownloadBytes-4*listingBytes, UploadMemory))
+// BesideListing returns the memory for the pieces of a user whose link carries so many bytes a second. It is
+// DownloadBytes, or more on a very fast link, less some times the length of the listing once that is decoded.
+func BesideListing(listingBytes int64, rate float64) int {
+	bytes := int64(min(max(DownloadBytes, rate*OnTheWay.Seconds()), MostMemory))
+	return int(max(bytes-4*listingBytes, UploadMemory))
 }

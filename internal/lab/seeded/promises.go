@@ -70,7 +70,7 @@ func (r *Relay) checkSigned(name frame.Lot) {
 }
 
 func (t *Transfer) checkMemory() {
-	if t.Memory > userMemory {
+	if float64(t.Memory) > max(userMemory, t.Trip.PayloadRate()) {
 		t.Breakf("has %d bytes in buffers", t.Memory)
 	}
 }

@@ -95,7 +95,7 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 	t.host = host.New(host.Config{
 		Machine: m, Client: t.relays.Within(t.record.Holders), Do: t.do, Lane: laneOf, Workers: laneWorkers,
 		Punch:       punch.NewCaller(t.Home.Network, t.relays, t.Delivery, t.me.Ticket).Dial,
-		BufferBytes: tuning.DownloadBytes, AlignedAt: crypt.NonceBytes,
+		BufferBytes: tuning.MostMemory, AlignedAt: crypt.NonceBytes,
 	})
 	t.lookout = newLookout(ctx, t)
 	defer t.lookout.stop()

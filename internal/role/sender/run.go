@@ -85,7 +85,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	const callsAtOnce = 16 // more than the machine has kinds of
 	uploading := upload.New(config)
 	r.host = host.New(host.Config{
-		Machine: uploading, Client: s.Client.Within(r.holders()), BufferBytes: tuning.BesideListing(e.g.ListingBytes),
+		Machine: uploading, Client: s.Client.Within(r.holders()), BufferBytes: tuning.BesideListing(e.g.ListingBytes, 0),
 		AlignedAt: crypt.NonceBytes, // as the file's pages are, without which some processors copy slowly
 		Do:        r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
 	})

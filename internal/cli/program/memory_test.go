@@ -1,4 +1,4 @@
-package operate
+package program
 
 import (
 	"runtime"
@@ -17,7 +17,7 @@ func TestTheMemoryLimitFollowsWhatIsInUse(t *testing.T) {
 			}
 		}
 	}
-	limitMemory(softBytes)
+	LimitMemory(softBytes)
 	held := make([]byte, softBytes)
 	await("above what is held", func(limit int64) bool { return limit > softBytes+garbageBytes })
 	runtime.KeepAlive(held)

@@ -1,4 +1,4 @@
-package operate
+package program
 
 import (
 	"runtime"
@@ -10,11 +10,11 @@ import (
 // run without a pause, free nothing, and take half the processor.
 const garbageBytes = 16 << 20
 
-// limitMemory has the collector keep the process under softBytes. While what is
+// LimitMemory has the collector keep the process under softBytes. While what is
 // in use leaves no room under that, the limit follows it from cycle to cycle.
-func limitMemory(softBytes int64) {
+func LimitMemory(softBytes int64) {
 	debug.SetMemoryLimit(max(softBytes, memoryInUse()+garbageBytes))
-	runtime.AddCleanup(new([64]byte), limitMemory, softBytes)
+	runtime.AddCleanup(new([64]byte), LimitMemory, softBytes)
 }
 
 // memoryInUse returns what the last collection could not free.
