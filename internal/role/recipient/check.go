@@ -30,7 +30,7 @@ func (s *session) check(ctx context.Context, path string) (*Sums, error) {
 	}
 	c := &inspection{transfer: t, path: path}
 	err = t.run(ctx, c, false)
-	if t.pkg.sums.endTrail(err == nil); c.view != nil {
+	if t.pkg.sums.stopTrail(); c.view != nil {
 		_ = c.view.Close() // it was only read
 	}
 	return t.pkg.sums, err
@@ -66,6 +66,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 	if wrong := c.differs.take(c.pkg); len(wrong) > 0 {
 		return nil, fault.Integrity.Wrap(c.view.Conflicts(wrong))
 	}
+	c.pkg.sums.awaitTrail()
 	c.keepLock()
 	return download.Ended{}, refuseExtra(ctx, c.view)
 }

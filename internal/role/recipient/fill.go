@@ -19,8 +19,7 @@ type filling struct {
 	kept    func(index int) bool // from an earlier run, or in files under the final name, and not yet checked
 	earlier func(index int) bool // the former
 	meter   *meter
-
-	readsBack bool // all that it writes, so a hash list can wait for that
+	trailed contents // where a hash list reads the pieces that came early; nil if all are read back anyway
 }
 
 // fill plans to fetch what is missing while it checks what was kept.
@@ -63,7 +62,10 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	}
 	unread := r.dest.Unread()
 	r.Progress.Expect(unread)
-	r.filling = &filling{r, l, unchecked, earlier, meter, unread == p.only.Bytes(p.listing)}
+	r.filling = &filling{r, l, unchecked, earlier, meter, nil}
+	if unread < p.only.Bytes(p.listing) {
+		r.filling.trailed = r.dest
+	}
 	r.tally.Store(&tally{meter, l, p.only.Bytes(p.listing)})
 	return plan, nil
 }
@@ -112,7 +114,7 @@ func (f *filling) write(ctx context.Context, index int, sealed []byte) (held boo
 	if err := f.dest.WriteAt(plain, off); err != nil {
 		return false, err
 	}
-	f.pkg.sums.pass(index, plain, sum, !f.readsBack)
+	f.pkg.sums.pass(index, plain, sum, f.trailed)
 	f.marks.set(index, sealed)
 	f.meter.see(index)
 	f.meter.pass(index)

@@ -15,24 +15,27 @@ import (
 // so one that comes early is read again when its turn comes, which is mostly from the cache.
 type trail struct {
 	sums  *Sums
-	files contents
 	tasks *tasks
 
 	mu      sync.Mutex
 	hasher  *mhl.Hasher
-	early   download.Pieces // have passed, and can be read from files
-	due     []int           // those whose turn has come
+	early   download.Pieces // have passed, and can be read again
+	due     []duePiece      // those whose turn has come
 	reading chan struct{}   // is closed once none is due, and nil from then on
-	ended   bool
 }
 
-// startHashes makes s gather the hashes of a hash list. It reads files until [Sums.endTrail].
-func (s *Sums) startHashes(ctx context.Context, files contents) {
-	s.trail = &trail{sums: s, files: files, tasks: newTasks(ctx), hasher: mhl.List{Listing: s.listing, Only: s.only}.NewHasher()}
+type duePiece struct {
+	index int
+	files contents
 }
 
-// pass takes a piece whose checksum is sum. If it is cached, the trail may read it again.
-func (s *Sums) pass(index int, plain []byte, sum uint64, cached bool) {
+// startHashes makes s gather the hashes of a hash list, until [Sums.stopTrail].
+func (s *Sums) startHashes(ctx context.Context) {
+	s.trail = &trail{sums: s, tasks: newTasks(ctx), hasher: mhl.List{Listing: s.listing, Only: s.only}.NewHasher()}
+}
+
+// pass takes a piece whose checksum is sum. Unless files is nil, the trail may read those until [Sums.awaitTrail].
+func (s *Sums) pass(index int, plain []byte, sum uint64, files contents) {
 	t := s.trail
 	if t == nil {
 		return
@@ -42,13 +45,13 @@ func (s *Sums) pass(index int, plain []byte, sum uint64, cached bool) {
 	if s.byPiece[index].Load() != sum { // it has turned out wrong meanwhile
 		return
 	}
-	if t.hasher.Add(plain, s.geometry.Span(index).Offset); cached {
-		t.early.Add(index)
-	}
-	if t.ended || !t.early.Has(index+1) || !t.hasher.Wants(rangeOf(s.geometry, index+1)) {
+	if t.hasher.Add(plain, s.geometry.Span(index).Offset); files == nil {
 		return
 	}
-	if t.due = append(t.due, index+1); t.reading == nil {
+	if t.early.Add(index); !t.early.Has(index+1) || !t.hasher.Wants(rangeOf(s.geometry, index+1)) {
+		return
+	}
+	if t.due = append(t.due, duePiece{index + 1, files}); t.reading == nil {
 		t.reading = make(chan struct{})
 		t.tasks.spawn(t.catchUp)
 	}
@@ -57,25 +60,25 @@ func (s *Sums) pass(index int, plain []byte, sum uint64, cached bool) {
 func (t *trail) catchUp(ctx context.Context) {
 	room := t.sums.rooms.Get().(*[]byte)
 	defer t.sums.rooms.Put(room)
-	for index, ok := t.next(); ok; index, ok = t.next() {
-		if ctx.Err() == nil {
-			_, _, _ = t.sums.read(t.files, index, *room, func() {}) // what does not pass is read again at the end
+	for due, ok := t.next(ctx); ok; due, ok = t.next(ctx) {
+		if plain, sum, same, _ := t.sums.read(due.files, due.index, *room, func() {}); same { // or else it is read again at the end
+			t.sums.pass(due.index, plain, sum, due.files)
 		}
 	}
 }
 
 // next takes the latest piece that is due, which keeps to one file.
-func (t *trail) next() (index int, ok bool) {
+func (t *trail) next(ctx context.Context) (due duePiece, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	last := len(t.due) - 1
-	if last < 0 {
+	if last < 0 || ctx.Err() != nil {
 		close(t.reading)
 		t.reading = nil
-		return 0, false
+		return due, false
 	}
-	index, t.due = t.due[last], t.due[:last]
-	return index, true
+	due, t.due = t.due[last], t.due[:last]
+	return due, true
 }
 
 // forget takes a piece that has turned out wrong out of the hashes.
@@ -87,21 +90,22 @@ func (s *Sums) forget(index int) {
 	}
 }
 
-// endTrail ends the trail's reads; with finish, once it has caught up. Pieces that pass in order still count.
-func (s *Sums) endTrail(finish bool) {
-	if s == nil || s.trail == nil {
-		return
-	}
-	t := s.trail
-	t.mu.Lock()
-	if reading := t.reading; finish && reading != nil {
-		t.mu.Unlock()
-		<-reading
+// awaitTrail returns once the trail has caught up with the pieces that have passed.
+func (s *Sums) awaitTrail() {
+	if t := s.trail; t != nil {
 		t.mu.Lock()
+		reading := t.reading
+		if t.mu.Unlock(); reading != nil {
+			<-reading
+		}
 	}
-	t.ended = true
-	t.mu.Unlock()
-	t.tasks.stop()
+}
+
+// stopTrail ends the trail's reads. s may be nil.
+func (s *Sums) stopTrail() {
+	if s != nil && s.trail != nil {
+		s.trail.tasks.stop()
+	}
 }
 
 // mayBeginAt reports whether a download may begin at a stripe. The file that lies across

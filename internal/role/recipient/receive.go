@@ -123,7 +123,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 }
 
 func (r *reception) close() {
-	r.pkg.sums.endTrail(false)
+	r.pkg.sums.stopTrail()
 	if r.reporter.stop(); r.filling != nil {
 		r.filling.ledger.close()
 	}
@@ -224,7 +224,7 @@ func (r *reception) replace(ctx context.Context, wrong []dest.Difference) (plan 
 	case r.released():
 		return plan, ended(r.record)
 	}
-	r.pkg.sums.endTrail(true) // no read may overlap with the next call
+	r.pkg.sums.awaitTrail() // no read may overlap with the next call
 	if err := r.dest.Replace(ctx); err != nil {
 		return plan, err
 	}
@@ -253,7 +253,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	}
 	r.Progress.Rename("syncing")
 	defer r.localWork(ctx)()
-	r.pkg.sums.endTrail(true)
+	r.pkg.sums.awaitTrail()
 	r.keepLock() // the files may be taken away as soon as they have their name
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		_, bytes := r.pkg.bytes(slices.Values(piecesOf(r.geometry, ranges)))

@@ -78,16 +78,13 @@ func (s *Sums) note(index int, plain []byte) (sum uint64) {
 }
 
 // read reads a piece into room, and reports whether it is as it was noted.
-func (s *Sums) read(files contents, index int, room []byte, hasRead func()) (plain []byte, same bool, err error) {
+func (s *Sums) read(files contents, index int, room []byte, hasRead func()) (plain []byte, sum uint64, same bool, err error) {
 	span := s.geometry.Span(index)
 	plain = room[:span.Length]
 	err = files.ReadAt(plain, span.Offset)
 	hasRead()
-	sum := s.of(index, plain)
-	if same = err == nil && sum == s.byPiece[index].Load(); same {
-		s.pass(index, plain, sum, true)
-	}
-	return plain, same, err
+	sum = s.of(index, plain)
+	return plain, sum, err == nil && sum == s.byPiece[index].Load(), err
 }
 
 // lock is for when all is wanted, and every piece is noted.
@@ -119,16 +116,19 @@ func (s *Sums) readBack(ctx context.Context, files contents, ranges []listing.Ra
 	var mu sync.Mutex
 	var wrong []int
 	err := s.each(ctx, piecesOf(s.geometry, ranges), func(index int, room []byte, hasRead func()) error {
-		plain, same, err := s.read(files, index, room, hasRead)
+		plain, sum, same, err := s.read(files, index, room, hasRead)
 		if count(int64(len(plain))); err != nil && !isMissing(err) {
 			return err
-		} else if !same {
-			mu.Lock()
-			wrong = append(wrong, index)
-			mu.Unlock()
+		} else if same {
+			s.pass(index, plain, sum, files)
+			return nil
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		wrong = append(wrong, index)
 		return nil
 	})
+	s.awaitTrail()
 	slices.Sort(wrong)
 	return rangesOf(s.geometry, wrong), err
 }
@@ -138,7 +138,7 @@ func (s *Sums) noteAll(ctx context.Context, files contents, tracker *progress.Tr
 	pieces := slices.Collect(between(s.geometry.ListingPieces(), s.geometry.Pieces()))
 	tracker.Phase("reading the files", s.geometry.ContentBytes)
 	return s.each(ctx, pieces, func(index int, room []byte, hasRead func()) error {
-		plain, _, err := s.read(files, index, room, hasRead)
+		plain, _, _, err := s.read(files, index, room, hasRead)
 		s.note(index, plain)
 		tracker.Advance(int64(len(plain)))
 		return err
@@ -179,7 +179,7 @@ func (v *verified) ReadAt(p []byte, off int64) error {
 	for g := v.sums.geometry; len(p) > 0; {
 		if index := pieceAt(g, off); index != v.index {
 			v.index = 0
-			plain, same, err := v.sums.read(v.files, index, v.plain, func() {})
+			plain, _, same, err := v.sums.read(v.files, index, v.plain, func() {})
 			if err != nil {
 				return err
 			} else if !same {

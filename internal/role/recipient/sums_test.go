@@ -78,13 +78,13 @@ func TestAHashListReadsOnlyThePiecesThatCameEarly(t *testing.T) {
 	for early, order := range map[int32][]int{0: {1, 2, 3}, 1: {2, 1, 3}} {
 		sums, files := noted(t)
 		disk := &counted{memory: files}
-		sums.startHashes(t.Context(), disk)
-		sums.pass(1, []byte("XXXX"), sums.note(1, []byte("XXXX")), false)
+		sums.startHashes(t.Context())
+		sums.pass(1, []byte("XXXX"), sums.note(1, []byte("XXXX")), nil)
 		for _, index := range order {
 			plain := files[4*(index-1) : min(4*index, len(files))]
-			sums.pass(index, plain, sums.note(index, plain), true)
+			sums.pass(index, plain, sums.note(index, plain), disk)
 		}
-		sums.endTrail(true)
+		sums.awaitTrail()
 		hashes, err := sums.Hashes(t.Context(), t.TempDir(), progress.New(nil)) // there is nothing to read there
 		check(t, err)
 		if want := []uint64{xxhash.Sum64String("aaaaaa"), xxhash.Sum64String("bbb"), xxhash.Sum64String("cc")}; !slices.Equal(hashes[1:], want) || disk.reads.Load() != early {

@@ -108,7 +108,7 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 // useFiles says where the package's bytes are.
 func (t *transfer) useFiles(ctx context.Context, files contents) {
 	if t.pkg.files, t.pkg.sums = files, newSums(t.pkg); t.Hashed {
-		t.pkg.sums.startHashes(ctx, files)
+		t.pkg.sums.startHashes(ctx)
 	}
 }
 

@@ -112,12 +112,12 @@ func (v *verifier) resealOne(ctx context.Context, index int, sealed []byte, hasR
 	if v.pkg.implied(index) || v.pkg.whole(index) {
 		err := v.pkg.seal(ctx, index, sealed, func(plain []byte) {
 			hasRead()
-			v.pkg.sums.pass(index, plain, v.pkg.sums.note(index, plain), true)
+			v.pkg.sums.pass(index, plain, v.pkg.sums.note(index, plain), v.pkg.files)
 		})
 		return resealed{merkle.Piece(sealed), [markBytes]byte(sealed), true}, err
 	}
-	plain, _, err := v.pkg.sums.read(v.pkg.files, index, sealed, hasRead)
-	v.pkg.sums.pass(index, plain, v.pkg.sums.note(index, plain), true)
+	plain, _, _, err := v.pkg.sums.read(v.pkg.files, index, sealed, hasRead)
+	v.pkg.sums.pass(index, plain, v.pkg.sums.note(index, plain), v.pkg.files)
 	if kept := v.ledger.witness(index); kept == v.pkg.sums.witness(index, kept.piece, plain) {
 		return resealed{kept.piece, v.marks.get(index), true}, err
 	}
