@@ -68,8 +68,8 @@ func (s *stage) reviewLeaf(i int) (fresh bool, _ error) {
 	}
 }
 
-// finishFiles gives some files their size, time and mode, and takes their fingerprints. It returns those that no guard
-// vouches for, ready to be read. If it is early, so that other files may be written yet, it drops the fingerprints that may miss a write.
+// finishFiles gives some files their size, time and mode, and takes their fingerprints. It returns those that a [Check]
+// must read, ready for that. If it is early, so that other files may be written yet, it drops the fingerprints that may miss a write.
 func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unread []int, _ error) {
 	if len(files) == 0 {
 		return nil, nil
@@ -83,7 +83,7 @@ func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unrea
 	s.tree.Release() // Windows keeps the cache of a file that is open
 	unread = slices.Clone(files)
 	err := tree.Each(ctx, len(files), func(at int) error {
-		i := files[at]
+		i, sums := files[at], s.small.take(files[at])
 		if s.listing.Entries[i].Size == 0 || s.isVouchedFor(i) {
 			unread[at] = -1
 			return nil
@@ -91,6 +91,8 @@ func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unrea
 		tells, err := s.clock.ready(s.tree, i, s.syncAllReports) // or else a failed write may have gone unreported
 		if early && !tells {
 			unread[at], s.prints[i] = -1, fingerprint{}
+		} else if err == nil && s.isAsWritten(i, sums) {
+			unread[at] = -1
 		}
 		return err
 	})

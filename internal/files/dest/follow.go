@@ -5,12 +5,18 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"baton/internal/system/wait"
 )
 
-// batchBytes of whole files are finished and read back together.
-const batchBytes = 512 << 20
+const (
+	// batchBytes of whole files are finished and read back together.
+	batchBytes = 512 << 20
+	// lagBytes of small files may await the follower before the writers do, so that it finds them in the
+	// cache. On a spinning disk each would cost a seek. A file takes about entryBytes there besides its own.
+	lagBytes, entryBytes = 48 << 20, 6 << 10
+)
 
 // A follower finishes each file as soon as it is whole, while others arrive. It reports
 // nothing: a file that it has not found right gets no fingerprint, and so is left to the commit.
@@ -22,11 +28,15 @@ type follower struct {
 	gates []gate // by entry
 	queue []int
 	wake  chan struct{}
+	lag   int64 // the weight of the queue
+	ended bool
+	moved sync.Cond // tells of those two
 }
 
 // A gate keeps the handles for writing away from a file that is being finished.
 type gate struct {
 	users       int32
+	weight      int32 // what a small file takes of the cache
 	whole, shut bool
 }
 
@@ -39,7 +49,7 @@ func (d *Dest) Follow(ctx context.Context, check Check) {
 	s, f := d.stage, &d.stage.follower
 	ctx, cancel := context.WithCancel(ctx)
 	going, enough := context.WithCancel(ctx)
-	f.wake = make(chan struct{}, 1)
+	f.wake, f.moved.L, s.small.byEntry = make(chan struct{}, 1), &f.mu, map[int][]writeSum{}
 	var running sync.WaitGroup
 	running.Go(func() {
 		for going.Err() == nil {
@@ -47,6 +57,10 @@ func (d *Dest) Follow(ctx context.Context, check Check) {
 				_ = wait.Until(going, f.wake) // the loop ends on it
 			}
 		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.ended = true
+		f.moved.Broadcast()
 	})
 	f.stop = func(finish bool) {
 		defer cancel()
@@ -64,10 +78,12 @@ func (s *stage) followBatch(ctx context.Context, check Check) (worked bool) {
 	var batch []int
 	f.mu.Lock()
 	for bytes := int64(0); len(f.queue) > 0 && bytes < batchBytes; f.queue = f.queue[1:] {
-		if i := f.queue[0]; f.gates[i].shut {
+		i := f.queue[0]
+		if f.lag -= int64(f.gates[i].weight); f.gates[i].shut {
 			batch, bytes = append(batch, i), bytes+s.listing.Entries[i].Size
 		}
 	}
+	f.moved.Broadcast()
 	f.mu.Unlock()
 	if len(batch) == 0 {
 		return false
@@ -87,15 +103,25 @@ func (s *stage) followBatch(ctx context.Context, check Check) (worked bool) {
 	return true
 }
 
-// arrived notes that r is written.
+// arrived notes that r is written, and waits while the follower is far behind.
 func (s *stage) arrived(r Range) {
-	if s.written.add(r); s.follower.wake == nil {
+	f := &s.follower
+	if s.written.add(r); f.wake == nil {
 		return
 	}
 	for span := range s.layout.Spans(r) {
 		if i, all := span.Entry, s.rangeOf(span.Entry); s.only.Has(i) && s.written.covers(all) && (!s.borrows(i) || s.own.covers(all)) {
-			s.follower.update(i, func(g *gate) { g.whole = true })
+			f.update(i, func(g *gate) {
+				if g.whole = true; s.small.suit(all.Length) {
+					g.weight = int32(all.Length + entryBytes)
+				}
+			})
 		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.lag > lagBytes*int64(1+s.clock.tick/(100*time.Millisecond)) && !f.ended { // each batch waits for a tick
+		f.moved.Wait()
 	}
 }
 
@@ -107,7 +133,7 @@ func (f *follower) update(i int, change func(*gate)) {
 	if change(g); !g.whole || g.shut || g.users > 0 {
 		return
 	}
-	g.shut, f.queue = true, append(f.queue, i)
+	g.shut, f.queue, f.lag = true, append(f.queue, i), f.lag+int64(g.weight)
 	select {
 	case f.wake <- struct{}{}:
 	default:

@@ -48,7 +48,7 @@ func awaitFollower(d *Dest) {
 	}
 }
 
-// The counts leave out the caller's own check of what was kept or is in place.
+// The counts leave out the caller's own check of what was kept or is in place, and the follower's own read of a small file.
 func TestEachByteIsReadNoMoreOftenThanTheFileSystemNeeds(t *testing.T) {
 	needTrueTimes(t)
 	const small, large = 5, largeFileBytes
@@ -58,9 +58,9 @@ func TestEachByteIsReadNoMoreOftenThanTheFileSystemNeeds(t *testing.T) {
 		volume                       volume
 		fresh, merge, resumed, there int
 	}{
-		"a local disk":         {disk{}, small, small, 0, 0},
+		"a local disk":         {disk{}, 0, 0, 0, 0},
 		"guards, and no times": {untimed{failing(nil)}, small, large + small, small, large + small},
-		"times, and no guards": {unguarded{keeping: unknownTimes}, large + small, small, 0, 0},
+		"times, and no guards": {unguarded{keeping: unknownTimes}, large, 0, 0, 0},
 		"neither":              {unguarded{keeping: someTimes}, large + small, large + small, large + small, large + small},
 		"a failed probe":       {undated{unguarded{keeping: unknownTimes}}, large + small, large + small, large + small, large + small},
 	} {
@@ -87,7 +87,7 @@ func TestEachByteIsReadNoMoreOftenThanTheFileSystemNeeds(t *testing.T) {
 	}
 }
 
-// meddlers change the head of a large file. All but the first are baton's own process, as in a program that uses the Go package.
+// meddlers change the head of a file. All but the first are baton's own process, as in a program that uses the Go package.
 var meddlers = map[string]func(t *testing.T, path string){
 	"another process": func(t *testing.T, path string) {
 		must(t, exec.CommandContext(t.Context(), "sh", "-c", `printf TAG 1<>"$0"`, path).Run())
@@ -106,7 +106,8 @@ var meddlers = map[string]func(t *testing.T, path string){
 		t.Cleanup(func() { must(t, unix.Munmap(head)) })
 	},
 	"a cut by name": func(t *testing.T, path string) {
-		must(t, errors.Join(os.Truncate(path, 0), os.Truncate(path, largeFileBytes)))
+		size := sizeOf(t, path)
+		must(t, errors.Join(os.Truncate(path, 0), os.Truncate(path, size)))
 	},
 	"a deleted hard link": func(t *testing.T, path string) {
 		other := filepath.Join(t.TempDir(), "other")
@@ -117,11 +118,11 @@ var meddlers = map[string]func(t *testing.T, path string){
 		must(t, errors.Join(err, f.Close()))
 	},
 	"a copy in its place": func(t *testing.T, path string) {
-		must(t, errors.Join(os.WriteFile(path+".new", make([]byte, largeFileBytes), 0o600), os.Rename(path+".new", path)))
+		must(t, errors.Join(os.WriteFile(path+".new", make([]byte, sizeOf(t, path)), 0o600), os.Rename(path+".new", path)))
 	},
 	"another folder in its place": func(t *testing.T, path string) {
-		folder := filepath.Dir(path)
-		must(t, errors.Join(os.Rename(folder, filepath.Join(t.TempDir(), "away")), os.Mkdir(folder, 0o700), os.WriteFile(path, make([]byte, largeFileBytes), 0o600)))
+		folder, size := filepath.Dir(path), sizeOf(t, path)
+		must(t, errors.Join(os.Rename(folder, filepath.Join(t.TempDir(), "away")), os.Mkdir(folder, 0o700), os.WriteFile(path, make([]byte, size), 0o600)))
 	},
 }
 
@@ -137,8 +138,21 @@ func tagMapped(t *testing.T, path string) []byte {
 }
 
 func TestEveryKindOfWriteIsNoticedBeforeAndAfterAFileIsWhole(t *testing.T) {
-	const half = largeFileBytes / 2
-	p := pack(t, files{"film/reel/a": noise(largeFileBytes)})
+	for _, size := range []int{largeFileBytes, 2 * blockBytes} {
+		meddleInEveryWay(t, pack(t, files{"film/reel/a": noise(size)}))
+	}
+}
+
+func sizeOf(t *testing.T, path string) int64 {
+	t.Helper()
+	info, err := os.Stat(path)
+	must(t, err)
+	return info.Size()
+}
+
+func meddleInEveryWay(t *testing.T, p *parcel) {
+	t.Helper()
+	half := int64(len(p.contents) / 2)
 	for kind, v := range map[string]volume{"local": disk{}, "untimed": untimed{failing(nil)}, "share": unguarded{keeping: unknownTimes}} {
 		for name, meddle := range meddlers {
 			t.Run(kind+"/"+name, func(t *testing.T) {
@@ -152,7 +166,7 @@ func TestEveryKindOfWriteIsNoticedBeforeAndAfterAFileIsWhole(t *testing.T) {
 							meddle(t, d.stage.tree.Path(2))
 						}
 					}
-					wantChanged(t, p, d, Range{Length: largeFileBytes})
+					wantChanged(t, p, d, Range{Length: 2 * half})
 					must(t, d.Discard())
 				}
 			})

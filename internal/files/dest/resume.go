@@ -71,17 +71,14 @@ func (d *Dest) Keep(ranges iter.Seq[Range]) {
 	}
 }
 
-// ReadyToCheck must come before the reads that check what was kept. Whole files have
+// ReadyToCheck must come before the reads that check what was kept, and before that is written again. Whole files have
 // their fingerprints from then on, so that check is the only read that they need where fingerprints tell.
 func (d *Dest) ReadyToCheck(ctx context.Context) error {
-	s := d.stage
-	s.follower.turn.Lock()
-	defer s.follower.turn.Unlock()
-	_, err := s.finishFiles(ctx, s.keptWhole, true)
+	_, err := d.stage.finishFiles(ctx, d.stage.keptWhole, true)
 	return err
 }
 
-// Unread returns how many bytes a [Check] will be asked to read, if no other program touches the files. It follows [Dest.Keep].
+// Unread returns how many bytes a [Check] will be asked to read, if no other program touches the files. It follows [Dest.Keep] and [Dest.Follow].
 func (d *Dest) Unread() (bytes int64) {
 	s := d.stage
 	for _, i := range d.filesThat(func(i int) bool {
@@ -89,7 +86,7 @@ func (d *Dest) Unread() (bytes int64) {
 			return !d.clock.tells && (!d.holds.possible || maxHolds == 0)
 		}
 		_, kept := slices.BinarySearch(s.keptWhole, i)
-		return !kept && !s.guards.suit(d.listing.Entries[i].Size)
+		return !kept && !s.guards.suit(d.listing.Entries[i].Size) && !s.small.suit(d.listing.Entries[i].Size)
 	}) {
 		bytes += d.listing.Entries[i].Size
 	}

@@ -42,6 +42,7 @@ type stage struct {
 	consent Consent
 	guards  guards
 
+	small     smallSums
 	follower  follower
 	present   findings              // see [stage.borrows]
 	own       rangeSet              // the staged bytes of the files that borrow
@@ -170,6 +171,9 @@ func (s *stage) write(i int, p []byte, off int64) error {
 		})
 		if open && err == nil && s.borrows(i) {
 			s.own.add(s.rangeIn(i, p, off))
+		}
+		if open && s.small.suit(s.listing.Entries[i].Size) {
+			s.small.note(i, p, off)
 		}
 		if open || s.hasStaged(i, p, off) {
 			return s.failure("write", i, err)
