@@ -30,7 +30,7 @@ type follower struct {
 	wake  chan struct{}
 	lag   int64 // the weight of the queue
 	ended bool
-	moved sync.Cond // tells of those two
+	moved sync.Cond // tells of those two, and of a shut gate that has lost a user
 }
 
 // A gate keeps the handles for writing away from a file that is being finished.
@@ -49,7 +49,7 @@ func (d *Dest) Follow(ctx context.Context, check Check) {
 	s, f := d.stage, &d.stage.follower
 	ctx, cancel := context.WithCancel(ctx)
 	going, enough := context.WithCancel(ctx)
-	f.wake, f.moved.L, s.small.byEntry = make(chan struct{}, 1), &f.mu, map[int][]writeSum{}
+	f.wake, s.small.byEntry = make(chan struct{}, 1), map[int][]writeSum{}
 	var running sync.WaitGroup
 	running.Go(func() {
 		for going.Err() == nil {
@@ -130,7 +130,10 @@ func (f *follower) update(i int, change func(*gate)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	g := &f.gates[i]
-	if change(g); !g.whole || g.shut || g.users > 0 {
+	if change(g); g.shut {
+		f.moved.Broadcast()
+	}
+	if !g.whole || g.shut || g.users > 0 {
 		return
 	}
 	g.shut, f.queue, f.lag = true, append(f.queue, i), f.lag+int64(g.weight)
@@ -162,7 +165,14 @@ func (s *stage) useAny(i int, use func(*os.File) error) error {
 	return s.tree.Use(i, use)
 }
 
-func (f *follower) shut(i int) { f.update(i, func(g *gate) { g.shut = true }) }
+// shut returns once the last user has left.
+func (f *follower) shut(i int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.gates[i].shut = true; f.gates[i].users > 0; {
+		f.moved.Wait()
+	}
+}
 
 // reopen lets a file be written again.
 func (f *follower) reopen(i int) {

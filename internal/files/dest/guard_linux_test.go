@@ -234,6 +234,27 @@ func TestAGuardVouchesOnlyForBytesThatWereWritten(t *testing.T) {
 	}
 }
 
+func TestAHugeFileThatNoGuardKeepsIsCheckedLastAndOnlyOnce(t *testing.T) {
+	needTrueTimes(t)
+	const kept = largeFileBytes / 4 * 3
+	p := pack(t, files{"film": noise(largeFileBytes)})
+	for v, wantLast := range map[volume]bool{disk{}: false, unguarded{keeping: unknownTimes}: true} {
+		out := t.TempDir()
+		d, err := open(t.Context(), out, p.listing, Options{}, v)
+		must(t, err)
+		must(t, errors.Join(d.WriteAt(p.contents[:kept], 0), d.Close()))
+		d, err = open(t.Context(), out, p.listing, Options{}, v)
+		if must(t, err); d.Keep(slices.Values([]Range{{Length: kept}})) != wantLast || d.Unread() > 0 {
+			t.Errorf("the check should come last: %v; %d bytes are to be read", wantLast, d.Unread())
+		}
+		must(t, errors.Join(d.WriteAt(p.contents[kept:], kept), d.ReadyToCheck(t.Context())))
+		_, err = d.Commit(t.Context(), p.check)
+		must(t, errors.Join(err, d.Finish()))
+		p.wantRead(t, "after the check", 0)
+		expect(t, out, p.files)
+	}
+}
+
 func TestARangeSetKnowsItsGaps(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {

@@ -52,7 +52,9 @@ func (d *Dest) survey(ctx context.Context) error {
 }
 
 // Keep names the ranges that an earlier run has written. It must come before any read or write.
-func (d *Dest) Keep(ranges iter.Seq[Range]) {
+// If it returns true, their check should wait until all else is written: they lie in huge
+// files that must be read once those are whole, and so one read can serve for both.
+func (d *Dest) Keep(ranges iter.Seq[Range]) (checkLast bool) {
 	s := d.stage
 	for r := range ranges {
 		s.kept.add(r)
@@ -63,18 +65,35 @@ func (d *Dest) Keep(ranges iter.Seq[Range]) {
 		}
 	}
 	if !d.clock.tells {
-		return
+		return false
 	}
-	s.keptWhole = d.filesThat(func(i int) bool { return s.hadBytes[i] && s.kept.covers(d.rangeOf(i)) })
-	for _, i := range s.keptWhole {
-		s.follower.shut(i)
+	var begun []int
+	var missing, readTwice int64
+	for _, i := range d.filesThat(func(i int) bool { return !s.inPlace(i) }) {
+		all, lacks := d.rangeOf(i), int64(0)
+		for _, gap := range s.kept.gaps(all) {
+			lacks += gap.Length
+		}
+		switch missing += lacks; {
+		case !s.hadBytes[i] || lacks == all.Length:
+		case lacks == 0:
+			s.toCheck = append(s.toCheck, i)
+			s.follower.shut(i)
+		case !s.guards.suit(all.Length) && !s.borrows(i):
+			begun, readTwice = append(begun, i), readTwice+all.Length-lacks
+		}
 	}
+	if checkLast = readTwice > missing; checkLast {
+		s.toCheck = slices.Sorted(slices.Values(append(s.toCheck, begun...)))
+	}
+	return checkLast
 }
 
 // ReadyToCheck must come before the reads that check what was kept, and before that is written again. Whole files have
 // their fingerprints from then on, so that check is the only read that they need where fingerprints tell.
 func (d *Dest) ReadyToCheck(ctx context.Context) error {
-	_, err := d.stage.finishFiles(ctx, d.stage.keptWhole, true)
+	s := d.stage
+	_, err := s.finishFiles(ctx, slices.DeleteFunc(slices.Clone(s.toCheck), func(i int) bool { return !s.isFilled(i) }), true)
 	return err
 }
 
@@ -85,7 +104,7 @@ func (d *Dest) Unread() (bytes int64) {
 		if s.inPlace(i) {
 			return !d.clock.tells && (!d.holds.possible || maxHolds == 0)
 		}
-		_, kept := slices.BinarySearch(s.keptWhole, i)
+		_, kept := slices.BinarySearch(s.toCheck, i)
 		return !kept && !s.guards.suit(d.listing.Entries[i].Size) && !s.small.suit(d.listing.Entries[i].Size)
 	}) {
 		bytes += d.listing.Entries[i].Size

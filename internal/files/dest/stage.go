@@ -42,15 +42,15 @@ type stage struct {
 	consent Consent
 	guards  guards
 
-	small     smallSums
-	follower  follower
-	present   findings              // see [stage.borrows]
-	own       rangeSet              // the staged bytes of the files that borrow
-	written   rangeSet              // by this run
-	hadBytes  []bool                // when this run began
-	kept      rangeSet              // from an earlier run
-	keptWhole []int                 // the files that lie in that
-	syncErr   atomic.Pointer[error] // the system tells it only once
+	small    smallSums
+	follower follower
+	present  findings              // see [stage.borrows]
+	own      rangeSet              // the staged bytes of the files that borrow
+	written  rangeSet              // by this run
+	hadBytes []bool                // when this run began
+	kept     rangeSet              // from an earlier run
+	toCheck  []int                 // the files for [Dest.ReadyToCheck]
+	syncErr  atomic.Pointer[error] // the system tells it only once
 
 	syncAllReports bool
 	sweepErr       error
@@ -101,6 +101,7 @@ func newStage(d *Dest) *stage {
 	if d.volume.canGuard(d.area.dirPath) {
 		s.guards.sentry, s.guards.byEntry = newSentry(d.area, d.shape), map[int]*guard{}
 	}
+	s.follower.moved.L = &s.follower.mu
 	s.files = tree.NewPool(openFiles, s.open)
 	s.direct.Store(d.volume.isLocal(d.area.dirPath) && directFlag != 0)
 	return s

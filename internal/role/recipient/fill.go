@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
 	"baton/internal/engine/download"
 	"baton/internal/files/dest"
+	"baton/internal/system/wait"
 )
 
 // A filling writes pieces into a destination.
@@ -20,6 +22,9 @@ type filling struct {
 	earlier func(index int) bool // the former
 	meter   *meter
 	trailed contents // where a hash list reads the pieces that came early; nil if all are read back anyway
+
+	awaited  atomic.Int64  // pieces that are to be written before the check
+	mayCheck chan struct{} // is closed then; nil if there are none
 }
 
 // fill plans to fetch what is missing while it checks what was kept.
@@ -34,7 +39,7 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 		return plan, err
 	}
 	earlier, phase := l.snapshot(), "receiving"
-	r.dest.Keep(func(yield func(dest.Range) bool) {
+	checkLast := r.dest.Keep(func(yield func(dest.Range) bool) {
 		filter(p.wanted(), earlier)(func(index int) bool { return yield(rangeOf(r.geometry, index)) })
 	})
 	r.dest.Follow(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
@@ -62,7 +67,11 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	}
 	unread := r.dest.Unread()
 	r.Progress.Expect(unread)
-	r.filling = &filling{r, l, unchecked, earlier, meter, nil}
+	r.filling = &filling{reception: r, ledger: l, kept: unchecked, earlier: earlier, meter: meter}
+	if awaited := plan.Fetch.Len(); checkLast && awaited > 0 {
+		r.filling.awaited.Store(int64(awaited))
+		r.filling.mayCheck = make(chan struct{})
+	}
 	if unread < p.only.Bytes(p.listing) {
 		r.filling.trailed = r.dest
 	}
@@ -78,6 +87,11 @@ func (f *filling) mend(ranges []listing.Range) download.Plan {
 
 // recheck plans to fetch the kept pieces that do not pass.
 func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
+	if f.mayCheck != nil {
+		if err := wait.Until(ctx, f.mayCheck); err != nil {
+			return plan, err
+		}
+	}
 	done := f.localWork(ctx)
 	err = f.dest.ReadyToCheck(ctx)
 	if done(); err != nil {
@@ -122,6 +136,9 @@ func (f *filling) write(ctx context.Context, index int, sealed []byte) (held boo
 		if err := f.ledger.setWitness(index, f.pkg.sums.witness(index, piece, plain)); err != nil {
 			return false, err
 		}
+	}
+	if !f.ledger.has(index) && f.awaited.Add(-1) == 0 {
+		close(f.mayCheck)
 	}
 	return held, f.ledger.add(index)
 }
