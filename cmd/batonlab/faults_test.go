@@ -48,6 +48,16 @@ func TestPromisesHoldWhileRecordNodesAreReplaced(t *testing.T) {
 	ct.Check(t, ct.Want("the number of changes", report.Counts[checker.Changes], 5))
 }
 
+func TestPromisesHoldThroughGateways(t *testing.T) {
+	baton := ct.Binary(t)
+	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
+	report := judged(t, ct.Lab(t), "faults", "--gateways", "--baton", baton, "--dir", dir, "--seed", "1", "--deliveries", "6", "--for", "10s", "--scenes", "none")
+	ct.Check(t, os.RemoveAll(dir))
+	if report.Counts[checker.HandedOff] == 0 || report.Counts["fault: gateway killed"]+report.Counts["fault: gateway paused"] == 0 {
+		t.Errorf("the run tried too little: %v", report.Counts)
+	}
+}
+
 // The scenes that take longest are left to the fault runs.
 func TestVerdictsHoldInScenes(t *testing.T) {
 	baton := ct.Binary(t)

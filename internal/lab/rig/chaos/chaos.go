@@ -42,6 +42,7 @@ type Config struct {
 	// Scenes, if any are named, are played on a small quiet network, in place of the schedule and its traffic.
 	Scenes   []string
 	Replace  bool          // every record node, in turn, during the faults
+	Gateways bool          // the users reach the network only through gateways, which fail too
 	Duration time.Duration // of the faults
 	Patience time.Duration // for the work to end after them
 }
@@ -83,6 +84,7 @@ type lab struct {
 	leftOut []string
 
 	relays, records []*machine
+	gateways        []*machine
 	users           []*cluster.User
 	links           *links // nil without the rights
 	downloads       *disk  // the recipients' disk; nil without the rights
@@ -115,7 +117,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := l.build(ctx, random); err != nil {
 		return err
 	}
-	l.noteSetting()
+	if l.noteSetting(); l.Gateways {
+		defer l.shutUsersIn()()
+	}
 	if l.staged() {
 		return l.playScenes(ctx)
 	}
@@ -157,7 +161,7 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 	names := []string{"ana", "bo", "cy", "di", "ed", "flo"}
 	made, err := cluster.Start(ctx, cluster.Options{
 		Binary: l.Baton, Dir: l.netDir(), Relays: l.shape.relays, Records: l.shape.records,
-		Users: names, Capacity: l.capacity, TimeScale: l.timeScale, OutboundOnly: l.homeRelays(),
+		Users: names, Capacity: l.capacity, TimeScale: l.timeScale, OutboundOnly: l.homeRelays(), Gateways: l.gatewayAddrs(),
 	})
 	if err != nil {
 		return err
@@ -178,9 +182,12 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 		if err != nil {
 			return err
 		}
-		if m.isRelay() {
+		switch m.role {
+		case "relay":
 			l.relays = append(l.relays, m)
-		} else {
+		case "gateway":
+			l.gateways = append(l.gateways, m)
+		default:
 			l.records = append(l.records, m)
 		}
 	}
@@ -197,7 +204,7 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 	if l.budget.mostUnsound = mostUnsound; l.Replace {
 		l.check(l.addSuccessors(ctx, made))
 	}
-	for _, m := range l.machines() {
+	for _, m := range l.withGateways() {
 		m.release()
 	}
 	return l.failure()
@@ -288,6 +295,8 @@ func (l *lab) machines() []*machine {
 	return append(append([]*machine{}, l.records...), l.relays...)
 }
 
+func (l *lab) withGateways() []*machine { return append(l.machines(), l.gateways...) }
+
 // check notes a failure of the lab's own, which spoils the run.
 func (l *lab) check(err error) {
 	l.mu.Lock()
@@ -302,7 +311,7 @@ func (l *lab) failure() error {
 }
 
 func (l *lab) close() error {
-	each(l.machines(), (*machine).hold)
+	each(l.withGateways(), (*machine).hold)
 	if !l.Isolated { // else it goes with the namespace
 		l.check(os.RemoveAll(l.work))
 	}

@@ -46,14 +46,14 @@ func (l *lab) inspect() error {
 			proofs[home] = append(proofs[home], saved...)
 		}
 	}
-	each(l.machines(), (*machine).cutPower)
+	each(l.withGateways(), (*machine).cutPower)
 	l.takeCensus()
 
 	hidden, err := l.secrets(links, proofs)
 	if err != nil {
 		return err
 	}
-	for _, m := range l.machines() {
+	for _, m := range l.withGateways() {
 		written, err := m.written()
 		if err != nil {
 			return err

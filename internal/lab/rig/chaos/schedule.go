@@ -55,6 +55,9 @@ func (l *lab) strike(ctx context.Context, random *rand.Rand) {
 	if l.Replace {
 		lanes.Go(func() { l.replaceAll(ctx, rand.New(rand.NewPCG(l.Seed, 'e'))) })
 	}
+	if l.Gateways {
+		lanes.Go(func() { l.strikeGateways(until, rand.New(rand.NewPCG(l.Seed, 'g'))) })
+	}
 	l.strikeAll(ctx, until, random)
 	lanes.Wait()
 	if random.IntN(4) == 0 {
