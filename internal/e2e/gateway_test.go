@@ -48,7 +48,7 @@ func TestEachStepOnTheWayToANodeIsNamedWhenItFails(t *testing.T) {
 		"inspection": {gateway(t, func(conn net.Conn) {
 			says(tunnel)(conn)
 			_ = tls.Server(conn, site.TLS).HandshakeContext(t.Context())
-		}), "its certificate is no baton node's", "gateway that inspects TLS"},
+		}), "its certificate is no baton node's", "filter that inspects TLS"},
 		"a sign-in page": {gateway(t, func(conn net.Conn) {
 			says(tunnel)(conn)
 			_, _ = conn.Read(make([]byte, 1))

@@ -74,7 +74,7 @@ func NewUserClient(key *identity.Key, link *Link, n *network.Network) *Client {
 // As returns a new client that proves key to nodes, and goes through gateways as c does.
 func (c *Client) As(key *identity.Key) *Client {
 	as := NewClient(key, c.link)
-	as.detour = c.detour
+	as.detour, as.tcp = c.detour, c.tcp
 	return as
 }
 

@@ -2,9 +2,17 @@ package transport
 
 import (
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/system/sysproxy"
 )
 
 func TestAGatewayDialsAPrivateAddressOnlyInAPrivateNetwork(t *testing.T) {
@@ -23,6 +31,39 @@ func TestAGatewayDialsAPrivateAddressOnlyInAPrivateNetwork(t *testing.T) {
 			if (err == nil) != private {
 				t.Errorf("%s, in a network that is private (%v): %v", addr, private, err)
 			}
+		}
+	}
+}
+
+func TestEveryKindOfClientReachesAGatewayThroughTheSystemsProxy(t *testing.T) {
+	gateway := identity.NewKey().ID().Short() + ".baton.test:443" // since the answer for a name is kept
+	for _, name := range []string{"HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy"} {
+		t.Setenv(name, "")
+	}
+	var asked atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Connection", "close"); r.Host == gateway {
+			asked.Add(1)
+		}
+	}))
+	defer proxy.Close()
+	sysproxy.Find = func(string) string { return proxy.URL }
+	defer func() { sysproxy.Find = nil }()
+
+	key := identity.NewKey()
+	n := &network.Network{ID: key.ID()}
+	list := n.NextGateways([]network.Gateway{{ID: key.ID(), Addr: gateway, Region: "europe"}}, 1)
+	if err := n.TakeGateways(new(signed.Sign(key, n.ID, list))); err != nil {
+		t.Fatal(err)
+	}
+	user := NewUserClient(key, new(Link), n)
+	for name, client := range map[string]*Client{
+		"a user's": user, "a link owner's": user.As(key), "a looker's": user.ShowingLink(key, delivery.ID{}),
+		"a restricted one": user.Within(roster.Filter{Regions: []string{"europe"}}), "a fleeting one": user.Fleeting(),
+	} {
+		_ = client.Probe(t.Context(), network.Peer{Addr: proxy.Listener.Addr().String()}) // where no node is
+		if asked.Swap(0) != 1 {
+			t.Errorf("%s did not ask the proxy", name)
 		}
 	}
 }

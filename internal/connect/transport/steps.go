@@ -19,9 +19,9 @@ const (
 	proxyHint   = "check HTTPS_PROXY, and that the proxy runs"
 	tunnelHint  = "if the nodes are up, ask whoever runs the proxy to allow CONNECT to their addresses and ports"
 	droppedHint = "if the nodes are up, a firewall may block outbound connections, and HTTPS_PROXY names a proxy"
-	inspectHint = "baton can't work through a gateway that inspects TLS: ask whoever runs it to exempt the nodes' addresses, or use another connection"
+	inspectHint = "baton can't work through a proxy or filter that inspects TLS: ask whoever runs it to exempt the nodes' addresses, or use another connection"
 	portalHint  = "a sign-in page or a filter may answer in the nodes' place: open a browser to see, or use another connection"
-	cutHint     = "if the nodes are up and not overloaded, a gateway may stop TLS that it can't inspect: ask whoever runs it to exempt their addresses"
+	cutHint     = "if the nodes are up and not overloaded, a proxy or filter may stop TLS that it can't inspect: ask whoever runs it to exempt their addresses"
 )
 
 var errForeignCertificate = errors.New("its certificate is no baton node's, so something else answers in its place")

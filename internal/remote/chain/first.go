@@ -78,6 +78,9 @@ func Fetch(ctx context.Context, where network.Locator, since epoch.Number) (*net
 	return progress.Await(ctx, tracker, func() (*network.Network, error) {
 		return FirstOf(ctx, where.Peers(), func(ctx context.Context, peer network.Peer, _ func(...network.Peer)) (*network.Network, error) {
 			net, err := fetchFrom(ctx, client, peer, where.File, since)
+			if err == nil {
+				tracker.Unblock(where.Addrs...)
+			}
 			return net, transport.AskToAllow(err, where.Addrs)
 		})
 	})

@@ -8,7 +8,7 @@ import (
 
 // The system's own library would need cgo, and so a Mac to build the release on.
 func init() {
-	find = func(string) string {
+	Find = func(string) string {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
 		output, _ := exec.CommandContext(ctx, "/usr/sbin/scutil", "--proxy").Output() // with none there is no proxy

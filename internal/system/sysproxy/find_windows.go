@@ -9,7 +9,7 @@ import (
 
 func init() {
 	var reading sync.Mutex // the library keeps the settings in a variable
-	find = func(addr string) string {
+	Find = func(addr string) string {
 		reading.Lock()
 		settings := ieproxy.ReloadConf()
 		reading.Unlock()

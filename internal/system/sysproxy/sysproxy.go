@@ -14,8 +14,8 @@ import (
 // keptFor spares most dials a search of the office's network, and lets a laptop change networks.
 const keptFor = time.Minute
 
-// find is nil on a system that has no such setting. It may take seconds.
-var find func(addr string) string
+// Find is nil on a system that has no such setting. It may take seconds. Only a test replaces it.
+var Find func(addr string) string
 
 type answer struct {
 	proxy string
@@ -26,14 +26,14 @@ var answers sync.Map // by address
 
 // For returns the proxy for HTTPS to addr as HOST:PORT, or "".
 func For(ctx context.Context, addr string) string {
-	if find == nil {
+	if Find == nil {
 		return ""
 	}
 	entry, asked := answers.LoadOrStore(addr, &answer{found: make(chan struct{})})
 	a := entry.(*answer)
 	if !asked {
 		go func() {
-			a.proxy = find(addr)
+			a.proxy = Find(addr)
 			close(a.found)
 			time.AfterFunc(keptFor, func() { answers.Delete(addr) })
 		}()

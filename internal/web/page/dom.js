@@ -75,7 +75,7 @@ const ownStart = /^(an?|another|can't|delivery|each|it|links lead|no|none|not|no
 // problem shows an error. next says what happens after an outage.
 export function problem(error, next = "Try again in a moment.") {
   const text = error.message ?? error.error;
-  const proxy = error.remedy === "proxy" && button(".small", "Proxy settings…", async () => (await import("./proxy.js")).askForProxy());
+  const proxy = (error.outage || error.remedy === "proxy") && button(".small", "Proxy settings…", async () => (await import("./proxy.js")).askForProxy());
   if (error.outage) {
     return notice(h("p", { role: "alert" }, h("strong", "The network does not answer just now. "),
       `What was handed off stays on the relays, and receipts stay on record. ${next}`), cause(text), proxy);
