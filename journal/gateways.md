@@ -53,3 +53,17 @@ Each dial draws a gateway at random, so flows spread over all of them. Choosing 
 
 A gateway can't see which delivery a connection carries. So the user's program keeps the rule: pieces, audits and listings go only through gateways whose region and volunteer the restriction allows.
 Calls to record nodes carry no piece, and take any gateway. A look now brings the sender's widenings, or `widen` could not have helped a house that has not used its link.
+
+## What distance and faults cost
+
+These are single runs in fake time, with 100 MB over 20 Mbit/s, behind a firewall that drops packets. Of each difference, 1.5 s is the direct way's head start.
+
+| Round trip | Way | `send` | `show LINK` | `receive LINK` |
+|---|---|---|---|---|
+| 80 ms | direct | 41.9 s | 1.4 s | 42.1 s |
+| | gateways | 43.7 s | 3.5 s | 44.4 s |
+| 250 ms | direct | 43.4 s | 4.3 s | 45.6 s |
+| | gateways | 45.7 s | 7.4 s | 49.3 s |
+
+In transfers of 60 s whose only gateway failed as another came up, a killed one cost 3 to 5 s in all. A frozen one cost 30 s in a receive and 47 s in a send, since each flow must be found stalled by itself.
+A heartbeat with the gateway could shorten that, and is not built.

@@ -35,3 +35,20 @@ The cause names no node, so five record nodes that fail alike show it once. An a
 A receive used to go on with the verdict `unknown`, which speaks of damaged copies and so pointed away from the proxy. It now gives no verdict while a relay is silent, and only names the relays that it tried.
 
 baton still speaks only Basic. It now says so when a proxy offers nothing else.
+
+## Logins as people type them
+
+`HTTPS_PROXY` was read as a URL, so `POST\ann` or a password with `#`, `/`, `?` or a space was refused. The login now ends at the last `@`, and may hold anything.
+Escapes such as `%40` must keep working, since the released manual's form is a URL. So a text is unescaped if all its `%` signs are valid escapes. Trying both readings would cost a failed login.
+
+## A house with no terminal
+
+| Option | Result |
+|---|---|
+| Send every connection through the system's proxy, as a browser does | Rejected. A user who works directly today would meet a proxy that refuses the nodes' ports, and a setup script would run for each of hundreds of relays |
+| **Use it only for gateways, and dial them directly if it fails** | Chosen. Nothing changes on a network without gateways |
+
+On Windows the library `go-ieproxy` reads the settings, and has the system run a setup script. Its macOS part needs cgo, which the release is built without, so there baton reads `scutil --proxy` and runs no script.
+A JavaScript engine seemed too large a dependency for one setting on one system. The page takes an address and a login instead, and stores neither.
+
+The Windows build was tried under Wine, with a fixed proxy in the registry and a real Squid. That found a bug: the client that fetches pieces for a link's owner did not use the system's proxy. Setup scripts and a real Mac have not been tried.
