@@ -32,7 +32,7 @@ func (l *lab) shutUsersIn() (release func()) {
 
 // strikeGateways kills or pauses one gateway after another, and now and then all of them.
 func (l *lab) strikeGateways(ctx context.Context, random *rand.Rand) {
-	for wait.Sleep(ctx, between(random, 0, 2*time.Second)) == nil {
+	for going := true; going; going = wait.Sleep(ctx, between(random, 0, 2*time.Second)) == nil {
 		targets, start := l.gateways, time.Now()
 		if random.IntN(5) > 0 {
 			targets = targets[random.IntN(len(targets)):][:1]
