@@ -150,6 +150,7 @@ func (p *Played) Text(worst int) string {
 		outcomes, clientBytes = append(outcomes, t.Outcome), max(clientBytes, t.PeakBytes)
 	}
 	workload.WriteTable(&text, outcomes)
+	workload.WriteOverruns(&text, outcomes)
 	p.writeInReach(&text)
 	p.Homes.Write(&text, outcomes)
 	slices.SortStableFunc(outcomes, workload.WorstFirst)

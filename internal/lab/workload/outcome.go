@@ -40,6 +40,29 @@ func (o Outcome) Stretch() float64 {
 	return float64(o.Wait) / float64(o.Needs())
 }
 
+// Overrun returns by how much the wait passed 1.02 times the need. For a send, the goal is [MostOverrun].
+func (o Outcome) Overrun() time.Duration { return o.Wait - scale(o.Needs(), 1.02) }
+
+// MostOverrun covers a send's start and its roll call.
+const MostOverrun = 10 * time.Second
+
+// WriteOverruns prints how the sends stand against [MostOverrun].
+func WriteOverruns(to io.Writer, outcomes []Outcome) {
+	var overruns []float64
+	missed := 0
+	for _, o := range outcomes {
+		if o.Sends() {
+			if overruns = append(overruns, o.Overrun().Seconds()); o.Overrun() > MostOverrun || o.Error != "" {
+				missed++
+			}
+		}
+	}
+	if len(overruns) > 0 {
+		fmt.Fprintf(to, "seconds over 1.02 times a send's need: p50 %.1f, p90 %.1f, worst %.1f; %d of %d sends are over %v\n",
+			Quantile(overruns, 0.5), Quantile(overruns, 0.9), Quantile(overruns, 1), missed, len(overruns), MostOverrun)
+	}
+}
+
 // Beyond returns the bytes moved beyond the package, as a share of it. A sender's own parity is among them.
 func (o Outcome) Beyond() float64 { return float64(o.Moved)/float64(o.Bytes) - 1 }
 
