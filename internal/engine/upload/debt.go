@@ -85,36 +85,28 @@ func (m *Machine) charge(l *lot) {
 	}
 }
 
-// waits has how long holders lately took over the oldest things that they owed. One that never
-// pays adds nothing to it, so it tells a jam from a few holders that have failed.
-type waits struct {
-	last [tuning.Waits]wait
-	n    int
-}
-
-// A wait tells of the present only for a while, since in a small send few newer ones
-// come to push out those of a fault that has passed.
+// A wait is the longest that a relay has lately taken over the oldest thing that it owed. A relay
+// that never pays has none, so the waits tell a jam from a few holders that have failed.
 type wait struct {
-	took  time.Duration
-	until time.Time
+	took   time.Duration
+	until  time.Time // when a shorter one may replace it
+	lapses time.Time // if no other ends by then; zero if there has been none
 }
 
-// add notes a wait, which counts until some time and then for as long as it took.
-func (w *waits) add(took time.Duration, until time.Time) {
-	took = min(took, tuning.LongestQueue)
-	w.last[w.n%len(w.last)] = wait{took, until.Add(took)}
-	w.n++
-}
-
-// usual returns the wait that nine in ten did not pass.
-func (w *waits) usual(now time.Time) time.Duration {
-	var recent []time.Duration
-	for _, wait := range w.last {
-		if now.Before(wait.until) {
-			recent = append(recent, wait.took)
-		}
+// note takes a wait that has just ended. It stands for some time, and then for as long as it took.
+func (w *wait) note(took time.Duration, now time.Time, stands time.Duration) {
+	if took = min(took, tuning.LongestQueue); took >= w.took || now.After(w.until) {
+		w.took, w.until = took, now.Add(stands+took)
 	}
-	return quantile(recent, 9, 10)
+	w.lapses = now.Add(stands + w.took)
+}
+
+// at returns the wait, or zero once it has lapsed: in a small send no newer one may come to replace that of a fault which has passed.
+func (w *wait) at(now time.Time) time.Duration {
+	if now.After(w.lapses) {
+		return 0
+	}
+	return w.took
 }
 
 // quantile returns the value that so many in so many don't pass. It sorts them.

@@ -19,8 +19,8 @@ type judging struct {
 	reviewedAt time.Time
 	keptAt     time.Time // when a piece last came further, or none was to be put
 	advancedAt time.Time // when anything last came further
-	waits      waits
-	// usual is how long nearly all holders have lately taken over one thing, and usualAnswer how
+	// usual is the longest that most holders have lately taken over one thing. Each relay has one vote in
+	// it, or the last few that still owe anything would excuse themselves. usualAnswer is how
 	// long a third take over a receipt, which two slow holders in three can't raise.
 	// pending is how long most will need for what they owe now.
 	usual, usualAnswer, pending, roundTrip time.Duration
@@ -84,16 +84,19 @@ func (m *Machine) measure() {
 			h.relay.left = max(h.relay.left, h.debt.left(m.now))
 		}
 	}
-	var lefts, answers, trips []time.Duration
+	var waits, lefts, answers, trips []time.Duration
 	owed := 0
 	for _, r := range m.relays {
+		if r.warm && !r.wait.lapses.IsZero() || m.now.Before(r.wait.lapses) {
+			waits = append(waits, r.wait.at(m.now))
+		}
 		if r.warm && len(r.copies) > 0 && r.downAt.IsZero() {
 			peer := m.sched.Peer(r.ID)
 			lefts, trips, owed = append(lefts, r.left), append(trips, peer.RoundTrip), owed+peer.Owed
 			answers = append(answers, min(max(r.answerTime, r.debt.age(m.now)), tuning.Standstill))
 		}
 	}
-	m.usual, m.usualAnswer = m.waits.usual(m.now), quantile(answers, 1, 3)
+	m.usual, m.usualAnswer = most(waits), quantile(answers, 1, 3)
 	m.pending, m.roundTrip, m.backlog = min(most(lefts), tuning.Stall), most(trips), 0
 	m.measureTurns()
 	if left := m.sched.Totals().Left + m.unencodedBytes(); left > 0 {
@@ -119,16 +122,12 @@ func (m *Machine) queued() time.Duration {
 // jammed reports whether queues explain a longer wait than a standstill.
 func (m *Machine) jammed() bool { return m.queued() > tuning.Standstill }
 
-// limit returns how long a holder may take over one thing before anything is done about it.
-func (m *Machine) limit() time.Duration { return m.contact() + m.usual + m.queued() }
-
 // idle reports whether nothing has happened since then for longer than can be borne.
 func (m *Machine) idle(since time.Time) bool {
 	return m.now.Sub(since) > tuning.Standstill+4*m.roundTrip+m.queued()
 }
 
-// fresh returns how long a new holder may take for l: one wait, and then the rows at the
-// best uplink that has them, or in a jam as slowly as others get theirs.
+// fresh returns how long a new holder may take for l: one wait, and then the rows at the best uplink that has them.
 func (m *Machine) fresh(l *lot) time.Duration {
 	uplink := tuning.FastFlow
 	for _, h := range l.copies {
@@ -136,8 +135,7 @@ func (m *Machine) fresh(l *lot) time.Duration {
 			uplink = max(uplink, h.relay.uplink())
 		}
 	}
-	row := max(timeFor(m.g.SealedBytes(), uplink), min(m.usual, m.queued()))
-	return max(m.limit(), m.contact()+m.pending) + time.Duration(l.sent.Len())*row
+	return m.contact() + sched.Bearable(m.roundTrip) + max(m.usual, m.pending) + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
 }
 
 func timeFor(bytes int, rate float64) time.Duration {
@@ -170,7 +168,7 @@ func (m *Machine) judgeRelay(r *relay) {
 	}
 	// It has the bytes, so its receipt is worth as long a wait as another copy would take.
 	// While others' proofs keep coming, it may be behind them on the sender's own link.
-	fresh += 2 * m.usualAnswer
+	fresh = m.patience(r, fresh) + 2*m.usualAnswer
 	late, stuck := m.overdue(&r.debt, fresh) && m.now.Sub(m.provedAt) > m.contact(), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck
@@ -203,14 +201,10 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 			continue
 		}
 		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
-		if rescue = rescue || stuck; blamed {
-			if stuck && !d.stuck {
-				m.rest(h.relay, 1, errors.New("it gains nothing"))
-			}
-			d.late, d.stuck = d.late || stuck || m.overdue(d, fresh) && (h.hungry().Len() == 0 || m.waitedLong(h)), d.stuck || stuck
-			h.wasLate = h.wasLate || d.late
-		}
-		// A link that has nothing else to do feeds it before a spare is due.
+		rescue = rescue || stuck
+		m.judgeCopy(h, fresh, stuck, blamed)
+		// Feeding does not help one that lacks what another has got. But a link that has nothing else to do tries it before a spare is due.
+		blamed = blamed || d.oldest >= 0 && l.passed().Has(d.oldest)
 		if h.awaitsOthers() && !h.spared() && (!blamed || noSpare || m.timeLeft() == 0 && !d.late) {
 			rescue = m.feedIfDue(h, stuck, mayRescue && !blamed) || rescue
 		}
@@ -218,13 +212,33 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 	return rescue || standstill
 }
 
+// judgeCopy decides whether h is late, which earns its lot a spare.
+func (m *Machine) judgeCopy(h *holding, fresh time.Duration, stuck, blamed bool) {
+	d := &h.debt
+	if !d.late && m.trails(h) {
+		d.late = true
+		m.blame(h.relay, 1, errTrails)
+	}
+	if blamed {
+		if stuck && !d.stuck {
+			m.rest(h.relay, 1, errors.New("it gains nothing"))
+		}
+		d.late, d.stuck = d.late || stuck || m.overdue(d, fresh) && (h.hungry().Len() == 0 || m.waitedLong(h)), d.stuck || stuck
+	}
+	if d.late && !h.wasLate {
+		h.wasLate = true
+		m.strike(h.relay)
+	}
+}
+
 // feedIfDue feeds h if it is stuck, or late and there is a budget. It reports whether that took a rescue.
 func (m *Machine) feedIfDue(h *holding, stuck, mayRescue bool) (rescue bool) {
 	d, wait := &h.debt, m.contact()+m.usual
 	rows, failed := d.rows.Intersect(h.lot.out()).Without(h.has()), m.waitedLong(h)
-	// With an idle link and no queue to explain the wait, a rescue need not wait for a standstill.
-	free := mayRescue && failed && m.timeLeft() == 0 && m.queued() == 0
-	if stuck || d.age(m.now) > wait && m.overdue(d, wait) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
+	starves := m.lacked(h, entered) > m.slack(h)
+	// With an idle link and a wait that queues do not explain, a rescue need not wait for a standstill.
+	free := mayRescue && failed && m.timeLeft() == 0 && (m.queued() == 0 || starves && len(m.active) <= tuning.Rescues)
+	if stuck || d.age(m.now) > wait && (m.overdue(d, wait) || starves) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
 		m.feed(h, rows)
 		return stuck || free
 	}
@@ -260,6 +274,9 @@ func (m *Machine) feed(h *holding, rows delivery.RowSet) {
 		if !other.has().Has(row) {
 			other.debt.postpone(other.debt.age(m.now), m.now)
 		} else if !l.passed().Has(row) {
+			if other.relay.suspected.IsZero() {
+				m.strike(other.relay)
+			}
 			other.relay.suspected = m.now
 			m.out.Add(Note{Relay: other.relay.ID, Lots: 1, Why: ErrWithholds})
 		}

@@ -43,8 +43,9 @@ type pick struct {
 }
 
 func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
-	copies := m.config.Copies
-	return placement.New(placement.ForUpload(m.g, copies, m.config.Recipients), relays.Within(m.config.Holders), m.config.Rand)
+	config := placement.ForUpload(m.g, m.config.Copies, m.config.Recipients)
+	config.Doubt = m.avoids
+	return placement.New(config, relays.Within(m.config.Holders), m.config.Rand)
 }
 
 // pickEarly dials likely holders of the first stripe, which saves two round trips. Each lot gets

@@ -62,6 +62,9 @@ type fake struct {
 	roster.Relay
 	down, hoards, pullsNothing bool
 	proofTime                  time.Duration
+	// rowTime, if set, is how long it takes over each row that it pulls, of all its lots in turn.
+	rowTime  time.Duration
+	pulledAt time.Time
 
 	rows     map[int]delivery.RowSet
 	rooted   map[int]bool // by stripe
@@ -294,6 +297,15 @@ func (r *rig) changed(f *fake, lot int) {
 
 func (r *rig) pass(from, to *fake, lot int, rows delivery.RowSet) {
 	if has, holds := to.rows[lot]; holds && rows.Without(has).Len() > 0 && !from.hoards && !from.down && !to.pullsNothing && !to.down {
+		if to.rowTime > 0 {
+			all := rows
+			r.after(to.rowTime/4, func() { r.pass(from, to, lot, all) })
+			if r.now.Sub(to.pulledAt) < to.rowTime {
+				return
+			}
+			row, _ := first(rows.Without(has))
+			rows, to.pulledAt = delivery.OneRow(row), r.now
+		}
 		to.rows[lot] = has.Union(rows)
 		r.changed(to, lot)
 	}

@@ -175,7 +175,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	rises := state > h.state && (d.oldest == owesAnswer || state == whole) // to answer again on a new connection ends no wait
 	if d.paid += rows.Without(h.rows).Len(); d.owed > 0 && (rises || d.oldest >= 0 && rows.Has(d.oldest)) {
 		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // on a slow link they come in bursts
-		m.waits.add(d.age(m.now), m.now.Add(tuning.Stall+min(row, 2*tuning.LongestQueue)))
+		r.wait.note(d.age(m.now), m.now, tuning.Stall+min(row, 2*tuning.LongestQueue))
 	}
 	h.taken, h.alone, h.rooted = h.taken.Without(rows), f.Alone, h.rooted || f.Rooted
 	if h.rows, h.state = rows, state; state == whole {

@@ -128,11 +128,11 @@ func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
 	for _, f := range r.fakes {
 		f.pullsNothing = true
 	}
-	if r.run(8 * time.Second); r.m.limit() > time.Second {
-		t.Errorf("the limit has grown to %v", r.m.limit())
+	if r.run(8 * time.Second); r.m.contact()+r.m.usual+r.m.queued() > time.Second {
+		t.Errorf("what is usual has grown to %v", r.m.usual)
 	}
-	for range tuning.Waits {
-		r.m.waits.add(time.Hour, r.now.Add(time.Second))
+	for _, relay := range r.m.relays {
+		relay.wait.note(time.Hour, r.now, time.Second)
 	}
 	if r.m.measure(); r.m.queued() > tuning.LongestQueue || r.m.usual > tuning.LongestQueue {
 		t.Errorf("slow holders have raised what is usual to %v, and the queue to %v", r.m.usual, r.m.queued())
@@ -140,12 +140,12 @@ func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
 }
 
 func TestLongWaitsAreForgottenOnceTheirCauseHasPassed(t *testing.T) {
-	var w waits
+	var w wait
 	now := time.Unix(1e9, 0)
 	for range 20 {
-		w.add(5*time.Second, now.Add(10*time.Second))
+		w.note(5*time.Second, now, 10*time.Second)
 	}
-	if during, after := w.usual(now.Add(time.Second)), w.usual(now.Add(20*time.Second)); during != 5*time.Second || after != 0 {
+	if during, after := w.at(now.Add(time.Second)), w.at(now.Add(20*time.Second)); during != 5*time.Second || after != 0 {
 		t.Errorf("what is usual is %v, and then %v", during, after)
 	}
 }
