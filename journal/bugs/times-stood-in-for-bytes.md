@@ -3,7 +3,7 @@
 - Scripts: small-file-tagger, coarse-times-tagger, share-tagger-while-syncing, open-writer-signed-for, merge-signs-changed-file, two-receives-sign-a-mixture, read-only-files-not-mended, parallel-parts-collide
 - Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAPackageMayBeMovedOnAsSoonAsItHasItsName, TestFilesThatAreTouchedAtEveryReadStillArrive
 - State: mended
-- Cost: every receive reads all that it wrote once more, and twice except on ext4, XFS, Btrfs and F2FS; each pass over 6 TB takes 9 hours at 180 MB/s
+- Cost: at first one or two more reads of all that was written, as below; [most of that is gone](../guards-and-read-behind.md)
 
 Found by the models that tested the user's files, and the known limits. A tagger wrote to a partial file, or to one that a merge had compared, and the receive exited 0 and signed.
 
