@@ -135,7 +135,14 @@ func TestPunchesThroughEveryKindOfRouter(t *testing.T) {
 
 	ct.Check(t, hosted.Each(len(houses), func(i int) error { return houses[i].reach(ctx, sent.Delivery, homes) }))
 	relaysSay(wire.PunchWorks)
-	for _, router := range []hosted.Router{hosted.KeepsPorts, hosted.RandomPorts} {
-		ct.Receive(t, houses[router].user, sent.Delivery, manifest)
+	ct.Receive(t, houses[hosted.RandomPorts].user, sent.Delivery, manifest)
+
+	// In this download each hole closes without a word, once it has carried some pieces.
+	h := houses[hosted.KeepsPorts]
+	for _, home := range homes {
+		ct.Check(t, h.nft(ctx, "add rule ip count input ip saddr "+home.Addr+" quota over 300 kbytes drop").Err())
 	}
+	began := time.Now()
+	ct.Receive(t, h.user, sent.Delivery, manifest, "--limit", "4MB")
+	t.Logf("with holes that close, 8 s of bytes took %.1f s", time.Since(began).Seconds())
 }
