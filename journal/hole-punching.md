@@ -57,3 +57,14 @@ The outbound-only half gave 26 to 35% of the bytes in the first case, where half
 
 Those runs are on loopback, and told a connection's two parties by a node's port and the group that dialled. A punched connection has neither, so it would have passed through every partition.
 The lab now learns a client's port from the first bytes of its note, marks the connection with the relay that dials it, and drops the resets that loopback would send at once. `TestFaultsStrikePunchedConnections` checks that.
+
+Seeds 2, 3, 6, 7, 14, 15, 18 and 19 broke no promise, with 342 deliveries and 561 faults on live work. But they sent only 23 MB on punched connections in all, so they test those lightly.
+Most of their packages are too small to pay for a try. Two attempts to get more failed, and are not kept:
+
+- One more delivery of 24 MB, sent at the start. The faults held its send up for 29 s.
+- The same, handed off before the faults by a second load. The lab's two loads got in each other's way. With hardly any faults, seed 6 then punched 10 MB, and seed 2 nothing.
+
+I did not find out why seed 2 gave nothing. The likely cause is that a relay needs two middle relays that tell it its address, and that among so few reachable relays too many were liars.
+On a quiet network with the same firewall rules, 25 of 25 punches worked, and a third of the relays gave a third of the bytes.
+
+The test behind routers covers one fault itself: each hole closes without a word after 300 kB. In one run, a download that needs 8 s then took 8.5 s.
