@@ -99,3 +99,19 @@ times, waits out the clock's tick of a file that has just changed, and syncs the
 shows that no program has it open for writing. Pages of tmpfs are never clean: such a source is read
 a second time and compared. On Windows the creation time stands in for change time and inode, so a
 write that leaves size and time as they were is not noticed there.
+
+## A drive under another mount point
+
+A drive that came back as `RAID 1`, or under another letter, was uploaded again beside an abandoned upload.
+
+| What makes it the same source | Verdict |
+|---|---|
+| The volume's id | shares and FUSE get a new one at each mount |
+| The same names and sizes, at any path | two reels of DPX frames have those, and the second would cancel the first as changed |
+| The same path from the top of the drive | every camera card has `DCIM` |
+| That path, and the same names, sizes and dates | chosen. What was sent is still compared, as after any remount |
+
+Such a send is a rerun in every way, so it needs no rules of its own for terms or revocations. The journal takes the new place and gives up the old one,
+since another drive has probably taken that. Revocations cover both.
+
+A drive that moves and also shifts its dates, as FAT does with the time zone, is sent anew. So is one whose upload b613c1b or an earlier release began.
