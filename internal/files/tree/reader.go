@@ -16,7 +16,8 @@ const (
 	firstLead, mostLead = 60 * time.Millisecond, time.Second
 	// The quicker way is kept for some rows before the other is tried, and longer after each win.
 	// Single reads start with more, since a row of many costs a disk most of a second, and a try costs a share only firstLead.
-	firstSingly, longestSingly, longestMany = 16, 1024, 128
+	// For the same reason, many reads are kept for few rows.
+	firstSingly, longestSingly, longestMany = 16, 1024, 16
 )
 
 // A Reader decides how many pieces of a row are read at once. A spinning disk is quickest with one at a
