@@ -33,6 +33,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [page-rows](page-rows.md): rows that follow the record and the disk, and consent to named files only.
 - [the-same-send](the-same-send.md): when a second run continues the first.
 - [reading-the-source](reading-the-source.md): one read or many, and a resume that does not wait for the disk.
+- [second-read](second-read.md): a source is read twice beside its upload, hash lists cost no read, and Windows keeps writers out.
 - [send-never-edits](send-never-edits.md): the two rules that replaced the guesses about reruns and revoked recipients.
 - [reruns-and-edits](reruns-and-edits.md): why a rerun keeps its upload, undoes no edit, and counts before it says "safe".
 - [lot-store](lot-store.md): one self-describing file for each lot, and no index.

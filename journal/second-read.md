@@ -38,7 +38,14 @@ before too, but only during the last pass. A first run keeps in step with its up
 | Small files beside their neighbours (63a5f7b0, busy) | 170,000 files of 9 kB from a local disk | 65.6 s, with 8,006 seeks a GB | 42.8 s, with 1,178 |
 | That and dd7b7c77 together (busy) | the same from a share | 174 s | 85 s |
 
-The gains of `--mhl` and of a rerun from a share are those of dd7b7c77, which removed whole passes.
+From a share, `--mhl` went from 2.86 to 1.28, and a rerun from 90% from 1.43 to 0.67 (busy). Those are the gains of dd7b7c77, which removed whole passes, and 8f5367fd together.
+The figures for b613c1b, but for the small files, are from an earlier study with the same script.
+
+A comparison in turns on a quiet 32-core machine gave no figures: with 15 cases side by side, neither build's runs ended within the 200 s that I allowed. I did not find out why.
+In those runs a cached send of 170,000 files took 4.3 to 5.6 s, and with b613c1b 3.5 to 8.3 s, which is too noisy to show a gain or a loss.
+
+The shorter trial made the reader's test fail now and then: a reader that goes from a share to a disk kept many reads for up to 128 rows. It now tries single ones after 16.
+The figures here are from before that change.
 
 A trace of the run at 1.43 showed two losses. Each of the [reader's](reading-the-source.md) two trials of many reads cost 1.2 s. And the disk idled for 2.8 s around the meeting point,
 where the server's cache fed the upload and the second read was not allowed ahead.
