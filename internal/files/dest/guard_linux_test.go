@@ -156,6 +156,7 @@ func meddleInEveryWay(t *testing.T, p *parcel) {
 	for kind, v := range map[string]volume{"local": disk{}, "untimed": untimed{failing(nil)}, "share": unguarded{keeping: unknownTimes}} {
 		for name, meddle := range meddlers {
 			t.Run(kind+"/"+name, func(t *testing.T) {
+				t.Parallel()
 				for _, after := range []int64{0, half} {
 					d, err := open(t.Context(), t.TempDir(), p.listing, Options{}, v)
 					must(t, err)
