@@ -67,3 +67,10 @@ These are single runs in fake time, with 100 MB over 20 Mbit/s, behind a firewal
 
 In transfers of 60 s whose only gateway failed as another came up, a killed one cost 3 to 5 s in all. A frozen one cost 30 s in a receive and 47 s in a send, since each flow must be found stalled by itself.
 A heartbeat with the gateway could shorten that, and is not built.
+
+## At 1 Gbit/s
+
+The goal was 90% of the link. In three runs of `scripts/through-gateways` with 3 GB, on a quiet 32-core machine, receives got 94.4 to 94.5%, and 94.8 to 94.9% when a gateway was killed. Sends got 85.4 to 86.5%, which misses it.
+
+The likely cause is parity, not the gateways. In one run with 900 MB on a busy machine, the sender uploaded 10.8% more than the package through gateways, and 9.8% more directly under `--limit`. So among these eight relays it uploads nearly all the parity itself either way.
+With packets' headers, that alone bounds a send at 87.4%. That run's send got only 55%, and three others on the busy machine 83 to 84%. I did not find out why the relays build so little parity there, and did not time a direct send over the same link.
