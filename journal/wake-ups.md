@@ -1,0 +1,77 @@
+# What a byte costs at users' rates
+
+## The problem
+
+At 50 Mbit/s and at 1 Gbit/s, each role took three to six times the processor time of the [essential work](flows-follow-need.md#waking-once-for-a-frame). The goal is twice.
+
+`perf` sampled real processes under `batonlab far`. At 50 Mbit/s a recipient spent 8% of its time in AES-GCM and BLAKE3, 17% in Go's scheduler and 16% in its machine's steps.
+It pays for each frame, and not for each byte. An earlier count found 28,600 frames of 21 KB in a receive of 600 MB.
+
+## Each change
+
+These ran side by side, three times, on a 32-core virtual machine. Its host was busy in the first two runs, and runs at 1 Gbit/s shared its cores, so compare only within a run.
+Cells are the CPU-seconds of the three runs, for `batonlab far --size 400MB --link 50Mbit --rtt 80ms --relays 6 --uplink 300Mbit`. Each row adds to the one before.
+
+| Build | Sender | Recipient | All relays | The recipient's thread switches, thousands | |
+|---|---|---|---|---|---|
+| b613c1b | 5.7, 5.3, 4.7 | 8.8, 7.9, 7.2 | 30.9, 25.0, 22.7 | 68 to 80 | |
+| Raw socket calls, with other work since that release | 5.1, 4.6, 4.0 | 7.1, 6.0, 5.3 | 26.8, 22.4, 19.8 | 43 to 49 | **kept** |
+| Long windows for pulls | 4.9, 4.6, 4.2 | 4.8, 3.9, 3.5 | 22.7, 19.2, 16.8 | 24 to 25 | **kept**, with two more conditions |
+| A relay's turns stay at 128 KiB or more while its uplink has room | 5.2, 4.7, 4.0 | 4.5, 3.7, 3.2 | 23.1, 18.7, 16.6 | 22 to 23 | no: too little for another rule |
+| Long windows for puts too | 4.7, 4.3, 3.7 | 4.6, 3.7, 3.3 | 23.7, 18.1, 16.4 | 22 to 23 | no: three of seven seeds of `full-uplinks` missed a goal, against one |
+| Fewer flows, also in the last minute | 4.7, 4.4, 3.8 | 4.4, 3.6, 3.2 | 22.5, 18.1, 16.1 | 21 to 22 | no; but see 1 Gbit/s below |
+
+In the second row the recipient also no longer reads its files back, so only the sender's and the relays' figures tell of the socket calls.
+
+### Raw socket calls
+
+A system call that Go's scheduler knows of wakes the runtime's monitor thread. A socket never blocks, so on Linux it is read and written with raw calls.
+Timed alone in commit b567e40, that saved a sender 11%, a recipient 13% and a relay 7%. [An earlier trial](cpu.md#the-rest) showed nothing, since with no limit on the link the monitor is awake anyway.
+
+### The kernel's round trip
+
+This also comes from b567e40, with its figures. A hundred TLS handshakes at once wait for cores, and on a path of 80 ms they showed 84 to 141 ms. A round trip that is taken for too long
+hides the link's queue, so the flows grow to their bound. The kernel's figure for TCP's handshake was 81 to 94 ms. TLS's figure is still used behind a proxy or a middle relay,
+on other systems than Linux, and where TCP's is under half of it, as behind a gateway.
+
+### Long windows
+
+A span is half of a window, so a window of 4 s, up to 256 KiB, gives long spans. In b567e40 that cost speed on a lossy link and among busy relays. Each condition in `sched/long.go` answers one such loss.
+The figures here are modelled.
+
+| Design | What went wrong | Remedy |
+|---|---|---|
+| A long span in a short window | Among holders of 1.2 Mbit/s a receive kept 94% of its link, not 99% | Not kept |
+| Long windows, in half of the buffers at most, unless the gauges disagree | 90% among those holders, probably because the windows filled their queues | Only from a holder that gives under a quarter of its uplink: 99% |
+| That, which is the build in the table above | In `long-short --load 2`, the worst short receive of three seeds took 1.84 for 1.68. The median send of `full-uplinks` took 1.22 for 1.05. Both runs also had the longer turns | Wait for 128 pongs, since the gauges begin by agreeing |
+| That, and only if nine pongs in ten agree | Those figures became 1.55 and 1.10. But one real run on a busy machine showed no fewer thread switches | The usual share of 0.4 |
+| Windows of an eighth of the time left | A test spliced 3% of a 40 s receive for no reason | No long windows in the last 30 s |
+
+So a receive of under a minute gains little or nothing, and one of hours should gain what the table shows. The final rule was not timed again on a quiet machine.
+On a busy one, a receive of 600 MB switched threads 63,000 times with it, and 77,000 times with the rule of nine in ten (one run each).
+
+## Not mended: thousands of handshakes at 1 Gbit/s
+
+In `batonlab far --size 3GB --link 1Gbit --rtt 80ms --relays 32 --uplink 300Mbit`, the recipient opened 5,000 to 5,900 connections in half a minute.
+It is at its bound of 496, and closes a flow that was in use a moment ago in order to dial another. The scheduler's model shows the same.
+
+| Design | Dials | Price |
+|---|---|---|
+| Close a flow for that purpose only after 5 s of idleness (modelled, four seeds) | 740 to 820, for 5,200 to 6,200 | The receive ended 0.3 to 0.6 s later. The model does not charge for a handshake's processor time |
+| The lower floor of flows until 5 s before the end, and quicker fading while the link is full (real) | 2,500 to 3,000 | None in three runs, and the recipient took a fifth less CPU. It was not tried with slow holders or loss, where such rules lost before |
+
+## With no limit on the link
+
+Handoffs of 2 GiB took 2.39 to 2.63 s at b613c1b, and 2.51 to 2.84 s with the [list of signed lots](signed-lots.md), in six runs each. Writing and syncing as many bytes took 2.00 to 2.38 s.
+For 210 lots the list adds 70 syncs to about 310. A build that skipped it took 2.48, 2.65 and 3.74 s, against 2.45, 3.82 and 6.86 s. The disk stalled in three of those runs, so the list is neither blamed nor cleared.
+
+Without the read-back, a receive took 1.56 to 1.62 s in the four runs of six in which the disk did not stall. The peer took 1.11 to 1.29 s on another machine of that kind. These cells are the best of six runs.
+
+| Change | Receive, s | |
+|---|---|---|
+| None | 1.56 | |
+| Write past the cache from the start | 1.60 | no gain |
+| Begin no piece with another holder while the one that has it in memory is quick | 1.52 | The relays read under 100 MB from the disk, not 400 to 500. I had expected that to show in the time |
+| Both, with 64 open pieces and 32 MB waiting for the disk | 1.50 | too little, and a kill would lose more |
+
+None was kept. The disk took about 1.5 GB/s in these receives and 3 GB/s in the handoffs, so something else holds a receive back. I did not find it.
