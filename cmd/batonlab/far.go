@@ -71,6 +71,7 @@ func init() {
 	flags.IntVar(&c.Kill, "kill", 0, "kill this many of the fullest relays after the handoff, and measure what repair adds to a ping on the others' links")
 	flags.IntVar(&c.Senders, "senders", 1, "who send at once")
 	flags.IntVar(&c.Recipients, "recipients", 1, "of each sender")
+	flags.BoolVar(&c.Neighbour, "neighbour", false, "run one plain TCP connection beside each transfer, and report its rate")
 	flags.BoolVar(&c.SendOnly, "send-only", false, "end after the handoffs")
 	flags.DurationVar(&c.Timeout, "timeout", 5*time.Minute, "after which a command is ended, with its stacks in its log")
 	flags.Uint64Var(&c.Seed, "seed", 1, "of the data and the broken paths")

@@ -55,14 +55,14 @@ func (r *rig) watch(lasts time.Duration) (s steady) {
 		return sum
 	}
 	_, crossed := r.node.Carried()
-	kept, sent, steps := r.user.s.Totals().Kept, offered(), r.user.steps
+	kept, sent, steps := r.user.s.Totals().Kept+r.node.Unread(), offered(), r.user.steps
 	for range lasts / time.Second {
 		if err := r.world.Run(time.Second, nil); err != nil {
 			r.t.Fatal(err)
 		}
 		s.flows += float64(r.user.s.Busy()) / lasts.Seconds()
 	}
-	gained := float64(r.user.s.Totals().Kept - kept)
+	gained := float64(r.user.s.Totals().Kept + r.node.Unread() - kept)
 	_, after := r.node.Carried()
 	s.share, s.frames = gained/lasts.Seconds()/world.PayloadRate(r.link.Down), float64(r.user.steps-steps)/gained*1e6
 	s.sent = float64(offered()-sent) / float64(after-crossed)
@@ -71,6 +71,7 @@ func (r *rig) watch(lasts time.Duration) (s steady) {
 
 func (l lasting) start(tb testing.TB, seed uint64, push bool) *rig {
 	l.bytes, l.push = int64(1800*world.PayloadRate(l.link.Down)), push
+	l.runs = !push
 	r := newRig(tb, seed, l.trial)
 	r.world.After(20*time.Second, func() { r.node.Lengthen(l.longer) })
 	for i := range l.others {

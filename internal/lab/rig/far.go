@@ -93,6 +93,8 @@ type FarTransfer struct {
 	Moved float64 `json:"moved"` // through the command's sockets
 	Wire  float64 `json:"wire"`  // over its link, with headers and what TCP sent again
 	Usual float64 `json:"usual"` // the share of the link that its median second filled
+	// Neighbour is the Mbit/s of one other connection on its link.
+	Neighbour float64 `json:"neighbour,omitempty"`
 	// Direct is the share of Wire that came straight from outbound-only relays.
 	Direct float64 `json:"direct,omitempty"`
 	Cost
@@ -118,7 +120,7 @@ func (f Far) Report(played Played) FarReport {
 		t := FarTransfer{
 			Host: trip.Host, Site: trip.Link.Region, Seconds: round(seconds), Stretch: round(seconds * rate * float64(f.MTU-tcpIPBytes) / float64(f.MTU) / size),
 			Moved: round(float64(trip.Moved) / size), Wire: round(float64(trip.Wire) / size), Usual: round(float64(trip.Usual) / rate),
-			Cost: Cost{round(trip.CPUSeconds), trip.PeakBytes}, Failure: trip.Error, Direct: round(float64(trip.Direct) / float64(max(trip.Wire, 1))),
+			Cost: Cost{round(trip.CPUSeconds), trip.PeakBytes}, Failure: trip.Error, Neighbour: round(float64(trip.Neighbour) * 8 / 1e6 / seconds), Direct: round(float64(trip.Direct) / float64(max(trip.Wire, 1))),
 		}
 		if f.Trip > 0 {
 			t.Trips = round(seconds / f.Trip.Seconds())
@@ -141,6 +143,9 @@ func (r FarReport) Text() string {
 				verb, t.Host, t.Site, t.Seconds, t.Stretch, t.Trips, t.Moved, t.Wire, t.Usual, t.CPUSeconds, t.PeakBytes/1e6)
 			if t.Direct > 0 {
 				fmt.Fprintf(&text, ", %.1f%% straight from outbound-only relays", 100*t.Direct)
+			}
+			if t.Neighbour > 0 {
+				fmt.Fprintf(&text, ", beside %.2f Mbit/s", t.Neighbour)
 			}
 			if t.Failure != "" {
 				text.WriteString(" FAILED: " + t.Failure)

@@ -89,39 +89,44 @@ func pour(conn net.Conn) {
 func (r *run) movePlain(ctx context.Context, t *traveller, peers []*links.Port) workload.Outcome {
 	o := r.tripOf(t, "").Outcome
 	o.Started, o.Bytes = 0, int64(t.PayloadRate()*workload.LeastNeed.Seconds())
-	way, worth := byte(down), int64(1)
-	if t.sends() {
-		way, worth = up, plainBlock
-	}
 	start := time.Now()
 	ctx, stop := context.WithTimeout(ctx, plainLimit)
 	defer stop()
 	var moved atomic.Int64
 	for _, peer := range rand.Perm(max(plainFlows, len(peers)))[:plainFlows] {
-		go func() {
-			var conn net.Conn
-			if t.port.Inside(func() (err error) {
-				conn, err = new(net.Dialer).DialContext(ctx, "tcp4", peers[peer%len(peers)].Spare().String())
-				return err
-			}) != nil {
-				return // the other flows make up for it
+		go t.flowPlain(ctx, peers[peer%len(peers)].Spare().String(), func(bytes int64) {
+			if moved.Add(bytes) >= o.Bytes {
+				stop()
 			}
-			_ = conn.(*net.TCPConn).SetLinger(0) // so that nothing drains afterwards
-			context.AfterFunc(ctx, func() { conn.Close() })
-			if _, err := conn.Write([]byte{way}); err == nil && way == up {
-				go pour(conn)
-			}
-			buffer := make([]byte, 64<<10)
-			for n, err := conn.Read(buffer); err == nil; n, err = conn.Read(buffer) {
-				if moved.Add(int64(n)*worth) >= o.Bytes {
-					stop()
-				}
-			}
-		}()
+		})
 	}
 	<-ctx.Done()
 	if o.Wait, o.Moved = time.Since(start), moved.Load(); o.Moved < o.Bytes {
 		o.Error = "it ran out of time"
 	}
 	return o
+}
+
+// flowPlain moves bytes on one connection, in the direction of t's transfer, until ctx ends. One that fails moves none.
+func (t *traveller) flowPlain(ctx context.Context, addr string, moved func(bytes int64)) {
+	way, worth := byte(down), int64(1)
+	if t.sends() {
+		way, worth = up, plainBlock
+	}
+	var conn net.Conn
+	if t.port.Inside(func() (err error) {
+		conn, err = new(net.Dialer).DialContext(ctx, "tcp4", addr)
+		return err
+	}) != nil {
+		return
+	}
+	_ = conn.(*net.TCPConn).SetLinger(0) // so that nothing drains afterwards
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if _, err := conn.Write([]byte{way}); err == nil && way == up {
+		go pour(conn)
+	}
+	buffer := make([]byte, 64<<10)
+	for n, err := conn.Read(buffer); err == nil; n, err = conn.Read(buffer) {
+		moved(int64(n) * worth)
+	}
 }

@@ -58,6 +58,9 @@ type Plan struct {
 
 // Users is what all users' hosts have beside a workload's link.
 type Users struct {
+	// Neighbour has one plain TCP connection fill the link beside each transfer. It needs a single machine.
+	Neighbour bool
+
 	Trip  time.Duration // that the link adds to a round trip
 	Loss  float64       // the share of packets, each way
 	MTU   int

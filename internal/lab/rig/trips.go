@@ -195,8 +195,13 @@ func (r *run) tripOf(t *traveller, failure string) Trip {
 // time runs a transfer, and notes how it went.
 func (r *run) time(ctx context.Context, t *traveller, c client.Call, then func(*history.Command)) {
 	trip, watched := r.tripOf(t, ""), watchLink(t)
+	endNeighbour := func() int64 { return 0 }
+	if r.Users.Neighbour {
+		endNeighbour = r.neighbour(ctx, t)
+	}
 	c.Args, c.Then = append(c.Args, r.Flags...), func(done *history.Command) {
 		trip.Wire, trip.Usual = watched()
+		trip.Neighbour = endNeighbour()
 		trip.Direct = t.port.FromHomes()
 		then(done)
 	}
