@@ -75,7 +75,9 @@ func (s *Scheduler) punchWorked(p *peer, opened machine.Opened) {
 
 // punchFailed leaves p to its middle relays for a time, which grows with each failure.
 func (s *Scheduler) punchFailed(p *peer) {
-	s.failures++
+	if s.failures++; p.direct && s.now.Sub(p.retry.until) > tuning.Lasting {
+		p.retry.wait = 0 // the hole has served for long, so this is no failure in a row
+	}
 	p.retry.wait = min(max(4*p.retry.wait, tuning.PunchRetry), time.Hour)
 	if p.retry.until = s.now.Add(p.retry.wait); p.direct {
 		s.reroute(p, false)
