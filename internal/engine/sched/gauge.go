@@ -41,7 +41,7 @@ const (
 // watchQueue pings the gauges, and dials those that are missing to the nearest peers.
 func (s *Scheduler) watchQueue() {
 	s.checkGauges()
-	if !s.short() && !s.bounded() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.Patience {
+	if !s.short() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.Patience {
 		return
 	}
 	s.gaugeAt = s.now.Add(timeFor(gauges*pingBytes, tuning.PingShare*s.linkRate()))
@@ -80,7 +80,6 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 		s.width *= tuning.Fade
 		s.gaps *= tuning.GapFade
 	}
-	s.steerWindow()
 	s.fitPlaces()
 }
 
@@ -96,7 +95,7 @@ func (s *Scheduler) believe() {
 // the quickest of the slow pongs met no queue. Otherwise no trial is needed while that rate holds.
 func (s *Scheduler) checkGauges() {
 	t := &s.trial
-	if s.opening() || s.bounded() || t.width == 0 && (!s.short() || !s.lasting()) {
+	if s.opening() || t.width == 0 && (!s.short() || !s.lasting()) {
 		s.believe()
 	}
 	if s.now.Before(t.next) {

@@ -129,7 +129,7 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 
 // full reports whether the link is at work and has more of it waiting. A race would then only hold that up.
 func (s *Scheduler) full() bool {
-	return (s.bounded() || s.backlog() >= 2*tuning.Slack) && s.link.silence(s.now) < 2*tuning.Slack && s.link.rate(0) > s.linkRate()/2
+	return s.backlog() >= 2*tuning.Slack && s.link.silence(s.now) < 2*tuning.Slack && s.link.rate(0) > s.linkRate()/2
 }
 
 // MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for

@@ -89,16 +89,3 @@ const (
 	// PunchRetry is the first rest of a peer to which a punch has failed. Each further one is four times as long.
 	PunchRetry = 5 * time.Second
 )
-
-// Leaving room for other traffic on a recipient's link.
-const (
-	// LeastShared and MostShared are the links, of about 10 and 45 Mbit/s, between which a download does that.
-	// On a slower one a few spans fill the queue. On a faster one a single flow's share is enough for a call.
-	LeastShared, MostShared = 1.2e6, 5.5e6
-	// SharedQueue is the queue that it aims at: half of what routers often hold.
-	SharedQueue = 25 * time.Millisecond
-	// OwnShare is the part of its rate that it keeps, whatever the queue.
-	OwnShare = 0.7
-	// ShareTry is how long another connection has to take up the room, and ShareRest the time until the next try.
-	ShareTry, ShareRest = 12 * time.Second, time.Minute
-)
