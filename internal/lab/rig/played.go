@@ -27,11 +27,11 @@ type Trip struct {
 	Cost
 	Host    string `json:"host"`
 	Machine int    `json:"machine"`
-	Wire    int64  `json:"wire"`   // bytes over its link, with headers and what TCP sent again
-	Usual   int64  `json:"usual"`  // of those, in its median second
+	Wire    int64  `json:"wire"`  // bytes over its link, with headers and what TCP sent again
+	Usual   int64  `json:"usual"` // of those, in its median second
 	// Neighbour is the bytes that one other connection moved on its link meanwhile.
 	Neighbour int64 `json:"neighbour,omitempty"`
-	Direct  int64  `json:"direct"` // of those, straight from outbound-only relays
+	Direct    int64 `json:"direct"` // of those, straight from outbound-only relays
 	// ID is its delivery's, and Stranded says that too few copies of that were in reach during a cut.
 	ID       string `json:"id"`
 	Stranded bool   `json:"stranded,omitempty"`
