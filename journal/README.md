@@ -59,6 +59,8 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [jam](jam.md): the three loops that fed a jam among slow relays, and a fast first holder.
 - [flows-follow-need](flows-follow-need.md): as many connections as the link needs, and what a byte costs on them.
 - [wake-ups](wake-ups.md): raw socket calls, the kernel's round trip and long windows, with the trials that failed.
+- [crowds](crowds.md): wider pools, and enough flows among busy holders and at 10 Gbit/s.
+- [neighbours](neighbours.md): three ways to leave room for another connection, none of them free.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.
 - [taking-turns](taking-turns.md): record nodes that are short of CPU finish earlier callers before they greet new ones.
 - [transport](transport.md): mutual TLS with the id in the certificate.

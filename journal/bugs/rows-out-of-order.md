@@ -16,3 +16,5 @@ In the scheduler's rig 190 of 350 pieces had ended over a row behind another; no
 **What failed.** I first took the change for all transfers, as that work had it. Four variants each tipped one to three goals of `TestScenariosMeetTheirGoals`, always `send-busy-machine` (it misses on 1 of 60 seeds without any change, and on 3 with).
 I changed no seed or goal, and kept the rule to the case that is broken. `full-uplinks` misses its goal on 6 of 10 seeds at commit da7122e, so its one seed passes by luck.
 Two variants also broke a promise in the model (`send-scattered` and `send-half-unsigned`, seed 1). Those are leads on the roll call, not on the order.
+
+The order [later became the rule for all transfers](../crowds.md#what-was-ported-first).
