@@ -49,6 +49,7 @@ The figures here are modelled.
 
 So a receive of under a minute gains little or nothing, and one of hours should gain what the table shows. The final rule was not timed again on a quiet machine.
 On a busy one, a receive of 600 MB switched threads 63,000 times with it, and 77,000 times with the rule of nine in ten (one run each).
+On two fresh seeds of `long-short --load 2`, the median and worst long receive took 1.009 and 1.018 with it, and 1.009 and 1.017 without. Long sends took 1.053 and 1.094, against 1.064 and 1.075.
 
 ## Not mended: thousands of handshakes at 1 Gbit/s
 
