@@ -31,6 +31,7 @@ With the flows described below, the worst receive was 1.005 with 640 and 1.007 w
 The sender already took turns on its connections, and needed no new logic. It pays about a second, so a pool passes 8 relays a recipient only if each further relay will serve 2 GiB.
 
 The send went past its limit of 512 connections, because a holder's first connection was made even when no idle one could be closed. That now closes the extra flow with least under way, and a send to 640 peaked at 510.
+With the 106 connections of 256 open files, a send of a minute to the widest pool has a stretch of 1.18, against 1.15 for a pool of 320.
 
 One cached copy of each lot had given 1.015 in an earlier trial, against 1.019 for this pool alone. It stores 30% more on the scarcer half of the relays, and the pool costs no bytes, so it was not built again. See also [cached copies](cached-copies.md).
 

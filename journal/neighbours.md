@@ -13,8 +13,8 @@ The neighbour's rates are of real processes, one run each on a busy machine. The
 |---|---|---|
 | b613c1b's rules | 1.2; 1.2; 0.3 | 99.5% |
 | Go down to six flows after 15 s with a standing queue | 1.7; 1.4; 0.8 | 99.4% |
-| One window for all flows, steered to a queue of 25 ms, and never under 70% of the best rate | 2.9; not run; not run | 98.2 to 99.0% |
-| That window for 12 s in each 72, kept while the room is taken | 1.2; 1.2; 1.1 | 98.9% |
+| One window for all flows, steered to a queue of 25 ms, and never under 70% of the best rate (commit e6020f2) | 2.9; not run; not run | 98.2 to 99.0% |
+| That window for 12 s in each 72, kept while the room is taken (commit c34e9b3) | 1.2; 1.2; 1.1 | 98.9% |
 
 - I expected fewer flows to be enough. But eight modelled BBR flows still overflow a queue of 50 ms, and holders send 1.15 packets for each that crosses.
 - The window ends those drops (1.01 to 1.03), which would also spare the relays' uplink. But a span is 16 KiB, an eighth of that queue, and spans from near and far holders arrive unevenly. So the link runs dry now and then.

@@ -66,12 +66,23 @@ func TestASendToMoreHoldersThanConnectionsKeepsToTheLimit(t *testing.T) {
 	t.Parallel()
 	r := smallRush(1000, 500, 0.1)
 	r.Packages, r.Sends, r.Recipients, r.Bytes, r.For = 0, 1, 1000, 4e9, 0
-	var net *Network
-	result := r.Scenario().Run(1, func(n *Network) error {
-		net = n
-		return nil
-	})
-	if result.Broken != nil || besidesSpeed(result.Missed) != nil || len(net.Deliveries[0].rollCall) <= mostConns {
-		t.Errorf("broken: %v; missed: %v; the roll call has %d holders", result.Broken, result.Missed, len(net.Deliveries[0].rollCall))
+	for name, conns := range map[string]int{"the usual": 0, "256 open files": 106} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var d *Delivery
+			result := r.Scenario().Run(1, func(net *Network) error {
+				if d = net.Deliveries[0]; conns > 0 {
+					d.Sender.systemConns, d.Sender.rollTakes = conns, 15*time.Second
+				}
+				return nil
+			})
+			if result.Broken != nil || besidesSpeed(result.Missed) != nil || len(d.rollCall) <= mostConns {
+				t.Errorf("broken: %v; missed: %v; the roll call has %d holders", result.Broken, result.Missed, len(d.rollCall))
+			}
+			t.Logf("it has a stretch of %.3f, with %d connections", d.Sender.Outcome().Stretch(), d.Sender.PeakConns)
+			if conns > 0 && d.Sender.PeakConns > conns*3/2 { // the rest is left for calls
+				t.Errorf("it has %d connections", d.Sender.PeakConns)
+			}
+		})
 	}
 }
