@@ -103,7 +103,7 @@ type Identity struct {
 	ID          ID
 	Network     ID
 	NetworkName string
-	Guest       bool   // it has only used links, and can't send
+	Guest       bool   // it has only used links, and can send only by one
 	Home        string // the folder
 }
 

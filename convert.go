@@ -47,7 +47,7 @@ func statusOf(s account.Status) Status {
 		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
-		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding),
+		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: Origin{s.Request.ID, s.Request.Name, ID(s.Request.By)},
 	}
 }
 
@@ -59,6 +59,7 @@ func (s Status) internal() account.Status {
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
+		Request: account.Origin{ID: s.Request.ID, Name: s.Request.Name, By: identity.ID(s.Request.By)},
 	}
 }
 

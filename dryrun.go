@@ -55,7 +55,7 @@ type Rehearsal struct {
 // If the record nodes are needed and don't answer, it warns and returns those whom o names.
 func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error) {
 	return call(ctx, c.query, func(user *account.Account) (planned Rehearsal, _ error) {
-		options, err := o.addressed(user)
+		options, err := o.addressed(ctx, user)
 		if err != nil {
 			return planned, err
 		}
@@ -71,7 +71,7 @@ func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error)
 			return planned, err
 		}
 		defer files.Close()
-		if named && !user.Home.Guest() {
+		if named && (!user.Home.Guest() || o.Request != "") {
 			if to, err = foresee(ctx, user, options, files, to); err != nil {
 				return planned, err
 			}
@@ -86,7 +86,7 @@ func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error)
 // are not there. It sends nothing. Call it before you cancel an upload that the new one is to replace.
 func (c *Client) CheckSend(ctx context.Context, o SendOptions) error {
 	_, err := call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) {
-		options, err := o.addressed(user)
+		options, err := o.addressed(ctx, user)
 		if err != nil {
 			return none, err
 		}

@@ -73,6 +73,7 @@ type Event struct {
 	Root     string     `json:"root"`
 	From     ID         `json:"from,omitzero"`
 	FromName string     `json:"from_name,omitempty"`
+	Request  Origin     `json:"request,omitzero"` // the upload link by which it came
 	Bytes    int64      `json:"bytes"`
 	Custody  Verdict    `json:"custody,omitempty"` // as last found, for [Client.Wait]
 
@@ -103,7 +104,7 @@ func newEvent(e watch.Event) Event {
 	s := statusOf(e.Status)
 	shown := Event{
 		Kind: EventKind(e.Kind), ID: e.ID(), Time: noticed(),
-		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Bytes: s.Bytes, Custody: s.Custody,
+		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Request: s.Request, Bytes: s.Bytes, Custody: s.Custody,
 		Recipient: optional(e.About, recipientOf), Path: e.Path, Title: e.Title, HashList: e.HashList,
 	}
 	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())

@@ -51,28 +51,37 @@ func (c *Client) linksOf(id deliveryID, issued []sender.Link) []Link {
 
 // messageFor tells a stranger what to do with a link. A locked link hides the title, so its message does too.
 func messageFor(link sender.Link, from, title string) string {
-	what, get := "files", "Get the free program baton. If you don't have it, ask the sender."
+	what := "files"
 	if title != "" && link.Passphrase == "" {
 		what = `"` + printable.Text(title) + `"`
 	}
-	if link.ProgramURL != "" {
-		get = "Get the free program baton from " + link.ProgramURL
-	}
 	text := fmt.Sprintf(`%s has sent you %s through baton, which delivers large files. You need no account.
 
-1. %s
-2. Open its page: on Windows double-click baton.exe, and elsewhere run "baton ui --open".
+%s
    Paste this whole message under "Receive by link".
    Or save this message as a FILE, and run "baton receive FILE --out FOLDER".
 
 The page shows you the files first. Downloading them signs your receipt.
 The link works only for the first computer that uses it, so keep it private.
-`, printable.Text(cmp.Or(from, "Someone")), what, get)
+`, printable.Text(cmp.Or(from, "Someone")), what, firstSteps(link.ProgramURL))
 	if !link.Lapses.IsZero() {
-		text += "Use it before " + link.Lapses.UTC().Format("2 January 2006, 15:04 MST") + ".\n"
+		text += deadline(link.Lapses)
 	}
 	if link.Passphrase != "" {
 		text += "It needs a passphrase, which you get separately.\n"
 	}
 	return text + "\n" + link.Secret
+}
+
+// firstSteps takes a stranger as far as the page.
+func firstSteps(programURL string) string {
+	get := "1. Get the free program baton. If you don't have it, ask the sender."
+	if programURL != "" {
+		get = "1. Get the free program baton from " + programURL
+	}
+	return get + "\n" + `2. Open its page: on Windows double-click baton.exe, and elsewhere run "baton ui --open".`
+}
+
+func deadline(lapses time.Time) string {
+	return "Use it before " + lapses.UTC().Format("2 January 2006, 15:04 MST") + ".\n"
 }

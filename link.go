@@ -37,9 +37,9 @@ func Visit(dir, link string) (*Client, error) {
 }
 
 // VisitContext is [Open] for one who has a link. If dir holds no home, it fetches the network's file
-// and makes a guest's, which can receive and sign, but not send. It does not use the link.
+// and makes a guest's, which can send only by an upload link. It does not use the link.
 func VisitContext(ctx context.Context, dir, link string) (*Client, error) {
-	parsed, err := network.ParseDeliveryLink(link)
+	parsed, err := network.ParseLink(link)
 	if err != nil {
 		return nil, public(err)
 	}

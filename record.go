@@ -15,6 +15,8 @@ type Status struct {
 	FromName string     `json:"from_name,omitempty"`
 	// FromMember is the name under which the network admitted the sender.
 	FromMember string `json:"from_member,omitempty"`
+	// Request names the upload link by which it came, if it did.
+	Request Origin `json:"request,omitzero"`
 	// FromWithdrawn tells a recipient who has joined, in the status of one live delivery, that the sender has no good invite left.
 	FromWithdrawn bool  `json:"from_withdrawn,omitempty"`
 	Bytes         int64 `json:"bytes"`

@@ -28,11 +28,13 @@ const (
 	DefaultKeep   = sender.DefaultKeep
 )
 
-// SendOptions describe one send. Only Paths and To are needed.
+// SendOptions describe one send. Only Paths, and To or Request, are needed.
 type SendOptions struct {
 	Paths []string // files and folders
 	Name  string   // of the folder that Paths go in; needed for several
 	To    Who
+	// Request is an upload link, or a text that holds one. It stands for To and for an invite, and fixes the copies and the terms.
+	Request string
 
 	Title, Note string   // recipients can read them before they download
 	Exclude     []string // patterns, such as "*.tmp" or "proxies/*"
@@ -77,7 +79,7 @@ func (o SendOptions) Check() error {
 func (o SendOptions) place() string { return strings.Join(o.Paths, ", ") }
 
 // addressed returns o as the sender takes it.
-func (o SendOptions) addressed(user *account.Account) (options sender.Options, err error) {
+func (o SendOptions) addressed(ctx context.Context, user *account.Account) (options sender.Options, err error) {
 	if err := o.Check(); err != nil {
 		return options, err
 	}
@@ -103,6 +105,10 @@ func (o SendOptions) addressed(user *account.Account) (options sender.Options, e
 	to, err := user.Address(o.To.internal())
 	options.LinkTerms = o.To.internal().LinkTerms()
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
+	if err == nil && o.Request != "" {
+		options.Copies = o.Copies // the default is the link's
+		err = user.ByLink(ctx, o.Request, &options)
+	}
 	return options, err
 }
 
@@ -146,7 +152,7 @@ func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 }
 
 func send(ctx context.Context, user *account.Account, o SendOptions) (sender.Result, error) {
-	options, err := o.addressed(user)
+	options, err := o.addressed(ctx, user)
 	if err != nil {
 		return sender.Result{}, err
 	}

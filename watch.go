@@ -36,10 +36,12 @@ const (
 	watchPatience = 2 * time.Minute
 )
 
-// WatchOptions describe a watch. Only From and Out are needed.
+// WatchOptions describe a watch. Only Out, and From or Requests, are needed.
 type WatchOptions struct {
 	From []string // the trusted senders: contacts, ids and @groups, read again at each look
 	Out  string   // each delivery gets a folder of its own in it
+	// Requests also takes what comes by upload links that the user, or one of From, has made. Whoever has such a link can send.
+	Requests bool
 	Hooks
 
 	Every    time.Duration // between looks; 0 is [DefaultEvery]
@@ -130,7 +132,7 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	}
 	err = watch.Run(ctx, watch.Config{
 		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, "past.1"), Every: w.Every, Patience: w.patience(), Once: w.Once,
-		Trusted: w.trusted, Fetch: w.fetch,
+		Trusted: w.trusted, Requests: w.Requests, Fetch: w.fetch,
 		Hold:    func(ctx context.Context, id deliveryID) { w.client.Hold(ctx, DeliveryID(id)) },
 		Discard: func(id deliveryID, out string) error { return w.client.DiscardPartial(DeliveryID(id), out) },
 		Name:    func(id deliveryID) string { return keptListing(user, id).Name },
@@ -165,7 +167,7 @@ func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
 	}
 	if trusted, err := w.trusted(); err != nil {
 		return err
-	} else if len(trusted) == 0 || w.Out == "" {
+	} else if len(trusted) == 0 && !w.Requests || w.Out == "" {
 		return fault.Usage.Errorf("a watch needs a sender to trust, and a folder")
 	}
 	user.Progress.Phase("opening the folder", 0)

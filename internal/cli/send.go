@@ -72,17 +72,22 @@ enough relays have signed for every part of it: you may then go offline.`,
 			if options.Holders, err = where.read(cmd); err != nil {
 				return err
 			}
+			if options.Request, err = readRequest(cmd); err != nil {
+				return err
+			} else if !cmd.Flags().Changed("copies") {
+				options.Copies = 0 // the default, or an upload link's
+			}
 			if err := options.Check(); err != nil {
 				return err
 			} else if dry {
 				return dryRun(cmd, options)
-			} else if err := who.require(cmd, args); err != nil {
+			} else if err := who.require(cmd, args); err != nil && options.Request == "" {
 				return err
 			}
 			if verbose {
 				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 			}
-			done, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (handoff, error) {
+			done, err := asUserOrGuest(cmd, options.Request, program.Patient, func(ctx context.Context, client *baton.Client) (handoff, error) {
 				sent, err := client.Send(ctx, options)
 				return handoff{sent}, err
 			})
@@ -100,6 +105,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 	addTermsFlags(cmd, "after the handoff", &options.Expires, &keep)
 	flags := cmd.Flags()
 	flags.IntVar(&options.Copies, "copies", baton.DefaultCopies, "how many different volunteers hold each part")
+	flags.String(requestFlag, "", "send to whoever made this upload `LINK`, with no invite; a file that holds it, or -, will do")
 	flags.StringVar(&options.Name, "name", "", "send the paths as one folder with this `NAME`")
 	flags.BoolVar(&dry, "dry-run", false, "list what would go and to whom, and send nothing")
 	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")

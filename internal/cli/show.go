@@ -43,13 +43,16 @@ func showCommand() *cobra.Command {
 		Long: `List a delivery's files, then its sender, title and note. Looking signs nothing.
 
 A LINK needs no invite, and is not used up. You can also give a FILE that holds it,
-such as the saved e-mail, or - for standard input.`,
+such as the saved e-mail, or - for standard input. An upload link shows whom it
+sends to, and its limits.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			link, err := readLink(cmd, args[0])
 			if err != nil {
 				return err
+			} else if baton.IsUploadLink(link) {
+				return showRequest(cmd, link)
 			}
 			seen, err := asUserOrGuest(cmd, link, program.Query, func(ctx context.Context, client *baton.Client) (baton.Preview, error) {
 				return client.Look(ctx, cmp.Or(link, args[0]))

@@ -84,6 +84,7 @@ func statusText(s baton.Status) string {
 	field("root", s.Root)
 	field("from", strings.TrimSpace(s.From.String()+" "+printable.Text(s.FromName)))
 	field("member", printable.Text(s.FromMember))
+	field("came by", originText(s.Request))
 	if s.FromWithdrawn {
 		field("warning", "its invite is withdrawn: ask the sender whether its key was stolen before you trust these files")
 	}
@@ -210,10 +211,12 @@ func when(at time.Time) string {
 }
 
 func inboxCommand() *cobra.Command {
-	return listCommand("inbox", "List the deliveries that name you", (*baton.Client).Inbox, []string{"FROM", "YOU"}, func(_ *baton.Client, s baton.Status) []string {
+	return listCommand("inbox", "List the deliveries that name you", (*baton.Client).Inbox, []string{"FROM", "YOU"}, func(client *baton.Client, s baton.Status) []string {
 		from, mine := who(s.FromName, s.From.String()), string(s.MyStanding)
 		if s.FromName == "" && s.FromMember != "" {
 			from += " " + printable.Text(s.FromMember)
+		} else if s.FromName == "" && s.Request.By == client.Identity().ID { // anyone can give a link of their own any name
+			from += " by the link for " + printable.Text(s.Request.Name)
 		}
 		if s.Partial && s.MyStanding == baton.Waiting && s.Recipients[0].Standing == baton.Complete {
 			mine = "your team has signed"

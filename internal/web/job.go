@@ -33,6 +33,8 @@ type sendJob struct {
 	Teams     []team     `json:"teams,omitempty"`
 	ToLinks   []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
 	LinkTerms linkTerms  `json:"link_terms,omitzero"`
+	// Request is an upload link that this home owns, and that is so of no use to anyone else.
+	Request string `json:"request,omitempty"`
 	// Called has the contacts that stood for its people when the form was sent.
 	Called map[string]baton.ID `json:"called,omitzero"`
 	// Unnamed has its people whose names an earlier version did not keep.
@@ -123,8 +125,12 @@ func (j job) paths() []string {
 
 func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
-	return baton.SendOptions{
+	o := baton.SendOptions{
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
 		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(),
 	}
+	if o.Request = s.Request; o.Request != "" {
+		o.Keep = nil
+	}
+	return o
 }

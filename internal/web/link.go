@@ -28,6 +28,7 @@ type sight struct {
 	baton.Preview
 	label.Label
 	tally
+	Upload *baton.Request `json:"upload,omitempty"` // in place of the rest, for an upload link
 }
 
 // look does not use the link. The page then browses the files as those of any delivery.
@@ -37,12 +38,16 @@ func (s *server) look(ctx context.Context, pasted pastedLink) (sight, error) {
 		if err != nil {
 			return sight{}, err
 		}
+		if baton.IsUploadLink(link) {
+			asked, err := client.LookAtRequest(ctx, link)
+			return sight{Upload: &asked}, err
+		}
 		seen, err := client.Look(ctx, link)
 		if err != nil {
 			return sight{}, err
 		}
 		t := newTree(seen.Listing)
-		return sight{seen, label.New(t.Name, t.Title, t.Note), tally{Files: t.spans[0].Files, Bytes: t.spans[0].Bytes}}, s.lists.put(ctx, seen.Delivery, t)
+		return sight{seen, label.New(t.Name, t.Title, t.Note), tally{Files: t.spans[0].Files, Bytes: t.spans[0].Bytes}, nil}, s.lists.put(ctx, seen.Delivery, t)
 	})
 }
 

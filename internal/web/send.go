@@ -122,16 +122,22 @@ func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 	send.noteContacts(contacts)
 	names := send.names(contacts)
 	row := transferView{
-		Sending: true, Heading: j.label().Heading(), Place: placeOf(string(j.Path)).Text,
+		Sending: true, Heading: j.label().Heading(), Place: j.place(),
 		To: names[:min(len(names), shownNames)], Named: len(names), Links: len(send.ToLinks), Holders: send.Holders,
-	}
-	if len(send.More) > 0 {
-		row.Place += fmt.Sprintf(" and %d more", len(send.More))
 	}
 	if f.Replaces != 0 {
 		return s.resend(ctx, f, j, row)
 	}
 	return s.transfers.add(j, row, 0)
+}
+
+// place names the sources of a send.
+func (j job) place() string {
+	text := placeOf(string(j.Path)).Text
+	if len(j.Send.More) > 0 {
+		text += fmt.Sprintf(" and %d more", len(j.Send.More))
+	}
+	return text
 }
 
 // shownNames is how many recipients a transfer's row names.

@@ -93,6 +93,11 @@ func (s *server) routes() http.Handler {
 	joined.Handle("POST /api/deliveries/{id}/links", about(s.links))
 	joined.Handle("POST /api/deliveries/{id}/{change}", named(s.edit))
 
+	joined.Handle("POST /api/requests", answer(s.requests))
+	joined.Handle("POST /api/requests/add", change(s.makeRequest))
+	joined.Handle("POST /api/requests/revoke", change(s.revokeRequest))
+	joined.Handle("POST /api/link/send", change(s.sendByLink))
+
 	joined.Handle("POST /api/preview", change(s.preview))
 	joined.Handle("POST /api/send", change(s.send))
 	joined.Handle("POST /api/receive", change(s.receive))

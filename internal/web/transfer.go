@@ -42,7 +42,8 @@ type transferView struct {
 
 	To      []string      `json:"to,omitempty"` // the first few of Named
 	Named   int           `json:"named,omitempty"`
-	Links   int           `json:"links,omitempty"` // how many of them are links that are not used yet
+	Links   int           `json:"links,omitempty"`   // how many of them are links that are not used yet
+	ByLink  bool          `json:"by_link,omitempty"` // it is a send by an upload link, which has no form to edit
 	Copies  int           `json:"copies,omitempty"`
 	Holders baton.Holders `json:"holders,omitzero"`
 

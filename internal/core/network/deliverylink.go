@@ -17,6 +17,7 @@ const (
 	longLink   = "1" // has the network's file; earlier releases issued it
 	shortLink  = "2" // has a [Locator]
 	lockedLink = "3" // a short one, encrypted under a passphrase
+	uploadLink = "4" // like a short one; see [UploadLink]
 )
 
 const (
@@ -55,6 +56,14 @@ func HasWholeLink(text string) bool {
 
 // ParseDeliveryLink is [ParseToken] for a link. A locked one gives [ErrLinkLocked].
 func ParseDeliveryLink(text string) (DeliveryLink, error) {
+	if IsUploadLink(text) {
+		return DeliveryLink{}, errUploadLink
+	}
+	return ParseLink(text)
+}
+
+// ParseLink is [ParseDeliveryLink] that also takes an upload link, for a caller that needs only the network.
+func ParseLink(text string) (DeliveryLink, error) {
 	format, body, err := linkForm.read(text)
 	if err != nil {
 		return DeliveryLink{}, fault.Usage.Wrap(err)

@@ -94,6 +94,6 @@ func (m Membership) Signed() Invite {
 
 // Terms returns what the invite says for its seat, which is no word on whether it is valid.
 func (m Membership) Terms() Invite {
-	claim, _ := signed.Decode[Claim](m.Claim)
+	claim, _ := signed.Decode[Claim](m.Payer().Claim)
 	return m.Signed().seated(claim.Seat)
 }

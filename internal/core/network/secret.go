@@ -31,7 +31,7 @@ type secretForm struct {
 
 var (
 	inviteForm = secretForm{"invite", "an invite", []string{"1", "2", shortInvite}}
-	linkForm   = secretForm{"link", "a link", []string{longLink, shortLink, lockedLink}}
+	linkForm   = secretForm{"link", "a link", []string{longLink, shortLink, lockedLink, uploadLink}}
 )
 
 // IsToken reports whether text is meant as an invite or a link, and so must not be shown.

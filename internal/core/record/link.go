@@ -86,19 +86,24 @@ func (b Ballot) VoteForClaim(m signed.Message, caller identity.ID, now time.Dura
 	case r.Release != nil || r.Cancelled:
 		return b, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
 	}
-	lock, final := b.Set.lockOf(it.author), it.body.(statement.LinkClaim).Final
-	ahead := slices.ContainsFunc(b.bidsFor(it.author), func(bid *item) bool {
-		return bid.seq > it.seq || bid.seq == it.seq && bid.hash != it.hash
-	})
-	switch {
-	case ahead, lock != nil && (lock.owner != it.owner || lock.seq > it.seq), final && (lock == nil || lock.seq != it.seq):
-		return b, ErrOutbid
-	case lock == nil && caller != it.owner:
-		return b, fault.Integrity.Errorf("nobody may claim a link for another")
-	case final:
-		return b, nil
+	if err := checkRound(it, b.Set.lockOf(it.author), b.bidsFor(it.author), caller); err != nil || !it.isBid() {
+		return b, err
 	}
 	return b.withBid(it, now), nil
+}
+
+// checkRound reports whether a node that has a lock, which may be nil, and some open bids may vote for the claim that caller has brought.
+func checkRound(claim, lock *item, bids []*item, caller identity.ID) error {
+	ahead := slices.ContainsFunc(bids, func(bid *item) bool {
+		return bid.seq > claim.seq || bid.seq == claim.seq && bid.hash != claim.hash
+	})
+	switch {
+	case ahead, lock != nil && (lock.owner != claim.owner || lock.seq > claim.seq), !claim.isBid() && (lock == nil || lock.seq != claim.seq):
+		return ErrOutbid
+	case lock == nil && caller != claim.owner:
+		return fault.Integrity.Errorf("nobody may claim a link for another")
+	}
+	return nil
 }
 
 func (b Ballot) claimed(m signed.Message) (*item, error) {

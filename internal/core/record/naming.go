@@ -26,6 +26,8 @@ func (s *Set) checkNames(it *item) error {
 	case statement.Recipients:
 		if s.admitted.Format == statement.Format1 {
 			return nil
+		} else if s.admitted.Requested() != nil { // From is then the link's name
+			return s.checkMember(b.Member, b.Named[0].ID)
 		}
 		invite, err := signed.Decode[network.Invite](s.admitted.Member.Invite)
 		return cmp.Or(err, invite.CheckName(b.From), s.checkMember(b.Member, b.Named[0].ID))

@@ -46,6 +46,7 @@ type Record struct {
 	Admitted      *statement.Admitted
 	Sender        identity.ID
 	SenderName    string      // under which the network admitted it; "" if its invite has none
+	RequestName   string      // of the upload link by which it came, as its maker gave it
 	Slice         identity.ID // the recipient whose slice this is, or zero for the whole record
 	State         State
 	Seal          *statement.Seal        // nil until the upload is whole
@@ -187,7 +188,11 @@ func (r *Record) foldSender(it *item) {
 				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time),
 			}
 		}
-		r.SenderName = b.From.Text
+		if r.Admitted.Requested() != nil {
+			r.RequestName = b.From.Text
+		} else {
+			r.SenderName = b.From.Text
+		}
 	case statement.Seal:
 		if r.Seal == nil {
 			r.Seal = &b

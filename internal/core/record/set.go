@@ -220,7 +220,7 @@ func (s *Set) checkStatement(it *item) error {
 	if it.vouched {
 		return nil
 	}
-	return cmp.Or(s.checkKey(it), it.Statement.Verify(s.net.ID), s.checkNames(it))
+	return cmp.Or(s.checkKey(it), it.Statement.Verify(s.net.ID), s.checkRequested(it), s.checkNames(it))
 }
 
 func (s *Set) checkEffect(it *item) error {
@@ -241,6 +241,10 @@ func OpenOffer(net *network.Network, m signed.Message) (statement.Offer, network
 	offer, err := statement.OpenOffer(m, net)
 	if err != nil {
 		return offer, network.Issued{}, fault.Integrity.Wrap(err)
+	}
+	if offer.Requested() != nil {
+		invite, err := checkLinkUse(net, offer, m.Author.ID())
+		return offer, invite, err
 	}
 	invite, err := offer.Member.Check(net, m.Author.ID(), network.User)
 	return offer, invite, err

@@ -102,11 +102,12 @@ type PrintsReply struct{ Prints codec.List[digest.Hash] }
 // An ItemsReply answers the first keys, in order, with nil for what the node lacks.
 type ItemsReply struct{ Items codec.List[*Item] }
 
-// An Item is a delivery or an invite.
+// An Item is a delivery, an invite or an upload link.
 type Item struct {
 	Entries  codec.List[record.Entry]   `cbor:",omitempty"`
 	Open     codec.List[signed.Message] `cbor:",omitempty"`
 	Standing []byte                     `cbor:",omitempty"` // an encoded record.Standing
+	Filing   []byte                     `cbor:",omitempty"` // an encoded record.Filing
 	// Attachments may be some of the delivery's.
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
 	// ManyHomes is the node's note of that name.
@@ -120,7 +121,7 @@ func (i *Item) Bytes() int {
 	if i == nil {
 		return 0
 	}
-	size := record.Bytes(i.Entries) + len(i.Standing) + len(codec.Encode(i.Open))
+	size := record.Bytes(i.Entries) + len(i.Standing) + len(i.Filing) + len(codec.Encode(i.Open))
 	for _, data := range i.Attachments {
 		size += len(data)
 	}

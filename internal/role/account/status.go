@@ -24,6 +24,8 @@ type Status struct {
 	FromName string      `json:"from_name,omitempty"`
 	// FromMember is the name under which the network admitted the sender.
 	FromMember string `json:"from_member,omitempty"`
+	// Request names the upload link by which it came, if it did.
+	Request Origin `json:"request,omitzero"`
 	// FromWithdrawn tells a recipient who has joined, in the status of one delivery, that the sender has no good invite left.
 	FromWithdrawn bool  `json:"from_withdrawn,omitempty"`
 	Bytes         int64 `json:"bytes"`
@@ -105,7 +107,7 @@ func (v Viewer) Status(r *record.Record) Status {
 		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r),
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
-		Recipients: v.houses(r),
+		Recipients: v.houses(r), Request: originOf(r),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()

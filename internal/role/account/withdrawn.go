@@ -10,7 +10,7 @@ import (
 )
 
 // statusOf is [Viewer.Status], and also tells a sender which of the recipients
-// that it waits for are withdrawn, and a recipient whether the sender is.
+// that it waits for are withdrawn, and a recipient whether the sender is. A guest is told neither.
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
 	a.markStalled(ctx, s)
@@ -21,10 +21,10 @@ func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record)
 				others = append(others, recipient.Signer())
 			}
 		}
-	} else if !a.Home.Guest() {
+	} else {
 		others = append(others, r.Sender)
 	}
-	if len(others) == 0 {
+	if len(others) == 0 || a.Home.Guest() {
 		return s, nil
 	}
 	withdrawn, err := progress.Await(ctx, a.Progress, func() ([]identity.ID, error) { return a.Records.Withdrawn(ctx, others) })

@@ -41,7 +41,10 @@ func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRe
 	case offer.Format == statement.Format1:
 		err = wire.Forbidden.Refuse("new offers of format 1 are no longer admitted; send again, which makes one of format 2")
 	default:
-		if err = n.claim(ctx, offer.Member, from); err == nil {
+		if err = n.store.checkNewUse(id, offer, from); err == nil {
+			err = n.claim(ctx, offer.Member.Payer(), invite.Member)
+		}
+		if err == nil {
 			err = n.consider(toAdmit(id, offer))
 		}
 	}
@@ -66,6 +69,9 @@ func (n *node) heartbeat(ctx context.Context, r *record.Record, invite network.I
 		return nil
 	case n.store.isWithdrawn(invite.Serial): // or its sender could hold the space for good
 		return errWithdrawn
+	}
+	if err := n.store.checkUpload(r.Admitted); err != nil {
+		return err
 	}
 	n.live.reconsider(r.ID, n.registry.Roster())
 	return n.store.update(ctx, func(t *txn) error {

@@ -110,6 +110,7 @@ func (t *txn) putBallot(id delivery.ID, o derived) {
 		b.Excused = b.Set.Unserved(b.Excused)
 	} else {
 		b = t.noteWithdrawals(b, o.record())
+		b.Unwanted = b.Unwanted || t.retracted(b.Set.Admitted())
 	}
 	if o.Release != nil {
 		b.Sounding = nil
@@ -153,6 +154,9 @@ func (t *txn) putSet(set, before *record.Set, o derived) {
 	}
 	t.want(id, set.Attachments(before))
 	if !set.SameOutline(before) {
+		for _, row := range rowsOfUse(set) {
+			t.put(row.bucket, row.key, row.value)
+		}
 		for _, party := range set.Parties() {
 			if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
 				t.put(partiesBucket, key, marked)

@@ -30,6 +30,11 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 		return wire.LinkReply{}, err
 	}
 	id, link := claim.Delivery, request.Claim.Author.ID()
+	if filing, err := n.store.filing(id); err != nil {
+		return wire.LinkReply{}, err
+	} else if filing != nil {
+		return n.voteForOwner(ctx, from, *filing, request)
+	}
 	var entries []record.Entry
 	if request.Lock != nil {
 		if _, err := record.NewSet(n.net, id).CheckLock(*request.Lock, link); err != nil {

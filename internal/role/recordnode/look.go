@@ -12,11 +12,19 @@ import (
 	"baton/internal/core/wire"
 )
 
+func (n *node) openLook(from identity.ID, m signed.Message) (statement.Look, error) {
+	look, err := signed.Open[statement.Look](m, n.net.ID)
+	if err != nil || look.Link != m.Author.ID() || look.Looker != from {
+		return look, wire.Malformed.Refuse("the link's key has not signed that for this caller")
+	}
+	return look, nil
+}
+
 // look gives whoever has an unused link the listing's key, and a pass for its pieces. It stores nothing.
 func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequest) (reply wire.LookReply, _ error) {
-	look, err := signed.Open[statement.Look](request.Look, n.net.ID)
-	if err != nil || look.Link != request.Look.Author.ID() || look.Looker != from {
-		return reply, wire.Malformed.Refuse("the link's key has not signed that for this caller")
+	look, err := n.openLook(from, request.Look)
+	if err != nil {
+		return reply, err
 	}
 	b, err := n.store.ballot(look.Delivery)
 	if err != nil {

@@ -134,7 +134,7 @@ func (n *node) checkRegion(shown record.Standing) error {
 }
 
 func (n *node) publicKey(_ context.Context, from identity.ID, request wire.KeyRequest) (wire.KeyReply, error) {
-	if err := n.checkInvited(from); err != nil {
+	if err := n.checkInvited(from); err != nil && !n.store.sendsTo(from, request.Member) {
 		return wire.KeyReply{}, err
 	}
 	asker, err := n.store.member(from)
@@ -142,7 +142,7 @@ func (n *node) publicKey(_ context.Context, from identity.ID, request wire.KeyRe
 		return wire.KeyReply{}, err
 	}
 	reply, err := n.store.member(request.Member)
-	if asker.Public == nil { // a relay, which sees the id of every sender
+	if asker.Public == nil && !n.store.sendsTo(from, request.Member) { // a relay, which sees the id of every sender
 		reply.Member = nil
 	}
 	if err == nil && reply.Public == nil && !reply.Withdrawn {

@@ -138,6 +138,8 @@ func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, ad
 		return nil, bad(errors.New("the peer lists it and lacks it"))
 	case item.Standing != nil:
 		return n.checkStanding(peer, key, item.Standing)
+	case item.Filing != nil:
+		return n.checkFiling(key, item.Filing)
 	case !adopt:
 		item.Open, item.ManyHomes = nil, false
 	}

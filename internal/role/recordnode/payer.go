@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// payer tells a gateway whose share a key may use: a member's own, or that of the sender of a good link.
+// payer tells a gateway whose share a key may use: a member's own, or that of whoever gave it a good link.
 func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (wire.Payer, error) {
 	key := caller.Key
 	if !n.net.IsGateway(from) {
@@ -22,6 +22,9 @@ func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (w
 		return wire.Payer{Member: key}, nil
 	} else if !wire.Forbidden.Has(err) {
 		return wire.Payer{}, err
+	}
+	if open := n.store.openRequests(key); len(open) > 0 {
+		return wire.Payer{Member: open[0].By}, nil
 	}
 	return query(n.store, func(tx *bolt.Tx) (wire.Payer, error) {
 		deliveries := [][]byte{caller.Delivery[:]}

@@ -74,7 +74,7 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 		return b, err
 	}
 	indexed := tx.Bucket(indexBucket).Get(id[:])
-	if len(entries) == 0 && (indexed == nil || tx.Bucket(standingsBucket).Get(id[:]) != nil) { // a caller may name a standing's key
+	if len(entries) == 0 && (indexed == nil || tx.Bucket(standingsBucket).Get(id[:]) != nil || get(tx, filingsBucket, id[:]) != nil) { // a caller may name any item's key
 		return b, nil
 	}
 	names := func(sum digest.Hash) bool { return bytes.Equal(sum[:], indexed) }
@@ -226,12 +226,14 @@ func (s *store) differing(rows []wire.IndexRow) ([]wire.IndexRow, error) {
 	})
 }
 
-// item returns a delivery or an invite for another record node, or nil. It
+// item returns a delivery, an invite or an upload link for another record node, or nil. It
 // leaves the cache to the deliveries that users ask for.
 func (s *store) item(key digest.Hash, request wire.ItemsRequest) (*wire.Item, error) {
 	return query(s, func(tx *bolt.Tx) (*wire.Item, error) {
 		if standing := tx.Bucket(standingsBucket).Get(key[:]); standing != nil {
 			return &wire.Item{Standing: bytes.Clone(standing)}, nil
+		} else if filing := get(tx, filingsBucket, key[:]); filing != nil {
+			return &wire.Item{Filing: bytes.Clone(filing)}, nil
 		}
 		b, err := s.ballotIn(tx, delivery.ID(key))
 		if err != nil || b.Set.Len() == 0 {

@@ -46,7 +46,7 @@ func (t *txn) rebuild(item []byte) error {
 	return err
 }
 
-// unsoundRows returns those of a delivery's or a standing's that the store lacks, or has otherwise.
+// unsoundRows returns those of an item's that the store lacks, or has otherwise.
 func (s *store) unsoundRows(tx *bolt.Tx, item []byte) (unsound []derivedRow, _ error) {
 	var rows []derivedRow
 	if value := tx.Bucket(standingsBucket).Get(item); value != nil {
@@ -55,6 +55,10 @@ func (s *store) unsoundRows(tx *bolt.Tx, item []byte) (unsound []derivedRow, _ e
 			return nil, damaged("a standing", err)
 		}
 		rows = rowsOfStanding(standing)
+	} else if filing, err := filingIn(tx, delivery.ID(item)); err != nil {
+		return nil, err
+	} else if filing != nil {
+		rows = rowsOfFiling(*filing)
 	} else {
 		b, err := s.ballotIn(tx, delivery.ID(item))
 		if err != nil {
@@ -87,6 +91,7 @@ func rowsOfStanding(s record.Standing) (rows []derivedRow) {
 
 func rowsOfSet(set *record.Set) (rows []derivedRow) {
 	id, summary := set.ID(), set.Summary()
+	rows = rowsOfUse(set)
 	for _, party := range set.Parties() {
 		rows = append(rows, derivedRow{partiesBucket, join(party[:], id[:]), marked, nil})
 	}

@@ -156,8 +156,13 @@ func (s *store) verifyRows(ctx context.Context) error {
 	return s.eachRow(ctx, attachmentsBucket, func(_ *bolt.Tx, key, data []byte) error { return checkAttachment(key, data) })
 }
 
-// signedIn returns the signed messages of a delivery or a standing.
+// signedIn returns the signed messages of an item.
 func (s *store) signedIn(tx *bolt.Tx, key []byte) (messages []signed.Message, _ error) {
+	if filing, err := filingIn(tx, delivery.ID(key)); err != nil {
+		return nil, err
+	} else if filing != nil {
+		return filing.Statements(), nil
+	}
 	value := tx.Bucket(standingsBucket).Get(key)
 	if value == nil {
 		b, err := s.ballotIn(tx, delivery.ID(key))

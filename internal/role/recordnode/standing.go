@@ -80,10 +80,10 @@ func (n *node) Confirm(invite network.Issued) (good network.Good, key roster.Ran
 // Withdrawn implements [registry.Members].
 func (n *node) Withdrawn(serial network.Serial) bool { return n.store.isWithdrawn(serial) }
 
-// Insider implements [registry.Members]. A guest is one while it has something to fetch.
+// Insider implements [registry.Members]. A guest is one while it has something to fetch or to send.
 func (n *node) Insider(id identity.ID) error {
 	err := n.checkInvited(id)
-	if err != nil && (n.net.IsGateway(id) || n.store.awaitsGuest(id)) {
+	if err != nil && (n.net.IsGateway(id) || n.store.awaitsGuest(id) || len(n.store.openRequests(id)) > 0) {
 		return nil
 	}
 	return err

@@ -20,6 +20,11 @@ import (
 // write takes entries from anyone: they prove themselves.
 func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRequest) (wire.WriteReply, error) {
 	id := request.Delivery
+	if filing, err := n.store.filing(id); err != nil {
+		return wire.WriteReply{}, err
+	} else if filing != nil {
+		return n.writeOwner(ctx, *filing, request)
+	}
 	if err := n.checkSigned(from, id, request.Entries); err != nil {
 		return wire.WriteReply{}, err
 	}
@@ -45,12 +50,15 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
-	stored := record.Stored{Delivery: id, Digest: record.Digest(request.Entries), Epoch: n.now().Epoch}
-	reply := wire.WriteReply{Stored: signed.Sign(n.key, n.net.ID, stored), Late: b.Late(request.Entries)}
+	reply := wire.WriteReply{Stored: n.signStored(request), Late: b.Late(request.Entries)}
 	if len(request.Date) > 0 {
 		reply.Stamps = b.Set.SeenBy(from).Stamps(request.Date)
 	}
 	return reply, nil
+}
+
+func (n *node) signStored(request wire.WriteRequest) signed.Message {
+	return signed.Sign(n.key, n.net.ID, record.Stored{Delivery: request.Delivery, Digest: record.Digest(request.Entries), Epoch: n.now().Epoch})
 }
 
 // checkSigned keeps one who may not see all of a record from learning, by which
@@ -137,6 +145,9 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		return wire.Votes{}, err
 	}
 	err = n.store.update(ctx, func(t *txn) error {
+		if err := t.checkHandoff(b.Set, request.Proposals); err != nil {
+			return err
+		}
 		if err := t.edit(id, func(b record.Ballot) (record.Ballot, error) { return cast(b, t.now) }); err != nil {
 			return err
 		}

@@ -29,6 +29,10 @@ func listingHash(encoded []byte) digest.Hash { return digest.Sum("listing", enco
 // offer begins a new attempt, with a new key.
 func (s *send) offer(ctx context.Context) error {
 	s.restoreListing()
+	member, err := s.membership(ctx)
+	if err != nil {
+		return err
+	}
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
 	if err == nil {
 		err = s.checkHolders(ctx, g)
@@ -44,7 +48,7 @@ func (s *send) offer(ctx context.Context) error {
 	}
 	offer := statement.Offer{
 		Format: statement.Format2, Geometry: g, Copies: s.Copies, Holders: s.Holders, Expires: s.Expires, Keep: s.Keep,
-		Time: time.Now().UnixMilli(), Member: s.Home.Member.Unnamed(), Epoch: s.Home.Network.Newest().Epoch,
+		Time: time.Now().UnixMilli(), Member: member, Epoch: s.Home.Network.Newest().Epoch,
 	}
 	rand.Read(offer.Salt[:])
 	key := crypt.PackageKey(s.Home.Key, offer.Salt)

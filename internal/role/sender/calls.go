@@ -111,7 +111,7 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	if err := r.lookUp(ctx, missing); err != nil {
 		return err
 	}
-	named, err := nameOnce(r.Home, a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users), r.editor().now(ctx, nil))
+	named, err := nameOnce(r.Home, r.senderName(), a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users), r.editor().now(ctx, nil))
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,9 @@ func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressee
 		return s.warnOfEdits(ctx, known)
 	})
 	if errors.Is(err, errStartAnew) {
-		err = s.checkRevoked(ctx)
+		if err = s.checkRevoked(ctx); err == nil && s.link != nil {
+			_, err = s.checkLink(ctx)
+		}
 	}
 	return to, err
 }
@@ -58,6 +60,9 @@ func CheckNew(ctx context.Context, opts Options, found *source.Source) error {
 	if err != nil {
 		return err
 	} else if err := s.checkRevoked(ctx); err != nil {
+		return err
+	} else if s.link != nil { // only its owner is shown the roster
+		_, err := s.checkLink(ctx)
 		return err
 	} else if err := s.lookUp(ctx, s.addressees()); err != nil {
 		return err

@@ -66,7 +66,7 @@ func (e Editor) editable(ctx context.Context, id delivery.ID) (known basis, err 
 	if err != nil {
 		return known, err
 	}
-	return known, e.checkOwn(known.Record)
+	return known, cmp.Or(e.checkOwn(known.Record), checkEditable(known.Record))
 }
 
 // live is editable for a delivery whose data the relays still keep.
@@ -201,7 +201,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 		return err
 	}
 	keys := missing.namings(e, id, known.Record, users)
-	named, err := nameOnce(e.Home, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
+	named, err := nameOnce(e.Home, e.Home.Member.Name, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
 	if err != nil {
 		return err
 	}

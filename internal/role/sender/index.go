@@ -47,6 +47,9 @@ func (o *Options) pathsAndPeople() (what, to []byte) {
 	if houses = append(houses, o.ToLinks...); len(houses) > 0 {
 		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
 	}
+	if o.link != nil {
+		to = append(to, o.link.ID().String()...)
+	}
 	return []byte(strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00")), to
 }
 

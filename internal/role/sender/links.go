@@ -174,6 +174,15 @@ func (e Editor) freshLinks(ctx context.Context, known *record.Record, names []st
 	return e.links(ctx, known.ID, known, names)
 }
 
+// Locate returns what a link with this id says of the network.
+func (e Editor) Locate(id delivery.ID) network.Locator {
+	var keepers []network.Peer
+	for _, keeper := range follow.Cached(e.Home.Network, e.Home.RosterFile()).Keepers(id) {
+		keepers = append(keepers, keeper.Peer())
+	}
+	return e.Home.Network.Newest().Locate(keepers)
+}
+
 // links writes out the links of some names. known may be nil.
 func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record, names []string) (all []Link) {
 	if len(names) == 0 {
@@ -185,11 +194,7 @@ func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record,
 	if errors.Is(err, transport.ErrOlder) {
 		e.Progress.Warn("this network's record nodes run an older baton, so a house that has not joined may be unable to use its link until the operator upgrades them")
 	}
-	var keepers []network.Peer
-	for _, keeper := range follow.Cached(e.Home.Network, e.Home.RosterFile()).Keepers(id) {
-		keepers = append(keepers, keeper.Peer())
-	}
-	link := network.DeliveryLink{Locator: e.Home.Network.Newest().Locate(keepers), Delivery: id}
+	link := network.DeliveryLink{Locator: e.Locate(id), Delivery: id}
 	for _, name := range names {
 		key := e.linkKey(id, known, name)
 		link.Seed = key.Seed()

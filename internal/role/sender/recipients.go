@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -75,7 +76,7 @@ func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
 
 // name returns the statements that name recipients, and the wrapped keys that
 // are their attachments.
-func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming, now time.Time) (namings []signed.Message, wrapped [][]byte, err error) {
+func name(h *home.Home, from network.Name, a *statement.Admitted, seq int, recipients []naming, now time.Time) (namings []signed.Message, wrapped [][]byte, err error) {
 	key := crypt.PackageKey(h.Key, a.Salt)
 	var all []statement.Recipient
 	for _, public := range recipients {
@@ -98,7 +99,7 @@ func name(h *home.Home, a *statement.Admitted, seq int, recipients []naming, now
 		body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now.UnixMilli(), Named: named}
 		if a.Format != statement.Format1 {
 			one := recipients[len(namings)]
-			body.From, body.Member, body.Team = h.Member.Name, one.Member, one.team
+			body.From, body.Member, body.Team = from, one.Member, one.team
 			body.Link, body.Lapse = one.link, one.lapse
 		}
 		namings = append(namings, signed.Sign(h.Key, h.Network.ID, body))

@@ -82,6 +82,8 @@ type Options struct {
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
+	link *uploadLink // see [Options.ByLink]
+
 	// These are set by [send.scanAsBefore].
 	begunWith *listing.Listing
 	linksKept bool
@@ -147,6 +149,11 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 	if err := opts.normalize(); err != nil {
 		return Result{}, err
 	}
+	unlock, err := holdLink(ctx, opts)
+	if err != nil {
+		return Result{}, err
+	}
+	defer unlock()
 	result, err := sendOnce(ctx, opts)
 	if err == nil && opts.Noted != nil {
 		opts.Noted(result)
@@ -177,7 +184,7 @@ func sendOnce(ctx context.Context, opts Options) (Result, error) {
 	}
 	result, err := s.run(ctx)
 	if err != nil {
-		return result, err
+		return result, s.explainByLink(ctx, err)
 	}
 	result.Links = s.goodLinks(ctx, result.Delivery)
 	return result, s.finish()
@@ -217,8 +224,8 @@ func (s *send) goodLinks(ctx context.Context, id delivery.ID) []Link {
 func (o *Options) addressees() Addressees { return Addressees{o.To, o.Teams, o.ToLinks} }
 
 func (o *Options) normalize() (err error) {
-	if o.Home.Guest() {
-		return fault.WithHint(errors.New("this home has only received by link, and can't send"), "ask the network's operator for an invite, and run `baton join`")
+	if o.Home.Guest() && o.link == nil {
+		return fault.WithHint(errors.New("this home has only received by link, and can't send"), "ask the recipient for an upload link, and add --request LINK; or ask the network's operator for an invite, and run `baton join`")
 	}
 	to, err := o.addressees().Distinct()
 	if err != nil {

@@ -18,7 +18,7 @@ func (e Editor) warnOfWithdrawn(ctx context.Context, known *record.Record, to Ad
 			awaited = append(awaited, p.id)
 		}
 	}
-	if awaited == nil || known.Release != nil {
+	if awaited == nil || known.Release != nil || known.Admitted.Requested() != nil {
 		return nil
 	}
 	gone, err := progress.Await(ctx, e.Progress, func() ([]identity.ID, error) { return e.Records.Withdrawn(ctx, awaited) })

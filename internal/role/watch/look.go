@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
@@ -32,7 +33,7 @@ func (w *watch) look(ctx context.Context) error {
 	w.ids = slices.Clone(catalog.IDs)
 	catalog.IDs = slices.DeleteFunc(catalog.IDs, func(id delivery.ID) bool {
 		e := w.entries[id]
-		if e != nil && !slices.Contains(trusted, e.status.From) && (e.status.Mine == "" || w.told(e.status, Untrusted) && !w.told(e.status, Arrived)) {
+		if e != nil && !w.trusts(trusted, e.status) && (e.status.Mine == "" || w.told(e.status, Untrusted) && !w.told(e.status, Arrived)) {
 			e.wanted = false
 			return true
 		}
@@ -51,10 +52,17 @@ func (w *watch) look(ctx context.Context) error {
 		}
 		if e := w.entries[s.Delivery]; e != w.fetching {
 			e.status = s
-			err = errors.Join(err, w.judge(ctx, e, slices.Contains(trusted, s.From)))
+			err = errors.Join(err, w.judge(ctx, e, w.trusts(trusted, s)))
 		}
 	}
 	return err
+}
+
+func (w *watch) trusts(trusted []identity.ID, s account.Status) bool {
+	if slices.Contains(trusted, s.From) {
+		return true
+	}
+	return w.Requests && s.Request != account.Origin{} && (s.Request.By == w.Account.Home.Key.ID() || slices.Contains(trusted, s.Request.By))
 }
 
 // judge decides whether a delivery is to be fetched. One that the user's key has received

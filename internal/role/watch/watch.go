@@ -58,6 +58,8 @@ type Config struct {
 
 	// Trusted is asked at each look and during a download, so that a change to a group takes effect.
 	Trusted func() ([]identity.ID, error)
+	// Requests extends the trust to the upload links of those, and to the user's own.
+	Requests bool
 	// Fetch receives a delivery into dir, or gives up when it stalls. It is called
 	// for one delivery at a time.
 	Fetch func(ctx context.Context, id delivery.ID, dir string) (Fetched, error)
@@ -242,7 +244,7 @@ const trustEvery = 500 * time.Millisecond
 
 func (w *watch) checkTrust(s account.Status) error {
 	trusted, err := w.Trusted()
-	if err == nil && !slices.Contains(trusted, s.From) {
+	if err == nil && !w.trusts(trusted, s) {
 		return errDistrusted
 	}
 	return err

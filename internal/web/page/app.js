@@ -6,6 +6,7 @@ import { contactsView } from "./contacts.js";
 import { deliveryView } from "./delivery.js";
 import { fill, h, icon } from "./dom.js";
 import { listView } from "./list.js";
+import { requestsView } from "./requests.js";
 import { editView, sendView } from "./send.js";
 import { transfersView } from "./transfers.js";
 
@@ -18,7 +19,9 @@ const views = {
   sent: (signal, id) => (id ? deliveryView(signal, id, "sent") : listView(signal, "sent")),
   send: sendView,
   edit: editView,
-  link: linkView,
+  link: (signal) => linkView(signal, false),
+  up: (signal) => linkView(signal, true),
+  requests: requestsView,
   transfers: transfersView,
   contacts: contactsView,
 };
@@ -26,7 +29,7 @@ const views = {
 let leave = new AbortController();
 
 function route() {
-  const [, name, id] = !me.id ? [, "link"] : location.hash.match(/^#\/(inbox|sent|send|edit|link|transfers|contacts)(?:\/([0-9a-f]{64}|(?<=edit\/)\d+))?$/) ?? [, "inbox"];
+  const [, name, id] = !me.id ? [, "link"] : location.hash.match(/^#\/(inbox|sent|send|edit|link|up|requests|transfers|contacts)(?:\/([0-9a-f]{64}|(?<=edit\/)\d+))?$/) ?? [, "inbox"];
   leave.abort();
   leave = new AbortController();
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
@@ -39,13 +42,13 @@ function route() {
 const busy = h("span.count");
 const offline = h("p.offline", { role: "alert", hidden: true }, "baton does not answer, so its transfers have stopped. Start baton ui again to resume them.");
 
-// drawSide offers only what this home can do: a guest can't send, and before its first link it has nothing.
+// drawSide offers only what this home can do: a guest sends only by a link, and before its first link it has nothing.
 function drawSide() {
   const link = (name, label, extra) => h("a", { href: `#/${name}`, "data-name": label }, icon(name), label, extra), sends = me.id && !me.guest;
   fill(side,
     h(".brand", h("img", { src: "icon.svg", alt: "" }), "baton"),
     sends && h("a.button.primary", { href: "#/send" }, icon("plus"), "New delivery"),
-    h("nav", { "aria-label": "Sections" }, me.id && [link("inbox", "Inbox"), link("link", "Receive by link"), sends && link("sent", "Sent"), link("transfers", "Transfers", busy), link("contacts", "Contacts")]),
+    h("nav", { "aria-label": "Sections" }, me.id && [link("inbox", "Inbox"), link("link", "Receive by link"), link("up", "Send by link"), sends && [link("sent", "Sent"), link("requests", "Request files")], link("transfers", "Transfers", busy), link("contacts", "Contacts")]),
     h("footer", offline, me.id && [h("small", "Network"), h("bdi", me.network)]));
 }
 

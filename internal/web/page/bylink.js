@@ -1,4 +1,4 @@
-// All that a house needs: look at what a link is for, and then receive it. The
+// All that a house needs: look at what a link is for, and then receive or send by it. A download
 // link goes to baton in requests' bodies, and is kept nowhere.
 import { get, me, post, setMe } from "./api.js";
 import { button, card, fill, h, icon } from "./dom.js";
@@ -6,6 +6,7 @@ import { filesCard } from "./files.js";
 import { count, heading, senderOf, size, when } from "./format.js";
 import { field, form, input, textarea, tickBox } from "./forms.js";
 import { destination, signs } from "./receive.js";
+import { uploadView } from "./requests.js";
 import { isStranger, strangerBadge, strangerNotice } from "./stranger.js";
 
 function receiveForm(signal, pasted, back) {
@@ -30,20 +31,22 @@ function sightOf(signal, d) {
   ];
 }
 
-export function linkView(signal) {
+// linkView takes a link of either kind. sending only chooses its words.
+export function linkView(signal, sending) {
   const view = h(".stack");
   function start() {
     const link = textarea("link", "", { required: true, rows: 5, dir: null, placeholder: "Paste the link, or the whole message" });
-    const top = h("header.top", h("", h("h1", "Receive by link"), h("p.dim", me.id ? "For a link that a sender has passed to you." : "You need no account: only the link that the sender has passed to you.")));
+    const top = h("header.top", h("", h("h1", sending ? "Send by link" : me.id ? "Receive by link" : "Receive or send by link"), h("p.dim", me.id ? "For a link that someone has passed to you." : "You need no account: only the link that was passed to you.")));
     const passphrase = input("passphrase", "", { dir: null, autocapitalize: "off" }), locked = h("", { hidden: true }, field("The link's passphrase", passphrase));
-    const fields = h(".pad.stack", field("The link", link, "You see who sent what before you download or sign."), locked);
+    const fields = h(".pad.stack", field("The link", link, "You see what it is for before you download, sign or send."), locked);
     fill(view, top, form(".narrow", card("Look first", null, fields), h("button.primary", "Look"), async (pasted) => {
       const d = await post("link/look", pasted, signal).catch((error) => {
         if (error.remedy === "passphrase") { locked.hidden = false; passphrase.focus(); }
         throw error;
       });
       setMe(await get("me"));
-      history.replaceState(null, "", "#/link");
+      history.replaceState(null, "", sending ? "#/up" : "#/link");
+      if (d.upload) return fill(view, uploadView(signal, d.upload, pasted.link, start));
       const seeing = new AbortController();
       fill(view, sightOf(AbortSignal.any([signal, seeing.signal]), d), receiveForm(signal, pasted, () => { seeing.abort(); start(); }));
     }));

@@ -32,6 +32,7 @@ const shapes = {
   sent: "M21 3 3 10l7 4 4 7zM21 3 10 14",
   transfers: "M8 20V4M4 8l4-4 4 4M16 4v16M12 16l4 4 4-4",
   contacts: "M12 12a4 4 0 1 0 0-8 4 4 0 0 0 0 8M4 21c0-4 3-6 8-6s8 2 8 6",
+  requests: "M12 3v12M7 10l5 5 5-5M4 20h16",
   plus: "M12 5v14M5 12h14",
   up: "M12 19V5M6 11l6-6 6 6",
   down: "M12 5v14M6 13l6 6 6-6",

@@ -10,7 +10,7 @@ const secret = (what, name, text) => input(null, text, { readonly: true, dir: nu
 const copier = (label, what, name, text, tone = "") =>
   button(`.small${tone}`, label, () => copy(text, `The ${what} for ${name} is copied`), { "aria-label": `Copy the ${what} for ${name}` });
 
-const row = ({ name, link, message, passphrase }) => [
+export const linkRow = ({ name, link, message, passphrase }) => [
   h(".secret", h("strong", h("bdi", name)), secret("link", name, link), h(".tools", copier("Copy message", "message", name, message, ".primary"), copier("Copy link", "link", name, link))),
   passphrase && h(".secret", h("span.dim", "Its passphrase"), secret("passphrase", name, passphrase), h(".tools", copier("Copy passphrase", "passphrase", name, passphrase))),
 ];
@@ -26,7 +26,7 @@ export function showLinks(id, names) {
     const links = all.filter((link) => !link.owner);
     fill(list,
       all.length === 0 && empty("No link is good", "They are revoked or have lapsed, or the delivery has ended."),
-      links.length > 0 && [how, links.some((link) => link.passphrase) && h("p", "Pass each passphrase on by another way, such as a call. It is not in the message."), h(".secrets", links.map(row)),
+      links.length > 0 && [how, links.some((link) => link.passphrase) && h("p", "Pass each passphrase on by another way, such as a call. It is not in the message."), h(".secrets", links.map(linkRow)),
         h("details", h("summary", "The message for ", h("bdi", links[0].name)), h("p.note", links[0].message))],
       links.length > 1 && h("", button(".small", "Copy all, for a spreadsheet", () => copy(links.map(sheetRow).join(""), "All links are copied"))),
       all.filter((link) => link.owner && (names || links.length === 0)).map(usedRow));

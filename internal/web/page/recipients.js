@@ -19,7 +19,7 @@ function about(r) {
 
 export function recipientsCard(edit) {
   let d, filter = "";
-  const mayEdit = () => d.from === me.id && d.handed_off && isOpen(d);
+  const mayEdit = () => d.from === me.id && !d.request && d.handed_off && isOpen(d);
   const isGood = (r) => r.standing !== "revoked";
   function actions(r) {
     const act = (label, onclick, name = label) => button(".small.plain", label, onclick, { "data-key": `${label} ${r.id}`, "aria-label": `${name} ${called(r)}` });

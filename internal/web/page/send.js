@@ -21,7 +21,7 @@ function restoreDrafts() {
 }
 
 // weigher counts what would go, and shows what baton says of it, each time that contents() has changed.
-function weigher(contents) {
+export function weigher(contents) {
   const tally = h("span.tally", { "aria-live": "polite" }), trouble = h("");
   let asked, scan;
   const weigh = latest((what) => post("preview", what, scan.signal),
@@ -42,6 +42,9 @@ function weigher(contents) {
   return { tally, trouble, check };
 }
 
+export const symlinksField = (chosen = "") =>
+  field("Shortcuts (symlinks) that lead elsewhere", choice("symlinks", { "Stop, and list them": "", "Send what they lead to": "follow", "Send only the shortcuts": "keep" }, chosen));
+
 // newDraft starts from the form of an earlier transfer, which it then replaces, or from nothing.
 // After a reload it shows what the user had made of that first form.
 function newDraft(first = {}, replaces = 0, from = first) {
@@ -49,13 +52,13 @@ function newDraft(first = {}, replaces = 0, from = first) {
   const regions = regionPicker("Only in these regions", "With none ticked, any region will do.", { ticked: from.holders?.regions ?? [] });
   const volunteers = volunteerPicker("Only with these volunteers", "Every copy stays within both lists, for the life of the delivery.", from.holders?.volunteers);
   const exclude = textarea("exclude", from.exclude?.join("\n"), { rows: 1, placeholder: "Such as *.tmp, one a line" });
-  const symlinks = choice("symlinks", { "Stop, and list them": "", "Send what they lead to": "follow", "Send only the shortcuts": "keep" }, from.symlinks ?? "");
-  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.value }), scale = weigher(contents);
+  const symlinks = symlinksField(from.symlinks);
+  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value }), scale = weigher(contents);
   const content = [
     card("What to send", null, h(".pad.stack", { onchange: scale.check }, sources.el,
       field("Title", input("title", from.title, { maxlength: 1024, spellcheck: null })),
       field("Note", textarea("note", from.note, { spellcheck: null }), "Recipients see the title, the note and the file list before they download. The relays never do."),
-      h(".columns", field("Leave out", exclude), field("Shortcuts (symlinks) that lead elsewhere", symlinks)), scale.trouble)),
+      h(".columns", field("Leave out", exclude), symlinks), scale.trouble)),
     card("Recipients", null, h(".pad", houses.el)),
     card("Where it may be held", null, h(".pad.columns.broad", regions.el, volunteers.el)),
     card("Terms", null, h(".pad.stack",
@@ -114,7 +117,7 @@ export function editView(signal, number) {
 
 export function sendView(signal) {
   const top = h("header.top", h("", h("h1", "New delivery"), h("p.dim", "Encrypted here and uploaded once. You can then go offline.")));
-  if (me.guest) return [top, h("section.card", empty("You can receive, but not send", "To send, ask the network's operator for an invite."))];
+  if (me.guest) return [top, h("section.card", empty("You can receive, but not send", "To send, ask the recipient for an upload link, or the network's operator for an invite."))];
   restoreDrafts();
   if (!drafts.has(0)) newDraft();
   return [top, draftView(signal, 0)];

@@ -43,7 +43,7 @@ function waiting(d, upload) {
 
 // standing has the sender's buttons if it is given edit.
 export function standing(d, verdict, edit) {
-  const upload = uploadOf(d.delivery), may = edit && isHeld(d);
+  const upload = uploadOf(d.delivery), may = edit && !d.request && isHeld(d);
   const part = (name, text, tool) => h("", h("dt", name), h("dd", h("p", text), tool));
   const inDanger = verdict === "short" || verdict === "endangered" || verdict === "lost";
   return h("dl.card.standing",

@@ -6,7 +6,10 @@ import { ask, field, input } from "./forms.js";
 
 export const isStranger = (d) => !d.from_name && d.from !== me.id;
 
-export const strangerBadge = (d) => isStranger(d) && badge("warn", "Not a contact");
+// requestedAs is the user's own name for the upload link by which a delivery came.
+const requestedAs = (d) => d.request?.by === me.id && d.request.name;
+
+export const strangerBadge = (d) => isStranger(d) && (requestedAs(d) ? badge("info", ["By your link for ", h("bdi", requestedAs(d))]) : badge("warn", "Not a contact"));
 
 export const befriend = (whom, id, suggested) => ask({
   title: `Add ${whom} as a contact`, verb: "Add contact", submit: ({ name }) => addContact(name, id),
@@ -16,5 +19,6 @@ export const befriend = (whom, id, suggested) => ask({
 
 export const strangerNotice = (d, mayAdd) => isStranger(d) && notice(
   h("p", h("strong", "The sender is not one of your contacts. "), "The title and the note are their own words, and prove nothing. ",
+    requestedAs(d) && ["They were the first to use your upload link for “", h("bdi", requestedAs(d)), "”. "],
     d.from_member && ["The network's operator admitted them as “", h("bdi", d.from_member), "”."]),
   mayAdd && button(".small", "Add as a contact", () => befriend("the sender", d.from, d.from_member)));

@@ -62,7 +62,7 @@ function holdUp(t) {
   const held = (...why) => h("p", h("strong", "Held up. "), why, "What is done is kept, and baton keeps trying by itself.");
   if (t.silent) return notice(held("The folder ", h("bdi", t.place), " does not answer. Check its drive or share. "));
   const only = holdersText(t.holders), needs = [`Too few relays can take it just now. It needs ${count(t.copies ?? 0, "copy", "copies")}, each with another volunteer`, only && [", on relays ", h("bdi", only)], ". "];
-  return t.waiting && notice(held(t.lacks_relays && needs), t.lacks_relays && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
+  return t.waiting && notice(held(t.lacks_relays && needs), t.lacks_relays && !t.by_link && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
 }
 
 function stateBadge(t) {
@@ -101,7 +101,7 @@ function tools(t) {
     isIdle(t) && t.problem?.remedy === "second" && act("Make a second delivery", () => steer("second")),
     isIdle(t) && t.problem?.remedy === "revoked" && act("Send after all", despiteRevocation),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
-    (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
+    !t.by_link && (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
     t.leftover && act(t.arrived ? "Clean up" : "Delete partial data", discard),
     act("Remove", remove),
   ];

@@ -70,7 +70,7 @@ func (l *lab) secrets(links []string, proofs map[string][][]byte) (*secrets, err
 	hidden.add("a file's name", []byte(load.MarkInNames))
 	hidden.add("a title", []byte(load.MarkInTitle))
 	for _, text := range links {
-		link, err := network.ParseDeliveryLink(text)
+		link, err := network.ParseLink(text)
 		if err != nil {
 			return nil, err
 		}

@@ -40,7 +40,7 @@ const (
 	Grudge    Rule = "grudge"     // after the faults a command went on waiting, and a rerun finished
 	Revoked   Rule = "revoked"    // a recipient got a package after being revoked
 	Privacy   Rule = "privacy"    // a recipient was shown another
-	Link      Rule = "link"       // a link served two homes, or the record shows another owner
+	Link      Rule = "link"       // a link served two homes, or the record shows another owner; an upload link gave two deliveries, or one once revoked
 	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
 	Epoch     Rule = "epoch"      // a change hung, the chain forked or lacked closers, or a past epoch signed a proof
 	Leak      Rule = "leak"       // a node wrote plaintext, a name or a key
@@ -73,6 +73,7 @@ const (
 	Striped    = "deliveries handed off and received, in several stripes"
 	Restricted = "deliveries handed off with a restriction"
 	Raced      = "links refused to a second home"
+	Requested  = "deliveries handed off by upload links"
 	LiveFaults = "faults on nodes with live work"
 	Punched    = "MB sent on punched connections"
 )
@@ -123,6 +124,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkMended(d)
 		c.checkRestriction(d)
 	}
+	c.checkRequests()
 	c.checkNodes()
 	c.checkEpochs()
 	return c.Report

@@ -93,6 +93,14 @@ const (
 	Verdict = "verdict" // the page's question to the keepers
 )
 
+// The verbs of the commands about an upload link. Their Target is its name.
+const (
+	Request = "request" // its Tree is that of what is to be sent
+	Upload  = "upload"  // send --request
+	Retract = "retract" // request --revoke
+	Collect = "collect" // the receive of what came by it
+)
+
 // The ways in which a user does something.
 const (
 	ByCommand = ""
@@ -170,6 +178,10 @@ type Result struct {
 	Holders     []Holder    `json:"holders,omitempty"`
 	Links       []Link      `json:"links,omitempty"`
 	HeldOnlyOn  Holders     `json:"held_only_on,omitzero"`
+
+	// Link and Closing are those of an upload link.
+	Link    string `json:"link,omitempty"`
+	Closing bool   `json:"closing,omitempty"`
 
 	// Safe is whether a send said that it is safe to go offline. If that is missing, it did.
 	Safe      *bool `json:"safe,omitempty"`

@@ -56,12 +56,16 @@ func (r *Run) guestHomes() map[string]*cluster.User {
 	guests := map[string]*cluster.User{}
 	for _, j := range r.jobs {
 		for _, name := range j.guests {
-			guest := *r.Homes[0]
-			guest.ID, guest.Home = "", filepath.Join(cmp.Or(r.Guests, r.Dir), name)
-			guests[name] = &guest
+			guests[name] = r.guestHome(name)
 		}
 	}
 	return guests
+}
+
+func (r *Run) guestHome(name string) *cluster.User {
+	guest := *r.Homes[0]
+	guest.ID, guest.Home = "", filepath.Join(cmp.Or(r.Guests, r.Dir), name)
+	return &guest
 }
 
 // race has guest receive d by link, and then look at its record.

@@ -127,6 +127,11 @@ func (r *Run) Play(ctx context.Context) {
 			r.work.Go(func() { r.send(ctx, j) })
 		}
 	}
+	if len(r.guests) > 0 {
+		for i := range requestsARun {
+			r.work.Go(func() { r.request(ctx, i) })
+		}
+	}
 	for user := range r.homes {
 		r.work.Go(func() { r.watchInbox(ctx, user) })
 	}

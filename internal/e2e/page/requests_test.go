@@ -1,0 +1,48 @@
+package page
+
+import (
+	"strings"
+	"testing"
+
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
+)
+
+func TestAHouseSendsWorkBackFromThePage(t *testing.T) {
+	onThePage(t, "alice", map[string]func(mishaps){
+		"with no account": func(m mishaps) {
+			m.click("Request files")
+			request := func(name string) string {
+				m.fill("name", name)
+				m.fill("max", "1kB")
+				m.click("Make the link")
+				return m.takeLink(name)
+			}
+			revoked, link := request("South"), request("North")
+			m.click("Revoke link for South")
+			m.confirm("Revoke")
+			m.seeIn("tr", "South", "Revoked")
+			m.shoot("requests")
+
+			m.open(ct.StartUI(m.t, m.newHouse()).Link(m.t))
+			m.paste("link", revoked)
+			m.click("Look")
+			m.seeIn(".problem", "revoked")
+			m.paste("link", "Dear North, "+link+" Thanks")
+			m.click("Look")
+			m.see("Send to", "What to send")
+			m.paste("place", m.folder(treetest.Files{"reel/a.wav": strings.Repeat("x", 1001)}))
+			m.fill("title", "Mix")
+			m.see("1 file")
+			m.click("Send the files")
+			m.seeIn(".problem", "too large")
+			m.shoot("upload-link")
+			m.paste("place", m.folder(treetest.Files{"reel/a.wav": "x", "reel/b.wav": "y"}))
+			m.fill("note", "Final")
+			m.see("2 files")
+			m.click("Send the files")
+			m.see("It is safe to go offline")
+			ct.Check(m.t, ct.Want("the deliveries", len(ct.Must(m.alice.Inbox(m.t.Context()))(m.t)), 1))
+		},
+	})
+}

@@ -1,0 +1,175 @@
+package sender
+
+// A send by an upload link differs from any other only in this file. The link gives it its recipients and
+// its terms, and stands in for its invite.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/disk"
+	"baton/internal/system/progress"
+)
+
+// An uploadLink is the link of a send, as it stood when that began.
+type uploadLink struct {
+	record.Filing
+	key *identity.Key
+}
+
+func unusableFor(why error) error {
+	if why == nil {
+		return nil
+	}
+	return withLinkHint(fault.NotFound.Errorf("the link can't be used: %s", strings.TrimPrefix(why.Error(), record.ErrConflict.Error()+": ")))
+}
+
+func withLinkHint(err error) error {
+	if !fault.NotFound.Has(err) {
+		return err
+	}
+	return fault.WithHint(err, "ask whoever gave you the link for a new one")
+}
+
+// LookAt returns how an upload link stands, and does not use it.
+func LookAt(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, id delivery.ID, key *identity.Key) (wire.Filed, error) {
+	filed, err := progress.Await(ctx, tracker, func() (wire.Filed, error) { return records.Filing(ctx, id, key) })
+	return filed, withLinkHint(err)
+}
+
+// ByLink makes o a send by an upload link, and does not use that yet. It refuses recipients and terms
+// that o has and the link has not. Zero Copies and Expires, and a Keep that is by default, ask for nothing.
+func (o *Options) ByLink(filing record.Filing, key *identity.Key) error {
+	terms := filing.Terms()
+	to := Addressees{To: terms.Recipients()}
+	if len(terms.Team) > 0 {
+		to = Addressees{Teams: []Team{{statement.RequestTeam, terms.Recipients()}}}
+	}
+	if !o.addressees().without(to).empty() {
+		return fault.WithHint(fault.Usage.Errorf("an upload link sends to whoever made it, and to nobody else"), "name no recipients")
+	}
+	if cmp.Or(o.Copies, terms.Copies) != terms.Copies || cmp.Or(o.Expires, terms.Expires) != terms.Expires ||
+		!o.KeepByDefault && o.Keep != terms.Keep || !o.Holders.IsZero() && o.Holders.Sorted().Key() != terms.Holders.Key() {
+		return fault.WithHint(fault.Usage.Errorf("an upload link fixes the copies and the terms of its delivery"), "leave out --copies, --expires, --keep, --regions and --volunteers")
+	}
+	o.To, o.Teams, o.link = to.To, to.Teams, &uploadLink{filing, key}
+	o.Copies, o.Expires, o.Keep, o.Holders = terms.Copies, terms.Expires, terms.Keep, terms.Holders
+	return nil
+}
+
+// TakeLink makes the home the owner of a send's link, unless the files are unfit for it.
+func TakeLink(ctx context.Context, opts Options) error {
+	s, err := newCheck(opts, nil)
+	if err != nil {
+		return err
+	}
+	defer s.closeSource()
+	owns := s.link.Owner() == s.Home.Key.ID()
+	if !owns {
+		s.Progress.Phase(scanningPhase, 0)
+		if s.source, err = s.Scan(ctx, func(string) {}); err != nil { // the send's own scan warns
+			return err
+		} else if _, err := s.checkLink(ctx); err != nil {
+			return err
+		}
+	}
+	s.Progress.Phase("claiming the link", 0) // also again, since an interrupted run may have told too few nodes
+	err = s.Progress.Retry(ctx, func() error { return s.records.Claim(ctx, s.link.ID(), s.link.key, nil) })
+	if owns && fault.NotFound.Has(err) { // an earlier delivery may still be finished or reported
+		return nil
+	}
+	return withLinkHint(err)
+}
+
+// holdLink takes the send's link, if it has one. Until unlock, no other send in the home can use that, and so cancel this one's upload.
+func holdLink(ctx context.Context, opts Options) (unlock func(), err error) {
+	if opts.link == nil {
+		return func() {}, nil
+	} else if err := TakeLink(ctx, opts); err != nil {
+		return nil, err
+	}
+	return disk.Lock(filepath.Join(opts.Home.Dir, "request-"+opts.link.ID().Short()+".lock"), "a send by this upload link")
+}
+
+// checkLink returns why the send's link allows no new delivery of the source.
+func (s *send) checkLink(ctx context.Context) (wire.Filed, error) {
+	terms := s.link.Terms()
+	if terms.By == s.Home.Key.ID() {
+		return wire.Filed{}, fault.WithHint(fault.Usage.Errorf("that is your own upload link, and using it would lock out the house that it is for"), "pass it on")
+	}
+	filed, err := s.usableLink(ctx)
+	return filed, cmp.Or(err, terms.CheckSize(s.source.Listing().ContentBytes()))
+}
+
+// usableLink is checkLink for any files.
+func (s *send) usableLink(ctx context.Context) (wire.Filed, error) {
+	filed, err := LookAt(ctx, s.records, s.Progress, s.link.ID(), s.link.key)
+	if err != nil {
+		return filed, err
+	} else if filed.Spent != (delivery.ID{}) {
+		return filed, unusableFor(record.ErrLinkSpent)
+	}
+	return filed, unusableFor(filed.Filing.Allows(s.Home.Key.ID(), s.editor().nodesTime(ctx)))
+}
+
+// membership returns what a new offer shows in order to be admitted. A link has one upload at a time, so this cancels its unfinished one.
+func (s *send) membership(ctx context.Context) (network.Membership, error) {
+	if s.link == nil {
+		return s.Home.Member.Unnamed(), nil
+	}
+	filed, err := s.checkLink(ctx)
+	for i := 0; err == nil && i < len(filed.Uploads); i++ {
+		err = s.giveUp(ctx, filed.Uploads[i])
+	}
+	s.passed = nil // none of them is left
+	return s.link.Use(s.Home.Network, s.link.key, s.Home.Key.ID()), err
+}
+
+func (s *send) giveUp(ctx context.Context, id delivery.ID) error {
+	known, err := s.readOf(ctx, id)
+	if known != nil && known.Certificate != nil {
+		return unusableFor(record.ErrLinkSpent)
+	} else if known == nil || known.State != record.Uploading {
+		return err
+	}
+	s.Progress.Warn("the link has an unfinished upload, delivery " + id.Short() + ", that this send can't go on with; cancelling it, and starting a new one")
+	return s.editor().Cancel(ctx, id)
+}
+
+// explainByLink gives a failure its cause, if that may be the send's link. Once a
+// link is of no more use, the record nodes may refuse any step: the roster, the offer or the handoff.
+func (s *send) explainByLink(ctx context.Context, failure error) error {
+	if s.link != nil && ctx.Err() == nil && fault.ClassOf(failure) == fault.Other {
+		if _, why := s.usableLink(ctx); fault.NotFound.Has(why) {
+			return fmt.Errorf("%w\n%s", why, failure.Error())
+		}
+	}
+	return failure
+}
+
+// senderName returns the name that the send's namings show: the link's, or the one in the sender's invite.
+func (o *Options) senderName() network.Name {
+	if o.link != nil {
+		return o.link.Name
+	}
+	return o.Home.Member.Name
+}
+
+// checkEditable refuses to change a delivery that came by an upload link.
+func checkEditable(known *record.Record) error {
+	if known.Admitted.Requested() != nil {
+		return fault.Usage.Errorf("delivery %s was sent by an upload link, which fixes its recipients and its terms", known.ID.Short())
+	}
+	return nil
+}
