@@ -19,6 +19,8 @@ type slowing struct {
 var slowings = []slowing{
 	// Overlapping sends and their receives ask for about half of the uplink.
 	{"slow-holders", 30, []float64{5, 10, 2, 25, 10}, [2]float64{20, 150}, 200, 60},
+	// A third of that, for real processes on a few cores.
+	{"slow-holders-short", 10, []float64{5, 10, 2, 25, 10}, [2]float64{20, 90}, 60, 15},
 	// A slowed holder gets rows faster than it can take them, stripe after stripe, as in a send of terabytes.
 	{"slow-holders-long", 1, []float64{100}, [2]float64{600, 600}, 1, 100},
 }
