@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
+	"baton/internal/core/roster"
 )
 
 // crawlerRig returns a send of five minutes in five stripes. One holder of the first stripe gains a row
@@ -53,5 +55,21 @@ func TestTheLastHoldersThatOweRowsDoNotExcuseThemselves(t *testing.T) {
 	r.m.relays[0].wait.note(20*time.Second, r.m.now, time.Minute)
 	if r.m.measure(); r.m.usual > time.Second {
 		t.Errorf("one holder has raised what is usual to %v", r.m.usual)
+	}
+}
+
+func TestOfHoldersThatAllHaveRowsToPassOnTheQuickestGetsMore(t *testing.T) {
+	l := &lot{sent: delivery.FirstRows(12)}
+	hold := func(mbit int64, rows delivery.RowSet) *holding {
+		h := &holding{lot: l, rows: rows, relay: &relay{Relay: roster.Relay{Addr: "127.0.0.1:1", Uplink: mbit * 1e6 / 8}}}
+		l.copies = append(l.copies, h)
+		return h
+	}
+	fast, slow := hold(1000, delivery.FirstRows(9)), hold(100, l.sent.Without(delivery.FirstRows(9)))
+	if fast.piles() || !slow.piles() {
+		t.Errorf("rows pile up on the fast holder: %v, and on the slow one: %v", fast.piles(), slow.piles())
+	}
+	if fast.rows = l.sent; !fast.piles() {
+		t.Error("a holder that passes nothing on is excused by the uplink that it declares")
 	}
 }
