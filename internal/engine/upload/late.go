@@ -112,22 +112,31 @@ func (m *Machine) contact() time.Duration {
 // queued returns the part of the usual wait that only queues explain. Where there are
 // any, some sound holders wait many times as long as most. But while much is owed, queues yield
 // something all the time. So they don't explain a standstill of the whole upload, or little is left to put again.
-func (m *Machine) queued() time.Duration {
+func (m *Machine) queued() time.Duration { return m.queuedAt(m.usual) }
+
+func (m *Machine) queuedAt(usual time.Duration) time.Duration {
 	if m.now.Sub(m.advancedAt) > tuning.Standstill+4*m.roundTrip {
 		return 0
 	}
-	return min(tuning.QueueTail*max(m.usual-tuning.QuietWait, 0), tuning.LongestQueue)
+	return min(tuning.QueueTail*max(usual-tuning.QuietWait, 0), tuning.LongestQueue)
 }
 
 // jammed reports whether queues explain a longer wait than a standstill.
 func (m *Machine) jammed() bool { return m.queued() > tuning.Standstill }
+
+// jamDelay returns what a jam adds to the time of a new holder, whose copy would also be more load.
+// It follows what most holders owe too, since no long wait has ended yet when a jam begins.
+func (m *Machine) jamDelay() time.Duration {
+	return max(m.queuedAt(max(m.usual, m.pending))-tuning.Standstill, 0)
+}
 
 // idle reports whether nothing has happened since then for longer than can be borne.
 func (m *Machine) idle(since time.Time) bool {
 	return m.now.Sub(since) > tuning.Standstill+4*m.roundTrip+m.queued()
 }
 
-// fresh returns how long a new holder may take for l: one wait, and then the rows at the best uplink that has them.
+// fresh returns how long a new holder may take for l: one wait, and then the rows at the
+// best uplink that has them, or in a jam as slowly as others get theirs.
 func (m *Machine) fresh(l *lot) time.Duration {
 	uplink := tuning.FastFlow
 	for _, h := range l.copies {
@@ -135,7 +144,8 @@ func (m *Machine) fresh(l *lot) time.Duration {
 			uplink = max(uplink, h.relay.uplink())
 		}
 	}
-	return m.contact() + sched.Bearable(m.roundTrip) + max(m.usual, m.pending) + timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
+	row := max(timeFor(m.g.SealedBytes(), uplink), min(m.usual, m.jamDelay()))
+	return m.contact() + sched.Bearable(m.roundTrip) + m.jamDelay() + max(m.usual, m.pending) + time.Duration(l.sent.Len())*row
 }
 
 func timeFor(bytes int, rate float64) time.Duration {

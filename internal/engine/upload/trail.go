@@ -84,5 +84,8 @@ func (m *Machine) avoids(id identity.ID) (excluded, avoided bool) {
 
 // patience returns r's part of the time that a holder is usually given: half after one strike, and a third after more.
 func (m *Machine) patience(r *relay, usual time.Duration) time.Duration {
+	if m.jamDelay() > 0 { // in which sound relays get strikes too
+		return usual
+	}
 	return m.contact() + (usual-m.contact())/time.Duration(1+min(r.strikes, 2))
 }
