@@ -127,7 +127,16 @@ func (m *Machine) jammed() bool { return m.queued() > tuning.Standstill }
 // jamDelay returns what a jam adds to the time of a new holder, whose copy would also be more load.
 // It follows what most holders owe too, since no long wait has ended yet when a jam begins.
 func (m *Machine) jamDelay() time.Duration {
+	if m.atLastLots() {
+		return 0
+	}
 	return max(m.queuedAt(max(m.usual, m.pending))-tuning.Standstill, 0)
+}
+
+// atLastLots reports whether the sender's link is idle, and only a few lots of many are left.
+// A jam may be over by then, and help for so few can't feed one.
+func (m *Machine) atLastLots() bool {
+	return m.unencoded == 0 && m.timeLeft() < tuning.Patience && len(m.active) <= min(tuning.Rescues, m.g.Lots()/tuning.Rescues)
 }
 
 // idle reports whether nothing has happened since then for longer than can be borne.
@@ -216,7 +225,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		// Feeding does not help one that lacks what another has got. But a link that has nothing else to do tries it before a spare is due.
 		blamed = blamed || d.oldest >= 0 && l.passed().Has(d.oldest)
 		if h.awaitsOthers() && !h.spared() && (!blamed || noSpare || m.timeLeft() == 0 && !d.late) {
-			rescue = m.feedIfDue(h, stuck, mayRescue && !blamed) || rescue
+			rescue = m.feedIfDue(h, stuck, mayRescue && (!blamed || m.jammed())) || rescue
 		}
 	}
 	return rescue || standstill
@@ -246,8 +255,11 @@ func (m *Machine) feedIfDue(h *holding, stuck, mayRescue bool) (rescue bool) {
 	d, wait := &h.debt, m.contact()+m.usual
 	rows, failed := d.rows.Intersect(h.lot.out()).Without(h.has()), m.waitedLong(h)
 	starves := m.lacked(h, entered) > m.slack(h)
+	if m.atLastLots() {
+		wait = m.contact() + min(m.usual, tuning.Spread)
+	}
 	// With an idle link and a wait that queues do not explain, a rescue need not wait for a standstill.
-	free := mayRescue && failed && m.timeLeft() == 0 && (m.queued() == 0 || starves && len(m.active) <= tuning.Rescues)
+	free := mayRescue && failed && m.timeLeft() == 0 && (m.queued() == 0 || m.atLastLots())
 	if stuck || d.age(m.now) > wait && (m.overdue(d, wait) || starves) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
 		m.feed(h, rows)
 		return stuck || free
