@@ -24,8 +24,8 @@ I printed the state of the slowest lots every few seconds.
 ## The design
 
 - **Each relay has one vote.** It counts with the longest wait that it has lately ended, and the usual wait is what two in three don't pass.
-- **A holder trails** if it has lacked a row that another holder got, for longer than a new holder would need for the whole lot. Both had the same sources, so a jam does not explain that. It gets a spare, however far the end is.
-- **The time for a new holder** no longer includes the sixfold allowance for queues. That allowance remains only in the rule for a holder that gains nothing at all.
+- **A holder trails** if it has lacked a row that another holder got, for longer than a new holder would need for the whole lot. Both had the same sources, so the fault is likely its own. It gets a spare, however far the end is.
+- **The time for a new holder** includes an allowance for queues only in [a jam](#the-jam-came-back).
 - **A send remembers.** Each lot that a relay holds up is a strike. It shortens the patience with that relay, also in the roll call, and makes it the last choice for one more stripe.
 
 What counts as a copy, the audits and the age of receipts did not change.
@@ -70,6 +70,22 @@ A worst figure varies by half between runs that differ in any detail, so only la
 Shorter patience after a strike, fast relays as spares, and sparing a new holder that is catching up went in together. They took the worst overrun on seeds 2 to 4 from 57 s to 42, which is within the noise.
 
 I had expected the lost time to be a wait after the last byte. In the model most of it was an idle link before the last byte, while the sender fed one slow holder.
+
+## The jam came back
+
+I had checked the rules above only on a shortened `jam`. On a fresh seed of `jam-throttled` they fed the jam, and in `long-double` a send dropped sound relays 156 times.
+Two holders with the same sources do not get the same service from a full uplink, so in a deep jam sound ones trail too.
+
+| `jam-throttled`, seed 9001 | Median and worst stretch | Drops | Useful uplink |
+|---|---|---|---|
+| b613c1b | 1.35, 3.56 | 3.9 | 72% |
+| No allowance for a jam | 2.59, 5.85 | 45 | 51% |
+| The part of the allowance that passes 10 s is added again, and parity is left to lagging holders less readily | 1.68, 3.88 | 7.2 | 69% |
+| It also follows what most holders owe, slows each row of a new holder, and suspends strikes | 1.61, 3.59 | 4.2 | 71% |
+| It ends when only the last few lots are left, and an idle link feeds those after 3 s | 1.32, 3.45 | 4.9 | 72% |
+
+The last row came from the scenario `full-uplinks`, in which one stalled lot waited out a jam that was over. `long-double` has not been run again.
+Letting relays build while holders lag by 30 s, not 15, is unproven too: in `long-short --load 2` a looser form of it built 72% for 65%, and sends took 1.063 for 1.059.
 
 ## What is left
 
