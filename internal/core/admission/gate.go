@@ -40,7 +40,7 @@ type Gate struct {
 	measured *roster.Roster
 	limits   map[shapeAt]int64 // on that roster
 	quick    int64             // its [quickSpace]
-	uplink   float64           // its [totalUplink]
+	uplink   uplinks           // its relays'
 	demands  map[delivery.ID]demand
 	servedAt time.Time   // up to when the debts are paid off
 	turns    []time.Time // of the last admissions from the line, since it formed
@@ -202,7 +202,7 @@ func (g *Gate) limitFor(o Offer, r *roster.Roster) int64 { return g.limitOf(shap
 
 func (g *Gate) limitOf(of shape, r *roster.Roster) int64 {
 	if g.measured != r || len(g.limits) >= mostShapes {
-		g.measured, g.limits, g.quick, g.uplink = r, map[shapeAt]int64{}, quickSpace(r), totalUplink(r)
+		g.measured, g.limits, g.quick, g.uplink = r, map[shapeAt]int64{}, quickSpace(r), uplinksOf(r)
 	}
 	s := shapeAt{of, g.life()}
 	if _, known := g.limits[s]; !known {

@@ -18,7 +18,9 @@ const (
 	recipientPercent = 134
 	// busyPercent of the uplink may be promised. The rest is for probes, and for uneven hours.
 	busyPercent = 85
-	// mostOwed is how much of the whole uplink's time may be owed.
+	// Reachable relays send at least this part of all repair, since outbound-only ones can't fetch from each other.
+	leastRepairBorne = 2.0 / 3
+	// mostOwed is how much of the reachable uplink's time may be owed.
 	mostOwed = 8 * time.Hour
 	// A package under one part in this many of that never waits for the uplink: with as many
 	// recipients as it can have, it is still a thousandth.
@@ -66,23 +68,35 @@ func (g *Gate) setDemand(id delivery.ID, recipients int) (_ *account, more float
 	return a, now.bytes - before.bytes
 }
 
-// totalUplink is in bytes a second.
-func totalUplink(r *roster.Roster) (sum float64) {
+// uplinks are in bytes a second.
+type uplinks struct {
+	all float64
+	// reachable is that of the relays at which the record nodes have found an open port. Some
+	// recipients can punch through to others, but nobody knows which when an offer is admitted.
+	reachable float64
+}
+
+func uplinksOf(r *roster.Roster) (sum uplinks) {
 	var links []int64
+	var reachable []bool
 	for _, relay := range r.Relays() {
 		if placement.Usable(&relay) > 0 {
-			links = append(links, placement.Uplink(&relay))
+			links, reachable = append(links, placement.Uplink(&relay)), append(reachable, relay.Reachable())
 		}
 	}
-	for _, link := range believed(links) {
-		sum += float64(link)
+	for i, link := range believed(links) {
+		if sum.all += float64(link); reachable[i] {
+			sum.reachable += float64(link)
+		}
 	}
 	return sum
 }
 
-// spare returns the bytes a second that repair leaves.
+// spare returns the bytes a second of the reachable uplink that repair leaves.
 func (g *Gate) spare() float64 {
-	return max(0, g.uplink*busyPercent/100-float64(g.Stored())/g.life().Seconds())
+	repair := float64(g.Stored()) / g.life().Seconds()
+	borne := max(leastRepairBorne, g.uplink.reachable/max(g.uplink.all, 1))
+	return max(0, g.uplink.reachable*busyPercent/100-repair*borne)
 }
 
 // serve pays off the debts up to now. What a small debt does not need goes to the others.
@@ -108,7 +122,7 @@ func (g *Gate) serve(now time.Time) {
 // excess returns the debt that must be paid off before an offer's turn. Another invite's debt
 // counts only up to its share, so invented recipients hold up nobody but their sender.
 func (g *Gate) excess(own *account, me waiter) float64 {
-	most := g.uplink * mostOwed.Seconds()
+	most := g.uplink.reachable * mostOwed.Seconds()
 	if float64(me.stored) < most/triflePart {
 		return 0
 	}

@@ -54,6 +54,28 @@ func TestInventedRecipientsHoldUpOnlyTheirSender(t *testing.T) {
 	}
 }
 
+func TestRecipientsArePromisedOnlyTheUplinkThatTheyCanReach(t *testing.T) {
+	const uplink, content, recipients = 12.5e6, 10e9, 1000
+	for _, reachable := range []int{16, 8, 4} {
+		all := relays(slices.Repeat([]int64{2e12}, 16)...)
+		for i := range all {
+			if all[i].Uplink = uplink; i >= reachable {
+				all[i].SetReach(roster.Reach{Middles: [roster.MiddleCount]string{"192.0.2.1:1"}})
+			}
+		}
+		r, gate, first := roster.New(all), admission.NewGate(network.DefaultTimers(1)), eves(1, content)
+		if err := gate.Decide(first, r, start); err != nil {
+			t.Fatal(err)
+		}
+		gate.Expect(first.ID, recipients, start)
+		link := uplink * float64(reachable)
+		paid := time.Duration((1.34*content*recipients-8*3600*link)/(0.85*link)) * time.Second
+		if early, late := gate.Decide(eves(2, content), r, start.Add(paid*95/100)), gate.Decide(eves(2, content), r, start.Add(paid*105/100)); early == nil || late != nil {
+			t.Errorf("%d reachable relays need %s; the next offer gets %v before that, and %v after", reachable, paid, early, late)
+		}
+	}
+}
+
 // The network has room for two packages, and one ends every ten minutes.
 func TestAnOfferInLineIsToldItsPlaceAndAboutHowLong(t *testing.T) {
 	const gap, bytes = 10 * time.Minute, 800e6
