@@ -173,7 +173,14 @@ Each is one run, of seed 100; the test uses another seed and 100 relays. The onl
 The five inventors cost the others 15%: they are five of the thirty or so debtors, and each gets an even share. Twenty together could stop all large offers,
 as twenty can fill the space. A cancelled delivery's debt goes at once, so a slip costs its sender nothing.
 
-The figure counts the uplink of outbound-only relays, which recipients reach only through others. Until they are served directly, 0.85 of all is more than the reachable half carries.
+**Only the reachable uplink counts.** At first outbound-only relays counted too. With half of 840 Gbit/s behind closed ports and 173 of repair, debts were paid at 541 Gbit/s, which is more than the reachable half has. They are now paid at 242 (both by arithmetic).
+Reachable relays are charged two thirds of the repair, or their share of all uplink if that is more. In simulation they carried 58 to 65% of it. Charging them all of it would leave 184.
+Hole punching does not count: a relay can only claim that it works, and it also depends on a recipient who is not known yet.
+
+The simulator charges no recipients to the gate, so it can't test this rule. It still promises 1.52 PB with half of the relays outbound-only (seed 3011), and its recipients take 19 Gbit/s, far below the 242.
+
+With three quarters outbound-only, [the bound for repair](doubled-churn.md#outbound-only-relays) admits half of the peak. Outbound-only relays can't fetch from each other, so while they hold two thirds of the copies, reachable ones must send two thirds of the repair.
+That would allow a bound of 1.5 in place of 1.25, or 0.6 of the peak (reasoned). We left it, since a stripe already lacks four lots there when churn doubles.
 
 **The guess at the wait** is the line's pace over its last eight admissions, up to now, times the place. For a debt it is at least the excess over the spare rate.
 Before two have been admitted there is no guess for space: a hold ends when recipients sign, which nobody can foresee.
