@@ -30,7 +30,7 @@ func (r *run) finder() lookup.Finder {
 // surveyor leaves no connection open, since the upload may need all that its router allows.
 func (r *run) surveyor() lookup.Finder {
 	finder := r.finder()
-	finder.Client = r.Client.Fleeting()
+	finder.Client = finder.Client.Fleeting()
 	return finder
 }
 
