@@ -3,6 +3,7 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,7 +32,7 @@ a gateway, and members learn of it with their next transfer.`,
 	}
 	dir := authorityFlag(cmd)
 	var c gatewayChange
-	cmd.Flags().StringVar(&c.add, "add", "", "name the gateway with this `card`, or replace its entry")
+	cmd.Flags().StringVar(&c.add, "add", "", "name the gateway with this `card`, in place of any with the same key or address")
 	cmd.Flags().StringVar(&c.region, "region", "", "the added gateway's `region`, for deliveries that are sent with --regions")
 	cmd.Flags().StringVar(&c.volunteer, "volunteer", "", "the `name` of who runs it, for deliveries that are sent with --volunteers")
 	cmd.Flags().StringArrayVar(&c.remove, "remove", nil, "take out the `gateway` with this id, start of an id, or address")
@@ -56,7 +57,10 @@ a gateway, and members learn of it with their next transfer.`,
 			output.For(cmd).Warn(fmt.Sprintf("only %d of the %d record nodes have this list: run `baton network gateways` again when they can be reached, "+
 				"or give this folder's %s to a gateway with `baton network update`", agreed, len(n.Records), authority.NetworkFile))
 		}
+		var telling sync.WaitGroup
+		telling.Go(func() { operator.TellGateways(cmd.Context()) })
 		states := probeGateways(cmd.Context(), n)
+		telling.Wait()
 		return output.For(cmd).Result("gateways", struct {
 			Gateways []gatewayStatus `json:"gateways"`
 		}{states}, cmp.Or(gatewaysText(states), "The network has no gateways."))
@@ -80,7 +84,7 @@ func (c gatewayChange) apply(known []network.Gateway) ([]network.Gateway, error)
 		return gateways, nil
 	}
 	peer, err := readCard(c.add)
-	gateways = slices.DeleteFunc(gateways, func(g network.Gateway) bool { return g.ID == peer.ID })
+	gateways = slices.DeleteFunc(gateways, func(g network.Gateway) bool { return g.ID == peer.ID || g.Addr == peer.Addr })
 	return append(gateways, network.Gateway{ID: peer.ID, Addr: peer.Addr, Region: c.region, Volunteer: c.volunteer}), err
 }
 
@@ -98,7 +102,7 @@ func probeGateways(ctx context.Context, n *network.Network) []gatewayStatus {
 		group.Go(func() {
 			states[i] = gatewayStatus{Gateway: g, Up: true}
 			if err := probe(ctx, n, g.Peer()); err != nil {
-				states[i].Up, states[i].Problem = false, err.Error()
+				states[i].Up, states[i].Problem = false, cmp.Or(errors.Unwrap(err), err).Error() // without its name
 			}
 		})
 	}
@@ -130,7 +134,7 @@ func checkGateways(ctx context.Context, n *network.Network) []finding {
 	down := slices.DeleteFunc(slices.Clone(states), func(g gatewayStatus) bool { return g.Up })
 	f := finding{Check: "gateways", Result: passed, Detail: fmt.Sprintf("%d of %d answer", len(states)-len(down), len(states))}
 	if len(down) > 0 {
-		f.Result, f.Detail = warned, f.Detail+"; "+down[0].Problem
+		f.Result, f.Detail = warned, f.Detail+"; "+down[0].Addr+": "+down[0].Problem
 	}
 	return []finding{f}
 }

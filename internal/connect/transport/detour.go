@@ -35,7 +35,8 @@ const (
 	retryAfter = time.Minute
 )
 
-var errNoGateway = errors.New("none of the network's gateways can be reached")
+// errNoGateway begins the sentence that says that none can be reached.
+var errNoGateway = errors.New("none of the network's gateways")
 
 var errRestricted = fault.WithHint(errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none"),
 	"use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again")
@@ -196,10 +197,10 @@ func (r *routes) noteDetour() {
 }
 
 // explain returns the one failure that says most, of a dial in which all ways failed.
-func (r *routes) explain(direct error, detours []error) error {
+func (d detour) explain(direct error, detours []error) error {
 	shut := errors.Is(direct, errForbidden)
-	r.change(func() { shut = shut || r.detours > 0 })
-	if !shut && (!r.neverDirect() || !slices.ContainsFunc(detours, isProxyError)) {
+	d.change(func() { shut = shut || d.detours > 0 })
+	if !shut && (!d.neverDirect() || !slices.ContainsFunc(detours, isProxyError)) {
 		return direct
 	}
 	if len(detours) == 0 {
@@ -210,7 +211,7 @@ func (r *routes) explain(direct error, detours []error) error {
 			return err
 		}
 	}
-	return r.explainEntry(detours[0])
+	return d.explainEntry(detours[0])
 }
 
 func (r *routes) neverDirect() (never bool) {
@@ -219,16 +220,24 @@ func (r *routes) neverDirect() (never bool) {
 }
 
 // explainEntry says what to do if no gateway can be reached, and one has failed with err.
-func (r *routes) explainEntry(err error) error {
+func (d detour) explainEntry(err error) error {
 	var addrs []string
-	for _, g := range r.net.Gateways() {
-		addrs = append(addrs, g.Addr)
+	var which string
+	for _, g := range d.net.Gateways() {
+		if d.only.Carries(g) {
+			addrs = append(addrs, g.Addr)
+		} else {
+			which = " that this restricted delivery may pass"
+		}
 	}
 	if isProxyError(err) {
 		return AskToAllow(err, addrs)
 	}
-	return fault.WithHint(fmt.Errorf("%w: %w", errNoGateway, err),
-		cmp.Or(fault.Hint(err), "check this computer's connection")+"; the gateways are "+strings.Join(addrs, " and "))
+	hint := fault.Hint(err)
+	if hint == "" || hint == tunnelHint { // the proxy has refused nothing
+		hint = "check this computer's connection, or tell the network's operator"
+	}
+	return fault.WithHint(fmt.Errorf("%w%s can be reached: %w", errNoGateway, which, err), hint+"; the gateways are "+strings.Join(addrs, " and "))
 }
 
 // An entryError means that a gateway itself was not reached.

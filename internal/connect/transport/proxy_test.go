@@ -47,6 +47,8 @@ func TestALoginIsReadAsItIsTyped(t *testing.T) {
 		"ann@post.example:p@ss: wörd@p:1":  "http p:1 ann@post.example p@ss: wörd",
 		"http://POST%5Cann:a%40b+c@[::1]":  `http [::1]:80 POST\ann a@b+c`,
 		"\"http://ann:100%sure@p:1\" \r\n": "http p:1 ann 100%sure",
+		"http://u:hunter2%zz@p:1":          "http p:1 u hunter2%zz",
+		"http://u:1/hunter2@p:1":           "http p:1 u 1/hunter2",
 		"ann:x://y@p:1":                    "http p:1 ann x://y",
 	} {
 		proxy := parseProxy(setting)

@@ -2,6 +2,8 @@
 package gateways
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -201,6 +203,39 @@ func TestAnOperatorAddsAndRemovesAGateway(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		ct.Fails(t, alice.Run(t.Context(), "send", path, "--to", "bob", "--again", "--timeout", "30s"), 75)
 		ct.Fails(t, o.Operator().Run(t.Context(), "network", "gateways", "--dir", o.Dir, "--remove", gateway.Addr), 2, "names 0 gateways")
+	})
+}
+
+func TestAGatewayThatLostItsFolderIsReplacedAtOnce(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOffice(t, 1, memnet.Reject, cluster.Options{Relays: 4})
+		path, want := ct.Package(t, 0, 1e5, 1)
+		delivery := send(t, o.User("alice"), path, "--to", "bob", "--to-link", "North")
+		gateway := o.Gateways()[0]
+		ct.Check(t, errors.Join(gateway.Kill(), os.RemoveAll(gateway.Dir)))
+		ct.Fails(t, o.Operator().Run(t.Context(), "gateway", "run", "--dir", gateway.Dir), 5, "baton gateway init")
+		ct.Check(t, ct.Want("mentions of its address", strings.Count(operate(t, o.Cluster, "network", "gateways"), " at "+gateway.Addr), 1))
+
+		card := succeed(t, o.Operator(), "gateway", "init", "--dir", gateway.Dir, "--network", o.NetworkFile, "--addr", gateway.Addr, "--listen", gateway.Addr, "--limit", "950Mbit").Stdout
+		ct.Check(t, gateway.Restart(t.Context()))
+		time.Sleep(time.Second) // it has fetched the roster, with the old list
+		operate(t, o.Cluster, "network", "gateways", "--add", card)
+		ct.Check(t, ct.Want("the list that the gateway hands out", networkOf(t, gateway).Gateways()[0], networkOf(t, o.Records()[0]).Gateways()[0]))
+		succeed(t, o.stranger(), "show", delivery.Links[0].Link)
+		ct.Receive(t, o.moveIn(o.User("bob")), delivery.Delivery, want)
+	})
+}
+
+func TestADeliveryWhoseOnlyAllowedGatewayIsDownIsNotCalledLost(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOffice(t, 2, memnet.Reject, cluster.Options{Relays: 6}) // in the americas and in europe
+		path, _ := ct.Package(t, 0, 1e5, 1)
+		id := send(t, o.User("alice"), path, "--to", "bob", "--regions", "europe,asia").Delivery
+		bob, allowed := o.moveIn(o.User("bob")), o.Gateways()[1]
+		ct.Check(t, allowed.Kill())
+		ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", t.TempDir(), "--timeout", "30s"), 75,
+			"gateways that this restricted delivery may pass can be reached", "tell the network's operator; the gateways are "+allowed.Addr+"\n")
+		ct.Check(t, ct.Want("the verdict", ct.Must(bob.Custody(t.Context(), id))(t).Verdict, "unknown"))
 	})
 }
 

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/network"
@@ -47,4 +48,15 @@ func SwapGateways(ctx context.Context, client *transport.Client, net *network.Ne
 		_ = net.TakePresentGateways(news.List) // one node may lie
 	}
 	return agreed
+}
+
+// TellGateways gives net's list to the gateways on it. A house behind a proxy learns a new gateway's key only from them.
+func TellGateways(ctx context.Context, client *transport.Client, net *network.Network) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, gateway := range net.Gateways() {
+		group.Go(func() { // one that misses it gets it with the roster
+			_, _ = transport.Do(ctx, client, gateway.Peer(), wire.Gateways, wire.GatewayNews{List: net.SignedGateways()})
+		})
+	}
 }

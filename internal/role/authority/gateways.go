@@ -33,3 +33,12 @@ func (a *Authority) SwapGateways(ctx context.Context) (agreed int) {
 	defer cancel()
 	return chain.SwapGateways(ctx, client, a.Network)
 }
+
+// TellGateways is [chain.TellGateways], for those that answer soon.
+func (a *Authority) TellGateways(ctx context.Context) {
+	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	chain.TellGateways(ctx, client, a.Network)
+}

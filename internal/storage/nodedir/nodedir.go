@@ -141,7 +141,7 @@ func Inspect(dir string) (*Node, error) {
 	data, err := disk.ReadFile(identityPath(dir, settingsFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fault.WithHint(fault.Local.Errorf("%s holds no node: %w", dir, err),
-			"make one with `baton relay init` or `baton record init`, or put the backup of identity/ there")
+			"make one with `baton relay init`, `baton record init` or `baton gateway init`, or put the backup of identity/ there")
 	}
 	var n *Node
 	if err == nil {
