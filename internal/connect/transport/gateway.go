@@ -33,6 +33,7 @@ const (
 	ErrKeyRefused
 	ErrKeyUnchecked
 	ErrGatewayFull
+	ErrNotNamed
 )
 
 func (e GatewayError) Error() string {
@@ -47,6 +48,8 @@ func (e GatewayError) Error() string {
 		return "too few record nodes answer it"
 	case ErrGatewayFull:
 		return "it has too many connections"
+	case ErrNotNamed:
+		return "the network does not name it as a gateway"
 	}
 	return fmt.Sprintf("it refuses for a reason that only a newer baton knows (%d)", byte(e))
 }

@@ -239,6 +239,19 @@ func TestADeliveryWhoseOnlyAllowedGatewayIsDownIsNotCalledLost(t *testing.T) {
 	})
 }
 
+// The record nodes tell such a gateway of no revocation, and a restricted delivery may no longer pass it.
+func TestARemovedGatewayEndsTheTransfersThatItCarries(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOffice(t, 1, memnet.Reject, cluster.Options{Relays: 3})
+		path, _ := ct.Package(t, 0, 6e6, 1)
+		id := send(t, o.User("alice"), path, "--to", "bob").Delivery
+		transfer := o.moveIn(o.User("bob")).Start(t.Context(), "receive", id, "--out", t.TempDir(), "--limit", "20KB", "--timeout", "60s") // it needs five minutes
+		time.Sleep(10 * time.Second)
+		operate(t, o.Cluster, "network", "gateways", "--remove", o.Gateways()[0].Addr)
+		ct.Fails(t, transfer.Wait(), 75)
+	})
+}
+
 func networkOf(t *testing.T, node *cluster.Node) *network.Network {
 	return ct.Must(nodedir.Inspect(node.Dir))(t).Network
 }

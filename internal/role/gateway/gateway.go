@@ -57,7 +57,11 @@ func Run(ctx context.Context, config Config) error {
 	g := &gateway{
 		net: node.Network, relays: newDirectory(config, client),
 		keys: newKeys(func(ctx context.Context, key wire.Caller) (identity.ID, error) {
-			return askPayer(ctx, client, node.Network, key)
+			payer, err := askPayer(ctx, client, node.Network, key)
+			if err != nil && !node.Network.IsGateway(node.Key.ID()) {
+				err = transport.ErrNotNamed
+			}
+			return payer, err
 		}),
 		// As many as strangers have are left for handshakes.
 		members: share.NewPool(int64(conns - 2*forStrangers)), strangers: share.NewPool(int64(forStrangers)),

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/netip"
 	"sync"
@@ -117,13 +118,14 @@ func (k *keys) mayAsk(from netip.Prefix) bool {
 
 // review ends the connections of keys that are no longer good, until ctx ends. While the
 // record nodes are silent a key stays good, so that their outage stops no transfer.
+// They answer no gateway that has been taken off the list, so that one ends all.
 func (k *keys) review(ctx context.Context, every time.Duration) {
 	for wait.Sleep(ctx, every) == nil {
 		var group errgroup.Group
 		group.SetLimit(reviewsAtOnce)
 		for key, known := range k.inUse() {
 			group.Go(func() error {
-				if payer, err := k.ask(ctx, key); err == nil && payer == (identity.ID{}) {
+				if payer, err := k.ask(ctx, key); err == nil && payer == (identity.ID{}) || errors.Is(err, transport.ErrNotNamed) {
 					k.mu.Lock()
 					defer k.mu.Unlock()
 					delete(k.good, key)
