@@ -135,7 +135,7 @@ func (f *faultsFlags) runSeed(ctx context.Context, seed uint64, dir string) (che
 	if scenes == nil {
 		scenes = chaos.ScenesOf(seed)
 	}
-	var scheduled, staged checker.Report
+	var scheduled, staged, punched checker.Report
 	var group errgroup.Group
 	if f.Deliveries > 0 {
 		group.Go(func() (err error) {
@@ -144,17 +144,24 @@ func (f *faultsFlags) runSeed(ctx context.Context, seed uint64, dir string) (che
 			return err
 		})
 	}
-	if !slices.Equal(scenes, []string{"none"}) {
+	stage := func(report *checker.Report, folder string, scenes ...string) {
 		group.Go(func() (err error) {
-			staged, err = f.runChild(ctx, seed, filepath.Join(dir, "scenes"), "--scenes", strings.Join(scenes, ","), "--patience", (f.Patience / 3).String())
-			for i := range staged.Violations {
-				staged.Violations[i].Text = "in the scenes, " + staged.Violations[i].Text
+			*report, err = f.runChild(ctx, seed, filepath.Join(dir, folder), "--scenes", strings.Join(scenes, ","), "--patience", (f.Patience / 3).String())
+			for i := range report.Violations {
+				report.Violations[i].Text = "in " + folder + "/, " + report.Violations[i].Text
 			}
 			return err
 		})
 	}
+	if slices.Contains(scenes, chaos.HolesScene) {
+		stage(&punched, chaos.HolesScene, chaos.HolesScene)
+	}
+	others := slices.DeleteFunc(slices.Clone(scenes), func(name string) bool { return name == chaos.HolesScene || name == "none" })
+	if len(others) > 0 {
+		stage(&staged, "scenes", others...)
+	}
 	err := group.Wait()
-	return checker.Merge(staged, scheduled), err
+	return checker.Merge(checker.Merge(staged, punched), scheduled), err
 }
 
 // runChild plays in a process of its own, since namespaces belong to processes.

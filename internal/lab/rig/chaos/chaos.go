@@ -106,6 +106,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	l := &lab{Config: config, shape: drawShape(random), work: filepath.Join(config.Dir, "work")}
 	if l.staged() {
 		l.shape = stageShape
+		l.shape.relays += l.homeRelays()
 	}
 	if err := os.MkdirAll(l.work, 0o755); err != nil {
 		return err
@@ -134,12 +135,16 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := l.play(ctx, random); err != nil {
 		return err
 	}
+	l.notePunched(ctx)
+	return l.inspect()
+}
+
+func (l *lab) notePunched(ctx context.Context) {
 	if l.links != nil {
 		bytes, err := l.links.punchedBytes(ctx)
 		l.check(err)
 		l.history.Add(history.Event{Punched: &bytes})
 	}
-	return l.inspect()
 }
 
 func (l *lab) noteSetting() {

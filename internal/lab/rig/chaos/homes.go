@@ -11,8 +11,11 @@ import (
 	"baton/internal/storage/nodedir"
 )
 
-// homeRelays returns how many of the relays are outbound-only: a third or more, in every other run.
+// homeRelays returns how many of the relays are outbound-only: a third or more, in every other run, and half in [HolesScene].
 func (l *lab) homeRelays() int {
+	if slices.Contains(l.Scenes, HolesScene) {
+		return stageShape.relays
+	}
 	if l.Seed/2%2 == 0 || l.staged() {
 		return 0
 	}

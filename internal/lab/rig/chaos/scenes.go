@@ -28,6 +28,7 @@ var scenes = []scene{
 	{"widen", 1, (*stage).widenDuringUpload},
 	{"outage", 1, (*stage).outageIsTold},
 	{"loss", 1, (*stage).lossIsTold},
+	{HolesScene, always, (*stage).holesFail},
 }
 
 // The users' parts, by their indexes. The first user sends.

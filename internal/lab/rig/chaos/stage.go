@@ -37,6 +37,7 @@ func (l *lab) playScenes(ctx context.Context) error {
 		}
 	}
 	stop()
+	l.notePunched(ctx)
 	return l.inspect()
 }
 
