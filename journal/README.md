@@ -167,6 +167,7 @@ Each lists what a second reading found, and what it left.
 
 - [fresh-look-engine](fresh-look-engine.md): the transfer engine.
 - [fresh-look-files](fresh-look-files.md): the commands, the page and the user's files.
+- [fresh-look-gateways-and-punching](fresh-look-gateways-and-punching.md): gateways and hole punching, and why the fault runs punched so little.
 - [fresh-look-record](fresh-look-record.md): the record and admission.
 - [fresh-look-volunteers](fresh-look-volunteers.md): surplus, limits, invite keys and restrictions.
 - [leads-hooks-and-files](leads-hooks-and-files.md): suspected faults of hooks, reports and hash lists that led to no change.

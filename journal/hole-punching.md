@@ -64,7 +64,7 @@ Most of their packages are too small to pay for a try. Two attempts to get more 
 - One more delivery of 24 MB, sent at the start. The faults held its send up for 29 s.
 - The same, handed off before the faults by a second load. The lab's two loads got in each other's way. With hardly any faults, seed 6 then punched 10 MB, and seed 2 nothing.
 
-I did not find out why seed 2 gave nothing. The likely cause is that a relay needs two middle relays that tell it its address, and that among so few reachable relays too many were liars.
+I guessed that too many of the middle relays were liars. [A later look](fresh-look-gateways-and-punching.md#why-the-fault-runs-punched-so-little) found another cause, and added a scene that does punch.
 On a quiet network with the same firewall rules, 25 of 25 punches worked, and a third of the relays gave a third of the bytes.
 
 The test behind routers covers one fault itself: each hole closes without a word after 300 kB. In one run, a download that needs 8 s then took 8.5 s.
