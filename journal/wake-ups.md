@@ -51,6 +51,18 @@ So a receive of under a minute gains little or nothing, and one of hours should 
 On a busy one, a receive of 600 MB switched threads 63,000 times with it, and 77,000 times with the rule of nine in ten (one run each).
 On two fresh seeds of `long-short --load 2`, the median and worst long receive took 1.009 and 1.018 with it, and 1.009 and 1.017 without. Long sends took 1.053 and 1.094, against 1.064 and 1.075.
 
+### What they cost on far and slow links
+
+Long windows had lost on a lossy link before, so the final rule ran there on real processes. Commit 6542798 and b613c1b ran side by side on a busy machine, three times each.
+Each transfer lasts over a minute, so the rule applies. Neither change costs time. The recipient on the lossy link peaks about 8 MB higher, at 94 to 100 MB.
+
+| `batonlab far` | Build | Send, s | Receive, s | The recipient's CPU-seconds |
+|---|---|---|---|---|
+| `--size 300MB --link 30Mbit --rtt 200ms --loss 2 --congestion cubic` | b613c1b | 89.6, 89.9, 90.1 | 86.4, 86.6, 86.7 | 4.1 to 4.2 |
+| | 6542798 | 89.5, 90.0, 91.1 | 85.9, 86.5, 86.7 | 2.7 to 2.8 |
+| `--size 18MB --link 2Mbit --rtt 200ms` | b613c1b | 81.3, 81.5, 84.5 | 77.8, 77.8, 78.0 | 0.65 |
+| | 6542798 | 81.6, 81.9, 82.2 | 77.5, 77.8, 78.2 | 0.57 |
+
 ## Not mended: thousands of handshakes at 1 Gbit/s
 
 In `batonlab far --size 3GB --link 1Gbit --rtt 80ms --relays 32 --uplink 300Mbit`, the recipient opened 5,000 to 5,900 connections in half a minute.
