@@ -27,7 +27,7 @@ const (
 	// log scale, and one in n has n recipients or more.
 	leastBytes, mostBytes = 100e6, 20e9
 	mostRecipients        = 40
-	largestHolders        = 400
+	largestHolders        = 640
 	progressSteps         = 19 // of the largest; the others' recipients report once
 )
 
@@ -167,7 +167,8 @@ func (r *run) write(ctx context.Context, p *parcel, author *user, m signed.Messa
 
 // collect does a recipient's calls, up to its last report of progress.
 func (r *run) collect(ctx context.Context, p *parcel, u *user) error {
-	got, err := r.read(ctx, p, u)
+	var got *record.Record
+	err := r.watch.time(ctx, p.label("find"), func() (err error) { got, err = u.records.Resolve(ctx, p.ID.String()); return err })
 	if err != nil {
 		return err
 	}
