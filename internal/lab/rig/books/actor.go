@@ -76,7 +76,7 @@ func (a *actor) record(id delivery.ID, nonce custody.Nonce) (signed.Message, boo
 	return a.troupe.Sign(a.Key, custody.Record{Delivery: id, Boot: a.state.boot, Seq: 1, Lots: lots, Nonce: nonce}), held
 }
 
-// listen answers dial-backs and probes until ctx ends.
+// listen answers dial-backs, probes and lookups until ctx ends.
 func (a *actor) listen(ctx context.Context) error {
 	mux := http.NewServeMux()
 	transport.Handle(mux, wire.DialBack, func(context.Context, identity.ID, wire.None) (roster.Boot, error) {
@@ -89,6 +89,7 @@ func (a *actor) listen(ctx context.Context) error {
 		}
 		return wire.CustodyReply{}, wire.Unknown.Refuse("no lot of it is here")
 	})
+	transport.Handle(mux, wire.Lookup, a.lookup)
 	listener, err := transport.Listen(ctx, a.addr)
 	if err != nil {
 		return err

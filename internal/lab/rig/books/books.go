@@ -254,6 +254,9 @@ func (r *run) rest(ctx context.Context) error {
 		request := wire.WatchRequest{From: reply.At}
 		return time.Now().After(end), r.watch.time(ctx, "roster news", func() (err error) {
 			reply, err = transport.Do(ctx, r.users[0].client, r.troupe.Net.Records[0], wire.Watch, request)
+			if lost := reply.Backlog.LostDeliveries + reply.Unknown; err == nil && lost > 0 {
+				return fmt.Errorf("the network is not at rest: a record node searches it for %d deliveries", lost)
+			}
 			return err
 		})
 	})

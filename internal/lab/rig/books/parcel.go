@@ -114,8 +114,13 @@ func (r *run) handOff(ctx context.Context, p *parcel) error {
 	}
 	propose("name recipients", p.NameAll(members(p.recipients, func(u *user) *recordtest.Member { return u.Member })...)...)
 	roll := p.RollCall(members(p.holders, func(a *actor) *recordtest.Member { return a.Member }))
+	for i, a := range p.holders {
+		receipt, _ := signed.Decode[custody.Record](roll.Receipts[i].Record) // it was just encoded
+		a.hold(p.ID, receipt.Lots)
+	}
+	r.troupe.holdings.set(p.ID, p.holders)
 	if err == nil && p.keeper != nil {
-		err = r.tellKeeper(ctx, p, grant, roll)
+		err = r.tellKeeper(ctx, p, grant)
 	}
 	propose("seal and certify", p.Seal(), p.Certify(roll))
 	return err
@@ -129,11 +134,9 @@ func members[T any](all []T, member func(T) *recordtest.Member) (members []*reco
 }
 
 // tellKeeper has each holder announce on a new connection, and the sender publish.
-func (r *run) tellKeeper(ctx context.Context, p *parcel, grant statement.Grant, roll custody.RollCall) error {
+func (r *run) tellKeeper(ctx context.Context, p *parcel, grant statement.Grant) error {
 	publish := wire.PublishRequest{Grant: grant}
-	for i, a := range p.holders {
-		receipt, _ := signed.Decode[custody.Record](roll.Receipts[i].Record) // it was just encoded
-		a.hold(p.ID, receipt.Lots)
+	for _, a := range p.holders {
 		m, _ := a.record(p.ID, custody.Nonce{})
 		publish.Receipts = append(publish.Receipts, m)
 		client := transport.NewClient(a.Key, a.client.Link())

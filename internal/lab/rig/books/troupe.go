@@ -56,13 +56,15 @@ type troupe struct {
 	buffers chan *bytes.Buffer
 	cue     chan struct{} // closed when the whole network has enrolled
 
+	holdings holdings
+
 	polls, polledBytes, probes, left atomic.Int64
 }
 
 func newTroupe(p part) *troupe {
 	t := &troupe{
 		world: newWorld(p.Port), part: p, watch: newStopwatch(), actors: make([]*actor, p.Count),
-		buffers: make(chan *bytes.Buffer, readingAtOnce), cue: make(chan struct{}),
+		buffers: make(chan *bytes.Buffer, readingAtOnce), cue: make(chan struct{}), holdings: holdings{holders: map[delivery.ID][]*actor{}},
 	}
 	for range readingAtOnce {
 		t.buffers <- new(bytes.Buffer)
