@@ -33,11 +33,14 @@ func (Record) Kind() signed.Kind { return "custody" }
 // Open verifies a relay's record on a delivery that has the given number of lots.
 func Open(m signed.Message, network identity.ID, id delivery.ID, lots int) (Record, error) {
 	record, err := signed.Open[Record](m, network)
-	if err == nil && (record.Delivery != id || !record.Lots.Below(lots)) {
+	if err == nil && !record.IsOf(id, lots) {
 		return Record{}, fault.Integrity.Errorf("relay %s signed for lots that are not of delivery %s", m.Author.ID().Short(), id.Short())
 	}
 	return record, err
 }
+
+// IsOf reports whether r is on a delivery that has the given number of lots.
+func (r Record) IsOf(id delivery.ID, lots int) bool { return r.Delivery == id && r.Lots.Below(lots) }
 
 // Binds reports whether an opened record is for the lots with these roots.
 func (r Record) Binds(lotRoots []digest.Hash) bool {

@@ -103,19 +103,22 @@ func (c claims) holders() Holders {
 
 // take adds m if it is a true record on the delivery. The relay is called at
 // its address on the roster, or else at addr if that is not empty.
-func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr string) {
+// It returns the lots that m names, whether or not it is true.
+func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr string) (said delivery.LotSet) {
 	id := m.Author.ID()
 	relay, listed := r.Get(id)
 	if listed {
 		addr = relay.Addr
 	}
-	if old, ok := found[id]; addr == "" || ok && old.Signed.Signature == m.Signature {
-		return
+	record, err := signed.Decode[custody.Record](m)
+	if err != nil || addr == "" || !record.IsOf(f.Delivery.ID, f.Delivery.Geometry.Lots()) {
+		return said
 	}
-	record, err := custody.Open(m, f.Network.ID, f.Delivery.ID, f.Delivery.Geometry.Lots())
-	if err == nil {
-		found.add(Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && relay.Boot == record.Boot, Sources: record.Lots})
+	h := Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && relay.Boot == record.Boot, Sources: record.Lots}
+	if old, ok := found[id]; (!ok || h.beats(old)) && m.Verify(f.Network.ID) == nil { // each keeper has another signature on the same claim
+		found[id] = h
 	}
+	return record.Lots
 }
 
 // FromRollCall returns the holders at the time of the handoff, for when no

@@ -64,17 +64,16 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 	defer calls.stop()
 	found, answers, covered := claims{}, 0, false
 	var holders Holders
-	var said []map[identity.ID]signed.Message // by each keeper
-	refusers := map[identity.ID]int{}         // how many keepers name each
+	var said []map[identity.ID]delivery.LotSet // by each keeper
+	refusers := map[identity.ID]int{}          // how many keepers name each
 	for !covered || answers < roster.FirstKeepers {
 		reply, ok := calls.next()
 		if !ok {
 			break
 		}
-		records := map[identity.ID]signed.Message{}
+		records := map[identity.ID]delivery.LotSet{}
 		for _, m := range reply.Records[:min(len(reply.Records), len(r.Relays()))] {
-			f.take(found, r, m, "")
-			records[m.Author.ID()] = m
+			records[m.Author.ID()] = f.take(found, r, m, "")
 		}
 		slices.SortFunc(reply.Refusers, identity.Compare)
 		for _, id := range slices.Compact(reply.Refusers) {
@@ -97,9 +96,9 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 	for i := range holders.all {
 		h := &holders.all[i]
 		h.Refusing = 2*refusers[h.ID] > answers
-		h.Agreed = answers > 1 && !slices.ContainsFunc(said, func(records map[identity.ID]signed.Message) bool {
-			record, err := signed.Decode[custody.Record](records[h.ID]) // unchecked, since it is only the keeper's word that counts
-			return err != nil || !record.Lots.Equal(h.Record.Lots)
+		h.Agreed = answers > 1 && !slices.ContainsFunc(said, func(records map[identity.ID]delivery.LotSet) bool {
+			lots, named := records[h.ID] // unchecked, since it is only the keeper's word that counts
+			return !named || !lots.Equal(h.Record.Lots)
 		})
 	}
 	return holders, nil
