@@ -39,6 +39,8 @@ type Config struct {
 	Window    *holder.Window // which censuses at once share
 	// Routine is for a record node, which asks about every delivery again and again, and is given no pieces.
 	Routine bool
+	// Checked is that of an earlier census of the delivery, if any. Each lookup replaces it.
+	Checked lookup.Checked
 	// Signers, if not nil, returns the holders at the time of the handoff.
 	Signers func(context.Context, *roster.Roster) (lookup.Holders, error)
 	// Heard, if not nil, is told of each answer, and whether it signs for data that the relay can't show.
@@ -110,10 +112,11 @@ func (c *Census) Take(ctx context.Context) {
 	c.calls.Wait()
 }
 
-func (c *Census) askKeepers(ctx context.Context) (lookup.Holders, error) {
+func (c *Census) askKeepers(ctx context.Context) (holders lookup.Holders, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	return c.Finder.Find(ctx, c.Roster)
+	holders, c.Checked, err = c.Finder.FindAgain(ctx, c.Roster, c.Checked)
+	return holders, err
 }
 
 func (c *Census) name(h lookup.Holder) {

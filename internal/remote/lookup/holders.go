@@ -104,7 +104,7 @@ func (c claims) holders() Holders {
 // take adds m if it is a true record on the delivery. The relay is called at
 // its address on the roster, or else at addr if that is not empty.
 // It returns the lots that m names, whether or not it is true.
-func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr string) (said delivery.LotSet) {
+func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr string, checked Checked) (said delivery.LotSet) {
 	id := m.Author.ID()
 	relay, listed := r.Get(id)
 	if listed {
@@ -115,7 +115,7 @@ func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr stri
 		return said
 	}
 	h := Holder{Peer: network.Peer{ID: id, Addr: addr}, Record: record, Signed: m, Current: listed && relay.Boot == record.Boot, Sources: record.Lots}
-	if old, ok := found[id]; (!ok || h.beats(old)) && m.Verify(f.Network.ID) == nil { // each keeper has another signature on the same claim
+	if old, ok := found[id]; (!ok || h.beats(old)) && (checked.has(h) || m.Verify(f.Network.ID) == nil) { // each keeper has another signature on the same claim
 		found[id] = h
 	}
 	return record.Lots
@@ -126,7 +126,7 @@ func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr stri
 func (f Finder) FromRollCall(r *roster.Roster, call custody.RollCall) Holders {
 	found := claims{}
 	for _, receipt := range call.Receipts {
-		f.take(found, r, receipt.Record, receipt.Addr)
+		f.take(found, r, receipt.Record, receipt.Addr, nil)
 	}
 	return found.holders()
 }

@@ -58,6 +58,10 @@ func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (H
 
 // FindLots is [Finder.Find] for some lots. No lots means all.
 func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
+	return f.find(ctx, r, lots, nil)
+}
+
+func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet, checked Checked) (Holders, error) {
 	start := time.Now()
 	request := wire.LookupRequest{Delivery: f.Delivery.ID, Ticket: f.Ticket, Lots: lots}
 	calls := startCalls(ctx, f, r, wire.Lookup, request, roster.FirstKeepers)
@@ -73,7 +77,7 @@ func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.Lo
 		}
 		records := map[identity.ID]delivery.LotSet{}
 		for _, m := range reply.Records[:min(len(reply.Records), len(r.Relays()))] {
-			records[m.Author.ID()] = f.take(found, r, m, "")
+			records[m.Author.ID()] = f.take(found, r, m, "", checked)
 		}
 		slices.SortFunc(reply.Refusers, identity.Compare)
 		for _, id := range slices.Compact(reply.Refusers) {

@@ -30,7 +30,7 @@ func (f Finder) CountPlaced(ctx context.Context, r *roster.Roster, free int) (in
 			continue // which spares the signatures' checks for nearly every delivery
 		}
 		for _, m := range records {
-			f.take(found, r, m, "")
+			f.take(found, r, m, "", nil)
 		}
 		for _, p := range reply.Placements[:min(len(reply.Placements), custody.MaxPlacements*len(records))] {
 			if holder, holds := found[p.Relay]; holds && !placements[p.Relay].Has(p) && p.Check(f.Network.ID, f.Delivery, p.Relay) == nil {

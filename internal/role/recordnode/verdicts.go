@@ -45,6 +45,7 @@ type finding struct {
 	passing  bool // it is unknown for the first time, as whenever a holder has just died
 	checks   custody.Checks
 	at       time.Time
+	claims   lookup.Checked
 }
 
 func (f finding) troubled() bool {
@@ -75,33 +76,36 @@ func (j *judge) pass(ctx context.Context) {
 	group.SetLimit(maxJudging)
 	for _, id := range j.live.handedOff() {
 		group.Go(func() error {
-			if report, ok := j.sample(ctx, id, window); ok {
-				j.note(id, report)
-			}
+			j.sample(ctx, id, window)
 			return nil
 		})
 	}
 	_ = group.Wait() // nothing fails
 }
 
-// sample reports false if the delivery has ended, or the node does.
-func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Window) (census.Report, bool) {
+// sample notes a new verdict, unless the delivery has ended or the node does.
+func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Window) {
 	b, err := j.store.ballot(id)
 	if err != nil || b.Set.Len() == 0 || ctx.Err() != nil {
-		return census.Report{}, false
+		return
 	}
 	rec := b.Set.Record()
-	report := census.New(census.Config{
+	j.mu.Lock()
+	claims := j.findings[id].claims
+	j.mu.Unlock()
+	c := census.New(census.Config{
 		Finder: lookup.Finder{Client: j.client, Network: j.net, Delivery: rec.Admitted}, Terms: rec.Placement(),
-		Settled: j.registry.Settled(), Roster: j.registry.Roster(), RoundTrip: censusTrip, Window: window, Routine: true,
-	}).Sample(ctx)
-	return report, ctx.Err() == nil && j.live.has(id)
+		Settled: j.registry.Settled(), Roster: j.registry.Roster(), RoundTrip: censusTrip, Window: window, Routine: true, Checked: claims,
+	})
+	if report := c.Sample(ctx); ctx.Err() == nil && j.live.has(id) {
+		j.note(id, report, c.Checked)
+	}
 }
 
-func (j *judge) note(id delivery.ID, report census.Report) {
+func (j *judge) note(id delivery.ID, report census.Report, claims lookup.Checked) {
 	j.mu.Lock()
 	passing := report.Verdict == custody.Unknown && !j.findings[id].troubled()
-	found := finding{report.Verdict, report.Health.Lost, passing, report.Checks, time.Now()}
+	found := finding{report.Verdict, report.Health.Lost, passing, report.Checks, time.Now(), claims}
 	news := found.troubled() || j.findings[id].troubled()
 	j.findings[id] = found
 	j.mu.Unlock()

@@ -1,0 +1,42 @@
+package lookup
+
+import (
+	"context"
+
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+)
+
+// Checked names the claims on one delivery that a lookup has found signed. A holder signs its claim
+// anew for each probe, under a nonce that means nothing to those who ask a keeper. So a keeper
+// that forges a signature on one of these gains no more than by showing the old signature again.
+type Checked map[digest.Hash]struct{}
+
+func (c Checked) has(h Holder) bool {
+	if len(c) == 0 {
+		return false
+	}
+	_, ok := c[h.claim()]
+	return ok
+}
+
+// claim names the holder, and all of its record but the nonce.
+func (h Holder) claim() digest.Hash {
+	h.Record.Nonce = custody.Nonce{}
+	return signed.Attach(h.Signed.Author, h.Record, identity.Signature{}).Hash()
+}
+
+// FindAgain is [Finder.Find] that checks only the claims that have changed since an earlier call, whose
+// result is before. The holders come without their signed records, since those may be unchecked.
+func (f Finder) FindAgain(ctx context.Context, r *roster.Roster, before Checked) (Holders, Checked, error) {
+	holders, err := f.find(ctx, r, delivery.LotSet{}, before)
+	now := make(Checked, len(holders.all))
+	for i, h := range holders.all {
+		now[h.claim()], holders.all[i].Signed = struct{}{}, signed.Message{}
+	}
+	return holders, now, err
+}
