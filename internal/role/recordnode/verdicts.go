@@ -25,8 +25,6 @@ const (
 	maxCensusAsks = 64 // calls at once, and idle connections
 	// censusTrip stands for the round trip to any relay.
 	censusTrip = 300 * time.Millisecond
-	// rechecks is how many passes may come in one period, while something is wrong.
-	rechecks = 10
 )
 
 // A judge gives the operator the verdicts that the senders get, so that no relay's word hides a loss or invents one.
@@ -52,29 +50,34 @@ func (f finding) troubled() bool {
 	return f.verdict == placement.Endangered || f.verdict == placement.Lost || f.verdict == custody.Unknown
 }
 
-// judgeDeliveries passes over all that are handed off once in a period, and sooner while it or the keepers see trouble.
+// judgeDeliveries judges those that are handed off, when [passes] says.
 func (n *node) judgeDeliveries(ctx context.Context) {
 	j := &judge{node: n, client: transport.NewClient(n.key, n.client.Link()), findings: map[delivery.ID]finding{}}
 	j.client.KeepIdle(maxCensusAsks)
 	defer j.client.Close()
 	j.publish()
 	period := repair.NewPolicy(n.net.Timers).Linger / 5
-	var began, rested time.Time
+	plan := passes{period: period}
 	for wait.Sleep(ctx, period/rechecks) == nil {
-		if troubled := j.publish() || n.registry.KeepersWarn(); time.Since(began) >= period || troubled && time.Now().After(rested) {
-			began = time.Now()
-			j.pass(ctx)
+		began, ids := time.Now(), j.publish()
+		now := alarm{warned: n.registry.KeepersWarn(), found: len(ids)}
+		due, all := plan.next(began, now)
+		if all {
+			ids = j.live.handedOff()
+		}
+		if due {
+			j.pass(ctx, ids)
 			j.publish()
-			rested = time.Now().Add(4 * time.Since(began))
+			plan.took = time.Since(began)
 		}
 	}
 }
 
-func (j *judge) pass(ctx context.Context) {
+func (j *judge) pass(ctx context.Context, ids []delivery.ID) {
 	window := holder.NewWindowOf(j.client.Link(), maxCensusAsks)
 	var group errgroup.Group
 	group.SetLimit(maxJudging)
-	for _, id := range j.live.handedOff() {
+	for _, id := range ids {
 		group.Go(func() error {
 			j.sample(ctx, id, window)
 			return nil
@@ -114,15 +117,18 @@ func (j *judge) note(id delivery.ID, report census.Report, claims lookup.Checked
 	}
 }
 
-// publish tells the registry of the findings on the deliveries that are live, and reports whether any is worth another look.
-func (j *judge) publish() (troubled bool) {
+// publish tells the registry of the findings on the deliveries that are live, and returns those that are worth another look.
+func (j *judge) publish() (troubled []delivery.ID) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	maps.DeleteFunc(j.findings, func(id delivery.ID, _ finding) bool { return !j.live.has(id) })
 	sum := registry.Verdicts{At: time.Now()}
 	checked := &sum.Checked
-	for _, f := range j.findings {
-		switch troubled = troubled || f.troubled(); {
+	for id, f := range j.findings {
+		if f.troubled() {
+			troubled = append(troubled, id)
+		}
+		switch {
 		case f.verdict == placement.Lost:
 			sum.Lost, sum.LostLots = sum.Lost+1, sum.LostLots+f.lostLots
 		case f.verdict == placement.Endangered:

@@ -204,11 +204,11 @@ func (s *Service) SetVerdicts(v Verdicts) {
 	s.verdicts = v
 }
 
-// KeepersWarn reports whether some relay calls a delivery endangered or lost.
-func (s *Service) KeepersWarn() bool {
+// KeepersWarn returns how many deliveries the relays call endangered or lost.
+func (s *Service) KeepersWarn() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.backlog.EndangeredDeliveries+s.backlog.Worst().LostDeliveries > 0
+	return s.backlog.EndangeredDeliveries + s.backlog.Worst().LostDeliveries
 }
 
 // Settled reports whether the view has every relay that is up, as far as the node can tell.
