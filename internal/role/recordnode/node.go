@@ -77,6 +77,7 @@ type node struct {
 	badItems   atomic.Int64  // that peers have shown
 	keyErased  atomic.Bool
 	metrics    *metrics
+	hints      *hintCache
 	large      *budget // bytes of large requests in memory
 }
 
@@ -90,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
 		large: newBudget(largeRequestsBytes, record.MaxProofBytes), dir: dir, version: config.Version, renewals: make(chan delivery.ID, wire.MaxReleaseIDs),
 		unreadable: rate.NewLimiter(rate.Every(warnEvery), 1), fetching: fetching{keys: map[digest.Hash]bool{}},
-		silent: silence{peers: map[identity.ID]bool{}},
+		silent: silence{peers: map[identity.ID]bool{}}, hints: newHintCache(),
 	}
 	defer n.client.Close()
 	ctx, stop := context.WithCancel(ctx)

@@ -4,11 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
-	"baton/internal/core/codec"
-	"baton/internal/core/custody"
-	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -135,14 +131,6 @@ func (n *node) enclose(reply *wire.ListReply, reader identity.ID, r *record.Reco
 			return err
 		}
 	}
-	encoded, err := n.store.attachment(r.ID, r.Certificate.Receipts)
-	call, _ := codec.Decode[custody.RollCall](encoded) // a node that still lacks it gives no hints
-	for _, receipt := range call.Receipts {
-		held, _ := signed.Decode[custody.Record](receipt.Record) // it was checked for the vote
-		first := slices.DeleteFunc(slices.Collect(held.Lots.All()), func(lot int) bool { return g.Stripe(lot) > 0 })
-		if id := receipt.Record.Author.ID(); len(first) > 0 {
-			reply.Hints = append(reply.Hints, wire.Hint{Relay: wire.RelayPrefix(id[:]), Lots: delivery.Lots(first...)})
-		}
-	}
+	reply.Hints, err = n.firstHolders(r)
 	return err
 }
