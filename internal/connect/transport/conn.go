@@ -147,11 +147,16 @@ type secureConn struct {
 	socket    *socket
 	pace      pace
 	roundTrip time.Duration
+	// peer returns the identity that the handshake proved. Nobody may call it before that.
+	peer func() identity.ID
 }
 
 func secure(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *secureConn {
 	t := side(s, config)
-	return &secureConn{Conn: t, tls: t, socket: s}
+	return &secureConn{Conn: t, tls: t, socket: s, peer: sync.OnceValue(func() identity.ID {
+		id, _ := provenID(t.ConnectionState())
+		return id
+	})}
 }
 
 func (c *secureConn) shakeHands(ctx context.Context) error {
@@ -168,12 +173,6 @@ func roundTrip(ofTCP, ofTLS time.Duration) time.Duration {
 		return ofTLS
 	}
 	return min(ofTCP, ofTLS)
-}
-
-// peer returns the identity that the handshake proved.
-func (c *secureConn) peer() identity.ID {
-	id, _ := provenID(c.tls.ConnectionState())
-	return id
 }
 
 // Close skips TLS's farewell, which can block. Every message states its length.
