@@ -199,3 +199,26 @@ The test takes 320 CPU seconds, and fails on a machine that can give it only two
 - A record node on an empty disk sends each relay its whole view: 125 bytes times the square of the
   number of relays, or 50 GB at 20,000. It encodes that only a few times, but it has to send it all.
 - Played relays hold no data. So `books` has no audits and no repair, and their roster starts full.
+
+## What verdicts cost a record node
+
+The figures above are from before record nodes judged every delivery. With verdicts, `books` showed 1.7 cores at rest and 756 MB.
+
+**The rig was not at rest.** Only 40 of its 300 deliveries had a keeper and holders that answered. So the nodes rightly took the other 260 for lost, and asked all 2,000 relays about each.
+In a profile, making those connections was 52% of the node's time. We had suspected the new delivery with 640 holders.
+Played relays now hold every delivery and answer lookups, and the run fails if a node calls a delivery lost.
+
+The product had waste too:
+
+| Change | Its gain by itself |
+|---|---|
+| A lookup checks one signature for each holder, not one from each of three keepers | 154 ms (135 to 159) became 62 (54 to 90) |
+| A record node does not check a claim again that it has found signed under another nonce | 62 ms became 23 (20 to 27) |
+| While no trouble is new, only the deliveries in trouble are judged early | With one of 300 lost, 309 verdicts in two minutes in place of up to 3,000 (counted, not timed) |
+| The roll call is decoded once for all recipients | One decoding for a crowd in place of 40 (counted) |
+| The caller's key is checked once for each connection, not for each request | It was 4% of a record node's profile in `batonlab play tiny` |
+
+The times are medians and ranges of three alternating runs of `go test ./internal/remote/lookup -run - -bench 640 -cpu 1 -benchtime 20x` on a busy machine. They include the keepers' work.
+
+Keepers report only how many deliveries are in trouble, not which. So a node still judges all early when either count rises, or while the keepers count more than it has found. A lying relay can keep that up, for a fifth of the time at most.
+Taking the agreeing keepers' word with no signature was ruled out: they could then invent a holder, which a sample of 12 would seldom meet.
