@@ -24,7 +24,7 @@ const (
 	ownerName    = "owner" // apart from the lock, which Windows lets nobody else read
 	stateName    = "state"
 	treeName     = "tree"
-	movingFolder = "moving"   // holds an entry of the tree for an instant
+	movingFolder = "moving"   // holds an entry of the tree for an instant, and the guards' names
 	readyMark    = "ready"    // the tree passed its checks and may hold content
 	sealedMark   = "sealed"   // a merge has begun, so what the tree lacks was moved to its final name
 	unsyncedMark = "unsynced" // the sync of such moves has failed

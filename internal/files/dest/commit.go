@@ -31,6 +31,7 @@ const (
 // package was right at one moment, has that name, and survives a power cut. A folder that is already there
 // keeps what the package does not have, and the files that are equal. After a [Changed] it may be called again.
 func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error) {
+	d.clock.lax = d.clock.keeping == noTimes // an earlier call may have given up on the change times
 	switch {
 	case d.area.closed():
 		err = fs.ErrClosed

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxGuards is more than the large files that a download has begun and not ended. Each pins an inode and takes a descriptor.
+	// maxGuards is more than the large files that a download has begun and not ended. Each pins an inode and takes two descriptors.
 	maxGuards = 256
 	// writes are the events of a change. One through a memory map has none, but its file is closed in the end.
 	// A watch ends with its first event, so the queue stays short with nobody reading it.
@@ -61,23 +61,36 @@ func newSentry(a *area, s *shape) *sentry {
 
 func pathOf(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
 
-func (w *sentry) start(f *os.File) (*guard, error) {
-	folder, name := int(w.names.Fd()), rand.Text()
+// link gives f another name, and opens that.
+func (w *sentry) link(f *os.File, name string) (*os.File, error) {
+	folder := int(w.names.Fd())
 	if err := unix.Linkat(unix.AT_FDCWD, pathOf(f), folder, name, unix.AT_SYMLINK_FOLLOW); err != nil {
 		return nil, err
 	}
 	fd, err := unix.Openat(folder, name, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_LARGEFILE|unix.O_NONBLOCK, 0)
-	unlinkErr := unix.Unlinkat(folder, name, 0)
+	if err != nil {
+		return nil, errors.Join(err, w.unlink(name))
+	}
+	return os.NewFile(uintptr(fd), f.Name()), nil
+}
+
+func (w *sentry) unlink(name string) error { return unix.Unlinkat(int(w.names.Fd()), name, 0) }
+
+func (w *sentry) start(f *os.File) (*guard, error) {
+	hiddenName, frontName := rand.Text(), rand.Text()
+	hidden, err := w.link(f, hiddenName)
 	if err != nil {
 		return nil, err
 	}
-	g := &guard{file: os.NewFile(uintptr(fd), f.Name())}
+	// An NFS server opens a file by its number, and Linux then takes the newest name in its cache. That must not be the deleted one.
+	front, linkErr := w.link(f, frontName)
+	g, unlinkErr := &guard{file: hidden, front: front, frontName: frontName}, w.unlink(hiddenName)
 	w.mu.Lock()
 	// Another program that would hide in the same way must make a link, which changes an attribute.
 	g.watch, err = unix.InotifyAddWatch(w.events, pathOf(g.file), writes|unix.IN_ATTRIB|unix.IN_EXCL_UNLINK)
 	w.quiet[g.watch] = true
 	w.mu.Unlock()
-	if err := cmp.Or(unlinkErr, err, system.CheckNoWriter(g.file)); err != nil {
+	if err := cmp.Or(linkErr, unlinkErr, err, system.CheckNoWriter(g.file)); err != nil {
 		w.end(g)
 		return nil, errors.Join(err, g.file.Close())
 	}
@@ -103,6 +116,14 @@ func (w *sentry) rest(g *guard, _ time.Time) {
 		w.end(g)
 		g.watch = watch
 	}
+	w.dropFront(g)
+}
+
+func (w *sentry) dropFront(g *guard) {
+	if g.front != nil {
+		_ = errors.Join(w.unlink(g.frontName), g.front.Close()) // a name that stays goes with the area
+		g.front = nil
+	}
 }
 
 // vouch asks for the writers first: one that has closed the file has left its event by then.
@@ -125,6 +146,7 @@ func (w *sentry) vouch(g *guard) bool {
 }
 
 func (w *sentry) end(g *guard) {
+	w.dropFront(g)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.quiet, g.watch)

@@ -1,6 +1,7 @@
 package dest
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -116,6 +117,21 @@ var meddlers = map[string]func(t *testing.T, path string){
 		must(t, errors.Join(err, os.Remove(other)))
 		_, err = f.WriteString("TAG")
 		must(t, errors.Join(err, f.Close()))
+	},
+	"an NFS server": func(t *testing.T, path string) {
+		folder, err := os.Open(filepath.Dir(path))
+		must(t, err)
+		defer folder.Close()
+		fd := -1
+		handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, 0)
+		if err == nil {
+			fd, err = unix.OpenByHandleAt(int(folder.Fd()), handle, unix.O_WRONLY|unix.O_CLOEXEC)
+		}
+		if err != nil {
+			t.Skip("no file can be opened by its handle:", err)
+		}
+		_, err = unix.Write(fd, []byte("TAG"))
+		must(t, errors.Join(err, unix.Close(fd)))
 	},
 	"a copy in its place": func(t *testing.T, path string) {
 		must(t, errors.Join(os.WriteFile(path+".new", make([]byte, sizeOf(t, path)), 0o600), os.Rename(path+".new", path)))
@@ -245,15 +261,78 @@ func TestAHugeFileThatNoGuardKeepsIsCheckedLastAndOnlyOnce(t *testing.T) {
 		must(t, err)
 		must(t, errors.Join(d.WriteAt(p.contents[:kept], 0), d.Close()))
 		d, err = open(t.Context(), out, p.listing, Options{}, v)
-		if must(t, err); d.Keep(slices.Values([]Range{{Length: kept}})) != wantLast || d.Unread() > 0 {
+		added := map[bool]int{true: largeFileBytes - kept}[wantLast]
+		if must(t, err); d.Keep(slices.Values([]Range{{Length: kept}})) != wantLast || d.Unread() != int64(added) {
 			t.Errorf("the check should come last: %v; %d bytes are to be read", wantLast, d.Unread())
 		}
-		must(t, errors.Join(d.WriteAt(p.contents[kept:], kept), d.ReadyToCheck(t.Context())))
+		must(t, errors.Join(d.WriteAt(p.contents[kept:], kept), d.ReadyToCheck(t.Context(), p.check)))
+		p.wantRead(t, "before the check", added)
 		_, err = d.Commit(t.Context(), p.check)
 		must(t, errors.Join(err, d.Finish()))
 		p.wantRead(t, "after the check", 0)
 		expect(t, out, p.files)
 	}
+}
+
+func TestAChangeToWhatARerunAddsToAHugeFileIsNoticed(t *testing.T) {
+	const added = largeFileBytes / 4
+	p, out, share := pack(t, files{"film": noise(largeFileBytes)}), t.TempDir(), unguarded{keeping: unknownTimes}
+	d, err := open(t.Context(), out, p.listing, Options{}, share)
+	must(t, err)
+	must(t, errors.Join(d.WriteAt(p.contents[added:], added), d.Close()))
+	d, err = open(t.Context(), out, p.listing, Options{}, share)
+	must(t, err)
+	defer d.Close()
+	d.Keep(slices.Values([]Range{{Off: added, Length: largeFileBytes - added}}))
+	must(t, d.WriteAt(p.contents[:added], 0))
+	tag(t, d.stage.tree.Path(0))
+	must(t, d.ReadyToCheck(t.Context(), p.check))
+	wantChanged(t, p, d, Range{Length: largeFileBytes})
+}
+
+// The follower has time for the copy here, as it does while other files are copied.
+func TestBytesThatChangeInPlaceBeforeTheyAreCopiedAreNoticed(t *testing.T) {
+	needTrueTimes(t)
+	for _, size := range []int{2 * blockBytes, largeFileBytes} {
+		p, half := pack(t, files{"film/a": noise(size), "film/b": "b"}), size/2
+		out := treetest.Write(t, t.TempDir(), files{"film/a": string(p.contents[:size-3]) + "old"})
+		d, err := Open(t.Context(), out, p.listing, Options{Consent: Consent{Overwrite: true}})
+		must(t, err)
+		d.Follow(t.Context(), p.check)
+		must(t, d.WriteAt(p.contents[half:], int64(half)))
+		awaitFollower(d)
+		tag(t, filepath.Join(out, "film/a"))
+		d.stage.volume = spy{before: func(call, _ string) error {
+			if call == "write" && d.stage.guards.of(1) != nil {
+				t.Error("a guard would vouch for the copy")
+			}
+			return nil
+		}}
+		must(t, d.stage.copyBorrowed(t.Context()))
+		awaitFollower(d)
+		wantChanged(t, p, d, Range{Length: int64(size)})
+		must(t, d.Close())
+	}
+}
+
+func TestChangeTimesCountAgainAfterAMend(t *testing.T) {
+	needTrueTimes(t)
+	p, reads := pack(t, files{"film/a": "first", "film/b": "second"}), 0
+	d, err := Open(t.Context(), t.TempDir(), p.listing, Options{})
+	must(t, err)
+	defer d.Close()
+	must(t, d.WriteAt(p.contents, 0))
+	_, err = d.Commit(t.Context(), func(ctx context.Context, files *View, ranges []Range) ([]Range, error) {
+		if reads++; reads == maxReads {
+			tag(t, d.stage.tree.Path(2))
+		}
+		must(t, os.Chmod(d.stage.tree.Path(2), 0o600))
+		return p.check(ctx, files, ranges)
+	})
+	refused(t, err, "film/b: changed after")
+	tagQuietly(t, d.stage.tree.Path(1))
+	must(t, d.WriteAt(p.contents[5:], 5))
+	wantChanged(t, p, d, Range{Length: 5})
 }
 
 func TestARangeSetKnowsItsGaps(t *testing.T) {

@@ -70,7 +70,7 @@ func noise(n int) string {
 func (p *parcel) missing(d *Dest) (bad []Range, err error) {
 	if d.Resumed() {
 		d.Keep(slices.Values([]Range{{Length: int64(len(p.contents))}}))
-		if err := d.ReadyToCheck(context.Background()); err != nil {
+		if err := d.ReadyToCheck(context.Background(), p.check); err != nil {
 			return nil, err
 		}
 	}

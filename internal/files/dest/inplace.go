@@ -61,6 +61,9 @@ func (s *stage) copyBorrowed(ctx context.Context) error {
 		}
 		whole := s.rangeOf(i)
 		gaps := s.own.gaps(whole)
+		if len(gaps) > 0 {
+			s.distrustWrites(i)
+		}
 		for _, gap := range gaps {
 			for off := gap.Off; off < endOf(gap); off += bounceBytes {
 				p := part[:min(endOf(gap)-off, bounceBytes)]
@@ -72,12 +75,18 @@ func (s *stage) copyBorrowed(ctx context.Context) error {
 				}
 			}
 		}
-		if s.own.add(whole); len(gaps) > 0 {
-			s.files.Drop(i)
-			s.guards.drop(i)
-		}
+		s.own.add(whole)
 	}
 	return nil
+}
+
+// distrustWrites leaves only a [Check] to find entry i right. It comes before a copy, whose bytes
+// may have changed since they were checked: the follower takes the file as soon as that is whole.
+func (s *stage) distrustWrites(i int) {
+	s.used[i].Store(true)
+	s.files.Drop(i)
+	s.guards.drop(i)
+	s.small.take(i) // the copy's own sums can't fill the file
 }
 
 // examineFinal looks at the final tree. A file that has gone from its place is missing from the stage from now on.

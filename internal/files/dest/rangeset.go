@@ -45,6 +45,14 @@ func (s *rangeSet) gaps(r Range) (gaps []Range) {
 	return gaps
 }
 
+// lacks returns the length of those.
+func (s *rangeSet) lacks(r Range) (bytes int64) {
+	for _, gap := range s.gaps(r) {
+		bytes += gap.Length
+	}
+	return bytes
+}
+
 func (s *rangeSet) covers(r Range) bool  { return len(s.gaps(r)) == 0 }
 func (s *rangeSet) touches(r Range) bool { return !slices.Contains(s.gaps(r), r) }
 

@@ -70,10 +70,8 @@ func (d *Dest) Keep(ranges iter.Seq[Range]) (checkLast bool) {
 	var begun []int
 	var missing, readTwice int64
 	for _, i := range d.filesThat(func(i int) bool { return !s.inPlace(i) }) {
-		all, lacks := d.rangeOf(i), int64(0)
-		for _, gap := range s.kept.gaps(all) {
-			lacks += gap.Length
-		}
+		all := d.rangeOf(i)
+		lacks := s.kept.lacks(all)
 		switch missing += lacks; {
 		case !s.hadBytes[i] || lacks == all.Length:
 		case lacks == 0:
@@ -90,10 +88,20 @@ func (d *Dest) Keep(ranges iter.Seq[Range]) (checkLast bool) {
 }
 
 // ReadyToCheck must come before the reads that check what was kept, and before that is written again. Whole files have
-// their fingerprints from then on, so that check is the only read that they need where fingerprints tell.
-func (d *Dest) ReadyToCheck(ctx context.Context) error {
+// their fingerprints from then on, so what was kept needs no other read where fingerprints tell.
+// What this run has added to those files is read here, by check. A file that fails is left to the commit.
+func (d *Dest) ReadyToCheck(ctx context.Context, check Check) error {
 	s := d.stage
-	_, err := s.finishFiles(ctx, slices.DeleteFunc(slices.Clone(s.toCheck), func(i int) bool { return !s.isFilled(i) }), true)
+	unread, err := s.finishFiles(ctx, slices.DeleteFunc(slices.Clone(s.toCheck), func(i int) bool { return !s.isFilled(i) }), true)
+	staged := s.viewOf(s.newTree()) // with no handle from before the fingerprints
+	defer staged.Close()
+	for _, i := range unread {
+		if added := s.kept.gaps(d.rangeOf(i)); len(added) > 0 {
+			if wrong, err := check(ctx, staged, added); err != nil || len(wrong) > 0 {
+				s.prints[i] = fingerprint{}
+			}
+		}
+	}
 	return err
 }
 
@@ -108,6 +116,9 @@ func (d *Dest) Unread() (bytes int64) {
 		return !kept && !s.guards.suit(d.listing.Entries[i].Size) && !s.small.suit(d.listing.Entries[i].Size)
 	}) {
 		bytes += d.listing.Entries[i].Size
+	}
+	for _, i := range s.toCheck {
+		bytes += s.kept.lacks(d.rangeOf(i))
 	}
 	return bytes
 }

@@ -42,9 +42,7 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	checkLast := r.dest.Keep(func(yield func(dest.Range) bool) {
 		filter(p.wanted(), earlier)(func(index int) bool { return yield(rangeOf(r.geometry, index)) })
 	})
-	r.dest.Follow(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
-		return p.sums.readBack(ctx, files, ranges, r.hasRead)
-	})
+	r.dest.Follow(ctx, r.readBack)
 	kept := func(index int) bool {
 		return earlier(index) || p.whole(index) && r.dest.InPlace(rangeOf(r.geometry, index))
 	}
@@ -79,6 +77,11 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 	return plan, nil
 }
 
+// readBack is a [dest.Check].
+func (r *reception) readBack(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
+	return r.pkg.sums.readBack(ctx, files, ranges, r.hasRead)
+}
+
 // mend plans to fetch some ranges again, which another program has changed.
 func (f *filling) mend(ranges []listing.Range) download.Plan {
 	f.Progress.Rename("mending the files that changed")
@@ -93,7 +96,7 @@ func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 		}
 	}
 	done := f.localWork(ctx)
-	err = f.dest.ReadyToCheck(ctx)
+	err = f.dest.ReadyToCheck(ctx, f.readBack)
 	if done(); err != nil {
 		return plan, err
 	}

@@ -260,7 +260,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 		r.Progress.Expect(bytes)
 		r.Progress.Rename("reading the files back")
 		defer r.Progress.Rename("syncing")
-		return r.pkg.sums.readBack(ctx, files, ranges, r.hasRead)
+		return r.readBack(ctx, files, ranges)
 	})
 	if r.Progress.Expect(0); err != nil {
 		return err
