@@ -47,7 +47,7 @@ func statusOf(s account.Status) Status {
 		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
-		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: Origin{s.Request.ID, s.Request.Name, ID(s.Request.By)},
+		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: originOf(s.Request),
 	}
 }
 

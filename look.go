@@ -18,6 +18,7 @@ type Preview struct {
 	FromName string     `json:"from_name,omitempty"` // the user's name for that contact
 	// FromMember is the name under which the network admitted the sender.
 	FromMember string `json:"from_member,omitempty"`
+	Request    Origin `json:"request,omitzero"` // the upload link by which it came
 	// Unused says that the delivery was given as a link that nobody has used.
 	Unused     bool      `json:"unused,omitempty"`
 	LinkLapses time.Time `json:"link_lapses,omitzero"` // unless it is used by then
@@ -42,7 +43,7 @@ func (c *Client) Look(ctx context.Context, delivery string) (Preview, error) {
 		if err != nil {
 			return Preview{}, err
 		}
-		return Preview{Delivery: id, Listing: list}.from(user, known.Sender, known.SenderName)
+		return Preview{Delivery: id, Request: originOf(account.OriginOf(known)), Listing: list}.from(user, known.Sender, known.SenderName)
 	})
 }
 

@@ -85,6 +85,8 @@ type Origin struct {
 	By   ID     `json:"by"`
 }
 
+func originOf(o account.Origin) Origin { return Origin{o.ID, o.Name, ID(o.By)} }
+
 // IsUploadLink reports whether text holds a whole upload link. [IsLink] is true of one too.
 func IsUploadLink(text string) bool { return network.IsUploadLink(text) }
 

@@ -46,3 +46,15 @@ They count them to the first seat of the member's invite, which matters only for
 
 The first fault run broke on both of its seeds. A house whose link was revoked just after its claim was told that the roster is "for the network's members only". The first version explained only a refused offer or handoff by the link; now every unexplained failure asks about it.
 `status` also failed for the house, since it asked who is withdrawn, which a guest may not.
+
+## A trial by another tester
+
+A model that had not written the code then tried the links as a studio and a house would. On real processes it tried kills, revocations, a lapse, a withdrawn member, and the replacement of all five record nodes during an upload.
+In fake time it ran 96 races of three homes for one link, with random kills, record nodes cut off, and revocations. It found no loss, and no link gave two deliveries. It found these faults in what users are told:
+
+| Seen | Now |
+|---|---|
+| A house that ran its send again after the studio had signed was told only to ask for a new link. If its first run was killed at the handoff, it would upload everything again | The message names the delivery, and says how to see whether it has arrived |
+| A revoked or spent link also printed that the roster is for members only | That line is left out |
+| `show DELIVERY`, which `request --revoke` recommends, gave a bare id as the sender | It names the link |
+| A `watch` without `--requests` said only "untrusted" | It names the flag |

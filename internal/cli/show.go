@@ -115,6 +115,9 @@ func (p preview) text() string {
 	if p.FromMember != "" {
 		fmt.Fprintf(&text, "member %s\n", printable.Text(p.FromMember))
 	}
+	if origin := originText(p.Request); origin != "" {
+		fmt.Fprintf(&text, "by     %s\n", origin)
+	}
 	if p.Title != "" {
 		fmt.Fprintf(&text, "title  %s\n", printable.Text(p.Title))
 	}

@@ -93,6 +93,8 @@ func printEvent(printer output.Printer, e baton.Event) error {
 	line := when(e.Time) + "  " + e.Text
 	if detail := cmp.Or(e.Error, printable.Text(e.Path)); detail != "" {
 		line += ": " + detail
+	} else if e.Kind == baton.EventUntrusted && e.Request != (baton.Origin{}) {
+		line += ": it came by an upload link, which needs --requests, and the link's maker in --from unless that is you"
 	}
 	return printer.Result("event", nil, line)
 }

@@ -114,6 +114,41 @@ func TestAHouseSendsWorkBack(t *testing.T) {
 	})
 }
 
+func TestTheMakerLearnsWhichLinkADeliveryCameBy(t *testing.T) {
+	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
+		path, _ := ct.Package(t, 1, 1000, 1)
+		link := s.request("North")
+		id := last[baton.Handoff](t, s.house(), send(path, link)...).Delivery.String()
+		ct.Check(t, ct.Want("the link in a look", last[baton.Preview](t, s.alice, "show", id).Request, baton.Origin{ID: link.ID, Name: "North", By: link.To}))
+		for want, args := range map[string][]string{
+			"the upload link for North": {"show", id},
+			"needs --requests":          {"watch", "--once", "--from", "bob", "--out", t.TempDir()},
+		} {
+			if said := s.alice.Run(t.Context(), args...).Stdout; !strings.Contains(said, want) {
+				t.Errorf("%s does not say %q:\n%s", args[0], want, said)
+			}
+		}
+	})
+}
+
+func TestAHouseThatTriesAgainLearnsThatItsWorkWentThrough(t *testing.T) {
+	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
+		path, want := ct.Package(t, 1, 1000, 1)
+		link, north := s.request("North", "--hold", "1m"), s.house()
+		id := last[baton.Handoff](t, north, send(path, link)...).Delivery
+		ct.Receive(t, s.alice, id.String(), want)
+		ct.Fails(t, north.Run(t.Context(), send(path, link)...), 3, "spent", "baton status "+id.Short())
+
+		ct.Eventually(t, time.Hour, func() error {
+			time.Sleep(time.Minute)
+			return ct.Want("released", last[baton.Status](t, north, "status", id.String()).Released, true)
+		})
+		late := north.Run(t.Context(), send(path, link)...)
+		ct.Fails(t, late, 3, "spent", "baton status "+id.Short())
+		ct.Check(t, ct.Want("the house is told of the roster", strings.Contains(late.Stderr, "roster"), false))
+	})
+}
+
 func TestARefusedSendLeavesTheLinkUnused(t *testing.T) {
 	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
 		ctx, north := t.Context(), s.house()

@@ -55,7 +55,8 @@ type Origin struct {
 	By   identity.ID `json:"by"`
 }
 
-func originOf(r *record.Record) Origin {
+// OriginOf returns zero for a delivery that came by no upload link.
+func OriginOf(r *record.Record) Origin {
 	if asked := r.Admitted.Requested(); asked != nil {
 		return Origin{asked.ID.String(), r.RequestName, asked.By}
 	}

@@ -107,7 +107,7 @@ func (v Viewer) Status(r *record.Record) Status {
 		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r),
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
-		Recipients: v.houses(r), Request: originOf(r),
+		Recipients: v.houses(r), Request: OriginOf(r),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()

@@ -6,6 +6,7 @@ package sender
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
@@ -33,6 +35,12 @@ func unusableFor(why error) error {
 		return nil
 	}
 	return withLinkHint(fault.NotFound.Errorf("the link can't be used: %s", strings.TrimPrefix(why.Error(), record.ErrConflict.Error()+": ")))
+}
+
+// errSpentOn names the delivery, since a house whose send was interrupted may not know that it went through.
+func errSpentOn(id delivery.ID) error {
+	return fault.WithHint(fault.NotFound.Errorf("the link is spent: it has handed off its one delivery, %s", id.Short()),
+		"`baton status "+id.Short()+"` shows whether that has arrived; to send more, ask for a new link")
 }
 
 func withLinkHint(err error) error {
@@ -118,7 +126,7 @@ func (s *send) usableLink(ctx context.Context) (wire.Filed, error) {
 	if err != nil {
 		return filed, err
 	} else if filed.Spent != (delivery.ID{}) {
-		return filed, unusableFor(record.ErrLinkSpent)
+		return filed, errSpentOn(filed.Spent)
 	}
 	return filed, unusableFor(filed.Filing.Allows(s.Home.Key.ID(), s.editor().nodesTime(ctx)))
 }
@@ -139,7 +147,7 @@ func (s *send) membership(ctx context.Context) (network.Membership, error) {
 func (s *send) giveUp(ctx context.Context, id delivery.ID) error {
 	known, err := s.readOf(ctx, id)
 	if known != nil && known.Certificate != nil {
-		return unusableFor(record.ErrLinkSpent)
+		return errSpentOn(id)
 	} else if known == nil || known.State != record.Uploading {
 		return err
 	}
@@ -151,7 +159,9 @@ func (s *send) giveUp(ctx context.Context, id delivery.ID) error {
 // link is of no more use, the record nodes may refuse any step: the roster, the offer or the handoff.
 func (s *send) explainByLink(ctx context.Context, failure error) error {
 	if s.link != nil && ctx.Err() == nil && fault.ClassOf(failure) == fault.Other {
-		if _, why := s.usableLink(ctx); fault.NotFound.Has(why) {
+		if _, why := s.usableLink(ctx); fault.NotFound.Has(why) && errors.Is(failure, follow.ErrOutsider) {
+			return why
+		} else if fault.NotFound.Has(why) {
 			return fmt.Errorf("%w\n%s", why, failure.Error())
 		}
 	}
