@@ -134,18 +134,26 @@ func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
 	for _, relay := range r.m.relays {
 		relay.wait.note(time.Hour, r.now, time.Second)
 	}
-	if r.m.measure(); r.m.queued() > tuning.LongestQueue || r.m.usual > tuning.LongestQueue {
+	if r.m.measure(); r.m.queued() > tuning.LongestQueue || r.m.usual != tuning.LongestQueue {
 		t.Errorf("slow holders have raised what is usual to %v, and the queue to %v", r.m.usual, r.m.queued())
 	}
 }
 
 func TestLongWaitsAreForgottenOnceTheirCauseHasPassed(t *testing.T) {
-	var w wait
-	now := time.Unix(1e9, 0)
-	for range 20 {
-		w.note(5*time.Second, now, 10*time.Second)
+	r := newRig(t, 3, 1, 0, time.Second)
+	for _, f := range r.fakes {
+		f.pullsNothing = true
 	}
-	if during, after := w.at(now.Add(time.Second)), w.at(now.Add(20*time.Second)); during != 5*time.Second || after != 0 {
+	r.run(time.Second)
+	for _, relay := range r.m.relays {
+		relay.wait.note(5*time.Second, r.now, 10*time.Second)
+	}
+	usualAfter := func(d time.Duration) time.Duration {
+		r.m.now = r.now.Add(d)
+		r.m.measure()
+		return r.m.usual
+	}
+	if during, after := usualAfter(time.Second), usualAfter(20*time.Second); during != 5*time.Second || after != 0 {
 		t.Errorf("what is usual is %v, and then %v", during, after)
 	}
 }
