@@ -109,3 +109,16 @@ Each lot then gets 150 Mbit/s, which is more than many relays' uplink. These are
 
 The third row gains nothing within a window, which sees only the sender's link. It is there for the copies: without it the worst reachable holders had about half of their rows at a stripe's end, and with it nearly all.
 Some outbound-only holders still fall far behind, and the rate halves for a second or two at each new stripe.
+
+## What colluders gain
+
+Uplinks are only declared, so a higher bar for first holders and spares could favour those who boast. So could a crowd's wider pool.
+I stopped `sim collusion --keepers 0 --size 300GB --tick 4m --tactics boast,shirk` at the handoff, on seeds 201 to 300, and counted what the sender had placed on the 1% who collude.
+That took a patched simulator, since it gives every delivery the pool of one recipient. Cells are their share of the copies, with a standard error of up to 0.1, and the lots in 224,000 of which they had all three.
+
+| | The placement of b613c1b | Today's |
+|---|---|---|
+| One recipient | 2.48%; 14 | 2.39%; 15 |
+| 40 recipients | 2.57%; 33 | 2.15%; 15 |
+
+The week with repair was not run again.
