@@ -223,7 +223,8 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		rescue = rescue || stuck
 		m.judgeCopy(h, fresh, stuck, blamed)
 		// Feeding does not help one that lacks what another has got. But a link that has nothing else to do tries it before a spare is due.
-		blamed = blamed || d.oldest >= 0 && l.passed().Has(d.oldest)
+		// One that is stuck and not to blame gets no successor, so it must be fed.
+		blamed = blamed || !stuck && d.oldest >= 0 && l.passed().Has(d.oldest)
 		if h.awaitsOthers() && !h.spared() && (!blamed || noSpare || m.timeLeft() == 0 && !d.late) {
 			rescue = m.feedIfDue(h, stuck, mayRescue && (!blamed || m.jammed())) || rescue
 		}
