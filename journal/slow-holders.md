@@ -84,8 +84,18 @@ Two holders with the same sources do not get the same service from a full uplink
 | It also follows what most holders owe, slows each row of a new holder, and suspends strikes | 1.61, 3.59 | 4.2 | 71% |
 | It ends when only the last few lots are left, and an idle link feeds those after 3 s | 1.32, 3.45 | 4.9 | 72% |
 
-The last row came from the scenario `full-uplinks`, in which one stalled lot waited out a jam that was over. `long-double` has not been run again.
-Letting relays build while holders lag by 30 s, not 15, is unproven too: in `long-short --load 2` a looser form of it built 72% for 65%, and sends took 1.063 for 1.059.
+The last row came from the scenario `full-uplinks`, in which one stalled lot waited out a jam that was over.
+Letting relays build while holders lag by 30 s, not 15, is unproven: in `long-short --load 2` a looser form of it built 72% for 65%, and sends took 1.063 for 1.059.
+
+| `long-double`: median and worst stretch | Sends | Receives | Drops |
+|---|---|---|---|
+| No allowance for a jam, seeds 9001 and 9002 | 1.072, 1.112 | 1.040, 1.094 | 156 |
+| None of this page's rules, seed 2001 | 1.027, 1.034 | 1.010, 1.018 | |
+| The final rules, seed 2001 | 1.025, 1.034 | 1.009, 1.015 | 1.2 |
+| Those, with 15 s in place of 30 | the same run, step for step | | |
+| Those, and recipients keep no further flows among busy holders (`BusySpread` of 1) | 1.021, 1.026 | 1.017, 1.030 | 0.8 |
+
+So the further flows take from senders about half of what they give recipients at the worst, and they stay.
 
 ## What is left
 
@@ -120,5 +130,7 @@ That took a patched simulator, since it gives every delivery the pool of one rec
 |---|---|---|
 | One recipient | 2.48%; 14 | 2.39%; 15 |
 | 40 recipients | 2.57%; 33 | 2.15%; 15 |
+| One recipient, and half of the relays outbound-only | 2.92%; 40 | 2.90%; 42 |
+| 40 recipients, likewise | 3.34%; 53 | 2.94%; 25 |
 
 The week with repair was not run again.
