@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/lies/front"
 )
 
-// Each keeper hears of the holders in another order, so they disagree on which holder of a lot refuses it.
+// All keepers hear of one holder, so each of its lots gets another copy. Then each keeper hears of all holders in another
+// order. They disagree on which holder of a lot refuses it, and a mender need not act on what only a few of them say.
 func TestFalseReportsOfRefusalsCostOneCopyOfALot(t *testing.T) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {
@@ -27,6 +29,22 @@ func TestFalseReportsOfRefusalsCostOneCopyOfALot(t *testing.T) {
 		defer accuser.Close()
 		relays := ct.Must(accuser.Roster(ctx))(t).Relays()
 		time.Sleep(time.Minute) // until every keeper knows the holders
+		var first identity.ID
+		ct.Check(t, first.UnmarshalText([]byte(o.holdersOf(0)[0].ID)))
+		its := o.holdersOf(0)[0].SignedLots()
+		for _, keeper := range relays {
+			ct.Check(t, accuser.Accuse(ctx, keeper.Peer(), id, first))
+		}
+		time.Sleep(pause)
+		least := map[int]int{}
+		for lot := range o.sound {
+			if least[lot] = copies; its[lot] != "" {
+				least[lot]++
+			}
+			if n := len(o.holdersOf(lot)); n != least[lot] {
+				t.Fatalf("after one report, lot %d has %d copies, not %d", lot, n, least[lot])
+			}
+		}
 		for round := range rounds {
 			for _, keeper := range relays {
 				for _, i := range random.Perm(len(relays)) {
@@ -35,7 +53,7 @@ func TestFalseReportsOfRefusalsCostOneCopyOfALot(t *testing.T) {
 			}
 			time.Sleep(pause)
 			for lot := range o.sound {
-				if n := len(o.holdersOf(lot)); n != copies+1 {
+				if n := len(o.holdersOf(lot)); n < least[lot] || n > copies+1 {
 					t.Fatalf("after %d rounds of reports, lot %d has %d copies", round+1, lot, n)
 				}
 			}
