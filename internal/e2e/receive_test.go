@@ -247,17 +247,19 @@ func TestReceiveRebuildsLotsThatLostEveryCopy(t *testing.T) {
 
 func TestReceiveWaitsForHoldersThatAreAway(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{})
-	p := sendParcel(t, c, 3, 5_000_000)
-	for _, relay := range c.Relays() {
-		ct.Check(t, relay.Kill())
-	}
-	ct.Fails(t, p.start("--timeout", "5s").Wait(), 75, "can't be reached")
-	p.wantState("receiving") // which holds off an expiry
-	waiting := p.start("--timeout", "1m")
-	restartAll(t, c.Relays())
-	ct.Check(t, waiting.Wait().Err())
-	ct.Check(t, p.want.Check(p.path))
+	ct.InFakeTime(t, func(t *testing.T) {
+		c := ct.Start(t, cluster.Options{})
+		p := sendParcel(t, c, 3, 5_000_000)
+		for _, relay := range c.Relays() {
+			ct.Check(t, relay.Kill())
+		}
+		ct.Fails(t, p.start("--timeout", "5s").Wait(), 75, "can't be reached")
+		p.wantState("receiving") // which holds off an expiry
+		waiting := p.start("--timeout", "1m")
+		restartAll(t, c.Relays())
+		ct.Check(t, waiting.Wait().Err())
+		ct.Check(t, p.want.Check(p.path))
+	})
 }
 
 // Of three relays one sends the last piece at a byte a second, and one sends

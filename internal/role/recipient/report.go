@@ -53,7 +53,8 @@ func (r *reception) report(ctx context.Context) {
 			signedAt, endedAt = time.Time{}, line.NextSeq // another command has ended the key's hold
 		}
 		// A run that is refused at once signs no progress, unless the release is near.
-		due := (now != signedFor || r.waiting.Load() || r.heldUp.Load()) && time.Since(signedAt) >= renewal && (r.opened.Load() || time.Since(began) > firstLook)
+		underWay := r.opened.Load() || r.waiting.Load() || time.Since(began) > firstLook
+		due := underWay && (now != signedFor || r.waiting.Load() || r.heldUp.Load()) && time.Since(signedAt) >= renewal
 		if t != nil {
 			last, bytes = max(last, t.ledger.step()), t.meter.verifiedBytes()
 			step := r.stepOf(min(bytes, t.chosenBytes))
