@@ -79,3 +79,12 @@ That run took 691 s. It is a lower bound: nine packages failed to link because t
 One test failed in it, because it waited for a state that passes: it asked a removed record node for advice, just before that node erased its key. It now asks a node that stays.
 
 Taking the network from the tests nearly broke CI on a new machine, where a quick test has to fetch an earlier release's modules. `scripts/fetch-modules` now does that first.
+
+## Flaky tests and their causes
+
+| Test | How often it failed | Cause | Mend |
+|---|---|---|---|
+| `TestReceiveWaitsForHoldersThatAreAway` | 2 of 40 | A receive without the file list signed its progress only after 5 s, and the test's timeout was 5 s. Our first guess, a stalled disk, was wrong: in fake time it failed 160 times of 160. | A receive signs as soon as it waits for holders. It then passed 80 of 80. |
+| `TestFalseReportsOfRefusalsCostOneCopyOfALot` | 4 of 25 on one core | It made the keepers disagree and still wanted a further copy of every lot, but a mender acts only on a majority. | It wants exact counts after a report on which all agree, and keeps the upper bound where they don't. A second model reviewed that. It passed 42 of 42. |
+| `TestEachStepOnTheWayToANodeIsNamedWhenItFails` | once | The port of a closed server was given to another of the test's proxies. | `ct.ClosedPort` keeps the port taken. |
+| `TestAReaderFindsTheQuickerWayAlsoWhenThatChanges` | often | A change to the reader left it no margin, and fake time does not fix the order of goroutines. | The reader tries single reads again sooner. The worst of 200 runs is 0.988, against a limit of 0.95. |
