@@ -22,9 +22,6 @@ const (
 	// each piece goes to another relay, on a flow that has to gather speed.
 	PullSpread = 2.0
 	PutSpread  = 6.0
-	// LastSpread stands for PullSpread near the end of a recipient's download. More flows than that hide no more
-	// slow holders, and only cut the pieces smaller.
-	LastSpread = 3 * PullSpread
 	// Lasting is the time left above which that lower bound holds, and gauges are checked. A check costs
 	// up to half a second, and near the end many flows hide a slow holder.
 	Lasting = time.Minute
