@@ -54,12 +54,16 @@ On two fresh seeds of `long-short --load 2`, the median and worst long receive t
 ### What they cost on far and slow links
 
 Long windows had lost on a lossy link before, so the final rule ran there on real processes. Commit 6542798 and b613c1b ran side by side on a busy machine, three times each.
-Each transfer lasts over a minute, so the rule applies. Neither change costs time. The recipient on the lossy link peaks about 8 MB higher, at 94 to 100 MB.
+Each transfer lasts over a minute, so the rule applies. Neither change costs time. The recipient on the lossy link peaks about 10 MB higher, at 85 to 100 MB.
 
 | `batonlab far` | Build | Send, s | Receive, s | The recipient's CPU-seconds |
 |---|---|---|---|---|
 | `--size 300MB --link 30Mbit --rtt 200ms --loss 2 --congestion cubic` | b613c1b | 89.6, 89.9, 90.1 | 86.4, 86.6, 86.7 | 4.1 to 4.2 |
 | | 6542798 | 89.5, 90.0, 91.1 | 85.9, 86.5, 86.7 | 2.7 to 2.8 |
+| The same with BBR | b613c1b | 89.4, 89.6, 91.8 | 86.3, 86.4, 86.6 | 3.4 to 3.6 |
+| | 6542798 | 89.6, 90.2, 90.4 | 85.9, 85.9, 86.3 | 2.4 to 3.0 |
+| `--size 10MB --link 1Mbit --rtt 40ms --queue 800ms` | b613c1b | 90.8, 90.8, 91.2 | 86.3, 86.5, 87.0 | 0.5 to 0.6 |
+| | 6542798 | 90.0, 90.4, 90.8 | 85.5, 85.9, 86.9 | 0.5 |
 | `--size 18MB --link 2Mbit --rtt 200ms` | b613c1b | 81.3, 81.5, 84.5 | 77.8, 77.8, 78.0 | 0.65 |
 | | 6542798 | 81.6, 81.9, 82.2 | 77.5, 77.8, 78.2 | 0.57 |
 
@@ -72,6 +76,45 @@ It is at its bound of 496, and closes a flow that was in use a moment ago in ord
 |---|---|---|
 | Close a flow for that purpose only after 5 s of idleness (modelled, four seeds) | 740 to 820, for 5,200 to 6,200 | The receive ended 0.3 to 0.6 s later. The model does not charge for a handshake's processor time |
 | The lower floor of flows until 5 s before the end, and quicker fading while the link is full (real) | 2,500 to 3,000 | None in three runs, and the recipient took a fifth less CPU. It was not tried with slow holders or loss, where such rules lost before |
+
+Two more rules were built in commit 6b07d91, and taken back. With the first, a peer that has three flows gets another only in place of one that has been idle for 2 s.
+With the second, a download's floor of n flows falls to six times the root of n in its last minute. The modelled receives need 25 s at 1 Gbit/s from 32 holders, and ran on three seeds.
+
+| Rule | Dials | Seconds over the link's time |
+|---|---|---|
+| Neither | 5,700 to 5,900 | 1.40 to 1.59 |
+| The wait of 2 s | 1,500 to 1,600 | 2.00 to 2.03 |
+| The lower floor | 1,800 to 3,200 | 1.30 to 1.40 |
+| Both | 1,200 to 1,500 | 1.37 to 1.52 |
+
+Both together were level on six seeds of `seeded small`. But the lower floor fails `TestADownloadMayBeginAtAnyStripe`, whose holders are near: one of its five downloads took 15.4 s for 14.7.
+So the wait ran alone on real processes, with `--size 1700MB`, in turns on a very busy machine.
+
+| Build | Dials | The recipient's CPU-seconds | Its stretch | Most memory of sender; recipient, MB |
+|---|---|---|---|---|
+| b613c1b | 2,400 to 2,700 | 12.6, 13.0, 11.9 | 1.40, 1.37, 1.27 | 363 to 373; 192 to 211 |
+| Neither rule | 2,700 to 2,900 | 9.2, 8.6, 7.9 | 1.27, 1.24, 1.32 | 378 to 381; 183 to 203 |
+| The wait | 1,000 to 1,200 | 7.3, 7.1, 5.7 | 1.30, 1.28, 1.20 | 376 to 383; 185 to 202 |
+
+It saves two CPU-seconds, and probably costs half a second of the user's time. A download wants so many flows only in its last minute, so the saving would not grow with the package.
+The next thing to try is both rules, with the lower floor only among far holders.
+
+## Where the rest goes
+
+These are shares of Go's CPU profiles, from one run each on a busy machine: 800 MB at 50 Mbit/s, and 1.7 GB at 1 Gbit/s. No single waste is left.
+
+| At 50 Mbit/s | Sender | Recipient | Relay |
+|---|---|---|---|
+| Ciphers, hashes, sums, parity and signatures | 40% | 19% | 21% |
+| Reading and writing sockets | 7% | 16% | 12% |
+| Files | 11% | 9% | 18% |
+| Go's scheduler | 11% | 10% | 10% |
+| Allocation | 5% | 4% | 4% |
+
+At 1 Gbit/s, handshakes take 7% of a recipient and 9% of a relay, and planning takes 10% of a recipient.
+
+**`batonlab far` overstates two roles, since its files are on tmpfs.** A sender reads such a source twice, and seals and hashes it again. That was 24% of its time at 1 Gbit/s, which only senders from shares and the like pay.
+A relay spends 6 to 7% in `fallocate`, for which tmpfs takes the memory at once.
 
 ## With no limit on the link
 
@@ -88,3 +131,21 @@ Without the read-back, a receive took 1.56 to 1.62 s in the four runs of six in 
 | Both, with 64 open pieces and 32 MB waiting for the disk | 1.50 | too little, and a kill would lose more |
 
 None was kept. The disk took about 1.5 GB/s in these receives and 3 GB/s in the handoffs, so something else holds a receive back. I did not find it.
+
+### Timelines
+
+One send and one receive of 700 MiB ran under Go's execution trace. The machine and its disk were very busy, so the trace shows what waits for what, and not how long that takes on a quiet one.
+
+| Receive | From, ms | What it waits for |
+|---|---|---|
+| Start, record and file list | 0 | 13 syncs, one after another: 7 for the home's notes on places, 4 for the memo, and 2 for the destination. They took 200 ms of these 280 |
+| The first quarter of the bytes | 280 | Writes through the page cache, at 1 GB/s, until the disk is judged fast |
+| The rest | 500 | Direct writes, about 16 at a time, of 16 ms each |
+| Sync, rename and receipt | 1,030 | Nothing: 15 ms |
+
+The send made its last sync before the upload at 40 ms, and had encoded all rows at 810 ms. Then the sync of its journal took 827 ms, on the disk that it shares with the relays. No relay can sign before that.
+The handoff followed 70 ms later. In the one relay that I read, the writers spent 96% of their time in system calls in `sync_file_range`, for lots that are kept in the cache.
+
+In two more receives, one thread nearly always waited in the kernel's throttle for background writes (`rq_qos_wait`). That is probably the sweep, which would then take a fast disk for a slow one.
+
+These are suspects, and none has been timed on a quiet machine: the serial syncs at the start, that throttle, and the relays' early writeback.
