@@ -149,3 +149,13 @@ The handoff followed 70 ms later. In the one relay that I read, the writers spen
 In two more receives, one thread nearly always waited in the kernel's throttle for background writes (`rq_qos_wait`). That is probably the sweep, which would then take a fast disk for a slow one.
 
 These are suspects, and none has been timed on a quiet machine: the serial syncs at the start, that throttle, and the relays' early writeback.
+
+## Many files
+
+`batonlab bench --size 250MB --files 500000 --relays 6 --dir /dev/shm` ran in turns on a busy machine. A million files have not been timed again.
+The later build is commit 068b4f4. Its sender takes a fifth more CPU, and I did not find out why.
+
+| Build | Send, s | Receive, s | CPU-seconds of sender; recipient | Their most memory, MB |
+|---|---|---|---|---|
+| b613c1b | 9.6, 13.1, 13.5 | 18.5, 21.6, 26.1 | 27 to 28; 47 to 51 | 282; 254 |
+| Later | 14.4, 12.2 | 11.6, 10.2 | 32 to 35; 37 to 39 | 297; 289 |
