@@ -157,6 +157,15 @@ func TestTheRollCallsDialsCallNoSoundRelayDown(t *testing.T) {
 	}
 }
 
+// In this seed two of the four open ports are lost during two sends.
+func TestASendEndsOnceThereAreEnoughOpenPortsAgain(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	if result := randomHomes.Run(7200258, nil); result.Broken != nil {
+		t.Error(result.Broken)
+	}
+}
+
 // In these seeds all the holders of some lots that answer the roll call are outbound-only.
 func TestASendGivesEveryLotAReachableHolder(t *testing.T) {
 	long.Only(t)
