@@ -71,7 +71,6 @@ func (r *rig) watch(lasts time.Duration) (s steady) {
 
 func (l lasting) start(tb testing.TB, seed uint64, push bool) *rig {
 	l.bytes, l.push = int64(1800*world.PayloadRate(l.link.Down)), push
-	l.runs = !push
 	r := newRig(tb, seed, l.trial)
 	r.world.After(20*time.Second, func() { r.node.Lengthen(l.longer) })
 	for i := range l.others {
@@ -87,6 +86,7 @@ func BenchmarkLasting(b *testing.B) {
 		for _, l := range lastings {
 			b.Run(way+"/"+l.name, func(b *testing.B) {
 				var first, turn, later steady
+				l.runs = way == "pull"
 				for seed := range uint64(b.N) {
 					r := l.start(b, seed+1, way == "push")
 					first, turn, later = first.plus(r.watch(20*time.Second)), turn.plus(r.watch(40*time.Second)), later.plus(r.watch(60*time.Second))
@@ -113,13 +113,15 @@ func (s steady) plus(t steady) steady {
 // Every pong is slower on the new route, as if the link were full.
 func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 	for _, l := range lastings {
-		for _, push := range []bool{false, true} {
+		for _, way := range []string{"pull", "pull-in-runs", "push"} {
 			if l.longer == 0 {
 				continue
 			}
-			t.Run(fmt.Sprint(l.name, "/push=", push), func(t *testing.T) {
+			t.Run(l.name+"/"+way, func(t *testing.T) {
 				t.Parallel()
-				r := l.start(t, 7, push)
+				l := l // each way changes its own
+				l.runs = way == "pull-in-runs"
+				r := l.start(t, 7, way == "push")
 				r.watch(time.Minute)
 				if later := r.watch(time.Minute); later.share < 0.85 {
 					t.Errorf("it uses %.2f of the link, with %.0f flows", later.share, later.flows)
