@@ -33,6 +33,7 @@ type parcel struct {
 	source string
 	users  []*traveller
 	to     []string // on the sender's machine
+	absent []string // those of them who never come
 }
 
 // A traveller is a user with one transfer.
@@ -74,6 +75,12 @@ func (r *run) prepare(ctx context.Context) error {
 		r.users[i].user, err = r.network.Join(ctx, r.users[i].port.Host)
 		return err
 	})
+	for _, t := range r.users {
+		if count := len(r.Deliveries[t.number].Crowd); err == nil && t.sends() && count > 0 {
+			t.absent, err = r.network.JoinMany(ctx, t.port.Host, count)
+			t.to = slices.Clone(t.absent)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -104,7 +111,7 @@ func (r *run) pack(ctx context.Context, sender *traveller) (err error) {
 	if err == nil && sender.to != nil {
 		r.clients.History.Add(history.Event{Job: &history.Job{
 			Number: int64(sender.number + 1), Bytes: sender.bytes, Tree: client.Tree(sender.source),
-			From: sender.user.ID, To: sender.to, Copies: r.Copies, Keep: r.Keep,
+			From: sender.user.ID, To: sender.to, Absent: sender.absent, Copies: r.Copies, Keep: r.Keep,
 		}})
 	}
 	return err

@@ -29,18 +29,23 @@ type Homes struct {
 	Stored   int64 `json:"stored"`   // on all relays, at the end
 	Outbound int64 `json:"outbound"` // of that, on outbound-only ones
 	Spliced  int64 `json:"spliced"`  // for senders, recipients and relays
+	Holders  int   `json:"holders"`  // the relays that store more than their own few files
 }
 
 // Note adds one relay.
 func (h *Homes) Note(outboundOnly bool, stored, spliced int64) {
+	const ownFilesBytes = 1 << 20
 	if h.Add(Homes{Stored: stored, Spliced: spliced}); outboundOnly {
 		h.Outbound += stored
+	}
+	if stored > ownFilesBytes {
+		h.Holders++
 	}
 }
 
 // Add adds another run, or another part of one.
 func (h *Homes) Add(other Homes) {
-	*h = Homes{h.Stored + other.Stored, h.Outbound + other.Outbound, h.Spliced + other.Spliced}
+	*h = Homes{h.Stored + other.Stored, h.Outbound + other.Outbound, h.Spliced + other.Spliced, h.Holders + other.Holders}
 }
 
 // Shares returns the outbound-only relays' share of what is stored, and what was spliced
@@ -58,6 +63,6 @@ func (h Homes) Shares(outcomes []Outcome) (stored, spliced float64) {
 // Write prints those, if any relay was outbound-only.
 func (h Homes) Write(to io.Writer, outcomes []Outcome) {
 	if stored, spliced := h.Shares(outcomes); h.Outbound > 0 {
-		fmt.Fprintf(to, "outbound-only relays: %.1f%% of what is stored; spliced: %.1f%% of what recipients fetched\n", 100*stored, 100*spliced)
+		fmt.Fprintf(to, "outbound-only relays: %.1f%% of what is stored; spliced: %.1f%% of what recipients fetched; %d relays hold over 1 MiB\n", 100*stored, 100*spliced, h.Holders)
 	}
 }

@@ -50,7 +50,7 @@ func TestEveryClassIsThereAndThePeakIsHigh(t *testing.T) {
 
 // Figures of different builds compare only while this holds.
 func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
-	first, homes, fleet, lasting, slow := sha256.New(), sha256.New(), sha256.New(), sha256.New(), sha256.New()
+	first, homes, fleet, lasting, slow, rush := sha256.New(), sha256.New(), sha256.New(), sha256.New(), sha256.New(), sha256.New()
 	for _, name := range Names() {
 		w, hash := named(t, name, 1), first
 		switch {
@@ -60,6 +60,8 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 			hash = fleet
 		case strings.HasPrefix(name, "slow-holders") || name == roomyOverload:
 			hash = slow
+		case strings.HasPrefix(name, "rush"):
+			hash = rush
 		case w.TimeScale != 0:
 			hash = lasting
 			fmt.Fprint(hash, w.TimeScale, w.DownOverUp)
@@ -69,7 +71,7 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 			fmt.Fprint(hash, d.Bytes/1000, d.Sender, d.Recipients)
 		}
 	}
-	if got, want := fmt.Sprintf("%x %x %x %x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8], fleet.Sum(nil)[:8], lasting.Sum(nil)[:8], slow.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00 31719d487007a0a5 2fbf5b38e521563f f6d552cad3fc14fb"; got != want {
+	if got, want := fmt.Sprintf("%x %x %x %x %x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8], fleet.Sum(nil)[:8], lasting.Sum(nil)[:8], slow.Sum(nil)[:8], rush.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00 31719d487007a0a5 2fbf5b38e521563f f6d552cad3fc14fb"; got != want {
 		t.Errorf("the workloads hash to %s, not %s", got, want)
 	}
 }

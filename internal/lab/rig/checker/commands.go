@@ -156,7 +156,7 @@ func (c *checker) checkDelivered(d *delivery) {
 			if succeeded(d.runs(history.Revoke, who)).Before(began(runs)) {
 				c.broke(Revoked, "%.10s was revoked before it asked for %.12s, and got it", who, d.id)
 			}
-		} else if !d.excused(who, never) {
+		} else if asked := len(runs) > 0 || !slices.Contains(d.Absent, who); asked && !d.excused(who, never) {
 			c.broke(Lost, "%.12s (job %d) was handed off, and %.10s did not get it in %d runs", d.id, d.Bytes, who, len(runs))
 		}
 	}

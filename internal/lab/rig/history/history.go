@@ -68,6 +68,8 @@ type Job struct {
 	To     []string      `json:"to"`
 	Copies int           `json:"copies"`
 	Keep   time.Duration `json:"keep,omitempty"`
+	// Absent has those of To who never ask for it.
+	Absent []string `json:"absent,omitempty"`
 	// Houses has, for those of To that are links or teams, the users who act for them.
 	Houses map[string][]string `json:"houses,omitempty"`
 	// Allowed names the only relays that may hold it, if it is restricted.

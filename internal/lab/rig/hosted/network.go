@@ -41,6 +41,8 @@ type Network struct {
 	TimeScale int
 	Desk      *Host // where the operator's commands run, on the first machine; nil is this process's own namespace
 	Board     Board // every machine makes the same calls, and each does the part of its own hosts
+	// InGroups has the relays of a region share one invite, which is quicker. Builds before 2609d00 can't make such.
+	InGroups bool
 
 	Records, Relays []*Node
 	dev             *cluster.Cluster
@@ -142,9 +144,13 @@ func (w *Network) Start(ctx context.Context, records, relays []*Host) error {
 	if err := w.startRecords(ctx); err != nil {
 		return err
 	}
+	groups, err := w.inviteGroups(ctx)
+	if err != nil {
+		return err
+	}
 	var started atomic.Int32
-	err := Each(len(relays), func(i int) error {
-		err := w.startRelay(ctx, i)
+	err = Each(len(relays), func(i int) error {
+		err := w.startRelay(ctx, i, groups[i%len(groups)])
 		if err == nil && !relays[i].Remote {
 			started.Add(1)
 		}
@@ -221,10 +227,30 @@ func (w *Network) startRecords(ctx context.Context) (err error) {
 	return err
 }
 
+// inviteGroups returns each region's invite, which is empty if each relay gets its own.
+func (w *Network) inviteGroups(ctx context.Context) (tokens []string, err error) {
+	tokens = make([]string, len(regions))
+	for i, region := range regions {
+		if w.InGroups && err == nil {
+			tokens[i], err = w.inviteMany(ctx, region, len(w.Relays), "--volunteers", region, "--region", region)
+		}
+	}
+	return tokens, err
+}
+
+// inviteMany returns one invite for count members, on every machine.
+func (w *Network) inviteMany(ctx context.Context, name string, count int, args ...string) (string, error) {
+	return w.share(ctx, 0, "the invite of "+name, func() (string, error) {
+		return said(w.operate(ctx, append([]string{"invite", "--count", strconv.Itoa(count)}, args...)...))
+	})
+}
+
 // startRelay tells an outbound-only relay nothing. It finds that out for itself.
-func (w *Network) startRelay(ctx context.Context, i int) error {
+func (w *Network) startRelay(ctx context.Context, i int, token string) (err error) {
 	n := w.Relays[i]
-	token, err := w.invite(ctx, n.Host, "--relay", "volunteer-"+strconv.Itoa(i), "--region", regions[i%len(regions)])
+	if token == "" {
+		token, err = w.invite(ctx, n.Host, "--relay", "volunteer-"+strconv.Itoa(i), "--region", regions[i%len(regions)])
+	}
 	if err != nil || n.Host.Remote {
 		return err
 	}
@@ -286,6 +312,23 @@ func (w *Network) Join(ctx context.Context, h *Host) (user *cluster.User, err er
 		}
 	}
 	return user, w.Board.Post(ctx, "the id of "+h.Name, user.ID)
+}
+
+// JoinMany makes count more users on h, and returns their ids if that is local. They can be named, but run nothing.
+func (w *Network) JoinMany(ctx context.Context, h *Host, count int) ([]string, error) {
+	name := "beside-" + h.Name
+	token, err := w.inviteMany(ctx, name, count, "--user", name)
+	if err != nil || h.Remote {
+		return nil, err
+	}
+	ids := make([]string, count)
+	return ids, Each(count, func(i int) error {
+		user := w.on(h)
+		user.Home = filepath.Join(w.Dir, name, strconv.Itoa(i))
+		joined, err := cluster.Last[struct{ ID string }](user.JSON(ctx, "join", token))
+		ids[i] = joined.ID
+		return err
+	})
 }
 
 // IDOf waits for the user on h to have joined.
