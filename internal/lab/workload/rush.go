@@ -16,8 +16,8 @@ type smallRush struct {
 	mbit          float64 // of each user
 }
 
-// The first has a pool of 640 and more, and the second is for trying the rig on a few cores.
-var smallRushes = []smallRush{{800, 4e9, 360, 8, 200}, {24, 100e6, 6, 3, 20}}
+// The first has enough relays for 640 holders, and the second is for trying the rig on a few cores.
+var smallRushes = []smallRush{{1500, 4e9, 400, 6, 200}, {24, 100e6, 6, 3, 20}}
 
 func (s smallRush) name() string { return fmt.Sprint("rush-", s.relays) }
 

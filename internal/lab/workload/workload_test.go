@@ -71,7 +71,7 @@ func TestTheWorkloadsStayAsTheyAre(t *testing.T) {
 			fmt.Fprint(hash, d.Bytes/1000, d.Sender, d.Recipients)
 		}
 	}
-	if got, want := fmt.Sprintf("%x %x %x %x %x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8], fleet.Sum(nil)[:8], lasting.Sum(nil)[:8], slow.Sum(nil)[:8], rush.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00 31719d487007a0a5 2fbf5b38e521563f f6d552cad3fc14fb 19bc156f93bd0b83"; got != want {
+	if got, want := fmt.Sprintf("%x %x %x %x %x %x", first.Sum(nil)[:8], homes.Sum(nil)[:8], fleet.Sum(nil)[:8], lasting.Sum(nil)[:8], slow.Sum(nil)[:8], rush.Sum(nil)[:8]), "a2f1aa880f0ded74 ad20758473635a00 31719d487007a0a5 2fbf5b38e521563f f6d552cad3fc14fb 203e81626416b42d"; got != want {
 		t.Errorf("the workloads hash to %s, not %s", got, want)
 	}
 }
