@@ -1,24 +1,22 @@
 package checker
 
 import (
+	"slices"
 	"testing"
-
-	"baton/internal/lab/rig/history"
 )
 
 func TestOnlyAnAbsentRecipientWhoNeverAskedMayGoWithout(t *testing.T) {
-	neverComes := func(s story) {
-		for name := range s {
-			if name != "job" && name != "send" && name != "census" {
-				delete(s, name)
-			}
+	for _, c := range []struct{ absent, asks, lost bool }{{false, false, true}, {true, true, true}, {true, false, false}} {
+		s := goodStory()
+		if s.loseDelivery(); c.absent {
+			s["job"].Job.Absent = []string{"bo"}
 		}
-		s["setting"] = &history.Event{Setting: &history.Setting{Unwatched: true}}
+		if !c.asks {
+			delete(s, "killed")
+			delete(s, "receive")
+		}
+		if broken := s.broken(0); slices.Contains(broken, Lost) != c.lost {
+			t.Errorf("%+v: broke %v", c, broken)
+		}
 	}
-	absent := func(s story) { s["job"].Job.Absent = []string{"bo"} }
-	wantCaught(t, map[string]plant{
-		"expected":            {neverComes, []Rule{Lost}},
-		"absent":              {func(s story) { neverComes(s); absent(s) }, nil},
-		"absent, but it asks": {func(s story) { s.loseDelivery(); absent(s) }, []Rule{Lost}},
-	})
 }
