@@ -63,6 +63,6 @@ func (h Homes) Shares(outcomes []Outcome) (stored, spliced float64) {
 // Write prints those, if any relay was outbound-only.
 func (h Homes) Write(to io.Writer, outcomes []Outcome) {
 	if stored, spliced := h.Shares(outcomes); h.Outbound > 0 {
-		fmt.Fprintf(to, "outbound-only relays: %.1f%% of what is stored; spliced: %.1f%% of what recipients fetched; %d relays hold over 1 MiB\n", 100*stored, 100*spliced, h.Holders)
+		fmt.Fprintf(to, "outbound-only relays: %.1f%% of what is stored; spliced: %.1f%% of what recipients fetched; in all runs together, %d relays hold over 1 MiB\n", 100*stored, 100*spliced, h.Holders)
 	}
 }
