@@ -89,7 +89,8 @@ The model's user had cores for only 8.3 Gbit/s. A user with a faster link now ha
 The first model knew beforehand which holders could be punched. The scheduler now finds out beside the work, and the model charges 13 round trips for a first punch, 4 for a later one, and 10 s for one that fails.
 When every hole closed at once, a test download ended 15 s late, because the silence of many peers is usually taken for the link's own queue. That excuse does not apply to a punched peer now.
 
-## Open: relays that are nearly full
+## Relays that are nearly full
 
 More flows use more of the relays' uplink. On `long-short --load 2`, seed 3, a trial build raised the reachable uplinks from 90% busy to 93%. Its median receive went from 1.012 to 1.010, and its worst from 1.019 to 1.025.
-A later build, with other changes too, gave the receives of `long-double` 1.040 and 1.094 on seeds 9001 and 9002. Whether the further flows cause that is not known. Setting `BusySpread` to 1 would show it.
+A later build, with other changes too, gave the receives of `long-double` 1.040 and 1.094 on seeds 9001 and 9002.
+The further flows were suspected, wrongly. With the senders' rules mended, seed 2001 gives 1.009 and 1.015, and with `BusySpread` at 1 it gives 1.017 and 1.030. The sends pay a little for them: 1.025 and 1.034, against 1.021 and 1.026.

@@ -27,3 +27,9 @@ Drawing fewer lasting faults would have changed many seeds, and lost the receive
 | The test of a longer route used only downloads in runs | The old form, which does not count unread bytes, still passes. | Downloads without runs had lost their test. It now has both kinds. |
 | The least number of flows among busy holders went from 45 to 40 | The rule now gives 41, and the bound among idle holders is still 30. | It still tells the two apart. |
 | `random-homes` punches on odd seeds | The faults and the promises are the same. | As strict for each seed, but only half of the seeds now go without punches. |
+
+## The runs after both mends
+
+No promise was broken in 10,000 seeds of `random` from 7600001, 5,000 each of `random-harsh` and `random-passing` from 7500001, and 3,000 of `random-homes` (the first 300 of each thousand from 7700001).
+
+One seed had suggested that `jam` was worse. On seeds 7301 to 7303, just before these mends, its sends had a median of 1.153 and a worst of 1.63, against 1.190 and 2.75 for b613c1b.
