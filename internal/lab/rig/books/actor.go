@@ -36,7 +36,8 @@ type actor struct {
 
 	mu    sync.Mutex
 	state state
-	held  map[delivery.ID]delivery.LotSet
+	held  map[delivery.ID]custody.Placement
+	told  map[delivery.ID]signed.Message // the announcements since its last start
 }
 
 // A state is what changes in an actor's entry.
@@ -55,6 +56,7 @@ func (a *actor) restart() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	rand.Read(a.state.boot[:])
+	a.told = map[delivery.ID]signed.Message{}
 }
 
 func (a *actor) reportSpace() {
@@ -63,17 +65,33 @@ func (a *actor) reportSpace() {
 	a.state.free = capacity - mathrand.Int64N(capacity/16)
 }
 
-func (a *actor) hold(id delivery.ID, lots delivery.LotSet) {
+func (a *actor) hold(id delivery.ID, placed custody.Placement) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.held[id] = lots
+	a.held[id] = placed
 }
 
-func (a *actor) record(id delivery.ID, nonce custody.Nonce) (signed.Message, bool) {
+// custody shows the placement too, without which no copy counts.
+func (a *actor) custody(id delivery.ID, nonce custody.Nonce) (wire.CustodyReply, bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	lots, held := a.held[id]
-	return a.troupe.Sign(a.Key, custody.Record{Delivery: id, Boot: a.state.boot, Seq: 1, Lots: lots, Nonce: nonce}), held
+	placed, held := a.held[id]
+	return wire.CustodyReply{Record: a.record(id, nonce), Placement: placed}, held
+}
+
+// announcement signs once, so that a played keeper answers as quickly as a real one.
+func (a *actor) announcement(id delivery.ID) signed.Message {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, ok := a.told[id]; !ok {
+		a.told[id] = a.record(id, custody.Nonce{})
+	}
+	return a.told[id]
+}
+
+// record needs a.mu.
+func (a *actor) record(id delivery.ID, nonce custody.Nonce) signed.Message {
+	return a.troupe.Sign(a.Key, custody.Record{Delivery: id, Boot: a.state.boot, Seq: 1, Lots: a.held[id].Lots, Nonce: nonce})
 }
 
 // listen answers dial-backs, probes and lookups until ctx ends.
@@ -84,8 +102,8 @@ func (a *actor) listen(ctx context.Context) error {
 	})
 	transport.Handle(mux, wire.Custody, func(_ context.Context, _ identity.ID, q wire.CustodyRequest) (wire.CustodyReply, error) {
 		a.troupe.probes.Add(1)
-		if m, held := a.record(q.Delivery, q.Nonce); held {
-			return wire.CustodyReply{Record: m}, nil
+		if reply, held := a.custody(q.Delivery, q.Nonce); held {
+			return reply, nil
 		}
 		return wire.CustodyReply{}, wire.Unknown.Refuse("no lot of it is here")
 	})

@@ -9,7 +9,6 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
-	"baton/internal/remote/holder"
 )
 
 // prompter is the number of a relay that never leaves, in the process that plays the holders.
@@ -33,17 +32,15 @@ func (h *holdings) of(id delivery.ID) []*actor {
 	return h.holders[id]
 }
 
-// lookup answers as a keeper would that has just probed every holder. Without it, the
+// lookup answers as a keeper would that has heard from every holder. Without it, the
 // record nodes would take each delivery for lost, and ask every relay about it.
 func (a *actor) lookup(ctx context.Context, _ identity.ID, q wire.LookupRequest) (reply wire.LookupReply, _ error) {
 	t := a.troupe
 	if t.First > prompter {
 		return transport.Do(ctx, t.actors[1%t.Count].client, network.Peer{ID: t.Relay(prompter).ID(), Addr: t.addr(prompter)}, wire.Lookup, q)
 	}
-	nonce := holder.NewNonce()
 	for _, h := range t.holdings.of(q.Delivery) {
-		m, _ := h.record(q.Delivery, nonce)
-		reply.Records = append(reply.Records, m)
+		reply.Records = append(reply.Records, h.announcement(q.Delivery))
 	}
 	return reply, nil
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"baton/internal/connect/transport"
-	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
 	"baton/internal/core/placement"
@@ -27,8 +26,8 @@ const (
 	// log scale, and one in n has n recipients or more.
 	leastBytes, mostBytes = 100e6, 20e9
 	mostRecipients        = 40
-	largestHolders        = 640
-	progressSteps         = 19 // of the largest; the others' recipients report once
+	largestHolders        = timedSize - timedSize/passerBy // all that hold lots
+	progressSteps         = 19                             // of the largest; the others' recipients report once
 )
 
 // A user calls as the real client does.
@@ -115,8 +114,7 @@ func (r *run) handOff(ctx context.Context, p *parcel) error {
 	propose("name recipients", p.NameAll(members(p.recipients, func(u *user) *recordtest.Member { return u.Member })...)...)
 	roll := p.RollCall(members(p.holders, func(a *actor) *recordtest.Member { return a.Member }))
 	for i, a := range p.holders {
-		receipt, _ := signed.Decode[custody.Record](roll.Receipts[i].Record) // it was just encoded
-		a.hold(p.ID, receipt.Lots)
+		a.hold(p.ID, roll.Placements[i])
 	}
 	r.troupe.holdings.set(p.ID, p.holders)
 	if err == nil && p.keeper != nil {
@@ -137,7 +135,7 @@ func members[T any](all []T, member func(T) *recordtest.Member) (members []*reco
 func (r *run) tellKeeper(ctx context.Context, p *parcel, grant statement.Grant) error {
 	publish := wire.PublishRequest{Grant: grant}
 	for _, a := range p.holders {
-		m, _ := a.record(p.ID, custody.Nonce{})
+		m := a.announcement(p.ID)
 		publish.Receipts = append(publish.Receipts, m)
 		client := transport.NewClient(a.Key, a.client.Link())
 		err := r.watch.time(ctx, "keeper: announce", func() error {

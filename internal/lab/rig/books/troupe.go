@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
@@ -79,7 +80,7 @@ func (t *troupe) enrol(ctx context.Context) error {
 	for i := range t.actors {
 		group.Go(func() error {
 			life, leave := context.WithCancel(ctx)
-			a := &actor{Member: t.Relay(t.First + i), troupe: t, addr: t.addr(t.First + i), leave: leave, held: map[delivery.ID]delivery.LotSet{}}
+			a := &actor{Member: t.Relay(t.First + i), troupe: t, addr: t.addr(t.First + i), leave: leave, held: map[delivery.ID]custody.Placement{}}
 			a.client, t.actors[i] = transport.NewClient(a.Key, &transport.Link{}), a
 			a.restart()
 			a.reportSpace()
