@@ -39,7 +39,7 @@ type Config struct {
 	Window    *holder.Window // which censuses at once share
 	// Routine is for a record node, which asks about every delivery again and again, and is given no pieces.
 	Routine bool
-	// Checked is that of an earlier census of the delivery, if any. Each lookup replaces it.
+	// Checked is that of an earlier routine census of the delivery, if any. Each lookup replaces it.
 	Checked lookup.Checked
 	// Signers, if not nil, returns the holders at the time of the handoff.
 	Signers func(context.Context, *roster.Roster) (lookup.Holders, error)
@@ -115,6 +115,9 @@ func (c *Census) Take(ctx context.Context) {
 func (c *Census) askKeepers(ctx context.Context) (holders lookup.Holders, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	if !c.Routine {
+		return c.Finder.Find(ctx, c.Roster)
+	}
 	holders, c.Checked, err = c.Finder.FindAgain(ctx, c.Roster, c.Checked)
 	return holders, err
 }

@@ -32,8 +32,9 @@ func (h Holder) claim() digest.Hash {
 
 // FindAgain is [Finder.Find] that checks only the claims that have changed since an earlier call, whose
 // result is before. The holders come without their signed records, since those may be unchecked.
+// It waits longer for a second keeper, without which no holder is [Holder.Agreed].
 func (f Finder) FindAgain(ctx context.Context, r *roster.Roster, before Checked) (Holders, Checked, error) {
-	holders, err := f.find(ctx, r, delivery.LotSet{}, before)
+	holders, err := f.find(ctx, r, delivery.LotSet{}, before, 2)
 	now := make(Checked, len(holders.all))
 	for i, h := range holders.all {
 		now[h.claim()], holders.all[i].Signed = struct{}{}, signed.Message{}

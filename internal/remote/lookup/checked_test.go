@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
@@ -87,6 +88,26 @@ func TestKeepersCannotAddToWhatAHolderHasSigned(t *testing.T) {
 			if got := fmt.Sprint(lots); got != step.want {
 				t.Errorf("%s: the holders have %s lots, want %s", step.name, got, step.want)
 			}
+		}
+	})
+}
+
+func TestARoutineLookupWaitsForAFarKeeperToAgree(t *testing.T) {
+	memnet.InFakeTime(t, func(t *testing.T) {
+		k := newKept(t, roster.FirstKeepers)
+		var all []int
+		for lot := range k.Delivery.Geometry.Lots() {
+			all = append(all, lot)
+		}
+		var calls atomic.Int64
+		k.say.Store(new(func() []signed.Message {
+			if calls.Add(1) > 1 {
+				time.Sleep(time.Second)
+			}
+			return []signed.Message{k.claim(0, 1, 1, all...)}
+		}))
+		if holders, _, err := k.FindAgain(t.Context(), k.roster, nil); err != nil || !holders.All()[0].Agreed {
+			t.Errorf("only the near keeper was heard: %v", err)
 		}
 	})
 }

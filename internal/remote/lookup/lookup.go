@@ -58,10 +58,11 @@ func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (H
 
 // FindLots is [Finder.Find] for some lots. No lots means all.
 func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
-	return f.find(ctx, r, lots, nil)
+	return f.find(ctx, r, lots, nil, 1)
 }
 
-func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet, checked Checked) (Holders, error) {
+// find gives the slower keepers more time until enough have answered.
+func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet, checked Checked, enough int) (Holders, error) {
 	start := time.Now()
 	request := wire.LookupRequest{Delivery: f.Delivery.ID, Ticket: f.Ticket, Lots: lots}
 	calls := startCalls(ctx, f, r, wire.Lookup, request, roster.FirstKeepers)
@@ -86,7 +87,11 @@ func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet
 		said, answers = append(said, records), answers+1
 		holders = found.holders()
 		if covered = f.covered(holders, lots); covered {
-			calls.endWithin(time.Since(start) + lingerCovered)
+			linger := lingerCovered
+			if answers < enough {
+				linger = lingerShort
+			}
+			calls.endWithin(time.Since(start) + linger)
 			continue
 		}
 		calls.launch(2)
