@@ -118,7 +118,7 @@ func (r *run) handOff(ctx context.Context, p *parcel) error {
 	}
 	r.troupe.holdings.set(p.ID, p.holders)
 	if err == nil && p.keeper != nil {
-		err = r.tellKeeper(ctx, p, grant)
+		err = r.tellKeeper(ctx, p, wire.PublishRequest{Grant: grant, Placements: roll.Placements})
 	}
 	propose("seal and certify", p.Seal(), p.Certify(roll))
 	return err
@@ -132,15 +132,14 @@ func members[T any](all []T, member func(T) *recordtest.Member) (members []*reco
 }
 
 // tellKeeper has each holder announce on a new connection, and the sender publish.
-func (r *run) tellKeeper(ctx context.Context, p *parcel, grant statement.Grant) error {
-	publish := wire.PublishRequest{Grant: grant}
+func (r *run) tellKeeper(ctx context.Context, p *parcel, publish wire.PublishRequest) error {
 	for _, a := range p.holders {
 		m := a.announcement(p.ID)
 		publish.Receipts = append(publish.Receipts, m)
 		client := transport.NewClient(a.Key, a.client.Link())
 		err := r.watch.time(ctx, "keeper: announce", func() error {
 			defer client.Close()
-			request := wire.AnnounceRequest{Announcements: []wire.Announcement{{Delivery: p.ID, Record: m, Grant: &grant}}}
+			request := wire.AnnounceRequest{Announcements: []wire.Announcement{{Delivery: p.ID, Record: m, Grant: &publish.Grant}}}
 			reply, err := transport.Do(ctx, client, *p.keeper, wire.Announce, request)
 			if err == nil && reply.Results[0].Refusal != nil {
 				return reply.Results[0].Refusal
