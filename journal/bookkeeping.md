@@ -222,3 +222,27 @@ The times are medians and ranges of three alternating runs of `go test ./interna
 
 Keepers report only how many deliveries are in trouble, not which. So a node still judges all early when either count rises, or while the keepers count more than it has found. A lying relay can keep that up, for a fifth of the time at most.
 Taking the agreeing keepers' word with no signature was ruled out: they could then invent a holder, which a sample of 12 would seldom meet.
+
+**A near keeper cut the far ones off.** A lookup gave the other keepers as long again as the first took, plus 50 ms. With one answer no holder is agreed on, so the node audited all of them in place of twelve.
+A record node now waits 2 s more for a second keeper. A test in fake time shows the fault; the gain was not timed by itself. A user's `status` still has the short wait.
+
+**The first repair of the rig was not enough.** It showed 25% of a core and 470 MB at rest, but its holders showed no placements, so no copy counted. Only logging each verdict revealed that.
+Now each node judges each delivery once in two minutes. These are single runs of `batonlab books --relays 500 --rest 2m` on two busy cores:
+
+| One record node | 10 deliveries | 100 |
+|---|---|---|
+| At rest | 2.6% of a core | 5.5% |
+| Peak memory | 128 MB | 218 MB |
+| CPU for all recipients' calls, and for their receipts | 0.8 s, 0.2 s | 3.7 s, 2.1 s |
+
+So a verdict costs about 38 ms, and 300 deliveries add about a tenth of a core to the 10% from before (reasoned). The run with 2,000 relays starved on two cores, and remains to be done.
+
+The smaller run is nearly all one crowd: 40 recipients of 8 TB on 450 holders, who each report progress 19 times. **Five crowds thus cost a record node about 5 CPU-seconds in all**, and 0.2% of a core for their verdicts.
+
+### What was dropped, and what is open
+
+- **A cache of 16,384 verified signatures for the whole process** was written and dropped, since we measured no gain worth its shared state. All checks of signed messages are 12% of the record nodes' profile in `play tiny` and 10% of the relays', and those under a nonce never repeat.
+  While that network starts and its users join, the record nodes took 9.4 CPU-seconds (9.1 to 9.9) with the cache and 9.5 (9.4 to 10.1) without, in three runs on a quiet 32-core machine. It was not timed during transfers.
+- **The comparison with da7122e failed.** One noisy `play tiny` took 39 CPU-seconds in record nodes against 21, and 138 in relays against 92. We timed the first 80 s of each on the quiet machine, but those turned out to be different phases:
+  transfers begin after 18 to 20 s at da7122e, and now after 78 to 79 s. Inviting and joining the users takes 51 s in place of 4; we did not find out why. That setup alone costs the record nodes 9.5 CPU-seconds and the relays 5.7, so whole runs overstate the cost at the peak.
+- **A starved node makes itself more work.** When keepers don't answer in time, it asks the whole roster about the delivery. It also does so at each early pass over a lost delivery, until that expires.
