@@ -44,7 +44,7 @@ func statusOf(s account.Status) Status {
 	return Status{
 		Delivery: DeliveryID(s.Delivery), Root: s.Root, From: ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
 		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: Holders(s.Holders),
-		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled,
+		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
 		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: originOf(s.Request),
@@ -55,7 +55,7 @@ func (s Status) internal() account.Status {
 	return account.Status{
 		Delivery: deliveryID(s.Delivery), Root: s.Root, From: identity.ID(s.From), FromName: s.FromName, FromMember: s.FromMember,
 		FromWithdrawn: s.FromWithdrawn, Bytes: s.Bytes, Copies: s.Copies, Holders: roster.Filter(s.Holders),
-		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Checked: s.Checked.internal(), Standing: record.State(s.Standing), Cancelled: s.Cancelled,
+		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Checked: s.Checked.internal(), Standing: record.State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),

@@ -52,6 +52,7 @@ func (c *Client) Widen(ctx context.Context, delivery string, more Holders) (Stat
 }
 
 // Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
+// The user must have sent it, or have made the upload link by which it came.
 func (c *Client) Cancel(ctx context.Context, delivery string) (Status, error) {
 	return c.edit(ctx, "cancel", delivery, func(user *account.Account, id deliveryID) error { return user.Editor().Cancel(ctx, id) })
 }

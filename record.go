@@ -32,8 +32,10 @@ type Status struct {
 	Checked Checked `json:"checked,omitzero"`
 	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
 	Standing State `json:"standing"`
-	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.
+	// Cancelled says that it was cancelled before any release. If it was delivered it stays so, and only the data goes.
 	Cancelled bool `json:"cancelled,omitempty"`
+	// Declined says that the maker of its upload link has done that. Otherwise the sender has.
+	Declined bool `json:"declined,omitempty"`
 
 	Offered        time.Time `json:"offered"`
 	HandedOff      time.Time `json:"handed_off,omitzero"`

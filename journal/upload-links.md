@@ -30,6 +30,18 @@ The price is that a house has one upload at a time, so starting again cancels th
 A node stores a revocation and votes for a handoff in separate writes, one wholly before the other, and its answer to the revocation says which came first. If no node of a quorum has voted, no handoff can get a quorum.
 Otherwise the command warns that it may still go through. Making the revocation win always would delete data for which a house has been told that it is safe to go offline.
 
+## The member cancels
+
+At first only the house could cancel a delivery after its handoff. So whoever found a link could fill the member's quota for 30 days, unless she downloaded the garbage and signed for it.
+
+| Option | Why, or why not |
+|---|---|
+| `request --revoke` also ends the delivery | A member who tidies her links would delete work that she has not seen, and the delivery's proof would not show why it ended |
+| A new statement by which any recipient declines | It needs its own rules for teams, votes and releases, and older programs can't read such a record |
+| **She may sign the delivery's cancellation** | Chosen. Its votes, the release and the proof are those that exist, and its author shows who cancelled |
+
+The sender here may be hostile, which reading the code showed to matter twice. It can number a statement so high that no later number is left, and it can use up the 64 cancellations for which a node votes without letting one take effect. So her cancellation always has the number 1, and needs no room in that budget. A test plays the second trick.
+
 ## Programs that are not upgraded
 
 Relays refuse an offer with a field that they don't know, and volunteers upgrade late. But they never check the claim to the invite in an offer, since the record nodes have. So the link's proof goes in that place, and relays of commit b613c1b hold such deliveries.
@@ -38,7 +50,7 @@ They count them to the first seat of the member's invite, which matters only for
 ## Smaller choices
 
 - The name of the link is the member's own word. It is never shown as `from_member`, or anyone could make a proof "from" any studio.
-- The delivery always expires, by default after 30 days. Only a sender can cancel, so a stranger's garbage would otherwise take the member's quota for good.
+- The delivery always expires, by default after 30 days. A delivery that the member overlooks would otherwise take her quota for good.
 - An upload that began in time has 72 hours more. A hard end would throw away terabytes at 99%, and no end would let whoever holds an open offer deliver months later.
 - A send scans its files once before it claims the link, so files that are too large leave the link free for another computer.
 

@@ -73,9 +73,11 @@ func revokeCommand() *cobra.Command {
 }
 
 func cancelCommand() *cobra.Command {
-	return editCommand("cancel DELIVERY", "End a delivery, so that the relays delete it", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
+	cmd := editCommand("cancel DELIVERY", "End a delivery, so that the relays delete it", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
 		return withoutLinks(client.Cancel(ctx, delivery))
 	})
+	cmd.Long = cmd.Short + ".\nYou can cancel one that you sent, or one that came by an upload link of yours."
+	return cmd
 }
 
 const expiresFlag, keepFlag = "expires", "keep"

@@ -97,6 +97,9 @@ func statusText(s baton.Status) string {
 		field("copies", oneCopy)
 	}
 	field("handed off", when(s.HandedOff))
+	if s.Declined {
+		field("cancelled", "by the maker of the upload link")
+	}
 	switch {
 	case s.Released:
 		field("data", "released: the relays no longer keep it")

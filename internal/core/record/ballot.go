@@ -137,7 +137,7 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		if cancelling && it.kind() != kindRevoke && b.Set.promises(it) {
 			return b, fmt.Errorf("%w: a cancellation may yet take effect", ErrConflict)
 		}
-		if err := cmp.Or(checkRoot(it, known), b.Set.checkHouse(it), spent.check(it, b.Lapsed[it.kind()])); err != nil {
+		if err := cmp.Or(checkRoot(it, known), b.Set.checkHouse(it), b.Set.checkBudget(spent, it, b.Lapsed[it.kind()])); err != nil {
 			return b, err
 		}
 		spent.add(it)
@@ -167,7 +167,7 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 		if err != nil {
 			break // the peer is breaking the rules
 		}
-		if !spent.counted[it.hash] && spent.check(it, 0) == nil {
+		if !spent.counted[it.hash] && b.Set.checkBudget(spent, it, 0) == nil {
 			spent.add(it)
 			b.Open = append(b.Open, Proposal{Statement: m, Since: now})
 		}

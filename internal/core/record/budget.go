@@ -79,6 +79,14 @@ func (s spending) add(it *item) {
 	}
 }
 
+// checkBudget always has room for the cancellation by an upload link's maker, or the sender could crowd that out.
+func (s *Set) checkBudget(spent spending, it *item, lapsed int) error {
+	if s.declines(it) {
+		return nil
+	}
+	return spent.check(it, lapsed)
+}
+
 // check reports whether it fits too. It takes each lapsed naming for another recipient.
 func (s spending) check(it *item, lapsed int) error {
 	spent, fresh := s.spent[it.kind()]+lapsed, map[line]bool{}

@@ -171,6 +171,8 @@ func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 		return nil
 	case hash != recipient.PackageKey && hash != recipient.ListingKey:
 		return errors.New("no such attachment is yours")
+	case r.State == Cancelled && recipient.State != Complete && r.Declined:
+		return errors.New("the maker of its upload link has cancelled it")
 	case r.State == Cancelled && recipient.State != Complete:
 		return errors.New("the sender has cancelled it")
 	case hash == recipient.PackageKey && !recipient.Collected:

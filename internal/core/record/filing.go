@@ -216,6 +216,12 @@ func checkLinkUse(net *network.Network, offer statement.Offer, sender identity.I
 	return invite, terms.CheckOffer(offer)
 }
 
+// declines reports whether it is the cancellation by the maker of the delivery's upload link.
+func (s *Set) declines(it *item) bool {
+	cancellation, ok := it.body.(statement.Cancellation)
+	return ok && cancellation == s.admitted.Declining() && s.admitted.MayDecline(it.author)
+}
+
 // checkRequested refuses what the delivery's upload link, if it has one, does not allow.
 func (s *Set) checkRequested(it *item) error {
 	if asked := s.admitted.Requested(); asked != nil {

@@ -56,6 +56,7 @@ type Record struct {
 	Widenings     []signed.Message
 	Terms         []statement.Terms // of format 1; the last counts
 	Cancelled     bool              // also if it is delivered, which a cancel only releases early
+	Declined      bool              // the maker of its upload link has cancelled it
 	Recipients    []Recipient       // in the order of their first naming
 	NextSeq       int               // for the sender's next statement
 	Release       statement.Release // exactly a quorum, of the last epoch that has one
@@ -204,7 +205,7 @@ func (r *Record) foldSender(it *item) {
 			r.Holders, r.Widenings = r.Holders.Widened(b.Holders), append(r.Widenings, it.Statement)
 		}
 	case statement.Cancel, statement.Cancellation:
-		r.Cancelled = true
+		r.Cancelled, r.Declined = true, r.Declined || it.author != r.Sender
 	}
 	r.Expires, r.Keep = *cmp.Or(it.expires, &r.Expires), *cmp.Or(it.keep, &r.Keep)
 }

@@ -195,7 +195,7 @@ func (s *Set) checkStatement(it *item) error {
 	}
 	switch {
 	case isProposed(it.kind()) || it.kind() == kindCancel:
-		if it.author != s.admitted.Sender {
+		if it.author != s.admitted.Sender && !s.declines(it) {
 			return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
 		}
 	case it.kind() == kindRelease || it.kind() == kindStamp:

@@ -107,6 +107,16 @@ func (r Request) Lapses() time.Time { return time.UnixMilli(r.Time).Add(r.Lapse)
 // Recipients returns all who may get the delivery, the link's maker first.
 func (r *Requested) Recipients() []identity.ID { return slices.Concat([]identity.ID{r.By}, r.Team) }
 
+// MayDecline reports whether user has made the upload link by which a came.
+func (a *Admitted) MayDecline(user identity.ID) bool {
+	asked := a.Requested()
+	return asked != nil && asked.By == user && a.Sender != user
+}
+
+// Declining returns the one statement by which an upload link's maker cancels a. Its number is
+// fixed, since nothing outranks a cancellation, and the sender could use up all higher ones.
+func (a *Admitted) Declining() Cancellation { return Cancellation{Delivery: a.ID, Seq: 1} }
+
 // CheckSize refuses files that are too large for the link.
 func (r Request) CheckSize(bytes int64) error {
 	if bytes <= r.MaxBytes {

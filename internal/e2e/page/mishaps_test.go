@@ -92,7 +92,7 @@ func (m mishaps) loseTheDelivery() {
 	m.see("Stopped")
 	m.click("Transfers")
 	ct.Check(m.t, m.alice.Run(m.t.Context(), "cancel", id).Err())
-	m.see("The sender has cancelled this delivery")
+	m.see("This delivery was cancelled")
 	m.lack("Resume")
 	m.shoot("cancelled-download")
 	ct.Check(m.t, ct.Want("hidden folders", len(ct.Must(os.ReadDir(out))(m.t)), 1))

@@ -43,6 +43,13 @@ func TestAHouseSendsWorkBackFromThePage(t *testing.T) {
 			m.click("Send the files")
 			m.see("It is safe to go offline")
 			ct.Check(m.t, ct.Want("the deliveries", len(ct.Must(m.alice.Inbox(m.t.Context()))(m.t)), 1))
+
+			m.open(ct.StartUI(m.t, m.alice).Link(m.t))
+			m.seeIn("tr", "By your link for North")
+			m.click("Delivery " + ct.Must(m.alice.Inbox(m.t.Context()))(m.t)[0].Delivery[:12])
+			m.click("Cancel delivery")
+			m.confirm("Cancel the delivery")
+			m.see("The maker of its upload link has cancelled it")
 		},
 	})
 }

@@ -200,7 +200,7 @@ func TestACancelledDownloadSaysThatItsFilesHaveArrived(t *testing.T) {
 	m.see("Resume to sign your receipt")
 	ct.Check(t, m.c.Records()[0].Restart(t.Context()))
 	m.edit("cancel", id)
-	m.seeIn(".transfer[data-state=cancelled]", "All files have arrived", "The sender has cancelled")
+	m.seeIn(".transfer[data-state=cancelled]", "All files have arrived", "This delivery was cancelled")
 	m.see("It can no longer be received")
 	m.lack("partial data")
 	m.shoot("arrived-and-cancelled")

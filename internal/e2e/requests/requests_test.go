@@ -38,6 +38,12 @@ func (s studio) house() *cluster.User {
 	return &cluster.User{Binary: s.Binary, Home: filepath.Join(s.t.TempDir(), "home"), Host: cluster.NewHost()}
 }
 
+func (s studio) memberWithQuota(quota string) *cluster.User {
+	invite, member := s.Operator().Run(s.t.Context(), "network", "invite", "--user", "studio", "--quota", quota, "--dir", s.Dir), s.house()
+	ct.Check(s.t, member.Run(s.t.Context(), "join", strings.TrimSpace(invite.Stdout)).Err())
+	return member
+}
+
 func last[T any](t *testing.T, user *cluster.User, args ...string) T {
 	t.Helper()
 	return ct.Must(cluster.Last[T](user.JSON(t.Context(), args...)))(t)
@@ -203,9 +209,7 @@ func TestTheOwnerMayResumeOrStartAgain(t *testing.T) {
 func TestAnUploadTakesItsMakersQuotaUntilItIsRevoked(t *testing.T) {
 	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
 		ctx, north := t.Context(), s.house()
-		invite := s.Operator().Run(ctx, "network", "invite", "--user", "studio", "--quota", "8MB", "--dir", s.Dir)
-		s.alice = s.house()
-		ct.Check(t, s.alice.Run(ctx, "join", strings.TrimSpace(invite.Stdout)).Err())
+		s.alice = s.memberWithQuota("8MB")
 		path, _ := ct.Package(t, 2, 5e6, 1)
 		sending, _ := s.beginSlowly(north, path, s.request("North"))
 		own := []string{"send", path, "--to", s.User("bob").ID, "--timeout"}
@@ -215,6 +219,48 @@ func TestAnUploadTakesItsMakersQuotaUntilItIsRevoked(t *testing.T) {
 		ct.Fails(t, sending.Wait(), 3, "revoked")
 		s.wantState(baton.RequestRevoked)
 		ct.Check(t, s.alice.Run(ctx, append(own, "5m")...).Err())
+	})
+}
+
+func TestTheMakerCancelsAnUnwantedDelivery(t *testing.T) {
+	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
+		ctx, north, bob := t.Context(), s.house(), s.User("bob")
+		s.alice = s.memberWithQuota("8MB")
+		path, _ := ct.Package(t, 2, 5e6, 1)
+		link := s.request("North", "--team", bob.ID)
+		id := last[baton.Handoff](t, north, send(path, link)...).Delivery.String()
+		own := []string{"send", path, "--to", bob.ID, "--timeout"}
+		ct.Fails(t, s.alice.Run(ctx, append(own, "5s")...), 75, "quota")
+		ct.Fails(t, s.alice.Run(ctx, "request", "--revoke", "North"), 1, "baton cancel")
+		ct.Fails(t, bob.Run(ctx, "cancel", id), 3, "not yours")
+
+		cancelled := ct.Must(ct.Client(t, s.alice).Cancel(s.alice.Context(ctx), id))(t)
+		ct.Check(t, ct.Want("the state", cancelled.State, baton.Cancelled))
+		ct.Check(t, s.alice.Run(ctx, "cancel", id[:baton.LeastToEnd]).Err())
+		ordinary := last[baton.Handoff](t, s.alice, append(own, "5m")...)
+		ct.Fails(t, bob.Run(ctx, "cancel", ordinary.Delivery.String()), 3, "not yours")
+		ct.Fails(t, bob.Run(ctx, "receive", id, "--out", t.TempDir()), 3, "cancelled by the maker")
+		ct.Fails(t, north.Run(ctx, send(path, link)...), 3, "spent")
+
+		proof := filepath.Join(t.TempDir(), "proof")
+		ct.Check(t, north.Run(ctx, "proof", id, "--out", proof).Err())
+		if proved := last[baton.Status](t, bob, "verify", proof, "--network", s.NetworkFile); !proved.Declined || !proved.Released || proved.HandedOff.IsZero() {
+			t.Errorf("the house's proof shows %+v", proved)
+		}
+		report := filepath.Join(t.TempDir(), "report.html")
+		ct.Check(t, north.Run(ctx, "report", id, "--out", report).Err())
+		ct.Check(t, ct.Want("the report says who cancelled", strings.Contains(string(ct.Must(os.ReadFile(report))(t)), "Cancelled by the maker"), true))
+	})
+}
+
+func TestACancelBeforeTheHandoffLeavesTheLinkToItsOwner(t *testing.T) {
+	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
+		path, want := ct.Package(t, 2, 5e6, 1)
+		link, north := s.request("North"), s.house()
+		sending, begun := s.beginSlowly(north, path, link)
+		ct.Check(t, s.alice.Run(t.Context(), "cancel", begun.String()).Err())
+		ct.Fails(t, sending.Wait(), 1, "cancelled")
+		ct.Receive(t, s.alice, last[baton.Handoff](t, north, send(path, link)...).Delivery.String(), want)
 	})
 }
 

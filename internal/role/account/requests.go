@@ -199,7 +199,7 @@ func (a *Account) RevokeRequest(ctx context.Context, name string) (last Request,
 			return last, err
 		case last.State == RequestSpent:
 			late = fault.WithHint(fmt.Errorf("the upload link for %s is spent already, on delivery %s", printable.Text(name), last.Spent.Short()),
-				"nothing more can come by it; look at that delivery with `baton show` before you receive it")
+				"nothing more can come by it; look at that delivery with `baton show`, and end it with `baton cancel` if you don't want it")
 		case last.Closing:
 			a.Progress.Warn("an upload by the link was at its handoff, which may still go through; `baton requests` will show whether it has")
 		}

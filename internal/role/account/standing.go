@@ -31,7 +31,7 @@ func standing(r *record.Record) record.State {
 	return r.State
 }
 
-// endsByCancel reports whether the sender has cancelled r before it could expire. Nobody cancels what
+// endsByCancel reports whether r was cancelled before it could expire. Nobody cancels what
 // is known to be released, so that holds of a delivered one too, whose votes give only that as their reason.
 func endsByCancel(r *record.Record) bool { return r.Cancelled && r.State != record.Expired }
 

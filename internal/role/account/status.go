@@ -41,8 +41,10 @@ type Status struct {
 	Checked Checked `json:"checked,omitzero"`
 	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
 	Standing record.State `json:"standing"`
-	// Cancelled says that the sender has cancelled it before any release. If it was delivered it stays so, and only the data goes.
+	// Cancelled says that it was cancelled before any release. If it was delivered it stays so, and only the data goes.
 	Cancelled bool `json:"cancelled,omitempty"`
+	// Declined says that the maker of its upload link has done that. Otherwise the sender has.
+	Declined bool `json:"declined,omitempty"`
 
 	Offered        time.Time `json:"offered"`
 	HandedOff      time.Time `json:"handed_off,omitzero"`
@@ -104,7 +106,7 @@ func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
 		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
-		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r),
+		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r), Declined: endsByCancel(r) && r.Declined,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r), Request: OriginOf(r),

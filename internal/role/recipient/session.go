@@ -179,12 +179,13 @@ func revoked(rec *record.Record) error {
 // ended says why a delivery can't be fetched any more.
 func ended(rec *record.Record) error {
 	why := "was received by all its recipients, and the relays have deleted it"
-	switch rec.State {
-	case record.Cancelled:
+	switch {
+	case rec.State == record.Cancelled && rec.Declined:
+		why = "was cancelled by the maker of its upload link"
+	case rec.State == record.Cancelled:
 		why = "was cancelled by its sender"
-	case record.Expired:
+	case rec.State == record.Expired:
 		why = "has expired"
-	default:
 	}
 	return fault.WithHint(fault.NotFound.Errorf("delivery %s %s", rec.ID.Short(), why), "ask the sender to send it again")
 }

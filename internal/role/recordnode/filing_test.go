@@ -106,6 +106,41 @@ func TestTheNodesHoldAnUploadLinksOwnerToItsTerms(t *testing.T) {
 	})
 }
 
+func TestAnUploadLinksOwnerCannotKeepItsMakerFromCancelling(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+		l, owner := n.uploadLink("North"), guest("owner")
+		check(t, l.claim(owner))
+		d := l.offerBy(owner, 1000, linkTerms)
+		check(t, n.propose(d, l.begin(d)...))
+		time.Sleep(time.Second) // for the last node
+
+		// The owner uses up the cancellations for which a node votes, and lets none take effect.
+		crowd := wire.VoteRequest{Delivery: d.ID}
+		for i := range 64 {
+			crowd.Proposals = append(crowd.Proposals, n.Sign(owner.Key, statement.Cancellation{Delivery: d.ID, Seq: record.MaxSeq - i}))
+		}
+		for i := range n.Net.Records {
+			must(call(n, owner.Key, i, wire.RecordVote, crowd))(t)
+		}
+		propose := func(by, author *recordtest.Member, body signed.Body) error {
+			return n.as(by).Propose(ctx, d.ID, []signed.Message{n.Sign(author.Key, body)}, nil)
+		}
+		declining := statement.Cancellation{Delivery: d.ID, Seq: 1}
+		wantRefusal(t, propose(owner, owner, declining), "used up")
+		wantRefusal(t, propose(owner, n.bob, declining), "only the sender")
+		wantClass(t, "another member's cancellation", propose(n.bob, n.bob, declining), fault.NotFound)
+		wantRefusal(t, propose(n.alice, n.alice, statement.Cancellation{Delivery: d.ID, Seq: 2}), "only the sender")
+		wantRefusal(t, propose(n.alice, n.alice, statement.Amendment{Delivery: d.ID, Seq: 1}), "only the sender")
+
+		check(t, propose(n.alice, n.alice, declining))
+		if r := must(n.as(owner).Read(ctx, d.ID))(t); r.State != record.Cancelled || !r.Declined {
+			t.Errorf("it is %s, and declined is %v", r.State, r.Declined)
+		}
+	})
+}
+
 func TestGrantsThatAreSavedUpGiveNoSecondDelivery(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {

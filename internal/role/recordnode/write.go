@@ -123,7 +123,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 	if err != nil {
 		return wire.Votes{}, err
 	}
-	if a := verified.Admitted(); a == nil || a.Sender != from && !n.now().IsRecordNode(from) {
+	if a := verified.Admitted(); a == nil || a.Sender != from && !declines(a, from, request) && !n.now().IsRecordNode(from) {
 		return wire.Votes{}, errNotYours
 	}
 	cast := func(b record.Ballot, now time.Duration) (_ record.Ballot, err error) {

@@ -41,7 +41,7 @@ type basis struct {
 	open record.Unsettled
 }
 
-// own returns the record of a delivery that the user sent.
+// own returns the record of a delivery that the user sent. That of another's comes with an error.
 func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	known, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, id) })
 	if err != nil {
@@ -362,12 +362,22 @@ func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, 
 }
 
 // Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
+// It is also for the maker of the upload link by which the delivery came.
 func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	known, err := e.own(ctx, id)
-	if err != nil || known.Cancelled || known.Release != nil {
+	var cancellation signed.Body
+	switch {
+	case known != nil && known.Admitted.MayDecline(e.Home.Key.ID()):
+		cancellation = known.Admitted.Declining()
+	case err != nil:
 		return err
+	default:
+		cancellation = known.Admitted.Cancelling(known.NextSeq, time.Now())
 	}
-	err = e.propose(ctx, id, []signed.Message{sign(e, known.Admitted.Cancelling(known.NextSeq, time.Now()))}, nil)
+	if known.Cancelled || known.Release != nil {
+		return nil
+	}
+	err = e.propose(ctx, id, []signed.Message{sign(e, cancellation)}, nil)
 	if errors.Is(err, quorum.ErrReleased) { // it has just ended by itself
 		return nil
 	}

@@ -43,7 +43,7 @@ export function deliveryView(signal, id, box) {
     document.title = `${heading(d)} · baton`;
     fill(top,
       h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
-        h(".tools", mine && isOpen(d) && button("", "Cancel delivery", edit.cancel),
+        h(".tools", (mine || d.request?.by === me.id) && isOpen(d) && button("", "Cancel delivery", edit.cancel),
           canReceive(d) && button(d.my_standing === "complete" ? "" : ".primary", [icon("down"), busy ? "Receiving…" : d.my_standing === "complete" ? "Receive again" : "Receive all"],
             () => askReceive(d), { "data-key": "receive", disabled: busy }))),
       strangerNotice(d, true), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));

@@ -41,6 +41,7 @@ function planned(keep, deadline) {
 
 // deletion says when the data goes.
 export function deletion(d) {
+  if (d.declined) return "The maker of its upload link has cancelled it, so the relays delete it. The record stays.";
   if (d.cancelled) return "It was cancelled, so the relays delete it. The record stays.";
   if (d.standing === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
   if (d.released) return "All have signed, so the relays no longer keep it. The record stays.";

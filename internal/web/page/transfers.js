@@ -14,7 +14,7 @@ const parts = (...all) => all.filter(Boolean).join(" · ");
 
 // The states of a transfer that can't go on, with a badge and the words for a receive and a send.
 const endings = {
-  cancelled: ["Cancelled", "The sender has cancelled this delivery.", "This delivery was cancelled. To send these files after all, make a new one."],
+  cancelled: ["Cancelled", "This delivery was cancelled.", "This delivery was cancelled. To send these files after all, make a new one."],
   expired: ["Expired", "The relays no longer keep this delivery.", "The relays no longer keep this delivery."],
   revoked: ["Revoked", "The sender has taken you off this delivery."],
   replaced: ["Replaced", "Another download has taken its place."],
