@@ -129,6 +129,7 @@ These are gone, but their lessons shaped the present one.
 - [senders-file-list](senders-file-list.md): showing a sender what it sent, after the data is gone.
 - [guarding-links](guarding-links.md): links that lapse, generated passphrases, and the message to forward.
 - [short-links](short-links.md): links and invites that don't grow with the network's history.
+- [five-strangers](five-strangers.md): the main job as one test for two interfaces, and the tests of files under Wine.
 - [upload-links](upload-links.md): one delivery from a stranger on a member's quota, with relays that need no upgrade.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
 - [epochs](epochs.md): replacing record nodes and the root key.

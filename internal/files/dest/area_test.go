@@ -1,5 +1,3 @@
-//go:build linux
-
 package dest
 
 import (
@@ -30,6 +28,7 @@ func TestAPackageNamedLikePartialDataIsRefused(t *testing.T) {
 }
 
 func TestNoLinkInPartialDataIsFollowed(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsLinks)
 	p := pack(t, files{"film/a": "sent", "film/r/a": "sent"})
 	area := areaOf(t, p)
 	for name, c := range map[string]struct {

@@ -1,5 +1,3 @@
-//go:build linux
-
 package dest
 
 import (
@@ -32,6 +30,7 @@ func wantChanged(t *testing.T, p *parcel, d *Dest, want ...Range) {
 
 // The file's times can't tell the first from the stage's own write, and the second comes after they are set.
 func TestAChangeIsNoticedAtAnyMoment(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsWriters)
 	p := pack(t, files{"film/a": "small", "film/b": noise(largeFileBytes)})
 	for _, moment := range []string{"write", "syncFile"} {
 		var d *Dest
@@ -57,6 +56,7 @@ func TestAChangeIsNoticedAtAnyMoment(t *testing.T) {
 }
 
 func TestAPackageThatIsThereMustNotChangeWhileItIsChecked(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsWriters)
 	p, out := pack(t, files{"film/a": "first", "film/b": "second"}), t.TempDir()
 	p.mustReceive(t, out, Options{}, disk{})
 	d, err := Open(t.Context(), out, p.listing, Options{})
@@ -114,6 +114,7 @@ func tagQuietly(t *testing.T, path string) {
 }
 
 func TestAWriteDuringBatonsOwnToASmallFileIsNoticed(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsWriters)
 	p := pack(t, files{"film/a": "first", "film/b": "second"})
 	var d *Dest
 	var kept *os.File
@@ -134,6 +135,7 @@ func TestAWriteDuringBatonsOwnToASmallFileIsNoticed(t *testing.T) {
 }
 
 func TestAFileThatChangesOnceItIsReadBackIsNotCommitted(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsChangeTimes)
 	p, quiet := pack(t, files{"film/a": "first", "film/b": "second"}), failing(nil)
 	for name, v := range map[string]volume{"true times": quiet, "no such times": untimed{quiet}} {
 		for _, there := range []files{nil, {"film/a": "first", "film/b": "second"}} {
@@ -161,6 +163,7 @@ func TestAFileThatChangesOnceItIsReadBackIsNotCommitted(t *testing.T) {
 }
 
 func TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsChangeTimes)
 	p := pack(t, files{"film/a": "there", "film/b": "moved", "film/c": "last"})
 	for _, name := range []string{"film/a", "film/b"} {
 		out := treetest.Write(t, t.TempDir(), files{"film/a": "there"})
@@ -189,6 +192,7 @@ func TestTheHiddenFolderIsNamedBeforeItIsMade(t *testing.T) {
 }
 
 func TestASecondMergeWaitsUntilTheFirstIsClosed(t *testing.T) {
+	treetest.NotOnWindows(t, "a folder can't be locked there")
 	out, waiting := treetest.Write(t, t.TempDir(), files{"film/a": "0", "film/z": "0"}), make(chan struct{})
 	one, two := pack(t, files{"film/a": "11", "film/z": "0"}), pack(t, files{"film/a": "0", "film/z": "22"})
 	options := Options{Consent: Consent{Overwrite: true}}
@@ -229,6 +233,7 @@ func TestAFolderThatIsDeletedFromThePartialDataIsMadeAgain(t *testing.T) {
 }
 
 func TestAPackageMayBeMovedOnAsSoonAsItHasItsName(t *testing.T) {
+	treetest.NotOnWindows(t, "under Wine, the handle of a folder that has moved is invalid")
 	for _, content := range []files{sample, {"film": "a lone file"}} {
 		moveOn(t, pack(t, content))
 	}

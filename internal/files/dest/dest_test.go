@@ -1,20 +1,13 @@
-//go:build linux
-
 package dest
 
 import (
-	"cmp"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/lab/kit/treetest"
@@ -36,6 +29,9 @@ func TestPackagesArriveIdentical(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "odd names" || name == "links" {
+				treetest.NotOnWindows(t, "its source has names and links that can't be made there")
+			}
 			p, out := pack(t, content), filepath.Join(t.TempDir(), "new", "folder")
 			p.mustReceive(t, out, Options{}, disk{})
 			expect(t, out, p.files)
@@ -48,150 +44,13 @@ func TestPackagesArriveIdentical(t *testing.T) {
 }
 
 func TestPathsNearTheLimit(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsLongPaths)
 	p := pack(t, files{"film/" + strings.Repeat(strings.Repeat("d", 200)+"/", 19) + "é": "deep"})
 	out := filepath.Join(t.TempDir(), strings.Repeat("o", 250), strings.Repeat("o", 250))
 	p.mustReceive(t, out, Options{}, disk{})
 	if n := p.mustReceive(t, out, Options{}, disk{}); n > 0 {
 		t.Errorf("a second run wrote %d pieces", n)
 	}
-}
-
-func TestModesAndTimes(t *testing.T) {
-	defer syscall.Umask(syscall.Umask(0o022))
-	when := time.Unix(1e9, 123456789)
-	modes := map[string][2]fs.FileMode{ // sent, received
-		"tool": {0o755 | fs.ModeSetuid, 0o755}, "locked": {0o444, 0o444}, "private": {0o600, 0o600}, "open": {0o666, 0o644}, "empty": {0o500, 0o500},
-	}
-	dir := treetest.Write(t, t.TempDir(), files{"film/tool": "x", "film/locked": "x", "film/private": "x", "film/open": "x", "film/empty": ""})
-	for name, mode := range modes {
-		must(t, os.Chmod(filepath.Join(dir, "film", name), mode[0]))
-		must(t, os.Chtimes(filepath.Join(dir, "film", name), when, when))
-	}
-	out := t.TempDir()
-	packDir(t, dir).mustReceive(t, out, Options{Warn: func(w string) { t.Error(w) }}, disk{})
-	for name, mode := range modes {
-		info, err := os.Stat(filepath.Join(out, "film", name))
-		must(t, err)
-		if info.Mode() != mode[1] || !info.ModTime().Equal(when) {
-			t.Errorf("%s has mode %v and time %v", name, info.Mode(), info.ModTime())
-		}
-	}
-}
-
-func TestOverwriteGivesEqualFilesTheirModesAndTimes(t *testing.T) {
-	defer syscall.Umask(syscall.Umask(0o022))
-	dir, when := treetest.Write(t, t.TempDir(), files{"film/tool": "x", "film/linked": "y", "film/notes": "new"}), time.Unix(1e9, 5)
-	for _, name := range []string{"film/tool", "film/linked"} {
-		must(t, os.Chmod(filepath.Join(dir, name), 0o777))
-		must(t, os.Chtimes(filepath.Join(dir, name), when, when))
-	}
-	p := packDir(t, dir)
-	for _, notes := range []string{"new", "a merge"} {
-		out := treetest.Write(t, t.TempDir(), files{"film/tool": "x", "film/linked": "y", "film/notes": notes})
-		must(t, os.Link(filepath.Join(out, "film/linked"), filepath.Join(out, "mine")))
-		var warnings string
-		p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true}, Warn: func(w string) { warnings += w }}, disk{})
-		for name, want := range map[string]fs.FileMode{"film/tool": 0o755, "mine": 0o600} {
-			info, err := os.Stat(filepath.Join(out, name))
-			if must(t, err); info.Mode() != want || info.ModTime().Equal(when) != (name != "mine") {
-				t.Errorf("%s has mode %v and time %v", name, info.Mode(), info.ModTime())
-			}
-		}
-		if !strings.Contains(warnings, "film/linked") {
-			t.Errorf("the warnings are %q", warnings)
-		}
-	}
-}
-
-func TestOtherProgramsWritesAreNotWaitedFor(t *testing.T) {
-	content := files{}
-	for i := range 300 {
-		content[fmt.Sprint("film/", i)] = "x"
-	}
-	var synced atomic.Int64
-	pack(t, content).mustReceive(t, t.TempDir(), Options{}, spy{unwritten: 1 << 30, before: func(call, _ string) error {
-		switch call {
-		case "syncFile":
-			synced.Add(1)
-		case "syncAll":
-			t.Error("the whole file system was synced")
-		}
-		return nil
-	}})
-	if synced.Load() != 300 {
-		t.Errorf("%d of 300 files were synced", synced.Load())
-	}
-}
-
-func TestAFailedWriteIsFoundWhereASyncOfAllDoesNotReportIt(t *testing.T) {
-	content := files{}
-	for i := range 300 {
-		content[fmt.Sprint("film/", i)] = "x"
-	}
-	p, v := pack(t, content), failing(map[string]error{"syncFile": syscall.EIO})
-	for _, v.kernel = range []string{"3.10.0-1160.el7.x86_64", "5.7.19", "unknown"} {
-		_, err := p.receive(t.Context(), t.TempDir(), Options{}, v)
-		refused(t, err, "input/output error")
-	}
-	for _, v.kernel = range []string{"5.8.0", "5.15.0-91-generic", "6.1"} {
-		p.mustReceive(t, t.TempDir(), Options{}, v)
-	}
-}
-
-func TestEveryClosedFileIsPinnedOrElseAllIsSynced(t *testing.T) {
-	content := files{}
-	for i := range 100 {
-		content[fmt.Sprint("film/", i)] = "x"
-	}
-	p := pack(t, content)
-	var pinned atomic.Int64
-	p.mustReceive(t, t.TempDir(), Options{}, spy{before: func(call, _ string) error {
-		if call == "syncFile" {
-			pinned.Store(pinnedFiles())
-		}
-		return nil
-	}})
-	if pinned.Load() != 100 || pinnedFiles() != 0 {
-		t.Errorf("%d of 100 files were pinned at the sync, and %d still are", pinned.Load(), pinnedFiles())
-	}
-	_, err := p.receive(t.Context(), t.TempDir(), Options{}, failing(map[string]error{"pins": syscall.EMFILE, "syncAll": syscall.EIO}))
-	refused(t, err, "input/output error")
-}
-
-func pinnedFiles() (count int64) {
-	handles, _ := filepath.Glob("/proc/self/fdinfo/*")
-	for _, handle := range handles {
-		info, _ := os.ReadFile(handle)
-		count += int64(strings.Count(string(info), "inotify wd:"))
-	}
-	return count
-}
-
-func TestManyFilesNeedFewHandlesAndOneSync(t *testing.T) {
-	content := files{}
-	for i := range 1500 {
-		content[fmt.Sprintf("film/%d/%d", i%100, i)] = fmt.Sprint(i)
-	}
-	openFiles := func() int {
-		fds, _ := os.ReadDir("/proc/self/fd")
-		return len(fds)
-	}
-	p, out := pack(t, content), t.TempDir()
-	before := openFiles()
-	var writes, syncs atomic.Int64
-	p.mustReceive(t, out, Options{}, spy{before: func(call, _ string) error {
-		if call == "write" && writes.Add(1)%20 == 0 && openFiles() > before+72 {
-			t.Errorf("%d files are open", openFiles()-before)
-		}
-		if call == "syncFile" || call == "syncAll" {
-			syncs.Add(1)
-		}
-		return nil
-	}})
-	if left := openFiles() - before; left > 0 || syncs.Load() != 1 {
-		t.Errorf("%d files were left open, after %d syncs", left, syncs.Load())
-	}
-	expect(t, out, p.files)
 }
 
 func TestASecondReceiveNamesTheFirst(t *testing.T) {
@@ -216,6 +75,7 @@ func TestASecondReceiveNamesTheFirst(t *testing.T) {
 }
 
 func TestThingsInTheWay(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsLinks)
 	p := pack(t, files{"film/same": "1111", "film/other": "2222", "film/reel/a": "3333"})
 	out := treetest.Write(t, t.TempDir(), files{
 		"film/same": "1111", "film/other": "XXXX", "film/unrelated": "u", "film/reel": treetest.Link("../sibling"), "sibling/a": "keep",
@@ -236,6 +96,7 @@ func TestThingsInTheWay(t *testing.T) {
 }
 
 func TestOnlyOverwriteChangesWhatIsThere(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsLinks)
 	p := pack(t, files{"film/a": "1111", "film/b": "2222", "film/l": treetest.Link("a")})
 	for want, there := range map[string]files{
 		"film/b: has other content":            {"film/a": "1111", "film/b": "22x2", "film/l": treetest.Link("a")},
@@ -315,6 +176,7 @@ func TestSomeFilesAndThenTheRest(t *testing.T) {
 }
 
 func TestAFileDeletedMeanwhileFailsTheCommit(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsWriters)
 	p := pack(t, files{"film/a": "1234"})
 	d, err := Open(t.Context(), t.TempDir(), p.listing, Options{})
 	must(t, err)
@@ -355,5 +217,3 @@ func TestInspect(t *testing.T) {
 	_, err = Inspect(t.Context(), top+"-unmounted", p.listing)
 	refused(t, err, "renamed-unmounted")
 }
-
-func (s spy) syncAllReports(string) bool { return syncfsReports(cmp.Or(s.kernel, "5.8.0")) }

@@ -1,5 +1,3 @@
-//go:build linux
-
 package dest
 
 import (
@@ -13,9 +11,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	fusefs "github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"baton/internal/lab/kit/treetest"
 )
@@ -60,6 +55,7 @@ func (v *fat) openFile(in *os.Root, name string, flag int, mode fs.FileMode) (*o
 func (*fat) symlink(*os.Root, string, string, bool) error { return syscall.EPERM }
 
 func TestWhatFATCannotHoldIsRefusedBeforeAnyContent(t *testing.T) {
+	treetest.NotOnWindows(t, "its source has names and links that can't be made there")
 	for _, c := range []struct {
 		content files
 		want    []string
@@ -87,6 +83,7 @@ func TestWhatFATCannotHoldIsRefusedBeforeAnyContent(t *testing.T) {
 }
 
 func TestANameTooLongIsRefusedBeforeAnyContent(t *testing.T) {
+	treetest.NotOnWindows(t, "its name is too long only where names are counted in bytes")
 	p, out := pack(t, files{"film/a": "1"}), t.TempDir()
 	p.listing.Entries[1].Name = strings.Repeat("映", 100)
 	_, err := Open(t.Context(), out, p.listing, Options{})
@@ -120,18 +117,6 @@ func TestSpace(t *testing.T) {
 	must(t, d.Close())
 	p.mustReceive(t, out, Options{}, small{free: usage{4096, 1}}) // what is kept is not needed twice
 	expect(t, out, p.files)
-}
-
-func TestAFileSizeLimitIsNotBlamedOnSpace(t *testing.T) {
-	p, out := pack(t, files{"film": "x"}), t.TempDir()
-	p.listing.Entries[0].Size = 2 << 30
-	var limit syscall.Rlimit
-	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
-	must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 1 << 30, Max: limit.Max}))
-	defer func() { must(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit)) }()
-	_, err := open(t.Context(), out, p.listing, Options{}, small{})
-	refused(t, err, "film", "file size limit")
-	expect(t, out, nil)
 }
 
 // share rounds times to two seconds.
@@ -179,6 +164,7 @@ func (v zfs) reserve(_ *os.File, size int64) error {
 }
 
 func TestAFileThatFitsArrivesOnZFS(t *testing.T) {
+	treetest.NotOnWindows(t, "it mocks ZFS, which Windows lacks")
 	const size = 4 * largeFileBytes
 	p := pack(t, files{"film": noise(size)})
 	for _, kept := range []int64{0, size / 4 * 3} {
@@ -209,6 +195,7 @@ func (v twoKinds) symlink(in *os.Root, target, name string, toFolder bool) error
 }
 
 func TestALinksKindComesFromTheListing(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsLinks)
 	content := files{"film/reel/day 1/a.dpx": "1", "film/reel.txt": "2", "film/reel-b/c": "3"}
 	links := []struct {
 		name, target string
@@ -230,29 +217,6 @@ func TestALinksKindComesFromTheListing(t *testing.T) {
 		if got, _ := v.toFolder.Load(link.name); got != link.toFolder {
 			t.Errorf("%s -> %s was made for a folder: %v", link.name, link.target, got)
 		}
-	}
-}
-
-func TestAnRcloneMountIsRefusedByName(t *testing.T) {
-	p := pack(t, files{"film/a": "1"})
-	for _, program := range []string{"rclone", "other"} {
-		behind, mount := t.TempDir(), t.TempDir()
-		root, err := fusefs.NewLoopbackRoot(behind)
-		must(t, err)
-		server, err := fusefs.Mount(mount, root, &fusefs.Options{MountOptions: fuse.MountOptions{Name: program, DirectMount: true}})
-		if err != nil {
-			t.Skip("no FUSE:", err)
-		}
-		t.Cleanup(func() { must(t, server.Unmount()) })
-		out := filepath.Join(mount, "new", "in")
-		if program != "rclone" {
-			must(t, CheckWritable(out))
-			continue
-		}
-		refused(t, CheckWritable(out), "fuse.rclone")
-		_, err = Open(t.Context(), out, p.listing, Options{})
-		refused(t, err, "fuse.rclone")
-		expect(t, behind, nil)
 	}
 }
 

@@ -162,7 +162,7 @@ type spy struct {
 }
 
 func (s spy) around(call, name string, do func() error) error {
-	if err := s.before(call, name); err != nil {
+	if err := s.before(call, filepath.ToSlash(name)); err != nil {
 		return &fs.PathError{Op: call, Path: name, Err: err}
 	}
 	return do()

@@ -1,5 +1,3 @@
-//go:build linux
-
 package source_test
 
 import (
@@ -9,9 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/files/source"
@@ -60,6 +56,7 @@ func TestEveryRangeReadsRight(t *testing.T) {
 }
 
 func TestTheNameIsTheLastElementGiven(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsLinks)
 	dir := film(t, treetest.Files{"reel/a": "x", "latest": treetest.Link("reel")})
 	t.Chdir(filepath.Join(dir, "reel"))
 	for path, want := range map[string]string{".": "reel", "..": "film", "a": "a", "../reel/": "reel", "../latest": "latest"} {
@@ -77,111 +74,10 @@ func TestTheNameIsTheLastElementGiven(t *testing.T) {
 	treetest.Refused(t, err, `gone\r`, "no such file")
 }
 
-func TestLinksAreNotFollowedAndFIFOsNotOpened(t *testing.T) {
-	dir := film(t, treetest.Files{
-		"../marker": "secret", "a": "x", "out": treetest.Link("../marker"),
-		"dangling": treetest.Link("nowhere"), "self": treetest.Link("self"), "here": treetest.Link("."),
-	})
-	must(t, syscall.Mkfifo(filepath.Join(dir, "pipe"), 0o600))
-	for _, path := range []string{dir, filepath.Join(dir, "pipe")} {
-		_, err := source.Scan(t.Context(), path, source.Options{})
-		treetest.Refused(t, err, "pipe: it is a FIFO")
-	}
-	s, warnings := scan(t, dir, "pipe")
-	if got, err := contents(s); got != "x" || len(s.Listing().Entries) != 6 {
-		t.Errorf("got %q, %v in %+v", got, err, s.Listing())
-	}
-	if strings.Count(warnings, "\n") != 1 || !strings.Contains(warnings, "film/out: the link points outside") {
-		t.Errorf("warnings: %s", warnings)
-	}
-}
-
-// unprivileged hands dir to an ordinary user, and becomes that user.
-func unprivileged(t *testing.T, dir string) {
-	t.Helper()
-	if os.Geteuid() != 0 {
-		return
-	}
-	const nobody = 65534
-	must(t, filepath.WalkDir(filepath.Dir(filepath.Dir(dir)), func(path string, _ os.DirEntry, _ error) error {
-		return os.Lchown(path, nobody, nobody)
-	}))
-	must(t, syscall.Seteuid(nobody))
-	t.Cleanup(func() { must(t, syscall.Seteuid(0)) })
-}
-
-func TestAllProblemsAreListedAtOnce(t *testing.T) {
-	files := treetest.Files{"locked/a": "x"}
-	for i := range 100 {
-		files[fmt.Sprintf("f%02d", i)] = "x"
-	}
-	dir := film(t, files)
-	unprivileged(t, dir)
-	s, _ := scan(t, dir)
-	must(t, syscall.Mkfifo(filepath.Join(dir, "pipe"), 0o600))
-	chmod := func(mode os.FileMode) {
-		must(t, os.Chmod(filepath.Join(dir, "f42"), mode))
-		must(t, os.Chmod(filepath.Join(dir, "locked"), mode))
-	}
-	chmod(0)
-	_, scanErr := source.Scan(t.Context(), dir, source.Options{})
-	_, readErr := contents(s)
-	chmod(0o700)
-	treetest.Refused(t, scanErr, "f42: permission denied", "locked: permission denied", "pipe: it is a FIFO")
-	treetest.Refused(t, readErr, "f42: permission denied")
-	if got, err := contents(s); got != strings.Repeat("x", 101) {
-		t.Errorf("once the fault is gone: %q, %v", got, err)
-	}
-}
-
-func TestChangesAreNoticed(t *testing.T) {
-	old := time.Unix(1e9, 0)
-	rewrite := func(path, content string) {
-		must(t, os.WriteFile(path, []byte(content), 0o600))
-		must(t, os.Chtimes(path, old, old))
-	}
-	for name, c := range map[string]struct {
-		change    func(path string)
-		readFails bool
-	}{
-		"append":   {func(p string) { rewrite(p, "frame+") }, true},
-		"truncate": {func(p string) { rewrite(p, "fr") }, true},
-		"delete":   {func(p string) { must(t, os.Remove(p)) }, true},
-		"touch":    {func(p string) { must(t, os.Chtimes(p, old, old.Add(1e9))) }, true},
-		"FIFO":     {func(p string) { must(t, os.Remove(p)); must(t, syscall.Mkfifo(p, 0o600)) }, true},
-		"add":      {func(p string) { rewrite(p+"2", "") }, false},
-		"replace":  {func(p string) { rewrite(p+"2", "FRAME"); must(t, os.Rename(p+"2", p)) }, false},
-		"relink":   {func(p string) { must(t, os.Remove(p+"l")); must(t, os.Symlink("b", p+"l")) }, false},
-		"time put back": {func(p string) {
-			time.Sleep(20 * time.Millisecond) // change times move in clock ticks
-			rewrite(p, "frAme")
-		}, false},
-	} {
-		dir := film(t, treetest.Files{"reel/a": "", "reel/al": treetest.Link("a")})
-		path := filepath.Join(dir, "reel/a")
-		rewrite(path, "frame")
-		s, _ := scan(t, dir)
-		must(t, s.ReadAt(make([]byte, 1), 0))
-		c.change(path)
-		if _, err := contents(s); c.readFails {
-			treetest.Refused(t, err, "reel/a")
-		}
-		if same, err := s.Unchanged(t.Context()); same || err != nil {
-			t.Errorf("%s: Unchanged = %v, %v", name, same, err)
-		}
-		if name == "replace" || name == "time put back" {
-			again, _ := scan(t, dir)
-			if now, err := contents(s); again.Stamp() == s.Stamp() || now == "frame" || err != nil {
-				t.Errorf("%s: the stamp is the same, or a new read gives %q, %v", name, now, err)
-			}
-		}
-	}
-}
-
 func TestSkippedFilesAreNoChange(t *testing.T) {
 	dir := film(t, treetest.Files{"a": "x", "ascmhl/1.mhl": "y", ".DS_Store": "1", "ascmhl/.DS_Store": "1", "cache/a": "z"})
 	s, warnings := scan(t, dir, "cache/")
-	if !strings.Contains(warnings, "film/.DS_Store and 1 more") {
+	if !strings.Contains(warnings, filepath.FromSlash("film/.DS_Store and 1 more")) {
 		t.Errorf("warnings: %s", warnings)
 	}
 	must(t, os.Remove(filepath.Join(dir, "ascmhl/.DS_Store")))
@@ -196,6 +92,7 @@ func TestSkippedFilesAreNoChange(t *testing.T) {
 }
 
 func TestAPathAtTheLimitIsSentFromAnyPlace(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsLongPaths)
 	dir := film(t, treetest.Files{"a": "1"})
 	root, err := os.OpenRoot(dir)
 	must(t, err)

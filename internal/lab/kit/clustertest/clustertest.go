@@ -131,7 +131,23 @@ func Reserve(t testing.TB, nodes int) {
 func NeedUnitFilter(t testing.TB) {
 	t.Helper()
 	skipUnlessDue(t)
-	if _, err := confine(); err != nil && os.Getenv("CI") == "true" {
+	_, err := confine()
+	need(t, err)
+}
+
+// NeedPrograms skips a test unless these programs are installed, or fails it if CI is "true".
+func NeedPrograms(t testing.TB, programs ...string) {
+	t.Helper()
+	skipUnlessDue(t)
+	for _, program := range programs {
+		_, err := exec.LookPath(program)
+		need(t, err)
+	}
+}
+
+func need(t testing.TB, err error) {
+	t.Helper()
+	if err != nil && os.Getenv("CI") == "true" {
 		t.Fatal(err)
 	} else if err != nil {
 		t.Skip(err)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"baton/internal/lab/cluster"
@@ -18,7 +19,8 @@ type UI struct {
 // StartUI runs user's `baton ui` until the test ends.
 func StartUI(t testing.TB, user *cluster.User) *UI {
 	t.Helper()
-	u := &UI{cmd: exec.CommandContext(t.Context(), user.Binary, "ui")}
+	line := slices.Concat(user.Prefix, []string{user.Binary, "ui"})
+	u := &UI{cmd: exec.CommandContext(t.Context(), line[0], line[1:]...)}
 	u.cmd.Env = append(os.Environ(), "BATON_HOME="+user.Home, "HOME="+t.TempDir())
 	u.cmd.Env = append(u.cmd.Env, user.Env...)
 	u.links = bufio.NewScanner(Must(u.cmd.StdoutPipe())(t))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,22 @@ func Must(tb testing.TB, err error) {
 	tb.Helper()
 	if err != nil {
 		tb.Fatal(err)
+	}
+}
+
+// Reasons for [NotOnWindows] that several tests have.
+const (
+	NeedsLinks       = "it needs symbolic links, which Wine 8 only pretends to make"
+	NeedsLongPaths   = "it needs longer paths than Wine takes"
+	NeedsWriters     = "it changes a file that Windows keeps locked"
+	NeedsChangeTimes = "it needs a change time, to see a write that restores the file's own time"
+)
+
+// NotOnWindows skips a test there.
+func NotOnWindows(tb testing.TB, why string) {
+	tb.Helper()
+	if runtime.GOOS == "windows" {
+		tb.Skip(why)
 	}
 }
 
@@ -92,7 +109,7 @@ func Refused(tb testing.TB, err error, parts ...string) {
 		tb.Fatalf("got %v, want an error about local files", err)
 	}
 	for _, part := range parts {
-		if !strings.Contains(err.Error(), part) {
+		if !strings.Contains(filepath.ToSlash(err.Error()), filepath.ToSlash(part)) {
 			tb.Fatalf("%q is not in the error: %v", part, err)
 		}
 	}
