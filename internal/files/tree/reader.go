@@ -25,7 +25,7 @@ const (
 // and then goes on with one for as long as that keeps up. Its zero value is ready.
 type Reader struct {
 	mu   sync.Mutex    // held for a row, so that two don't make a disk seek between them
-	pace time.Duration // for a piece, with many reads at once
+	pace time.Duration // what a single read may take for a piece, and still count as the better way
 	lead time.Duration // of single reads over that pace
 	// singly is how many of the next rows have single reads. Below 0, it counts rows with many, before one that is timed.
 	singly             int
@@ -49,9 +49,10 @@ func (r *Reader) Row(n int, do func(i int, hasRead func()) error) error {
 
 func (r *Reader) read(n int, do func(i int, hasRead func()) error) error {
 	turns, began := make(chan struct{}, readDepth), time.Now()
-	var widened atomic.Bool
+	var next, read, took atomic.Int64
+	var widened atomic.Pointer[lap]
 	widen := func() {
-		if !widened.Swap(true) {
+		if widened.CompareAndSwap(nil, &lap{read.Load(), time.Since(began)}) {
 			for range readDepth - 1 {
 				turns <- struct{}{}
 			}
@@ -65,7 +66,6 @@ func (r *Reader) read(n int, do func(i int, hasRead func()) error) error {
 		widen()
 	}
 
-	var next, read, took atomic.Int64
 	var group errgroup.Group
 	for range min(readDepth, n) {
 		group.Go(func() error {
@@ -77,8 +77,8 @@ func (r *Reader) read(n int, do func(i int, hasRead func()) error) error {
 				}
 				hasRead := sync.OnceFunc(func() {
 					took.Store(int64(time.Since(began)))
-					if !widened.Load() {
-						late.Reset(due(read.Add(1) + 1))
+					if done := read.Add(1); widened.Load() == nil {
+						late.Reset(due(done + 1))
 					}
 					turns <- struct{}{}
 				})
@@ -92,24 +92,46 @@ func (r *Reader) read(n int, do func(i int, hasRead func()) error) error {
 		})
 	}
 	err := group.Wait()
-	r.learn(time.Duration(took.Load()), n, widened.Load())
+	r.learn(lap{read.Load(), time.Duration(took.Load())}, widened.Load())
 	return err
 }
 
-// learn takes how long the reads of a row took.
-func (r *Reader) learn(took time.Duration, pieces int, widened bool) {
+// A lap is some pieces, and how long their reads took.
+type lap struct {
+	pieces int64
+	took   time.Duration
+}
+
+// learn takes a row, and the part of it before many reads began, if they did.
+func (r *Reader) learn(row lap, widened *lap) {
 	switch {
-	case r.singly < 0:
+	case r.singly < 0 && row.took <= 2*time.Duration(row.pieces)*r.pace: // or else the reads have left some cache
 		r.singly++
-	case r.singly == 0:
-		r.singly, r.pace, r.lead = max(r.singlyRun, firstSingly), took/time.Duration(pieces), min(firstLead, took/8)
-		r.singlyRun = min(8*r.singly, longestSingly)
-	case widened:
-		r.singly, r.singlyRun, r.manyRun = -r.manyRun, 0, min(max(2*r.manyRun, 1), longestMany)
-	default:
-		gain := time.Duration(pieces)*r.pace - took
+	case r.singly <= 0:
+		r.trySingly(row)
+	case widened == nil:
+		gain := time.Duration(row.pieces)*r.pace - row.took
 		if r.singly, r.lead = r.singly-1, min(r.lead+gain, mostLead); gain > 0 {
 			r.manyRun = 0
 		}
+	default:
+		r.singlyRun = 0
+		rest := lap{row.pieces - widened.pieces, row.took - widened.took}
+		if rest.pieces >= readDepth/2 && rest.took > time.Duration(rest.pieces)*r.pace { // many were late too
+			r.trySingly(rest)
+		} else {
+			r.singly, r.manyRun = -r.manyRun, min(max(2*r.manyRun, 1), longestMany)
+		}
 	}
+}
+
+// trySingly takes a lap with many reads at once. Those must be clearly quicker to win, since the same disk varies from
+// row to row. One quick lap does not undo a slow one: it may have come from a cache, and the next from the disk again.
+func (r *Reader) trySingly(many lap) {
+	pace := many.took / time.Duration(max(many.pieces, 1)) * 5 / 4
+	if r.pace = max(pace, r.pace/2); r.pace > pace { // it is timed again soon
+		r.singlyRun = 0
+	}
+	r.singly, r.lead = max(r.singlyRun, firstSingly), min(firstLead, 3*r.pace)
+	r.singlyRun = min(8*r.singly, longestSingly)
 }
