@@ -219,16 +219,17 @@ func (d *Dest) ReadAt(p []byte, off int64) error {
 	if d.Existing() {
 		return d.final.ReadAt(p, off)
 	}
-	return d.eachWantedSpan(p, off, d.stage.withBorrowed(d.stage.read))
+	return d.stage.tree.ReadSpans(d.layout, p, off, d.ifWanted(d.stage.withBorrowed(d.stage.read)))
 }
 
-func (s *shape) eachWantedSpan(p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {
-	return tree.EachSpan(s.layout, p, off, func(i int, part []byte, fileOff int64) error {
+// ifWanted makes use pass over the files that are not wanted.
+func (s *shape) ifWanted(use func(i int, part []byte, fileOff int64) error) func(int, []byte, int64) error {
+	return func(i int, part []byte, fileOff int64) error {
 		if !s.only.Has(i) {
 			return nil
 		}
 		return use(i, part, fileOff)
-	})
+	}
 }
 
 // Replace turns an existing Dest, whose consent replaces files, into a

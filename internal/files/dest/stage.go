@@ -148,7 +148,7 @@ func (s *stage) isDirect(i int) bool {
 }
 
 func (s *stage) writeAt(p []byte, off int64) error {
-	if err := s.eachWantedSpan(p, off, s.write); err != nil {
+	if err := tree.EachSpan(s.layout, p, off, s.ifWanted(s.write)); err != nil {
 		return err
 	}
 	r := Range{Off: off, Length: int64(len(p))}

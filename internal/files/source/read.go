@@ -1,12 +1,7 @@
 package source
 
 import (
-	"cmp"
-
-	"golang.org/x/sync/errgroup"
-
 	"baton/internal/core/fault"
-	"baton/internal/core/listing"
 	"baton/internal/files/tree"
 )
 
@@ -15,30 +10,7 @@ import (
 // modification time than it had. Subtler changes are left to [Source.Unchanged], so that the
 // caller can read again and see whether any byte differs.
 func (s *Source) ReadAt(p []byte, off int64) error {
-	files := 0
-	for range s.layout.Spans(listing.Range{Off: off, Length: int64(len(p))}) {
-		if files++; files > tree.MaxFiles {
-			return s.readSmallFiles(p, off)
-		}
-	}
-	return tree.EachSpan(s.layout, p, off, s.readPart)
-}
-
-// readSmallFiles reads neighbours side by side, and begins on another caller's files only after its own. A share
-// needs many reads at once. On a spinning disk, reads from several parts of the package would cost a seek for each file.
-func (s *Source) readSmallFiles(p []byte, off int64) error {
-	var reads errgroup.Group
-	s.smallTurn.Lock()
-	err := tree.EachSpan(s.layout, p, off, func(i int, part []byte, fileOff int64) error {
-		s.smallReads <- struct{}{}
-		reads.Go(func() error {
-			defer func() { <-s.smallReads }()
-			return s.readPart(i, part, fileOff)
-		})
-		return nil
-	})
-	s.smallTurn.Unlock()
-	return cmp.Or(reads.Wait(), err)
+	return s.tree.ReadSpans(s.layout, p, off, s.readPart)
 }
 
 func (s *Source) readPart(i int, part []byte, fileOff int64) error {

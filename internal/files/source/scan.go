@@ -99,7 +99,7 @@ func locate(path string, opts Options) (*Source, error) {
 		top = listing.Entry{Kind: tree.KindOf(w.parts[0].mode)}
 	}
 	l := &listing.Listing{Name: w.name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{top}}
-	s := &Source{listing: l, tree: tree.New(w.top, l), walker: w, smallReads: make(chan struct{}, tree.MaxFiles)}
+	s := &Source{listing: l, tree: tree.New(w.top, l), walker: w}
 	s.tree.ReadThrough(s.openToRead)
 	return s, nil
 }

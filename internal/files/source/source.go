@@ -13,7 +13,6 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/listing"
 	"baton/internal/files/tree"
-	"baton/internal/system/wait"
 )
 
 // A Source is a file or folder as [Scan] found it. It is safe for concurrent use.
@@ -34,8 +33,6 @@ type Source struct {
 	guards    guards
 	unsettled atomic.Bool // some evidence is not byTimes
 
-	smallTurn  wait.Mutex    // see [Source.readSmallFiles]
-	smallReads chan struct{} // has a token for each that is under way
 }
 
 // A fingerprint holds what shows a change to a file whose size and time were put back.
