@@ -16,9 +16,8 @@ import (
 	"baton/internal/files/tree"
 )
 
-// largeFileBytes is the size from which a file gets its space in one go and
-// is swept from the page cache as it grows, or else written past it.
-// Smaller files reach the disk faster all together.
+// largeFileBytes is the size from which a file gets its space in one go, and
+// may be written past the page cache.
 const largeFileBytes = 4 << 20
 
 // openFiles is how many files a stage keeps open.
@@ -202,7 +201,7 @@ func (s *stage) writeCached(f *stagedFile, p []byte, off int64) error {
 	done := s.writing.take(f.entry)
 	err := s.volume.write(f.File, p, off)
 	done()
-	if s.sweep == nil || s.listing.Entries[f.entry].Size < largeFileBytes {
+	if s.sweep == nil || !s.sweeps(f.entry) {
 		s.flusher.cached.Add(int64(len(p)))
 	}
 	return err
@@ -241,7 +240,7 @@ func (s *stage) failure(action string, i int, err error) error {
 // startWriteback has what is written go to the disk meanwhile, so that little is left for the commit.
 func (s *stage) startWriteback() {
 	s.startFlusher()
-	if s.hasLargeFiles() && s.volume.writesBack(s.area.dirPath) {
+	if (s.syncAllReports || s.hasLargeFiles()) && s.volume.writesBack(s.area.dirPath) {
 		s.sweep = startSweep(s)
 	} else {
 		s.fast.Store(true)

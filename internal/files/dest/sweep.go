@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"baton/internal/core/listing"
 )
 
 const (
@@ -23,8 +25,9 @@ const (
 	judgedBytes, fastDisk = 128 << 20, 400e6
 )
 
-// A sweep gives the disk the large files in order. Pieces arrive in any order, and written at once
+// A sweep gives the disk the files in order. Pieces arrive in any order, and written at once
 // each would cost a seek. So they wait in the page cache until a run of the contents is whole.
+// A small file gets its place on the disk only then, so whoever reads the files later finds them in order too.
 type sweep struct {
 	stage   *stage
 	running sync.WaitGroup
@@ -36,6 +39,11 @@ type sweep struct {
 	whole    []int64         // runs, in order
 	stopping bool
 	err      error
+}
+
+// sweeps leaves out small files where each is synced by itself, as on a share.
+func (s *stage) sweeps(i int) bool {
+	return s.syncAllReports || s.listing.Entries[i].Size >= largeFileBytes
 }
 
 func startSweep(s *stage) *sweep {
@@ -120,8 +128,10 @@ func (w *sweep) run() {
 
 func (w *sweep) writeBack(run int64, wait bool) error {
 	s, off := w.stage, run*runBytes
-	for span := range s.layout.Spans(Range{Off: off, Length: min(runBytes, s.layout[len(s.layout)-1]-off)}) {
-		if s.listing.Entries[span.Entry].Size < largeFileBytes || !s.made[span.Entry].Load() {
+	spans := slices.Collect(s.layout.Spans(Range{Off: off, Length: min(runBytes, s.layout[len(s.layout)-1]-off)}))
+	spans = slices.DeleteFunc(spans, func(span listing.Span) bool { return !s.sweeps(span.Entry) || !s.made[span.Entry].Load() })
+	for at, span := range spans {
+		if wait && at < len(spans)-1 && s.listing.Entries[span.Entry].Size < largeFileBytes { // the last file tells when they are done
 			continue
 		}
 		err := s.useAny(span.Entry, func(f *os.File) error { return s.volume.writeBack(f, span.FileOff, span.To-span.From, wait) })

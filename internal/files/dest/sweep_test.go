@@ -4,6 +4,7 @@ package dest
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -55,4 +56,39 @@ func TestAWriteThatFailsInTheSweepFailsTheReceive(t *testing.T) {
 	p := pack(t, files{"film": noise(2 * runBytes)})
 	_, err := p.receive(t.Context(), t.TempDir(), Options{}, sweptDisk{started: make(chan int64, 2), failure: syscall.EIO})
 	refused(t, err, "input/output error")
+}
+
+// A namingDisk tells the name of each file that is sent on its way.
+type namingDisk struct {
+	disk
+	started chan string
+}
+
+func (namingDisk) writesBack(string) bool     { return true }
+func (namingDisk) syncAllReports(string) bool { return true }
+
+func (v namingDisk) writeBack(f *os.File, _, _ int64, wait bool) error {
+	if !wait {
+		v.started <- filepath.Base(f.Name())
+	}
+	return nil
+}
+
+func TestSmallFilesGoToTheDiskInThePackagesOrder(t *testing.T) {
+	p, v := pack(t, files{"film/a": "1", "film/b": "2", "film/c": "3", "film/d": "4"}), namingDisk{started: make(chan string, 8)}
+	d, err := open(t.Context(), t.TempDir(), p.listing, Options{}, v)
+	must(t, err)
+	defer d.Close()
+	for _, off := range []int64{2, 0, 3, 1} {
+		must(t, d.WriteAt(p.contents[off:][:1], off))
+	}
+	_, err = d.Commit(t.Context(), p.check)
+	must(t, err)
+	var order string
+	for len(v.started) > 0 {
+		order += <-v.started
+	}
+	if order != "abcd" {
+		t.Errorf("the files went in the order %q", order)
+	}
 }
