@@ -56,7 +56,12 @@ func (s *stage) reopenFile(folder *os.Root, name string, size int64) error {
 	if err := uncacheFile(folder, name); err != nil {
 		return err
 	}
-	return withFile(folder, name, os.O_RDWR, func(f *os.File) error { return s.volume.resize(f, size) })
+	return withFile(folder, name, os.O_RDWR, func(f *os.File) error {
+		if ignoresSameLength(f) {
+			return nil
+		}
+		return s.volume.resize(f, size)
+	})
 }
 
 func movingName(i int) string { return filepath.Join(movingFolder, strconv.Itoa(i)) }

@@ -96,6 +96,13 @@ func (disk) reserve(f *os.File, size int64) error {
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
+// ignoresSameLength is true on ext4, which stores a length only if it is a new one. Setting
+// it again would still read and write the file's last block, at two seeks for each file.
+func ignoresSameLength(f *os.File) bool {
+	var stat unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &stat) == nil && uint32(stat.Type) == unix.EXT4_SUPER_MAGIC
+}
+
 // writesBack leaves out overlayfs, whose files have no pages of their own.
 func (disk) writesBack(dir string) bool { return fileSystemOf(dir) != unix.OVERLAYFS_SUPER_MAGIC }
 

@@ -14,6 +14,8 @@ const (
 
 func stopReadahead(*os.File) {}
 
+func ignoresSameLength(*os.File) bool { return false }
+
 func fileSystemName(string) string { return "" }
 
 func (disk) isLocal(string) bool           { return false }
