@@ -44,7 +44,7 @@ func (disk) canGuard(dir string) bool {
 // newSentry returns nil if there can be none. A small file costs less to read from the cache than to guard.
 func newSentry(a *area, s *shape) *sentry {
 	var limit unix.Rlimit
-	if !s.hasLargeFiles() || unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil || a.own.MkdirAll(movingFolder, 0o700) != nil {
+	if !s.hasFilesOf(largeFileBytes) || unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil || a.own.MkdirAll(movingFolder, 0o700) != nil {
 		return nil
 	}
 	names, err := a.own.Open(movingFolder)

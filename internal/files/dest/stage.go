@@ -52,6 +52,7 @@ type stage struct {
 	syncErr  atomic.Pointer[error] // the system tells it only once
 
 	syncAllReports bool
+	sweptBytes     int64 // the least size of a file that the sweep takes
 	sweepErr       error
 
 	// made says which files this run has seen. They are not created again, so
@@ -106,8 +107,8 @@ func newStage(d *Dest) *stage {
 	return s
 }
 
-func (s *shape) hasLargeFiles() bool {
-	_, has := s.most(func(e *listing.Entry) int64 { return e.Size / largeFileBytes })
+func (s *shape) hasFilesOf(leastBytes int64) bool {
+	_, has := s.most(func(e *listing.Entry) int64 { return e.Size / leastBytes })
 	return has
 }
 
@@ -240,7 +241,8 @@ func (s *stage) failure(action string, i int, err error) error {
 // startWriteback has what is written go to the disk meanwhile, so that little is left for the commit.
 func (s *stage) startWriteback() {
 	s.startFlusher()
-	if (s.syncAllReports || s.hasLargeFiles()) && s.volume.writesBack(s.area.dirPath) {
+	s.sweptBytes = s.leastSwept()
+	if s.hasFilesOf(s.sweptBytes) && s.volume.writesBack(s.area.dirPath) {
 		s.sweep = startSweep(s)
 	} else {
 		s.fast.Store(true)

@@ -20,6 +20,8 @@ const (
 	backlogBytes = 320 << 20
 	// gappedBytes may wait for their runs' missing pieces. That is two bands of a download.
 	gappedBytes = 512 << 20
+	// Files under tinyFileBytes reach an SSD faster all together.
+	tinyFileBytes = 128 << 10
 	// A disk that takes judgedBytes at fastDisk bytes a second does not spin. Writing to it past
 	// the page cache is then twice as quick, and order gains nothing.
 	judgedBytes, fastDisk = 128 << 20, 400e6
@@ -41,10 +43,18 @@ type sweep struct {
 	err      error
 }
 
-// sweeps leaves out small files where each is synced by itself, as on a share.
-func (s *stage) sweeps(i int) bool {
-	return s.syncAllReports || s.listing.Entries[i].Size >= largeFileBytes
+// leastSwept returns the size of the smallest files that are worth a sweep's calls.
+func (s *stage) leastSwept() int64 {
+	switch {
+	case !s.syncAllReports: // each is synced by itself, as on a share
+		return largeFileBytes
+	case s.volume.spins(s.area.dirPath):
+		return 1
+	}
+	return tinyFileBytes
 }
+
+func (s *stage) sweeps(i int) bool { return s.listing.Entries[i].Size >= s.sweptBytes }
 
 func startSweep(s *stage) *sweep {
 	w := &sweep{stage: s, gapped: map[int64]int64{}}

@@ -65,6 +65,7 @@ type namingDisk struct {
 }
 
 func (namingDisk) writesBack(string) bool     { return true }
+func (namingDisk) spins(string) bool          { return true }
 func (namingDisk) syncAllReports(string) bool { return true }
 
 func (v namingDisk) writeBack(f *os.File, _, _ int64, wait bool) error {
