@@ -67,6 +67,26 @@ func TestAReaderFindsTheQuickerWayAlsoWhenThatChanges(t *testing.T) {
 	})
 }
 
+// A share's server has only some of the files that were just written to it in its cache.
+func TestAReaderKeepsToSingleReadsWhereACacheServesSomeRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rounds, pieces, cached = 200, 32, 200 * time.Microsecond
+		var r tree.Reader
+		began := time.Now()
+		for range rounds {
+			for _, read := range []device{share(cached), share(cached), spinning()} {
+				treetest.Must(t, r.Row(pieces, func(int, func()) error {
+					read()
+					return nil
+				}))
+			}
+		}
+		if share := float64(rounds*pieces*(2*cached+6*time.Millisecond)) / float64(time.Since(began)); share < 0.9 {
+			t.Errorf("it reads at %.2f of the rate of single reads", share)
+		}
+	})
+}
+
 func TestAReaderStopsAtAnError(t *testing.T) {
 	var r tree.Reader
 	broken := errors.New("broken")
