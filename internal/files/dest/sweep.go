@@ -20,7 +20,7 @@ const (
 	backlogBytes = 320 << 20
 	// gappedBytes may wait for their runs' missing pieces. That is two bands of a download.
 	gappedBytes = 512 << 20
-	// Files under tinyFileBytes reach an SSD faster all together.
+	// Files under tinyFileBytes reach the disk faster all together.
 	tinyFileBytes = 128 << 10
 	// A disk that takes judgedBytes at fastDisk bytes a second does not spin. Writing to it past
 	// the page cache is then twice as quick, and order gains nothing.
@@ -45,11 +45,8 @@ type sweep struct {
 
 // leastSwept returns the size of the smallest files that are worth a sweep's calls.
 func (s *stage) leastSwept() int64 {
-	switch {
-	case !s.syncAllReports: // each is synced by itself, as on a share
+	if !s.syncAllReports { // each is synced by itself, as on a share
 		return largeFileBytes
-	case s.volume.spins(s.area.dirPath):
-		return 1
 	}
 	return tinyFileBytes
 }

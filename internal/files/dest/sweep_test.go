@@ -65,7 +65,6 @@ type namingDisk struct {
 }
 
 func (namingDisk) writesBack(string) bool     { return true }
-func (namingDisk) spins(string) bool          { return true }
 func (namingDisk) syncAllReports(string) bool { return true }
 
 func (v namingDisk) writeBack(f *os.File, _, _ int64, wait bool) error {
@@ -76,12 +75,13 @@ func (v namingDisk) writeBack(f *os.File, _, _ int64, wait bool) error {
 }
 
 func TestSmallFilesGoToTheDiskInThePackagesOrder(t *testing.T) {
-	p, v := pack(t, files{"film/a": "1", "film/b": "2", "film/c": "3", "film/d": "4"}), namingDisk{started: make(chan string, 8)}
+	frame := noise(tinyFileBytes)
+	p, v := pack(t, files{"film/a": frame, "film/b": frame, "film/c": frame, "film/d": frame}), namingDisk{started: make(chan string, 8)}
 	d, err := open(t.Context(), t.TempDir(), p.listing, Options{}, v)
 	must(t, err)
 	defer d.Close()
-	for _, off := range []int64{2, 0, 3, 1} {
-		must(t, d.WriteAt(p.contents[off:][:1], off))
+	for _, i := range []int64{2, 0, 3, 1} {
+		must(t, d.WriteAt(p.contents[i*tinyFileBytes:][:tinyFileBytes], i*tinyFileBytes))
 	}
 	_, err = d.Commit(t.Context(), p.check)
 	must(t, err)

@@ -19,7 +19,6 @@ type volume interface {
 	space(dir string) (space, error)
 	isLocal(dir string) bool  // whether syncAll and direct writes are known to work
 	canGuard(dir string) bool // see [guard]
-	spins(dir string) bool    // whether its disk is known to
 	timekeeping(dir string) timekeeping
 
 	mkdir(folder *os.Root, name string, mode fs.FileMode) error

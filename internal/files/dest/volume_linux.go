@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -163,29 +162,15 @@ func renameExclusive(fromFolder int, from string, toFolder int, to string) error
 	return unix.Renameat2(fromFolder, from, toFolder, to, unix.RENAME_NOREPLACE)
 }
 
-// deviceOf returns the link to where Linux describes dir's block device. It does not exist if no one device is known.
-func deviceOf(dir string) string {
-	var stat unix.Stat_t
-	_ = unix.Stat(dir, &stat)  // there is no device 0
-	device := uint64(stat.Dev) //nolint:unconvert // its type differs between processors
-	return fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device))
-}
-
-// spins does not believe a virtio disk, which says so whatever lies behind it.
-func (disk) spins(dir string) bool {
-	device := deviceOf(dir)
-	target, _ := os.Readlink(device)
-	text, err := os.ReadFile(device + "/queue/rotational")
-	if err != nil {
-		text, _ = os.ReadFile(device + "/../queue/rotational") // of a partition
-	}
-	return string(text) == "1\n" && !strings.Contains(target, "/virtio")
-}
-
 // deviceWork returns how many requests dir's block device has answered, and whether some are waiting.
 // Both are zero where no one device is known, as on Btrfs.
 func deviceWork(dir string) (served uint64, busy bool) {
-	text, _ := os.ReadFile(deviceOf(dir) + "/stat")
+	var stat unix.Stat_t
+	if unix.Stat(dir, &stat) != nil {
+		return 0, false
+	}
+	device := uint64(stat.Dev) //nolint:unconvert // its type differs between processors
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device)))
 	var reads, writes, waiting, other uint64
 	_, _ = fmt.Sscan(string(text), &reads, &other, &other, &other, &writes, &other, &other, &other, &waiting)
 	return reads + writes, waiting > 0

@@ -19,7 +19,6 @@ func ignoresSameLength(*os.File) bool { return false }
 func fileSystemName(string) string { return "" }
 
 func (disk) isLocal(string) bool           { return false }
-func (disk) spins(string) bool             { return false }
 func (disk) reserve(*os.File, int64) error { return errors.ErrUnsupported }
 func (disk) syncAll(*os.File) error        { return errors.ErrUnsupported }
 func (disk) syncAllReports(string) bool    { return false }
