@@ -62,7 +62,7 @@ Each change acts on a case of its own. [Performance](../docs/performance.md) has
 
 ## What is left
 
-- Reruns and merges of frames read each byte about once, but miss their floors by 10 to 60%. They make up to 1,600 seeks a GB, where `cat` makes 65. Writes beside the reads and the reader's trials explain some. I did not find why a local rerun goes on with a seek for each piece.
+- Reruns and merges of frames read each byte about once, but miss their floors by 10 to 60%. They make up to 1,600 seeks a GB, where `cat` makes 65. Writes beside the reads and the reader's trials explain some. [A later entry](files-in-order.md) has the cause of the rest.
 - A hash list reads early pieces again from the cache. With 400 MB for the program and its cache, at 2 MB/s, they were gone, and the receive took 1.42. With one huge file it also starts at the first stripe, so a crowd with `--mhl` is not spread.
 - Tiny files lie on the disk in the order of 32 parallel writers, so reading them later takes a seek each.
 - The time left takes the disk to be as fast as the link, until the reading begins.
