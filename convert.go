@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"time"
 	"unsafe"
 
 	"baton/internal/core/custody"
@@ -72,7 +73,7 @@ func (s Status) head() account.Status {
 func recipientOf(r account.Recipient) Recipient {
 	return Recipient{
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
-		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
+		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf),
 	}
 }
@@ -80,7 +81,7 @@ func recipientOf(r account.Recipient) Recipient {
 func (r Recipient) internal() account.Recipient {
 	return account.Recipient{
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
-		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
+		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal),
 	}
 }
@@ -152,4 +153,12 @@ func listingOf(l *listing.Listing) *Listing {
 func (l *Listing) internal() *listing.Listing {
 	entries := unsafe.Slice((*listing.Entry)(unsafe.Pointer(unsafe.SliceData(l.Entries))), len(l.Entries)) //nolint:gosec // see above
 	return &listing.Listing{Name: l.Name, Title: l.Title, Note: l.Note, Entries: entries}
+}
+
+func logEntryOf(id deliveryID, a account.Action) LogEntry {
+	return LogEntry{
+		Time: a.Time, order: a.Order, Clock: Clock(a.Clock), Delivery: DeliveryID(id), Kind: EventKind(a.Kind), Source: SourceRecord,
+		By: ID(a.By.ID), ByName: a.By.Name, ByMember: a.By.Member, Recipient: ID(a.Whom.ID), RecipientName: a.Whom.Name, RecipientMember: a.Whom.Member,
+		ExpiresSeconds: optional(a.Expires, time.Duration.Seconds), KeepSeconds: optional(a.Keep, time.Duration.Seconds), Holders: Holders(a.Holders),
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
+	"baton/internal/home/eventlog"
 	"baton/internal/home/notify"
 	"baton/internal/role/account"
 	"baton/internal/role/watch"
@@ -42,7 +43,10 @@ const (
 	EventHookFailed EventKind = "hook_failed" // it failed, or has run for an hour
 )
 
-// What [Client.Wait] tells of.
+// EventOverdue names the recipients that have not signed in time. Only [Client.WatchSent] tells of it.
+const EventOverdue = EventKind(account.Overdue)
+
+// What [Client.Wait] and [Client.WatchSent] tell of.
 const (
 	EventHandedOff       = EventKind(account.HandedOff)
 	EventCollected       = EventKind(account.Collected) // this and the next three are about one recipient
@@ -54,7 +58,7 @@ const (
 	EventExpired         = EventKind(account.Expired)
 )
 
-// What [Client.Wait] tells of each time that the verdict on the delivery changes.
+// What they tell of each time that the verdict on the delivery changes.
 const (
 	EventSafe       = EventKind(Safe) // again
 	EventShort      = EventKind(Short)
@@ -77,12 +81,14 @@ type Event struct {
 	Bytes    int64      `json:"bytes"`
 	Custody  Verdict    `json:"custody,omitempty"` // as last found, for [Client.Wait]
 
-	Recipient *Recipient `json:"recipient,omitempty"`
-	Path      string     `json:"-"` // of what was received
-	Title     string     `json:"title,omitempty"`
-	HashList  string     `json:"mhl,omitempty"`
-	Error     string     `json:"error,omitempty"`
-	Code      int        `json:"code,omitempty"` // as in [Error]
+	Recipient *Recipient  `json:"recipient,omitempty"`
+	Unsigned  []Recipient `json:"unsigned,omitempty"` // those that are overdue
+	Path      string      `json:"-"`                  // of what was received
+	Title     string      `json:"title,omitempty"`
+	Name      string      `json:"name,omitempty"` // of the file or folder; like Title, only if this home knows it
+	HashList  string      `json:"mhl,omitempty"`
+	Error     string      `json:"error,omitempty"`
+	Code      int         `json:"code,omitempty"` // as in [Error]
 }
 
 // An eventLine is an event in JSON, which can't hold every path as it is.
@@ -100,12 +106,14 @@ func (e Event) JSON() ([]byte, error) {
 	return printable.JSONLine("event", line)
 }
 
-func newEvent(e watch.Event) Event {
+func (c *Client) newEvent(e watch.Event) Event {
 	s := statusOf(e.Status)
+	label := c.Label(s.Delivery)
 	shown := Event{
 		Kind: EventKind(e.Kind), ID: e.ID(), Time: noticed(),
 		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Request: s.Request, Bytes: s.Bytes, Custody: s.Custody,
-		Recipient: optional(e.About, recipientOf), Path: e.Path, Title: e.Title, HashList: e.HashList,
+		Recipient: optional(e.About, recipientOf), Unsigned: each(e.Late, recipientOf),
+		Path: e.Path, Title: cmp.Or(e.Title, label.Title), Name: label.Name, HashList: e.HashList,
 	}
 	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())
 	if e.About != nil {
@@ -115,6 +123,9 @@ func newEvent(e watch.Event) Event {
 		shown.Text += ", by " + e.About.ID.String()
 	} else if e.OfMember() {
 		shown.Text += ", only its signer " + e.About.ID.String()
+	}
+	if len(e.Late) > 0 {
+		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, firstFew(each(shown.Unsigned, Recipient.nameOrID)), s.Delivery.Short())
 	}
 	if s.Delivery == (DeliveryID{}) {
 		shown.Text = fmt.Sprintf("%s: the watch", e.Kind)
@@ -131,8 +142,11 @@ func (e Event) recipient() string {
 	if e.Recipient == nil {
 		return ""
 	}
-	return printable.Text(cmp.Or(e.Recipient.Name, e.Recipient.ID.String()))
+	return e.Recipient.nameOrID()
 }
+
+// nameOrID has nothing that another user wrote.
+func (r Recipient) nameOrID() string { return printable.Text(cmp.Or(r.Name, r.ID.String())) }
 
 // topic returns what e speaks of, and the topics of the delivery's earlier events that it makes untrue.
 func (e Event) topic() (topic string, undoes []string) {
@@ -158,7 +172,7 @@ func (e Event) topic() (topic string, undoes []string) {
 	return topic, []string{topic}
 }
 
-// Hooks say who is told of events. An event is on disk until each hook has had it, so a hook
+// Hooks say who is told of events. An event goes into the home's log, where each hook has a cursor, so a hook
 // gets its events at least once, also across runs, and in order, but for those that pass one on which it has failed.
 // A slow one holds up nothing else.
 type Hooks struct {
@@ -168,6 +182,9 @@ type Hooks struct {
 	// Exec is a program and Webhook a URL, as docs/scripting.md describes them.
 	Exec, Webhook string
 	Output        io.Writer // gets the program's output
+	// WebhookSecret signs the posts, as the Standard Webhooks specification says. It is base64, perhaps after "whsec_".
+	WebhookSecret string
+	Mail          Mail
 }
 
 func (h Hooks) list() (hooks []notify.Hook, err error) {
@@ -182,7 +199,16 @@ func (h Hooks) list() (hooks []notify.Hook, err error) {
 		hooks = append(hooks, hook)
 	}
 	if h.Webhook != "" {
-		hook, err := notify.Webhook(h.Webhook)
+		hook, err := notify.Webhook(h.Webhook, h.WebhookSecret)
+		if err != nil {
+			return nil, err
+		}
+		hooks = append(hooks, hook)
+	} else if h.WebhookSecret != "" {
+		return nil, fault.Usage.Errorf("there is a webhook's secret, but no webhook")
+	}
+	if h.Mail.isSet() {
+		hook, err := h.Mail.hook()
 		if err != nil {
 			return nil, err
 		}
@@ -243,7 +269,9 @@ func outboxName(subject string) string { return digest.Sum("outbox", []byte(subj
 
 // waitDir is the outboxDir of a wait. Earlier versions named that for the program as it was typed.
 func (h Hooks) waitDir(user *account.Account, id deliveryID) (string, error) {
-	subject := func(program string) string { return fmt.Sprintf("%s{%q %q}%s", id, program, h.Webhook, h.funcName()) }
+	subject := func(program string) string {
+		return fmt.Sprintf("%s{%q %q}%s%s", id, program, h.Webhook, h.funcName(), h.Mail.key())
+	}
 	earlier := user.Home.WorkPath("status", outboxName(subject(h.Exec)))
 	if opened, err := notify.FirstOpened(earlier); err != nil || !opened.IsZero() {
 		return earlier, err
@@ -294,7 +322,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 		if err != nil {
 			return account.Status{}, err
 		}
-		outbox, err := notify.Open(ctx, dir, "baton status", user.Progress, nil, hooks...)
+		outbox, err := notify.Open(ctx, eventlog.Of(user.Home), dir, "baton status", user.Progress, nil, hooks...)
 		if err != nil {
 			return account.Status{}, err
 		}
@@ -305,7 +333,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 				return err
 			}
 			for _, e := range viewer.Events(s, outbox.History(id.String())) {
-				if err := post(outbox, newEvent(watch.Event{Event: e}), ""); err != nil {
+				if err := post(outbox, c.newEvent(watch.Event{Event: e}), ""); err != nil {
 					return err
 				}
 			}

@@ -42,7 +42,13 @@ require (
 
 require github.com/libp2p/go-reuseport v0.4.0
 
-require github.com/mattn/go-ieproxy v0.0.12
+require (
+	github.com/emersion/go-sasl v0.0.0-20241020182733-b788ff22d5a6
+	github.com/emersion/go-smtp v0.25.1
+	github.com/mattn/go-ieproxy v0.0.12
+	github.com/standard-webhooks/standard-webhooks/libraries v1.3.0
+	github.com/wneessen/go-mail v0.8.1
+)
 
 require (
 	filippo.io/hpke v0.4.0 // indirect

@@ -56,6 +56,10 @@ type Status struct {
 // Signed counts the recipients that have signed, and all that must. Revoked ones are in neither.
 func (s Status) Signed() (complete, named int) { return s.internal().Signed() }
 
+// Unsigned returns the recipients whose receipt is missing: those that have not signed, and are not revoked.
+// A delivery that was cancelled or never handed off has none.
+func (s Status) Unsigned() []Recipient { return each(s.internal().Unsigned(), recipientOf) }
+
 // Arrived reports whether every recipient who is not revoked has signed, and there is one.
 func (s Status) Arrived() bool { return s.head().Arrived() }
 
@@ -76,6 +80,7 @@ type Recipient struct {
 	Collected bool           `json:"key_collected"`
 	Time      time.Time      `json:"time,omitzero"`     // of the statement that gave it its State
 	Revoked   bool           `json:"revoked,omitempty"` // also if it has signed
+	Added     time.Time      `json:"added,omitzero"`    // when it was last named
 	RevokedAt time.Time      `json:"revoked_at,omitzero"`
 	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
 	Standing RecipientState `json:"standing"`

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"baton/internal/home/label"
+	"baton/internal/home/memo"
 	"baton/internal/role/account"
 )
 
@@ -64,6 +65,16 @@ func (c *Client) Custody(ctx context.Context, delivery string) (Custody, error) 
 	return custodyOf(held), err
 }
 
-// Label returns the label of a delivery that this home has sent, or listed with [Client.Files].
-// For any other it is empty.
-func (c *Client) Label(id DeliveryID) Label { return Label(label.Of(c.home, deliveryID(id))) }
+// Label returns the label of a delivery that this home has sent, received, or read with [Client.Files]
+// or [Client.ReadLabels]. For any other it is empty.
+func (c *Client) Label(id DeliveryID) Label {
+	kept := label.Of(c.home, deliveryID(id))
+	if kept != (label.Label{}) {
+		return Label(kept)
+	}
+	if list := memo.Files(c.home, deliveryID(id)); list != nil {
+		kept = label.New(list.Name, list.Title, list.Note)
+		_ = label.Keep(c.home, deliveryID(id), kept) // it only spares the next call the file list
+	}
+	return Label(kept)
+}

@@ -18,6 +18,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/files/dest"
 	"baton/internal/files/tree"
+	"baton/internal/home/eventlog"
 	"baton/internal/home/memo"
 	"baton/internal/home/notify"
 	"baton/internal/role/account"
@@ -34,6 +35,8 @@ const (
 	shortestEvery = 100 * time.Millisecond
 	// watchPatience is how long a stalled delivery keeps the others waiting.
 	watchPatience = 2 * time.Minute
+	// pastName is the file that has what had ended before a watch first looked.
+	pastName = "past.1"
 )
 
 // WatchOptions describe a watch. Only Out, and From or Requests, are needed.
@@ -66,17 +69,25 @@ type WatchOptions struct {
 // the sender did not take back, and no hook failed.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
 	w := &watcher{WatchOptions: o, client: c}
-	hooks, err := o.list()
+	return w.call(ctx, func(user *account.Account, hooks []notify.Hook) error { return w.run(ctx, user, hooks) })
+}
+
+// call checks the options that both kinds of watch have, and runs one as the user.
+func (w *watcher) call(ctx context.Context, run func(*account.Account, []notify.Hook) error) error {
+	hooks, err := w.list()
 	if err != nil {
 		return public(err)
 	}
+	if w.Every = cmp.Or(w.Every, DefaultEvery); w.Every < shortestEvery {
+		return public(fault.Usage.Errorf("a watch looks every %s at most", shortestEvery))
+	}
 	progress.From(ctx).Phase("watching", 0)
 	looks := progress.With(ctx, progress.New(progress.From(ctx).Warn)) // which are no progress of a download
-	_, err = call(looks, c.query, func(user *account.Account) (none struct{}, _ error) { return none, w.run(ctx, user, hooks) })
+	_, err = call(looks, w.client.query, func(user *account.Account) (none struct{}, _ error) { return none, run(user, hooks) })
 	return err
 }
 
-// A watcher is one call of [Client.Watch].
+// A watcher is one call of [Client.Watch] or [Client.WatchSent].
 type watcher struct {
 	WatchOptions
 	client *Client
@@ -109,19 +120,11 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	if err != nil {
 		return err
 	}
-	setback := func(outbox *notify.Outbox, s notify.Setback) {
-		if err := w.tellSetback(outbox, s); err != nil {
-			user.Progress.Warn(err.Error())
-		}
-	}
-	outbox, err := notify.OpenAsHeir(ctx, dir, "baton watch", w.owner(), user.Progress, setback, hooks...)
+	outbox, err := notify.OpenAsHeir(ctx, eventlog.Of(user.Home), dir, "baton watch", w.owner(), user.Progress, w.setback(user), hooks...)
 	if err != nil {
 		return err
 	}
 	defer outbox.Close()
-	ctx, end := context.WithCancel(ctx)
-	defer end()
-	go w.excuseHooks(ctx, user.Progress)
 	folder, err := watch.OpenFolder(ctx, w.Out, w.patience(), user.Progress.Warn)
 	if err != nil {
 		return err
@@ -130,17 +133,35 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 	if w.Started != nil {
 		w.Started(w.Out)
 	}
-	err = watch.Run(ctx, watch.Config{
-		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, "past.1"), Every: w.Every, Patience: w.patience(), Once: w.Once,
+	return w.serve(ctx, outbox, watch.Run, watch.Config{
+		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, pastName),
 		Trusted: w.trusted, Requests: w.Requests, Fetch: w.fetch,
 		Hold:    func(ctx context.Context, id deliveryID) { w.client.Hold(ctx, DeliveryID(id)) },
 		Discard: func(id deliveryID, out string) error { return w.client.DiscardPartial(DeliveryID(id), out) },
 		Name:    func(id deliveryID) string { return keptListing(user, id).Name },
-		Tell:    func(e watch.Event) error { return w.tell(outbox, e) },
-		History: func(id deliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) },
 
 		Elsewhere: func() []map[string][]string { return outbox.HistoriesBeside(w.owner()) },
 	})
+}
+
+func (w *watcher) setback(user *account.Account) func(*notify.Outbox, notify.Setback) {
+	return func(outbox *notify.Outbox, s notify.Setback) {
+		if err := w.tellSetback(outbox, s); err != nil {
+			user.Progress.Warn(err.Error())
+		}
+	}
+}
+
+// serve runs either kind of watch, with its events going to outbox. With Once it then waits for the hooks.
+func (w *watcher) serve(ctx context.Context, outbox *notify.Outbox, run func(context.Context, watch.Config) error, config watch.Config) error {
+	user := config.Account
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go w.excuseHooks(ctx, user.Progress)
+	config.Every, config.Patience, config.Once = w.Every, w.patience(), w.Once
+	config.Tell = func(e watch.Event) error { return w.tell(outbox, e) }
+	config.History = func(id deliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) }
+	err := run(ctx, config)
 	if !w.Once {
 		return err
 	}
@@ -153,7 +174,7 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 // owner is the same for a watch that has only been given another folder, unless it has a Func:
 // nothing tells two closures of one function apart.
 func (w *watcher) owner() string {
-	hooks := fmt.Appendf(nil, "%q %q %q", slices.Sorted(slices.Values(w.From)), w.program(), w.Webhook)
+	hooks := fmt.Appendf(nil, "%q %q %q%s", slices.Sorted(slices.Values(w.From)), w.program(), w.Webhook, w.Mail.key())
 	if w.Func != nil {
 		hooks = append(hooks, w.Out...)
 	}
@@ -162,9 +183,6 @@ func (w *watcher) owner() string {
 
 // prepare finds at the start what would make every delivery fail.
 func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
-	if w.Every = cmp.Or(w.Every, DefaultEvery); w.Every < shortestEvery {
-		return fault.Usage.Errorf("a watch looks every %s at most", shortestEvery)
-	}
 	if trusted, err := w.trusted(); err != nil {
 		return err
 	} else if len(trusted) == 0 && !w.Requests || w.Out == "" {
@@ -194,7 +212,7 @@ func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
 func (w *watcher) trusted() ([]identity.ID, error) { return w.client.home.People(w.From) }
 
 func (w *watcher) tell(outbox *notify.Outbox, e watch.Event) error {
-	shown := newEvent(e)
+	shown := w.client.newEvent(e)
 	if err := post(outbox, shown, ""); err != nil {
 		return err
 	}
@@ -282,10 +300,5 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id deliver
 
 // keptListing returns the file list that the home has of a delivery, or an empty one.
 func keptListing(user *account.Account, id deliveryID) *listing.Listing {
-	if kept, err := memo.Open(user.Home, id); err == nil {
-		if list, err := listing.Decode(kept.Listing()); err == nil {
-			return list
-		}
-	}
-	return &listing.Listing{}
+	return cmp.Or(memo.Files(user.Home, id), &listing.Listing{})
 }

@@ -30,6 +30,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
 - [what-was-checked](what-was-checked.md): verdicts that say what they rest on, overdue scrubs, and reports of refused downloads.
 - [unattended](unattended.md): a watch that accounts for every delivery, and hooks that hang.
+- [one-history](one-history.md): one log of events with a cursor for each hook, what `baton log` can truly say, `overdue`, and mail.
 - [page-edit](page-edit.md): how Edit keeps an upload, now that a send never edits, and when it asks.
 - [after-a-revocation](after-a-revocation.md): true times and receipts after a revocation, used links, and one consent to replace.
 - [page-rows](page-rows.md): rows that follow the record and the disk, and consent to named files only.

@@ -19,22 +19,28 @@ import (
 type edit func(ctx context.Context, client *baton.Client, delivery string) (edited, error)
 
 type edited struct {
-	baton.Status
+	titled
 	Links []baton.Link `json:"links,omitempty"`
 }
 
-func withoutLinks(status baton.Status, err error) (edited, error) { return edited{Status: status}, err }
+func withoutLinks(status baton.Status, err error) (edited, error) {
+	return edited{titled: titled{Status: status}}, err
+}
 
 // editCommand returns a command that changes a delivery and prints its record.
 func editCommand(use, short string, change edit) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(1), ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			done, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (edited, error) { return change(ctx, client, args[0]) })
+			done, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (edited, error) {
+				done, err := change(ctx, client, args[0])
+				done.titled = withTitle(client, done.Status)
+				return done, err
+			})
 			if err != nil {
 				return err
 			}
-			return output.For(cmd).Result("status", done, strings.TrimSuffix(statusText(done.Status), "\n")+linksText(done.Links))
+			return output.For(cmd).Result("status", done, strings.TrimSuffix(statusText(done.titled), "\n")+linksText(done.Links))
 		},
 	}
 }
@@ -49,7 +55,7 @@ func addCommand() *cobra.Command {
 	var who addressees
 	cmd := editCommand("add DELIVERY --to WHO[,WHO]", "Name more recipients, with no new upload", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
 		status, links, err := client.Add(ctx, delivery, who.parse())
-		return edited{status, links}, err
+		return edited{titled{Status: status}, links}, err
 	})
 	cmd.Long = cmd.Short + ".\n--to-link shows that name's link again, or makes a new one if it is revoked or has lapsed.\n" +
 		"A new link lapses, or has a passphrase, only if this command says so."

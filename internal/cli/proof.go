@@ -97,7 +97,7 @@ PATH itself is called, and whatever their times and modes are now.`,
 			if !status.TimesClaimed {
 				output.For(cmd).Notef("They had the handoff and each receipt on record by the time shown. Other times are their signers' own claims.")
 			}
-			return output.For(cmd).Result("status", status, statusText(status.Status)+status.Files.text())
+			return output.For(cmd).Result("status", status, statusText(titled{Status: status.Status})+status.Files.text())
 		},
 	}
 	cmd.Flags().StringVar(&networkFile, "network", "", "the network's public file, `NETWORK_FILE`")

@@ -19,29 +19,33 @@ import (
 
 func statusCommand() *cobra.Command {
 	var wait bool
+	var hooks *hookFlags
 	var options baton.WaitOptions
 	cmd := &cobra.Command{
 		Use:               "status DELIVERY",
 		Short:             "Show a delivery's record: who has signed, and when",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeDelivery,
-		PreRunE:           refuseEmpty("node", "exec", "webhook"),
+		PreRunE:           refuseEmpty("node"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			patience := program.Query
 			if wait {
 				patience = program.Patient
-			} else if options.Exec != "" || options.Webhook != "" {
-				return fault.Usage.Errorf("--exec and --webhook need --wait")
+			} else if at := slices.IndexFunc(hookFlagNames, cmd.Flags().Changed); at >= 0 {
+				return fault.Usage.Errorf("hooks such as --%s need --wait", hookFlagNames[at])
 			}
-			status, err := asUser(cmd, patience, func(ctx context.Context, client *baton.Client) (baton.Status, error) {
+			if err := hooks.read(cmd); err != nil {
+				return err
+			}
+			status, err := asUser(cmd, patience, func(ctx context.Context, client *baton.Client) (_ titled, err error) {
+				var status baton.Status
 				if wait {
-					return client.Wait(ctx, args[0], options)
+					status, err = client.Wait(ctx, args[0], options)
+				} else if status, err = client.StatusAt(ctx, args[0], options.Node); err == nil && options.Node == "" {
+					status = client.Judge(ctx, status)[0]
 				}
-				status, err := client.StatusAt(ctx, args[0], options.Node)
-				if err != nil || options.Node != "" {
-					return status, err
-				}
-				return client.Judge(ctx, status)[0], nil
+				client.ReadLabels(ctx, status)
+				return withTitle(client, status), err
 			})
 			if err != nil {
 				return err
@@ -49,12 +53,12 @@ func statusCommand() *cobra.Command {
 			if status.TimesClaimed && status.Mine == "" && status.Standing == baton.InCustody { // only its sender can mend that
 				output.For(cmd).Warn("this delivery is of format 1, whose recipients see each other: send the files again with --again, leaving out anyone whom you have revoked, and then cancel this one")
 			}
-			return printStatus(cmd, status)
+			return output.For(cmd).Result("status", status, statusText(status))
 		},
 	}
 	cmd.Flags().StringVar(&options.Node, "node", "", "show the record as the record node at `ADDR` returns it")
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every recipient who is not revoked has signed; fail if the delivery ends first")
-	addHookFlags(cmd, &options.Hooks)
+	hooks = addHookFlags(cmd, &options.Hooks)
 	return cmd
 }
 
@@ -69,30 +73,27 @@ func custodyLine(s baton.Status) string {
 	return word + ": " + s.Checked.Explain(s.Custody)
 }
 
-func printStatus(cmd *cobra.Command, s baton.Status) error {
-	return output.For(cmd).Result("status", s, statusText(s))
-}
-
-func statusText(s baton.Status) string {
+func statusText(s titled) string {
 	var text strings.Builder
 	field := func(name, value string) {
 		if value != "" {
 			fmt.Fprintf(&text, "%-11s %s\n", name, value)
 		}
 	}
-	field("delivery", s.Delivery.String())
-	field("root", s.Root)
-	field("from", strings.TrimSpace(s.From.String()+" "+printable.Text(s.FromName)))
+	field("title", printable.Text(s.heading()))
+	field("from", strings.TrimSpace(printable.Text(s.FromName)+" "+s.From.String()))
 	field("member", printable.Text(s.FromMember))
 	field("came by", originText(s.Request))
 	if s.FromWithdrawn {
 		field("warning", "its invite is withdrawn: ask the sender whether its key was stolen before you trust these files")
 	}
+	field("delivery", s.Delivery.String())
+	field("root", s.Root)
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.Standing))
-	field("custody", custodyLine(s))
+	field("custody", custodyLine(s.Status))
 	field("checked", s.Checked.Text)
-	field("held on", holdersLine(s))
+	field("held on", holdersLine(s.Status))
 	if s.Copies == 1 && !s.Released {
 		field("copies", oneCopy)
 	}
@@ -107,15 +108,15 @@ func statusText(s baton.Status) string {
 		field("data", "cancelled: the relays delete it")
 	default:
 		field("expires", when(s.Expires))
-		field("keep", keepText(s))
-		field("kept until", keptText(s))
+		field("keep", keepText(s.Status))
+		field("kept until", keptText(s.Status))
 	}
 	if s.TimesClaimed {
 		field("times", "the signers' own claims: this delivery is of format 1, which the record nodes don't date")
 	}
 	if len(s.Recipients) > 0 {
 		text.WriteString("\n" + output.Table(s.Recipients, []string{"RECIPIENT", "STATE", "SINCE", "MEMBER"}, func(r baton.Recipient) []string {
-			return []string{who(r.Name, r.ID.String()), recipientState(r), when(r.Since()), signer(r)}
+			return []string{who(r.Name, strings.TrimSpace(printable.Text(r.Member)+" "+r.ID.String())), recipientState(r), when(r.Since()), signer(r)}
 		}))
 	}
 	if s.Partial {
@@ -211,51 +212,4 @@ func when(at time.Time) string {
 		return ""
 	}
 	return at.Local().Format("2006-01-02 15:04:05 MST")
-}
-
-func inboxCommand() *cobra.Command {
-	return listCommand("inbox", "List the deliveries that name you", (*baton.Client).Inbox, []string{"FROM", "YOU"}, func(client *baton.Client, s baton.Status) []string {
-		from, mine := who(s.FromName, s.From.String()), string(s.MyStanding)
-		if s.FromName == "" && s.FromMember != "" {
-			from += " " + printable.Text(s.FromMember)
-		} else if s.FromName == "" && s.Request.By == client.Identity().ID { // anyone can give a link of their own any name
-			from += " by the link for " + printable.Text(s.Request.Name)
-		}
-		if s.Partial && s.MyStanding == baton.Waiting && s.Recipients[0].Standing == baton.Complete {
-			mine = "your team has signed"
-		}
-		return []string{from, mine}
-	})
-}
-
-func sentCommand() *cobra.Command {
-	return listCommand("sent", "List the deliveries that you sent", (*baton.Client).Sent, []string{"SIGNED", "TITLE"}, func(client *baton.Client, s baton.Status) []string {
-		complete, named := s.Signed()
-		return []string{fmt.Sprintf("%d of %d", complete, named), printable.Text(client.Label(s.Delivery).Heading())}
-	})
-}
-
-// listCommand returns a command that lists deliveries, with further columns.
-func listCommand(use, short string, list func(*baton.Client, context.Context) ([]baton.Status, error), header []string, cells func(*baton.Client, baton.Status) []string) *cobra.Command {
-	return &cobra.Command{
-		Use: use, Short: short, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			var user *baton.Client
-			all, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) ([]baton.Status, error) {
-				user = client
-				all, err := list(client, ctx)
-				return client.Judge(ctx, all...), err
-			})
-			if err != nil {
-				return err
-			}
-			printer := output.For(cmd)
-			if len(all) == 0 && !printer.JSON {
-				printer.Notef("There are no deliveries.")
-			}
-			return output.List(printer, "delivery", all, slices.Concat([]string{"DELIVERY", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY"}), func(s baton.Status) []string {
-				return slices.Concat([]string{s.Delivery.Short(), when(s.Sent()), units.Size(s.Bytes).String(), string(s.Standing)}, cells(user, s), []string{string(s.Custody)})
-			})
-		},
-	}
 }

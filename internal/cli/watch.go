@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,47 +11,73 @@ import (
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
 	"baton/internal/cli/units"
+	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/system/progress"
 )
 
-func addHookFlags(cmd *cobra.Command, hooks *baton.Hooks) {
-	hooks.Output = cmd.ErrOrStderr()
-	cmd.Flags().StringVar(&hooks.Exec, "exec", "", "run `PROGRAM` on each event, which it gets as JSON on standard input")
-	cmd.Flags().StringVar(&hooks.Webhook, "webhook", "", "post each event as JSON to `URL`, and retry until it is taken")
+// defaultOverdue is long enough for 6 TB at 200 Mbit/s, and for a weekend.
+const defaultOverdue = 3 * 24 * time.Hour
+
+// watchFlags describe either kind of watch.
+type watchFlags struct {
+	baton.WatchOptions
+	sent    bool
+	overdue time.Duration
 }
 
 func watchCommand() *cobra.Command {
-	options := baton.WatchOptions{Every: baton.DefaultEvery}
+	options := watchFlags{WatchOptions: baton.WatchOptions{Every: baton.DefaultEvery}, overdue: defaultOverdue}
+	var hooks *hookFlags
 	cmd := &cobra.Command{
-		Use:   "watch --from WHO[,WHO] --out DIR",
-		Short: "Receive deliveries from trusted senders as they arrive",
+		Use:   "watch (--from WHO[,WHO] --out DIR | --sent)",
+		Short: "Receive deliveries from trusted senders as they arrive, or follow your own",
 		Long: `Receive every delivery from the senders that you name, each into a new folder in
 DIR, and sign for it. Nothing is overwritten. A delivery that fails is tried again
 later, and stops no other. The command runs until it is stopped, and can be
-restarted at any time.`,
-		Example: `  baton watch --from @clients --out /mnt/ingest --mhl --exec ./ingest.sh`,
+restarted at any time.
+
+With --sent it receives nothing. It tells of what happens to the deliveries that you
+have sent, and of recipients that are overdue.`,
+		Example: `  baton watch --from @clients --out /mnt/ingest --mhl --exec ./ingest.sh
+  baton watch --sent --overdue 2d --mail desk@example.org --smtp smtp://localhost:25`,
 		Args:    cobra.NoArgs,
-		PreRunE: refuseEmpty("out", "exec", "webhook"),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return watch(cmd, options) },
+		PreRunE: refuseEmpty("out"),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !options.sent && options.Out == "" {
+				return fault.Usage.Errorf("a watch that receives needs --out")
+			} else if !options.sent && cmd.Flags().Changed("overdue") {
+				return fault.Usage.Errorf("--overdue needs --sent")
+			}
+			for _, name := range []string{"from", "requests", "out", "mhl", "limit"} {
+				if options.sent && cmd.Flags().Changed(name) {
+					return fault.WithHint(fault.Usage.Errorf("--%s is for receiving, and a watch with --sent receives nothing", name), "run a watch for each")
+				}
+			}
+			if err := hooks.read(cmd); err != nil {
+				return err
+			}
+			return watch(cmd, options)
+		},
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&options.From, "from", nil, "the trusted senders, `WHO`: contacts, ids or @groups")
 	flags.BoolVar(&options.Requests, "requests", false, "also receive what comes by your upload links, or by those of the trusted senders")
 	flags.StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
 	flags.Var((*units.Duration)(&options.Every), "every", "look for deliveries this often")
-	flags.BoolVar(&options.Once, "once", false, "receive what is there now and exit, with 0 only if all arrived that was not taken back, and no hook failed")
+	flags.BoolVar(&options.Once, "once", false, "deal with what is there now and exit, with 0 only if all arrived that was not taken back, and no hook failed")
 	flags.BoolVar(&options.HashList, "mhl", false, "write an ASC MHL hash list beside each delivery's folder")
-	addHookFlags(cmd, &options.Hooks)
+	flags.BoolVar(&options.sent, "sent", false, "follow the deliveries that you have sent, instead of receiving")
+	flags.Var((*units.Duration)(&options.overdue), "overdue", "with --sent, name the recipients that have not signed after this long; 0 is never")
+	hooks = addHookFlags(cmd, &options.Hooks)
 	addLimitFlag(cmd, &options.Limit)
-	cmd.MarkFlagsOneRequired("from", "requests")
-	must(cmd.MarkFlagRequired("out"))
+	cmd.MarkFlagsOneRequired("from", "requests", "sent")
 	must(cmd.MarkFlagDirname("out"))
 	must(cmd.RegisterFlagCompletionFunc("from", completeContacts))
 	return cmd
 }
 
-func watch(cmd *cobra.Command, options baton.WatchOptions) error {
+func watch(cmd *cobra.Command, options watchFlags) error {
 	client, err := openClient(cmd, "", 0)
 	if err != nil {
 		return err
@@ -65,7 +92,9 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 	if options.Timeout = program.Patience(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {
 		options.Timeout = -1
 	}
+	sent := baton.WatchSentOptions{Hooks: options.Hooks, Overdue: options.overdue, Every: options.Every, Timeout: options.Timeout, Once: options.Once}
 	if !options.Once {
+		sent.Started = func() { printer.Notef("Watching the deliveries that you have sent. Ctrl-C ends it.") }
 		options.Started = func(out string) { printer.Notef("Watching for deliveries, which go into %s. Ctrl-C ends it.", out) }
 	}
 	options.Seen = func(e baton.Event) { _ = printEvent(printer, e) }
@@ -74,7 +103,11 @@ func watch(cmd *cobra.Command, options baton.WatchOptions) error {
 		return progress.With(ctx, tracker), stop
 	}
 	ctx, stop := baton.Observe(cmd.Context(), baton.Observer{Warning: printer.Warn})
-	err = client.Watch(ctx, options)
+	if sent.Seen = options.Seen; options.sent {
+		err = client.WatchSent(ctx, sent)
+	} else {
+		err = client.Watch(ctx, options.WatchOptions)
+	}
 	stop()
 	if unwritten := events.Flush(cmd.Context()); err == nil && options.Once {
 		return unwritten
@@ -95,6 +128,8 @@ func printEvent(printer output.Printer, e baton.Event) error {
 		line += ": " + detail
 	} else if e.Kind == baton.EventUntrusted && e.Request != (baton.Origin{}) {
 		line += ": it came by an upload link, which needs --requests, and the link's maker in --from unless that is you"
+	} else if heading := cmp.Or(e.Title, e.Name); heading != "" {
+		line += ": " + titleCell(heading)
 	}
 	return printer.Result("event", nil, line)
 }

@@ -32,10 +32,12 @@ type line struct {
 	card
 	To   []string `json:"to"`   // those that are not revoked
 	Also []string `json:"also"` // other names that a search should find
+	// Unsigned names the first few of those whose receipt is missing.
+	Unsigned string `json:"unsigned,omitempty"`
 }
 
 func lineOf(c card) line {
-	l := line{card: c}
+	l := line{card: c, Unsigned: baton.Names(c.Unsigned())}
 	for _, to := range c.Recipients {
 		name := cmp.Or(to.Name, to.Member, to.ID.Short()+"…")
 		if to.Standing == baton.Revoked {

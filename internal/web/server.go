@@ -90,6 +90,9 @@ func (s *server) routes() http.Handler {
 	joined.Handle("GET /api/deliveries/{id}/custody", about(s.custody))
 	joined.Handle("GET /api/deliveries/{id}/verdict", about(s.verdict))
 	joined.Handle("GET /api/deliveries/{id}/evidence/{kind}", about(s.evidence))
+	joined.Handle("GET /api/deliveries/{id}/log", answer(s.history))
+	joined.Handle("GET /api/deliveries/{id}/log.csv", answer(s.historyTable))
+	joined.Handle("GET /api/log.csv", answer(s.historyTable))
 	joined.Handle("POST /api/deliveries/{id}/links", about(s.links))
 	joined.Handle("POST /api/deliveries/{id}/{change}", named(s.edit))
 

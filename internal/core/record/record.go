@@ -115,6 +115,9 @@ type Recipient struct {
 	signedFor bool      // it or another of its team is complete, revoked or not
 }
 
+// Added returns when the recipient was last named, by the sender's clock.
+func (r Recipient) Added() time.Time { return r.issued }
+
 // Pending reports whether the delivery waits for the recipient.
 func (r Recipient) Pending() bool { return !r.Revoked && !r.served }
 

@@ -49,7 +49,7 @@ func (c command) Tell(ctx context.Context, m Message) error {
 	if err != nil {
 		return fault.Later.Wrap(err)
 	}
-	err = runWhole(ctx, cmd, m.file)
+	err = runWhole(ctx, cmd, m.lock)
 	if flush(); err == nil || errors.Is(err, exec.ErrWaitDelay) { // it succeeded, and left a child running
 		return nil
 	} else if cmd.ProcessState.ExitCode() == exitTempFail || lacksMeans(err) {

@@ -21,10 +21,11 @@ const (
 	lookEvery   = 20 * time.Millisecond
 )
 
-// runWhole runs cmd as a group of processes, all of which end with ctx. They hold a lock on the
-// file of their message, so that after a kill the next run waits for them.
+// runWhole runs cmd as a group of processes, all of which end with ctx. They hold a lock on
+// file, which stands for their message, so that after a kill the next run waits for them.
 func runWhole(ctx context.Context, cmd *exec.Cmd, file string) error {
-	if lock, err := os.Open(file); err == nil {
+	if lock, err := os.OpenFile(file, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+		defer func() { _ = os.Remove(file) }()
 		defer lock.Close()
 		for began := time.Now(); errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) && time.Since(began) < passAfter; {
 			if err := wait.Sleep(ctx, signalLag); err != nil {

@@ -33,7 +33,7 @@ func TestAHookThatHangsIsReportedAndThenPassed(t *testing.T) {
 			log = nil
 		}
 		mended := make(chan struct{})
-		o, err := Open(t.Context(), t.TempDir(), "a test", progress.New(func(string) {}),
+		o, err := openIn(t, t.TempDir(), progress.New(func(string) {}),
 			func(_ *Outbox, s Setback) { note(fmt.Sprint(s.Message.ID, " failed: ", s.Failed)) },
 			fake{"command", func(m Message) error {
 				if m.ID == "a" {
@@ -60,7 +60,7 @@ func TestAHookThatHangsIsReportedAndThenPassed(t *testing.T) {
 func TestEventsForAHookThatIsGoneAreToldOf(t *testing.T) {
 	dir, warnings := t.TempDir(), make(chan string, 9)
 	open := func(hooks ...Hook) *Outbox {
-		o, err := Open(t.Context(), dir, "a test", progress.New(func(text string) { warnings <- text }), nil, hooks...)
+		o, err := openIn(t, dir, progress.New(func(text string) { warnings <- text }), nil, hooks...)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/home/eventlog"
 	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
@@ -29,12 +30,17 @@ type fake struct {
 func (f fake) Kind() string                            { return f.kind }
 func (f fake) Tell(_ context.Context, m Message) error { return f.tell(m) }
 
+// openIn opens an outbox with a log of its own.
+func openIn(t *testing.T, dir string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
+	return Open(t.Context(), eventlog.Log{Dir: filepath.Join(dir, "log")}, dir, "a test", tracker, setback, hooks...)
+}
+
 func TestEventsOutlastARestartInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, away := t.TempDir(), true
 		var steady, flaky []string
 		run := func(ids ...string) {
-			o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), nil,
+			o, err := openIn(t, dir, progress.New(func(string) {}), nil,
 				fake{"steady", func(m Message) error { steady = append(steady, m.ID); return errors.New("fails for good") }},
 				fake{"flaky", func(m Message) error {
 					if away {
@@ -69,7 +75,7 @@ func TestWhichAnswersOfAWebhookAreRetried(t *testing.T) {
 	}))
 	defer server.Close()
 	tell := func(code int) error {
-		hook, err := Webhook(server.URL + "/token?code=" + strconv.Itoa(code))
+		hook, err := Webhook(server.URL+"/token?code="+strconv.Itoa(code), "")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -92,7 +98,7 @@ func TestWhichAnswersOfAWebhookAreRetried(t *testing.T) {
 func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var told []string
-		o, err := Open(t.Context(), t.TempDir(), "a test", progress.New(func(string) {}), nil, fake{"command", func(m Message) error {
+		o, err := openIn(t, t.TempDir(), progress.New(func(string) {}), nil, fake{"command", func(m Message) error {
 			if told = append(told, m.ID); m.ID == "a" && len(told) < 4 {
 				return errMendable
 			}
@@ -118,12 +124,12 @@ func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
 func TestAnOldEventOutlastsALongAbsenceOfItsHook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, tries := t.TempDir(), 0
-		event := filepath.Join(dir, format, "hook", "0000000000000000001")
+		event := filepath.Join(dir, oldFolder, "hook", "0000000000000000001")
 		if err := errors.Join(os.MkdirAll(filepath.Dir(event), 0o700), os.WriteFile(event, []byte("{}"), 0o600),
 			os.Chtimes(event, time.Time{}, time.Now().Add(-2*longestCall))); err != nil {
 			t.Fatal(err)
 		}
-		o, err := Open(t.Context(), dir, "a test", progress.New(func(string) {}), nil, fake{"hook", func(Message) error {
+		o, err := openIn(t, dir, progress.New(func(string) {}), nil, fake{"hook", func(Message) error {
 			if tries++; tries < 20 {
 				return fault.Later.Errorf("still starting")
 			}
@@ -145,7 +151,7 @@ func TestABadRedirectShowsNoSecret(t *testing.T) {
 		w.WriteHeader(http.StatusFound)
 	}))
 	defer server.Close()
-	hook, err := Webhook(server.URL + "/token")
+	hook, err := Webhook(server.URL+"/token", "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -166,7 +172,7 @@ func (s slowServer) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestASlowWebhookGetsLongerToAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hook := webhook{&url.URL{Scheme: "http", Host: "127.0.0.1"}, slowServer(100 * time.Second), new(atomic.Int64)}
+		hook := webhook{&url.URL{Scheme: "http", Host: "127.0.0.1"}, slowServer(100 * time.Second), new(atomic.Int64), nil}
 		for _, accepted := range []bool{false, false, true, true} {
 			if err := hook.Tell(t.Context(), Message{}); (err == nil) != accepted {
 				t.Fatalf("it gives %v", err)

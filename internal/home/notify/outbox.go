@@ -1,6 +1,5 @@
-// Package notify tells commands and webhooks of events. An event is on disk
-// until each has been told, so each hears of it at least once, and first in
-// order, across restarts.
+// Package notify tells commands, webhooks and mail servers of events. An event goes into the home's
+// log, in which each hook has a cursor. So each hears of it at least once, and first in order, across restarts.
 package notify
 
 import (
@@ -14,14 +13,14 @@ import (
 	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/home/eventlog"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
 	"baton/internal/system/wait"
 )
 
 const (
-	// format names the folder that holds an outbox's files.
-	format   = "1"
 	lockName = "lock"
 	// The pauses between tries of a hook that is away.
 	firstPause, longestPause = 500 * time.Millisecond, time.Minute
@@ -44,8 +43,8 @@ func Mendable(err error) error { return fmt.Errorf("%w; %w", err, errMendable) }
 // A Message is one event.
 type Message struct {
 	ID   string   // the same in every run; a plain file name, whose part before any dot is its subject
-	Body []byte   // JSON
-	Env  [][]byte // NAME=value, for a command
+	Body []byte   `json:",omitempty"` // JSON
+	Env  [][]byte `json:",omitempty"` // NAME=value, for a command
 	// About is the kind of hook whose [Setback] this tells of, if it does. That hook does not get it.
 	About string `json:",omitempty"`
 	// Undoes has the topics of the subject's earlier messages that this one makes untrue. If such a
@@ -53,12 +52,12 @@ type Message struct {
 	Topic  string   `json:",omitempty"`
 	Undoes []string `json:",omitempty"`
 
-	file string // that holds it for the hook, unless the disk has refused
+	lock string // the file that a command locks while it works on it
 }
 
 // A Hook is told of messages, one at a time unless a call takes over an hour.
 type Hook interface {
-	// Kind names the hook's queue, and the hook in warnings.
+	// Kind names the hook's cursor, and the hook in warnings.
 	Kind() string
 	// Tell is called again after an error of class [fault.Later], and later after one that is [Mendable].
 	Tell(ctx context.Context, m Message) error
@@ -66,45 +65,53 @@ type Hook interface {
 
 // An Outbox is safe for concurrent use.
 type Outbox struct {
-	dir     string
+	stream
 	tracker *progress.Tracker
 	queues  []*queue
 	stop    func()
 	setback func(*Outbox, Setback)
 
 	mu      sync.Mutex // also for the queues' letters
-	posted  *ledger
-	unsaved []posting // oldest first
-	last    int64     // the highest number of a queued message
-	failure error     // the first with which a hook failed on a message
+	posted  histories
+	unsaved []entry // oldest first
+	last    int64   // the highest number of an entry
+	refused bool    // the last save failed
+	failure error   // the first with which a hook failed on a message
 }
 
 // Open takes the outbox in dir for the work named by what, and starts telling
-// hooks of what it holds. A hook that fails or hangs holds up no other. Their
+// hooks of what waits for them in log. A hook that fails or hangs holds up no other. Their
 // trouble goes to tracker, and to setback unless that is nil. The caller closes the outbox.
-func Open(ctx context.Context, dir, what string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
-	return OpenAsHeir(ctx, dir, what, "", tracker, setback, hooks...)
+func Open(ctx context.Context, log eventlog.Log, dir, what string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
+	return OpenAsHeir(ctx, log, dir, what, "", tracker, setback, hooks...)
 }
 
 // OpenAsHeir is [Open] for an outbox that first takes over the messages that wait in the closed ones beside it, if those were
 // last used for the same owner, which stands for the hooks. It warns of those that it leaves. With no owner it takes none.
-func OpenAsHeir(ctx context.Context, dir, what, owner string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
+func OpenAsHeir(ctx context.Context, log eventlog.Log, dir, what, owner string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
 	unlock, err := disk.Lock(filepath.Join(dir, lockName), what)
 	if err != nil {
 		return nil, err
 	}
-	o := &Outbox{dir: dir, tracker: tracker, setback: setback}
+	o := &Outbox{stream: stream{log, filepath.Clean(dir)}, tracker: tracker, setback: setback}
+	var left error
+	if owner != "" {
+		left = o.migrateFamily(owner)
+	}
 	if err := o.load(hooks); err != nil {
 		unlock()
 		return nil, fault.Local.Wrap(err)
 	}
 	if owner != "" {
-		if err := o.inheritAll(owner); err != nil {
+		if err := errors.Join(left, o.inheritAll(owner)); err != nil {
 			tracker.Warn("events of a watch on another folder may be left: " + err.Error())
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var tellers sync.WaitGroup
+	for _, q := range o.queues {
+		slices.SortFunc(q.letters, func(a, b *letter) int { return cmp.Compare(a.age, b.age) })
+	}
 	for _, q := range o.queues {
 		tellers.Go(func() { o.serve(ctx, q) })
 	}
@@ -112,7 +119,7 @@ func OpenAsHeir(ctx context.Context, dir, what, owner string, tracker *progress.
 		for more := true; more; {
 			more = wait.Sleep(ctx, longestPause) == nil
 			o.mu.Lock()
-			_ = o.save() // its first failure was warned of
+			o.saveOrWarn()
 			o.mu.Unlock()
 		}
 	})
@@ -120,25 +127,28 @@ func OpenAsHeir(ctx context.Context, dir, what, owner string, tracker *progress.
 	return o, nil
 }
 
-func (o *Outbox) load(hooks []Hook) (err error) {
-	if o.posted, err = readLedger(filepath.Join(o.dir, format, ledgerName)); err != nil {
+func (o *Outbox) load(hooks []Hook) error {
+	if err := o.migrate(o.tracker.Warn); err != nil {
+		return fmt.Errorf("the events of an earlier version can't be moved into the log: %w", err)
+	}
+	entries, err := o.read()
+	if err != nil {
 		return err
 	}
+	o.posted, o.last = historiesOf(entries), lastNumber(entries)
 	for _, hook := range hooks {
-		q, err := openQueue(hook, filepath.Join(o.dir, format, hook.Kind()))
+		at, err := o.cursor(hook.Kind(), o.tracker.Warn)
 		if err != nil {
 			return err
 		}
-		o.queues, o.last = append(o.queues, q), max(o.last, q.lastNumber())
-	}
-	for _, q := range o.queues {
-		for _, l := range q.letters {
-			if l.Place > 0 && !o.posted.has(l.ID) { // a kill came in the middle of its post
-				o.enter(l.posting)
-			}
+		if missing := at.missing(entries); missing > 0 {
+			o.tracker.Warn(fmt.Sprintf("%s is damaged, and lacks %d events that the %s had not taken", printable.Text(o.log.Path()), missing, hook.Kind()))
 		}
+		o.queues = append(o.queues, &queue{Hook: hook, wake: wait.NewSignal(), letters: at.waiting(hook.Kind(), entries), through: at.Through})
+		o.last = max(o.last, at.Through) // the log may be an older copy
 	}
-	return o.warnOfStranded()
+	o.warnOfStranded(entries)
+	return nil
 }
 
 // Close stops the hooks. What they have not been told stays for the next run.
@@ -155,7 +165,7 @@ func (o *Outbox) Posted(id string) bool {
 func (o *Outbox) History(subject string) []string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.Clone(o.posted.ids[subject])
+	return slices.Clone(o.posted[subject])
 }
 
 // Post queues m for every hook, unless it was posted before. It then survives a power cut. While the
@@ -163,41 +173,55 @@ func (o *Outbox) History(subject string) []string {
 func (o *Outbox) Post(m Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.posted.has(m.ID) {
-		o.last++
-		o.enter(posting{Message: m, Place: o.posted.nextPlace(m.ID), number: o.last})
+	if o.posted.has(m.ID) {
+		return
+	}
+	o.posted.add(m.ID)
+	e := entry{Message: m}
+	for _, q := range o.queues {
+		if q.Kind() != m.About {
+			e.For = append(e.For, q.Kind())
+		}
+	}
+	o.enter(e)
+	o.saveOrWarn()
+}
+
+// enter gives e its number, and hands it to its hooks.
+func (o *Outbox) enter(e entry) {
+	o.last++
+	e.Number = o.last
+	o.unsaved = append(o.unsaved, e)
+	for _, q := range o.queues {
+		if slices.Contains(e.For, q.Kind()) {
+			q.letters = append(q.letters, &letter{entry: e})
+			q.wake.Raise()
+		}
 	}
 }
 
-func (o *Outbox) enter(p posting) {
-	o.posted.add(p.ID)
+// save writes the log before the cursors, so that none points past it.
+func (o *Outbox) save() (err error) {
+	if err := o.append(o.unsaved); err != nil {
+		return err
+	}
+	o.unsaved = nil
 	for _, q := range o.queues {
-		if q.Kind() != p.About && q.find(p.number) == nil {
-			q.add(&letter{posting: p})
+		if q.moved {
+			failure := o.setCursor(q.Kind(), q.cursor())
+			q.moved, err = failure != nil, cmp.Or(err, failure)
 		}
 	}
-	o.unsaved = append(o.unsaved, p)
-	if first, err := len(o.unsaved) == 1, o.save(); err != nil && first {
+	return err
+}
+
+// saveOrWarn warns once for each spell in which the disk refuses.
+func (o *Outbox) saveOrWarn() {
+	err := o.save()
+	if err != nil && !o.refused {
 		o.tracker.Warn("events are told, but not kept for the next run until this is mended: " + err.Error())
 	}
-}
-
-// save notes a message as posted only once each hook has it on disk, or has taken it.
-func (o *Outbox) save() error {
-	for ; len(o.unsaved) > 0; o.unsaved = o.unsaved[1:] {
-		p := o.unsaved[0]
-		for _, q := range o.queues {
-			if l := q.find(p.number); l != nil {
-				if err := q.store(l); err != nil {
-					return err
-				}
-			}
-		}
-		if err := o.posted.store(p.ID, p.Place); err != nil {
-			return err
-		}
-	}
-	return nil
+	o.refused = err != nil
 }
 
 // Drain returns once every hook has taken each message, or failed on it.
@@ -230,8 +254,8 @@ func (o *Outbox) begin(q *queue) *telling {
 	}
 	l := due[0]
 	l.running = true
-	err := q.load(l)
-	return &telling{Message: l.Message, letter: l, unread: err, done: make(chan struct{})}
+	l.lock = filepath.Join(o.dir, fmt.Sprintf("%s.%d.running", q.Kind(), l.Number))
+	return &telling{Message: l.Message, letter: l, done: make(chan struct{})}
 }
 
 // conclude takes a message off those that are due. It reports a failure first, so that
@@ -249,9 +273,8 @@ func (o *Outbox) conclude(q *queue, t *telling, failure error) {
 	defer o.mu.Unlock()
 	o.failure = cmp.Or(o.failure, failure)
 	if t.letter.running, t.letter.failed = false, errors.Is(failure, errMendable); !t.letter.failed {
-		if err := q.finish(t.letter); err != nil {
-			o.tracker.Warn(err.Error())
-		}
+		q.finish(t.letter)
+		o.saveOrWarn()
 	}
 }
 

@@ -23,7 +23,6 @@ type Setback struct {
 type telling struct {
 	Message
 	letter *letter
-	unread error                     // why its file can't be read, if so
 	since  atomic.Pointer[time.Time] // of the hook's present call; nil between calls
 	done   chan struct{}
 }
@@ -79,15 +78,12 @@ func (o *Outbox) await(q *queue, t *telling) {
 }
 
 func (o *Outbox) report(s Setback) {
-	if o.tracker.Warn(s.Err.Error()); o.setback != nil && s.Message.ID != "" {
+	if o.tracker.Warn(s.Err.Error()); o.setback != nil {
 		o.setback(o, s)
 	}
 }
 
 func (o *Outbox) tell(ctx context.Context, q *queue, t *telling) error {
-	if t.unread != nil {
-		return t.unread
-	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := o.call(ctx, q, t)
 		if err == nil {
@@ -105,11 +101,13 @@ func (o *Outbox) tell(ctx context.Context, q *queue, t *telling) error {
 	}
 }
 
-// call keeps a timeout from ending a hook that is at work. A webhook that takes long is only away.
+// call keeps a timeout from ending a hook that is at work. A server that takes long is only away.
 func (o *Outbox) call(ctx context.Context, q *queue, t *telling) error {
 	t.since.Store(new(time.Now()))
 	defer t.since.Store(nil)
-	if _, remote := q.Hook.(webhook); !remote {
+	switch q.Hook.(type) {
+	case webhook, mailer:
+	default:
 		defer o.tracker.Busy()()
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestCall)

@@ -29,109 +29,132 @@ func FirstOpened(dir string) (time.Time, error) {
 }
 
 // warnOfStranded tells of messages that wait for a kind of hook which this run lacks.
-func (o *Outbox) warnOfStranded() error {
-	entries, err := os.ReadDir(filepath.Join(o.dir, format))
-	for _, entry := range entries {
-		if entry.Name() == ledgerName || !entry.IsDir() || slices.ContainsFunc(o.queues, func(q *queue) bool { return q.Kind() == entry.Name() }) {
-			continue
-		}
-		if waiting, _ := numbersIn(filepath.Join(o.dir, format, entry.Name())); len(waiting) > 0 { // the run that has the hook says what is wrong
-			o.tracker.Warn(fmt.Sprintf("this run has no %s, and %d of the earlier events wait for one", entry.Name(), len(waiting)))
-		}
+func (o *Outbox) warnOfStranded(entries []entry) {
+	seen := map[string]bool{}
+	for _, q := range o.queues {
+		seen[q.Kind()] = true
 	}
-	return err
-}
-
-func (o *Outbox) inheritAll(owner string) error {
-	if err := o.own(owner); err != nil {
-		o.tracker.Warn(err.Error())
-	}
-	others, err := os.ReadDir(filepath.Dir(o.dir))
-	for _, other := range others {
-		if dir := filepath.Join(filepath.Dir(o.dir), other.Name()); other.IsDir() && dir != filepath.Clean(o.dir) {
-			for _, q := range o.queues {
-				err = errors.Join(err, o.inherit(q, dir, owner))
+	for _, e := range entries {
+		for _, kind := range e.For {
+			if seen[kind] {
+				continue
+			}
+			seen[kind] = true
+			at, _ := o.cursor(kind, o.tracker.Warn) // the run that has the hook says what is wrong
+			if waiting := at.waiting(kind, entries); len(waiting) > 0 {
+				o.tracker.Warn(fmt.Sprintf("this run has no %s, and %d of the earlier events wait for one", kind, len(waiting)))
 			}
 		}
 	}
-	return fault.Local.Wrap(err)
 }
 
-// HistoriesBeside returns the [Outbox.History] of every subject, for each other outbox of an owner that can be read.
-func (o *Outbox) HistoriesBeside(owner string) (all []map[string][]string) {
-	others, _ := os.ReadDir(filepath.Dir(o.dir)) // its heir has warned of an error
-	for _, other := range others {
-		dir := filepath.Join(filepath.Dir(o.dir), other.Name())
-		if theirs, _ := disk.ReadFile(filepath.Join(dir, ownerName)); string(theirs) != owner || dir == filepath.Clean(o.dir) {
-			continue
-		}
-		if posted, err := readLedger(filepath.Join(dir, format, ledgerName)); err == nil {
-			all = append(all, posted.ids)
+// beside returns the streams of the other outboxes in the same folder.
+func (s stream) beside() (others []stream, _ error) {
+	found, err := os.ReadDir(filepath.Dir(s.dir))
+	for _, other := range found {
+		if other.IsDir() && other.Name() != filepath.Base(s.dir) {
+			others = append(others, stream{s.log, filepath.Join(filepath.Dir(s.dir), other.Name())})
 		}
 	}
-	return all
+	return others, err
 }
 
-func (o *Outbox) own(owner string) error {
-	if noted, _ := disk.ReadFile(filepath.Join(o.dir, ownerName)); string(noted) == owner {
-		return nil
-	}
-	return disk.WriteFile(filepath.Join(o.dir, ownerName), []byte(owner), 0o600)
+func (s stream) isOwnedBy(owner string) bool {
+	noted, _ := disk.ReadFile(filepath.Join(s.dir, ownerName))
+	return string(noted) == owner
 }
 
-func (o *Outbox) inherit(q *queue, dir, owner string) error {
-	folder := filepath.Join(dir, format, q.Kind())
-	waiting, err := numbersIn(folder)
-	if len(waiting) == 0 {
-		return err
-	}
-	if theirs, _ := disk.ReadFile(filepath.Join(dir, ownerName)); string(theirs) != owner {
-		o.tracker.Warn(fmt.Sprintf("%d events in %s wait for the %s of a watch on another folder", len(waiting), printable.Text(folder), q.Kind()))
-		return nil
-	}
-	unlock, err := disk.Lock(filepath.Join(dir, lockName), "a watch that takes over its events")
+// ifClosed does work under the stream's lock, unless its outbox is open.
+func (s stream) ifClosed(work func() error) error {
+	unlock, err := disk.Lock(filepath.Join(s.dir, lockName), "a watch that takes over its events")
 	if _, open := errors.AsType[*disk.LockedError](err); open {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer unlock()
-	from, err := openQueue(q.Hook, folder)
+	return work()
+}
+
+// migrateFamily migrates this outbox and its owner's others. The oldest messages go first, since the log's order stands for age.
+func (o *Outbox) migrateFamily(owner string) error {
+	family, err := o.beside()
+	family = slices.DeleteFunc(family, func(s stream) bool {
+		_, absent := os.Stat(filepath.Join(s.dir, oldFolder))
+		return absent != nil || !s.isOwnedBy(owner)
+	})
+	family = append(family, o.stream)
+	slices.SortFunc(family, func(a, b stream) int { return a.oldSince().Compare(b.oldSince()) })
+	for _, s := range family {
+		if migrate := func() error { return s.migrate(o.tracker.Warn) }; s == o.stream {
+			err = errors.Join(err, migrate())
+		} else {
+			err = errors.Join(err, s.ifClosed(migrate))
+		}
+	}
+	return err
+}
+
+// HistoriesBeside returns the [Outbox.History] of every subject, for each other outbox of an owner that can be read.
+func (o *Outbox) HistoriesBeside(owner string) (all []map[string][]string) {
+	others, _ := o.beside() // its heir has warned of an error
+	for _, other := range others {
+		if !other.isOwnedBy(owner) {
+			continue
+		}
+		if entries, err := other.read(); err == nil {
+			all = append(all, historiesOf(entries))
+		}
+	}
+	return all
+}
+
+func (o *Outbox) inheritAll(owner string) error {
+	if !o.isOwnedBy(owner) {
+		if err := disk.WriteFile(filepath.Join(o.dir, ownerName), []byte(owner), 0o600); err != nil {
+			o.tracker.Warn(err.Error())
+		}
+	}
+	others, err := o.beside()
+	for _, other := range others {
+		for _, q := range o.queues {
+			letters, _, unread := o.waitingIn(other, q.Kind())
+			unmigrated, _ := oldFiles(filepath.Join(other.dir, oldFolder, q.Kind()))
+			if count := len(letters) + len(unmigrated); count == 0 {
+				err = errors.Join(err, unread)
+			} else if other.isOwnedBy(owner) {
+				err = errors.Join(err, other.ifClosed(func() error { return o.inherit(q, other) }))
+			} else {
+				o.tracker.Warn(fmt.Sprintf("%d events of %s wait for the %s of a watch on another folder", count, printable.Text(other.dir), q.Kind()))
+			}
+		}
+	}
+	return fault.Local.Wrap(err)
+}
+
+// waitingIn returns what a kind of hook has yet to take of another stream, and the cursor that is past all that.
+func (o *Outbox) waitingIn(other stream, kind string) (_ []*letter, past cursor, _ error) {
+	at, err := other.cursor(kind, o.tracker.Warn)
+	if err != nil {
+		return nil, past, err
+	}
+	entries, err := other.read()
+	return at.waiting(kind, entries), cursor{Through: max(at.Through, lastNumber(entries))}, err
+}
+
+// inherit copies what waits in a closed stream into this one, and then moves the other's cursor past it.
+func (o *Outbox) inherit(q *queue, from stream) error {
+	letters, past, err := o.waitingIn(from, q.Kind())
 	if err != nil {
 		return err
 	}
-	letters, ahead := slices.Clone(from.letters), len(q.letters) == 0 || from.waitsSince().Before(q.waitsSince())
-	if ahead { // the newest first, so that a kill leaves the rest ahead of them too
-		slices.Reverse(letters)
-	}
 	for _, l := range letters {
-		if err := from.load(l); err != nil {
-			return err
-		}
-		moved := &letter{posting: posting{Message: l.Message, Taken: l.Taken}}
-		if ahead {
-			q.addFirst(moved)
-		} else {
-			o.last++
-			moved.number = o.last
-			q.add(moved)
-		}
-		if err := q.store(moved); err != nil {
-			return err
-		}
-		if err := from.remove(l); err != nil {
-			return err
+		if !slices.ContainsFunc(q.letters, func(own *letter) bool { return own.age == l.age }) { // or a kill came after the copy
+			o.enter(entry{For: []string{q.Kind()}, Message: l.Message, Origin: l.age, Taken: l.Taken, age: l.age})
 		}
 	}
-	return nil
-}
-
-// waitsSince returns when the first letter was stored, or the zero time.
-func (q *queue) waitsSince() time.Time {
-	if len(q.letters) > 0 {
-		if info, err := os.Stat(q.letters[0].file); err == nil {
-			return info.ModTime()
-		}
+	if err := o.save(); err != nil {
+		return err
 	}
-	return time.Time{}
+	return from.setCursor(q.Kind(), past)
 }

@@ -6,19 +6,19 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"baton/internal/core/fault"
+	"baton/internal/home/eventlog"
 	"baton/internal/system/progress"
 )
 
 func TestInheritedEventsTakeTheirPlaceByAge(t *testing.T) {
 	for _, heir := range []string{"older", "newer"} {
-		all := t.TempDir()
+		all, log := t.TempDir(), eventlog.Log{Dir: t.TempDir()}
 		open := func(name string, tell func(Message) error) *Outbox {
 			dir := filepath.Join(all, name)
 			err := os.MkdirAll(dir, 0o700)
-			o, opening := OpenAsHeir(t.Context(), dir, "a test", "owner", progress.New(func(string) {}), nil, fake{"command", tell})
+			o, opening := OpenAsHeir(t.Context(), log, dir, "a test", "owner", progress.New(func(string) {}), nil, fake{"command", tell})
 			if err = errors.Join(err, opening); err != nil {
 				t.Fatal(err)
 			}
@@ -31,9 +31,6 @@ func TestInheritedEventsTakeTheirPlaceByAge(t *testing.T) {
 		newer.Post(Message{ID: "c"})
 		older.Close()
 		newer.Close()
-		if err := os.Chtimes(older.queues[0].letters[0].file, time.Time{}, time.Now().Add(-time.Hour)); err != nil {
-			t.Fatal(err)
-		}
 		open(heir, away).Close()
 		var told []string
 		o := open(heir, func(m Message) error { told = append(told, m.ID); return nil })

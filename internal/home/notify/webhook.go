@@ -3,11 +3,16 @@ package notify
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
@@ -16,20 +21,47 @@ import (
 // A webhook's time to answer starts at firstTimeout, and doubles whenever that was too short.
 const firstTimeout, mostDoublings = 30 * time.Second, 6
 
+// leastSecretBytes is the least that the Standard Webhooks specification allows.
+const leastSecretBytes = 24
+
 type webhook struct {
 	url       *url.URL
 	transport http.RoundTripper // a client's errors would quote the address, or where it redirects to
 	timeouts  *atomic.Int64
+	signer    *standardwebhooks.Webhook // or nil
 }
 
 // Webhook returns a hook that posts each message's body to address, and follows
 // no redirect. Its errors show only the host, since the rest is often a secret.
-func Webhook(address string) (Hook, error) {
+// With a secret, it signs each post as the Standard Webhooks specification says.
+func Webhook(address, secret string) (Hook, error) {
 	parsed, err := url.Parse(address)
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "https" && parsed.Scheme != "http" {
 		return nil, fault.Usage.Errorf("a webhook's address starts with https:// or http:// and a host")
 	}
-	return webhook{parsed, transport.Web, new(atomic.Int64)}, nil
+	hook := webhook{url: parsed, transport: transport.Web, timeouts: new(atomic.Int64)}
+	if secret == "" {
+		return hook, nil
+	}
+	hook.signer, err = standardwebhooks.NewWebhook(secret)
+	if key := strings.TrimRight(strings.TrimPrefix(secret, "whsec_"), "="); err != nil || base64.RawStdEncoding.DecodedLen(len(key)) < leastSecretBytes {
+		return nil, fault.WithHint(fault.Usage.Errorf("a webhook's secret is at least %d bytes in base64, with or without whsec_ before them", leastSecretBytes),
+			"`openssl rand -base64 32` makes one")
+	}
+	return hook, nil
+}
+
+// sign dates each try anew, since receivers refuse old signatures. Dots part the signed fields, so the id may have none.
+func (w webhook) sign(header http.Header, m Message) error {
+	if w.signer == nil {
+		return nil
+	}
+	id, now := strings.ReplaceAll(m.ID, ".", "-"), time.Now()
+	signature, err := w.signer.Sign(id, now, m.Body)
+	header.Set(standardwebhooks.HeaderWebhookID, id)
+	header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	return err
 }
 
 func (webhook) Kind() string { return "webhook" }
@@ -43,6 +75,9 @@ func (w webhook) Tell(ctx context.Context, m Message) error {
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Idempotency-Key", m.ID)
+	if err := w.sign(request.Header, m); err != nil {
+		return err
+	}
 	if user := w.url.User; user != nil {
 		password, _ := user.Password()
 		request.SetBasicAuth(user.Username(), password)

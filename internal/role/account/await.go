@@ -21,15 +21,13 @@ import (
 func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, h History, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
-	var relays lookout
-	toldLapsed := map[identity.ID]bool{}
-	if len(h) > 0 {
-		relays.told, _ = Status{Delivery: id}.lastVerdict(h)
-	}
+	relays, toldLapsed := Lookouts{}, map[identity.ID]bool{}
 	for pause := first; ; pause = min(pause*5/4, longest) {
 		s, err := a.Status(ctx, id, node)
 		if err == nil {
-			err = see(relays.judge(ctx, a, s))
+			judged := []Status{s}
+			relays.Judge(ctx, a, judged, func(delivery.ID) History { return h })
+			err = see(judged[0])
 		}
 		if err != nil || s.Arrived() {
 			return s, err
@@ -63,23 +61,51 @@ type lookout struct {
 	next   time.Time
 }
 
-// judge asks once in each of the keepers' rounds, since they learn nothing sooner. It warns of danger, and of its end.
-func (l *lookout) judge(ctx context.Context, a *Account, s Status) Status {
-	if !s.held() || s.Arrived() {
-		return s
-	}
-	if timers, before := a.Home.Network.Timers, l.told; !time.Now().Before(l.next) {
-		verdict := a.Judged(ctx, s).Custody
-		if ctx.Err() != nil || verdict == Released || verdict == Uploading { // the record tells of those
-			return s
+// Lookouts follow the verdicts on several deliveries.
+type Lookouts map[delivery.ID]*lookout
+
+// Judge gives each of statuses that awaits receipts the latest verdict that is worth telling after its history. It asks
+// once in each of the keepers' rounds, since they learn nothing sooner. It warns of danger, and of its end.
+func (all Lookouts) Judge(ctx context.Context, a *Account, statuses []Status, history func(delivery.ID) History) {
+	awaited := func(s Status) bool { return s.held() && !s.Arrived() }
+	var due []Status
+	for _, s := range statuses {
+		if !awaited(s) {
+			continue
 		}
-		l.note(verdict, time.Now(), timers)
-		if l.next = time.Now().Add(timers.Probe); l.told != before && (worrying(l.told) || worrying(before)) {
-			a.Progress.Warn(fmt.Sprintf("delivery %s is %s: %s", s.Delivery.Short(), l.told, Explain(l.told)))
+		l := all[s.Delivery]
+		if l == nil {
+			l = &lookout{}
+			if h := history(s.Delivery); len(h) > 0 {
+				l.told, _ = s.lastVerdict(h)
+			}
+			all[s.Delivery] = l
+		}
+		if !time.Now().Before(l.next) {
+			due = append(due, s)
 		}
 	}
-	s.Custody = l.told
-	return s
+	if len(due) > 0 {
+		a.Judge(ctx, due)
+	}
+	for _, s := range due {
+		if ctx.Err() == nil && s.Custody != Released && s.Custody != Uploading { // the record tells of those
+			all[s.Delivery].take(a, s)
+		}
+	}
+	for i, s := range statuses {
+		if awaited(s) {
+			statuses[i].Custody = all[s.Delivery].told
+		}
+	}
+}
+
+func (l *lookout) take(a *Account, judged Status) {
+	timers, before := a.Home.Network.Timers, l.told
+	l.note(judged.Custody, time.Now(), timers)
+	if l.next = time.Now().Add(timers.Probe); l.told != before && (worrying(l.told) || worrying(before)) {
+		a.Progress.Warn(fmt.Sprintf("delivery %s is %s: %s", judged.Delivery.Short(), l.told, Explain(l.told)))
+	}
 }
 
 // note takes a verdict. A relay that reboots makes a safe delivery short, and one that leaves is

@@ -29,9 +29,10 @@ const (
 type Event struct {
 	Kind   EventKind
 	Status Status
-	About  *Recipient // if it concerns one of several
-	Turn   string     // tells it from others of its kind, if that can happen again
-	again  int        // how often it has been told before, and been undone
+	About  *Recipient  // if it concerns one of several
+	Late   []Recipient // those that are overdue
+	Turn   string      // tells it from others of its kind, if that can happen again
+	again  int         // how often it has been told before, and been undone
 }
 
 // ID is the same whenever, and in whichever run, the event is noticed.

@@ -16,7 +16,7 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 		line := Recipient{
 			ID: cmp.Or(named.Owner, named.ID), Name: cmp.Or(named.Link, v.Contacts.NameOf(named.ID)), Member: named.Member,
 			Link: named.Link != "", Owner: named.Owner, State: named.State, Standing: standingOf(named), Percent: 100 * named.Step / statement.ProgressSteps,
-			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked, RevokedAt: named.RevokedWhen, LinkLapses: r.LinkLapses(named),
+			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked, RevokedAt: named.RevokedWhen, Added: named.Added(), LinkLapses: r.LinkLapses(named),
 		}
 		if signedForAnother(r, named) {
 			line.State, line.Time, line.Percent = record.Revoked, named.RevokedWhen, 0

@@ -37,7 +37,7 @@ func (k known) current(id delivery.ID, catalog quorum.Catalog) (Status, bool) {
 // knownFile has the number of its format in its name.
 func (a *Account) knownFile() (string, error) {
 	dir, err := a.Home.WorkDir("finished", a.Home.Key.ID().String())
-	return filepath.Join(dir, "statuses.8"), err
+	return filepath.Join(dir, "statuses.9"), err
 }
 
 func (a *Account) readKnown() known {

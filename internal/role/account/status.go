@@ -73,6 +73,7 @@ type Recipient struct {
 	Collected bool                  `json:"key_collected"`
 	Time      time.Time             `json:"time,omitzero"`     // of the statement that gave it its State
 	Revoked   bool                  `json:"revoked,omitempty"` // also if it has signed
+	Added     time.Time             `json:"added,omitzero"`    // when it was last named
 	RevokedAt time.Time             `json:"revoked_at,omitzero"`
 	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
 	Standing record.RecipientState `json:"standing"`
@@ -139,6 +140,9 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 	}
 	return a.statusOf(ctx, viewer, read)
 }
+
+// Now returns the record nodes' time, or this machine's if they don't answer.
+func (a *Account) Now(ctx context.Context) time.Time { return a.clock.Now(ctx) }
 
 // markStalled sets Stalled and Lapsed as of now. A download that advances signs several times in a patience,
 // and dates that by the record nodes' time.

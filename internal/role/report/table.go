@@ -12,8 +12,10 @@ import (
 	"baton/internal/role/account"
 )
 
-// tableStart has a byte order mark, without which Excel misreads UTF-8.
-const tableStart = "\ufeffdelivery,title,root,bytes,sender_id,sender_name,handed_off_utc,delivery_state," +
+// Without a byteOrderMark, Excel misreads UTF-8.
+const byteOrderMark = "\ufeff"
+
+const tableStart = byteOrderMark + "delivery,title,root,bytes,sender_id,sender_name,handed_off_utc,delivery_state," +
 	"recipient_id,recipient_name,recipient_state,percent,key_collected,signed_utc"
 
 // laterColumns are those that a table of the first version lacks.
@@ -32,11 +34,26 @@ func (r Report) CSV() ([]byte, error) {
 			}
 		}
 	}
+	return writeTable(tableStart+laterColumns, rows)
+}
+
+// Table returns rows of any text as a file like that of [Report.CSV].
+func Table(rows [][]string) ([]byte, error) {
+	cells := make([][]string, len(rows))
+	for i, row := range rows {
+		for _, text := range row {
+			cells[i] = append(cells[i], cell(text))
+		}
+	}
+	return writeTable(byteOrderMark, cells)
+}
+
+func writeTable(start string, rows [][]string) ([]byte, error) {
 	var out strings.Builder
 	table := csv.NewWriter(&out)
 	table.UseCRLF = true
 	err := table.WriteAll(rows)
-	return []byte(tableStart + laterColumns + out.String()), err
+	return []byte(start + out.String()), err
 }
 
 func (r Report) row(to account.Recipient, kind string) []string {

@@ -18,6 +18,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/home"
+	"baton/internal/home/eventlog"
 	"baton/internal/home/memo"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
@@ -141,6 +142,9 @@ func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	case err == nil:
 		memo.ForgetProposal(e.Home, id)
+		if err := eventlog.Of(e.Home).NoteEdits(statements); err != nil {
+			e.Progress.Warn("the change is on record, but its time is not kept for `baton log`: " + err.Error())
+		}
 	}
 	return err
 }

@@ -28,7 +28,7 @@ func (p past) excuses(s account.Status) bool {
 const maxPastBytes = 80 << 20
 
 // readPast returns nil before the first look.
-func readPast(file string) (p past, _ error) {
+func readPast[T any](file string) (p map[delivery.ID]T, _ error) {
 	data, err := disk.ReadAtMost(file, maxPastBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -36,6 +36,14 @@ func readPast(file string) (p past, _ error) {
 		err = json.Unmarshal(data, &p)
 	}
 	return p, fault.Local.Wrap(err)
+}
+
+func writePast[T any](file string, p map[delivery.ID]T) error {
+	data, err := json.Marshal(p)
+	if err == nil {
+		err = disk.WriteFile(file, data, 0o600)
+	}
+	return fault.Local.Wrap(err)
 }
 
 // notePast takes all of the user's deliveries, at the first look. An earlier run
@@ -48,14 +56,11 @@ func (w *watch) notePast(statuses []account.Status) error {
 			p[s.Delivery] = over(s) || s.Mine == record.Complete
 		}
 	}
-	data, err := json.Marshal(p)
-	if err == nil {
-		err = disk.WriteFile(w.PastFile, data, 0o600)
-	}
+	err := writePast(w.PastFile, p)
 	if err == nil {
 		w.past = p
 	}
-	return fault.Local.Wrap(err)
+	return err
 }
 
 // leftOpen reports whether a watch on another folder has told that a delivery arrived, and none what became of it.

@@ -55,6 +55,7 @@ type Config struct {
 	Every    time.Duration // between looks at the record nodes
 	Patience time.Duration // of Once with an outage; 0 or less is for ever
 	Once     bool          // try what is there now, and return
+	Overdue  time.Duration // for [RunSent]: how long a recipient may take to sign; 0 is for ever
 
 	// Trusted is asked at each look and during a download, so that a change to a group takes effect.
 	Trusted func() ([]identity.ID, error)
@@ -110,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	w := &watch{Config: config, entries: map[delivery.ID]*entry{}, queue: wait.Crew[delivery.ID]{Work: config.Hold}}
 	defer w.queue.Set(ctx)
 	var err error
-	if w.past, err = readPast(w.PastFile); err != nil {
+	if w.past, err = readPast[bool](w.PastFile); err != nil {
 		return err
 	}
 	if w.Once {
@@ -124,10 +125,7 @@ func Run(ctx context.Context, config Config) error {
 			if w.fetching != nil {
 				<-outcomes
 			}
-			if fault.Later.Has(context.Cause(ctx)) {
-				return context.Cause(ctx)
-			}
-			return nil
+			return timeout(ctx)
 		case <-looks.C:
 			w.note(ctx, w.look(ctx))
 			looks.Reset(w.Every)
@@ -146,6 +144,14 @@ func Run(ctx context.Context, config Config) error {
 		w.line(ctx, due)
 		go func() { outcomes <- w.fetch(ctx, next, status, label) }()
 	}
+}
+
+// timeout returns why ctx has ended if that was for a timeout, and otherwise nil.
+func timeout(ctx context.Context) error {
+	if fault.Later.Has(context.Cause(ctx)) {
+		return context.Cause(ctx)
+	}
+	return nil
 }
 
 // line gives the overtime of a download to those of due that must wait, and to those that pause after a stall.
@@ -176,7 +182,7 @@ func (w *watch) nextTry() <-chan time.Time {
 }
 
 func (w *watch) once(ctx context.Context) error {
-	failures := []error{w.lookPatiently(ctx)}
+	failures := []error{w.patiently(ctx, w.look)}
 	due := w.due()
 	for i, e := range due {
 		w.line(ctx, due[i+1:])
@@ -206,11 +212,11 @@ func (w *watch) endIfGone(ctx context.Context, e *entry) bool {
 	return w.end(ctx, e) == nil
 }
 
-// lookPatiently waits out passing trouble for as long as a try would.
-func (w *watch) lookPatiently(ctx context.Context) error {
+// patiently looks, and waits out passing trouble for as long as a try would.
+func (w *watch) patiently(ctx context.Context, look func(context.Context) error) error {
 	var since time.Time
 	for {
-		err := w.look(ctx)
+		err := look(ctx)
 		if since = cmp.Or(since, time.Now()); !fault.Later.Has(err) || w.Patience > 0 && time.Since(since) >= w.Patience {
 			return err
 		}

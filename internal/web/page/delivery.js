@@ -7,6 +7,7 @@ import { button, fill, h, icon, latest, loading, notice, problem } from "./dom.j
 import { evidenceCard } from "./evidence.js";
 import { filesCard } from "./files.js";
 import { called, heading, order, senderOf, size, when } from "./format.js";
+import { historyCard } from "./history.js";
 import { holdersText } from "./holders.js";
 import { askReceive } from "./receive.js";
 import { recipientsCard } from "./recipients.js";
@@ -35,7 +36,7 @@ export function deliveryView(signal, id, box) {
     fill(warned, warnings.map((text) => notice(h("p", { role: "alert" }, `${withRecipients(text, d)}.`))));
     show(d);
   });
-  const recipients = recipientsCard(edit), evidence = evidenceCard(id);
+  const recipients = recipientsCard(edit), evidence = evidenceCard(id), past = historyCard(signal, id);
   let shown, verdict, list, stage, leaveStage;
 
   function drawTop() {
@@ -59,7 +60,7 @@ export function deliveryView(signal, id, box) {
     list = (canReceive(d) || d.my_state === "complete" || d.from === me.id) && filesCard(until, id, canReceive(d) && ((chosen) => askReceive(shown, chosen)), onlabel);
     fill(files, d.from !== me.id && list.el);
     fill(pair, recipients.el, isHeld(d) && custodyCard(until, id, d.from === me.id, onverdict));
-    fill(last, d.from === me.id && list.el, evidence.el); // a sender looks at its recipients first
+    fill(last, d.from === me.id && list.el, evidence.el, past); // a sender looks at its recipients first
   }
 
   function show(d) {

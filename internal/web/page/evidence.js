@@ -2,14 +2,17 @@
 import { download } from "./api.js";
 import { button, card, fill, h, icon, problem } from "./dom.js";
 
+// saveButton downloads path as a file called name, and shows a failure in trouble.
+export const saveButton = (label, path, name, trouble) => button(".small", [icon("down"), label], async ({ currentTarget: el }) => {
+  if (el.ariaBusy) return;
+  el.ariaBusy = "true";
+  await download(path, name).then(() => fill(trouble), (error) => fill(trouble, problem(error)));
+  el.ariaBusy = null;
+}, { "data-key": path.split("/").at(-1) });
+
 export function evidenceCard(id) {
   const ids = h("dl.ids"), trouble = h("");
-  const save = (label, kind) => button(".small", [icon("down"), label], async ({ currentTarget: el }) => {
-    if (el.ariaBusy) return;
-    el.ariaBusy = "true";
-    await download(`deliveries/${id}/evidence/${kind}`, `delivery-${id.slice(0, 12)}.${kind}`).then(() => fill(trouble), (error) => fill(trouble, problem(error)));
-    el.ariaBusy = null;
-  }, { "data-key": kind });
+  const save = (label, kind) => saveButton(label, `deliveries/${id}/evidence/${kind}`, `delivery-${id.slice(0, 12)}.${kind}`, trouble);
   return {
     el: card("Evidence", [save("Report", "html"), save("CSV", "csv"), save("Proof", "proof"), save("Proof with files", "files.proof")], h(".pad.stack", trouble, ids),
       h("p.foot", "Anyone can check a proof. One with files also shows their names and sizes, so that an outsider can check a copy against it.")),

@@ -2,6 +2,7 @@
 import { events, get, me, repeat } from "./api.js";
 import { board, uploadOf } from "./board.js";
 import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
+import { saveButton } from "./evidence.js";
 import { fold, heading, senderOf, size, some, when } from "./format.js";
 import { canReceive, deliveryBadge, inboxBadge } from "./states.js";
 import { strangerBadge } from "./stranger.js";
@@ -23,7 +24,7 @@ const boxes = {
     headings: ["Delivery", "To", "Size", "Sent", "Status"],
     people(d) {
       const { to, named } = d.handed_off ? d : uploadOf(d.delivery) ?? d;
-      return h("bdi", some(to ?? [], named));
+      return [h("bdi", some(to ?? [], named)), d.signed > 0 && d.unsigned && h("small", "Not signed: ", h("bdi", d.unsigned))];
     },
     status: (d) => [deliveryBadge(d), d.named > 0 && h("small", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()} signed`)],
   },
@@ -33,16 +34,17 @@ let known, knownAt; // the last list, shown while a fresh one is read
 
 export function listView(signal, name) {
   const box = boxes[name], trouble = h(""), asked = new Set();
-  let filter = "";
+  let filter = "", unsigned = false;
   const row = (d) => h("tr",
     h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
     h("td", box.people(d)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
   const rows = paged(50, (page) => {
     if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
+    if (unsigned && !filter) return empty("No receipt is missing", "Everyone has signed for what you handed off, unless you cancelled it.");
     return filter ? empty("Nothing matches", "Try a title, a name or the start of an id.") : empty(...box.none);
   });
   const matches = (d) => fold([d.title, d.name, d.delivery, name === "inbox" ? senderOf(d) : [d.to, d.also]].flat(2).join(" ")).includes(filter);
-  const draw = () => known && rows.show(known.filter((d) => box.has(d) && matches(d)));
+  const draw = () => known && rows.show(known.filter((d) => box.has(d) && matches(d) && (!unsigned || d.unsigned)));
 
   // A title is on the relays. Only a contact's is fetched unasked.
   async function readTitles() {
@@ -66,8 +68,11 @@ export function listView(signal, name) {
   }));
   let states;
   events.addEventListener("transfers", () => states !== (states = board.transfers.map((t) => t.state).join()) && draw(), { signal });
+  const unsaved = h(""), tools = name === "sent" && h(".bar",
+    h("", h("label.check", h("input", { type: "checkbox", "aria-label": "Only those not signed for", onchange: ({ target }) => { unsigned = target.checked; draw(); } }), "Only those not signed for")),
+    saveButton("History as CSV", "log.csv", "history.csv", unsaved));
   return [
     h("header.top", h("", h("h1", box.title), h("p.dim", box.lead)), searchBox("Search", (text) => { filter = fold(text); draw(); })),
-    trouble, h("section.card", rows.el),
+    tools && [tools, unsaved], trouble, h("section.card", rows.el),
   ];
 }

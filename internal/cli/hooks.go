@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"baton"
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/system/textfile"
+)
+
+var hookFlagNames = []string{"exec", "webhook", "webhook-secret-file", "mail", "mail-from", "mail-events", "smtp", "smtp-password-file"}
+
+// hookFlags are the flags of the hooks that need reading before they are [baton.Hooks].
+type hookFlags struct {
+	hooks                    *baton.Hooks
+	secretFile, passwordFile string
+	events                   string
+}
+
+func addHookFlags(cmd *cobra.Command, hooks *baton.Hooks) *hookFlags {
+	h, flags := &hookFlags{hooks: hooks}, cmd.Flags()
+	hooks.Output = cmd.ErrOrStderr()
+	flags.StringVar(&hooks.Exec, "exec", "", "run `PROGRAM` on each event, which it gets as JSON on standard input")
+	flags.StringVar(&hooks.Webhook, "webhook", "", "post each event as JSON to `URL`, and retry until it is taken")
+	flags.StringVar(&h.secretFile, "webhook-secret-file", "", "sign the posts with the secret in `FILE`, as Standard Webhooks does")
+	flags.StringArrayVar(&hooks.Mail.To, "mail", nil, "mail each event to `ADDRESS`; may be repeated")
+	flags.StringVar(&hooks.Mail.From, "mail-from", "", "send the mails from `ADDRESS`, instead of from the first that gets them")
+	flags.StringVar(&h.events, "mail-events", "", "mail only these `EVENTS`, such as overdue,delivered")
+	flags.StringVar(&hooks.Mail.Server, "smtp", "", "the mail server's `URL`: smtp://[USER@]HOST[:PORT], or smtps:// likewise")
+	flags.StringVar(&h.passwordFile, "smtp-password-file", "", "sign in to the mail server with the password in `FILE`")
+	return h
+}
+
+// read completes the hooks. Secrets come from files, since other users of a machine can see a command's arguments.
+func (h *hookFlags) read(cmd *cobra.Command) (err error) {
+	if err := refuseEmpty(hookFlagNames...)(cmd, nil); err != nil {
+		return err
+	}
+	if h.events != "" {
+		for kind := range strings.SplitSeq(h.events, ",") {
+			h.hooks.Mail.Events = append(h.hooks.Mail.Events, baton.EventKind(strings.TrimSpace(kind)))
+		}
+	}
+	if h.hooks.WebhookSecret, err = readSecret(h.secretFile); err == nil {
+		h.hooks.Mail.Password, err = readSecret(h.passwordFile)
+	}
+	return err
+}
+
+// readSecret returns "" for no file.
+func readSecret(file string) (string, error) {
+	const maxBytes = 4 << 10
+	if file == "" {
+		return "", nil
+	}
+	text, err := textfile.Read(file, maxBytes)
+	if text = strings.TrimSpace(text); err == nil && text == "" {
+		err = fault.Usage.Errorf("%s is empty", printable.Text(file))
+	}
+	return text, err
+}

@@ -1,0 +1,43 @@
+package notify
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"baton/internal/core/fault"
+	"baton/internal/lab/kit/treetest"
+)
+
+// The server checks by the specification's formula, and not with the library that signs.
+func TestAWebhookIsSignedAsTheStandardSays(t *testing.T) {
+	key := []byte(strings.Repeat("k", leastSecretBytes))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mac := hmac.New(sha256.New, key)
+		fmt.Fprintf(mac, "d-signed.%s.", r.Header.Get("Webhook-Timestamp"))
+		_, _ = io.Copy(mac, r.Body)
+		if r.Header.Get("Webhook-Id") != "d-signed" || r.Header.Get("Webhook-Signature") != "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)) {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	defer server.Close()
+	secret := base64.StdEncoding.EncodeToString(key)
+	for secret, accepted := range map[string]bool{secret: true, "whsec_" + secret: true, "AAAA" + secret: false, "": false} {
+		hook, err := Webhook(server.URL, secret)
+		treetest.Must(t, err)
+		if err := hook.Tell(t.Context(), Message{ID: "d.signed", Body: []byte("{}\n")}); (err == nil) != accepted {
+			t.Errorf("the secret %q gives %v", secret, err)
+		}
+	}
+	for _, bad := range []string{"c2hvcnQ=", secret[4:], "a long sentence that is not in base64 at all"} {
+		if _, err := Webhook(server.URL, bad); !fault.Usage.Has(err) || strings.Contains(err.Error(), bad) {
+			t.Errorf("the secret %q gives %v", bad, err)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package account
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/roster"
+	"baton/internal/core/statement"
+)
+
+// What a record shows besides the kinds that hooks are told of.
+const (
+	Offered      EventKind = "offered"
+	Added        EventKind = "added"
+	TermsChanged EventKind = "terms_changed"
+	Widened      EventKind = "widened"
+	LinkUsed     EventKind = "link_used"
+	FetchedAgain EventKind = "fetched_again"
+)
+
+// A Clock says whose word a time is.
+type Clock string
+
+// The clocks.
+const (
+	NodesClock  Clock = "record_nodes"
+	SignerClock Clock = "signer"
+	LocalClock  Clock = "local"
+	NoClock     Clock = "unknown" // the time is that of the statement that it follows
+)
+
+// A Party is a key, with the viewer's name for it and the name in its invite.
+type Party struct {
+	ID           identity.ID
+	Name, Member string
+}
+
+// An Action is one signed thing that somebody did to a delivery.
+type Action struct {
+	Kind  EventKind
+	Time  time.Time // as a status shows it
+	Order time.Time // by which it is sorted
+	Clock Clock
+	By    Party // the statement's signer, or for a link its owner
+	Whom  Party // who was added or revoked
+
+	Expires, Keep *time.Duration // the terms that it sets
+	Holders       roster.Filter  // that it adds
+}
+
+// Actions returns the history in a record that has a proof, oldest first. noted has this home's times for statements without one.
+func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all []Action, _ error) {
+	acts, err := r.Acts()
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(acts, func(a, b record.Act) int { return cmp.Compare(turnOf(a), turnOf(b)) })
+	reader := chronicle{Viewer: v, record: r, named: map[identity.ID]bool{}, after: map[identity.ID]time.Time{}, collected: map[identity.ID]time.Time{}}
+	for _, act := range acts {
+		if _, is := act.Body.(statement.Collected); is {
+			reader.collected[act.Author] = act.Time
+		}
+	}
+	for _, act := range acts {
+		all = append(all, reader.tell(act, reader.date(act, noted[act.Hash]))...)
+	}
+	slices.SortStableFunc(all, func(a, b Action) int { return a.Order.Compare(b.Order) })
+	return all, nil
+}
+
+// turnOf puts the offer first, then the edits as their signers numbered them, and then what recipients signed.
+func turnOf(act record.Act) int {
+	switch act.Body.(type) {
+	case statement.Offer:
+		return 0
+	case statement.LinkClaim, statement.Collected, statement.Progress, statement.Failed, statement.Complete:
+		return record.MaxSeq + 1
+	}
+	return act.Seq
+}
+
+// A chronicle goes through a record's statements in turn.
+type chronicle struct {
+	Viewer
+	record    *record.Record
+	named     map[identity.ID]bool
+	handedOff time.Time                 // the Order of the handoff
+	edited    time.Time                 // the Order of the last edit
+	after     map[identity.ID]time.Time // for each recipient, the Order of what its statements rest on
+	collected map[identity.ID]time.Time
+}
+
+// date returns act's signer and times. Clocks disagree, so its Order is never before that of what it rests on.
+func (s *chronicle) date(act record.Act, noted time.Time) Action {
+	a, earliest := Action{Clock: SignerClock, By: s.party(act.Author)}, s.after[act.Author]
+	isEdit := turnOf(act) <= record.MaxSeq
+	if isEdit {
+		earliest = s.edited
+	} else if s.handedOff.After(earliest) {
+		earliest = s.handedOff
+	}
+	// The record nodes date a link's use only with its receipt. Its owner collects the key right after it.
+	claim, isClaim := act.Body.(statement.LinkClaim)
+	if isClaim {
+		if at := s.collected[claim.OwnerID()]; !at.IsZero() && s.after[claim.OwnerID()].IsZero() {
+			act.Time, act.Stamped = at, false
+		}
+	}
+	switch {
+	case act.Stamped:
+		a.Clock = NodesClock
+	case act.Time.IsZero() && !noted.IsZero():
+		act.Time, a.Clock = noted, LocalClock
+	case act.Time.IsZero():
+		act.Time, a.Clock = earliest, NoClock
+	}
+	if a.Time, a.Order = act.Shown(), act.Time; earliest.After(a.Order) {
+		a.Order = earliest
+	}
+	if isEdit {
+		s.edited = a.Order
+	} else if isClaim {
+		s.after[claim.OwnerID()] = cmp.Or(s.after[claim.OwnerID()], a.Order)
+	}
+	return a
+}
+
+// tell completes a for act, once for each recipient that act concerns. A statement that only restates another gives nothing.
+func (s *chronicle) tell(act record.Act, a Action) (all []Action) {
+	name := func(kind EventKind, id identity.ID) {
+		if named := kind == Added; s.named[id] != named {
+			s.named[id], a.Kind, a.Whom = named, kind, s.party(id)
+			all, s.after[id] = append(all, a), cmp.Or(s.after[id], a.Order)
+		}
+	}
+	switch b := act.Body.(type) {
+	case statement.Recipients:
+		for _, named := range b.Named {
+			name(Added, named.ID)
+		}
+		return all
+	case statement.Revoke:
+		for _, id := range b.Revoked {
+			name(Revoked, id)
+		}
+		return all
+	case statement.Offer:
+		a.Kind, a.Expires, a.Keep, a.Holders = Offered, &b.Expires, &b.Keep, b.Holders
+	case statement.Certificate:
+		if s.handedOff.IsZero() && s.record.Certificate != nil && s.record.Certificate.Seq == b.Seq {
+			a.Kind, s.handedOff = HandedOff, a.Order
+		}
+	case statement.Terms:
+		a.Kind, a.Expires, a.Keep = TermsChanged, &b.Expires, &b.Keep
+	case statement.Amendment:
+		if a.Kind, a.Expires, a.Keep, a.Holders = TermsChanged, b.Expires, b.Keep, b.Holders; !b.Holders.IsZero() {
+			a.Kind = Widened
+		}
+	case statement.Cancel, statement.Cancellation:
+		a.Kind = Cancelled
+	case statement.LinkClaim:
+		a.Kind, a.By, a.Whom = LinkUsed, s.party(b.OwnerID()), a.By
+	case statement.Collected:
+		a.Kind = Collected
+	case statement.Progress:
+		if b.Step == statement.ProgressSteps {
+			a.Kind = FetchedAgain
+		}
+	case statement.Failed:
+		a.Kind = RecipientFailed
+	case statement.Complete:
+		a.Kind = Signed
+	}
+	if a.Kind == "" {
+		return nil
+	}
+	return []Action{a}
+}
+
+func (s *chronicle) party(id identity.ID) Party {
+	p := Party{ID: id, Name: s.Contacts.NameOf(id)}
+	line, named := s.record.Line(id)
+	if !named {
+		line, _ = s.record.Recipient(id)
+	}
+	if p.Member = line.Member; id == s.record.Sender {
+		p.Member = s.record.SenderName
+	} else if s.ID == s.record.Sender { // who has named its links
+		p.Name = cmp.Or(p.Name, line.Link)
+	}
+	return p
+}

@@ -1,0 +1,116 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/record"
+	"baton/internal/role/account"
+	"baton/internal/system/wait"
+)
+
+// A sentWatch follows the deliveries that the user has sent.
+type sentWatch struct {
+	*watch
+	lookouts account.Lookouts
+	// before has the deliveries that were delivered or had ended at the first look, with the events that
+	// are taken for told. One that can't change any more has none. It is nil before the first look.
+	before map[delivery.ID]account.History
+	ended  map[delivery.ID]bool // in this run, and all is told
+}
+
+// RunSent is [Run] for the user's own deliveries: it tells of what happens to them, and fetches nothing. Of config it needs only
+// Account, PastFile, Every, Patience, Once, Overdue, Tell and History.
+func RunSent(ctx context.Context, config Config) (err error) {
+	w := &sentWatch{watch: &watch{Config: config}, lookouts: account.Lookouts{}, ended: map[delivery.ID]bool{}}
+	if w.before, err = readPast[account.History](w.PastFile); err != nil {
+		return err
+	} else if w.Once {
+		return w.patiently(ctx, w.look)
+	}
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = w.Every {
+		w.note(ctx, w.look(ctx))
+	}
+	return timeout(ctx)
+}
+
+func (w *sentWatch) look(ctx context.Context) error {
+	viewer, err := w.Account.Viewer()
+	if err != nil {
+		return err
+	}
+	catalog, err := w.Account.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	catalog.IDs = slices.DeleteFunc(catalog.IDs, w.settled)
+	statuses, err := w.Account.Statuses(ctx, catalog)
+	statuses = slices.DeleteFunc(statuses, func(s account.Status) bool {
+		w.ended[s.Delivery] = s.From != viewer.ID
+		return s.From != viewer.ID
+	})
+	if w.before == nil {
+		if err == nil {
+			err = w.noteBefore(viewer, statuses)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	w.lookouts.Judge(ctx, w.Account, statuses, w.history)
+	now := sync.OnceValue(func() time.Time { return w.Account.Now(ctx) })
+	for _, s := range statuses {
+		if !w.settled(s.Delivery) {
+			err = errors.Join(err, w.tellNews(viewer, s, now()))
+		}
+	}
+	return err
+}
+
+func (w *sentWatch) tellNews(viewer account.Viewer, s account.Status, now time.Time) error {
+	told := w.history(s.Delivery)
+	events := viewer.Events(s, told)
+	if e, news := s.Overdue(told, w.Overdue, now); news {
+		events = append(events, e)
+	}
+	for _, e := range events {
+		if err := w.Tell(Event{Event: e}); err != nil {
+			return err
+		}
+	}
+	// One who has all the files can still sign after the release.
+	w.ended[s.Delivery] = s.Released && !slices.ContainsFunc(s.Recipients, func(r account.Recipient) bool { return r.Collected && r.State != record.Complete })
+	return nil
+}
+
+func (w *sentWatch) settled(id delivery.ID) bool {
+	told, past := w.before[id]
+	return w.ended[id] || past && told == nil
+}
+
+func (w *sentWatch) history(id delivery.ID) account.History {
+	return slices.Concat(w.before[id], w.History(id))
+}
+
+// noteBefore keeps the first start in an old home from telling of all that it ever sent.
+func (w *sentWatch) noteBefore(viewer account.Viewer, statuses []account.Status) error {
+	before := map[delivery.ID]account.History{}
+	for _, s := range statuses {
+		if over(s) {
+			before[s.Delivery] = nil
+		} else if s.Arrived() {
+			for _, e := range viewer.Events(s, nil) {
+				before[s.Delivery] = append(before[s.Delivery], e.ID())
+			}
+		}
+	}
+	err := writePast(w.PastFile, before)
+	if err == nil {
+		w.before = before
+	}
+	return err
+}

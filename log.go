@@ -1,0 +1,210 @@
+package baton
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/fault"
+	"baton/internal/home/eventlog"
+	"baton/internal/home/notify"
+	"baton/internal/role/account"
+	"baton/internal/role/report"
+)
+
+// What [Client.Log] lists besides the events that hooks get.
+const (
+	EventOffered      = EventKind(account.Offered)      // the send began
+	EventAdded        = EventKind(account.Added)        // a recipient was named, at the send or later
+	EventTermsChanged = EventKind(account.TermsChanged) // by [Client.SetTerms]
+	EventWidened      = EventKind(account.Widened)      // by [Client.Widen]
+	EventLinkUsed     = EventKind(account.LinkUsed)     // a link got its owner
+	EventFetchedAgain = EventKind(account.FetchedAgain) // the latest download by one who had signed
+)
+
+// A Source says what a line of the log rests on.
+type Source string
+
+// The sources.
+const (
+	SourceRecord Source = "record" // a signed statement that a quorum of record nodes has
+	SourceLocal  Source = "local"  // only this home's word
+)
+
+// A Clock says whose word a time is.
+type Clock string
+
+// The clocks.
+const (
+	ClockRecordNodes = Clock(account.NodesClock)
+	ClockSigner      = Clock(account.SignerClock)
+	ClockLocal       = Clock(account.LocalClock)
+	ClockUnknown     = Clock(account.NoClock) // it happened at that time or later
+)
+
+// A LogEntry is one thing that has happened to a delivery.
+type LogEntry struct {
+	Time     time.Time  `json:"time"`
+	Clock    Clock      `json:"clock"`
+	Delivery DeliveryID `json:"delivery"`
+	Title    string     `json:"title,omitempty"`
+	Name     string     `json:"name,omitempty"` // of the file or folder
+	Kind     EventKind  `json:"event"`
+	Source   Source     `json:"source"`
+	// By has signed it or, if it is local, noticed it. A name is the user's for that key, and a member is the name in its invite.
+	By       ID     `json:"by"`
+	ByName   string `json:"by_name,omitempty"`
+	ByMember string `json:"by_member,omitempty"`
+	// Recipient was added, revoked or overdue, or is the link that was used.
+	Recipient       ID     `json:"recipient,omitzero"`
+	RecipientName   string `json:"recipient_name,omitempty"`
+	RecipientMember string `json:"recipient_member,omitempty"`
+	// The terms that it sets. An ExpiresSeconds of 0 is never.
+	ExpiresSeconds *float64 `json:"expires_seconds,omitempty"`
+	KeepSeconds    *float64 `json:"keep_seconds,omitempty"`
+	Holders        Holders  `json:"holders,omitzero"`
+	Error          string   `json:"error,omitempty"`
+
+	order time.Time
+}
+
+// A Log is a history, oldest first.
+type Log []LogEntry
+
+// LogOptions are those of [Client.Log]. None is needed.
+type LogOptions struct {
+	Delivery string    // "" is all that the user sent or is named in
+	Since    time.Time // leaves out what is earlier
+}
+
+// Log returns every send, edit, key collection and receipt in the signed records, and what else this home's
+// watches have noticed. A recipient sees nothing of the other recipients.
+func (c *Client) Log(ctx context.Context, o LogOptions) (Log, error) {
+	if o.Delivery != "" {
+		return on(ctx, c, o.Delivery, func(user *account.Account, id deliveryID) (Log, error) {
+			return c.log(ctx, user, []deliveryID{id}, o.Since)
+		})
+	}
+	return call(ctx, c.query, func(user *account.Account) (Log, error) {
+		all, err := user.Deliveries(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return c.log(ctx, user, each(all, func(s account.Status) deliveryID { return s.Delivery }), o.Since)
+	})
+}
+
+func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryID, since time.Time) (Log, error) {
+	signed, err := signedLog(ctx, user, ids)
+	if err != nil {
+		return nil, err
+	}
+	local, err := localLog(user)
+	if err != nil {
+		return nil, err
+	}
+	labels := make(map[DeliveryID]Label, len(ids))
+	for _, id := range ids {
+		labels[DeliveryID(id)] = c.Label(DeliveryID(id))
+	}
+	all, undated := Log{}, 0
+	for _, e := range slices.Concat(signed, local) {
+		if label, wanted := labels[e.Delivery]; wanted && (e.Time.After(since) || !e.order.Before(since)) {
+			e.Title, e.Name = label.Title, label.Name
+			all = append(all, e)
+		} else if e.Clock == ClockUnknown {
+			undated++
+		}
+	}
+	if undated > 0 {
+		user.Progress.Warn(fmt.Sprintf("edits whose time is not known are left out, and may lie in this period: %d; the whole log has them", undated))
+	}
+	slices.SortStableFunc(all, func(a, b LogEntry) int { return a.order.Compare(b.order) })
+	return all, nil
+}
+
+func signedLog(ctx context.Context, user *account.Account, ids []deliveryID) (Log, error) {
+	const atOnce = 8
+	viewer, err := user.Viewer()
+	noted, unread := eventlog.Of(user.Home).EditTimes()
+	if err := cmp.Or(err, fault.Local.Wrap(unread)); err != nil {
+		return nil, err
+	}
+	user.Progress.Phase("reading the records", 0)
+	logs := make([]Log, len(ids))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(atOnce)
+	for i, id := range ids {
+		reads.Go(func() error {
+			proved, err := user.Prove(ctx, id)
+			if err != nil {
+				return err
+			}
+			user.Progress.Advance(0)
+			actions, err := viewer.Actions(proved, noted)
+			logs[i] = each(actions, func(a account.Action) LogEntry { return logEntryOf(id, a) })
+			return err
+		})
+	}
+	err = reads.Wait()
+	return slices.Concat(logs...), err
+}
+
+// signedKinds are the hooks' events that the log takes from the record instead.
+var signedKinds = []EventKind{EventHandedOff, EventCollected, EventSigned, EventRecipientFailed, EventRevoked, EventCancelled}
+
+func localLog(user *account.Account) (all Log, _ error) {
+	err := notify.Each(eventlog.Of(user.Home), func(m notify.Message) {
+		e, err := eventIn(m)
+		if err != nil {
+			user.Progress.Warn(fmt.Sprintf("the event %s can't be read: %s", m.ID, err))
+			return
+		} else if slices.Contains(signedKinds, e.Kind) {
+			return
+		}
+		about := []Recipient{{}}
+		if e.Kind == EventOverdue {
+			about = e.Unsigned
+		}
+		for _, r := range about {
+			all = append(all, LogEntry{
+				Time: e.Time, order: e.Time, Clock: ClockLocal, Delivery: e.Delivery, Kind: e.Kind, Source: SourceLocal, By: ID(user.Home.ID()),
+				Recipient: r.ID, RecipientName: r.Name, RecipientMember: r.Member, Error: e.Error,
+			})
+		}
+	})
+	return all, fault.Local.Wrap(err)
+}
+
+// CSV returns l as a table for spreadsheets, written as that of a [Report] is.
+func (l Log) CSV() ([]byte, error) {
+	seconds := func(s *float64) string {
+		if s == nil {
+			return ""
+		}
+		return strconv.FormatFloat(*s, 'f', -1, 64)
+	}
+	rows := [][]string{{
+		"time", "clock", "title", "name", "delivery", "event", "source", "by_name", "by_member", "by",
+		"recipient_name", "recipient_member", "recipient", "expires_seconds", "keep_seconds", "holders", "error",
+	}}
+	for _, e := range l {
+		var recipient, holders string
+		if e.Recipient != (ID{}) {
+			recipient = e.Recipient.String()
+		}
+		if !e.Holders.IsZero() {
+			holders = e.Holders.String()
+		}
+		rows = append(rows, []string{
+			e.Time.UTC().Format(time.RFC3339), string(e.Clock), e.Title, e.Name, e.Delivery.String(), string(e.Kind), string(e.Source), e.ByName, e.ByMember, e.By.String(),
+			e.RecipientName, e.RecipientMember, recipient, seconds(e.ExpiresSeconds), seconds(e.KeepSeconds), holders, e.Error,
+		})
+	}
+	return report.Table(rows)
+}

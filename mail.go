@@ -1,0 +1,79 @@
+package baton
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/printable"
+	"baton/internal/home/notify"
+)
+
+// Mail is a hook that sends a plain mail for each event. The zero value sends none.
+type Mail struct {
+	To   []string
+	From string // "" is the first of To
+	// Server is smtp://[USER@]HOST[:PORT], which must offer STARTTLS unless it is on this machine, or smtps:// likewise.
+	Server   string
+	Password string      // of USER
+	Events   []EventKind // the kinds to mail; none is all
+}
+
+var hookEvents = []EventKind{
+	EventArrived, EventUntrusted, EventReceived, EventFailed, EventEnded, EventBlocked, EventUnblocked, EventHookLate, EventHookFailed,
+	EventHandedOff, EventCollected, EventSigned, EventRecipientFailed, EventRevoked, EventOverdue, EventDelivered, EventCancelled, EventExpired,
+	EventSafe, EventShort, EventEndangered, EventLost, EventUnknown,
+}
+
+func (m Mail) isSet() bool { return len(m.To)+len(m.Events) > 0 || m.From+m.Server+m.Password != "" }
+
+// key tells one mail hook from another. It is "" for none.
+func (m Mail) key() string { return strings.Join(slices.Sorted(slices.Values(m.To)), ",") }
+
+func (m Mail) hook() (notify.Hook, error) {
+	for _, kind := range m.Events {
+		if !slices.Contains(hookEvents, kind) {
+			return nil, fault.WithHint(fault.Usage.Errorf("there is no event %q to mail", kind), "the events are "+strings.Trim(fmt.Sprint(hookEvents), "[]"))
+		}
+	}
+	return notify.Mail(notify.MailOptions{To: m.To, From: m.From, Server: m.Server, Password: m.Password, Compose: m.compose})
+}
+
+func (m Mail) compose(message notify.Message) (subject, text string, _ error) {
+	e, err := eventIn(message)
+	if err != nil || len(m.Events) > 0 && !slices.Contains(m.Events, e.Kind) {
+		return "", "", err
+	}
+	people, heading := e.Unsigned, printable.Text(cmp.Or(e.Title, e.Name))
+	if e.Recipient != nil {
+		people = []Recipient{*e.Recipient}
+	}
+	var body strings.Builder
+	field := func(name, value string) {
+		if value != "" {
+			fmt.Fprintf(&body, "%-11s%s\n", name+":", value)
+		}
+	}
+	if subject = "baton: " + string(e.Kind); e.Delivery != (DeliveryID{}) {
+		subject += fmt.Sprintf(": %.100s", cmp.Or(heading, "delivery "+e.Delivery.Short()))
+		field("Title", heading)
+		field("From", e.sender())
+		field("Size", humanize.Bytes(uint64(e.Bytes)))
+		field("Delivery", e.Delivery.String())
+	}
+	if len(people) > 0 {
+		subject += " (" + Names(people) + ")"
+	}
+	for _, r := range people {
+		field("Recipient", fmt.Sprintf("%s (%s)", r.Called(), r.Standing))
+	}
+	field("Path", printable.Text(e.Path))
+	field("Error", e.Error)
+	field("Noticed", e.Time.Local().Format(time.RFC1123))
+	return subject, e.Text + "\n\n" + body.String(), nil
+}
