@@ -230,6 +230,51 @@ func TestLotsThatAreStillFillingAreNoGaps(t *testing.T) {
 	}
 }
 
+// The holders of a stripe sign one further copy every half of [repair.Policy.Young].
+func TestAStripeIsLeftToTheSenderWhileItGainsCopies(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(r *relay, round int)
+		rounds int // before the first order
+	}{
+		"they stop":                 {func(r *relay, round int) { r.lots[min(round, 3)] = true }, 5},
+		"they never stop":           {func(r *relay, round int) { r.lots[round] = true }, 24},
+		"they are not the sender's": {func(r *relay, round int) { r.lots[round], r.placed = true, delivery.LotSet{} }, 2},
+		"it is the same one":        {func(r *relay, _ int) { toggle(r.lots, 0) }, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 12, stripes(2), 8)
+			w.appoint()
+			first, second := w.relays[0], w.relays[1]
+			for lot := range w.g.Width() {
+				first.lots[lot], second.placed = true, second.placed.Union(delivery.Lots(lot))
+			}
+			w.announce(first)
+			for _, k := range w.keepers() {
+				k.duty.NoteSender()
+			}
+			for round := 0; round <= c.rounds; round++ {
+				if w.ordered > 0 && round < c.rounds {
+					t.Fatalf("copies were ordered before round %d", round)
+				}
+				c.change(second, round)
+				w.announce(second)
+				w.run(w.policy.Young / 2)
+			}
+			if w.ordered == 0 {
+				t.Fatal("the stripe is still left to the sender")
+			}
+		})
+	}
+}
+
+func toggle(lots map[int]bool, lot int) {
+	if lots[lot] {
+		delete(lots, lot)
+	} else {
+		lots[lot] = true
+	}
+}
+
 func TestKeepersThatAllRestartLeaveNothingToTheSender(t *testing.T) {
 	w := newWorld(t, 12, stripes(2), 8).handOff()
 	w.frozen = true
