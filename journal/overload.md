@@ -183,3 +183,29 @@ A keeper that reaches half of the relays took the others for gone. It ordered th
 The first rule failed where the unreachable holders had never announced to that keeper. I believe most of the rest are for lots of a half-hidden holder, which get a
 fourth copy once a mender can't reach it either. This is the one place where relays' word holds repair back for longer than a period. It takes the keeper's own evidence, the roster
 and most of the fellows who answer, and the other keepers are not held back. A keeper that reaches no fellow still orders in vain.
+
+## Repair beside a sender
+
+`roomy-overload` has disks and downlinks of true proportions. After the work on busy relays and [slow holders](slow-holders.md), its useful uplink had fallen from 92% to 58%, and relays sent half as many bytes again.
+Keepers left a stripe to its sender for five minutes, which is 30 s with this workload's timers. Among full links the holders need much longer to sign, so keepers ordered the same copies again, over the same links.
+
+Now those five minutes start again with each further copy that the sender has placed, up to a ceiling. A copy that is withdrawn and signed again earns no time.
+
+| Seeds 1001; 1002, one run each | Useful | Relays sent, GB | Worst overrun of a send, s | Surplus signed, for 100 lots | Stored over due | Least share |
+|---|---|---|---|---|---|---|
+| b613c1b | 92; 92% | 33.9; 35.9 | 454; 598 | | 1.62; 1.99 | 0.14; 0.16 |
+| Before this change | 58; 74% | 50.8; 42.8 | 918; 785 | 154; 104 | 1.61; 1.81 | 0.14; 0.16 |
+| Any copy earns time, up to 25 minutes | 69% | 42.4 | 738 | 71 | 1.39 | 0.14 |
+| Up to an hour | 88; 97% | 34.3; 33.2 | 595; 535 | 1; 19 | 1.08; 1.53 | 0.19; 0.15 |
+| **Only the sender's copies earn it, spares included** | 94; 104% | 32.2; 31.0 | 461; 420 | 4; 29 | 2.23; 1.56 | 0.18; 0.17 |
+
+The ceiling was chosen on seed 1001. Two of the measures mislead:
+
+- "Useful" counts every second and third copy, also one that the sender put itself. So it can pass 100%, and it flatters b613c1b, whose senders upload 82 and 116% extra in the median, against 32 and 48% now.
+- "Stored" is all that relays hold when the run ends, while "due" leaves out deliveries that are released. This workload releases each as soon as it is received. That is the likely reason why the ratio does not follow the surplus; I did not confirm it.
+
+Much of the fault comes from the fast timers. With packages a quarter the size, keepers had 732 lots copied under the old rule, and none with true timers.
+
+The price: if a sender vanishes before its handoff, holders that space out their signatures can put off a stripe's repair for an hour, where it was five minutes.
+After the handoff they can do that only to keepers that have not learnt of it.
+One run of doubled churn (seed 7001, half of the relays outbound-only) had lost nothing, with a worst stripe of 1, when I stopped it after 24 of its 26 hours.

@@ -251,7 +251,7 @@ lot is not in the backlog. A drain waits for k copies that count, and after an h
 The new holder checks for itself that the lot is short.
 
 During an upload, a stripe that has never had all its copies is left to the sender for 5 minutes
-from when enough of it is signed for.
+from when enough of it is signed for, and [for longer while it gains copies](overload.md#repair-beside-a-sender).
 
 A keeper believes in an upload only on a holder's word. Each announcement says whether the sender has
 placed lots on that relay in the last 5 minutes, and has not called the roll since. A relay that has

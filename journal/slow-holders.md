@@ -64,6 +64,7 @@ A worst figure varies by half between runs that differ in any detail, so only la
 | A vote with each relay's last wait | That is its signature, which is quick. The usual wait fell to zero at the end, and `jam` had 16 drops for 2 |
 | A row has spread once two holders have it | Rows that the sender fed counted, and holders among hoarders were replaced. [This had lost before](one-clock.md#wrong-turns), and a test caught it |
 | A grade of doubt for holders with under half of the lot's best uplink | About as good as having the scheduler count a small piece as 1 MiB. That is one line and changes nothing at true size, so I kept it instead. Both together were a little better in a shortened `jam` (8.0, 19 against 9.8, 26), and the same in `slow-holders` |
+| A holder counts the pieces that it has asked for ahead against a flow's window, so that they don't pile up on one flow | 9.3, 29 against 8.9, 43 of a slightly older build on seeds 9001 to 9003. Ten seeds of `full-uplinks` had -0.3, 7.5 against 0.7, 6.1. Neither is a clear gain |
 | Builders ask the fastest holders first | 6.7, 14 against 5.5, 12 |
 | Building parity however far the holders lag | 62% built for 49%, and no faster: 11.2, 43 against 10.5, 37 on seeds 2 to 4 |
 
@@ -94,6 +95,7 @@ Letting relays build while holders lag by 30 s, not 15, is unproven: in `long-sh
 | The final rules, seed 2001 | 1.025, 1.034 | 1.009, 1.015 | 1.2 |
 | Those, with 15 s in place of 30 | the same run, step for step | | |
 | Those, and recipients keep no further flows among busy holders (`BusySpread` of 1) | 1.021, 1.026 | 1.017, 1.030 | 0.8 |
+| The final rules, seed 9001 | 1.028, 1.033 | 1.012, 1.024 | |
 
 So the further flows take from senders about half of what they give recipients at the worst, and they stay.
 
