@@ -22,6 +22,9 @@ A send of the same folder to her alone, or of a file inside it, was never checke
 | `revoke` blocks that id in the whole home | Rejected. A house that is taken off one job is still a client for the others. It also needs a new command to lift the block |
 | Go by paths | Chosen. The user can predict it, and it needs no look at the contents |
 
+A drive that came back under another mount point, with one more file, got past the first rule. So paths are also compared from the top of their drives.
+That refuses the same path on another drive too, as one mount point for both always did. A whole drive overlaps every path, and would refuse every later send, so it counts only where the two sends share a file's name and date.
+
 | Option for other terms | Verdict |
 |---|---|
 | Apply them, as before | Rejected. A run can't tell a new wish from an old script, and an interrupted edit needed a history of each term |

@@ -61,6 +61,24 @@ func TestARevocationFollowsADriveToAnotherMountPoint(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, "send", path, "--to", "bob", "--keep", "1h"), 1, "you have revoked bob")
 }
 
+func TestARevocationFollowsAMovedDriveWhoseFilesHaveChanged(t *testing.T) {
+	for name, inner := range map[string]string{"a folder": "reel-0", "the whole drive": ""} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			begun, _, path, _ := s.moveDrive(inner)
+			s.run(s.alice, line("revoke", begun, "--to", "bob"))
+			top := treetest.Write(t, strings.TrimSuffix(path, inner), treetest.Files{"reel-0/notes": "new"})
+			for _, again := range []string{top, filepath.Join(top, "reel-0")} {
+				ct.Fails(t, s.try(s.alice, "send", again, "--to", "bob", "--keep", "1h", "--dry-run"), 1, "you have revoked bob")
+				ct.Fails(t, s.try(s.alice, "send", again, "--to", "bob", "--keep", "1h"), 1, "you have revoked bob")
+			}
+			other := t.TempDir()
+			byMounting(t, treetest.Write(t, t.TempDir(), treetest.Files{"other": "x"}), other)
+			s.send(other)
+		})
+	}
+}
+
 func TestAnotherDriveWithTheSameNamesAndSizesIsAnotherSource(t *testing.T) {
 	s := newScene(t)
 	begun, _, path, _ := s.moveDrive("reel-0")

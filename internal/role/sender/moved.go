@@ -25,6 +25,23 @@ func (o *Options) keyOnDrives() key {
 	}).key()
 }
 
+// fromDriveTops returns some paths from the top of their drives, which are mounted at mounts or have letters.
+// It leaves out those that are the top of a drive, and reports whether there is one.
+func fromDriveTops(paths, mounts []string) (inner []string, whole bool) {
+	for _, path := range paths {
+		top := path
+		for !slices.Contains(mounts, top) && top != filepath.Dir(top) {
+			top = filepath.Dir(top)
+		}
+		if top == path {
+			whole = true
+		} else if rest, err := filepath.Rel(top, path); err == nil && filepath.IsAbs(path) {
+			inner = append(inner, rest)
+		}
+	}
+	return inner, whole
+}
+
 // hasMoved reports whether the last scan is of a's source. a must have the command's [Options.keyOnDrives].
 func (s *send) hasMoved(a *attempt) bool {
 	now := s.source.Listing()

@@ -106,11 +106,14 @@ type journalled struct {
 func (s *send) overlapping() (found []journalled, _ error) {
 	all, err := s.readIndex()
 	places, onDrives := s.places(s.source), s.keyOnDrives()
+	inner, whole := fromDriveTops(places, s.source.MountPoints())
 	for _, a := range all.attempts {
 		d := journalled{dir: a.dir}
-		overlaps := a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places) || slices.Contains(a.Keys, onDrives) && s.hasMoved(a)
+		innerThen, wholeThen := fromDriveTops(stringsOf(a.Paths), stringsOf(a.Mounts))
+		overlaps := a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places) ||
+			overlap(innerThen, inner) || slices.Contains(a.Keys, onDrives) && s.hasMoved(a)
 		if !overlaps {
-			if d.byFiles = a; !a.isOfEarlierRelease() {
+			if d.byFiles = a; !a.isOfEarlierRelease() && !whole && !wholeThen { // a whole drive may hold any path
 				continue
 			}
 		}
