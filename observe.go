@@ -14,7 +14,7 @@ type Progress struct {
 	Delivery    string // its id, once known
 	Phase       string
 	Done, Total int64  // bytes; Total is 0 in a phase that has no measure
-	Unread      int64  // bytes that a receive has still to read back, which count towards the time left
+	Unread      int64  // bytes that are still to be read again, which count towards the time left
 	Waiting     string // the passing trouble that holds the call up, or ""
 	Turn        Turn   // of a send that waits for admission
 	LacksRelays bool   // a send waits because too few relays can take its copies

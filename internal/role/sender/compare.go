@@ -8,6 +8,7 @@ import (
 	"errors"
 	"sync"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/engine/upload"
 	"baton/internal/system/wait"
@@ -177,28 +178,46 @@ func (s *send) checkUntouched(ctx context.Context, e *encoder, unproven bool) er
 
 // compareAll returns errChanged unless the source gives the rows that the journal has.
 func (s *send) compareAll(ctx context.Context, e *encoder) error {
-	s.Progress.Phase(comparingPhase, e.g.ContentBytes)
 	encoded, err := e.encodedRows()
-	for stripe := 0; stripe < len(encoded) && err == nil; stripe++ {
-		err = e.compareRows(ctx, stripe, encoded[stripe], s.Progress.Advance)
+	if err != nil {
+		return err
+	}
+	return s.compareStripes(ctx, e, encoded)
+}
+
+// compareStripes does that for some rows of each stripe.
+func (s *send) compareStripes(ctx context.Context, e *encoder, stripes []delivery.RowSet) (err error) {
+	left := 0
+	for _, rows := range stripes {
+		left += rows.Len()
+	}
+	s.showUnread(int64(left) * e.rowBytes())
+	defer s.Progress.Expect(0)
+	for stripe := 0; stripe < len(stripes) && err == nil; stripe++ {
+		err = e.compareRows(ctx, stripe, stripes[stripe], s.Progress.HasRead)
 	}
 	return err
 }
 
 // encodeRest notes the hashes of the rows that the journal lacks.
 func (s *send) encodeRest(ctx context.Context, e *encoder) error {
-	s.Progress.Phase(comparingPhase, e.g.ContentBytes)
 	into := make([][]byte, e.g.Width())
 	for column := range into {
 		into[column] = make([]byte, e.g.SealedBytes())
 	}
 	encoded, err := e.encodedRows()
+	left := e.g.Rows()
+	for _, rows := range encoded {
+		left -= rows.Len()
+	}
+	s.showUnread(int64(left) * e.rowBytes())
+	defer s.Progress.Expect(0)
 	for stripe, rows := range encoded {
 		for row := 0; row < e.g.RowsIn(stripe) && err == nil; row++ {
 			if !rows.Has(row) {
 				_, _, err = e.encode(ctx, stripe, row, into)
+				s.Progress.HasRead(e.rowBytes())
 			}
-			s.Progress.Advance(e.rowBytes())
 		}
 	}
 	return err

@@ -58,7 +58,9 @@ func (e *encoder) stripeSums(stripe int) (all []uint64, _ error) {
 // sumRest reads the rows again whose sums the journal lacks, after a power cut or an upgrade.
 func (s *send) sumRest(ctx context.Context, e *encoder) error {
 	lacking, err := e.encodedRows()
-	left := 0
+	if err != nil {
+		return err
+	}
 	for stripe, encoded := range lacking {
 		lacking[stripe] = delivery.RowSet{}
 		for row := range encoded.All() {
@@ -66,17 +68,10 @@ func (s *send) sumRest(ctx context.Context, e *encoder) error {
 				return err
 			} else if sums == nil {
 				lacking[stripe].Add(row)
-				left++
 			}
 		}
 	}
-	if left > 0 {
-		s.Progress.Phase(comparingPhase, int64(left)*e.rowBytes())
-	}
-	for stripe := 0; stripe < len(lacking) && err == nil; stripe++ {
-		err = e.compareRows(ctx, stripe, lacking[stripe], s.Progress.Advance)
-	}
-	return err
+	return s.compareStripes(ctx, e, lacking)
 }
 
 func (w *memoWriter) write(keep func(*memo.Memo) error) {

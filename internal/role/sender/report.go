@@ -47,6 +47,15 @@ func (r *run) showComparing() {
 	r.Progress.PhaseFrom(comparingPhase, r.done(), r.encoder.g.ContentBytes)
 }
 
+// showUnread says that so many bytes of the source must be read again. They count towards the
+// time left. What is done stays as it is, so that it runs backwards neither now nor when an upload follows.
+func (s *send) showUnread(bytes int64) {
+	if bytes > 0 {
+		s.Progress.Expect(bytes)
+		s.Progress.Rename(comparingPhase)
+	}
+}
+
 // report shows the upload's state.
 func (r *run) report(now upload.Report) {
 	r.showing.Lock()

@@ -27,8 +27,11 @@ func TestTheUploadsProgressGoesOnAfterTheSourceCheck(t *testing.T) {
 	}
 	wantShown("at first", 0, 0)
 	wantShown("before the check", g.UploadBytes()/4, 30e6)
-	tracker.Phase(comparingPhase, g.ContentBytes)
-	tracker.Advance(g.ContentBytes)
+	r.showUnread(g.ContentBytes)
+	tracker.HasRead(20e6)
+	if got, want := tracker.Snapshot(), (progress.Snapshot{Phase: comparingPhase, Done: 30e6, Total: 120e6, Unread: 100e6}); got != want {
+		t.Errorf("during the check it shows %+v, and not %+v", got, want)
+	}
 	wantShown("after the check", g.UploadBytes()/2, 60e6)
 	wantShown("at the end", g.UploadBytes(), 120e6)
 }

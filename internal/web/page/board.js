@@ -20,7 +20,7 @@ function measure(t) {
   const now = performance.now(), left = Math.max(t.total - t.done, 0) + (t.unread ?? 0);
   const recent = (samples.get(t.number) ?? []).filter((s) => s.phase === t.phase && s.done <= t.done && now - s.at < 10_000);
   // The first step is left out: a resumed transfer jumps to where it had stopped.
-  if (t.done > 0) recent.push({ at: now, phase: t.phase, done: t.done, left });
+  if (t.done > 0 || (t.total === 0 && left > 0)) recent.push({ at: now, phase: t.phase, done: t.done, left });
   samples.set(t.number, recent);
   const perSecond = (bytes) => (recent.length > 2 ? bytes / ((now - recent[0].at) / 1000) : 0);
   const working = perSecond(recent[0]?.left - left);
