@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,6 +208,37 @@ func TestGuardsEndWithTheirFilesAndAFileBeyondTheLimitIsRead(t *testing.T) {
 	must(t, errors.Join(err, d.Finish()))
 	p.wantRead(t, "afterwards", 0)
 	expect(t, out, p.files)
+}
+
+func TestAWriteWhoseEventIsLostInAnOverflowIsNoticed(t *testing.T) {
+	needTrueTimes(t)
+	text, err := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
+	must(t, err)
+	room, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if must(t, err); room > 1<<16 {
+		t.Skip("the queue of events is too long to fill")
+	}
+	p, other := pack(t, files{"film": noise(largeFileBytes)}), t.TempDir()
+	d, err := Open(t.Context(), t.TempDir(), p.listing, Options{})
+	must(t, err)
+	defer d.Close()
+	must(t, d.WriteAt(p.contents, 0))
+	events := d.stage.guards.sentry.events
+	for range room { // the end of a watch is an event
+		watch, err := unix.InotifyAddWatch(events, other, unix.IN_MODIFY)
+		must(t, err)
+		_, err = unix.InotifyRmWatch(events, uint32(watch))
+		must(t, err)
+	}
+	must(t, d.stage.finishFile(0))
+	if !d.stage.guards.sentry.quiet[d.stage.guards.of(0).watch] {
+		t.Fatal("the guard has ended before the write")
+	}
+	tagQuietly(t, d.stage.tree.Path(0))
+	if d.stage.isVouchedFor(0) {
+		t.Error("the guard vouches for the file")
+	}
+	wantChanged(t, p, d, Range{Length: largeFileBytes})
 }
 
 func TestAFileInPlaceThatDiffersInOnePieceGetsOnlyThat(t *testing.T) {
