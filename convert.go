@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/files/dest"
 	"baton/internal/role/account"
+	"baton/internal/role/recipient"
 	"baton/internal/role/sender"
 	"baton/internal/system/progress"
 )
@@ -48,6 +49,7 @@ func statusOf(s account.Status) Status {
 		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
+		Lineage: lineageOf(s.Lineage), Versions: each(s.Versions, editionOf), Others: each(s.Others, recipientOf),
 		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: originOf(s.Request),
 	}
 }
@@ -59,6 +61,7 @@ func (s Status) internal() account.Status {
 		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Checked: s.Checked.internal(), Standing: record.State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
+		Lineage: s.Lineage.internal(), Versions: each(s.Versions, Edition.internal), Others: each(s.Others, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
 		Request: account.Origin{ID: s.Request.ID, Name: s.Request.Name, By: identity.ID(s.Request.By)},
 	}
@@ -74,7 +77,7 @@ func recipientOf(r account.Recipient) Recipient {
 	return Recipient{
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf),
+		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf), HasVersion: r.HasVersion,
 	}
 }
 
@@ -82,8 +85,28 @@ func (r Recipient) internal() account.Recipient {
 	return account.Recipient{
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal),
+		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal), HasVersion: r.HasVersion,
 	}
+}
+
+func lineageOf(l account.Lineage) Lineage {
+	return Lineage{Version: l.Version, Replaces: DeliveryID(l.Replaces), ReplacedBy: DeliveryID(l.ReplacedBy)}
+}
+
+func (l Lineage) internal() account.Lineage {
+	return account.Lineage{Version: l.Version, Replaces: deliveryID(l.Replaces), ReplacedBy: deliveryID(l.ReplacedBy)}
+}
+
+func editionOf(e account.Edition) Edition {
+	return Edition{e.Version, DeliveryID(e.Delivery), State(e.Standing)}
+}
+
+func (e Edition) internal() account.Edition {
+	return account.Edition{Version: e.Version, Delivery: deliveryID(e.Delivery), Standing: record.State(e.Standing)}
+}
+
+func changesOf(c recipient.Changes) Changes {
+	return Changes{DeliveryID(c.Since), c.Added, c.Changed, c.Removed}
 }
 
 func custodyOf(c account.Custody) Custody {
@@ -159,6 +182,6 @@ func logEntryOf(id deliveryID, a account.Action) LogEntry {
 	return LogEntry{
 		Time: a.Time, order: a.Order, Clock: Clock(a.Clock), Delivery: DeliveryID(id), Kind: EventKind(a.Kind), Source: SourceRecord,
 		By: ID(a.By.ID), ByName: a.By.Name, ByMember: a.By.Member, Recipient: ID(a.Whom.ID), RecipientName: a.Whom.Name, RecipientMember: a.Whom.Member,
-		ExpiresSeconds: optional(a.Expires, time.Duration.Seconds), KeepSeconds: optional(a.Keep, time.Duration.Seconds), Holders: Holders(a.Holders),
+		ExpiresSeconds: optional(a.Expires, time.Duration.Seconds), KeepSeconds: optional(a.Keep, time.Duration.Seconds), Holders: Holders(a.Holders), Other: DeliveryID(a.Other),
 	}
 }

@@ -71,7 +71,7 @@ func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error)
 			return planned, err
 		}
 		defer files.Close()
-		if named && (!user.Home.Guest() || o.Request != "") {
+		if (named || o.Replaces != "") && (!user.Home.Guest() || o.Request != "") {
 			if to, err = foresee(ctx, user, options, files, to); err != nil {
 				return planned, err
 			}

@@ -25,6 +25,8 @@ const (
 	EventWidened      = EventKind(account.Widened)      // by [Client.Widen]
 	EventLinkUsed     = EventKind(account.LinkUsed)     // a link got its owner
 	EventFetchedAgain = EventKind(account.FetchedAgain) // the latest download by one who had signed
+	EventNewVersion   = EventKind(account.NewVersion)   // it was sent in the place of [LogEntry.Other]
+	EventReplaced     = EventKind(account.Replaced)     // by [LogEntry.Other]
 )
 
 // A Source says what a line of the log rests on.
@@ -64,6 +66,8 @@ type LogEntry struct {
 	Recipient       ID     `json:"recipient,omitzero"`
 	RecipientName   string `json:"recipient_name,omitempty"`
 	RecipientMember string `json:"recipient_member,omitempty"`
+	// Other is the version that the delivery replaces, or is replaced by.
+	Other DeliveryID `json:"other_version,omitzero"`
 	// The terms that it sets. An ExpiresSeconds of 0 is never.
 	ExpiresSeconds *float64 `json:"expires_seconds,omitempty"`
 	KeepSeconds    *float64 `json:"keep_seconds,omitempty"`
@@ -191,10 +195,13 @@ func (l Log) CSV() ([]byte, error) {
 	}
 	rows := [][]string{{
 		"time", "clock", "title", "name", "delivery", "event", "source", "by_name", "by_member", "by",
-		"recipient_name", "recipient_member", "recipient", "expires_seconds", "keep_seconds", "holders", "error",
+		"recipient_name", "recipient_member", "recipient", "expires_seconds", "keep_seconds", "holders", "error", "other_version",
 	}}
 	for _, e := range l {
-		var recipient, holders string
+		var recipient, holders, other string
+		if e.Other != (DeliveryID{}) {
+			other = e.Other.String()
+		}
 		if e.Recipient != (ID{}) {
 			recipient = e.Recipient.String()
 		}
@@ -203,7 +210,7 @@ func (l Log) CSV() ([]byte, error) {
 		}
 		rows = append(rows, []string{
 			e.Time.UTC().Format(time.RFC3339), string(e.Clock), e.Title, e.Name, e.Delivery.String(), string(e.Kind), string(e.Source), e.ByName, e.ByMember, e.By.String(),
-			e.RecipientName, e.RecipientMember, recipient, seconds(e.ExpiresSeconds), seconds(e.KeepSeconds), holders, e.Error,
+			e.RecipientName, e.RecipientMember, recipient, seconds(e.ExpiresSeconds), seconds(e.KeepSeconds), holders, e.Error, other,
 		})
 	}
 	return report.Table(rows)

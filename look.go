@@ -19,6 +19,7 @@ type Preview struct {
 	// FromMember is the name under which the network admitted the sender.
 	FromMember string `json:"from_member,omitempty"`
 	Request    Origin `json:"request,omitzero"` // the upload link by which it came
+	Lineage
 	// Unused says that the delivery was given as a link that nobody has used.
 	Unused     bool      `json:"unused,omitempty"`
 	LinkLapses time.Time `json:"link_lapses,omitzero"` // unless it is used by then
@@ -43,7 +44,7 @@ func (c *Client) Look(ctx context.Context, delivery string) (Preview, error) {
 		if err != nil {
 			return Preview{}, err
 		}
-		return Preview{Delivery: id, Request: originOf(account.OriginOf(known)), Listing: list}.from(user, known.Sender, known.SenderName)
+		return Preview{Delivery: id, Lineage: lineageOf(account.LineageOf(known.Lineage)), Request: originOf(account.OriginOf(known)), Listing: list}.from(user, known.Sender, known.SenderName)
 	})
 }
 
@@ -64,7 +65,7 @@ func lookByLink(ctx context.Context, user *account.Account, text string) (Previe
 	if err != nil {
 		return Preview{}, err
 	}
-	return Preview{Delivery: DeliveryID(link.Delivery), Unused: true, LinkLapses: look.Lapses, Listing: listingOf(list)}.from(user, look.Admitted.Sender, look.SenderName)
+	return Preview{Delivery: DeliveryID(link.Delivery), Unused: true, Lineage: lineageOf(account.LineageOf(look.Lineage)), LinkLapses: look.Lapses, Listing: listingOf(list)}.from(user, look.Admitted.Sender, look.SenderName)
 }
 
 func (p Preview) from(user *account.Account, sender identity.ID, member string) (Preview, error) {

@@ -36,6 +36,7 @@ type Proof struct {
 	record *record.Record
 	opened *opening.Opening // nil without files
 	net    *network.Network
+	series []*record.Record // the versions of its package, for a report; they are no part of the proof
 }
 
 // Signers are the record nodes behind a proof.
@@ -58,7 +59,7 @@ func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*P
 		if err != nil {
 			return nil, err
 		}
-		return newProof(proven.Proof(), proven, nil, c.home.Network), nil
+		return newProof(proven.Proof(), proven, nil, c.home.Network).withSeries(ctx, user)
 	})
 }
 
@@ -85,12 +86,20 @@ func (c *Client) proveWithFiles(ctx context.Context, user *account.Account, id d
 		return nil, err
 	}
 	_, opened, err := opening.VerifyProof(data, c.home.Network)
-	return newProof(data, proven, opened, c.home.Network), err
+	if err != nil {
+		return nil, err
+	}
+	return newProof(data, proven, opened, c.home.Network).withSeries(ctx, user)
+}
+
+func (p *Proof) withSeries(ctx context.Context, user *account.Account) (_ *Proof, err error) {
+	p.series, err = user.Series(ctx, p.record)
+	return p, err
 }
 
 func newProof(data []byte, proven *record.Record, opened *opening.Opening, net *network.Network) *Proof {
 	by := proven.Signers
-	return &Proof{statusOf(account.Viewer{}.Status(proven)), Signers{ID(net.ID), len(by.Records), by.Quorum(), uint64(by.Epoch), uint64(net.Epoch)}, data, proven, opened, net}
+	return &Proof{statusOf(account.Viewer{}.Status(proven)), Signers{ID(net.ID), len(by.Records), by.Quorum(), uint64(by.Epoch), uint64(net.Epoch)}, data, proven, opened, net, nil}
 }
 
 // Verify reads the proof in a file, and fails with [ErrIntegrity] unless it is genuine. networkFile is
@@ -190,6 +199,7 @@ func (p *Proof) Report(maker *Client) (_ Report, err error) {
 		viewer.Contacts, err = maker.home.Contacts()
 	}
 	made := report.New(p.record, p.net, viewer, title, files, time.Now())
+	made.Status = viewer.Among(made.Status, p.series)
 	return Report{statusOf(made.Status), made}, public(err)
 }
 

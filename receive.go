@@ -51,7 +51,8 @@ type Receipt struct {
 	ReceivedBytes int64      `json:"received_bytes"` // by this call
 	Complete      bool       `json:"complete"`       // the receipt is on record; false for a part of the package
 	Path          string     `json:"path"`
-	Extra         []string   `json:"extra,omitempty"` // what is in Path, and not in the package
+	Extra         []string   `json:"extra,omitempty"`   // what is in Path, and not in the package
+	Changes       *Changes   `json:"changes,omitempty"` // nil unless the user has received an earlier version
 }
 
 // Receive downloads a delivery, which may be given as a link, and signs for it. It returns once every
@@ -114,7 +115,7 @@ func receive(ctx context.Context, user *account.Account, id deliveryID, o Receiv
 	if err == nil && o.HashList != "" {
 		err = saveHashList(ctx, user, *list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
 	}
-	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra}, err
+	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra, optional(got.Changes, changesOf)}, err
 }
 
 // Hold is for a program that queues its receives. Until ctx ends, a delivery that waits for its turn gets the

@@ -46,6 +46,12 @@ type Status struct {
 	KeptUntil      time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
 	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
+	Lineage
+	// Versions are all of its package's that the user may see, the oldest first. Others have signed for one of those, and are
+	// not among Recipients. Only the status of one delivery and a [Report] have these two, and [Recipient.HasVersion].
+	Versions []Edition   `json:"versions,omitempty"`
+	Others   []Recipient `json:"others,omitempty"`
+
 	// Partial says that Recipients has only the reader's own, and that there may be others.
 	Partial    bool           `json:"partial,omitempty"`
 	Recipients []Recipient    `json:"recipients"`
@@ -57,8 +63,13 @@ type Status struct {
 func (s Status) Signed() (complete, named int) { return s.internal().Signed() }
 
 // Unsigned returns the recipients whose receipt is missing: those that have not signed, and are not revoked.
-// A delivery that was cancelled or never handed off has none.
+// A delivery that was cancelled, replaced or never handed off has none.
 func (s Status) Unsigned() []Recipient { return each(s.internal().Unsigned(), recipientOf) }
+
+// Having returns those for whom a version is the latest that they have signed for.
+func (s Status) Having(version int) []Recipient {
+	return each(s.internal().Having(version), recipientOf)
+}
 
 // Arrived reports whether every recipient who is not revoked has signed, and there is one.
 func (s Status) Arrived() bool { return s.head().Arrived() }
@@ -88,6 +99,8 @@ type Recipient struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// HasVersion is the latest version of the package that it has signed for, if there are several.
+	HasVersion int `json:"has_version,omitempty"`
 
 	Link  bool        `json:"link,omitempty"`
 	Owner ID          `json:"owner,omitzero"` // the key that has used the link

@@ -28,13 +28,18 @@ const (
 	DefaultKeep   = sender.DefaultKeep
 )
 
-// SendOptions describe one send. Only Paths, and To or Request, are needed.
+// SendOptions describe one send. Only Paths, and one of To, Request and Replaces, are needed.
 type SendOptions struct {
 	Paths []string // files and folders
 	Name  string   // of the folder that Paths go in; needed for several
 	To    Who
 	// Request is an upload link, or a text that holds one. It stands for To and for an invite, and fixes the copies and the terms.
 	Request string
+	// Replaces names a delivery of the user's, of which this is the next version. Whatever is left out of To, Title,
+	// Note, Copies, Holders, Expires and Keep is then as that one was sent, but nobody who is revoked is carried over.
+	Replaces string
+	// NeverExpires keeps a new version from inheriting a time to expire.
+	NeverExpires bool
 
 	Title, Note string   // recipients can read them before they download
 	Exclude     []string // patterns, such as "*.tmp" or "proxies/*"
@@ -72,7 +77,7 @@ func (o SendOptions) Check() error {
 	case o.Copies < 0 || o.Copies > statement.MaxCopies:
 		return public(fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies))
 	}
-	return public(cmp.Or(source.Links(o.Symlinks).Check(), o.To.internal().LinkTerms().Check(o.To.Links), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
+	return public(cmp.Or(o.checkReplaces(), source.Links(o.Symlinks).Check(), o.To.internal().LinkTerms().Check(o.To.Links), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
 }
 
 // place names the files, for a message.
@@ -109,6 +114,9 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 		options.Copies = o.Copies // the default is the link's
 		err = user.ByLink(ctx, o.Request, &options)
 	}
+	if err == nil && o.Replaces != "" {
+		err = o.inherit(ctx, user, &options)
+	}
 	return options, err
 }
 
@@ -134,6 +142,10 @@ type Handoff struct {
 	Expires time.Time `json:"-"`
 	// Links are those of the options that are neither revoked nor lapsed.
 	Links []Link `json:"links,omitempty"`
+
+	// These are set for a delivery that replaces another. To is as [Client.Recipients] gives it.
+	Lineage
+	To []Recipient `json:"-"`
 }
 
 // Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
@@ -147,7 +159,11 @@ func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	defer awake.Hold()()
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
-		return Handoff{DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires, c.linksOf(sent.Delivery, sent.Links)}, err
+		to, _ := c.recipientsOf(sent.To) // ids will do without the contacts
+		return Handoff{
+			DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires,
+			c.linksOf(sent.Delivery, sent.Links), lineageOf(account.LineageOf(sent.Lineage)), to,
+		}, err
 	})
 }
 

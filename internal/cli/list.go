@@ -70,7 +70,7 @@ func sentCommand() *cobra.Command {
 		complete, named := s.Signed()
 		return []string{fmt.Sprintf("%d of %d", complete, named), baton.Names(s.Unsigned())}
 	})
-	cmd.Flags().BoolVar(&unsigned, "unsigned", false, "list only those that someone has not signed for, unless you cancelled them")
+	cmd.Flags().BoolVar(&unsigned, "unsigned", false, "list only those that someone has not signed for, unless you cancelled or replaced them")
 	return cmd
 }
 
@@ -98,7 +98,7 @@ func listCommand(use, short string, list func(*baton.Client, context.Context) ([
 				printer.Notef("There are no deliveries to list.")
 			}
 			return output.List(printer, "delivery", all, slices.Concat([]string{"TITLE", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY", "DELIVERY"}), func(s titled) []string {
-				return slices.Concat([]string{titleCell(s.heading()), when(s.Sent()), units.Size(s.Bytes).String(), string(s.Standing)}, cells(me, s.Status), []string{string(s.Custody), s.Delivery.Short()})
+				return slices.Concat([]string{titleCell(s.heading()), when(s.Sent()), units.Size(s.Bytes).String(), stateCell(s.Status)}, cells(me, s.Status), []string{string(s.Custody), s.Delivery.Short()})
 			})
 		},
 	}

@@ -98,6 +98,12 @@ func logDetail(e baton.LogEntry, me baton.ID) string {
 	if !e.Holders.IsZero() {
 		parts = append(parts, printable.Text(e.Holders.String()))
 	}
+	if e.Kind == baton.EventNewVersion {
+		parts = append(parts, "replaces "+e.Other.Short())
+	}
+	if e.Kind == baton.EventReplaced {
+		parts = append(parts, "by "+e.Other.Short())
+	}
 	if e.Error != "" {
 		parts = append(parts, shortened(printable.Text(e.Error)))
 	}

@@ -88,7 +88,7 @@ func receiptText(r baton.Receipt) string {
 	if !r.Complete {
 		outcome = "That is only a part, so this command has signed no receipt."
 	}
-	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root)
+	return fmt.Sprintf("Received and verified %s. %s\npath  %s\nroot  %s%s", units.Size(r.Bytes), outcome, printable.Text(r.Path), r.Root, changesText(r.Changes))
 }
 
 // refuseEmpty catches an unset shell variable given as a path.

@@ -23,7 +23,7 @@ func (h handoff) text() string {
 	if !h.Expires.IsZero() {
 		text += "\nexpires   " + when(h.Expires)
 	}
-	return text + linksText(h.Links)
+	return text + inheritedText(h.Handoff) + linksText(h.Links)
 }
 
 func (h handoff) headline() string {
@@ -53,16 +53,18 @@ func sendCommand() *cobra.Command {
 		Long: `Encrypt a file or folder and upload it once. The command exits with 0 only when
 enough relays have signed for every part of it: you may then go offline.`,
 		Example: `  baton send "Reel 1" --to bob,carol --title "Final grade" --limit 200Mbit --expires 14d
-  baton send master.mov mix/ notes.pdf --name "Reel 1" --to-link "North Post" --to-any "South Sound=dana,eli"`,
+  baton send master.mov mix/ notes.pdf --name "Reel 1" --to-link "North Post" --to-any "South Sound=dana,eli"
+  baton send "Reel 1" --replaces 3fa8c21d`,
 		Args: cobra.MinimumNArgs(1),
 		PreRunE: func(cmd *cobra.Command, args []string) error {
 			if options.Copies < 1 || options.Copies > statement.MaxCopies {
 				return fault.Usage.Errorf("--copies is %d, and must be 1 to %d", options.Copies, statement.MaxCopies)
 			}
-			return refuseEmpty("name", "mhl")(cmd, args)
+			return refuseEmpty("name", "mhl", "replaces")(cmd, args)
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Paths, options.To, options.Keep = args, who.parse(), given(cmd, keepFlag, &keep)
+			options.NeverExpires = cmd.Flags().Changed("expires") && options.Expires == 0
 			if followLinks {
 				options.Symlinks = baton.FollowSymlinks
 			} else if keepLinks {
@@ -81,7 +83,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 				return err
 			} else if dry {
 				return dryRun(cmd, options)
-			} else if err := who.require(cmd, args); err != nil && options.Request == "" {
+			} else if err := who.require(cmd, args); err != nil && options.Request == "" && options.Replaces == "" {
 				return err
 			}
 			if verbose {
@@ -106,6 +108,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags := cmd.Flags()
 	flags.IntVar(&options.Copies, "copies", baton.DefaultCopies, "how many different volunteers hold each part")
 	flags.String(requestFlag, "", "send to whoever made this upload `LINK`, with no invite; a file that holds it, or -, will do")
+	flags.StringVar(&options.Replaces, "replaces", "", "send the next version of this `DELIVERY`, by default to its recipients and with its terms")
 	flags.StringVar(&options.Name, "name", "", "send the paths as one folder with this `NAME`")
 	flags.BoolVar(&dry, "dry-run", false, "list what would go and to whom, and send nothing")
 	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")

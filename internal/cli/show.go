@@ -124,6 +124,9 @@ func (p preview) text() string {
 	for line := range strings.Lines(p.Note) {
 		fmt.Fprintf(&text, "note   %s\n", printable.Text(strings.TrimRight(line, "\r\n")))
 	}
+	if p.Version > 0 {
+		fmt.Fprintf(&text, "version %s\n", lineageText(p.Lineage))
+	}
 	if !p.LinkLapses.IsZero() {
 		fmt.Fprintf(&text, "link   lapses %s\n", when(p.LinkLapses))
 	}

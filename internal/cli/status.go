@@ -88,6 +88,7 @@ func statusText(s titled) string {
 		field("warning", "its invite is withdrawn: ask the sender whether its key was stolen before you trust these files")
 	}
 	field("delivery", s.Delivery.String())
+	field("version", lineageText(s.Lineage))
 	field("root", s.Root)
 	field("size", units.Size(s.Bytes).String())
 	field("state", string(s.Standing))
@@ -119,6 +120,7 @@ func statusText(s titled) string {
 			return []string{who(r.Name, strings.TrimSpace(printable.Text(r.Member)+" "+r.ID.String())), recipientState(r), when(r.Since()), signer(r)}
 		}))
 	}
+	text.WriteString(versionsText(s.Status))
 	if s.Partial {
 		text.WriteString("\nThis is one recipient's part of the record. It does not say whether there are others.\n")
 	}

@@ -100,6 +100,15 @@ func (p Places) Remaining() (folders []string) {
 	return folders
 }
 
+// Folders returns the noted folders, also those that are gone.
+func (p Places) Folders() (folders []string) {
+	places, _ := p.all() // they are only hints where to look
+	for _, noted := range places {
+		folders = append(folders, string(noted.Folder))
+	}
+	return folders
+}
+
 // CheckMounted refuses a folder that lies where an earlier run had a drive, while
 // none is there. What went into it would fill the disk beneath, and vanish under
 // the drive when that comes back.

@@ -35,6 +35,8 @@ type sendJob struct {
 	LinkTerms linkTerms  `json:"link_terms,omitzero"`
 	// Request is an upload link that this home owns, and that is so of no use to anyone else.
 	Request string `json:"request,omitempty"`
+	// Earlier is the delivery of which this is the next version. That gives it its recipients and its terms.
+	Earlier string `json:"earlier,omitempty"`
 	// Called has the contacts that stood for its people when the form was sent.
 	Called map[string]baton.ID `json:"called,omitzero"`
 	// Unnamed has its people whose names an earlier version did not keep.
@@ -61,6 +63,7 @@ type receiveJob struct {
 	// What the user has allowed, on being shown what is in the way. After a restart the page asks again.
 	replace   []int
 	addBeside bool
+	update    bool // the user has asked to turn an earlier version into this one
 }
 
 // An outcome is what a finished job has done.
@@ -74,6 +77,7 @@ type outcome struct {
 	Safe      bool     `json:"safe,omitempty"`     // see [baton.Handoff], as for the next two
 	Delivered bool     `json:"delivered,omitempty"`
 	Copies    int      `json:"copies,omitempty"`
+	Changes   *changes `json:"changes,omitempty"`
 }
 
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
@@ -82,8 +86,8 @@ func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies}, err
 	}
 	r := j.Receive
-	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Limit: j.Limit})
-	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete}, err
+	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Overwrite: r.update, Limit: j.Limit})
+	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete, Changes: changesOf(got.Changes)}, err
 }
 
 func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, error) {
@@ -129,7 +133,7 @@ func (j job) sendOptions() baton.SendOptions {
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
 		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(),
 	}
-	if o.Request = s.Request; o.Request != "" {
+	if o.Request, o.Replaces = s.Request, s.Earlier; o.Request+o.Replaces != "" {
 		o.Keep = nil
 	}
 	return o

@@ -23,7 +23,8 @@ func (d destination) job() (job, error) {
 type receiveForm struct {
 	destination
 	Delivery baton.DeliveryID `json:"delivery"`
-	Runs     [][2]int         `json:"runs"` // of the chosen entries; nil means all
+	Runs     [][2]int         `json:"runs"`   // of the chosen entries; nil means all
+	Update   bool             `json:"update"` // an earlier version in that folder is to be turned into this one
 }
 
 // receive queues a receive. One that replaces another gets the same files.
@@ -39,6 +40,7 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 		}
 		j.Receive.Delivery, j.Receive.Entries = earlier.Receive.Delivery, earlier.Receive.Entries
 	}
+	j.Receive.update = f.Update
 	if f.Runs != nil {
 		t, err := s.fileList(ctx, f.Delivery)
 		if err != nil {

@@ -100,6 +100,8 @@ type sendForm struct {
 	Note    string `json:"note"`
 	Copies  int    `json:"copies"`
 	Again   bool   `json:"again"`
+	// Earlier is the delivery of which this is the next version. The form then has no recipients and no terms.
+	Earlier string `json:"earlier,omitempty"`
 }
 
 // send queues a send, unless the form has a fault that shows at once.
@@ -116,14 +118,17 @@ func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 	send.Expires, send.Keep = f.Expires.duration(), f.Keep.duration()
 	send.LinkTerms = f.LinkTerms
 	contacts, err := s.client().Contacts()
-	if err = cmp.Or(err, f.To.fix(send, s.client()), j.sendOptions().Check()); err != nil {
+	if send.Earlier = f.Earlier; f.Earlier == "" {
+		err = cmp.Or(err, f.To.fix(send, s.client()))
+	}
+	if err = cmp.Or(err, j.sendOptions().Check()); err != nil {
 		return transferView{}, err
 	}
 	send.noteContacts(contacts)
 	names := send.names(contacts)
 	row := transferView{
 		Sending: true, Heading: j.label().Heading(), Place: j.place(),
-		To: names[:min(len(names), shownNames)], Named: len(names), Links: len(send.ToLinks), Holders: send.Holders,
+		To: names[:min(len(names), shownNames)], Named: len(names), Links: len(send.ToLinks), Holders: send.Holders, Earlier: f.Earlier,
 	}
 	if f.Replaces != 0 {
 		return s.resend(ctx, f, j, row)

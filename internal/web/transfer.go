@@ -44,6 +44,7 @@ type transferView struct {
 	Named   int           `json:"named,omitempty"`
 	Links   int           `json:"links,omitempty"`   // how many of them are links that are not used yet
 	ByLink  bool          `json:"by_link,omitempty"` // it is a send by an upload link, which has no form to edit
+	Earlier string        `json:"earlier,omitempty"` // the delivery that it replaces; it has no such form either
 	Copies  int           `json:"copies,omitempty"`
 	Holders baton.Holders `json:"holders,omitzero"`
 

@@ -131,13 +131,14 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		}
 		// A cancellation promises nothing, nor do most revocations, and they may free the others to release.
 		frees := it.kind() == kindRevoke && !b.Set.promises(it)
-		if r.Release != nil || (r.Cancelled || voted && !frees) && it.kind() != kindCancellation {
+		ending := r.Release != nil || (r.Cancelled || voted && !frees) && it.kind() != kindCancellation
+		if ending && it.kind() != kindReplacement {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
 		if cancelling && it.kind() != kindRevoke && b.Set.promises(it) {
 			return b, fmt.Errorf("%w: a cancellation may yet take effect", ErrConflict)
 		}
-		if err := cmp.Or(checkRoot(it, known), b.Set.checkHouse(it), b.Set.checkBudget(spent, it, b.Lapsed[it.kind()])); err != nil {
+		if err := cmp.Or(checkRoot(it, known), checkVersion(it, known), b.Set.checkHouse(it), b.Set.checkBudget(spent, it, b.Lapsed[it.kind()])); err != nil {
 			return b, err
 		}
 		spent.add(it)

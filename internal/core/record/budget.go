@@ -15,6 +15,8 @@ var budgets = map[signed.Kind]int{
 	kindRecipients:   2 * statement.MaxRecipients,
 	kindRevoke:       4 * statement.MaxRecipients,
 	kindSeal:         64,
+	kindVersion:      8,
+	kindReplacement:  64,
 	kindCertificate:  64,
 	kindTerms:        256,
 	kindAmendment:    256,

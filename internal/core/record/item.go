@@ -79,6 +79,8 @@ var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindLinkClaim:    decodeAs[statement.LinkClaim],
 	kindRelease:      decodeAs[statement.ReleaseVote],
 	kindStamp:        decodeAs[statement.Stamp],
+	kindVersion:      decodeAs[statement.Version],
+	kindReplacement:  decodeAs[statement.Replacement],
 }
 
 func decodeAs[T signed.Body](m signed.Message) (signed.Body, error) { return signed.Decode[T](m) }
@@ -143,6 +145,11 @@ func (it *item) describe() (part []byte, ok bool) {
 		it.delivery, it.seq, it.time, it.rank = b.Delivery, b.Seq, b.Time, ^b.Time
 	case statement.Cancellation:
 		it.delivery, it.seq = b.Delivery, b.Seq
+	case statement.Version:
+		it.delivery = b.Delivery
+		return only, versionWithinLimits(b)
+	case statement.Replacement:
+		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
 	case statement.Collected:
 		it.delivery, it.time, it.rank = b.Delivery, b.Time, ^b.Time
 	case statement.Complete:

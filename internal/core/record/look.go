@@ -37,11 +37,11 @@ func (r *Record) Unused(link identity.ID, now time.Time) (line Recipient, _ erro
 	return line, nil
 }
 
-// Cover returns what one who looks by a link is shown: the offer, the seal, and the sender's name.
+// Cover returns what one who looks by a link is shown: the offer, the seal, what it says of other versions, and the sender's name.
 func (s *Set) Cover(link identity.ID) (entries []Entry, from network.Name) {
 	sealed := false
 	for _, it := range s.frame().common {
-		if kind := it.kind(); kind == kindOffer || kind == kindSeal && !sealed {
+		if kind := it.kind(); kind == kindOffer || kind == kindSeal && !sealed || kind == kindVersion || kind == kindReplacement {
 			entries, sealed = append(entries, it.Entry), sealed || kind == kindSeal
 		}
 	}

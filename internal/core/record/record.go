@@ -61,6 +61,8 @@ type Record struct {
 	NextSeq       int               // for the sender's next statement
 	Release       statement.Release // exactly a quorum, of the last epoch that has one
 
+	Lineage
+
 	Signers *network.Network // the epoch whose nodes vouched for it, if it has a proof
 
 	// These are by the record nodes' stamps, and in format 1 by the sender's clock.
@@ -176,6 +178,7 @@ func (s *Set) foldOutline(items []*item) Record {
 
 func (r *Record) foldSender(it *item) {
 	r.NextSeq = max(r.NextSeq, it.seq+1)
+	r.fold(it)
 	if it.kind() != kindRecipients {
 		r.shared = append(r.shared, it.attachments()...)
 	}

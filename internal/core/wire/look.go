@@ -60,3 +60,6 @@ var RecordAboutLinks = Call[None, AboutLinks]{"/v2/record/about-links", 16, 1 <<
 type AboutLinks struct {
 	ProgramURL string `cbor:",omitempty"` // where the operator offers the program
 }
+
+// RecordKnowsVersions is answered by the record nodes that take the statements about versions.
+var RecordKnowsVersions = Call[None, None]{"/v2/record/knows-versions", 16, 16}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,6 +28,7 @@ type Cover struct {
 	Root       digest.Hash
 	LotRoots   []digest.Hash
 	SenderName string
+	Lineage    record.Lineage
 	Lapses     time.Time // the median of the nodes' words; zero is never
 	Keepers    []network.Peer
 	Holders    roster.Filter    // with the widenings
@@ -52,6 +54,8 @@ func (c *Client) Look(ctx context.Context, id delivery.ID, link *identity.Key, o
 				return err
 			}
 			cover.Admitted, cover.Root, cover.SenderName = r.Admitted, r.Seal.Root, reply.From.Text
+			cover.Lineage.Version = cmp.Or(cover.Lineage.Version, r.Version) // a node may lag, or leave these out
+			cover.Lineage.ReplacedBy = cmp.Or(cover.Lineage.ReplacedBy, r.ReplacedBy)
 			cover.Passes, lapses = append(cover.Passes, reply.Pass), append(lapses, reply.Lapses)
 			for _, keeper := range reply.Keepers[:min(len(reply.Keepers), roster.KeeperCount)] {
 				if !slices.Contains(cover.Keepers, keeper) && c.net.CheckRelayAddr(keeper.Addr) == nil {

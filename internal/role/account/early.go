@@ -60,7 +60,7 @@ func (a *Account) confirms(found *record.Record, glimpse quorum.Glimpse) bool {
 	}
 	of := func(r *record.Record) basis {
 		me, _ := r.Recipient(a.Home.Key.ID())
-		return basis{record.Record{ID: r.ID, State: r.State, Seal: r.Seal, Certificate: r.Certificate, Expires: r.Expires, Release: r.Release}, me}
+		return basis{record.Record{ID: r.ID, State: r.State, Seal: r.Seal, Certificate: r.Certificate, Expires: r.Expires, Release: r.Release, Lineage: record.Lineage{Version: r.Version}}, me}
 	}
 	return reflect.DeepEqual(of(found), of(glimpse.Record)) && reflect.DeepEqual(a.Records.Hints(found.ID), glimpse.Hints)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -20,6 +21,8 @@ const (
 	Widened      EventKind = "widened"
 	LinkUsed     EventKind = "link_used"
 	FetchedAgain EventKind = "fetched_again"
+	NewVersion   EventKind = "new_version"
+	Replaced     EventKind = "replaced"
 )
 
 // A Clock says whose word a time is.
@@ -45,8 +48,9 @@ type Action struct {
 	Time  time.Time // as a status shows it
 	Order time.Time // by which it is sorted
 	Clock Clock
-	By    Party // the statement's signer, or for a link its owner
-	Whom  Party // who was added or revoked
+	By    Party       // the statement's signer, or for a link its owner
+	Whom  Party       // who was added or revoked
+	Other delivery.ID // the version that it replaces, or is replaced by
 
 	Expires, Keep *time.Duration // the terms that it sets
 	Holders       roster.Filter  // that it adds
@@ -162,6 +166,10 @@ func (s *chronicle) tell(act record.Act, a Action) (all []Action) {
 		}
 	case statement.Cancel, statement.Cancellation:
 		a.Kind = Cancelled
+	case statement.Version:
+		a.Kind, a.Other, a.Time, a.Clock = NewVersion, b.Replaces, record.Claimed(s.record.Admitted.Time), SignerClock
+	case statement.Replacement:
+		a.Kind, a.Other = Replaced, b.By
 	case statement.LinkClaim:
 		a.Kind, a.By, a.Whom = LinkUsed, s.party(b.OwnerID()), a.By
 	case statement.Collected:

@@ -11,9 +11,10 @@ import (
 // Overdue says that some recipients have not signed in the time that their sender allows.
 const Overdue EventKind = "overdue"
 
-// Unsigned returns the recipients that have not signed, and are not revoked. Nobody owes a receipt before the handoff, or after a cancel.
+// Unsigned returns the recipients that have not signed, and are not revoked. Nobody owes a receipt before the
+// handoff, after a cancel, or for a version that is replaced.
 func (s Status) Unsigned() []Recipient {
-	if s.HandedOff.IsZero() || s.Cancelled {
+	if s.HandedOff.IsZero() || s.Cancelled || s.Replaced() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s.Recipients), func(r Recipient) bool {

@@ -55,6 +55,12 @@ type Status struct {
 	KeptUntil      time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
 	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
 
+	Lineage
+	// Versions are all of its package's that the reader may see, the oldest first. Others have signed for one of those, and are
+	// not among Recipients. Only [Viewer.Among] sets these two, and [Recipient.HasVersion].
+	Versions []Edition   `json:"versions,omitempty"`
+	Others   []Recipient `json:"others,omitempty"`
+
 	// Partial says that Recipients has only the reader's own, and that there may be others.
 	Partial    bool                  `json:"partial,omitempty"`
 	Recipients []Recipient           `json:"recipients"`
@@ -81,6 +87,8 @@ type Recipient struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+	// HasVersion is the latest version of the package that it has signed for, if there are several.
+	HasVersion int `json:"has_version,omitempty"`
 
 	Link  bool        `json:"link,omitempty"`
 	Owner identity.ID `json:"owner,omitzero"` // the key that has used the link
@@ -110,7 +118,7 @@ func (v Viewer) Status(r *record.Record) Status {
 		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r), Declined: endsByCancel(r) && r.Declined,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
-		Recipients: v.houses(r), Request: OriginOf(r),
+		Recipients: v.houses(r), Request: OriginOf(r), Lineage: LineageOf(r.Lineage),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()

@@ -11,7 +11,17 @@ import (
 
 // statusOf is [Viewer.Status], and also tells a sender which of the recipients
 // that it waits for are withdrawn, and a recipient whether the sender is. A guest is told neither.
+// It also says who has which version.
 func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
+	s, err := a.withWithdrawals(ctx, viewer, r)
+	if err != nil || s.Version == 0 {
+		return s, err
+	}
+	series, err := a.Series(ctx, r)
+	return viewer.Among(s, series), err
+}
+
+func (a *Account) withWithdrawals(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
 	s := viewer.Status(r)
 	a.markStalled(ctx, s)
 	var others []identity.ID

@@ -13,7 +13,7 @@ import (
 const markBytes = 4
 
 // marks tell which pieces changed, once a lot's root has shown that some did.
-// They never pass a piece, so losing them costs only precision.
+// They never pass a piece for a receipt, so losing them costs only precision, and an update then leaves the cut files.
 type marks struct{ file *os.File }
 
 func openMarks(m *memo.Memo) (marks, error) {

@@ -72,7 +72,8 @@ type reception struct {
 	differs  differences
 	compared download.Pieces // were found right under the final name
 	path     string
-	rechecks int // of files that other programs have changed
+	earlier  []*earlier // see [reception.findEarlier]
+	rechecks int        // of files that other programs have changed
 
 	reporter *tasks
 	company  company
@@ -102,7 +103,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
-		return Result{}, err
+		return Result{}, r.suggestUpdate(err)
 	}
 	extra := r.nameExtra(ctx)
 	if r.filling != nil {
@@ -115,7 +116,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if p.only.All() {
 		r.discardParts()
 	}
-	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums}
+	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums, Changes: r.changes()}
 	if !result.Complete && r.me.State != record.Complete {
 		result.looksWhole = r.reportPart(ctx)
 	}
@@ -179,6 +180,10 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 			return plan, vetoError{err}
 		}
 	}
+	r.warnIfReplaced()
+	if err := r.findEarlier(ctx); err != nil {
+		return plan, err
+	}
 	places := placesOf(r.Home, r.Delivery)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
@@ -194,6 +199,9 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		}
 		return plan, err
 	} else if err != nil {
+		return plan, err
+	}
+	if err := r.judgeCut(ctx); err != nil {
 		return plan, err
 	}
 	r.useFiles(ctx, r.dest)
@@ -269,6 +277,9 @@ func (r *reception) commit(ctx context.Context) (err error) {
 		r.filling.meter.finish()
 	}
 	r.keepLock()
+	if err := r.removeCut(ctx); err != nil {
+		return err
+	}
 	r.lookout.stop()
 	if r.pkg.only.All() && r.me.State != record.Complete { // in an outage, the wait for the receipt begins here
 		r.Progress.Phase(signing, 0)

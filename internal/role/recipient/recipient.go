@@ -60,6 +60,7 @@ type Result struct {
 	Complete bool     // the receipt is on record; false for a part of the package
 	Extra    []string // what is in Path, and not in the package
 	Sums     *Sums    // of the wanted files
+	Changes  *Changes // nil unless the user has received an earlier version
 
 	looksWhole bool // a part has left every file there, and no receipt is on record
 }

@@ -35,6 +35,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordFiling, unlessWithdrawn(n, n.showFiling))
 	handle(n, mux, wire.RecordFilings, unlessWithdrawn(n, n.filings))
 	handle(n, mux, wire.RecordAboutLinks, n.aboutLinks)
+	handle(n, mux, wire.RecordKnowsVersions, func(context.Context, identity.ID, wire.None) (wire.None, error) { return wire.None{}, nil })
 	handle(n, mux, wire.RecordWrite, unlessWithdrawn(n, n.write))
 	handle(n, mux, wire.RecordView, unlessWithdrawn(n, n.viewFor))
 	handle(n, mux, wire.RecordViews, unlessWithdrawn(n, n.views))

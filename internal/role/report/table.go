@@ -19,7 +19,7 @@ const tableStart = byteOrderMark + "delivery,title,root,bytes,sender_id,sender_n
 	"recipient_id,recipient_name,recipient_state,percent,key_collected,signed_utc"
 
 // laterColumns are those that a table of the first version lacks.
-const laterColumns = ",sender_member,recipient_member,recipient_kind\r\n"
+const laterColumns = ",sender_member,recipient_member,recipient_kind,version,replaced_by,recipient_has_version\r\n"
 
 // CSV returns a row for each recipient. After a team's come those of its other members
 // who may have the files. No cell can act as a formula.
@@ -61,12 +61,24 @@ func (r Report) row(to account.Recipient, kind string) []string {
 	if to.Standing == record.Complete {
 		signed = to.Time
 	}
+	var replacedBy string
+	if r.Replaced() {
+		replacedBy = r.ReplacedBy.String()
+	}
 	return []string{
 		r.Delivery.String(), cell(r.Title), r.Root, strconv.FormatInt(r.Bytes, 10),
 		r.From.String(), cell(r.FromName), stamp(r.HandedOff), string(r.Standing),
 		to.ID.String(), cell(to.Name), string(to.Standing), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), stamp(signed),
-		cell(r.FromMember), cell(to.Member), kind,
+		cell(r.FromMember), cell(to.Member), kind, number(r.Version), replacedBy, number(to.HasVersion),
 	}
+}
+
+// number leaves the cell of a version empty where there is none.
+func number(version int) string {
+	if version == 0 {
+		return ""
+	}
+	return strconv.Itoa(version)
 }
 
 func kind(r account.Recipient) string {

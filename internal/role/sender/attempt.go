@@ -56,7 +56,7 @@ func (s *send) offer(ctx context.Context) error {
 	s.serial++
 	a := &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer), Listing: listingHash(s.listing),
-		Serial: s.serial, Keys: s.keys(), Paths: bytesOf(s.places(s.source)), Choice: s.choice(), Again: s.Again, LinkTerms: s.LinkTerms,
+		Serial: s.serial, Keys: s.keys(), Paths: bytesOf(s.places(s.source)), Choice: s.choice(), Again: s.Again, LinkTerms: s.LinkTerms, Edition: s.next,
 	}
 	a.note(s.source)
 	if a.dir, err = s.newJournalDir(a.id()); err != nil {

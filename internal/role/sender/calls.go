@@ -60,6 +60,9 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 			r.Progress.WaitOut(short)
 			return upload.Certified{Short: true}, nil
 		}
+		if err := r.followRevocations(ctx); err != nil {
+			return nil, err
+		}
 		return r.certify(ctx, j.Call)
 	case upload.Publish:
 		return upload.Published{}, r.publish(ctx, j.Call, j.Roster)
@@ -98,6 +101,7 @@ func (r *run) admit(ctx context.Context) (machine.Event, error) {
 	}
 	if err == nil {
 		r.Progress.Name(r.admitted.ID.String())
+		err = r.declare(ctx)
 	}
 	return upload.Admitted{Grant: grant}, err
 }

@@ -34,6 +34,8 @@ func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressee
 	to := s.addressees()
 	err = s.tryEarlier(ctx, func(a *attempt) error {
 		s.attempt = a
+		s.adoptHeirs(a)
+		to = s.addressees()
 		known, err := s.read(ctx)
 		if known == nil { // so the delivery is still to be made
 			return cmp.Or(err, errStartAnew)
@@ -46,9 +48,10 @@ func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressee
 		return s.warnOfEdits(ctx, known)
 	})
 	if errors.Is(err, errStartAnew) {
-		if err = s.checkRevoked(ctx); err == nil && s.link != nil {
+		if err = s.checkNew(ctx); err == nil && s.link != nil {
 			_, err = s.checkLink(ctx)
 		}
+		to = s.addressees()
 	}
 	return to, err
 }
@@ -59,7 +62,7 @@ func CheckNew(ctx context.Context, opts Options, found *source.Source) error {
 	s, err := newCheck(opts, found)
 	if err != nil {
 		return err
-	} else if err := s.checkRevoked(ctx); err != nil {
+	} else if err := s.checkNew(ctx); err != nil {
 		return err
 	} else if s.link != nil { // only its owner is shown the roster
 		_, err := s.checkLink(ctx)

@@ -39,6 +39,9 @@ func (o *Options) key() key {
 }
 
 func (o *Options) pathsAndPeople() (what, to []byte) {
+	if o.inherits { // whom it is for may change, while the command stays the same
+		o = &Options{Path: o.Path, Parts: o.Parts, Replaces: o.Replaces}
+	}
 	to = codec.Encode(slices.SortedFunc(slices.Values(o.To), identity.Compare))
 	var houses []string
 	for _, p := range (Addressees{Teams: o.Teams}).people() {
@@ -49,6 +52,9 @@ func (o *Options) pathsAndPeople() (what, to []byte) {
 	}
 	if o.link != nil {
 		to = append(to, o.link.ID().String()...)
+	}
+	if o.replaces() {
+		to = append(to, o.Replaces[:]...)
 	}
 	return []byte(strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00")), to
 }
@@ -175,6 +181,7 @@ func (s *send) open(a *attempt) (err error) {
 	}
 	s.closeJournal()
 	s.attempt, s.earlier, s.unsure, s.saved, s.hasher, s.shownDone = a, nil, false, nil, nil, 0
+	s.adoptHeirs(a)
 	s.journal, err = openJournal(s.Home.Disk, a, s.what())
 	return err
 }

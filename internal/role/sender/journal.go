@@ -41,7 +41,8 @@ type attempt struct {
 	Choice digest.Hash `cbor:",omitzero"`  // see [Options.choice]
 	Again  bool        `cbor:",omitempty"` // it was begun with [Options.Again]
 
-	LinkTerms LinkTerms `cbor:",omitzero"` // of its first request
+	LinkTerms LinkTerms `cbor:",omitzero"`  // of its first request
+	Edition   *edition  `cbor:",omitempty"` // if it replaces a delivery
 
 	Mounts    [][]byte    `cbor:",omitempty"` // the source's mount points
 	Bookmark  *bookmark   `cbor:",omitempty"` // in place of Stamp, while they are compared with a touched source

@@ -90,7 +90,7 @@ func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 
 // beginNew offers a new delivery. Nothing is cancelled until nothing can refuse that.
 func (s *send) beginNew(ctx context.Context) error {
-	err := s.checkRevoked(ctx)
+	err := s.checkNew(ctx)
 	if err == nil && !s.lookedUp { // otherwise both go on beside the offer
 		err = cmp.Or(s.fetched(), s.lookUp(ctx, s.addressees()))
 	}
@@ -101,6 +101,14 @@ func (s *send) beginNew(ctx context.Context) error {
 		return err
 	}
 	return s.offer(ctx)
+}
+
+// checkNew returns why the earlier deliveries allow no new one, or nil. It settles whom a new version is for.
+func (s *send) checkNew(ctx context.Context) error {
+	if err := s.beginEdition(ctx); err != nil {
+		return err
+	}
+	return s.checkRevoked(ctx)
 }
 
 // resume goes on with the present attempt, if it is live and has the command's files and request.
@@ -170,7 +178,7 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 	case known == nil && a.HandedOff:
 		return errStartAnew
 	case known == nil: // no relay has signed for anything, and format 1 is no longer admitted
-		if then == nil || differs != nil || a.terms().Format == statement.Format1 {
+		if then == nil || differs != nil || a.terms().Format == statement.Format1 || a.Edition != nil { // a version is checked anew
 			return cmp.Or(s.forgetUnoffered(), errStartAnew)
 		}
 		return nil

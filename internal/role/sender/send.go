@@ -65,6 +65,8 @@ type Options struct {
 	KeepByDefault bool
 	// Again makes a new delivery, though an earlier one is still in custody, had another request, or has revoked someone.
 	Again bool
+	// Replaces, if set, is the delivery of which this is the next version. With no recipients, it is for that one's. See [Editor.Inherit].
+	Replaces delivery.ID
 	// Resume, if set, is the delivery of an earlier try. No new one is made if that is finished or cancelled.
 	Resume delivery.ID
 	// Later are those whom the caller adds after the handoff, so the send does not warn that a new delivery lacks them.
@@ -82,7 +84,8 @@ type Options struct {
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
-	link *uploadLink // see [Options.ByLink]
+	link     *uploadLink // see [Options.ByLink]
+	inherits bool        // the recipients are those of Replaces
 
 	// These are set by [send.scanAsBefore].
 	begunWith *listing.Listing
@@ -100,6 +103,10 @@ type Result struct {
 	Repeated  bool // an earlier run handed it off
 	Links     []Link
 	Expires   time.Time // zero if it does not, or the record could not be read
+
+	// These are set for a delivery that replaces another.
+	Lineage record.Lineage
+	To      Addressees
 
 	lapses time.Time // when the answers are too old on which Safe rests
 }
@@ -126,6 +133,7 @@ type send struct {
 	moved      []*attempt                  // those of own that were elsewhere
 	serial     int                         // the highest of the home's attempts
 	passed     []passed                    // of which the user is still to be told
+	next       *edition                    // of the attempt that is about to be offered, if that replaces a delivery
 	attempt    *attempt                    // the present one, whose journal is open
 	earlier    *record.Record              // the attempt's, if a run before this one put it on record
 	discarded  delivery.ID                 // an attempt that has ended before its handoff
@@ -186,6 +194,9 @@ func sendOnce(ctx context.Context, opts Options) (Result, error) {
 	if err != nil {
 		return result, s.explainByLink(ctx, err)
 	}
+	if err := s.markReplaced(ctx, &result); err != nil {
+		return Result{}, err
+	}
 	result.Links = s.goodLinks(ctx, result.Delivery)
 	return result, s.finish()
 }
@@ -228,7 +239,7 @@ func (o *Options) normalize() (err error) {
 		return fault.WithHint(errors.New("this home has only received by link, and can't send"), "ask the recipient for an upload link, and add --request LINK; or ask the network's operator for an invite, and run `baton join`")
 	}
 	to, err := o.addressees().Distinct()
-	if err != nil {
+	if o.inherits = o.replaces() && o.addressees().empty(); err != nil && !o.inherits {
 		return err
 	}
 	o.To, o.Teams, o.ToLinks = to.To, to.Teams, to.Links
@@ -291,7 +302,7 @@ func (o *Options) scanOptions(warn func(string)) source.Options {
 func (s *send) run(ctx context.Context) (result Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var fetching errgroup.Group
-	resumed := len(s.own)+len(s.elsewhere) > 0
+	resumed := len(s.own)+len(s.elsewhere) > 0 || s.inherits // in both cases the recipients are not known yet
 	s.lookedUp = !resumed
 	fetching.Go(func() error {
 		err := s.fetchPeers(ctx, resumed)

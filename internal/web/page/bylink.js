@@ -8,6 +8,7 @@ import { field, form, input, textarea, tickBox } from "./forms.js";
 import { destination, signs } from "./receive.js";
 import { uploadView } from "./requests.js";
 import { isStranger, strangerBadge, strangerNotice } from "./stranger.js";
+import { versionNotice } from "./versions.js";
 
 function receiveForm(signal, pasted, back) {
   const to = destination(), anyway = h("", { hidden: true }, tickBox("anyway", "Go on with this folder"));
@@ -25,7 +26,7 @@ function sightOf(signal, d) {
   const fact = (name, ...value) => h("", h("dt", name), h("dd", value));
   return [
     h("header.top", h("", h("h1", h("bdi", heading(d))), h("p.dim", d.unused ? "You are only looking: the link is not used, and nothing is signed." : "This computer has used the link already."))),
-    strangerNotice(d), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note),
+    strangerNotice(d), versionNotice(d), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note),
     h("dl.facts", fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)]), fact("Size", `${size(d.bytes)} in ${count(d.files, "file")}`), d.link_lapses && fact("The link lapses", when(d.link_lapses))),
     filesCard(signal, d.delivery, null, () => {}).el,
   ];

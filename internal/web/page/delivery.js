@@ -16,11 +16,13 @@ import { canReceive, deliveryBadge, inboxBadge, isHeld, isOpen } from "./states.
 import { isStranger, strangerBadge, strangerNotice } from "./stranger.js";
 import { transferList } from "./transfers.js";
 import { dangerBadge } from "./verdicts.js";
+import { askReplace, canReplace, versionNotice, versionsCard } from "./versions.js";
 
 function facts(d) {
   const fact = (name, ...value) => h("", h("dt", name), h("dd", value));
   return h("dl.facts",
     d.from !== me.id && fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)], d.from_name && d.from_member && d.from_member !== d.from_name && h("bdi.dim", `, admitted as ${d.from_member}`)),
+    d.version && fact("Version", String(d.version)),
     fact("Size", size(d.bytes)),
     fact("Handed off", when(d.handed_off) || "Not yet"),
     d.held_only_on && fact("Held only", h("bdi", holdersText(d.held_only_on))),
@@ -31,7 +33,7 @@ function facts(d) {
 const withRecipients = (text, d) => d.recipients.flatMap((r) => r.team ?? r).reduce((text, r) => text.replaceAll(r.id, () => called(r)), text);
 
 export function deliveryView(signal, id, box) {
-  const top = h("", loading("Reading the record…")), state = h(""), trouble = h(""), warned = h(".stack"), files = h(""), pair = h(".pair"), last = h(".stack");
+  const top = h("", loading("Reading the record…")), state = h(""), trouble = h(""), warned = h(".stack"), files = h(""), pair = h(".pair"), last = h(".stack"), versions = h("");
   const edit = changes(id, (d, warnings) => {
     fill(warned, warnings.map((text) => notice(h("p", { role: "alert" }, `${withRecipients(text, d)}.`))));
     show(d);
@@ -45,9 +47,10 @@ export function deliveryView(signal, id, box) {
     fill(top,
       h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
         h(".tools", (mine || d.request?.by === me.id) && isOpen(d) && button("", "Cancel delivery", edit.cancel),
+          canReplace(d) && button("", "Send a new version", () => askReplace(d), { "data-key": "replace" }),
           canReceive(d) && button(d.my_standing === "complete" ? "" : ".primary", [icon("down"), busy ? "Receiving…" : d.my_standing === "complete" ? "Receive again" : "Receive all"],
             () => askReceive(d), { "data-key": "receive", disabled: busy }))),
-      strangerNotice(d, true), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));
+      strangerNotice(d, true), versionNotice(d, box), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));
     fill(state, standing(d, verdict, mine && edit));
   }
 
@@ -70,6 +73,7 @@ export function deliveryView(signal, id, box) {
     drawTop();
     recipients.show(d);
     evidence.show(d);
+    fill(versions, versionsCard(d, box));
     if (stage !== (stage = `${isHeld(d)} ${canReceive(d)}`)) drawCards(d);
   }
 
@@ -88,5 +92,5 @@ export function deliveryView(signal, id, box) {
   }, { signal });
   events.addEventListener("me", () => refresh(), { signal });
   const rows = transferList(signal, (t) => t.delivery === id && (t.state !== "done" || !t.sending));
-  return [h("a.back", { href: `#/${box}` }, icon("back"), box === "inbox" ? "Inbox" : "Sent"), top, trouble, warned, rows, state, files, pair, last];
+  return [h("a.back", { href: `#/${box}` }, icon("back"), box === "inbox" ? "Inbox" : "Sent"), top, trouble, warned, rows, state, files, pair, versions, last];
 }

@@ -8,6 +8,7 @@ import { holdersText } from "./holders.js";
 const phrases = {
   offered: "Began to send", link_used: "Used the link", collected: "Collected the key", signed: "Signed the receipt", recipient_failed: "Could not receive",
   fetched_again: "Downloaded again", terms_changed: "Changed the terms", widened: "Allowed more relays",
+  new_version: "Sent it in the place of", replaced: "Replaced it by",
   safe: "Found safe", short: "Found short of copies", endangered: "Found endangered", lost: "Found lost", unknown: "Could not ask the relays",
 };
 
@@ -17,7 +18,7 @@ const details = (e) => [
   e.recipient && person(e, "recipient"),
   "expires_seconds" in e && (e.expires_seconds ? `expires after ${duration(e.expires_seconds)}` : "never expires"),
   "keep_seconds" in e && (e.keep_seconds ? `kept ${duration(e.keep_seconds)} after the last receipt` : "deleted at the last receipt"),
-  e.holders && holdersText(e.holders), e.error,
+  e.holders && holdersText(e.holders), e.other_version && `delivery ${e.other_version.slice(0, 12)}`, e.error,
 ].filter(Boolean).join(", ");
 
 const row = (e) => h("tr",

@@ -36,11 +36,11 @@ export function listView(signal, name) {
   const box = boxes[name], trouble = h(""), asked = new Set();
   let filter = "", unsigned = false;
   const row = (d) => h("tr",
-    h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
+    h("td", h("a.cover", { href: `#/${name}/${d.delivery}`, "data-key": d.delivery }, h("bdi", heading(d))), d.version && h("span.dim", ` · version ${d.version}`), h("small", d.title ? d.name : d.name && d.delivery.slice(0, 12))),
     h("td", box.people(d)), h("td.figure", size(d.bytes)), h("td.figure.dim", when(d.handed_off ?? d.offered)), h("td", dangerOf(d, signal, draw) || box.status(d)));
   const rows = paged(50, (page) => {
     if (page.length > 0) return table(".deliveries", box.headings, page.map(row));
-    if (unsigned && !filter) return empty("No receipt is missing", "Everyone has signed for what you handed off, unless you cancelled it.");
+    if (unsigned && !filter) return empty("No receipt is missing", "Everyone has signed for what you handed off, unless you cancelled or replaced it.");
     return filter ? empty("Nothing matches", "Try a title, a name or the start of an id.") : empty(...box.none);
   });
   const matches = (d) => fold([d.title, d.name, d.delivery, name === "inbox" ? senderOf(d) : [d.to, d.also]].flat(2).join(" ")).includes(filter);

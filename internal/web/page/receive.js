@@ -2,7 +2,7 @@
 import { get, post } from "./api.js";
 import { h } from "./dom.js";
 import { size } from "./format.js";
-import { ask, group, limitField } from "./forms.js";
+import { ask, group, limitField, tickBox } from "./forms.js";
 import { placePicker } from "./places.js";
 import { strangerNotice } from "./stranger.js";
 
@@ -26,9 +26,10 @@ export function askReceive(d, chosen) {
   const to = destination();
   ask({
     title: `Receive ${size((chosen ?? d).bytes)}`, verb: "Receive",
-    content: [strangerNotice(d), h("p", chosen ? "The sender sees that you opened it. You sign only if you take the whole package." : signs), to.el],
+    content: [strangerNotice(d), h("p", chosen ? "The sender sees that you opened it. You sign only if you take the whole package." : signs), to.el,
+      d.replaces && tickBox("update", "Turn the earlier version in that folder into this one. Files that differ are replaced, also if I have edited them")],
     async submit(values, signal) {
-      await to.post("receive", values, { delivery: d.delivery, runs: chosen?.runs() }, signal);
+      await to.post("receive", values, { delivery: d.delivery, runs: chosen?.runs(), update: Boolean(values.update) }, signal);
       chosen?.clear();
       scrollTo(0, 0);
     },

@@ -20,7 +20,7 @@ function uploadBadge(d) {
   return badge("warn", !upload ? "Not handed off" : isActive(upload) ? "Uploading" : "Upload stopped");
 }
 
-export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) : badge(...{
+export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) : d.replaced_by ? badge("quiet", "Replaced") : badge(...{
   in_custody: d.named > 0 || d.partial ? ["info", "Awaiting receipts"] : ["warn", "All revoked"],
   delivered: ["good", "Delivered"],
   cancelled: ["quiet", "Cancelled"],
@@ -30,6 +30,7 @@ export const deliveryBadge = (d) => d.standing === "uploading" ? uploadBadge(d) 
 
 // inboxBadge says where a delivery stands for this user as its recipient.
 export function inboxBadge(d) {
+  if (d.replaced_by && d.my_standing !== "revoked") return deliveryBadge(d);
   if (d.my_standing === "complete") return badge("good", "Received");
   if (d.my_standing === "revoked") return badge("quiet", "Revoked");
   if (d.team_signed) return badge("good", "Your team has signed");

@@ -9,6 +9,7 @@ import { showLinks } from "./links.js";
 import { editReceive } from "./receive.js";
 import { editSend } from "./send.js";
 import { dangerBadge, dangerOf } from "./verdicts.js";
+import { changesText } from "./versions.js";
 
 const parts = (...all) => all.filter(Boolean).join(" · ");
 
@@ -51,7 +52,7 @@ function summary(t) {
   if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
   if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
   if (t.sending) return handoffText(t.outcome, sequelOf(t));
-  if (!t.outcome.partial) return `Verified ${size(t.outcome.bytes)}. Your receipt is on record.`;
+  if (!t.outcome.partial) return `Verified ${size(t.outcome.bytes)}. Your receipt is on record.${changesText(t.outcome.changes)}`;
   if (t.since?.signed) return `Verified ${size(t.outcome.bytes)}. That was a part. You have since signed for the whole.`;
   const lacking = t.outcome.left_out ? ` It leaves out ${some(t.outcome.left_out, t.outcome.lacks, 5)}.` : "";
   return `Verified ${size(t.outcome.bytes)}. That is only a part, so you have not signed for it.${lacking}`;
@@ -62,7 +63,7 @@ function holdUp(t) {
   const held = (...why) => h("p", h("strong", "Held up. "), why, "What is done is kept, and baton keeps trying by itself.");
   if (t.silent) return notice(held("The folder ", h("bdi", t.place), " does not answer. Check its drive or share. "));
   const only = holdersText(t.holders), needs = [`Too few relays can take it just now. It needs ${count(t.copies ?? 0, "copy", "copies")}, each with another volunteer`, only && [", on relays ", h("bdi", only)], ". "];
-  return t.waiting && notice(held(t.lacks_relays && needs), t.lacks_relays && !t.by_link && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
+  return t.waiting && notice(held(t.lacks_relays && needs), t.lacks_relays && !t.by_link && !t.earlier && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
 }
 
 function stateBadge(t) {
@@ -101,7 +102,7 @@ function tools(t) {
     isIdle(t) && t.problem?.remedy === "second" && act("Make a second delivery", () => steer("second")),
     isIdle(t) && t.problem?.remedy === "revoked" && act("Send after all", despiteRevocation),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
-    !t.by_link && (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
+    !t.by_link && !t.earlier && (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
     t.leftover && act(t.arrived ? "Clean up" : "Delete partial data", discard),
     act("Remove", remove),
   ];
@@ -113,6 +114,7 @@ function build(t) {
     h(".disc", icon(t.sending ? "up" : "down")),
     h(".body",
       h(".line", h("strong", t.delivery ? h("a", { href: `#/${t.sending ? "sent" : "inbox"}/${t.delivery}`, "data-key": "link" }, title) : title), stateBadge(t)),
+      t.earlier && h("p.to", "A new version of ", h("a", { href: `#/sent/${t.earlier}` }, `delivery ${t.earlier.slice(0, 12)}`)),
       t.to && h("p.to", "To ", h("bdi", some(t.to, t.named, 5))),
       h("small", parts(`${t.sending ? "From" : "Into"} ${t.outcome?.path ?? t.place}`, unfinished && (t.limit ? `at most ${size(t.limit)}/s` : "no speed limit"))),
       unfinished && h("progress", { max: 1, "aria-label": "Progress" }),

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"baton"
+	"baton/internal/cli/output"
+	"baton/internal/core/printable"
+)
+
+// shownChanges is how many files of each kind a receipt's text names.
+const shownChanges = 20
+
+// lineageText says in one line how a delivery stands to its other versions, or returns "".
+func lineageText(l baton.Lineage) string {
+	if l.Version == 0 {
+		return ""
+	}
+	text := fmt.Sprint(l.Version)
+	if l.Replaces != (baton.DeliveryID{}) {
+		text += ", which replaces " + l.Replaces.Short()
+	}
+	if l.Replaced() {
+		text += "; REPLACED by " + l.ReplacedBy.Short()
+	}
+	return text
+}
+
+// stateCell is a delivery's standing in a list.
+func stateCell(s baton.Status) string {
+	switch {
+	case s.Replaced():
+		return string(s.Standing) + ", replaced"
+	case s.Version > 0:
+		return fmt.Sprintf("%s, version %d", s.Standing, s.Version)
+	}
+	return string(s.Standing)
+}
+
+// versionsText says who has which version, or returns "".
+func versionsText(s baton.Status) string {
+	if len(s.Versions) < 2 {
+		return ""
+	}
+	return "\n" + output.Table(s.Versions, []string{"VERSION", "DELIVERY", "STATE", "LATEST SIGNED FOR BY"}, func(v baton.Edition) []string {
+		var names []string
+		for _, r := range s.Having(v.Version) {
+			names = append(names, person(r.Name, r.Member, r.ID))
+		}
+		return []string{fmt.Sprint(v.Version), v.Delivery.Short(), string(v.Standing), strings.Join(names, ", ")}
+	})
+}
+
+// inheritedText lists what a new version has, since the command may have left all of it to the earlier one.
+func inheritedText(h baton.Handoff) string {
+	if h.Version == 0 {
+		return ""
+	}
+	var names []string
+	for _, r := range h.To {
+		names = append(names, who(r.Name, r.ID.String()))
+	}
+	return fmt.Sprintf("\nversion   %s\nto        %s", lineageText(h.Lineage), strings.Join(names, ", "))
+}
+
+func changesText(c *baton.Changes) string {
+	if c == nil {
+		return ""
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "\n\nSince delivery %s: %d added, %d changed, %d removed.", c.Since.Short(), len(c.Added), len(c.Changed), len(c.Removed))
+	list := func(how string, paths []string) {
+		for _, path := range paths[:min(len(paths), shownChanges)] {
+			fmt.Fprintf(&text, "\n  %-8s %s", how, printable.Text(path))
+		}
+		if more := len(paths) - shownChanges; more > 0 {
+			fmt.Fprintf(&text, "\n  %-8s %d more, which --json lists", how, more)
+		}
+	}
+	list("added", c.Added)
+	list("changed", c.Changed)
+	list("removed", c.Removed)
+	return text.String()
+}

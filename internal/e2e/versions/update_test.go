@@ -1,0 +1,52 @@
+package versions_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"baton"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+func TestAnUpdateSaysWhatChangedAndNeedsConsent(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		s.render("old/take.wav")
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		before := s.files(s.receive(s.bob, v1.id, out).Path)
+		s.correct()
+		ct.Check(s, os.RemoveAll(filepath.Join(s.reel, "old")))
+		v2 := s.send("--replaces", v1.id)
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out), 5, "earlier version", "--overwrite")
+		equal(s, "a refusal leaves the folder as it was", maps.Equal(before, s.files(filepath.Join(out, "reel"))), true)
+		got := s.receive(s.bob, v2.id, out, "--overwrite").Changes
+		equal(s, "changes", fmt.Sprint(*got), fmt.Sprint(baton.Changes{Since: v1.Delivery, Added: []string{"030b.dpx"}, Changed: []string{frame(5)}, Removed: []string{frame(20), "old/take.wav"}}))
+	})
+}
+
+func TestAnUpdateDeletesNothingOfTheUsersOwn(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		mine := s.receive(s.bob, v1.id, out).Path
+		for _, cut := range []int{10, 20, 30} {
+			ct.Check(s, os.Remove(filepath.Join(s.reel, frame(cut))))
+		}
+		v2 := s.send("--replaces", v1.id)
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out), 5, "has removed", "--overwrite")
+
+		retouched := filepath.Join(mine, frame(10))
+		delivered := ct.Must(os.Stat(retouched))(s).ModTime()
+		s.write(retouched, strings.Repeat("x", frameBytes))
+		ct.Check(s, os.Chtimes(retouched, delivered, delivered))
+		s.write(filepath.Join(mine, "notes.txt"), "mine")
+		want := s.files(mine)
+		delete(want, string(filepath.Separator)+frame(20))
+		delete(want, string(filepath.Separator)+frame(30))
+		got := result[baton.Receipt](s, s.bob, "receive", v2.id, "--out", out, "--overwrite")
+		equal(s, "only the frames that are as delivered have gone", maps.Equal(want, s.files(mine)), true)
+		equal(s, "what is named as left", fmt.Sprint(got.Extra), fmt.Sprint([]string{retouched, filepath.Join(mine, "notes.txt")}))
+	})
+}

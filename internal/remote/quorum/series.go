@@ -1,0 +1,42 @@
+package quorum
+
+import (
+	"context"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/wire"
+)
+
+// CheckVersions returns nil if a quorum of the nodes takes the statements about versions.
+func (c *Client) CheckVersions(ctx context.Context) error {
+	c = c.now()
+	return gather(ctx, c, round[wire.None]{
+		what: "ask about versions", ask: calling(c, wire.RecordKnowsVersions, wire.None{}),
+		take: func(network.Peer, wire.None) error { return nil },
+	})
+}
+
+// Series returns r and those other versions of its package that the user may read, the oldest first.
+func (c *Client) Series(ctx context.Context, r *record.Record) ([]*record.Record, error) {
+	all, seen := []*record.Record{r}, map[delivery.ID]bool{r.ID: true, {}: true}
+	for at := 0; at < len(all); at++ {
+		for _, id := range append(slices.Clone(all[at].Earlier()), all[at].ReplacedBy) {
+			if seen[id] {
+				continue
+			}
+			seen[id] = true
+			other, err := c.Read(ctx, id)
+			if err != nil && !fault.NotFound.Has(err) {
+				return nil, err
+			} else if err == nil && other.Sender == r.Sender { // anyone who knows an id can name it
+				all = append(all, other)
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *record.Record) int { return a.Number() - b.Number() })
+	return all, nil
+}

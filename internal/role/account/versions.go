@@ -1,0 +1,96 @@
+package account
+
+import (
+	"context"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/system/progress"
+)
+
+// A Lineage says how a delivery stands to the other versions of its package. It is zero for one that has none.
+type Lineage struct {
+	Version    int         `json:"version,omitempty"` // from 1
+	Replaces   delivery.ID `json:"replaces,omitzero"`
+	ReplacedBy delivery.ID `json:"replaced_by,omitzero"`
+}
+
+// LineageOf returns what a record says, in the form that people and scripts get.
+func LineageOf(l record.Lineage) Lineage {
+	if l.Version == nil && !l.Replaced() {
+		return Lineage{}
+	}
+	return Lineage{Version: l.Number(), Replaces: l.Replaces(), ReplacedBy: l.ReplacedBy}
+}
+
+// Replaced reports whether the sender has handed off a later version.
+func (l Lineage) Replaced() bool { return l.ReplacedBy != delivery.ID{} }
+
+// An Edition is one of the versions of a package.
+type Edition struct {
+	Version  int          `json:"version"`
+	Delivery delivery.ID  `json:"delivery"`
+	Standing record.State `json:"standing"`
+}
+
+// Series returns r and those of its other versions that the user may read, the oldest first.
+func (a *Account) Series(ctx context.Context, r *record.Record) ([]*record.Record, error) {
+	return progress.Await(ctx, a.Progress, func() ([]*record.Record, error) { return a.Records.Series(ctx, r) })
+}
+
+// Among returns s with all the versions in series, and says which of them each recipient has.
+func (v Viewer) Among(s Status, series []*record.Record) Status {
+	if s.Version == 0 {
+		return s
+	}
+	s.Recipients = slices.Clone(s.Recipients)
+	for _, r := range series {
+		other := v.Status(r)
+		s.Versions = append(s.Versions, Edition{r.Number(), r.ID, other.Standing})
+		for _, signer := range other.Recipients {
+			if signer.State == record.Complete {
+				s.noteSigner(signer, other, r.Number())
+			}
+		}
+	}
+	return s
+}
+
+// noteSigner takes a receipt for a version that is later than any before.
+func (s *Status) noteSigner(signer Recipient, version Status, number int) {
+	named := false
+	for _, lines := range [][]Recipient{s.Recipients, s.Others} {
+		for i := range lines {
+			if lines[i].isHouseOf(signer, !s.revokes(signer.ID) && !version.revokes(lines[i].ID)) {
+				lines[i].HasVersion, named = number, true
+			}
+		}
+	}
+	if !named && !s.Partial {
+		signer.HasVersion = number
+		s.Others = append(s.Others, signer)
+	}
+}
+
+func (s Status) revokes(key identity.ID) bool {
+	return slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
+		return slices.ContainsFunc(append(slices.Clip(r.Team), r), func(one Recipient) bool { return one.Revoked && one.ID == key })
+	})
+}
+
+// isHouseOf reports whether a receipt for another version is r's too. A link or a team is known by the
+// sender's name for it if both keys are trusted: one that either version revokes may have been someone else.
+func (r Recipient) isHouseOf(signer Recipient, trusted bool) bool {
+	signed := func(line Recipient) bool { return line.ID == signer.ID }
+	if r.Team == nil && signed(r) || slices.ContainsFunc(r.Team, func(member Recipient) bool { return signed(member) && member.Revoked == r.Revoked }) {
+		return true
+	}
+	return (r.Link || r.Team != nil) && (signer.Link || signer.Team != nil) && r.Name == signer.Name && trusted && !r.Revoked && !signer.Revoked
+}
+
+// Having returns those for whom a version is the latest that they have signed for.
+func (s Status) Having(version int) []Recipient {
+	return slices.DeleteFunc(slices.Concat(s.Recipients, s.Others), func(r Recipient) bool { return r.HasVersion != version })
+}

@@ -1,0 +1,272 @@
+package sender
+
+// A send with [Options.Replaces] makes the next version of a package. This file decides which delivery it may
+// replace and what it inherits from that, and marks the earlier one once the new one is handed off.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/home/memo"
+	"baton/internal/system/progress"
+)
+
+// An edition is how an attempt stands to earlier versions.
+type edition struct {
+	Version statement.Version // without its delivery
+	// Heirs are the recipients that it has taken from the version that it replaces, if the command named none.
+	Heirs *Addressees `cbor:",omitempty"`
+}
+
+// Unstated says which of a new version's terms the user has left open, where their values can't show that.
+type Unstated struct{ Copies, Expires bool }
+
+func (o *Options) replaces() bool { return o.Replaces != delivery.ID{} }
+
+// Inherit gives o what it leaves open from the delivery that it replaces: its title, its note and its terms. The
+// times are those of the offer, since a later `expire` is often meant to end the earlier version soon.
+func (e Editor) Inherit(ctx context.Context, o *Options, open Unstated) error {
+	earlier, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, o.Replaces) })
+	switch {
+	case err != nil:
+		return err
+	case earlier.Sender != e.Home.ID():
+		return fault.NotFound.Errorf("delivery %s is not yours to replace: only its sender can", earlier.ID.Short())
+	case earlier.Admitted.Requested() != nil:
+		return fault.Usage.Errorf("delivery %s came by an upload link, which is for one delivery only", earlier.ID.Short())
+	case earlier.Certificate == nil:
+		return fault.WithHint(fault.Usage.Errorf("delivery %s was never handed off, so there is nothing to replace", earlier.ID.Short()), "send without --replaces")
+	}
+	if files := memo.Files(e.Home, earlier.ID); files != nil {
+		o.Title, o.Note = cmp.Or(o.Title, files.Title), cmp.Or(o.Note, files.Note)
+	} else if o.Title == "" || o.Note == "" {
+		e.Progress.Warn("this home has no note of delivery " + earlier.ID.Short() + ", so its title and its note are not carried over")
+	}
+	offer := earlier.Admitted
+	if o.Holders.IsZero() {
+		o.Holders = earlier.Holders
+	}
+	if open.Copies {
+		o.Copies = offer.Copies
+	}
+	if open.Expires {
+		o.Expires = offer.Expires
+	}
+	if o.KeepByDefault {
+		o.Keep = offer.Keep
+	}
+	return nil
+}
+
+// series returns the versions of the package that the send replaces, the oldest first, and that one among them.
+func (s *send) series(ctx context.Context) (all []*record.Record, replaced *record.Record, err error) {
+	if replaced, err = s.editor().own(ctx, s.Replaces); err == nil {
+		all, err = progress.Await(ctx, s.Progress, func() ([]*record.Record, error) { return s.records.Series(ctx, replaced) })
+	}
+	return all, replaced, err
+}
+
+// beginEdition prepares a new delivery that replaces another, or says why there can be none. It sets s.next.
+func (s *send) beginEdition(ctx context.Context) error {
+	if !s.replaces() {
+		return nil
+	}
+	all, replaced, err := s.series(ctx)
+	if err == nil {
+		err = cmp.Or(checkLatest(replaced, all), s.checkNodesKnowVersions(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	last := all[len(all)-1]
+	earlier := append([]delivery.ID{last.ID}, last.Earlier()...)
+	s.next = &edition{Version: statement.Version{Replaces: replaced.ID, Number: last.Number() + 1, Earlier: earlier[:min(len(earlier), statement.MaxEarlier)]}}
+	revoked := revokedSince(replaced, all)
+	if !s.inherits {
+		return s.checkNamed(replaced, revoked)
+	}
+	heirs := s.heirsOf(ctx, replaced).except(revoked)
+	if heirs.empty() {
+		return fault.WithHint(fault.Usage.Errorf("delivery %s has no recipient left to carry over", replaced.ID.Short()), "name the recipients with --to")
+	}
+	s.next.Heirs = &heirs
+	s.address(heirs, s.strictestTerms(replaced, heirs.Links))
+	return nil
+}
+
+// checkLatest refuses to replace a version twice, unless all the later ones were cancelled or have expired.
+func checkLatest(replaced *record.Record, all []*record.Record) error {
+	for _, later := range slices.Backward(all) {
+		if later.Number() > replaced.Number() && later.State != record.Cancelled && later.State != record.Expired {
+			return fault.WithHint(fault.Usage.Errorf("delivery %s is replaced already, by %s", replaced.ID.Short(), later.ID.Short()),
+				"for the next version, use --replaces "+later.ID.Short())
+		}
+	}
+	return nil
+}
+
+func (s *send) checkNodesKnowVersions(ctx context.Context) error {
+	return s.Progress.Retry(ctx, func() error {
+		err := s.records.CheckVersions(ctx)
+		if errors.Is(err, transport.ErrOlder) {
+			return fault.WithHint(fault.Usage.Errorf("this network's record nodes run an older baton, which knows of no versions"),
+				"ask the network's operator to upgrade them, or send without --replaces")
+		}
+		return err
+	})
+}
+
+// revokedSince returns those who are revoked in replaced, or in a later version that has ended.
+func revokedSince(replaced *record.Record, all []*record.Record) (revoked Addressees) {
+	for _, version := range all[slices.Index(all, replaced):] {
+		revoked = revoked.with(allRevokedIn(version))
+	}
+	return revoked
+}
+
+// except returns a without those whom others names by id or as a link, in whatever team.
+func (a Addressees) except(others Addressees) (rest Addressees) {
+	for _, p := range a.people() {
+		if !slices.Contains(others.To, p.id) {
+			rest.add(p)
+		}
+	}
+	rest.Links = a.without(Addressees{Links: others.Links}).Links
+	return rest
+}
+
+// checkNamed is [send.checkRevoked] for the replaced delivery, whatever its paths were.
+func (s *send) checkNamed(replaced *record.Record, revoked Addressees) error {
+	named := s.addressees().among(revoked)
+	if named.empty() || s.Again {
+		return nil
+	}
+	text := fmt.Sprintf("you have revoked %s in an earlier version of this delivery", named.describe(s.Home))
+	return fault.WithHint(&RevokedError{replaced.ID, named, text}, "leave them out, or add --again to send to them after all")
+}
+
+// heirsOf returns those whom known is for. The owner of a link needs no new one, and keeps the
+// link's name as a team of one. A link that has lapsed is not carried over.
+func (s *send) heirsOf(ctx context.Context, known *record.Record) (heirs Addressees) {
+	known, lapsed := s.editor().withoutLapsed(ctx, known, standingIn(known).Links)
+	for _, line := range lapsed {
+		s.Progress.Warn("the link for " + printable.Text(line.Link) + " has lapsed, so the new version is not for it until you run `baton add`")
+	}
+	heirs = standingIn(known)
+	heirs.Links = nil
+	for _, line := range known.Recipients {
+		switch {
+		case line.Revoked || line.Link == "":
+		case line.Owner == identity.ID{}:
+			heirs = heirs.with(Addressees{Links: []string{line.Link}})
+		case !slices.ContainsFunc(heirs.people(), func(p person) bool { return p.id == line.Owner }):
+			heirs.add(person{line.Owner, line.Link})
+		}
+	}
+	heirs.Links = slices.DeleteFunc(heirs.Links, func(name string) bool { return heirs.teamAt(name) >= 0 })
+	return heirs
+}
+
+// strictestTerms returns terms for new links that are no weaker than those of any link that they follow.
+func (s *send) strictestTerms(known *record.Record, names []string) (terms LinkTerms) {
+	for _, name := range names {
+		key := s.editor().linkKey(known.ID, known, name)
+		line, _ := known.Line(key.ID())
+		if terms.Locked = terms.Locked || key.passphrase != ""; line.Lapse > 0 {
+			terms.Expires = min(cmp.Or(terms.Expires, line.Lapse), line.Lapse)
+		}
+	}
+	return terms
+}
+
+func (s *send) address(to Addressees, terms LinkTerms) {
+	s.To, s.Teams, s.ToLinks, s.LinkTerms = to.To, to.Teams, to.Links, terms
+}
+
+// adoptHeirs makes a rerun one for the recipients that its attempt has inherited. They are copied only once.
+func (s *send) adoptHeirs(a *attempt) {
+	if a.Edition != nil && a.Edition.Heirs != nil {
+		s.address(*a.Edition.Heirs, a.LinkTerms)
+	}
+}
+
+// version returns the statement of an attempt that has an edition.
+func (a *attempt) version() statement.Version {
+	version := a.Edition.Version
+	version.Delivery = a.id()
+	return version
+}
+
+// declare puts on record which version the attempt is.
+func (r *run) declare(ctx context.Context) error {
+	if r.attempt.Edition == nil || r.known != nil && r.known.Version != nil {
+		return nil
+	}
+	grant := r.admitted.Grant
+	statements := append([]signed.Message{sign(r.editor(), r.attempt.version()), grant.Offer}, grant.Votes...)
+	return r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, r.admitted.ID, statements, nil) })
+}
+
+// followRevocations comes just before the handoff. It revokes the heirs whom the earlier version has revoked since they were copied.
+func (r *run) followRevocations(ctx context.Context) error {
+	if e := r.attempt.Edition; e == nil || e.Heirs == nil || r.known != nil && r.known.Certificate != nil {
+		return nil
+	}
+	editor := r.editor()
+	replaced, err := editor.own(ctx, r.Replaces)
+	if err != nil {
+		return err
+	}
+	gone := r.addressees().among(allRevokedIn(replaced))
+	if gone.empty() {
+		return nil
+	}
+	known, err := editor.editable(ctx, r.admitted.ID)
+	if err != nil {
+		return err
+	}
+	keys := gone.To
+	for _, line := range known.Recipients {
+		if slices.Contains(gone.Links, line.Link) {
+			keys = append(slices.Clip(keys), line.ID)
+		}
+	}
+	r.Progress.Warn(fmt.Sprintf("the new version is not for %s, revoked in delivery %s during this upload", gone.describe(r.Home), replaced.ID.Short()))
+	return editor.shutOut(ctx, known, keys)
+}
+
+// markReplaced tells everyone who reads the earlier version's record of one that is handed off, and completes the result.
+func (s *send) markReplaced(ctx context.Context, result *Result) error {
+	if !s.replaces() {
+		return nil
+	}
+	e := s.editor()
+	known, err := e.own(ctx, result.Delivery)
+	if err != nil {
+		return err
+	}
+	result.Lineage, result.To = known.Lineage, standingIn(known)
+	earlier, err := e.own(ctx, s.Replaces)
+	if err != nil || earlier.ReplacedBy == known.ID || earlier.Replaced() && s.attempt.HandedOff {
+		return err
+	}
+	if earlier.Replaced() && !slices.Contains(known.Earlier(), earlier.ReplacedBy) {
+		s.Progress.Warn(fmt.Sprintf("another send has replaced delivery %s meanwhile, by %s; cancel the version that you don't want", earlier.ID.Short(), earlier.ReplacedBy.Short()))
+	}
+	mark := statement.Replacement{Delivery: earlier.ID, Seq: earlier.NextSeq, By: known.ID, Time: known.Certificate.Time}
+	if err := e.propose(ctx, earlier.ID, []signed.Message{sign(e, mark)}, nil); err != nil {
+		return fault.WithHint(fmt.Errorf("delivery %s is handed off, but %s is not marked as replaced: %w", known.ID.Short(), earlier.ID.Short(), err), "run the same command again")
+	}
+	return nil
+}

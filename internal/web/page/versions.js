@@ -1,0 +1,48 @@
+// The versions of a package: who has which, and the form for the next one.
+import { me, post } from "./api.js";
+import { badge, card, h, notice, table } from "./dom.js";
+import { called, count, lines, some } from "./format.js";
+import { ask, field, input, limitField, textarea } from "./forms.js";
+import { symlinksField, weigher } from "./send.js";
+import { sourcePicker } from "./sources.js";
+
+export const canReplace = (d) => d.from === me.id && !d.request && Boolean(d.handed_off) &&
+  (d.versions ?? []).every((v) => v.version <= d.version || v.standing === "cancelled" || v.standing === "expired");
+
+export function askReplace(d) {
+  const sources = sourcePicker(), symlinks = symlinksField(), exclude = textarea("exclude", "", { rows: 1, placeholder: "Such as *.tmp, one a line" });
+  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value }), scale = weigher(contents);
+  const heirs = d.recipients.filter((r) => r.standing !== "revoked" && !r.lapsed).map(called);
+  ask({
+    title: "Send a new version", spec: ".wide", verb: "Send",
+    content: h(".stack", { onchange: scale.check },
+      h("p", "It goes to ", h("bdi", some(heirs, undefined, 8)), ", with the terms that this one was sent with. Nobody who is revoked gets it. Everyone then sees this one as replaced."),
+      sources.el, field("Title", input("title", d.title, { maxlength: 1024 })), field("Note", textarea("note", d.note), "An empty title or note stays as it was."),
+      h(".columns", field("Leave out", exclude), symlinks, limitField()), scale.tally, scale.trouble),
+    async submit({ title, note, limit }, signal) {
+      await post("send", { ...contents(), title, note, limit, earlier: d.delivery }, signal);
+      location.hash = "#/transfers";
+    },
+  });
+}
+
+export function versionNotice(d, box) {
+  if (!d.replaced_by) return null;
+  const later = d.versions?.find((v) => v.delivery === d.replaced_by);
+  return notice(h("p", h("strong", "The sender has replaced this delivery. "), later && [h("a", { href: `#/${box}/${later.delivery}` }, `Version ${later.version}`),
+    later.standing === "cancelled" || later.standing === "expired" ? ` has since ${later.standing === "cancelled" ? "been cancelled" : "expired"}.` : " takes its place."]));
+}
+
+export function versionsCard(d, box) {
+  if (!(d.versions?.length > 1)) return null;
+  const having = (v) => [...d.recipients, ...(d.others ?? [])].filter((r) => r.has_version === v.version).map((r) => (r.id === me.id ? "You" : called(r)));
+  const row = (v) => h("tr",
+    h("td", v.delivery === d.delivery ? `Version ${v.version}, this one` : h("a", { href: `#/${box}/${v.delivery}` }, `Version ${v.version}`),
+      (v.standing === "cancelled" || v.standing === "expired") && [" ", badge("quiet", v.standing === "cancelled" ? "Cancelled" : "Expired")]),
+    h("td", h("bdi", having(v).join(", ")), having(v).length === 0 && h("span.dim", "Nobody")));
+  return card("Versions", null, table(".versions", ["Version", "The latest that these have signed for"], d.versions.map(row)));
+}
+
+// changesText tells a recipient how a version differs from the one that it had.
+export const changesText = (c) => c ? ` Since the earlier version: ${["added", "changed", "removed"]
+  .map((how) => `${count(c[how].count, "file")} ${how}${c[how].count > 0 ? ` (${some(c[how].first, c[how].count, 5)})` : ""}`).join(", ")}.` : "";

@@ -1,0 +1,59 @@
+package baton
+
+import (
+	"context"
+	"strings"
+
+	"baton/internal/core/fault"
+	"baton/internal/role/account"
+	"baton/internal/role/sender"
+)
+
+// A Lineage says how a delivery stands to the other versions of its package: see [SendOptions.Replaces].
+// It is zero for one that has none.
+type Lineage struct {
+	Version    int        `json:"version,omitempty"` // from 1
+	Replaces   DeliveryID `json:"replaces,omitzero"`
+	ReplacedBy DeliveryID `json:"replaced_by,omitzero"`
+}
+
+// Replaced reports whether the sender has handed off a later version. That may have been cancelled since.
+func (l Lineage) Replaced() bool { return l.internal().Replaced() }
+
+// An Edition is one of the versions of a package.
+type Edition struct {
+	Version  int        `json:"version"`
+	Delivery DeliveryID `json:"delivery"`
+	Standing State      `json:"standing"`
+}
+
+// Changes say how a version differs from the earlier one that the user has received. They name files and links by
+// their paths inside the package. Where no earlier file was in place to compare with, they go by sizes and times.
+type Changes struct {
+	Since   DeliveryID `json:"since"`
+	Added   []string   `json:"added"`
+	Changed []string   `json:"changed"`
+	Removed []string   `json:"removed"`
+}
+
+// checkReplaces finds the faults in what o says of an earlier version.
+func (o SendOptions) checkReplaces() error {
+	switch {
+	case o.Replaces == "":
+		return nil
+	case o.Request != "":
+		return fault.Usage.Errorf("a send by an upload link can't replace a delivery")
+	case len(strings.TrimSpace(o.Replaces)) < LeastToEnd:
+		return fault.WithHint(fault.Usage.Errorf("--replaces chooses who gets the files, so it needs at least %d characters of the delivery's id", LeastToEnd),
+			"`baton sent` lists your deliveries")
+	}
+	return nil
+}
+
+// inherit fills in what o leaves to the delivery that it replaces.
+func (o SendOptions) inherit(ctx context.Context, user *account.Account, options *sender.Options) (err error) {
+	if options.Replaces, err = user.Find(ctx, o.Replaces); err != nil {
+		return err
+	}
+	return user.Editor().Inherit(ctx, options, sender.Unstated{Copies: o.Copies == 0, Expires: o.Expires == 0 && !o.NeverExpires})
+}
