@@ -57,12 +57,13 @@ type routes struct {
 	detours  int       // connections through gateways since the last direct one
 	directAt time.Time // when a direct dial last worked, or had another chance
 	failedAt map[identity.ID]time.Time
+	tunnels  map[identity.ID]*tunnels
 }
 
 // NewUserClient is [NewClient] for a user of n. It goes through n's gateways when direct calls fail.
 func NewUserClient(key *identity.Key, link *Link, n *network.Network) *Client {
 	c := NewClient(key, link)
-	c.detour = detour{routes: &routes{net: n, failedAt: map[identity.ID]time.Time{}}, proof: c.tls}
+	c.detour = detour{routes: &routes{net: n, failedAt: map[identity.ID]time.Time{}, tunnels: map[identity.ID]*tunnels{}}, proof: c.tls}
 	c.tcp = func(ctx context.Context, addr string) (net.Conn, error) {
 		if !likeAGateway(addr) || slices.ContainsFunc(n.Newest().Records, func(node network.Peer) bool { return node.Addr == addr }) {
 			return dialTCP(ctx, addr)
@@ -163,6 +164,19 @@ func (r *routes) change(apply func()) {
 	apply()
 }
 
+func (r *routes) noteFailure(g network.Gateway) {
+	r.change(func() { r.failedAt[g.ID] = time.Now() })
+}
+
+func (r *routes) through(g network.Gateway) *tunnels {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.tunnels[g.ID] == nil {
+		r.tunnels[g.ID] = &tunnels{open: map[*tunnel]bool{}}
+	}
+	return r.tunnels[g.ID]
+}
+
 // plan returns the gateways to try, in a random order that spreads flows over them, and whether to try them first.
 func (d detour) plan(all []network.Gateway) (allowed []network.Gateway, blocked bool) {
 	d.mu.Lock()
@@ -248,9 +262,11 @@ func (e entryError) Unwrap() error { return e.error }
 func (c *Client) connectThrough(ctx context.Context, g network.Gateway, peer identity.ID, protocols []string) (net.Conn, error) {
 	outer, err := c.enter(ctx, g)
 	if err != nil {
-		c.detour.change(func() { c.detour.failedAt[g.ID] = time.Now() })
+		c.detour.noteFailure(g)
 		return nil, entryError{err}
 	}
+	ts := c.detour.through(g)
+	outer = ts.add(ctx, outer, slices.Contains(protocols, streamProtocol), func(ctx context.Context) { c.watchGateway(ctx, g, ts) })
 	if err := askFor(ctx, outer, passage{peer, c.detour.linkTo}); err != nil {
 		_ = outer.Close()
 		return nil, fmt.Errorf("the gateway %s: %w", g.Addr, err)

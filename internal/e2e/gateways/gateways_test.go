@@ -141,7 +141,7 @@ func TestATransferOutlivesAGateway(t *testing.T) {
 				// The other is down at first, so that every flow goes through the one that fails.
 				interrupt := func(user string, failing, other *cluster.Node, args ...string) cluster.Transfer {
 					ct.Check(t, other.Kill())
-					transfer := o.moveIn(o.User(user)).Start(t.Context(), append(args, "--json", "--limit", "200KB", "--timeout", "45s")...)
+					transfer := o.moveIn(o.User(user)).Start(t.Context(), append(args, "--json", "--limit", "200KB", "--timeout", "15s")...)
 					time.Sleep(20 * time.Second)
 					ct.Check(t, other.Restart(t.Context()))
 					ct.Check(t, fail(failing))
