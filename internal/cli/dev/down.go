@@ -59,7 +59,7 @@ const successorMark = "-after-"
 func isNodeName(name string) bool {
 	name, _, _ = strings.Cut(name, successorMark)
 	role, number, _ := strings.Cut(name, "-")
-	return (role == string(nodedir.Relay) || role == string(nodedir.Record)) && number != "" && strings.Trim(number, "0123456789") == ""
+	return slices.Contains([]nodedir.Role{nodedir.Relay, nodedir.Record, nodedir.Gateway}, nodedir.Role(role)) && number != "" && strings.Trim(number, "0123456789") == ""
 }
 
 func lockHolders(dir string) (pids []int) {

@@ -17,7 +17,7 @@ import (
 
 func TestDevDownStopsItsOwnNodesOnlyAndUpResumes(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{Relays: 4})
+	c := ct.Start(t, cluster.Options{Relays: 4, Gateways: []string{":0"}})
 	op, dir := site{t, c.Operator()}, " --dir "+c.Dir
 	path, want := ct.Package(t, 0, 1<<20, 1)
 	sent := ct.Must(c.User("alice").Send(t.Context(), path, "bob"))(t)
@@ -34,7 +34,7 @@ func TestDevDownStopsItsOwnNodesOnlyAndUpResumes(t *testing.T) {
 	pid := func(pid int) []byte { return fmt.Appendf(nil, `"pid": %d,`, pid) }
 	ct.Check(t, os.WriteFile(file, bytes.Replace(ct.Must(os.ReadFile(file))(t), pid(relays[1].PID()), pid(stranger.Process.Pid), 1), 0o600))
 
-	ct.Check(t, ct.Want("the report", op.must("dev down"+dir), "Stopped 8 nodes."))
+	ct.Check(t, ct.Want("the report", op.must("dev down"+dir), "Stopped 9 nodes."))
 	ct.Eventually(t, 2*time.Minute, func() error { return ct.Want("live nodes", len(cluster.Live(c.Nodes())), 0) })
 	ct.Check(t, input.Close())
 	ct.Check(t, stranger.Wait())
