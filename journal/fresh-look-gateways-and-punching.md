@@ -65,8 +65,10 @@ So a real middle relay with a full queue of seconds probably makes no introducti
 | `TestCallersShareASplicesRateByAddress` | As strict: only a call's arguments changed. |
 | `BenchmarkACrowdAtStarvedRecordNodes` | It has the load and the limits of the script that it replaced. It is a benchmark, so CI does not run it; nor did CI run the script. |
 
-## Not mended
+## Messages that were mended later
 
-- A blocked command still lists the relays that it tried, and repeats "none of the network's gateways can be reached" for three record nodes.
-- With a wrong proxy password, `network status` advises replacing the silent record nodes before it names the password.
-- A member who joined before the gateways is told to ask the proxy's administrator, and not to run `network update`.
+| Fault | Now |
+|---|---|
+| A blocked command listed the relays that it had tried, and repeated the cause for three record nodes | A cause that lies with the proxy or with all gateways is shown once, in place of those lists |
+| With a wrong proxy password, `network status` advised replacing the silent record nodes | Such a cause says nothing of a node, so it draws no advice about one |
+| A member who had joined before the gateways was told only to ask the proxy's administrator | The hint also names `network update`, if the member knows of no gateway |

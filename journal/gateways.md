@@ -65,8 +65,19 @@ These are single runs in fake time, with 100 MB over 20 Mbit/s, behind a firewal
 | 250 ms | direct | 43.4 s | 4.3 s | 45.6 s |
 | | gateways | 45.7 s | 7.4 s | 49.3 s |
 
-In transfers of 60 s whose only gateway failed as another came up, a killed one cost 3 to 5 s in all. A frozen one cost 30 s in a receive and 47 s in a send, since each flow must be found stalled by itself.
-A heartbeat with the gateway could shorten that, and is not built.
+## A frozen gateway
+
+These are single runs in fake time, of transfers that need 60 s, and whose only gateway fails as another comes up.
+
+| The gateway | A send loses | A receive loses |
+|---|---|---|
+| is killed | 5 s | 4 s |
+| freezes, and each flow must be found stalled by itself | 47 s | 30 s |
+| freezes, and the client watches the gateway as a whole | 9 s | 8 s |
+
+While a transfer passes a gateway and no connection has brought a byte for 1.5 s, the client shakes hands with it once more. If that fails within 1.5 s and another gateway answers, it closes all connections through the first.
+The second gateway is the control: on a line that is full or down both are silent, and nothing is closed. A steady heartbeat would have needed a new message, and traffic while all is well.
+Where a handshake takes over 1.5 s, no gateway passes for answering, and flows are found stalled one by one as before.
 
 ## At 1 Gbit/s
 

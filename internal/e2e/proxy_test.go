@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -176,7 +177,7 @@ func TestAProxysRefusalIsNamedOnce(t *testing.T) {
 				})
 				run := behindProxy(c, "bob", addr).Run(t.Context(), append(args, "--timeout", "8s")...)
 				_, last, _ := strings.Cut(run.Stderr, "baton: no progress")
-				if ct.Fails(t, run, 75, "whoever runs the proxy"); strings.Count(last, "the proxy "+addr+" refuses") != 1 || strings.Contains(last, "custody") {
+				if ct.Fails(t, run, 75, "whoever runs the proxy", "baton network update"); strings.Count(last, "the proxy "+addr+" refuses") != 1 || regexp.MustCompile("quorum|custody|piece").MatchString(last) {
 					t.Errorf("it says:\n%s", run.Stderr)
 				}
 			})

@@ -76,8 +76,11 @@ func inPageWords(warning string) string {
 	})
 }
 
+// withoutUpdate drops from a hint the step that the page can't take.
+var withoutUpdate = strings.NewReplacer("; or "+chain.MovedHint, "", "; or "+transport.GatewaysHint, "")
+
 func problemOf(err error) *problem {
-	hint := strings.TrimSuffix(fault.Hint(err), "; or "+chain.MovedHint) // the page can't take that step, and keeps the rest
+	hint := withoutUpdate.Replace(fault.Hint(err))
 	p := &problem{Error: network.Redact(err.Error()), Hint: network.Redact(rerun.Replace(hint)), Outage: errors.As(err, new(outage))}
 	if p.aboutProxy() || p.aboutLink(err) {
 		return p

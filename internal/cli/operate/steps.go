@@ -107,6 +107,7 @@ func (r rollCall) those(peers []network.Peer, holds func(wire.NodeState) bool) (
 func (r rollCall) silent(peers []network.Peer) (stopped, unreached []string) {
 	for _, peer := range peers {
 		switch err := r.failed[peer.ID]; {
+		case transport.OnTheWay(err) != nil: // that says nothing of the node
 		case notListening(err):
 			stopped = append(stopped, peer.ID.Short())
 		case err != nil && !wire.Forbidden.Has(err):

@@ -35,8 +35,24 @@ const (
 	retryAfter = time.Minute
 )
 
-// errNoGateway begins the sentence that says that none can be reached.
-var errNoGateway = errors.New("none of the network's gateways")
+// GatewaysHint is for a member whom a proxy refuses, and who knows of no gateway.
+const GatewaysHint = "the network may have gateways by now: get its present file from the operator, and run `baton network update FILE`"
+
+// A noGatewayError says that no gateway can be reached.
+type noGatewayError struct{ error }
+
+func (e noGatewayError) Unwrap() error { return e.error }
+
+// OnTheWay returns the part of err that lies with the proxy or with all the gateways, or nil.
+// It says nothing of the node that was called, so it is to be shown once for all nodes.
+func OnTheWay(err error) error {
+	if byProxy, is := errors.AsType[*ProxyError](err); is {
+		return byProxy
+	} else if noGateway, is := errors.AsType[noGatewayError](err); is {
+		return noGateway
+	}
+	return nil
+}
 
 var errRestricted = fault.WithHint(errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none"),
 	"use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again")
@@ -116,7 +132,11 @@ func (d detour) gateways(peer identity.ID) []network.Gateway {
 func (c *Client) connectAnyhow(ctx context.Context, peer network.Peer, protocols []string) (net.Conn, error) {
 	d, all := c.detour, c.detour.gateways(peer.ID)
 	if len(all) == 0 {
-		return c.connectDirectly(ctx, peer, protocols)
+		conn, err := c.connectDirectly(ctx, peer, protocols)
+		if errors.Is(err, errForbidden) && d.routes != nil && len(d.net.Gateways()) == 0 {
+			err = fault.WithHint(err, tunnelHint+"; or "+GatewaysHint)
+		}
+		return conn, err
 	}
 	allowed, blocked := d.plan(all)
 	tries := min(len(allowed), gatewayTries)
@@ -225,7 +245,8 @@ func (d detour) explain(direct error, detours []error) error {
 			return err
 		}
 	}
-	return d.explainEntry(detours[0])
+	// The gateways were tried in a random order, and every dial is to give the same words.
+	return d.explainEntry(slices.MinFunc(detours, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) }))
 }
 
 func (r *routes) neverDirect() (never bool) {
@@ -251,7 +272,7 @@ func (d detour) explainEntry(err error) error {
 	if hint == "" || hint == tunnelHint { // the proxy has refused nothing
 		hint = "check this computer's connection, or tell the network's operator"
 	}
-	return fault.WithHint(fmt.Errorf("%w%s can be reached: %w", errNoGateway, which, err), hint+"; the gateways are "+strings.Join(addrs, " and "))
+	return fault.WithHint(noGatewayError{fmt.Errorf("none of the network's gateways%s can be reached: %w", which, err)}, hint+"; the gateways are "+strings.Join(addrs, " and "))
 }
 
 // An entryError means that a gateway itself was not reached.

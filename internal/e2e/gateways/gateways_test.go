@@ -157,6 +157,21 @@ func TestATransferOutlivesAGateway(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfAllGatewaysIsNamedOnce(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOffice(t, 2, memnet.Reject, cluster.Options{Relays: 3})
+		path, _ := ct.Package(t, 0, 2e6, 1)
+		transfer := o.moveIn(o.User("alice")).Start(t.Context(), "send", path, "--to", "bob", "--limit", "20KB", "--timeout", "60s")
+		time.Sleep(20 * time.Second)
+		ct.Check(t, errors.Join(o.Gateways()[0].Kill(), o.Gateways()[1].Kill()))
+		run := transfer.Wait()
+		ct.Fails(t, run, 75)
+		if _, last, _ := strings.Cut(run.Stderr, "baton: no progress"); strings.Count(last, "none of the network's gateways") != 1 {
+			t.Errorf("it says:\n%s", run.Stderr)
+		}
+	})
+}
+
 func TestARestrictedDeliveryPassesOnlyAGatewayThatItAllows(t *testing.T) {
 	ct.InFakeTime(t, func(t *testing.T) {
 		o := newOffice(t, 1, memnet.Reject, cluster.Options{Relays: 6}) // the gateway is in the americas

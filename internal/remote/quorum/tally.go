@@ -109,11 +109,14 @@ func (t *tally) shortfall(what string) string {
 			causes = append(causes, transport.Blame(node, errors.New("no answer yet")).Error())
 		}
 	}
+	shut := 0
 	for _, err := range t.errs {
-		if byProxy, is := errors.AsType[*transport.ProxyError](err); !is {
+		if obstacle := transport.OnTheWay(err); obstacle == nil {
 			causes = append(causes, err.Error())
-		} else if !slices.Contains(causes, byProxy.Error()) {
-			causes = slices.Insert(causes, 0, byProxy.Error())
+		} else if shut++; shut > t.spare() { // it alone leaves no quorum
+			return what + ": " + obstacle.Error()
+		} else if shut == 1 {
+			causes = slices.Insert(causes, 0, obstacle.Error())
 		}
 	}
 	const mostShown = 3

@@ -157,7 +157,7 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 		t.spawn(func(ctx context.Context) { t.finder.complain(ctx, j.Holder) })
 	case download.Report:
 		if t.waiting.Store(j.Waiting != ""); j.Waiting != "" {
-			t.Progress.Wait(j.Waiting)
+			t.Progress.WaitForPeers(j.Waiting)
 		} else if t.storing.Load() == 0 { // or else progress is the disk's to make
 			t.Progress.Advance(0)
 		}

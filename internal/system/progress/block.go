@@ -28,6 +28,22 @@ func (t *Tracker) Unblock(ways ...string) {
 	}
 }
 
+// WaitForPeers is [Tracker.Wait] with a list of the peers that were tried. While a way is shut, only the cause of that is shown.
+func (t *Tracker) WaitForPeers(tried string) {
+	t.mu.Lock()
+	t.tried = tried
+	t.mu.Unlock()
+	t.Wait(tried)
+}
+
+// waiting returns what the user is told that the work waits for. The caller holds the lock.
+func (t *Tracker) waiting() string {
+	if t.block.cause != nil && t.state.Waiting == t.tried {
+		return t.block.cause.Error()
+	}
+	return t.block.before(t.state.Waiting)
+}
+
 // before puts the cause ahead of what the work says that it waits for, unless that names it too.
 func (b block) before(waiting string) string {
 	switch {

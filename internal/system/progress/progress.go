@@ -41,6 +41,7 @@ type Tracker struct {
 	trouble  error         // the last failure in Retry
 	retried  time.Time     // when it was
 	block    block         // the last since an Advance
+	tried    string        // see WaitForPeers
 }
 
 // New returns a tracker that passes warnings to warn.
@@ -52,7 +53,7 @@ func (t *Tracker) Snapshot() Snapshot {
 	defer t.mu.Unlock()
 	state := t.state
 	if state.Waiting != "" {
-		state.Waiting = t.block.before(state.Waiting)
+		state.Waiting = t.waiting()
 	}
 	return state
 }
@@ -215,12 +216,12 @@ func (t *Tracker) endWhen(ctx context.Context, why string, left func() time.Dura
 func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() time.Duration) error {
 	for {
 		t.mu.Lock()
-		left, state, trouble, block := timeLeft(), t.state, t.trouble, t.block
+		left, state, trouble, block, waiting := timeLeft(), t.state, t.trouble, t.block, t.waiting()
 		t.mu.Unlock()
 		switch {
 		case left > 0:
 		case block.cause != nil:
-			return fault.WithHint(fault.Later.Errorf("%s: %s", why, block.before(state.Waiting)), fault.Hint(block.cause))
+			return fault.WithHint(fault.Later.Errorf("%s: %s", why, waiting), fault.Hint(block.cause))
 		case trouble != nil && trouble.Error() == state.Waiting:
 			return fault.WithHint(fault.Later.Errorf("%s: %s", why, state.Waiting), fault.Hint(trouble))
 		case state.Waiting != "":
