@@ -70,3 +70,4 @@ In fake time it ran 96 races of three homes for one link, with random kills, rec
 | A revoked or spent link also printed that the roster is for members only | That line is left out |
 | `show DELIVERY`, which `request --revoke` recommends, gave a bare id as the sender | It names the link |
 | A `watch` without `--requests` said only "untrusted" | It names the flag |
+| A `watch --from HOUSE` took what that house sent by an upload link, without `--requests` | It needs the flag too. The key is one that the user has named, but a link also serves a key that the network has withdrawn or never admitted, and one rule is easier to rely on |

@@ -127,7 +127,7 @@ func printEvent(printer output.Printer, e baton.Event) error {
 	if detail := cmp.Or(e.Error, printable.Text(e.Path)); detail != "" {
 		line += ": " + detail
 	} else if e.Kind == baton.EventUntrusted && e.Request != (baton.Origin{}) {
-		line += ": it came by an upload link, which needs --requests, and the link's maker in --from unless that is you"
+		line += ": it came by an upload link, which needs --requests, and for a link that is not yours its maker or the sender in --from"
 	} else if heading := cmp.Or(e.Title, e.Name); heading != "" {
 		line += ": " + titleCell(heading)
 	}

@@ -104,7 +104,7 @@ func TestAHouseSendsWorkBack(t *testing.T) {
 		spent := s.wantState(baton.RequestSpent)
 		ct.Check(t, ct.Want("the link's delivery", spent.Delivery, sent.Delivery))
 
-		wary := last[baton.Event](t, s.alice, "watch", "--once", "--from", "bob", "--out", t.TempDir())
+		wary := last[baton.Event](t, s.alice, "watch", "--once", "--from", "bob,"+spent.Owner.String(), "--out", t.TempDir())
 		ct.Check(t, ct.Want("the event without --requests", wary.Kind, baton.EventUntrusted))
 		got := last[struct{ Event, Path string }](t, s.alice, "watch", "--once", "--requests", "--out", out)
 		ct.Check(t, ct.Want("the event", got.Event, "received"))

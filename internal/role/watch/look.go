@@ -58,11 +58,14 @@ func (w *watch) look(ctx context.Context) error {
 	return err
 }
 
+// trusts takes what comes by an upload link only if the user has asked for that, whoever sent it:
+// a link also serves a key that the network has never admitted, or has withdrawn.
 func (w *watch) trusts(trusted []identity.ID, s account.Status) bool {
-	if slices.Contains(trusted, s.From) {
-		return true
+	named := slices.Contains(trusted, s.From)
+	if s.Request == (account.Origin{}) {
+		return named
 	}
-	return w.Requests && s.Request != account.Origin{} && (s.Request.By == w.Account.Home.Key.ID() || slices.Contains(trusted, s.Request.By))
+	return w.Requests && (named || s.Request.By == w.Account.Home.Key.ID() || slices.Contains(trusted, s.Request.By))
 }
 
 // judge decides whether a delivery is to be fetched. One that the user's key has received
