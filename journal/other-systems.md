@@ -96,3 +96,7 @@ Only an operator has the certificates, so `scripts/release` takes a command that
 | A small file can't be read while another command replaces it | It is opened with the right to share a delete, so no retry is needed | Under Wine, a Go test failed 23 reads in three runs before, and none after |
 | The top of a drive has no name, so a camera card can't be sent | It takes the volume's label, or else the drive's letter | Both under Wine |
 | The computer sleeps during a night's transfer | `SetThreadExecutionState` on Windows, and `caffeinate` on macOS, whose own call needs cgo. Linux desktops are left out | The Windows call ran under Wine, where it has no effect to see. The macOS code is only compiled |
+| Two merges into one folder did not take turns, since Windows locks no folders | A file beside the folder is opened with no sharing, and Windows deletes it when it is closed. A named mutex would not reach a second computer on a share, and a file inside the folder would count as an extra one | The Go test of two merges, under Wine |
+| `.local/share/Trash` was sent from Windows, where its path has backslashes | The path is compared with slashes | A Go test under Wine |
+| The ASC's tool took a package's links for new files | The hash list has an ignore pattern for each. That tool matches absolute paths, so a pattern can't be tied to the top. A link's bare name, such as `latest`, could match a folder above the package and hide every file, so a pattern begins with the package's name | A Go test of the patterns. The tool's source was read, but the tool was not run on them |
+| Only Linux bounded a socket's unsent bytes | macOS gets `TCP_NOTSENT_LOWAT` too | Only compiled |

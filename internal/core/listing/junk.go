@@ -1,6 +1,7 @@
 package listing
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -38,7 +39,9 @@ func JunkKind(name string) string {
 func IsJunk(name string) bool { return JunkKind(name) != "" }
 
 // IsHomeTrash reports whether path is a Linux desktop's wastebasket in a user's own folder. Its name alone is too common for [Junk].
-func IsHomeTrash(path string) bool { return strings.HasSuffix(path, "/.local/share/Trash") }
+func IsHomeTrash(path string) bool {
+	return strings.HasSuffix(filepath.ToSlash(path), "/.local/share/Trash")
+}
 
 // IsPartial reports whether a receive keeps unfinished data under such a name.
 func IsPartial(name string) bool {

@@ -192,7 +192,6 @@ func TestTheHiddenFolderIsNamedBeforeItIsMade(t *testing.T) {
 }
 
 func TestASecondMergeWaitsUntilTheFirstIsClosed(t *testing.T) {
-	treetest.NotOnWindows(t, "a folder can't be locked there")
 	out, waiting := treetest.Write(t, t.TempDir(), files{"film/a": "0", "film/z": "0"}), make(chan struct{})
 	one, two := pack(t, files{"film/a": "11", "film/z": "0"}), pack(t, files{"film/a": "0", "film/z": "22"})
 	options := Options{Consent: Consent{Overwrite: true}}

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/files/tree"
@@ -148,10 +146,10 @@ func (d *Dest) lockFinal(ctx context.Context) error {
 		return nil //nolint:nilerr // whoever examines it next says what is wrong
 	}
 	defer d.wait("")
-	d.finalLock = flock.New(d.final.tree.Path(0), flock.SetFlag(tree.ReadOnly))
 	for {
-		if locked, err := d.volume.tryLock(d.finalLock); locked || err != nil {
-			return nil //nolint:nilerr // see above
+		var taken bool
+		if d.finalLock, taken = lockFolder(d.volume, d.final.tree.Path(0)); !taken {
+			return nil
 		}
 		d.wait("another receive, or another program, has locked " + printable.Text(d.final.tree.Path(0)))
 		if err := wait.Sleep(ctx, lockPause); err != nil {

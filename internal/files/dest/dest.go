@@ -18,8 +18,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/gofrs/flock"
-
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
@@ -62,8 +60,8 @@ type Dest struct {
 	clock              *clock
 	holds              holds
 	pins               pins
-	finalLock          *flock.Flock // nil until the commit
-	finalTop           io.Closer    // see [Dest.followFinal]
+	finalLock          io.Closer // nil until the commit
+	finalTop           io.Closer // see [Dest.followFinal]
 }
 
 // A shape is the entries that are wanted from a listing.

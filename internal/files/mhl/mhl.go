@@ -78,6 +78,24 @@ func (l List) ignored() (patterns []string) {
 	return patterns
 }
 
+var globEscapes = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, " ", "[ ]")
+
+// links returns a pattern for each symbolic link, which a checker would take for a new file. The ASC's tool matches absolute
+// paths, so a pattern begins at the package's name. There are none if that name recurs, since they could then hide a file.
+func (l List) links() (patterns []string) {
+	for i, entry := range l.Listing.Entries {
+		if i > 0 && entry.Kind != listing.File && entry.Name == l.Listing.Name {
+			return nil
+		} else if entry.Kind != listing.Link {
+			continue
+		}
+		if path := l.Listing.Name + "/" + l.path(i); fitsXML(path) {
+			patterns = append(patterns, "**/"+globEscapes.Replace(path))
+		}
+	}
+	return patterns
+}
+
 // path returns a file's path from the package's folder, or the name of a lone file.
 func (l List) path(i int) string {
 	if i == 0 {
@@ -91,12 +109,14 @@ func (l List) path(i int) string {
 func (l List) Check() error {
 	var problems tree.Problems
 	for i := range l.Listing.Entries {
-		if l.has(i) && (!utf8.ValidString(l.path(i)) || strings.ContainsFunc(l.path(i), isNoXML)) {
+		if l.has(i) && !fitsXML(l.path(i)) {
 			problems.Add(l.Listing.Path(i), "its path is not UTF-8, or has a control character")
 		}
 	}
 	return problems.Err("a hash list can't name every file")
 }
+
+func fitsXML(text string) bool { return utf8.ValidString(text) && !strings.ContainsFunc(text, isNoXML) }
 
 func isNoXML(r rune) bool {
 	return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xFFFE || r == 0xFFFF
@@ -132,7 +152,7 @@ func (l List) write(to io.Writer, sums Hashes, now time.Time) error {
 	host, _ := os.Hostname() // the field may be empty
 	err := errors.Join(
 		encoder.Encode(creator{Date: date(now), Host: host, Tool: tool{l.Version, "baton"}, Comment: l.Comment}),
-		encoder.Encode(process{Process: "transfer", Ignore: l.ignored()}))
+		encoder.Encode(process{Process: "transfer", Ignore: append(l.ignored(), l.links()...)}))
 	hashes, started := xml.StartElement{Name: xml.Name{Local: "hashes"}}, false
 	for i, entry := range l.Listing.Entries {
 		if err != nil || !l.has(i) {
