@@ -10,6 +10,7 @@ import (
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
+	"baton/internal/core/statement"
 	"baton/internal/files/dest"
 	"baton/internal/role/account"
 	"baton/internal/role/recipient"
@@ -78,6 +79,7 @@ func recipientOf(r account.Recipient) Recipient {
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf), HasVersion: r.HasVersion,
+		Reason: Reason(r.Reason), ReasonText: r.ReasonText,
 	}
 }
 
@@ -86,6 +88,7 @@ func (r Recipient) internal() account.Recipient {
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal), HasVersion: r.HasVersion,
+		Reason: statement.Cause(r.Reason), ReasonText: r.ReasonText,
 	}
 }
 

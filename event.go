@@ -124,6 +124,9 @@ func (c *Client) newEvent(e watch.Event) Event {
 	} else if e.OfMember() {
 		shown.Text += ", only its signer " + e.About.ID.String()
 	}
+	if shown.Kind == EventRecipientFailed && e.About != nil && e.About.Reason != "" {
+		shown.Text += ": " + e.About.ReasonText
+	}
 	if len(e.Late) > 0 {
 		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, firstFew(each(shown.Unsigned, Recipient.nameOrID)), s.Delivery.Short())
 	}

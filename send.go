@@ -44,6 +44,8 @@ type SendOptions struct {
 	Title, Note string   // recipients can read them before they download
 	Exclude     []string // patterns, such as "*.tmp" or "proxies/*"
 	Symlinks    Symlinks
+	// Portable refuses names that Windows or macOS can't hold, with [ErrLocal] and before the upload. They draw warnings otherwise.
+	Portable bool
 
 	Copies  int            // how many volunteers hold each part; 0 is [DefaultCopies]
 	Holders Holders        // the only relays that may hold it, until it is widened; zero is any
@@ -92,6 +94,9 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: source.Links(o.Symlinks), Again: o.Again, Log: o.Log,
 		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: roster.Filter(o.Holders), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
+	if o.Portable {
+		options.Scanned = append(options.Scanned, checkPortable)
+	}
 	if err := parseOptional(o.Resume, &options.Resume); err != nil {
 		return options, err
 	}
@@ -118,6 +123,15 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 		err = o.inherit(ctx, user, &options)
 	}
 	return options, err
+}
+
+func checkPortable(found *source.Source) error {
+	var problems tree.Problems
+	found.Listing().Unportable(func(i int, why string) { problems.Add(found.Listing().Path(i), why) })
+	if err := problems.Err("not every system can hold these names"); err != nil {
+		return fault.WithHint(err, "rename them, or leave them out with --exclude")
+	}
+	return nil
 }
 
 func parseOptional(text string, id *deliveryID) (err error) {

@@ -4,6 +4,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
+	"baton/internal/core/statement"
 	"baton/internal/files/source"
 	"baton/internal/role/account"
 )
@@ -54,6 +55,19 @@ const (
 	Complete  = RecipientState(record.Complete)
 	Failed    = RecipientState(record.Failed)
 	Revoked   = RecipientState(record.Revoked)
+)
+
+// A Reason says why a recipient's receive has failed.
+type Reason string
+
+// The reasons for a failure.
+const (
+	ReasonNames    = Reason(statement.BadNames)     // its drive can't hold some of the names or links
+	ReasonFileSize = Reason(statement.FileTooLarge) // its drive can't hold so large a file
+	ReasonSpace    = Reason(statement.NoSpace)
+	ReasonInTheWay = Reason(statement.InTheWay)  // see [InTheWay]
+	ReasonFolder   = Reason(statement.BadFolder) // any other trouble with its folder or drive
+	ReasonData     = Reason(statement.BadData)   // the data is damaged or lost
 )
 
 // A Verdict says in a word how well the relays hold a delivery.

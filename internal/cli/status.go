@@ -189,6 +189,10 @@ func recipientState(r baton.Recipient) string {
 		return string(r.State) + ", but its link has lapsed"
 	case r.State == baton.Waiting && !r.LinkLapses.IsZero():
 		return string(r.State) + "; its link lapses " + when(r.LinkLapses)
+	case r.Reason != "" && r.Collected:
+		return string(r.State) + ": " + r.ReasonText + "; has the key"
+	case r.Reason != "":
+		return string(r.State) + ": " + r.ReasonText
 	case r.Stalled:
 		return fmt.Sprintf("%s, but stalled at %d%%", r.State, r.Percent)
 	case r.State == baton.Receiving:

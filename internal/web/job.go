@@ -26,6 +26,7 @@ type sendJob struct {
 	Name     string         `json:"name,omitempty"`
 	Exclude  []string       `json:"exclude,omitempty"`
 	Symlinks baton.Symlinks `json:"links,omitempty"`
+	Portable bool           `json:"portable,omitempty"`
 	Title    string         `json:"title"`
 	Note     string         `json:"note"`
 
@@ -130,7 +131,7 @@ func (j job) paths() []string {
 func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	o := baton.SendOptions{
-		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
+		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
 		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(),
 	}
 	if o.Request, o.Replaces = s.Request, s.Earlier; o.Request+o.Replaces != "" {

@@ -122,7 +122,7 @@ func (ts *transfers) goOn(number int, j job, changes amendment, row transferView
 			return nil, err
 		}
 		first := *t.Job.Send // others may be reading it
-		first.Amended, first.Called, first.Unnamed = t.Delivery, j.Send.Called, nil
+		first.Amended, first.Called, first.Unnamed, first.Portable = t.Delivery, j.Send.Called, nil, j.Send.Portable
 		first.Added = housesOf(append(without(first.Added.namings(), append(changes.dropped(), changes.added()...)), changes.added()...))
 		first.LinkTerms = j.Send.LinkTerms // they differ only if the first request has no links
 		t.Job.Send, t.Job.Limit = &first, j.Limit

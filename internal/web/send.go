@@ -21,6 +21,7 @@ type contents struct {
 	Name     string         `json:"name"`
 	Exclude  []string       `json:"exclude,omitempty"`
 	Symlinks baton.Symlinks `json:"symlinks"`
+	Portable bool           `json:"portable,omitempty"`
 }
 
 // quotedInPattern matches the parts of a pattern in which a comma can't be meant to end it.
@@ -47,7 +48,7 @@ func (c contents) job() (job, error) {
 				"Put each pattern on a line of its own. For a comma in a name, write [,]")
 		}
 	}
-	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks}}, nil
+	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks, Portable: c.Portable}}, nil
 }
 
 type tally struct {
@@ -156,7 +157,7 @@ func (j job) label() baton.Label {
 func (j job) sendForm(was plan, contacts map[string]baton.ID) sendForm {
 	s := j.Send
 	f := sendForm{
-		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks},
+		contents: contents{Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable},
 		plan:     plan{was.terms, s.current(was.To, contacts), was.Holders, was.LinkTerms}, Was: &was, Title: s.Title, Note: s.Note, Copies: s.Copies, Again: s.Again,
 	}
 	for _, path := range j.paths() {

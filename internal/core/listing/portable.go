@@ -33,13 +33,8 @@ func (l *Listing) Warnings() []string {
 		}
 		lines = append(lines, printable.Text(l.Path(i))+": "+text)
 	}
-	for first, second := range l.Clashes() {
-		warn(second, "Windows or macOS takes this for the same name as "+printable.Text(l.Path(first)))
-	}
+	l.Unportable(warn)
 	for i, e := range l.Entries {
-		if rule := BrokenRule(l.Base(i)); rule != "" {
-			warn(i, rule)
-		}
 		if l.Leaves(i) {
 			warn(i, "the link points outside the package, to "+printable.Text(e.Target)+"; only the link travels")
 		}
@@ -48,6 +43,18 @@ func (l *Listing) Warnings() []string {
 		lines = append(lines, fmt.Sprintf("and %d more warnings about names and links", more))
 	}
 	return lines
+}
+
+// Unportable calls found for each entry whose name some common file system refuses, or takes for another's.
+func (l *Listing) Unportable(found func(i int, why string)) {
+	for first, second := range l.Clashes() {
+		found(second, "Windows or macOS takes this for the same name as "+printable.Text(l.Path(first)))
+	}
+	for i := range l.Entries {
+		if rule := BrokenRule(l.Base(i)); rule != "" {
+			found(i, rule)
+		}
+	}
 }
 
 // BrokenRule says why a common file system refuses or alters name, or returns "".

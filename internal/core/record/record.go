@@ -107,7 +107,8 @@ type Recipient struct {
 	NextSeq    int // for its next progress or failure
 	Statements int // of its own, on record
 
-	RevokedWhen time.Time // by the sender's clock, if it is revoked
+	Failure     statement.Cause // of its latest failure
+	RevokedWhen time.Time       // by the sender's clock, if it is revoked
 
 	issued    time.Time // of its latest naming
 	namedAt   int       // Seq of its latest naming
@@ -229,7 +230,7 @@ func (r *Recipient) fold(it *item) {
 		r.advanced, r.Again = true, b.Step == statement.ProgressSteps || r.Again && b.Verified != digest.Hash{}
 		_, r.unended = b.Home()
 	case statement.Failed:
-		state, r.NextSeq = Failed, b.Seq+1
+		state, r.NextSeq, r.Failure = Failed, b.Seq+1, b.Reason()
 	case statement.Complete:
 		state, r.Step = Complete, statement.ProgressSteps
 	default:

@@ -56,7 +56,7 @@ func (p Progress) Home() (HomeMark, bool) {
 type Failed struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
-	Seq      int
+	Seq      int // it also gives the [Failed.Reason]
 	Time     int64
 }
 

@@ -183,6 +183,12 @@ func (s *stage) tryLargest() error {
 	return s.failure("create", i, s.volume.trySize(f, s.listing.Entries[i].Size))
 }
 
+// errNotEnough begins the sentence that says what a drive lacks.
+var errNotEnough = errors.New("not enough")
+
+// LacksRoom reports whether err says that the drive is full, or would be.
+func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || isFull(err) }
+
 // checkSpace counts each file in whole blocks and at its full length, since
 // holes are written out. One that is in place counts only if it may be replaced.
 func (s *stage) checkSpace(kept usage) error {
@@ -202,10 +208,10 @@ func (s *stage) checkSpace(kept usage) error {
 	where := printable.Text(s.area.dirPath)
 	switch {
 	case need.bytes > free.bytes:
-		err = fault.Local.Errorf("not enough space in %s: %s more is needed and %s is free",
-			where, humanize.Bytes(uint64(need.bytes)), humanize.Bytes(uint64(free.bytes)))
+		err = fault.Local.Errorf("%w space in %s: %s more is needed and %s is free",
+			errNotEnough, where, humanize.Bytes(uint64(need.bytes)), humanize.Bytes(uint64(free.bytes)))
 	case free.totalFiles > 0 && need.files > free.files:
-		err = fault.Local.Errorf("not enough inodes in %s: %d more files are coming and %d fit", where, need.files, free.files)
+		err = fault.Local.Errorf("%w inodes in %s: %d more files are coming and %d fit", errNotEnough, where, need.files, free.files)
 	default:
 		return nil
 	}
@@ -216,9 +222,14 @@ func (s *stage) checkSpace(kept usage) error {
 // often a megabyte, as their block size.
 const maxBlockBytes = 128 << 10
 
+// Unfit is the error of a package with names or links that the file system can't hold.
+type Unfit struct{ error }
+
+func (e Unfit) Unwrap() error { return e.error }
+
 func unfit(problems *tree.Problems) error {
 	if err := problems.Err("this file system can't hold the package as it is, and names are never altered"); err != nil {
-		return fault.WithHint(err, "receive onto another file system, or pick the other files with --only")
+		return fault.WithHint(Unfit{err}, "receive onto another file system, or pick the other files with --only")
 	}
 	return nil
 }

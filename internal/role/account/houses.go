@@ -18,6 +18,9 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 			Link: named.Link != "", Owner: named.Owner, State: named.State, Standing: standingOf(named), Percent: 100 * named.Step / statement.ProgressSteps,
 			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked, RevokedAt: named.RevokedWhen, Added: named.Added(), LinkLapses: r.LinkLapses(named),
 		}
+		if named.State == record.Failed {
+			line.Reason, line.ReasonText = named.Failure, named.Failure.Explain()
+		}
 		if signedForAnother(r, named) {
 			line.State, line.Time, line.Percent = record.Revoked, named.RevokedWhen, 0
 		}

@@ -83,6 +83,9 @@ type Recipient struct {
 	RevokedAt time.Time             `json:"revoked_at,omitzero"`
 	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
 	Standing record.RecipientState `json:"standing"`
+	// Reason says why one who has failed did so, and ReasonText says that in words.
+	Reason     statement.Cause `json:"reason,omitempty"`
+	ReasonText string          `json:"reason_text,omitempty"`
 	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
 	Stalled bool `json:"stalled,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.

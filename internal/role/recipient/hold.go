@@ -108,7 +108,7 @@ func (s *session) signHold(ctx context.Context, c company, ago time.Duration) er
 	if s.me.State != record.Failed {
 		return s.putProgress(ctx, progress)
 	}
-	return s.putProgress(ctx, progress, sign(s, statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.me.Time.UnixMilli()}))
+	return s.putProgress(ctx, progress, s.failure(s.me.Failure, s.me.Time))
 }
 
 // holdAtOnce does not wait for the first advance if the release may come before that.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"baton/internal/core/crypt"
@@ -150,14 +151,37 @@ func (s *session) explain(ctx context.Context, cause error) error {
 		}
 	}
 	before, _ := s.record.Recipient(s.Home.Key.ID())
-	onRecord := before.State == record.Failed && !s.stepped
+	why := reasonOf(cause)
+	onRecord := before.State == record.Failed && before.Failure == why && !s.stepped
 	if failed && s.me.State != record.Complete && !onRecord {
-		body := statement.Failed{Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).UnixMilli()}
-		if err := s.Records.Write(ctx, s.Delivery, sign(s, body)); err != nil {
+		if err := s.Records.Write(ctx, s.Delivery, s.failure(why, s.clock.Now(ctx))); err != nil {
 			s.Progress.Warn("the failure is not on record: " + err.Error())
 		}
 	}
 	return cause
+}
+
+func (s *session) failure(why statement.Cause, at time.Time) signed.Message {
+	seq := why.Seq(s.nextSeq())
+	s.me.NextSeq = seq + 1
+	return sign(s, statement.Failed{Delivery: s.Delivery, Seq: seq, Time: at.UnixMilli()})
+}
+
+// reasonOf returns what the sender is told of a failure.
+func reasonOf(cause error) statement.Cause {
+	switch {
+	case fault.Integrity.Has(cause):
+		return statement.BadData
+	case dest.LacksRoom(cause):
+		return statement.NoSpace
+	case errors.Is(cause, syscall.EFBIG):
+		return statement.FileTooLarge
+	case errors.As(cause, new(dest.Unfit)):
+		return statement.BadNames
+	case errors.As(cause, new(*dest.InTheWay)):
+		return statement.InTheWay
+	}
+	return statement.BadFolder
 }
 
 // whyEnded returns what the record says against a download now, or nil.

@@ -106,6 +106,9 @@ func outcome(r account.Recipient) string {
 		text = fmt.Sprintf("Not signed: %d%% received", r.Percent)
 	case record.Failed:
 		text = "Not signed: reported a failure"
+		if r.Reason != "" {
+			text += " (" + r.ReasonText + ")"
+		}
 	case record.Revoked:
 		text = "Revoked by the sender"
 	default:

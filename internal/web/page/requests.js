@@ -4,7 +4,7 @@ import { badge, button, card, empty, fill, h, icon, latest, loading, notice, pro
 import { called, duration, sentence, size, when } from "./format.js";
 import { ask, choice, field, form, input, limitField, textarea } from "./forms.js";
 import { linkRow } from "./links.js";
-import { symlinksField, weigher } from "./send.js";
+import { portableBox, symlinksField, weigher } from "./send.js";
 import { sourcePicker } from "./sources.js";
 
 const day = 86400;
@@ -60,11 +60,12 @@ export function requestsView(signal) {
 export function uploadView(signal, r, link, back) {
   const fact = (name, ...value) => h("", h("dt", name), h("dd", value));
   const to = called({ member: r.to_member, id: r.to }), usable = r.to !== me.id && ["open", "in_use"].includes(r.state);
-  const sources = sourcePicker(), symlinks = symlinksField();
-  const contents = () => ({ ...sources.chosen(), symlinks: symlinks.querySelector("select").value }), scale = weigher(contents);
+  const sources = sourcePicker(), symlinks = symlinksField(), portable = portableBox();
+  const contents = () => ({ ...sources.chosen(), symlinks: symlinks.querySelector("select").value, portable: portable.control.checked });
+  const scale = weigher(contents);
   const fields = h(".pad.stack", { onchange: scale.check }, sources.el,
     field("Title", input("title", "", { maxlength: 1024, spellcheck: null })), field("Note", textarea("note", "", { spellcheck: null })),
-    h(".columns", symlinks, limitField()), scale.trouble, h("p.dim", "The link is good for one delivery. Once you send, it works on this computer only."));
+    h(".columns", symlinks, limitField()), portable, scale.trouble, h("p.dim", "The link is good for one delivery. Once you send, it works on this computer only."));
   const another = button("", "Another link", back);
   return [
     h("header.top", h("", h("h1", "Send to ", h("bdi", to)), h("p.dim", "Your files are encrypted here, and the relays can't read them."))),

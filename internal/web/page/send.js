@@ -45,6 +45,8 @@ export function weigher(contents) {
 export const symlinksField = (chosen = "") =>
   field("Shortcuts (symlinks) that lead elsewhere", choice("symlinks", { "Stop, and list them": "", "Send what they lead to": "follow", "Send only the shortcuts": "keep" }, chosen));
 
+export const portableBox = (ticked) => tickBox("portable", "Refuse names that Windows or macOS can't hold", ticked);
+
 // newDraft starts from the form of an earlier transfer, which it then replaces, or from nothing.
 // After a reload it shows what the user had made of that first form.
 function newDraft(first = {}, replaces = 0, from = first) {
@@ -52,13 +54,14 @@ function newDraft(first = {}, replaces = 0, from = first) {
   const regions = regionPicker("Only in these regions", "With none ticked, any region will do.", { ticked: from.holders?.regions ?? [] });
   const volunteers = volunteerPicker("Only with these volunteers", "Every copy stays within both lists, for the life of the delivery.", from.holders?.volunteers);
   const exclude = textarea("exclude", from.exclude?.join("\n"), { rows: 1, placeholder: "Such as *.tmp, one a line" });
-  const symlinks = symlinksField(from.symlinks);
-  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value }), scale = weigher(contents);
+  const symlinks = symlinksField(from.symlinks), portable = portableBox(from.portable);
+  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value, portable: portable.control.checked });
+  const scale = weigher(contents);
   const content = [
     card("What to send", null, h(".pad.stack", { onchange: scale.check }, sources.el,
       field("Title", input("title", from.title, { maxlength: 1024, spellcheck: null })),
       field("Note", textarea("note", from.note, { spellcheck: null }), "Recipients see the title, the note and the file list before they download. The relays never do."),
-      h(".columns", field("Leave out", exclude), symlinks), scale.trouble)),
+      h(".columns", field("Leave out", exclude), symlinks), portable, scale.trouble)),
     card("Recipients", null, h(".pad", houses.el)),
     card("Where it may be held", null, h(".pad.columns.broad", regions.el, volunteers.el)),
     card("Terms", null, h(".pad.stack",
