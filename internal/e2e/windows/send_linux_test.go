@@ -23,21 +23,21 @@ func TestAHouseOnWindowsSendsAndReceivesAsItTypes(t *testing.T) {
 	}
 	ct.Check(t, run("join", strings.TrimSpace(c.Operator().Run(ctx, "network", "invite", "--user", "north", "--dir", c.Dir).Stdout)).Err())
 	me := ct.Must(cluster.Last[struct{ ID string }](run("id", "--json")))(t).ID
-	treetest.Write(t, drive, treetest.Files{"dpx/1.dpx": "one", "dpx/2.DPX": "two", "dpx/notes.txt": "not sent"})
+	treetest.Write(t, drive, treetest.Files{"dpx/1.dpx": "one", "dpx/2.DPX": "two", "dpx/\u00e9.dpx": "", "dpx/e\u0301.dpx": "", "dpx/notes.txt": "not sent"})
 	saves := func() bool {
 		shell := cluster.User{Prefix: house.Prefix, Binary: "cmd", Env: house.Env, Dir: house.Dir}
 		shell.Run(ctx, "/c", "copy", "/y", `dpx\notes.txt`, `dpx\1.dpx`)
 		return string(ct.Must(os.ReadFile(windows.Outside(`C:\dpx\1.dpx`)))(t)) != "one"
 	}
 
-	// With its only relay paused, the send can't end.
+	// With its only relay paused, the send can't end. It warns of the two spellings of é once it has scanned all its files.
 	ct.Check(t, c.Relays()[0].Pause())
 	send := house.Start(ctx, "send", `dpx\*.dpx`, "--name", "Grade", "--to", c.User("alice").ID, "--copies", "1", "--json")
-	ct.Eventually(t, patience, func() error { return ct.Want("it has begun", strings.Contains(run("sent").Stdout, "Grade"), true) })
+	ct.Eventually(t, patience, func() error { return ct.Want("it has scanned", strings.Contains(send.Stderr(), "the same name"), true) })
 	ct.Check(t, ct.Want("another program saves a file during the send", saves(), false))
 	ct.Check(t, c.Relays()[0].Resume())
 	got := ct.Must(c.User("alice").Receive(ctx, ct.Must(cluster.Last[cluster.Transfer](send.Wait()))(t).Delivery, t.TempDir()))(t)
-	if files := treetest.Read(t, got.Path); len(files) != 2 || files["1.dpx"] != "one" || files["2.DPX"] != "two" {
+	if files := treetest.Read(t, got.Path); len(files) != 4 || files["1.dpx"] != "one" || files["2.DPX"] != "two" {
 		t.Errorf("it has sent %v", files)
 	}
 	ct.Check(t, ct.Want("another program saves it afterwards", saves(), true))
