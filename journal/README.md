@@ -26,6 +26,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [writers-beside-a-transfer](writers-beside-a-transfer.md): an independent test of those guards, and the wrong receipts that it found.
 - [other-systems](other-systems.md): what ZFS, macOS and Windows do otherwise, URLs as paths, and a link in a file.
 - [proxies](proxies.md): sparing a password that a proxy has refused, and naming a refusal once.
+- [why-a-receive-failed](why-a-receive-failed.md): how a failure gives its reason in a statement that can have no new field.
 - [gateways](gateways.md): one name on port 443 for a whole network: how gateways are named, who may pass, and what it costs.
 - [one-verdict](one-verdict.md): one function each for "lost" and for how a recipient stands, and every place that shows them.
 - [what-was-checked](what-was-checked.md): verdicts that say what they rest on, overdue scrubs, and reports of refused downloads.
