@@ -52,6 +52,7 @@ func statusOf(s account.Status) Status {
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
 		Lineage: lineageOf(s.Lineage), Versions: each(s.Versions, editionOf), Others: each(s.Others, recipientOf),
 		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: originOf(s.Request),
+		AsDeputy: s.AsDeputy, CancelledBy: partyOf(s.CancelledBy), TermsBy: partyOf(s.TermsBy),
 	}
 }
 
@@ -64,7 +65,8 @@ func (s Status) internal() account.Status {
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
 		Lineage: s.Lineage.internal(), Versions: each(s.Versions, Edition.internal), Others: each(s.Others, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
-		Request: account.Origin{ID: s.Request.ID, Name: s.Request.Name, By: identity.ID(s.Request.By)},
+		Request:  account.Origin{ID: s.Request.ID, Name: s.Request.Name, By: identity.ID(s.Request.By)},
+		AsDeputy: s.AsDeputy, CancelledBy: s.CancelledBy.internal(), TermsBy: s.TermsBy.internal(),
 	}
 }
 
@@ -80,6 +82,7 @@ func recipientOf(r account.Recipient) Recipient {
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf), HasVersion: r.HasVersion,
 		Reason: Reason(r.Reason), ReasonText: r.ReasonText,
+		AddedBy: partyOf(r.AddedBy), RevokedBy: partyOf(r.RevokedBy),
 	}
 }
 
@@ -89,7 +92,18 @@ func (r Recipient) internal() account.Recipient {
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
 		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal), HasVersion: r.HasVersion,
 		Reason: statement.Cause(r.Reason), ReasonText: r.ReasonText,
+		AddedBy: r.AddedBy.internal(), RevokedBy: r.RevokedBy.internal(),
 	}
+}
+
+func partyOf(p account.Party) Party { return Party{ID: ID(p.ID), Name: p.Name, Member: p.Member} }
+
+func (p Party) internal() account.Party {
+	return account.Party{ID: identity.ID(p.ID), Name: p.Name, Member: p.Member}
+}
+
+func deputyOf(d account.Deputy) Deputy {
+	return Deputy{Party: partyOf(d.Party), Since: d.Since, Withdrawn: d.Withdrawn}
 }
 
 func lineageOf(l account.Lineage) Lineage {

@@ -23,6 +23,7 @@ const (
 	EventAdded        = EventKind(account.Added)        // a recipient was named, at the send or later
 	EventTermsChanged = EventKind(account.TermsChanged) // by [Client.SetTerms]
 	EventWidened      = EventKind(account.Widened)      // by [Client.Widen]
+	EventDeputyAdded  = EventKind(account.DeputyAdded)  // a deputy was given its keys
 	EventLinkUsed     = EventKind(account.LinkUsed)     // a link got its owner
 	EventFetchedAgain = EventKind(account.FetchedAgain) // the latest download by one who had signed
 	EventNewVersion   = EventKind(account.NewVersion)   // it was sent in the place of [LogEntry.Other]
@@ -62,7 +63,7 @@ type LogEntry struct {
 	By       ID     `json:"by"`
 	ByName   string `json:"by_name,omitempty"`
 	ByMember string `json:"by_member,omitempty"`
-	// Recipient was added, revoked or overdue, or is the link that was used.
+	// Recipient was added, revoked or overdue, or is the deputy, or the link that was used.
 	Recipient       ID     `json:"recipient,omitzero"`
 	RecipientName   string `json:"recipient_name,omitempty"`
 	RecipientMember string `json:"recipient_member,omitempty"`

@@ -37,7 +37,7 @@ func (c *Client) ReadLabels(ctx context.Context, statuses ...Status) {
 	var reads errgroup.Group
 	reads.SetLimit(atOnce)
 	for _, s := range slices.Backward(statuses) {
-		wanted := s.Mine != "" && s.FromName != "" && (s.Custody == Safe || s.Custody == Short)
+		wanted := (s.AsDeputy || s.Mine != "") && s.FromName != "" && (s.Custody == Safe || s.Custody == Short)
 		if wanted && ctx.Err() == nil && c.Label(s.Delivery) == (Label{}) {
 			reads.Go(func() error {
 				_, _, err := c.Files(ctx, s.Delivery.String())

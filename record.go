@@ -34,8 +34,13 @@ type Status struct {
 	Standing State `json:"standing"`
 	// Cancelled says that it was cancelled before any release. If it was delivered it stays so, and only the data goes.
 	Cancelled bool `json:"cancelled,omitempty"`
-	// Declined says that the maker of its upload link has done that. Otherwise the sender has.
+	// Declined says that the maker of its upload link has done that. Otherwise the sender or a deputy has.
 	Declined bool `json:"declined,omitempty"`
+	// AsDeputy says that the viewer is a deputy of the sender, and may change it.
+	AsDeputy bool `json:"as_deputy,omitempty"`
+	// CancelledBy is the deputy who has cancelled it, and TermsBy the one who has last changed Expires or KeepSeconds. Each is zero for the sender.
+	CancelledBy Party `json:"cancelled_by,omitzero"`
+	TermsBy     Party `json:"terms_by,omitzero"`
 
 	Offered        time.Time `json:"offered"`
 	HandedOff      time.Time `json:"handed_off,omitzero"`
@@ -93,6 +98,9 @@ type Recipient struct {
 	Revoked   bool           `json:"revoked,omitempty"` // also if it has signed
 	Added     time.Time      `json:"added,omitzero"`    // when it was last named
 	RevokedAt time.Time      `json:"revoked_at,omitzero"`
+	// AddedBy and RevokedBy are the deputies who did that. Each is zero for the sender.
+	AddedBy   Party `json:"added_by,omitzero"`
+	RevokedBy Party `json:"revoked_by,omitzero"`
 	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
 	Standing RecipientState `json:"standing"`
 	// Reason says why one who has failed did so, and ReasonText says that in words. Earlier releases gave none.

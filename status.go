@@ -32,7 +32,7 @@ func (c *Client) Inbox(ctx context.Context) ([]Status, error) {
 	return c.list(ctx, (*account.Account).Inbox)
 }
 
-// Sent returns the deliveries that the user sent, oldest first.
+// Sent returns the deliveries that the user sent or is a deputy for, oldest first.
 func (c *Client) Sent(ctx context.Context) ([]Status, error) {
 	return c.list(ctx, (*account.Account).Sent)
 }

@@ -66,12 +66,23 @@ func sentCommand() *cobra.Command {
 		all, err := client.Sent(ctx)
 		return slices.DeleteFunc(all, func(s baton.Status) bool { return unsigned && len(s.Unsigned()) == 0 }), err
 	}
-	cmd := listCommand("sent", "List the deliveries that you sent", list, []string{"SIGNED", "NOT SIGNED"}, func(_ baton.ID, s baton.Status) []string {
+	cmd := listCommand("sent", "List the deliveries that you sent or are a deputy for", list, []string{"SIGNED", "NOT SIGNED"}, func(_ baton.ID, s baton.Status) []string {
 		complete, named := s.Signed()
 		return []string{fmt.Sprintf("%d of %d", complete, named), baton.Names(s.Unsigned())}
 	})
 	cmd.Flags().BoolVar(&unsigned, "unsigned", false, "list only those that someone has not signed for, unless you cancelled or replaced them")
 	return cmd
+}
+
+// withSenders adds a column of senders, for a deputy's list.
+func withSenders(header []string, cells func(baton.ID, baton.Status) []string) ([]string, func(baton.ID, baton.Status) []string) {
+	return append([]string{"FROM"}, header...), func(me baton.ID, s baton.Status) []string {
+		from := "you"
+		if s.AsDeputy {
+			from = person(s.FromName, s.FromMember, s.From)
+		}
+		return append([]string{from}, cells(me, s)...)
+	}
 }
 
 // listCommand returns a command that lists deliveries, with further columns.
@@ -96,6 +107,10 @@ func listCommand(use, short string, list func(*baton.Client, context.Context) ([
 			printer := output.For(cmd)
 			if len(all) == 0 && !printer.JSON {
 				printer.Notef("There are no deliveries to list.")
+			}
+			header, cells := header, cells
+			if use == "sent" && slices.ContainsFunc(all, func(s titled) bool { return s.AsDeputy }) {
+				header, cells = withSenders(header, cells)
 			}
 			return output.List(printer, "delivery", all, slices.Concat([]string{"TITLE", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY", "DELIVERY"}), func(s titled) []string {
 				return slices.Concat([]string{titleCell(s.heading()), when(s.Sent()), units.Size(s.Bytes).String(), stateCell(s.Status)}, cells(me, s.Status), []string{string(s.Custody), s.Delivery.Short()})

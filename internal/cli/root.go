@@ -35,7 +35,7 @@ func Root() *cobra.Command {
 		}
 	}
 	group("Getting started", demo.Command(), joinCommand(), idCommand(), keyCommand(), contactCommand(), groupCommand(), uiCommand())
-	group("Sending", sendCommand(), sentCommand(), addCommand(), irreversible(revokeCommand()), irreversible(expireCommand()), irreversible(widenCommand()), irreversible(cancelCommand()))
+	group("Sending", sendCommand(), sentCommand(), addCommand(), irreversible(revokeCommand()), irreversible(expireCommand()), irreversible(widenCommand()), irreversible(cancelCommand()), deputyCommand())
 	group("Receiving", inboxCommand(), showCommand(), receiveCommand(), watchCommand(), checkCommand(), requestCommand(), requestsCommand())
 	group("The record", statusCommand(), logCommand(), custodyCommand(), reportCommand(), proofCommand(), verifyCommand())
 	group("Running a network", append(operate.Commands(), dev.Command())...)

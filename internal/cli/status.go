@@ -83,6 +83,9 @@ func statusText(s titled) string {
 	field("title", printable.Text(s.heading()))
 	field("from", strings.TrimSpace(printable.Text(s.FromName)+" "+s.From.String()))
 	field("member", printable.Text(s.FromMember))
+	if s.AsDeputy {
+		field("you", "are the sender's deputy")
+	}
 	field("came by", originText(s.Request))
 	if s.FromWithdrawn {
 		field("warning", "its invite is withdrawn: ask the sender whether its key was stolen before you trust these files")
@@ -120,6 +123,7 @@ func statusText(s titled) string {
 			return []string{who(r.Name, strings.TrimSpace(printable.Text(r.Member)+" "+r.ID.String())), recipientState(r), when(r.Since()), signer(r)}
 		}))
 	}
+	text.WriteString(deputiesText(s.Status))
 	text.WriteString(versionsText(s.Status))
 	if s.Partial {
 		text.WriteString("\nThis is one recipient's part of the record. It does not say whether there are others.\n")

@@ -81,6 +81,9 @@ func (s *server) routes() http.Handler {
 	joined.Handle("POST /api/contacts/add", change(s.addContact))
 	joined.Handle("POST /api/contacts/others", change(s.otherNames))
 	joined.Handle("POST /api/contacts/remove", change(s.removeContact))
+	joined.Handle("GET /api/deputies", answer(s.deputies))
+	joined.Handle("POST /api/deputies/add", change(s.addDeputy))
+	joined.Handle("POST /api/deputies/remove", change(s.removeDeputy))
 	joined.Handle("GET /api/regions", answer(s.regions))
 
 	joined.Handle("GET /api/deliveries", answer(s.deliveries))

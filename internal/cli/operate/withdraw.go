@@ -28,17 +28,19 @@ name of an invite key; or one volunteer of a group, such as club#7.
 
 A relay drops off the roster, and its lots are repaired from other copies.
 A user can't send, change or cancel a delivery, or be named as a recipient.
-What it has handed off goes on, and its unfinished uploads are released.`,
+What it has handed off goes on, and its unfinished uploads are released.
+Its deputies can still read and cancel its deliveries, unless you void them.`,
 	}
 	dir := authorityFlag(cmd)
 	unused := cmd.Flags().Bool("unused", false, "of a shared invite or an invite key: keep those who have joined")
+	void := cmd.Flags().Bool("void-deputies", false, "of one user: end its deputies too, as after a theft of its key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		operator, err := authority.Open(*dir)
 		if err != nil {
 			return err
 		}
 		note, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (authority.Issued, error) {
-			return progress.Await(ctx, tracker, func() (authority.Issued, error) { return withdraw(ctx, operator, args[0], *unused) })
+			return progress.Await(ctx, tracker, func() (authority.Issued, error) { return withdraw(ctx, operator, args[0], *unused, *void) })
 		})
 		if err != nil {
 			return err
@@ -57,7 +59,7 @@ What it has handed off goes on, and its unfinished uploads are released.`,
 }
 
 // withdraw ends the invite that which names. The record says what that is, since the folder may be an old one.
-func withdraw(ctx context.Context, operator *authority.Authority, which string, unused bool) (authority.Issued, error) {
+func withdraw(ctx context.Context, operator *authority.Authority, which string, unused, void bool) (authority.Issued, error) {
 	err := operator.Consult(ctx, authority.LabelsOf(which), func() ([]authority.Issued, error) {
 		note, _, err := operator.Find(which)
 		if err == nil && !note.Known() {
@@ -75,9 +77,17 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	if unused && note.Count == 0 {
 		return note, fault.Usage.Errorf("--unused is for a shared invite or an invite key")
 	}
+	if void && (note.Count > 0 || note.Role == network.Relay || operator.Key.ID() != operator.Network.Newest().Root()) {
+		return note, fault.Usage.Errorf("--void-deputies is for one user's invite, and needs the network's own key")
+	}
 	client := transport.NewUserClient(operator.Key, new(transport.Link), operator.Network)
 	defer client.Close()
 	records := quorum.New(operator.Network, operator.Key, client)
+	if void { // first, so that no deputy of a thief's outlasts the withdrawal
+		if err := records.VoidDeputies(ctx, serial); err != nil {
+			return note, err
+		}
+	}
 	if note.Count == 0 {
 		if err := records.Withdraw(ctx, serial); err != nil || note.Known() {
 			return note, err

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 
 	"baton/internal/core/digest"
@@ -14,6 +15,7 @@ import (
 var budgets = map[signed.Kind]int{
 	kindRecipients:   2 * statement.MaxRecipients,
 	kindRevoke:       4 * statement.MaxRecipients,
+	kindAppointment:  256,
 	kindSeal:         64,
 	kindVersion:      8,
 	kindReplacement:  64,
@@ -81,10 +83,13 @@ func (s spending) add(it *item) {
 	}
 }
 
-// checkBudget always has room for the cancellation by an upload link's maker, or the sender could crowd that out.
+// checkBudget always has room for the cancellation by a deputy or an upload link's maker, or the sender could crowd that out.
 func (s *Set) checkBudget(spent spending, it *item, lapsed int) error {
 	if s.declines(it) {
 		return nil
+	}
+	if s.Appointed(it.author) {
+		return cmp.Or(spent.check(it, lapsed), spent.checkDeputysShare(it, lapsed))
 	}
 	return spent.check(it, lapsed)
 }
@@ -101,7 +106,7 @@ func (s spending) check(it *item, lapsed int) error {
 		}
 	}
 	switch naming := it.kind() == kindRecipients; {
-	case naming && len(it.Statement.Body) > maxNamingBytes*it.cost():
+	case (naming || it.kind() == kindAppointment) && len(it.Statement.Body) > maxNamingBytes*it.cost():
 		return fmt.Errorf("%w: the names and the invite in a naming are too long", ErrConflict)
 	case naming && len(s.named)+len(fresh)+lapsed > statement.MaxRecipients:
 		return fmt.Errorf("%w: a delivery has at most %d recipients", ErrConflict, statement.MaxRecipients)

@@ -31,6 +31,7 @@ type Entry struct {
 var (
 	kindOffer        = statement.Offer{}.Kind()
 	kindRecipients   = statement.Recipients{}.Kind()
+	kindAppointment  = statement.Appointment{}.Kind()
 	kindSeal         = statement.Seal{}.Kind()
 	kindCertificate  = statement.Certificate{}.Kind()
 	kindTerms        = statement.Terms{}.Kind()

@@ -63,7 +63,7 @@ func (b Ballot) CheckAttachments(m signed.Message, e Evidence) error {
 	for _, hash := range it.attachments() {
 		if size := len(e.Attachment(hash)); size == 0 {
 			return ErrNoAttachment
-		} else if size > MaxAttachmentBytes || it.kind() == kindRecipients && size > maxWrappedKeyBytes {
+		} else if size > MaxAttachmentBytes || it.wrapsKeys() && size > maxWrappedKeyBytes {
 			return fault.Integrity.Errorf("an attachment of %d bytes is too large for a %s statement", size, it.kind())
 		}
 	}
@@ -71,10 +71,12 @@ func (b Ballot) CheckAttachments(m signed.Message, e Evidence) error {
 	switch body := it.body.(type) {
 	case statement.Recipients:
 		for _, r := range body.Named {
-			if err := a.CheckTicket(r.ID, r.Ticket); err != nil {
+			if err := a.CheckTicketBy(m.Author, r.ID, r.Ticket); err != nil {
 				return err
 			}
 		}
+	case statement.Appointment:
+		err = a.CheckTicket(body.Deputy.ID, body.Deputy.Ticket)
 	case statement.Seal:
 		_, err = OpenLotRoots(a, body.Root, e.Attachment(body.LotRoots))
 	case statement.Certificate:
@@ -160,8 +162,8 @@ func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 			recipient = line
 		}
 	}
-	switch {
-	case reader == r.Sender:
+	switch deputy, appointed := r.Deputy(reader); {
+	case reader == r.Sender, appointed && (deputy.HasKey(hash) || r.Shared(hash)):
 		return nil
 	case !named || recipient.Signer() != reader:
 		return errors.New("you are not a recipient")

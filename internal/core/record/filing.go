@@ -216,10 +216,10 @@ func checkLinkUse(net *network.Network, offer statement.Offer, sender identity.I
 	return invite, terms.CheckOffer(offer)
 }
 
-// declines reports whether it is the cancellation by the maker of the delivery's upload link.
+// declines reports whether it is the cancellation by a deputy, or by the maker of the delivery's upload link.
 func (s *Set) declines(it *item) bool {
 	cancellation, ok := it.body.(statement.Cancellation)
-	return ok && cancellation == s.admitted.Declining() && s.admitted.MayDecline(it.author)
+	return ok && cancellation == s.admitted.Declining() && (s.Appointed(it.author) || s.admitted.MayDecline(it.author))
 }
 
 // checkRequested refuses what the delivery's upload link, if it has one, does not allow.

@@ -14,7 +14,7 @@ func (s *Set) checkFormat(it *item) error {
 	switch b := it.body.(type) {
 	case statement.Terms, statement.Cancel:
 		allowed = old
-	case statement.Amendment, statement.Cancellation, statement.Stamp, statement.LinkClaim, statement.Version:
+	case statement.Amendment, statement.Cancellation, statement.Stamp, statement.LinkClaim, statement.Version, statement.Appointment:
 		allowed = !old
 	case statement.Recipients:
 		allowed = old && b.Plain() || !old && len(b.Named) == 1

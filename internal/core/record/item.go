@@ -49,7 +49,7 @@ func compareItems(a, b *item) int { return a.place().compare(b.place()) }
 
 func stage(kind signed.Kind) int {
 	switch {
-	case kind == kindOffer:
+	case kind == kindOffer, kind == kindAppointment: // an appointment has a time, which puts it after the offer
 		return 0
 	case isProposed(kind):
 		return 1
@@ -65,6 +65,7 @@ func stage(kind signed.Kind) int {
 var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindOffer:        decodeAs[statement.Offer],
 	kindRecipients:   decodeAs[statement.Recipients],
+	kindAppointment:  decodeAs[statement.Appointment],
 	kindSeal:         decodeAs[statement.Seal],
 	kindCertificate:  decodeAs[statement.Certificate],
 	kindTerms:        decodeAs[statement.Terms],
@@ -122,6 +123,9 @@ func (it *item) describe() (part []byte, ok bool) {
 	case statement.Recipients:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
 		return only, withinLimits(b)
+	case statement.Appointment:
+		it.delivery, it.time = b.Delivery, b.Time
+		return only, b.Time > 0
 	case statement.LinkClaim:
 		if it.delivery, it.seq, it.owner, it.rank = b.Delivery, b.Round, b.OwnerID(), int64(b.Round); b.Final {
 			return it.owner[:], true
@@ -170,6 +174,9 @@ func (it *item) describe() (part []byte, ok bool) {
 	return only, true
 }
 
+// wrapsKeys reports whether its attachments are keys, and so for one party alone.
+func (it *item) wrapsKeys() bool { return it.kind() == kindRecipients || it.kind() == kindAppointment }
+
 // attachments returns the hashes of the attachments that it names.
 func (it *item) attachments() (hashes []digest.Hash) {
 	switch b := it.body.(type) {
@@ -177,6 +184,8 @@ func (it *item) attachments() (hashes []digest.Hash) {
 		for _, r := range b.Named {
 			hashes = append(hashes, r.PackageKey, r.ListingKey)
 		}
+	case statement.Appointment:
+		hashes = append(hashes, b.Deputy.PackageKey, b.Deputy.ListingKey)
 	case statement.Seal:
 		hashes = append(hashes, b.LotRoots)
 	case statement.Certificate:

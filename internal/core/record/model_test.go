@@ -33,7 +33,13 @@ func races(nodes int) map[string]race {
 	old, kept := newScene(nodes, statement.Offer{Format: statement.Format1, Expires: time.Hour}), newScene(nodes, statement.Offer{Keep: time.Hour})
 	rival, beside := plain.Terms(statement.Terms{}), plain.Name(plain.carol)
 	plain.Seq = 1
+	desk := newScene(nodes, statement.Offer{})
+	dora := desk.User("dora", 0)
+	deputed := desk.after(desk.Appoint(dora), desk.Complete(desk.bob))
 	return map[string]race{
+		"a deputy's recipient":  {desk, deputed, desk.As(dora, func() signed.Message { return desk.Name(desk.carol) })},
+		"a deputy's revocation": {desk, deputed, desk.As(dora, func() signed.Message { return desk.Revoke(desk.bob) })},
+		"a deputy's new term":   {expiring, expiring.after(expiring.Appoint(dora)), expiring.As(dora, func() signed.Message { return expiring.Terms(statement.Terms{}) })},
 		"certificate":           {plain, plain.Set(plain.handoff[:2]...), plain.handoff[2]},
 		"recipient":             {plain, plain.after(plain.Complete(plain.bob)), beside},
 		"an old number":         {plain, plain.after(plain.Complete(plain.bob), rival), plain.Name(plain.carol)},

@@ -29,12 +29,18 @@ func (s *Set) checkNames(it *item) error {
 		} else if s.admitted.Requested() != nil { // From is then the link's name
 			return s.checkMember(b.Member, b.Named[0].ID)
 		}
-		invite, err := signed.Decode[network.Invite](s.admitted.Member.Invite)
-		return cmp.Or(err, invite.CheckName(b.From), s.checkMember(b.Member, b.Named[0].ID))
+		return cmp.Or(s.checkFrom(b.From), s.checkMember(b.Member, b.Named[0].ID))
+	case statement.Appointment:
+		return cmp.Or(s.checkFrom(b.From), s.checkMember(b.Member, b.Deputy.ID))
 	case statement.LinkClaim:
 		return cmp.Or(fault.Integrity.Wrap(b.Owner.Check()), s.checkMember(b.Member, b.OwnerID()))
 	}
 	return nil
+}
+
+func (s *Set) checkFrom(name network.Name) error {
+	invite, err := signed.Decode[network.Invite](s.admitted.Member.Invite)
+	return cmp.Or(err, invite.CheckName(name))
 }
 
 func (s *Set) checkMember(m *network.Membership, id identity.ID) error {

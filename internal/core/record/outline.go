@@ -18,6 +18,7 @@ type outline struct {
 	table                          // each item is a group
 	named     map[identity.ID]bool // who may sign as a recipient
 	links     map[identity.ID]bool // the keys of links
+	deputies  map[identity.ID]bool // all who were ever appointed
 	roots     map[digest.Hash]bool // of its seals
 	stampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
 
@@ -36,7 +37,7 @@ func (o *outline) draft(by maker) *outline {
 	if o.maker == by {
 		return o
 	}
-	return &outline{maker: by, table: o.table, named: cloned(o.named), links: cloned(o.links), roots: cloned(o.roots), stampable: cloned(o.stampable)}
+	return &outline{maker: by, table: o.table, named: cloned(o.named), links: cloned(o.links), deputies: cloned(o.deputies), roots: cloned(o.roots), stampable: cloned(o.stampable)}
 }
 
 func cloned[K comparable](set map[K]bool) map[K]bool {
@@ -52,6 +53,8 @@ func (o *outline) add(it *item) {
 		o.stampable[it.hash] = true
 	}
 	switch b := it.body.(type) {
+	case statement.Appointment:
+		o.deputies[b.Deputy.ID] = true
 	case statement.Seal:
 		o.roots[b.Root] = true
 	case statement.Recipients:

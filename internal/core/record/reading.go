@@ -131,10 +131,12 @@ func (r *Reading) Straddles() bool {
 	return r.union.straddles(held)
 }
 
-// Blind reports whether some node showed nothing of a record that exists. It
+// Blind reports whether some node showed nothing of a record that exists, or a deputy only a slice. It
 // may not know the reader yet, and so may have more than it showed.
 func (r *Reading) Blind() bool {
-	return r.union.Len() > 0 && slices.ContainsFunc(r.views, func(v heldView) bool { return len(v.held) == 0 })
+	return r.union.Len() > 0 && slices.ContainsFunc(r.views, func(v heldView) bool {
+		return len(v.held) == 0 || r.union.Appointed(r.reader) && hear([]signed.Message{v.view}).slice == r.reader
+	})
 }
 
 // Heard reports whether r has taken node's view.

@@ -57,6 +57,9 @@ type Record struct {
 	Terms         []statement.Terms // of format 1; the last counts
 	Cancelled     bool              // also if it is delivered, which a cancel only releases early
 	Declined      bool              // the maker of its upload link has cancelled it
+	CancelledBy   identity.ID       // the deputy who has cancelled it, if one has
+	TermsBy       identity.ID       // the deputy who has last changed Expires or Keep, unless the sender has
+	Deputies      []Deputy          // in a slice, only those who have signed some of it
 	Recipients    []Recipient       // in the order of their first naming
 	NextSeq       int               // for the sender's next statement
 	Release       statement.Release // exactly a quorum, of the last epoch that has one
@@ -109,6 +112,8 @@ type Recipient struct {
 
 	Failure     statement.Cause // of its latest failure
 	RevokedWhen time.Time       // by the sender's clock, if it is revoked
+	// AddedBy and RevokedBy are the deputies who have signed its latest naming and its revocation. They are zero for the sender.
+	AddedBy, RevokedBy identity.ID
 
 	issued    time.Time // of its latest naming
 	namedAt   int       // Seq of its latest naming
@@ -180,7 +185,7 @@ func (s *Set) foldOutline(items []*item) Record {
 func (r *Record) foldSender(it *item) {
 	r.NextSeq = max(r.NextSeq, it.seq+1)
 	r.fold(it)
-	if it.kind() != kindRecipients {
+	if !it.wrapsKeys() {
 		r.shared = append(r.shared, it.attachments()...)
 	}
 	switch b := it.body.(type) {
@@ -193,7 +198,7 @@ func (r *Record) foldSender(it *item) {
 			}
 			r.Recipients[at] = Recipient{
 				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse,
-				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time),
+				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time), AddedBy: r.deputyBehind(it),
 			}
 		}
 		if r.Admitted.Requested() != nil {
@@ -201,6 +206,8 @@ func (r *Record) foldSender(it *item) {
 		} else {
 			r.SenderName = b.From.Text
 		}
+	case statement.Appointment:
+		r.appoint(b)
 	case statement.Seal:
 		if r.Seal == nil {
 			r.Seal = &b
@@ -208,11 +215,15 @@ func (r *Record) foldSender(it *item) {
 	case statement.Terms:
 		r.Terms = append(r.Terms, b)
 	case statement.Amendment:
+		if b.Expires != nil || b.Keep != nil {
+			r.TermsBy = r.deputyBehind(it)
+		}
 		if !b.Holders.IsZero() {
 			r.Holders, r.Widenings = r.Holders.Widened(b.Holders), append(r.Widenings, it.Statement)
 		}
 	case statement.Cancel, statement.Cancellation:
-		r.Cancelled, r.Declined = true, r.Declined || it.author != r.Sender
+		r.Cancelled, r.Declined = true, r.Declined || r.Admitted.MayDecline(it.author)
+		r.CancelledBy = cmp.Or(r.CancelledBy, r.deputyBehind(it))
 	}
 	r.Expires, r.Keep = *cmp.Or(it.expires, &r.Expires), *cmp.Or(it.keep, &r.Keep)
 }
@@ -260,6 +271,7 @@ func (r *Record) foldLast(it *item) {
 			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq {
 				if !r.Recipients[at].Revoked { // a revocation that is restated keeps its date
 					r.Recipients[at].revoke(Claimed(b.Time))
+					r.Recipients[at].RevokedBy = r.deputyBehind(it)
 				}
 				r.Recipients[at].RevokedAt = cmp.Or(r.Recipients[at].RevokedAt, b.Seq)
 			}

@@ -195,8 +195,8 @@ func (s *Set) checkStatement(it *item) error {
 	}
 	switch {
 	case isProposed(it.kind()) || it.kind() == kindCancel:
-		if it.author != s.admitted.Sender && !s.declines(it) {
-			return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
+		if err := s.checkEditor(it); err != nil {
+			return err
 		}
 	case it.kind() == kindRelease || it.kind() == kindStamp:
 		if voters, err := s.admitted.Voters(s.net, it.epoch); err != nil {
@@ -322,15 +322,21 @@ func digestOf(hashes []digest.Hash) digest.Hash {
 	return digest.Sum("record", digest.Join(slices.Compact(hashes)))
 }
 
-// Parties returns the sender and everyone whom it has named or who owns a link, revoked or not.
+// Parties returns the sender and everyone whom it has named or appointed or who owns a link, revoked or not.
 func (s *Set) Parties() []identity.ID {
 	if s.admitted == nil {
 		return nil
 	}
-	return append(slices.SortedFunc(maps.Keys(s.outline.named), identity.Compare), s.admitted.Sender)
+	parties := slices.SortedFunc(maps.Keys(s.outline.named), identity.Compare)
+	for _, deputy := range slices.SortedFunc(maps.Keys(s.outline.deputies), identity.Compare) {
+		if s.OnlyAppointed(deputy) {
+			parties = append(parties, deputy)
+		}
+	}
+	return append(parties, s.admitted.Sender)
 }
 
 // Readable reports whether there is a record, and reader may see it.
 func (s *Set) Readable(reader identity.ID) bool {
-	return s.admitted != nil && (reader == s.admitted.Sender || s.outline.named[reader] || s.net.Newest().IsRecordNode(reader))
+	return s.admitted != nil && (reader == s.admitted.Sender || s.outline.named[reader] || s.Appointed(reader) || s.net.Newest().IsRecordNode(reader))
 }

@@ -15,7 +15,7 @@ import (
 
 // SliceOf returns reader if it may see at most a slice of s, and otherwise zero.
 func (s *Set) SliceOf(reader identity.ID) identity.ID {
-	if s.admitted == nil || s.admitted.Format == statement.Format1 || reader == s.admitted.Sender || s.net.Newest().IsRecordNode(reader) {
+	if s.admitted == nil || s.admitted.Format == statement.Format1 || reader == s.admitted.Sender || s.Appointed(reader) || s.net.Newest().IsRecordNode(reader) {
 		return identity.ID{}
 	}
 	return reader
@@ -23,7 +23,7 @@ func (s *Set) SliceOf(reader identity.ID) identity.ID {
 
 // IsFor reports whether r is as much of its record as a user is due.
 func (r *Record) IsFor(user identity.ID) bool {
-	return r.Slice == user || r.Slice == identity.ID{} && (user == r.Sender || r.Admitted.Format == statement.Format1)
+	return r.Slice == user || r.Slice == identity.ID{} && (user == r.Sender || r.Appointed(user) || r.Admitted.Format == statement.Format1)
 }
 
 // SeenBy returns what reader may see of s. For a recipient that is its slice: what
@@ -39,7 +39,7 @@ func (s *Set) seenBy(reader identity.ID, fellows fellowship) *Set {
 		return s
 	}
 	slice := NewSet(s.net, s.id)
-	for _, it := range s.withStamps(slices.Concat(s.frame().common, s.sliceOf(reader, fellows))) {
+	for _, it := range s.withStamps(s.withAppointments(slices.Concat(s.frame().common, s.sliceOf(reader, fellows)))) {
 		slice.put(it)
 	}
 	return slice
@@ -66,12 +66,14 @@ type parts struct {
 	termOf  map[*item]int
 	links   map[identity.ID][]identity.ID // by owner
 	owners  map[identity.ID][]identity.ID // by link
+
+	appointments map[identity.ID][]*item // by deputy
 }
 
 func partsOf(items []*item) parts {
 	p := parts{
 		about: map[identity.ID][]*item{}, members: map[string][]identity.ID{}, belongs: map[identity.ID][]string{},
-		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{},
+		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{}, appointments: map[identity.ID][]*item{},
 	}
 	p.terms, p.termOf = teamTerms(items)
 	for _, it := range items {
@@ -85,6 +87,9 @@ func partsOf(items []*item) parts {
 			subject = b.Revoked[0]
 		case statement.LinkClaim:
 			subject, p.links[it.owner], p.owners[it.author] = it.owner, append(p.links[it.owner], it.author), append(p.owners[it.author], it.owner)
+		case statement.Appointment:
+			p.appointments[b.Deputy.ID] = append(p.appointments[b.Deputy.ID], it)
+			continue
 		default:
 			p.common = append(p.common, it)
 			continue
@@ -206,6 +211,9 @@ func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own
 		teams[team], own[reader] = version, version
 	}
 	delete(own, s.admitted.Sender)
+	for deputy := range s.outline.deputies {
+		delete(own, deputy)
+	}
 	if common = sum(s.frame().common); delivered {
 		common[0] = deliveredMark
 	} else {

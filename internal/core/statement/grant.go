@@ -117,7 +117,12 @@ func (StripeRoots) Kind() signed.Kind { return "stripe" }
 
 // CheckTicket reports whether the sender named recipient.
 func (a *Admitted) CheckTicket(recipient identity.ID, sig identity.Signature) error {
-	return signed.Attach(a.Grant.Offer.Author, Ticket{Delivery: a.ID, Recipient: recipient}, sig).Verify(a.network)
+	return a.CheckTicketBy(a.Grant.Offer.Author, recipient, sig)
+}
+
+// CheckTicketBy reports whether author named recipient. Relays take only the sender's word for that.
+func (a *Admitted) CheckTicketBy(author identity.Card, recipient identity.ID, sig identity.Signature) error {
+	return signed.Attach(author, Ticket{Delivery: a.ID, Recipient: recipient}, sig).Verify(a.network)
 }
 
 // CheckPiece reports whether the sender signed the piece with hash for its place.

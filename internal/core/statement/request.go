@@ -113,7 +113,7 @@ func (a *Admitted) MayDecline(user identity.ID) bool {
 	return asked != nil && asked.By == user && a.Sender != user
 }
 
-// Declining returns the one statement by which an upload link's maker cancels a. Its number is
+// Declining returns the one statement by which a deputy or an upload link's maker cancels a. Its number is
 // fixed, since nothing outranks a cancellation, and the sender could use up all higher ones.
 func (a *Admitted) Declining() Cancellation { return Cancellation{Delivery: a.ID, Seq: 1} }
 
@@ -149,7 +149,7 @@ func (r *Requested) CheckStatement(body signed.Body) error {
 		} else if b.From.Hash() != r.Name {
 			return fault.Integrity.Errorf("the name is not the one that the upload link was made for")
 		}
-	case Amendment, Revoke, Version, Replacement:
+	case Amendment, Revoke, Version, Replacement, Appointment:
 		return fault.Integrity.Errorf("an upload link fixes the terms and the recipients of its delivery")
 	}
 	return nil

@@ -108,6 +108,8 @@ type Item struct {
 	Open     codec.List[signed.Message] `cbor:",omitempty"`
 	Standing []byte                     `cbor:",omitempty"` // an encoded record.Standing
 	Filing   []byte                     `cbor:",omitempty"` // an encoded record.Filing
+	// Deputation is what record.OpenDeputation takes.
+	Deputation *signed.Message `cbor:",omitempty"`
 	// Attachments may be some of the delivery's.
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
 	// ManyHomes is the node's note of that name.
@@ -122,6 +124,9 @@ func (i *Item) Bytes() int {
 		return 0
 	}
 	size := record.Bytes(i.Entries) + len(i.Standing) + len(i.Filing) + len(codec.Encode(i.Open))
+	if i.Deputation != nil {
+		size += len(codec.Encode(i.Deputation))
+	}
 	for _, data := range i.Attachments {
 		size += len(data)
 	}

@@ -114,6 +114,17 @@ func TestRelaysRefuseRevokedAndWithdrawnRecipients(t *testing.T) {
 	ct.Check(t, s.serve(carol, false))
 }
 
+func TestRelaysRefuseARemovedDeputy(t *testing.T) {
+	t.Parallel()
+	c, ctx := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "dora"}}), t.Context()
+	path, _ := ct.Package(t, 0, 1e5, 1)
+	ct.Check(t, c.User("alice").Run(ctx, "deputy", "add", "dora").Err())
+	s, dora := shelve(t, c, ct.Must(c.User("alice").Send(ctx, path, "bob"))(t).Delivery), actor(t, c.User("dora"))
+	s.await(dora, true)
+	ct.Check(t, c.User("alice").Run(ctx, "deputy", "remove", "dora").Err())
+	s.await(dora, false)
+}
+
 func TestAWithdrawnSendersKeyOpensNothing(t *testing.T) {
 	t.Parallel()
 	c, ctx := ct.Start(t, cluster.Options{Relays: 3, TimeScale: 10}), t.Context()

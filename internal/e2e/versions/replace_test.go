@@ -43,7 +43,7 @@ func TestEveryoneSeesThatADeliveryIsReplacedAndTheSenderSeesWhoHasWhich(t *testi
 		s.edit("report", v1.id, "--out", page)
 		html, table := string(ct.Must(os.ReadFile(page))(s)), string(ct.Must(os.ReadFile(strings.TrimSuffix(page, "html")+"csv"))(s))
 		equal(s, "the report names the later version", strings.Contains(html, "Who has which version") && strings.Contains(html, v2.id), true)
-		equal(s, "rows with version 2", strings.Count(table, ",1,"+v2.id+",2\r\n"), 1)
+		equal(s, "rows with version 2", strings.Count(table, ",1,"+v2.id+",2,,\r\n"), 1)
 	})
 }
 

@@ -26,6 +26,8 @@ type seat struct {
 	revokedAt int   // counts the revocations from 1; 0 while it is good
 	alone     bool  // a revocation that holds was of nobody else
 	terms     []int // of its team, in which it was named. One ends when all its members are revoked
+
+	deputyAdded, deputyRevoked bool
 }
 
 func (s *seat) good() bool { return s.revokedAt == 0 }
@@ -68,20 +70,23 @@ type delivery struct {
 	keep, expires        time.Duration
 	settled, expiresFrom time.Time // no later than when the two terms began
 	cancelled, released  bool
+	appointed            bool // the deputy has been given its keys
 	usedOnly             bool
 	withdrawn            map[string]bool // the model's
 }
 
 // A model is all that the sender has done, and what came of it.
 type model struct {
-	deliveries []*delivery
-	current    *delivery         // that the last send made or reported
-	contacts   map[string]string // people by name
-	withdrawn  map[string]bool
-	to         []house       // the send command's
-	keep       time.Duration // likewise
-	cut        int           // counts the edits of the files
-	now        time.Time     // just before the step
+	deliveries           []*delivery
+	current              *delivery         // that the last send made or reported
+	contacts             map[string]string // people by name
+	withdrawn            map[string]bool
+	to                   []house       // the send command's
+	keep                 time.Duration // likewise
+	cut                  int           // counts the edits of the files
+	now                  time.Time     // just before the step
+	deputed, everDeputed bool          // the sender has a deputy, or has had one
+	byDeputy             bool          // she takes the step
 }
 
 func (m *model) nameOf(who string) string {
@@ -245,7 +250,7 @@ func (m *model) send(again bool, keep time.Duration) int {
 		return exitUsage
 	}
 	m.keep = keep
-	m.current = &delivery{cut: m.cut, keep: keep, firstKeep: keep, downloads: map[string]*download{}, withdrawn: m.withdrawn}
+	m.current = &delivery{cut: m.cut, keep: keep, firstKeep: keep, downloads: map[string]*download{}, withdrawn: m.withdrawn, appointed: m.deputed}
 	m.deliveries = append(m.deliveries, m.current)
 	for _, h := range m.to {
 		m.add(h)
@@ -276,10 +281,10 @@ func (m *model) add(h house) int {
 	switch {
 	case d.released:
 		return exitFailed
-	case !fits(all):
+	case !fits(all), m.isAnothersLink(h):
 		return exitUsage
 	case h.kind == "link" && !anyGood(d.seatsIn(h)):
-		d.seats, d.settled = append(d.seats, &seat{house: h}), m.now
+		d.seats, d.settled = append(d.seats, &seat{house: h, deputyAdded: m.byDeputy}), m.now
 	}
 	var named []*seat
 	for _, who := range h.people() {
@@ -304,6 +309,7 @@ func (m *model) add(h house) int {
 	}
 	for _, s := range named {
 		s.terms = append(s.terms, term)
+		s.deputyAdded, s.deputyRevoked = m.byDeputy, false
 		if s.revokedAt, s.alone, d.settled = 0, false, m.now; !slices.Contains(d.seats, s) {
 			d.seats = append(d.seats, s)
 		}
@@ -338,7 +344,7 @@ func (m *model) revoke(name, who string) int {
 	alone := !slices.ContainsFunc(meant, func(s *seat) bool { return s != meant[0] && (s.holder == "" || s.holder != meant[0].holder) })
 	for _, s := range meant {
 		if s.good() {
-			s.revokedAt, d.settled = d.revocations, m.now
+			s.revokedAt, s.deputyRevoked, d.settled = d.revocations, m.byDeputy, m.now
 		}
 		if alone && !s.alone && !d.released {
 			s.alone, d.settled = true, m.now

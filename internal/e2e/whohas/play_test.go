@@ -103,6 +103,9 @@ func (p *play) setUp() (err error) {
 			return err
 		}
 	}
+	if err := p.joinDeputy(); err != nil {
+		return err
+	}
 	hook := map[string]string{"hook": "#!/bin/sh\n{ cat; echo; } >> \"$0.log\"\n"}
 	if err := errors.Join(p.write("", hook), p.write("blocked", map[string]string{"reel": "in the way"}), p.write("reel", files(0))); err != nil {
 		return err
@@ -150,6 +153,9 @@ func (p *play) applies(s step) bool {
 	if got := d.downloads[s.who]; s.how == "fails" && got != nil && got.state == "complete" && !p.mayReceive(s.who) {
 		return false // one who has signed may still check a folder
 	}
+	if p.withdrawn[sender] && (s.verb == "deputy" || s.byDeputy && s.verb != "cancel") {
+		return false
+	}
 	switch s.verb {
 	case "use link", "use first link":
 		return p.link(s) != nil
@@ -182,7 +188,7 @@ func (p *play) hurries(rest []step) bool {
 
 // take takes a step in the model and in the product, and reports whether the story can go on.
 func (p *play) take(s step) bool {
-	p.now = time.Now()
+	p.now, p.byDeputy = time.Now(), s.byDeputy
 	deadline, racing := p.dueNow()
 	racing = racing && len(p.deliveries) > 0
 	var ran cluster.Result
@@ -193,6 +199,8 @@ func (p *play) take(s step) bool {
 	case "withdraw":
 		p.withdrawn[s.who] = true
 		return p.exits(s, p.operate(p.ctx, "withdraw", p.inviteOf(s.who)), exitDone)
+	case "deputy":
+		return p.exits(s, p.run(sender, "deputy", s.how, p.idOf(deputy)), p.depute(s.how))
 	case "contact":
 		return p.rename(s)
 	case "receive", "use link", "use first link":
@@ -205,13 +213,15 @@ func (p *play) take(s step) bool {
 		}
 	}
 	args, want := p.command(s)
-	ran = p.run(sender, args...)
+	if ran = p.run(s.editor(), args...); s.byDeputy && !p.manages(p.current) {
+		return p.exits(s, ran, exitNotYours)
+	}
 	cameFirst := ran.Code == exitDone && slices.Contains(edits, s.verb) // since what exits 0 is in effect
 	if racing && time.Now().After(deadline) && !cameFirst {
 		p.undecided.Add(1) // either may have come first
 		return false
 	}
-	if p.withdrawn[sender] {
+	if p.withdrawn[sender] && !s.byDeputy {
 		return ran.Code != exitDone || p.find("a withdrawn sender's "+s.verb, "it exits 0")
 	}
 	before := len(p.deliveries)
@@ -308,13 +318,13 @@ func (p *play) learn(s step, ran cluster.Result, isNew bool) bool {
 func (p *play) rename(s step) bool {
 	for name, who := range maps.Clone(p.contacts) {
 		if name == s.name || who == s.who {
-			if delete(p.contacts, name); !p.exits(s, p.run(sender, "contact", "remove", name), exitDone) {
+			if delete(p.contacts, name); !p.editContacts(s, "remove", name) {
 				return false
 			}
 		}
 	}
 	p.contacts[s.name] = s.who
-	return p.exits(s, p.run(sender, "contact", "add", s.name, p.idOf(s.who)), exitDone)
+	return p.editContacts(s, "add", s.name, p.idOf(s.who))
 }
 
 // fetch has someone try to receive, and compares what arrives.

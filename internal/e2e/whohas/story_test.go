@@ -41,18 +41,22 @@ func (h house) String() string {
 
 // A step means the same wherever it stands, so that a story stays one when steps are left out.
 type step struct {
-	verb  string
-	who   string
-	name  string
-	house house
-	how   string
-	term  time.Duration
+	verb     string
+	who      string
+	name     string
+	house    house
+	how      string
+	term     time.Duration
+	byDeputy bool
 }
 
 func (s step) String() string {
 	text := fmt.Sprint(s.verb, " ", s.who, " ", s.name, " ", s.house, " ", s.how)
 	if s.verb == "keep" || s.verb == "expire" || s.how == "keep" {
 		text += " " + s.term.String()
+	}
+	if s.byDeputy {
+		text += " by the deputy"
 	}
 	return strings.Join(strings.Fields(text), " ")
 }
@@ -160,5 +164,6 @@ var stories = rapid.Custom(func(t *rapid.T) story {
 	for range 2 { // rapid's slices have five items on average, and it drops items best from those with no bounds
 		s.steps = append(s.steps, rapid.SliceOf(rapid.Custom(func(t *rapid.T) step { return drawStep(t, cast) })).Draw(t, "")...)
 	}
+	s.steps = withDeputy(t, s.steps)
 	return s
 })

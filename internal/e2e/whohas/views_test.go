@@ -32,6 +32,8 @@ type recipient struct {
 	Collected                 bool `json:"key_collected"`
 	Time                      time.Time
 	Team                      []recipient
+	AddedBy                   struct{ Member string } `json:"added_by"`
+	RevokedBy                 struct{ Member string } `json:"revoked_by"`
 }
 
 // compareViews reads all views at once. Each returns its first difference from the model, or "".
@@ -42,7 +44,7 @@ func (p *play) compareViews() {
 		read func() string
 	}{
 		{"status", p.viewStatus}, {"sent", p.viewSent}, {"the report", p.viewReport}, {"the proof", p.viewProof},
-		{"the page", p.viewPage}, {"the events", p.viewEvents}, {"inbox", p.viewInboxes},
+		{"the page", p.viewPage}, {"the events", p.viewEvents}, {"the deputy's sent", p.viewDeputy}, {"inbox", p.viewInboxes},
 	}
 	if p.withdrawn[sender] {
 		views = views[len(views)-1:]

@@ -89,7 +89,7 @@ func (c *Client) File(ctx context.Context, filing record.Filing) (wire.Filed, er
 	c = c.now()
 	all := c.newFilings()
 	if err := gather(ctx, c, round[wire.Filed]{what: "record the upload link", ask: calling(c, wire.RecordFile, filing), take: all.about(filing.ID())}); err != nil {
-		return wire.Filed{}, needsUpgrade(err)
+		return wire.Filed{}, needsUpgrade(err, "upload links")
 	}
 	return *all.links[filing.ID()], nil
 }
@@ -102,7 +102,7 @@ func (c *Client) Filings(ctx context.Context) (links []wire.Filed, _ error) {
 		what: "list the upload links", ask: calling(c, wire.RecordFilings, wire.None{}),
 		take: func(_ network.Peer, reply codec.List[wire.Filed]) error { return all.take(reply...) },
 	}); err != nil {
-		return nil, needsUpgrade(err)
+		return nil, needsUpgrade(err, "upload links")
 	}
 	for _, link := range all.links {
 		links = append(links, *link)
@@ -121,9 +121,9 @@ func (c *Client) Filing(ctx context.Context, id delivery.ID, link *identity.Key)
 	return *all.links[id], nil
 }
 
-func needsUpgrade(err error) error {
+func needsUpgrade(err error, feature string) error {
 	if errors.Is(err, transport.ErrOlder) {
-		return fault.WithHint(errors.New("this network's record nodes run an older baton, which has no upload links"), "ask the network's operator to upgrade them")
+		return fault.WithHint(errors.New("this network's record nodes run an older baton, which has no "+feature), "ask the network's operator to upgrade them")
 	}
 	return err
 }

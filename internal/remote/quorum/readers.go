@@ -22,7 +22,7 @@ func (c *Client) Readers(ctx context.Context, ids []delivery.ID, known func(deli
 		err := gather(ctx, c, round[wire.ReadersReply]{
 			what: "ask who may read", ask: calling(c, wire.RecordReaders, wire.ReadersRequest{Deliveries: batch, Owners: true}),
 			take: func(_ network.Peer, reply wire.ReadersReply) error {
-				if len(reply.Readers) != len(batch) || slices.ContainsFunc(reply.Readers, func(rs record.Readers) bool { return len(rs.Marks) > record.MaxMarks }) {
+				if len(reply.Readers) != len(batch) || slices.ContainsFunc(reply.Readers, func(rs record.Readers) bool { return rs.Len() > record.MaxMarks }) {
 					return errors.New("its reply does not fit the request")
 				}
 				for i, answer := range reply.Readers {

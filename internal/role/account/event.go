@@ -116,7 +116,7 @@ func (v Viewer) eventsOf(s Status, line int, h History, add func(bool, Event, fu
 		if about.State == record.Failed && kind == RecipientFailed || about.State == record.Revoked && kind == Revoked {
 			turn += "t" + strconv.FormatInt(about.Time.UnixMilli(), 10)
 		}
-		if about.Name, about.Team = house.Name, house.Team; s.From != v.ID { // the sender has named its links and teams
+		if about.Name, about.Team = house.Name, house.Team; !v.Manages(s) { // the sender has named its links and teams
 			about.Name = v.Contacts.NameOf(about.ID)
 		}
 		return Event{Kind: kind, Status: s, About: &about, Turn: turn}

@@ -17,6 +17,7 @@ func (v Viewer) houses(r *record.Record) []Recipient {
 			ID: cmp.Or(named.Owner, named.ID), Name: cmp.Or(named.Link, v.Contacts.NameOf(named.ID)), Member: named.Member,
 			Link: named.Link != "", Owner: named.Owner, State: named.State, Standing: standingOf(named), Percent: 100 * named.Step / statement.ProgressSteps,
 			Collected: named.Collected, Time: named.Time, Revoked: named.Revoked, RevokedAt: named.RevokedWhen, Added: named.Added(), LinkLapses: r.LinkLapses(named),
+			AddedBy: v.deputyParty(r, named.AddedBy), RevokedBy: v.deputyParty(r, named.RevokedBy),
 		}
 		if named.State == record.Failed {
 			line.Reason, line.ReasonText = named.Failure, named.Failure.Explain()
@@ -59,7 +60,8 @@ func teamLine(name string, members []Recipient) Recipient {
 		line.Member = ""
 	}
 	if line.Revoked { // the team is out since its last member is
-		line.RevokedAt = slices.MaxFunc(members, func(a, b Recipient) int { return a.RevokedAt.Compare(b.RevokedAt) }).RevokedAt
+		last := slices.MaxFunc(members, func(a, b Recipient) int { return a.RevokedAt.Compare(b.RevokedAt) })
+		line.RevokedAt, line.RevokedBy = last.RevokedAt, last.RevokedBy
 	}
 	line.Collected = slices.ContainsFunc(members, func(r Recipient) bool { return r.Collected })
 	line.Withdrawn = line.Standing != record.Complete && line.Standing != record.Revoked &&

@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/disk"
@@ -74,7 +75,16 @@ func (a *Account) keepKnown(kept known, catalog quorum.Catalog, statuses []known
 // renamed returns s with the names that v has now.
 func (v Viewer) renamed(s Status) Status {
 	s.FromName = v.Contacts.NameOf(s.From)
+	rename := func(p *Party) {
+		if p.ID != (identity.ID{}) {
+			p.Name = v.Contacts.NameOf(p.ID)
+		}
+	}
+	rename(&s.CancelledBy)
+	rename(&s.TermsBy)
 	s.eachPerson(func(r *Recipient) {
+		rename(&r.AddedBy)
+		rename(&r.RevokedBy)
 		if !r.Link {
 			r.Name = v.Contacts.NameOf(r.ID)
 		}

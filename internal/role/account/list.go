@@ -27,10 +27,10 @@ func (a *Account) Inbox(ctx context.Context) ([]Status, error) {
 	return slices.DeleteFunc(all, func(s Status) bool { return s.Mine == "" }), err
 }
 
-// Sent returns the deliveries that the user sent, oldest first.
+// Sent returns the deliveries that the user sent or is a deputy for, oldest first.
 func (a *Account) Sent(ctx context.Context) ([]Status, error) {
 	all, err := a.Deliveries(ctx)
-	return slices.DeleteFunc(all, func(s Status) bool { return s.From != a.Home.Key.ID() }), err
+	return slices.DeleteFunc(all, func(s Status) bool { return s.From != a.Home.Key.ID() && !s.AsDeputy }), err
 }
 
 // Deliveries returns all that the user sent or is named in, oldest first.
@@ -107,6 +107,9 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	}
 	slices.SortFunc(all, Older)
 	a.markStalled(ctx, all...)
+	if err == nil {
+		err = persist(ctx, func() error { return a.markFormer(ctx, all) })
+	}
 	return all, err
 }
 

@@ -19,6 +19,7 @@ const (
 	Added        EventKind = "added"
 	TermsChanged EventKind = "terms_changed"
 	Widened      EventKind = "widened"
+	DeputyAdded  EventKind = "deputy_added"
 	LinkUsed     EventKind = "link_used"
 	FetchedAgain EventKind = "fetched_again"
 	NewVersion   EventKind = "new_version"
@@ -38,8 +39,9 @@ const (
 
 // A Party is a key, with the viewer's name for it and the name in its invite.
 type Party struct {
-	ID           identity.ID
-	Name, Member string
+	ID     identity.ID `json:"id"`
+	Name   string      `json:"name,omitempty"`
+	Member string      `json:"member,omitempty"`
 }
 
 // An Action is one signed thing that somebody did to a delivery.
@@ -76,12 +78,12 @@ func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all 
 	return all, nil
 }
 
-// turnOf puts the offer first, then the edits as their signers numbered them, and then what recipients signed.
+// turnOf puts the offer first, then the edits as their signers numbered them, and then the rest.
 func turnOf(act record.Act) int {
 	switch act.Body.(type) {
 	case statement.Offer:
 		return 0
-	case statement.LinkClaim, statement.Collected, statement.Progress, statement.Failed, statement.Complete:
+	case statement.Appointment, statement.LinkClaim, statement.Collected, statement.Progress, statement.Failed, statement.Complete:
 		return record.MaxSeq + 1
 	}
 	return act.Seq
@@ -104,6 +106,8 @@ func (s *chronicle) date(act record.Act, noted time.Time) Action {
 	isEdit := turnOf(act) <= record.MaxSeq
 	if isEdit {
 		earliest = s.edited
+	} else if _, appoints := act.Body.(statement.Appointment); appoints {
+		earliest = record.Claimed(s.record.Admitted.Time)
 	} else if s.handedOff.After(earliest) {
 		earliest = s.handedOff
 	}
@@ -152,6 +156,8 @@ func (s *chronicle) tell(act record.Act, a Action) (all []Action) {
 			name(Revoked, id)
 		}
 		return all
+	case statement.Appointment:
+		a.Kind, a.Whom = DeputyAdded, s.party(b.Deputy.ID)
 	case statement.Offer:
 		a.Kind, a.Expires, a.Keep, a.Holders = Offered, &b.Expires, &b.Keep, b.Holders
 	case statement.Certificate:
@@ -190,6 +196,9 @@ func (s *chronicle) tell(act record.Act, a Action) (all []Action) {
 }
 
 func (s *chronicle) party(id identity.ID) Party {
+	if s.record.Appointed(id) {
+		return s.deputyParty(s.record, id)
+	}
 	p := Party{ID: id, Name: s.Contacts.NameOf(id)}
 	line, named := s.record.Line(id)
 	if !named {
@@ -197,7 +206,7 @@ func (s *chronicle) party(id identity.ID) Party {
 	}
 	if p.Member = line.Member; id == s.record.Sender {
 		p.Member = s.record.SenderName
-	} else if s.ID == s.record.Sender { // who has named its links
+	} else if s.ID == s.record.Sender || s.record.Appointed(s.ID) { // who has named its links
 		p.Name = cmp.Or(p.Name, line.Link)
 	}
 	return p

@@ -43,8 +43,13 @@ type Status struct {
 	Standing record.State `json:"standing"`
 	// Cancelled says that it was cancelled before any release. If it was delivered it stays so, and only the data goes.
 	Cancelled bool `json:"cancelled,omitempty"`
-	// Declined says that the maker of its upload link has done that. Otherwise the sender has.
+	// Declined says that the maker of its upload link has done that. Otherwise the sender or a deputy has.
 	Declined bool `json:"declined,omitempty"`
+	// AsDeputy says that the viewer is a deputy of the sender, and may change it.
+	AsDeputy bool `json:"as_deputy,omitempty"`
+	// CancelledBy is the deputy who has cancelled it, and TermsBy the one who has last changed Expires or KeepSeconds. Each is zero for the sender.
+	CancelledBy Party `json:"cancelled_by,omitzero"`
+	TermsBy     Party `json:"terms_by,omitzero"`
 
 	Offered        time.Time `json:"offered"`
 	HandedOff      time.Time `json:"handed_off,omitzero"`
@@ -81,6 +86,9 @@ type Recipient struct {
 	Revoked   bool                  `json:"revoked,omitempty"` // also if it has signed
 	Added     time.Time             `json:"added,omitzero"`    // when it was last named
 	RevokedAt time.Time             `json:"revoked_at,omitzero"`
+	// AddedBy and RevokedBy are the deputies who did that. Each is zero for the sender.
+	AddedBy   Party `json:"added_by,omitzero"`
+	RevokedBy Party `json:"revoked_by,omitzero"`
 	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
 	Standing record.RecipientState `json:"standing"`
 	// Reason says why one who has failed did so, and ReasonText says that in words.
@@ -122,6 +130,7 @@ func (v Viewer) Status(r *record.Record) Status {
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r), Request: OriginOf(r), Lineage: LineageOf(r.Lineage),
+		AsDeputy: r.Appointed(v.ID), CancelledBy: v.deputyParty(r, r.CancelledBy), TermsBy: v.deputyParty(r, r.TermsBy),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()

@@ -22,16 +22,21 @@ func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record)
 }
 
 func (a *Account) withWithdrawals(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
-	s := viewer.Status(r)
+	one := []Status{viewer.Status(r)}
+	if err := a.Progress.Retry(ctx, func() error { return a.markFormer(ctx, one) }); err != nil {
+		return Status{}, err
+	}
+	s := one[0]
 	a.markStalled(ctx, s)
 	var others []identity.ID
-	if r.Sender == viewer.ID {
+	if viewer.Manages(s) {
 		for _, recipient := range r.Recipients {
 			if recipient.Pending() && recipient.Signer() != (identity.ID{}) {
 				others = append(others, recipient.Signer())
 			}
 		}
-	} else {
+	}
+	if r.Sender != viewer.ID {
 		others = append(others, r.Sender)
 	}
 	if len(others) == 0 || a.Home.Guest() {

@@ -54,6 +54,7 @@ func (s *session) newCensus(ctx context.Context, window *holder.Window) (*census
 	if err != nil {
 		return nil, err
 	}
+	s.looks = true
 	me, _ := s.line(rec)
 	s.record, s.geometry = rec, rec.Admitted.Geometry
 	if s.Home.Key.ID() != rec.Sender {

@@ -27,6 +27,9 @@ func inSession[T any](ctx context.Context, opts Options, work func(*session) (T,
 // line returns the user's entry in rec to act as: the first that is not revoked and whose key this home has,
 // or else [record.Record.Recipient]. A user may be named by id, and own links too.
 func (s *session) line(rec *record.Record) (_ record.Recipient, named bool) {
+	if deputy, is := s.deputysLine(rec); is {
+		return deputy, true
+	}
 	lines := rec.Lines(s.Home.Key.ID())
 	for _, line := range lines {
 		if len(lines) > 1 && !line.Revoked && s.hasKeyOf(line) {
@@ -34,6 +37,13 @@ func (s *session) line(rec *record.Record) (_ record.Recipient, named bool) {
 		}
 	}
 	return rec.Recipient(s.Home.Key.ID())
+}
+
+// deputysLine returns the ticket and the keys with which a deputy looks at a delivery, unless she can do so as a recipient.
+func (s *session) deputysLine(rec *record.Record) (_ record.Recipient, is bool) {
+	deputy, appointed := rec.Deputy(s.Home.Key.ID())
+	me, named := rec.Recipient(s.Home.Key.ID())
+	return record.Recipient{Recipient: deputy.Recipient, State: record.Waiting}, s.looks && appointed && (!named || me.Revoked)
 }
 
 func (s *session) hasKeyOf(line record.Recipient) bool {

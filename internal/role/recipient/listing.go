@@ -19,6 +19,7 @@ func Preview(ctx context.Context, opts Options) (*listing.Listing, error) {
 }
 
 func (s *session) preview(ctx context.Context) (*listing.Listing, error) {
+	s.looks = true
 	if err := s.load(ctx); err != nil {
 		return nil, err
 	}

@@ -28,6 +28,7 @@ type session struct {
 	finder *finder
 	named  *identity.Key     // the key that the sender has named: the user's, or its link's
 	relays *transport.Client // proves named, unless the sender is withdrawn
+	looks  bool              // it fetches no contents, so a deputy may run it
 	clock  *follow.Clock     // dates its statements
 
 	// Set by load.
@@ -160,6 +161,10 @@ func (s *session) barred(rec *record.Record, err error) error {
 		return nil //nolint:nilerr // see above
 	}
 	me, _ := rec.Recipient(s.Home.Key.ID())
+	if deputy, is := s.deputysLine(rec); is {
+		s.seen.Store(&deputy)
+		return nil
+	}
 	switch s.seen.Store(&me); {
 	case me.Revoked:
 		return revoked(rec)
@@ -182,6 +187,8 @@ func ended(rec *record.Record) error {
 	switch {
 	case rec.State == record.Cancelled && rec.Declined:
 		why = "was cancelled by the maker of its upload link"
+	case rec.State == record.Cancelled && rec.CancelledBy != identity.ID{}:
+		why = "was cancelled by its sender's deputy"
 	case rec.State == record.Cancelled:
 		why = "was cancelled by its sender"
 	case rec.State == record.Expired:

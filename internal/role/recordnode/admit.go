@@ -101,7 +101,7 @@ func (n *node) consider(offer admission.Offer) error {
 // vote. b has the proposals open, and they are borne out by the attachments.
 func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 	offer := toAdmit(b.Set.ID(), b.Set.Admitted().Offer)
-	if n.store.isWithdrawn(offer.Invite) {
+	if n.store.isWithdrawn(offer.Invite) && !deputyCancels(b.Set, request) {
 		return errWithdrawn
 	}
 	if err := n.checkNames(request.Proposals); err != nil {

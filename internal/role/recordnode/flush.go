@@ -157,6 +157,7 @@ func (t *txn) putSet(set, before *record.Set, o derived) {
 		for _, row := range rowsOfUse(set) {
 			t.put(row.bucket, row.key, row.value)
 		}
+		t.putAppointed(set)
 		for _, party := range set.Parties() {
 			if key := join(party[:], id[:]); t.tx.Bucket(partiesBucket).Get(key) == nil {
 				t.put(partiesBucket, key, marked)

@@ -61,8 +61,9 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 func listed(tx *bolt.Tx, party identity.ID, request wire.ListRequest) iter.Seq2[delivery.ID, digest.Hash] {
 	prefix := request.Prefix
 	return func(yield func(delivery.ID, digest.Hash) bool) {
+		hidden := hiddenFrom(tx, party)
 		for id, row := range scan(tx.Bucket(partiesBucket), party[:], join(request.After[:], marked)) {
-			if prefix == "" && bytes.Equal(row, unlisted) {
+			if prefix == "" && bytes.Equal(row, unlisted) || hidden[delivery.ID(id)] {
 				continue
 			}
 			summed := len(row) == summaryBytes

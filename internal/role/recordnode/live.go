@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
+	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
@@ -42,8 +43,9 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 }
 
 func newLiveRow(tx *bolt.Tx, b record.Ballot, r *record.Record) *liveRow {
+	acts := func(deputy identity.ID) bool { return actsFor(tx, r.Sender, deputy) }
 	return &liveRow{
-		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx))),
+		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx), acts)),
 		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: b.ToAdopt(), Unpledged: !b.Ending(), Expected: expected(r),
 	}
 }

@@ -140,6 +140,8 @@ func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, ad
 		return n.checkStanding(peer, key, item.Standing)
 	case item.Filing != nil:
 		return n.checkFiling(key, item.Filing)
+	case item.Deputation != nil:
+		return n.checkDeputation(key, *item.Deputation)
 	case !adopt:
 		item.Open, item.ManyHomes = nil, false
 	}

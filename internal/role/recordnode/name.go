@@ -8,11 +8,15 @@ import (
 	"baton/internal/core/wire"
 )
 
-// checkNames is checkName for each of the namings among proposals.
+// checkNames is checkName for each of the namings and appointments among proposals.
 func (n *node) checkNames(proposals []signed.Message) error {
 	for _, m := range proposals {
 		if naming, err := signed.Decode[statement.Recipients](m); err == nil {
 			if err := n.checkName(naming.Member, naming.Named[0].ID); err != nil {
+				return err
+			}
+		} else if appointment, err := signed.Decode[statement.Appointment](m); err == nil {
+			if err := n.checkName(appointment.Member, appointment.Deputy.ID); err != nil {
 				return err
 			}
 		}

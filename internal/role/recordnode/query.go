@@ -74,7 +74,7 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 		return b, err
 	}
 	indexed := tx.Bucket(indexBucket).Get(id[:])
-	if len(entries) == 0 && (indexed == nil || tx.Bucket(standingsBucket).Get(id[:]) != nil || get(tx, filingsBucket, id[:]) != nil) { // a caller may name any item's key
+	if len(entries) == 0 && (indexed == nil || tx.Bucket(standingsBucket).Get(id[:]) != nil || get(tx, filingsBucket, id[:]) != nil || get(tx, deputationsBucket, id[:]) != nil) { // a caller may name any item's key
 		return b, nil
 	}
 	names := func(sum digest.Hash) bool { return bytes.Equal(sum[:], indexed) }
@@ -234,6 +234,10 @@ func (s *store) item(key digest.Hash, request wire.ItemsRequest) (*wire.Item, er
 			return &wire.Item{Standing: bytes.Clone(standing)}, nil
 		} else if filing := get(tx, filingsBucket, key[:]); filing != nil {
 			return &wire.Item{Filing: bytes.Clone(filing)}, nil
+		} else if d, err := deputationIn(tx, key); err != nil {
+			return nil, err
+		} else if d != nil {
+			return &wire.Item{Deputation: &d.Signed}, nil
 		}
 		b, err := s.ballotIn(tx, delivery.ID(key))
 		if err != nil || b.Set.Len() == 0 {

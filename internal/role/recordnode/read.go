@@ -39,7 +39,7 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	if request.Collected != nil {
 		return n.collect(ctx, from, request)
 	}
-	b, err := n.store.ballot(request.Delivery)
+	b, err := n.store.ballotFor(request.Delivery, from)
 	if err != nil {
 		return wire.Attachment{}, err
 	}
@@ -61,6 +61,8 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	}
 	if err := r.MayFetch(from, request.Hash); err != nil {
 		return wire.Attachment{}, wire.Forbidden.Refuse(err.Error())
+	} else if err := n.store.checkDeputysKey(r, from, request.Hash); err != nil {
+		return wire.Attachment{}, err
 	}
 	data, err := n.store.attachment(request.Delivery, request.Hash)
 	if err == nil && data == nil {

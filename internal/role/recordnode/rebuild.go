@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 )
@@ -59,6 +60,10 @@ func (s *store) unsoundRows(tx *bolt.Tx, item []byte) (unsound []derivedRow, _ e
 		return nil, err
 	} else if filing != nil {
 		rows = rowsOfFiling(*filing)
+	} else if d, err := deputationIn(tx, digest.Hash(item)); err != nil {
+		return nil, err
+	} else if d != nil {
+		rows = append(rows, rowOfDeputation(*d))
 	} else {
 		b, err := s.ballotIn(tx, delivery.ID(item))
 		if err != nil {
@@ -91,7 +96,7 @@ func rowsOfStanding(s record.Standing) (rows []derivedRow) {
 
 func rowsOfSet(set *record.Set) (rows []derivedRow) {
 	id, summary := set.ID(), set.Summary()
-	rows = rowsOfUse(set)
+	rows = append(rowsOfUse(set), rowsOfAppointed(set)...)
 	for _, party := range set.Parties() {
 		rows = append(rows, derivedRow{partiesBucket, join(party[:], id[:]), marked, nil})
 	}

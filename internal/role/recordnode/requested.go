@@ -157,11 +157,6 @@ func (t *txn) checkHandoff(set *record.Set, proposals []signed.Message) error {
 	return nil
 }
 
-// declines reports whether request is from the maker of a's upload link, and puts only a statement of her own to the vote.
-func declines(a *statement.Admitted, from identity.ID, request wire.VoteRequest) bool {
-	return a.MayDecline(from) && len(request.Proposals) == 1 && request.Proposals[0].Author.ID() == from
-}
-
 // retracted reports whether a delivery came by an upload link that is revoked.
 func (t *txn) retracted(a *statement.Admitted) bool {
 	asked := a.Requested()

@@ -162,6 +162,10 @@ func (s *store) signedIn(tx *bolt.Tx, key []byte) (messages []signed.Message, _ 
 		return nil, err
 	} else if filing != nil {
 		return filing.Statements(), nil
+	} else if d, err := deputationIn(tx, digest.Hash(key)); err != nil {
+		return nil, err
+	} else if d != nil {
+		return []signed.Message{d.Signed}, nil
 	}
 	value := tx.Bucket(standingsBucket).Get(key)
 	if value == nil {

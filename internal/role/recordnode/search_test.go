@@ -51,6 +51,7 @@ var moves = map[string]func(*story){
 	"name people": (*story).namePeople, "name links": (*story).nameLinks, "claim": (*story).claim, "revoke": (*story).revoke,
 	"change terms": (*story).changeTerms, "seal": (*story).seal, "certify": (*story).certify, "sign": (*story).sign,
 	"cancel": (*story).cancel, "reuse numbers": (*story).reuseNumbers, "show saved votes": (*story).showSaved,
+	"appoint": (*story).appoint, "edit as a deputy": (*story).editAsDeputy, "depute": (*story).depute,
 	"join": (*story).join, "join again": (*story).join, "unseat": (*story).unseat, "withdraw the invite key": (*story).withdrawGuild, "gossip": (*story).gossip,
 }
 
@@ -65,7 +66,7 @@ func TestSearchOfMerges(t *testing.T) {
 				kinds = append(kinds, kind)
 			}
 		}
-		for _, move := range []string{"name people", "name links", "seal", "certify"} {
+		for _, move := range []string{"name people", "name links", "appoint", "seal", "certify"} {
 			if !s.seldom("does not " + move) {
 				moves[move](s)
 			}
@@ -135,7 +136,7 @@ func (s *story) facts(n *node) map[digest.Hash]fact {
 	if set := s.ballot(n).Set; set.Len() > 0 {
 		all[digest.Hash(s.d.ID)] = fact{statements: set.Digest()}
 	}
-	keys := []digest.Hash{standingKey(s.inviter.Serial)}
+	keys := append(s.deputationKeys(), standingKey(s.inviter.Serial))
 	for seat := range fewSeats {
 		keys = append(keys, standingKey(s.inviter.Serial.Seat(seat)))
 	}
@@ -143,6 +144,10 @@ func (s *story) facts(n *node) map[digest.Hash]fact {
 	need(s.t, "read the standings", err)
 	for i, item := range reply.Items {
 		if item == nil {
+			continue
+		}
+		if item.Deputation != nil {
+			all[keys[i]] = fact{statements: item.Deputation.Hash()}
 			continue
 		}
 		standing, err := codec.Decode[record.Standing](item.Standing)
@@ -247,6 +252,11 @@ func (s *story) checkDerived(n *node) {
 	_, err = query(n.store, func(tx *bolt.Tx) (none struct{}, _ error) {
 		if live := get(tx, liveBucket, s.d.ID[:]); r.Release == nil && !bytes.Equal(live, codec.Encode(newLiveRow(tx, b, r))) {
 			return none, errors.New("the live row")
+		}
+		for _, deputy := range fresh.Deputies() {
+			if versionIn(tx, s.d.ID[:], deputy.ID) != fresh.Sum() || (get(tx, appointedBucket, join(deputy.ID[:], s.d.ID[:])) != nil) != fresh.OnlyAppointed(deputy.ID) {
+				return none, errors.New("a deputy's row")
+			}
 		}
 		for reader, version := range want {
 			if !bytes.Equal(get(tx, versionsBucket, join(s.d.ID[:], reader[:])), version[:]) {

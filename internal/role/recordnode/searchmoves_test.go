@@ -144,7 +144,7 @@ func (s *story) propose(statements []signed.Message) {
 	for batch := range slices.Chunk(statements, statement.MaxRecipients) {
 		votes := make([][]signed.Message, len(batch))
 		for _, n := range asked {
-			reply, _ := within(wire.RecordVote, n.vote, s.d.Sender.ID(), wire.VoteRequest{Delivery: s.d.ID, Proposals: batch, Attachments: attachments})
+			reply, _ := within(wire.RecordVote, n.vote, batch[0].Author.ID(), wire.VoteRequest{Delivery: s.d.ID, Proposals: batch, Attachments: attachments})
 			for i, vote := range reply.Votes {
 				votes[i] = append(votes[i], vote)
 			}

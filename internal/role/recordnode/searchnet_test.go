@@ -64,6 +64,8 @@ func (s *stage) mergeCalls(at *atomic.Pointer[node]) *http.ServeMux {
 		for i, item := range reply.Items {
 			if key := s.spoiled.Load(); key != nil && *key == request.Keys[i] && item.Standing != nil {
 				item.Standing[len(item.Standing)-1] ^= 1
+			} else if key != nil && *key == request.Keys[i] && item.Deputation != nil {
+				item.Deputation.Signature[0] ^= 1
 			} else if key != nil && *key == request.Keys[i] {
 				item.Entries[len(item.Entries)-1].Statement.Signature[0] ^= 1
 			}

@@ -50,7 +50,7 @@ func (n *node) keepShare(view *wire.ViewReply) {
 // show gives a stranger what it gives for a delivery that does not exist, and a
 // recipient its slice.
 func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRequest) (reply wire.ViewReply, _ *record.Set, _ error) {
-	b, err := n.store.ballot(request.Delivery)
+	b, err := n.store.ballotFor(request.Delivery, reader)
 	if err != nil {
 		return reply, nil, err
 	}
@@ -58,7 +58,7 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
 		reply.Held = b.Held(n.store.clock.now())
 	}
-	if request.Open && set.Len() > 0 && set.Admitted().Sender == reader {
+	if request.Open && set.Len() > 0 && (set.Admitted().Sender == reader || set.Appointed(reader)) {
 		reply.Open = b.Unsettled()
 	}
 	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: set.SliceOf(reader), Epoch: n.now().Epoch}
@@ -122,7 +122,7 @@ func (n *node) list(ctx context.Context, from identity.ID, request wire.ListRequ
 
 // enclose adds what a recipient needs before it can ask a relay for anything.
 func (n *node) enclose(reply *wire.ListReply, reader identity.ID, r *record.Record) (err error) {
-	if r == nil || r.Certificate == nil || r.Release != nil || reader == r.Sender || r.MayFetch(reader, r.Seal.LotRoots) != nil {
+	if r == nil || r.Certificate == nil || r.Release != nil || reader == r.Sender || r.Appointed(reader) || r.MayFetch(reader, r.Seal.LotRoots) != nil {
 		return nil
 	}
 	g := r.Admitted.Geometry

@@ -70,10 +70,10 @@ func (n *node) checkAuthors(from identity.ID, own, verified *record.Set) error {
 
 var errVoidLink = fmt.Errorf("%w: the network's operator has withdrawn its sender's invite", record.ErrConflict)
 
-// checkClaim refuses a withdrawn owner, and a link that had no owner when its sender was withdrawn.
+// checkClaim refuses a withdrawn owner, and a link that had no owner when its sender or its maker was withdrawn.
 func (n *node) checkClaim(r *record.Record, link, owner identity.ID) error {
 	if line, _ := r.Recipient(link); line.Owner == (identity.ID{}) {
-		if err := n.refuseWithdrawn(errVoidLink, r.Sender); err != nil {
+		if err := cmp.Or(n.refuseWithdrawn(errVoidLink, r.Sender), n.refuseWithdrawn(errVoidRequest, line.AddedBy)); err != nil {
 			return err
 		}
 	}
@@ -99,10 +99,12 @@ func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
 
 // review has the commit look again at the live deliveries of an invite's user.
 func (t *txn) review(invite []byte) {
-	user := t.tx.Bucket(claimsBucket).Get(invite)
-	if user == nil {
-		return
+	if user := t.tx.Bucket(claimsBucket).Get(invite); user != nil {
+		t.reviewUser(user)
 	}
+}
+
+func (t *txn) reviewUser(user []byte) {
 	for id := range scan(t.tx.Bucket(partiesBucket), user, nil) {
 		if t.tx.Bucket(liveBucket).Get(id) != nil {
 			t.recount[delivery.ID(id)] = true

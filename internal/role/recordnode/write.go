@@ -123,7 +123,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 	if err != nil {
 		return wire.Votes{}, err
 	}
-	if a := verified.Admitted(); a == nil || a.Sender != from && !declines(a, from, request) && !n.now().IsRecordNode(from) {
+	if a := verified.Admitted(); a == nil || a.Sender != from && !bringsOwn(verified, from, request) && !n.now().IsRecordNode(from) {
 		return wire.Votes{}, errNotYours
 	}
 	cast := func(b record.Ballot, now time.Duration) (_ record.Ballot, err error) {
@@ -145,7 +145,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		return wire.Votes{}, err
 	}
 	err = n.store.update(ctx, func(t *txn) error {
-		if err := t.checkHandoff(b.Set, request.Proposals); err != nil {
+		if err := cmp.Or(t.checkDeputies(b.Set, from, request.Proposals), t.checkHandoff(b.Set, request.Proposals)); err != nil {
 			return err
 		}
 		if err := t.edit(id, func(b record.Ballot) (record.Ballot, error) { return cast(b, t.now) }); err != nil {

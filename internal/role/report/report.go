@@ -57,11 +57,13 @@ const pageStart = "<!doctype html>\n<meta charset=\"utf-8\">\n<meta name=\"gener
 var pageText string
 
 var page = template.Must(template.New("report").Funcs(template.FuncMap{
-	"text":    printable.Text,
-	"when":    when,
-	"outcome": outcome,
-	"called":  called,
-	"comma":   humanize.Comma,
+	"text":     printable.Text,
+	"when":     when,
+	"outcome":  outcome,
+	"called":   called,
+	"by":       by,
+	"isDeputy": isDeputy,
+	"comma":    humanize.Comma,
 	"size": func(n int64) string {
 		return fmt.Sprintf("%s (%s bytes)", humanize.Bytes(uint64(n)), humanize.Comma(n))
 	},
@@ -94,10 +96,20 @@ func called(member, name string, id identity.ID) string {
 	return printable.Text(cmp.Or(member, name, id.Short()+"…"))
 }
 
+func isDeputy(editor account.Party) bool { return editor != account.Party{} }
+
+// by names who has made an edit: a deputy, or for the zero value the sender.
+func by(deputy account.Party) string {
+	if !isDeputy(deputy) {
+		return "the sender"
+	}
+	return called(deputy.Member, deputy.Name, deputy.ID) + ", a deputy of the sender"
+}
+
 func outcome(r account.Recipient) string {
 	var text string
 	if r.SignedThoughRevoked() {
-		return "Revoked by the sender. This key took the package and signed, which does not count. Its receipt is of " + when(r.Time)
+		return "Revoked by " + by(r.RevokedBy) + ". This key took the package and signed, which does not count. Its receipt is of " + when(r.Time)
 	}
 	switch r.Standing {
 	case record.Complete:
@@ -110,7 +122,7 @@ func outcome(r account.Recipient) string {
 			text += " (" + r.ReasonText + ")"
 		}
 	case record.Revoked:
-		text = "Revoked by the sender"
+		text = "Revoked by " + by(r.RevokedBy)
 	default:
 		text = "Not signed"
 	}

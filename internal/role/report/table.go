@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/csv"
 	"regexp"
 	"strconv"
@@ -19,7 +20,7 @@ const tableStart = byteOrderMark + "delivery,title,root,bytes,sender_id,sender_n
 	"recipient_id,recipient_name,recipient_state,percent,key_collected,signed_utc"
 
 // laterColumns are those that a table of the first version lacks.
-const laterColumns = ",sender_member,recipient_member,recipient_kind,version,replaced_by,recipient_has_version\r\n"
+const laterColumns = ",sender_member,recipient_member,recipient_kind,version,replaced_by,recipient_has_version,added_by_deputy,revoked_by_deputy\r\n"
 
 // CSV returns a row for each recipient. After a team's come those of its other members
 // who may have the files. No cell can act as a formula.
@@ -69,7 +70,7 @@ func (r Report) row(to account.Recipient, kind string) []string {
 		r.Delivery.String(), cell(r.Title), r.Root, strconv.FormatInt(r.Bytes, 10),
 		r.From.String(), cell(r.FromName), stamp(r.HandedOff), string(r.Standing),
 		to.ID.String(), cell(to.Name), string(to.Standing), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), stamp(signed),
-		cell(r.FromMember), cell(to.Member), kind, number(r.Version), replacedBy, number(to.HasVersion),
+		cell(r.FromMember), cell(to.Member), kind, number(r.Version), replacedBy, number(to.HasVersion), deputyCell(to.AddedBy), deputyCell(to.RevokedBy),
 	}
 }
 
@@ -79,6 +80,14 @@ func number(version int) string {
 		return ""
 	}
 	return strconv.Itoa(version)
+}
+
+// deputyCell is a deputy's name in the network, or else her id. It is empty for the sender.
+func deputyCell(editor account.Party) string {
+	if !isDeputy(editor) {
+		return ""
+	}
+	return cell(cmp.Or(editor.Member, editor.ID.String()))
 }
 
 func kind(r account.Recipient) string {

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/admission"
 	"baton/internal/core/codec"
+	"baton/internal/core/crypt"
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -51,7 +52,10 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 		r.Log.Debug("the offer is on record")
 		return nil, r.beat(ctx)
 	case upload.Name:
-		return upload.Named{}, r.nameRecipients(ctx)
+		if err := r.nameRecipients(ctx); err != nil {
+			return upload.Named{}, err
+		}
+		return upload.Named{}, r.appointDeputies(ctx)
 	case upload.Greet:
 		r.greet(ctx, j.Roster)
 		return nil, nil //nolint:nilnil // it has no event
@@ -115,7 +119,8 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	if err := r.lookUp(ctx, missing); err != nil {
 		return err
 	}
-	named, err := nameOnce(r.Home, r.senderName(), a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users), r.editor().now(ctx, nil))
+	by := issuer{crypt.PackageKey(r.Home.Key, a.Salt), r.senderName()}
+	named, err := nameOnce(r.Home, by, a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users), r.editor().now(ctx, nil))
 	if err != nil {
 		return err
 	}

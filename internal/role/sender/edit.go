@@ -24,7 +24,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// An Editor changes the user's own deliveries, with no new upload. Each method
+// An Editor changes the deliveries that the user sent or is a deputy for, with no new upload. Each method
 // returns once the change is in effect, and waits out passing trouble until ctx
 // ends. Repeating one is harmless.
 type Editor struct {
@@ -42,17 +42,19 @@ type basis struct {
 	open record.Unsettled
 }
 
-// own returns the record of a delivery that the user sent. That of another's comes with an error.
+// own returns the record of a delivery that the user sent or is a deputy for. That of another's comes with an error.
 func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	known, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, id) })
 	if err != nil {
 		return nil, err
 	}
-	return known, e.checkOwn(known)
+	return known, e.checkOwn(ctx, known)
 }
 
-func (e Editor) checkOwn(known *record.Record) error {
-	if known.Sender != e.Home.Key.ID() {
+func (e Editor) checkOwn(ctx context.Context, known *record.Record) error {
+	if known.Appointed(e.Home.Key.ID()) {
+		return e.checkDeputy(ctx, known)
+	} else if known.Sender != e.Home.Key.ID() {
 		return fault.NotFound.Errorf("delivery %s is not yours to change: only its sender can", known.ID.Short())
 	}
 	return nil
@@ -67,7 +69,7 @@ func (e Editor) editable(ctx context.Context, id delivery.ID) (known basis, err 
 	if err != nil {
 		return known, err
 	}
-	return known, cmp.Or(e.checkOwn(known.Record), checkEditable(known.Record))
+	return known, cmp.Or(e.checkOwn(ctx, known.Record), checkEditable(known.Record))
 }
 
 // live is editable for a delivery whose data the relays still keep.
@@ -204,8 +206,12 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 	if err != nil {
 		return err
 	}
+	by, err := e.issuer(ctx, known.Record)
+	if err != nil {
+		return err
+	}
 	keys := missing.namings(e, id, known.Record, users)
-	named, err := nameOnce(e.Home, e.Home.Member.Name, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
+	named, err := nameOnce(e.Home, by, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
 	if err != nil {
 		return err
 	}
@@ -371,7 +377,7 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	known, err := e.own(ctx, id)
 	var cancellation signed.Body
 	switch {
-	case known != nil && known.Admitted.MayDecline(e.Home.Key.ID()):
+	case known != nil && known.Admitted.MayDecline(e.Home.Key.ID()), err == nil && known.Appointed(e.Home.Key.ID()):
 		cancellation = known.Admitted.Declining()
 	case err != nil:
 		return err

@@ -126,6 +126,9 @@ func (e Editor) Widen(ctx context.Context, id delivery.ID, more roster.Filter) e
 	if err != nil {
 		return err
 	}
+	if err := e.checkSender(known.Record, "widen"); err != nil {
+		return err
+	}
 	if len(more.Regions) > 0 && len(known.Holders.Regions) == 0 || len(more.Volunteers) > 0 && len(known.Holders.Volunteers) == 0 {
 		return fault.Usage.Errorf("delivery %s is not restricted in that way: it may be held on any %s", id.Short(), known.Holders)
 	}

@@ -53,7 +53,7 @@ func linksOf(known *record.Record, name string) []record.Recipient {
 	return slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Link != name })
 }
 
-// A linkKey derives from the sender's secret, so no link is ever stored, and a command that is run again gives the same.
+// A linkKey derives from its issuer's secret, so no link is ever stored, and a command that is run again gives the same.
 // One with a passphrase is another key than one without. So the record shows the sender which kind it has issued.
 type linkKey struct {
 	*identity.Key
@@ -87,6 +87,9 @@ func (e Editor) linkKey(id delivery.ID, known *record.Record, name string) linkK
 // checkLinks refuses to give a link that stands other terms, since it may have been passed on under its first.
 func (e Editor) checkLinks(known *record.Record, names []string) error {
 	for _, name := range names {
+		if e.issuedByAnother(known, name) {
+			return errAnothersLink(name)
+		}
 		key := e.linkKey(known.ID, known, name)
 		line, stands := known.Line(key.ID())
 		if t := e.LinkTerms; stands && (t.Locked && key.passphrase == "" || t.Expires != 0 && t.Expires != line.Lapse) {
@@ -156,7 +159,7 @@ func (e Editor) retire(ctx context.Context, id delivery.ID, lapsed []record.Reci
 	return e.revoke(ctx, known.Record, known.open.NextSeq, unused)
 }
 
-// Links returns the delivery's links that are neither revoked nor lapsed. It issues none.
+// Links returns the delivery's links that the user has issued, and that are neither revoked nor lapsed. It issues none.
 func (e Editor) Links(ctx context.Context, id delivery.ID) ([]Link, error) {
 	known, err := e.own(ctx, id)
 	if err != nil || checkLive(known) != nil {
@@ -196,6 +199,9 @@ func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record,
 	}
 	link := network.DeliveryLink{Locator: e.Locate(id), Delivery: id}
 	for _, name := range names {
+		if e.issuedByAnother(known, name) {
+			continue
+		}
 		key := e.linkKey(id, known, name)
 		link.Seed = key.Seed()
 		issued := Link{Name: name, Secret: link.Secret(), Passphrase: key.passphrase, ProgramURL: programURL}

@@ -9,7 +9,6 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
-	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/home"
@@ -54,7 +53,7 @@ func proposalName(kind signed.Kind, seq int, parties []string) digest.Hash {
 }
 
 // nameOnce is [name] through [signOnce].
-func nameOnce(h *home.Home, from network.Name, a *statement.Admitted, next ranking, recipients []naming, now time.Time) (proposal, error) {
+func nameOnce(h *home.Home, by issuer, a *statement.Admitted, next ranking, recipients []naming, now time.Time) (proposal, error) {
 	parties := make([]string, len(recipients))
 	for i, r := range recipients {
 		parties[i] = strings.Join([]string{r.Card().ID().String(), r.team, r.link}, "\n")
@@ -63,7 +62,7 @@ func nameOnce(h *home.Home, from network.Name, a *statement.Admitted, next ranki
 		}
 	}
 	return signOnce(h, a.ID, statement.Recipients{}.Kind(), parties, next, func(p *proposal) (err error) {
-		p.Statements, p.Attachments, err = name(h, from, a, p.Seq, recipients, now)
+		p.Statements, p.Attachments, err = name(h, by, a, p.Seq, recipients, now)
 		return err
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -76,33 +75,41 @@ func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
 
 // name returns the statements that name recipients, and the wrapped keys that
 // are their attachments.
-func name(h *home.Home, from network.Name, a *statement.Admitted, seq int, recipients []naming, now time.Time) (namings []signed.Message, wrapped [][]byte, err error) {
-	key := crypt.PackageKey(h.Key, a.Salt)
+func name(h *home.Home, by issuer, a *statement.Admitted, seq int, recipients []naming, now time.Time) (namings []signed.Message, wrapped [][]byte, err error) {
 	var all []statement.Recipient
-	for _, public := range recipients {
-		id := public.Card().ID()
-		for _, k := range []crypt.Key{key, key.Listing()} {
-			attachment, err := k.Wrap(public.Public, a.ID)
-			if err != nil {
-				return nil, nil, fmt.Errorf("wrap the key: %w", err)
-			}
-			wrapped = append(wrapped, attachment)
+	for _, r := range recipients {
+		named, keys, err := equip(h, a, by.key, r.Public)
+		if err != nil {
+			return nil, nil, err
 		}
-		all = append(all, statement.Recipient{
-			ID:         id,
-			Ticket:     signed.Sign(h.Key, h.Network.ID, statement.Ticket{Delivery: a.ID, Recipient: id}).Signature,
-			PackageKey: statement.AttachmentHash(wrapped[len(wrapped)-2]),
-			ListingKey: statement.AttachmentHash(wrapped[len(wrapped)-1]),
-		})
+		all, wrapped = append(all, named), append(wrapped, keys...)
 	}
 	for named := range apart(a, all) {
 		body := statement.Recipients{Delivery: a.ID, Seq: seq, Time: now.UnixMilli(), Named: named}
 		if a.Format != statement.Format1 {
 			one := recipients[len(namings)]
-			body.From, body.Member, body.Team = from, one.Member, one.team
+			body.From, body.Member, body.Team = by.from, one.Member, one.team
 			body.Link, body.Lapse = one.link, one.lapse
 		}
 		namings = append(namings, signed.Sign(h.Key, h.Network.ID, body))
 	}
 	return namings, wrapped, nil
+}
+
+// equip signs a ticket for someone, and wraps the package's key and the listing's.
+func equip(h *home.Home, a *statement.Admitted, key crypt.Key, to identity.Public) (_ statement.Recipient, wrapped [][]byte, _ error) {
+	for _, k := range []crypt.Key{key, key.Listing()} {
+		attachment, err := k.Wrap(to, a.ID)
+		if err != nil {
+			return statement.Recipient{}, nil, fmt.Errorf("wrap the key: %w", err)
+		}
+		wrapped = append(wrapped, attachment)
+	}
+	id := to.Card().ID()
+	return statement.Recipient{
+		ID:         id,
+		Ticket:     signed.Sign(h.Key, h.Network.ID, statement.Ticket{Delivery: a.ID, Recipient: id}).Signature,
+		PackageKey: statement.AttachmentHash(wrapped[0]),
+		ListingKey: statement.AttachmentHash(wrapped[1]),
+	}, wrapped, nil
 }

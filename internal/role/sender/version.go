@@ -179,12 +179,14 @@ func (s *send) heirsOf(ctx context.Context, known *record.Record) (heirs Address
 }
 
 // strictestTerms returns terms for new links that are no weaker than those of any link that they follow.
+// Only a deputy knows whether her link has a passphrase, so it is taken to have one.
 func (s *send) strictestTerms(known *record.Record, names []string) (terms LinkTerms) {
 	for _, name := range names {
 		key := s.editor().linkKey(known.ID, known, name)
-		line, _ := known.Line(key.ID())
-		if terms.Locked = terms.Locked || key.passphrase != ""; line.Lapse > 0 {
-			terms.Expires = min(cmp.Or(terms.Expires, line.Lapse), line.Lapse)
+		for _, line := range slices.DeleteFunc(linksOf(known, name), func(line record.Recipient) bool { return line.Revoked }) {
+			if terms.Locked = terms.Locked || key.passphrase != "" || line.ID != key.ID(); line.Lapse > 0 {
+				terms.Expires = min(cmp.Or(terms.Expires, line.Lapse), line.Lapse)
+			}
 		}
 	}
 	return terms

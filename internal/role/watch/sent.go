@@ -13,7 +13,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A sentWatch follows the deliveries that the user has sent.
+// A sentWatch follows the deliveries that the user has sent or is a deputy for.
 type sentWatch struct {
 	*watch
 	lookouts account.Lookouts
@@ -50,8 +50,8 @@ func (w *sentWatch) look(ctx context.Context) error {
 	catalog.IDs = slices.DeleteFunc(catalog.IDs, w.settled)
 	statuses, err := w.Account.Statuses(ctx, catalog)
 	statuses = slices.DeleteFunc(statuses, func(s account.Status) bool {
-		w.ended[s.Delivery] = s.From != viewer.ID
-		return s.From != viewer.ID
+		w.ended[s.Delivery] = !viewer.Manages(s)
+		return !viewer.Manages(s)
 	})
 	if w.before == nil {
 		if err == nil {

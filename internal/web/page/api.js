@@ -71,3 +71,6 @@ export async function repeat(signal, ms, work) {
     await visible();
   }
 }
+
+// manages says whether the user has sent a delivery, or is a deputy for it.
+export const manages = (d) => d.from === me.id || Boolean(d.as_deputy);

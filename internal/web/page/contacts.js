@@ -1,5 +1,6 @@
 // The user's own id, and names for other people's.
 import { events, get, me, post, setMe } from "./api.js";
+import { deputiesCard } from "./deputies.js";
 import { button, card, copy, empty, h, paged, searchBox, table, toast } from "./dom.js";
 import { fold } from "./format.js";
 import { ask, field, form, input } from "./forms.js";
@@ -59,5 +60,6 @@ export function contactsView(signal) {
     card("Your id", button(".small", "Copy", () => copy(me.id, "Your id is copied")), h(".pad", h("code.own", me.id), h("small", "Give it to those who send to you. It is no secret."))),
     card("Add a contact", null, adder),
     card("All contacts", searchBox("Search", (text) => { filter = fold(text); draw(); }), rows.el),
+    !me.guest && deputiesCard(signal),
   ];
 }

@@ -1,5 +1,5 @@
 // One delivery: its record, its custody, its files, and the changes to it.
-import { events, get, me, repeat } from "./api.js";
+import { events, get, manages, me, repeat } from "./api.js";
 import { isActive, transfersOf } from "./board.js";
 import { changes } from "./changes.js";
 import { custodyCard } from "./custody.js";
@@ -23,6 +23,7 @@ function facts(d) {
   return h("dl.facts",
     d.from !== me.id && fact("From", h("bdi", senderOf(d)), isStranger(d) && [" ", strangerBadge(d)], d.from_name && d.from_member && d.from_member !== d.from_name && h("bdi.dim", `, admitted as ${d.from_member}`)),
     d.version && fact("Version", String(d.version)),
+    d.as_deputy && fact("Your part", "The sender's deputy"),
     fact("Size", size(d.bytes)),
     fact("Handed off", when(d.handed_off) || "Not yet"),
     d.held_only_on && fact("Held only", h("bdi", holdersText(d.held_only_on))),
@@ -42,7 +43,7 @@ export function deliveryView(signal, id, box) {
   let shown, verdict, list, stage, leaveStage;
 
   function drawTop() {
-    const d = shown, mine = d.from === me.id, busy = transfersOf(id).some((t) => !t.sending && isActive(t));
+    const d = shown, mine = manages(d), busy = transfersOf(id).some((t) => !t.sending && isActive(t));
     document.title = `${heading(d)} · baton`;
     fill(top,
       h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
@@ -60,10 +61,10 @@ export function deliveryView(signal, id, box) {
     const until = AbortSignal.any([signal, (leaveStage = new AbortController()).signal]);
     const onlabel = ({ name, title, note }) => show({ ...shown, name, title, note });
     const onverdict = (now) => verdict !== (verdict = now) && drawTop();
-    list = (canReceive(d) || d.my_state === "complete" || d.from === me.id) && filesCard(until, id, canReceive(d) && ((chosen) => askReceive(shown, chosen)), onlabel);
-    fill(files, d.from !== me.id && list.el);
+    list = (canReceive(d) || d.my_state === "complete" || manages(d)) && filesCard(until, id, canReceive(d) && ((chosen) => askReceive(shown, chosen)), onlabel);
+    fill(files, !manages(d) && list.el);
     fill(pair, recipients.el, isHeld(d) && custodyCard(until, id, d.from === me.id, onverdict));
-    fill(last, d.from === me.id && list.el, evidence.el, past); // a sender looks at its recipients first
+    fill(last, manages(d) && list.el, evidence.el, past); // a sender looks at its recipients first
   }
 
   function show(d) {

@@ -1,10 +1,10 @@
 // The inbox, and the list of what was sent.
-import { events, get, me, repeat } from "./api.js";
+import { events, get, manages, repeat } from "./api.js";
 import { board, uploadOf } from "./board.js";
 import { empty, fill, h, latest, loading, paged, problem, searchBox, table } from "./dom.js";
 import { saveButton } from "./evidence.js";
 import { fold, heading, senderOf, size, some, when } from "./format.js";
-import { canReceive, deliveryBadge, inboxBadge } from "./states.js";
+import { canReceive, deliveryBadge, inboxBadge, isHeld } from "./states.js";
 import { strangerBadge } from "./stranger.js";
 import { dangerOf } from "./verdicts.js";
 
@@ -20,11 +20,12 @@ const boxes = {
   sent: {
     title: "Sent", lead: "What you have handed to the relays, and who has signed for it.",
     none: ["You have sent nothing yet", "Choose New delivery to send a file or a folder."],
-    has: (d) => d.from === me.id,
+    has: manages,
     headings: ["Delivery", "To", "Size", "Sent", "Status"],
     people(d) {
       const { to, named } = d.handed_off ? d : uploadOf(d.delivery) ?? d;
-      return [h("bdi", some(to ?? [], named)), d.signed > 0 && d.unsigned && h("small", "Not signed: ", h("bdi", d.unsigned))];
+      return [h("bdi", some(to ?? [], named)), d.signed > 0 && d.unsigned && h("small", "Not signed: ", h("bdi", d.unsigned)),
+        d.as_deputy && h("small", "You are a deputy of ", h("bdi", senderOf(d)), " ", strangerBadge(d))];
     },
     status: (d) => [deliveryBadge(d), d.named > 0 && h("small", `${d.signed.toLocaleString()} of ${d.named.toLocaleString()} signed`)],
   },
@@ -48,7 +49,7 @@ export function listView(signal, name) {
 
   // A title is on the relays. Only a contact's is fetched unasked.
   async function readTitles() {
-    for (const d of known.filter((d) => !d.name && d.from_name && canReceive(d) && !asked.has(d.delivery))) {
+    for (const d of known.filter((d) => !d.name && d.from_name && box.has(d) && (canReceive(d) || d.as_deputy && isHeld(d)) && !asked.has(d.delivery))) {
       asked.add(d.delivery);
       Object.assign(d, await get(`deliveries/${d.delivery}/label`, signal).catch(() => null));
       draw();
@@ -61,7 +62,7 @@ export function listView(signal, name) {
     [known, knownAt] = [all, Date.now()];
     fill(trouble);
     draw();
-    if (name === "inbox") readTitles();
+    readTitles();
   }, (error) => {
     if (!known) fill(rows.el);
     fill(trouble, problem(error, `This page keeps trying${known ? `, and shows the list as of ${when(knownAt)}` : ""}.`));

@@ -1,5 +1,5 @@
 // The houses that a delivery names, and where each stands.
-import { me } from "./api.js";
+import { manages, me } from "./api.js";
 import { button, card, empty, h, icon, paged, searchBox, table } from "./dom.js";
 import { called, fold, shortID, some, when } from "./format.js";
 import { showLinks } from "./links.js";
@@ -19,23 +19,25 @@ function about(r) {
 
 export function recipientsCard(edit) {
   let d, filter = "";
-  const mayEdit = () => d.from === me.id && !d.request && d.handed_off && isOpen(d);
+  const mayEdit = () => manages(d) && !d.request && d.handed_off && isOpen(d);
+  const isOwn = (r) => (r.added_by?.id ?? d.from) === me.id; // only its issuer can show a link
   const isGood = (r) => r.standing !== "revoked";
   function actions(r) {
     const act = (label, onclick, name = label) => button(".small.plain", label, onclick, { "data-key": `${label} ${r.id}`, "aria-label": `${name} ${called(r)}` });
-    if (isGood(r)) return [r.lapsed ? act("Reissue", () => edit.restore(r)) : r.link && !r.owner && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), act("Revoke", () => edit.revoke(d, r))];
+    if (isGood(r)) return [r.lapsed ? act("Reissue", () => edit.restore(r)) : r.link && !r.owner && isOwn(r) && act("Show link", () => showLinks(d.delivery, [r.name]), "Show the link for"), act("Revoke", () => edit.revoke(d, r))];
     if (r.link) {
       const issued = d.recipients.filter((other) => other.link && other.name === r.name);
       return !issued.some(isGood) && issued.at(-1) === r && act("Reissue", () => edit.restore(r));
     }
     return r.standing === "revoked" && act("Add again", () => edit.restore(r));
   }
-  const keepOwner = (r) => d.from === me.id && r.owner && !r.team && isGood(r) && !Object.values(me.contacts).includes(r.owner) &&
+  const keepOwner = (r) => manages(d) && r.owner && !r.team && isGood(r) && !Object.values(me.contacts).includes(r.owner) &&
     button(".small.plain", "Make a contact", () => befriend("this house", r.owner, r.name), { "data-key": `contact ${r.id}`, "aria-label": `Make a contact of ${called(r)}` });
   const row = (r) => h("tr",
     h("td", h("bdi", { title: r.id }, r.id === me.id && !r.team && !r.link ? "You" : called(r)), about(r)),
     h("td", recipientBadge(d, r), r.reason && h("small", r.reason_text), r.standing !== "waiting" && h("small", when(r.revoked_at ?? r.time)),
-      r.state === "complete" ? r.revoked && h("small", `took the files and signed on ${when(r.time)}, which does not count`) : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network")),
+      r.state === "complete" ? r.revoked && h("small", `took the files and signed on ${when(r.time)}, which does not count`) : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network"),
+      r.added_by && h("small", h("bdi", `added by ${called(r.added_by)}`)), r.revoked_by && h("small", h("bdi", `revoked by ${called(r.revoked_by)}`))),
     h("td.end", h(".tools", keepOwner(r), mayEdit() && actions(r))));
   const rows = paged(50, (page) => (page.length > 0 ? table(".recipients", ["Recipient", "Status", ""], page.map(row)) : empty("Nobody", filter ? "No recipient matches." : "Recipients are named once the upload is whole.")));
   const words = (r) => [r, ...(r.team ?? [])].flatMap(({ name, member, id }) => [name, member, id]).join(" ");
@@ -49,7 +51,7 @@ export function recipientsCard(edit) {
     show(now) {
       d = now;
       add.hidden = !mayEdit();
-      links.hidden = !mayEdit() || !d.recipients.some((r) => r.link && !r.owner && !r.lapsed && isGood(r));
+      links.hidden = !mayEdit() || !d.recipients.some((r) => r.link && !r.owner && !r.lapsed && isGood(r) && isOwn(r));
       search.hidden = d.recipients.length <= 10;
       foot.textContent = (d.partial ? "You see only your own line. " : "") +
         (d.times_claimed ? "Times are by each signer's own clock." : "The record nodes date each receipt. Other times are by each signer's own clock.");

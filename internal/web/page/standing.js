@@ -1,5 +1,5 @@
 // The three things that a coordinator asks of a delivery: is it safe, whom does it wait for, and when does it go.
-import { me } from "./api.js";
+import { manages } from "./api.js";
 import { isActive, uploadOf } from "./board.js";
 import { button, h } from "./dom.js";
 import { called, some } from "./format.js";
@@ -28,7 +28,7 @@ function safety(d, verdict, upload) {
 
 function waiting(d, upload) {
   if (d.standing === "uploading") return ["The upload", upload?.to && [", and then ", h("bdi", some(upload.to, upload.named))], "."];
-  if (d.from !== me.id) {
+  if (!manages(d)) {
     if (d.my_standing === "complete") return "Nothing from you: you have signed.";
     if (!isHeld(d)) return "Nothing from you.";
     return d.team_signed ? "Nothing from you: your team has signed." : "You. Receiving all of it signs for it.";
@@ -47,7 +47,7 @@ export function standing(d, verdict, edit) {
   const part = (name, text, tool) => h("", h("dt", name), h("dd", h("p", text), tool));
   const inDanger = verdict === "short" || verdict === "endangered" || verdict === "lost";
   return h("dl.card.standing",
-    part(edit ? "Is it safe?" : "On the relays", safety(d, verdict, upload), may && d.held_only_on && button(inDanger ? ".small.primary" : ".small", "Allow more relays", () => edit.widen(d))),
+    part(edit ? "Is it safe?" : "On the relays", safety(d, verdict, upload), may && !d.as_deputy && d.held_only_on && button(inDanger ? ".small.primary" : ".small", "Allow more relays", () => edit.widen(d))),
     part("Waiting for", waiting(d, upload)),
     part("When the data goes", deletion(d), may && button(".small", "Change", () => edit.terms(d), { "aria-label": "Change when it is deleted" })));
 }

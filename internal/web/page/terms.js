@@ -1,5 +1,5 @@
 // When the relays delete a delivery: the fields that choose it, and the words that tell it.
-import { duration, when } from "./format.js";
+import { called, duration, when } from "./format.js";
 import { choice, field, tickBox } from "./forms.js";
 
 const day = 86400;
@@ -42,6 +42,7 @@ function planned(keep, deadline) {
 // deletion says when the data goes.
 export function deletion(d) {
   if (d.declined) return "The maker of its upload link has cancelled it, so the relays delete it. The record stays.";
+  if (d.cancelled && d.cancelled_by) return `The deputy ${called(d.cancelled_by)} has cancelled it, so the relays delete it. The record stays.`;
   if (d.cancelled) return "It was cancelled, so the relays delete it. The record stays.";
   if (d.standing === "expired") return "Its deadline has passed, so the relays delete it. The record stays.";
   if (d.released) return "All have signed, so the relays no longer keep it. The record stays.";

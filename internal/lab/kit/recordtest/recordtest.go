@@ -154,15 +154,41 @@ func (d *Delivery) Name(r *Member) signed.Message { return d.NameAs(r, statement
 
 // NameAs is [Delivery.Name] with the team, link and names of naming.
 func (d *Delivery) NameAs(r *Member, naming statement.Recipients) signed.Message {
+	naming.Delivery, naming.Seq, naming.Named = d.ID, d.next(), []statement.Recipient{d.equip(r, " key for ")}
+	return d.Sign(d.Sender.Key, naming)
+}
+
+func (d *Delivery) equip(r *Member, as string) statement.Recipient {
 	const wrappedBytes = 1168
 	wrapped := func(which string) digest.Hash {
-		return d.Attach(fmt.Appendf(nil, "%-*s", wrappedBytes, which+" key for "+r.Name))
+		return d.Attach(fmt.Appendf(nil, "%-*s", wrappedBytes, which+as+r.Name))
 	}
-	naming.Delivery, naming.Seq, naming.Named = d.ID, d.next(), []statement.Recipient{{
+	return statement.Recipient{
 		ID: r.ID(), Ticket: d.Sign(d.Sender.Key, statement.Ticket{Delivery: d.ID, Recipient: r.ID()}).Signature,
 		PackageKey: wrapped("package"), ListingKey: wrapped("listing"),
-	}}
-	return d.Sign(d.Sender.Key, naming)
+	}
+}
+
+// Appoint appoints a deputy.
+func (d *Delivery) Appoint(deputy *Member) signed.Message {
+	return d.Sign(d.Sender.Key, statement.Appointment{Delivery: d.ID, Time: 1, Deputy: d.equip(deputy, " key for the deputy ")})
+}
+
+// As returns what edit signs while deputy stands in the sender's place.
+func (d *Delivery) As(deputy *Member, edit func() signed.Message) signed.Message {
+	defer func(sender *Member) { d.Sender = sender }(d.Sender)
+	d.Sender = deputy
+	return edit()
+}
+
+// CancelAs signs a deputy's cancellation.
+func (d *Delivery) CancelAs(deputy *Member) signed.Message {
+	return d.Sign(deputy.Key, statement.Cancellation{Delivery: d.ID, Seq: 1})
+}
+
+// Depute signs member's word on a deputy.
+func (w *World) Depute(member, deputy *Member, time int64, removed bool) signed.Message {
+	return w.Sign(member.Key, statement.Deputation{Deputy: deputy.ID(), Time: time, Removed: removed, Member: member.Membership})
 }
 
 // Claim signs a bid for a link in a round, or the final claim.

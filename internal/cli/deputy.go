@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"baton"
+	"baton/internal/cli/output"
+	"baton/internal/cli/program"
+	"baton/internal/core/printable"
+)
+
+func deputyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "deputy", Short: "Let colleagues manage your deliveries",
+		Long: `A deputy sees your deliveries in her own "baton sent". With her own key she can
+add, revoke, expire and cancel, and the record shows her name. She gets each
+package's key, so she can read all that you send.`,
+	}
+	cmd.AddCommand(
+		&cobra.Command{
+			Use: "add WHO", Short: "Name a deputy, who can then read and manage your live deliveries and all later ones",
+			Args: cobra.ExactArgs(1), RunE: addDeputy, ValidArgsFunction: completeContacts,
+		},
+		&cobra.Command{Use: "list", Short: "List your deputies", Args: cobra.NoArgs, RunE: listDeputies},
+		&cobra.Command{
+			Use: "remove WHO", Short: "Remove a deputy, and list the recipients and links that she has added",
+			Args: cobra.ExactArgs(1), RunE: removeDeputy, ValidArgsFunction: completeContacts,
+		},
+	)
+	return cmd
+}
+
+func partyText(p baton.Party) string { return person(p.Name, p.Member, p.ID) }
+
+func addDeputy(cmd *cobra.Command, args []string) error {
+	added, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (baton.Deputy, error) {
+		return client.AddDeputy(ctx, args[0])
+	})
+	if err != nil {
+		return err
+	}
+	return output.For(cmd).Result("deputy", added, partyText(added.Party)+" is your deputy, for your live deliveries and all later ones.\n"+
+		"A deputy can add, revoke, expire and cancel. She gets each package's key, so she can read the files.")
+}
+
+func listDeputies(cmd *cobra.Command, _ []string) error {
+	all, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) ([]baton.Deputy, error) { return client.Deputies(ctx) })
+	if err != nil {
+		return err
+	}
+	printer := output.For(cmd)
+	if len(all) == 0 && !printer.JSON {
+		printer.Notef("You have no deputies. Name one with `baton deputy add WHO`.")
+	}
+	return output.List(printer, "deputy", all, []string{"NAME", "MEMBER", "SINCE", "ID"}, func(d baton.Deputy) []string {
+		if d.Withdrawn {
+			d.Member = "(its invite is withdrawn)"
+		}
+		return []string{printable.Text(d.Name), printable.Text(d.Member), when(d.Since), d.ID.String()}
+	})
+}
+
+func removeDeputy(cmd *cobra.Command, args []string) error {
+	former, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (baton.FormerDeputy, error) {
+		return client.RemoveDeputy(ctx, args[0])
+	})
+	if err != nil {
+		return err
+	}
+	text := partyText(former.Party) + " is no longer your deputy. Her edits stand, and she keeps the keys that she has fetched.\n"
+	if len(former.Added) == 0 {
+		text += "No live delivery has a recipient whom she added."
+	} else {
+		text += "She added these, and has seen the links among them. They stay until you run `baton revoke`.\n\n" +
+			output.Table(former.Added, []string{"TITLE", "RECIPIENT", "STATE", "MEMBER", "DELIVERY"}, func(a baton.Addition) []string {
+				return []string{titleCell(a.Title), who(a.Recipient.Name, a.Recipient.ID.String()), recipientState(a.Recipient), signer(a.Recipient), a.Delivery.Short()}
+			})
+	}
+	return output.For(cmd).Result("deputy", former, text)
+}
+
+// deputiesText says what deputies have done to a delivery, as far as it still holds.
+func deputiesText(s baton.Status) (text string) {
+	did := func(deputy baton.Party, what string) {
+		if deputy != (baton.Party{}) {
+			text += "The deputy " + partyText(deputy) + " " + what + ".\n"
+		}
+	}
+	for _, house := range s.Recipients {
+		people := house.Team
+		if people == nil {
+			people = []baton.Recipient{house}
+		}
+		for _, r := range people {
+			did(r.AddedBy, "added "+person(r.Name, r.Member, r.ID))
+			did(r.RevokedBy, "revoked "+person(r.Name, r.Member, r.ID))
+		}
+	}
+	did(s.TermsBy, "changed when the data is deleted")
+	if did(s.CancelledBy, "cancelled it"); text != "" {
+		return "\n" + text
+	}
+	return ""
+}

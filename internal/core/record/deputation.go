@@ -1,0 +1,81 @@
+package record
+
+import (
+	"cmp"
+
+	"baton/internal/core/digest"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+// MaxDeputations bounds the deputies that one member names, with those who are removed.
+const MaxDeputations = 200
+
+// A Deputation is the last word on one deputy of one member. Of two such words the same one
+// wins in any order. One with no Deputy is the operator's, and its Member stands for an invite.
+type Deputation struct {
+	Signed         signed.Message
+	Member, Deputy identity.ID
+	Time           int64
+	Removed        bool
+}
+
+// ReadDeputation decodes a [statement.Deputation] or a [statement.Voiding], and checks no signature.
+func ReadDeputation(m signed.Message) (Deputation, error) {
+	if voiding, err := signed.Decode[statement.Voiding](m); err == nil {
+		return Deputation{Signed: m, Member: standIn(voiding.Invite), Removed: true}, nil
+	}
+	body, err := signed.Decode[statement.Deputation](m)
+	return Deputation{m, m.Author.ID(), body.Deputy, body.Time, body.Removed}, err
+}
+
+// OpenDeputation is [ReadDeputation] for a message that is still to be checked.
+func OpenDeputation(net *network.Network, m signed.Message) (Deputation, error) {
+	d, err := ReadDeputation(m)
+	if err := cmp.Or(err, m.Verify(net.ID)); err != nil {
+		return d, err
+	}
+	if m.Kind == (statement.Voiding{}).Kind() {
+		if !net.Ever(func(n *network.Network) bool { return n.Root() == m.Author.ID() }) {
+			return d, fault.Integrity.Errorf("only the network's key can void a member's deputies")
+		}
+		return d, nil
+	}
+	if d.Voids() || d.Deputy == d.Member || Claimed(d.Time).IsZero() || len(m.Body) > maxInviteBytes {
+		return d, fault.Integrity.Errorf("a deputation needs another member and a date, and an invite of at most %d bytes", maxInviteBytes)
+	}
+	body, _ := signed.Decode[statement.Deputation](m) // it was decoded above
+	_, err = body.Member.Check(net, d.Member, network.User)
+	return d, err
+}
+
+// DeputationKey names the place of a deputation among the record nodes' items.
+func DeputationKey(member, deputy identity.ID) digest.Hash {
+	return digest.Sum("deputation", member[:], deputy[:])
+}
+
+func standIn(invite network.Serial) identity.ID {
+	return identity.ID(digest.Sum("voided invite", invite[:]))
+}
+
+// VoidingKey is [DeputationKey] for the voiding of an invite's deputies.
+func VoidingKey(invite network.Serial) digest.Hash {
+	return DeputationKey(standIn(invite), identity.ID{})
+}
+
+// Key returns d's [DeputationKey].
+func (d Deputation) Key() digest.Hash { return DeputationKey(d.Member, d.Deputy) }
+
+// Voids reports whether d is the operator's.
+func (d Deputation) Voids() bool { return d.Deputy == identity.ID{} }
+
+// Outranks reports whether d replaces another with its key. Of two with one time, a removal wins.
+func (d Deputation) Outranks(other Deputation) bool {
+	if d.Time == other.Time && d.Removed != other.Removed {
+		return d.Removed
+	}
+	return cmp.Or(cmp.Compare(d.Time, other.Time), digest.Compare(d.Signed.Hash(), other.Signed.Hash())) > 0
+}

@@ -1,0 +1,249 @@
+package account
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
+	"baton/internal/remote/quorum"
+	"baton/internal/role/sender"
+	"baton/internal/system/progress"
+)
+
+// A Deputy is a member who manages the user's deliveries.
+type Deputy struct {
+	Party
+	Since     time.Time // by the user's clock
+	Withdrawn bool      // she has no good invite left, and so can do nothing
+}
+
+// An Addition is a recipient whom a deputy has named, and who is not revoked, in a delivery that the relays hold.
+type Addition struct {
+	Delivery  delivery.ID
+	Recipient Recipient
+}
+
+func (a *Account) deputations(ctx context.Context, member identity.ID) (map[identity.ID]record.Deputation, error) {
+	return progress.Await(ctx, a.Progress, func() (map[identity.ID]record.Deputation, error) { return a.Records.Deputations(ctx, member) })
+}
+
+func (a *Account) user(ctx context.Context, id identity.ID) (quorum.User, error) {
+	return progress.Await(ctx, a.Progress, func() (quorum.User, error) { return a.Records.User(ctx, id) })
+}
+
+// Deputies returns the user's deputies, in the order in which they were named.
+func (a *Account) Deputies(ctx context.Context) ([]Deputy, error) {
+	all, err := a.deputations(ctx, a.Home.ID())
+	if err != nil {
+		return nil, err
+	}
+	deputies := []Deputy{}
+	for _, id := range slices.SortedFunc(maps.Keys(all), identity.Compare) {
+		if all[id].Removed {
+			continue
+		}
+		deputy, err := a.describeDeputy(ctx, id, all[id].Time)
+		if err != nil {
+			return nil, err
+		}
+		deputies = append(deputies, deputy)
+	}
+	slices.SortStableFunc(deputies, func(a, b Deputy) int { return a.Since.Compare(b.Since) })
+	return deputies, nil
+}
+
+func (a *Account) describeDeputy(ctx context.Context, id identity.ID, since int64) (Deputy, error) {
+	contacts, err := a.Home.Contacts()
+	if err != nil {
+		return Deputy{}, err
+	}
+	user, err := a.user(ctx, id)
+	deputy := Deputy{Party{ID: id, Name: contacts.NameOf(id)}, record.Claimed(since), fault.NotFound.Has(err)}
+	if deputy.Withdrawn {
+		return deputy, nil
+	} else if user.Member != nil {
+		deputy.Member = user.Member.Name.Text
+	}
+	return deputy, err
+}
+
+// oneColleague returns the person whom who stands for.
+func (a *Account) oneColleague(who string) (identity.ID, error) {
+	people, err := a.Home.People([]string{who})
+	switch {
+	case a.Home.Guest():
+		err = fault.WithHint(errors.New("this home has not joined the network, and can have no deputies"), "ask the network's operator for an invite, and run `baton join`")
+	case err != nil:
+	case len(people) != 1:
+		err = fault.Usage.Errorf("name one deputy at a time, by a contact's name or an id")
+	case people[0] == a.Home.ID():
+		err = fault.Usage.Errorf("you can't be your own deputy")
+	default:
+		return people[0], nil
+	}
+	return identity.ID{}, err
+}
+
+// depute signs a word on a deputy that outranks last, and returns its time.
+func (a *Account) depute(ctx context.Context, id identity.ID, removed bool, last record.Deputation) (int64, error) {
+	word := statement.Deputation{Deputy: id, Time: max(a.Now(ctx).UnixMilli(), last.Time+1), Removed: removed, Member: a.Home.Member.Unnamed()}
+	if err := a.Progress.Retry(ctx, func() error { return a.Records.Depute(ctx, word) }); err != nil {
+		return 0, err
+	}
+	now, err := a.deputations(ctx, a.Home.ID())
+	if err == nil && now[id].Removed != removed {
+		err = fault.WithHint(errors.New("another command changed that deputy at the same time"), "see `baton deputy list`, and run this again if it is still what you want")
+	}
+	return word.Time, err
+}
+
+// AddDeputy makes a member the user's deputy, for the live deliveries and all later ones. Repeating it is harmless.
+func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
+	id, err := a.oneColleague(who)
+	if err != nil {
+		return Deputy{}, err
+	}
+	all, err := a.deputations(ctx, a.Home.ID())
+	if err != nil {
+		return Deputy{}, err
+	}
+	user, err := a.user(ctx, id)
+	if fault.NotFound.Has(err) {
+		return Deputy{}, fault.Usage.Errorf("a deputy must be a member, but %s", err.Error())
+	} else if err != nil {
+		return Deputy{}, err
+	}
+	since, err := a.depute(ctx, id, false, all[id])
+	if err != nil {
+		return Deputy{}, err
+	}
+	if _, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) {
+		return nil, a.appoint(ctx, live, user)
+	}); err != nil {
+		return Deputy{}, err
+	}
+	return a.describeDeputy(ctx, id, since)
+}
+
+func (a *Account) appoint(ctx context.Context, id delivery.ID, deputy quorum.User) error {
+	known, err := a.Read(ctx, id, "")
+	switch {
+	case err != nil || known.Appointed(deputy.Card().ID()) || known.Cancelled:
+		return err
+	case !sender.TakesDeputies(known.Admitted):
+		a.Progress.Warn(fmt.Sprintf("delivery %s is of format 1, which has no deputies", id.Short()))
+		return nil
+	}
+	err = a.Editor().Appoint(ctx, known.Admitted, deputy)
+	if errors.Is(err, quorum.ErrReleased) {
+		return nil
+	} else if errors.Is(err, quorum.ErrRefused) {
+		a.Progress.Warn(fmt.Sprintf("delivery %s is not covered: %v", id.Short(), err))
+		return nil
+	}
+	return err
+}
+
+// RemoveDeputy ends a deputy's rights. It returns whom she has named in the live deliveries, since those stay named.
+func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Addition, error) {
+	id, err := a.oneColleague(who)
+	if err != nil {
+		return Party{}, nil, err
+	}
+	all, err := a.deputations(ctx, a.Home.ID())
+	if _, named := all[id]; err == nil && !named {
+		err = fault.WithHint(fault.Usage.Errorf("%s has never been your deputy", id), "`baton deputy list` shows who is")
+	}
+	if err == nil {
+		_, err = a.depute(ctx, id, true, all[id])
+	}
+	if err != nil {
+		return Party{}, nil, err
+	}
+	added, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) { return a.additions(ctx, live, id) })
+	if err != nil {
+		return Party{}, nil, err
+	}
+	former, err := a.describeDeputy(ctx, id, 0)
+	return former.Party, added, err
+}
+
+// additions settles what a deputy who is removed had begun in a delivery, and returns whom she has named there.
+func (a *Account) additions(ctx context.Context, id delivery.ID, deputy identity.ID) (added []Addition, _ error) {
+	viewer, err := a.Viewer()
+	if err != nil {
+		return nil, err
+	}
+	known, err := a.Editor().Settle(ctx, id, deputy)
+	if err != nil || known.Cancelled {
+		return nil, err
+	}
+	viewer.Status(known).eachPerson(func(r *Recipient) {
+		if r.AddedBy.ID == deputy && !r.Revoked {
+			added = append(added, Addition{id, *r})
+		}
+	})
+	return added, nil
+}
+
+// onLive runs work on each delivery that the user has sent as a member and that is not released, and joins the results in their order.
+func onLive(ctx context.Context, a *Account, work func(context.Context, delivery.ID) ([]Addition, error)) ([]Addition, error) {
+	all, err := a.Deliveries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	results := make([][]Addition, len(all))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for i, s := range all {
+		if s.From != a.Home.ID() || s.Released || s.Request != (Origin{}) {
+			continue
+		}
+		group.Go(func() (err error) {
+			defer a.Progress.Advance(0)
+			results[i], err = work(ctx, s.Delivery)
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(results...), err
+}
+
+// Manages reports whether the viewer is the sender of s, or a deputy for it.
+func (v Viewer) Manages(s Status) bool { return s.From == v.ID || s.AsDeputy }
+
+// deputyParty names one of r's deputies. It is zero for any other id.
+func (v Viewer) deputyParty(r *record.Record, id identity.ID) Party {
+	deputy, appointed := r.Deputy(id)
+	if !appointed {
+		return Party{}
+	}
+	return Party{id, v.Contacts.NameOf(id), deputy.Member}
+}
+
+// markFormer clears AsDeputy where the user is a deputy no more. The record nodes still show her the deliveries that name her as a recipient.
+func (a *Account) markFormer(ctx context.Context, statuses []Status) (err error) {
+	acts := map[identity.ID]bool{}
+	for i, s := range statuses {
+		if !s.AsDeputy || s.Mine == "" {
+			continue
+		}
+		if _, known := acts[s.From]; !known {
+			if acts[s.From], err = a.Records.ActsFor(ctx, s.From); err != nil {
+				return err
+			}
+		}
+		statuses[i].AsDeputy = acts[s.From]
+	}
+	return nil
+}

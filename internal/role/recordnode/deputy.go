@@ -1,0 +1,236 @@
+package recordnode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	bolt "go.etcd.io/bbolt"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
+	"baton/internal/core/digest"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// A delivery's record says who was ever appointed its deputy. This file keeps who is a member's deputy now.
+
+// These are made by the first commit that needs them.
+var (
+	deputationsBucket = []byte("deputations")
+	deputiesBucket    = []byte("deputies")  // each member's deputations
+	appointedBucket   = []byte("appointed") // the sender of each delivery to which someone is a party only as a deputy
+)
+
+var errNoDeputy = wire.Forbidden.Refuse("you are no longer a deputy of its sender")
+
+// deputationIn returns nil if key names no deputation that the node knows.
+func deputationIn(tx *bolt.Tx, key digest.Hash) (*record.Deputation, error) {
+	value := get(tx, deputationsBucket, key[:])
+	if value == nil {
+		return nil, nil //nolint:nilnil // none is no error
+	}
+	m, err := codec.Decode[signed.Message](value)
+	d, unread := record.ReadDeputation(m)
+	if err := cmp.Or(err, unread); err != nil {
+		return nil, damaged("a deputation", err)
+	}
+	return &d, nil
+}
+
+// actsFor reports whether deputy is one of member's now. A damaged row gives nobody that right, and the scrub reports it.
+func actsFor(tx *bolt.Tx, member, deputy identity.ID) bool {
+	d, _ := deputationIn(tx, record.DeputationKey(member, deputy))
+	return d != nil && !d.Removed && !isVoided(tx, member) && !withdrawnIn(tx, deputy)
+}
+
+// isVoided reports whether member is withdrawn, and the operator has voided its deputies.
+func isVoided(tx *bolt.Tx, member identity.ID) bool {
+	for serial := range scan(tx.Bucket(membersBucket), member[:], nil) {
+		if key := record.VoidingKey(network.Serial(serial)); get(tx, deputationsBucket, key[:]) != nil {
+			return withdrawnIn(tx, member)
+		}
+	}
+	return false
+}
+
+func rowOfDeputation(d record.Deputation) derivedRow {
+	return derivedRow{deputiesBucket, join(d.Member[:], d.Deputy[:]), marked, nil}
+}
+
+// depute merges a checked deputation.
+func (t *txn) depute(d record.Deputation) error {
+	key := d.Key()
+	if old, err := deputationIn(t.tx, key); err != nil || old != nil && !d.Outranks(*old) {
+		return err
+	}
+	row := rowOfDeputation(d)
+	t.put(deputationsBucket, key[:], codec.Encode(d.Signed))
+	t.put(row.bucket, row.key, row.value)
+	t.index(key, d.Signed.Hash())
+	t.reviewUser(d.Member[:])
+	return nil
+}
+
+// depute takes a member's own deputation, or a voiding by the present root key.
+func (n *node) depute(ctx context.Context, from identity.ID, m signed.Message) (wire.None, error) {
+	d, err := record.OpenDeputation(n.net, m)
+	if err != nil {
+		return wire.None{}, err
+	} else if m.Author.ID() != from || d.Voids() && from != n.now().Root() {
+		return wire.None{}, wire.Forbidden.Refuse("only a member names and removes its deputies, and only the network's present key voids them")
+	}
+	if deputy, err := n.store.member(d.Deputy); err != nil {
+		return wire.None{}, err
+	} else if deputy.Public == nil && !d.Removed {
+		return wire.None{}, wire.Conflict.Refuse("a deputy must have joined the network with an invite")
+	}
+	return wire.None{}, n.store.update(ctx, func(t *txn) error {
+		all, err := deputationsOf(t.tx, d.Member)
+		if err != nil {
+			return err
+		}
+		known := slices.ContainsFunc(all, func(old record.Deputation) bool { return old.Deputy == d.Deputy })
+		if !known && !d.Voids() && len(all) >= record.MaxDeputations {
+			return wire.Conflict.Refuse(fmt.Sprintf("a member names at most %d deputies, counting those who are removed", record.MaxDeputations))
+		}
+		return t.depute(d)
+	})
+}
+
+func deputationsOf(tx *bolt.Tx, member identity.ID) (all []record.Deputation, _ error) {
+	for deputy := range scan(tx.Bucket(deputiesBucket), member[:], nil) {
+		d, err := deputationIn(tx, record.DeputationKey(member, identity.ID(deputy)))
+		if d == nil {
+			return nil, cmp.Or(err, damaged("a deputation", errors.New("it is listed and not there")))
+		}
+		all = append(all, *d)
+	}
+	return all, nil
+}
+
+func (n *node) deputations(_ context.Context, from, member identity.ID) (codec.List[signed.Message], error) {
+	return query(n.store, func(tx *bolt.Tx) (reply codec.List[signed.Message], _ error) {
+		all, err := deputationsOf(tx, member)
+		for _, d := range all {
+			if from == member || from == d.Deputy && !isVoided(tx, member) {
+				reply = append(reply, d.Signed)
+			}
+		}
+		return reply, err
+	})
+}
+
+// checkDeputation is [node.checkItem] for a deputation.
+func (n *node) checkDeputation(key digest.Hash, m signed.Message) (func(*txn) error, error) {
+	if _, err := record.ReadDeputation(m); err != nil {
+		n.noteUnreadable(key)
+		return nil, nil
+	}
+	d, err := record.OpenDeputation(n.net, m)
+	if err != nil || d.Key() != key {
+		return nil, bad(cmp.Or(err, errNoProgress))
+	}
+	return func(t *txn) error { return t.depute(d) }, nil
+}
+
+// isFormerDeputy reports whether set appoints user, who may no longer act for its sender.
+func isFormerDeputy(tx *bolt.Tx, set *record.Set, user identity.ID) bool {
+	return set.Appointed(user) && !actsFor(tx, set.Admitted().Sender, user)
+}
+
+func (s *store) isFormerDeputy(set *record.Set, user identity.ID) (bool, error) {
+	if !set.Appointed(user) { // so that nobody else waits for a commit
+		return false, nil
+	}
+	return query(s, func(tx *bolt.Tx) (bool, error) { return isFormerDeputy(tx, set, user), nil })
+}
+
+// ballotFor is [store.ballot], but has nothing for a former deputy who is not also a recipient.
+func (s *store) ballotFor(id delivery.ID, reader identity.ID) (record.Ballot, error) {
+	b, err := s.ballot(id)
+	if err != nil || !b.Set.OnlyAppointed(reader) {
+		return b, err
+	}
+	former, err := s.isFormerDeputy(b.Set, reader)
+	if former {
+		b = record.Ballot{Set: record.NewSet(s.net, id)}
+	}
+	return b, err
+}
+
+// checkDeputysKey refuses a former deputy the keys that were wrapped for her as a deputy.
+func (s *store) checkDeputysKey(r *record.Record, reader identity.ID, hash digest.Hash) error {
+	if deputy, appointed := r.Deputy(reader); !appointed || !deputy.HasKey(hash) {
+		return nil
+	}
+	acts, err := query(s, func(tx *bolt.Tx) (bool, error) { return actsFor(tx, r.Sender, reader), nil })
+	if err == nil && !acts {
+		return errNoDeputy
+	}
+	return err
+}
+
+// checkDeputies refuses the proposals of a former deputy. It runs in the commit of the vote, so a removal comes
+// wholly before it or after it. Only the sender may still bring them, to settle what she had begun.
+func (t *txn) checkDeputies(set *record.Set, from identity.ID, proposals []signed.Message) error {
+	former := func(m signed.Message) bool { return isFormerDeputy(t.tx, set, m.Author.ID()) }
+	if from != set.Admitted().Sender && slices.ContainsFunc(proposals, former) {
+		return errNoDeputy
+	}
+	return nil
+}
+
+// bringsOwn reports whether request is from a deputy or from the maker of set's upload link, and puts only her own statements to the vote.
+func bringsOwn(set *record.Set, from identity.ID, request wire.VoteRequest) bool {
+	others := slices.ContainsFunc(request.Proposals, func(m signed.Message) bool { return m.Author.ID() != from })
+	return (set.Appointed(from) || set.Admitted().MayDecline(from)) && len(request.Proposals) > 0 && !others
+}
+
+// deputyCancels reports whether request is only a deputy's cancellation, which counts also after the sender is withdrawn.
+func deputyCancels(set *record.Set, request wire.VoteRequest) bool {
+	return len(request.Proposals) == 1 && request.Proposals[0].Kind == statement.Cancellation{}.Kind() && set.Appointed(request.Proposals[0].Author.ID())
+}
+
+func rowsOfAppointed(set *record.Set) (rows []derivedRow) {
+	for _, deputy := range set.Deputies() {
+		if id := set.ID(); set.OnlyAppointed(deputy.ID) {
+			rows = append(rows, exactRow(appointedBucket, join(deputy.ID[:], id[:]), set.Admitted().Sender[:]))
+		}
+	}
+	return rows
+}
+
+// putAppointed brings the rows of a set's deputies up to date. They read the whole record, so they have no slice's version.
+func (t *txn) putAppointed(set *record.Set) {
+	id := set.ID()
+	for _, deputy := range set.Deputies() {
+		t.remove(versionsBucket, join(id[:], deputy.ID[:]))
+		t.remove(appointedBucket, join(deputy.ID[:], id[:]))
+	}
+	for _, row := range rowsOfAppointed(set) {
+		t.put(row.bucket, row.key, row.value)
+	}
+}
+
+// hiddenFrom returns the deliveries to which user is a party only as a former deputy.
+func hiddenFrom(tx *bolt.Tx, user identity.ID) map[delivery.ID]bool {
+	hidden, acts := map[delivery.ID]bool{}, map[identity.ID]bool{}
+	for id, value := range scan(tx.Bucket(appointedBucket), user[:], nil) {
+		sender := identity.ID(value)
+		if _, known := acts[sender]; !known {
+			acts[sender] = actsFor(tx, sender, user)
+		}
+		if !acts[sender] {
+			hidden[delivery.ID(id)] = true
+		}
+	}
+	return hidden
+}

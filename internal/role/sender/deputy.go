@@ -1,0 +1,154 @@
+package sender
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/printable"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/remote/quorum"
+	"baton/internal/system/progress"
+)
+
+// An issuer is what it takes to name a recipient: the package's key, and the sender's name.
+type issuer struct {
+	key  crypt.Key
+	from network.Name
+}
+
+// issuer derives the key for the sender, and fetches it for a deputy.
+func (e Editor) issuer(ctx context.Context, known *record.Record) (issuer, error) {
+	deputy, appointed := known.Deputy(e.Home.ID())
+	if !appointed {
+		return issuer{crypt.PackageKey(e.Home.Key, known.Admitted.Salt), e.Home.Member.Name}, nil
+	}
+	wrapped, err := progress.Await(ctx, e.Progress, func() ([]byte, error) { return e.Records.Attachment(ctx, known.ID, deputy.PackageKey) })
+	if err != nil {
+		return issuer{}, err
+	}
+	key, err := crypt.Unwrap(wrapped, e.Home.Key, known.ID, known.Admitted.PackageKey)
+	return issuer{key, deputy.From}, err
+}
+
+// appointDeputies gives the user's deputies the keys of a delivery that is on record. A command that names
+// a deputy meanwhile does so first and lists the deliveries next, so one of the two sees the other's work.
+func (r *run) appointDeputies(ctx context.Context) error {
+	if !TakesDeputies(r.admitted) {
+		return nil
+	}
+	all, err := progress.Await(ctx, r.Progress, func() (map[identity.ID]record.Deputation, error) { return r.records.Deputations(ctx, r.Home.ID()) })
+	if err != nil {
+		return err
+	}
+	var deputies []quorum.User
+	for id, deputation := range all {
+		if deputation.Removed || r.known != nil && r.known.Appointed(id) {
+			continue
+		}
+		switch user, err := progress.Await(ctx, r.Progress, func() (quorum.User, error) { return r.records.User(ctx, id) }); {
+		case fault.NotFound.Has(err):
+			r.Progress.Warn(fmt.Sprintf("a deputy is left out, since %v; `baton deputy remove` ends this warning", err))
+		case err != nil:
+			return err
+		default:
+			deputies = append(deputies, user)
+		}
+	}
+	return r.editor().Appoint(ctx, r.admitted, deputies...)
+}
+
+// TakesDeputies reports whether a delivery can have deputies.
+func TakesDeputies(a *statement.Admitted) bool {
+	return a.Format != statement.Format1 && a.Requested() == nil
+}
+
+// Appoint gives deputies the keys of one of the user's deliveries.
+func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, deputies ...quorum.User) error {
+	if len(deputies) == 0 {
+		return nil
+	}
+	var p proposal
+	for _, deputy := range deputies {
+		named, wrapped, err := equip(e.Home, a, crypt.PackageKey(e.Home.Key, a.Salt), deputy.Public)
+		if err != nil {
+			return err
+		}
+		appointment := statement.Appointment{Delivery: a.ID, Time: time.Now().UnixMilli(), Deputy: named, From: e.Home.Member.Name, Member: deputy.Member}
+		p.Statements, p.Attachments = append(p.Statements, sign(e, appointment)), append(p.Attachments, wrapped...)
+	}
+	return e.Progress.Retry(ctx, func() error { return e.Records.Propose(ctx, a.ID, p.Statements, p.Attachments) })
+}
+
+// Settle finishes the edits that a deputy who is removed had begun, and returns the record. She may have
+// a quorum's votes for them, which stay good, and could otherwise make them take effect at any later time.
+func (e Editor) Settle(ctx context.Context, id delivery.ID, deputy identity.ID) (*record.Record, error) {
+	known, err := e.editable(ctx, id)
+	begun := known.open.By(deputy)
+	if err != nil || len(begun) == 0 || checkLive(known.Record) != nil {
+		return known.Record, err
+	}
+	for _, edit := range begun {
+		switch err := e.finish(ctx, id, edit); {
+		case err == nil:
+			e.Progress.Warn(fmt.Sprintf("the deputy had begun a change to delivery %s, which is now in effect; `baton log %[1]s` shows it", id.Short()))
+		case fault.NotFound.Has(err), errors.Is(err, quorum.ErrReleased): // a node that votes keeps the attachments, so this had no quorum
+		case errors.Is(err, quorum.ErrRefused), errors.Is(err, quorum.ErrSplit):
+			e.Progress.Warn(fmt.Sprintf("the deputy had begun a change to delivery %s, which can't be finished and may yet take effect; to be sure, cancel that delivery", id.Short()))
+		default:
+			return nil, err
+		}
+	}
+	return e.own(ctx, id)
+}
+
+func (e Editor) finish(ctx context.Context, id delivery.ID, edit signed.Message) error {
+	var attachments [][]byte
+	for _, hash := range record.Attachments(edit) {
+		data, err := progress.Await(ctx, e.Progress, func() ([]byte, error) { return e.Records.Attachment(ctx, id, hash) })
+		if err != nil {
+			return err
+		}
+		attachments = append(attachments, data)
+	}
+	return e.propose(ctx, id, []signed.Message{edit}, attachments)
+}
+
+// issuedByAnother reports whether a link of that name stands in known, which may be nil, and does not come from the user's key.
+func (e Editor) issuedByAnother(known *record.Record, name string) bool {
+	standing := slices.DeleteFunc(linksOf(known, name), func(line record.Recipient) bool { return line.Revoked })
+	own := func(line record.Recipient) bool { return cmp.Or(line.AddedBy, known.Sender) == e.Home.ID() }
+	return len(standing) > 0 && !slices.ContainsFunc(standing, own)
+}
+
+func errAnothersLink(name string) error {
+	return fault.WithHint(fault.Usage.Errorf("a colleague has issued the link for %s, and nobody else can show it", printable.Text(name)),
+		"to replace it, revoke the link and add it again")
+}
+
+// checkDeputy refuses a former deputy, who can still read a record that names her as a recipient.
+func (e Editor) checkDeputy(ctx context.Context, known *record.Record) error {
+	acts, err := progress.Await(ctx, e.Progress, func() (bool, error) { return e.Records.ActsFor(ctx, known.Sender) })
+	if err == nil && !acts {
+		return fault.NotFound.Errorf("delivery %s is not yours to change: you are no longer a deputy of its sender", known.ID.Short())
+	}
+	return err
+}
+
+// checkSender refuses a deputy what only the sender may do.
+func (e Editor) checkSender(known *record.Record, verb string) error {
+	if known.Sender != e.Home.ID() {
+		return fault.NotFound.Errorf("a deputy can't %s delivery %s: only its sender can", verb, known.ID.Short())
+	}
+	return nil
+}
