@@ -134,6 +134,7 @@ These are gone, but their lessons shaped the present one.
 - [short-links](short-links.md): links and invites that don't grow with the network's history.
 - [five-strangers](five-strangers.md): the main job as one test for two interfaces, and the tests of files under Wine.
 - [upload-links](upload-links.md): one delivery from a stranger on a member's quota, with relays that need no upgrade.
+- [deputies](deputies.md): where a colleague's right to edit is kept, and how a removal deals with edits that have their votes.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.
 - [epochs](epochs.md): replacing record nodes and the root key.
 - [four-of-five](four-of-five.md): how many old nodes a change waits for, and erasing a retired key.
