@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -54,4 +55,16 @@ func TestARecipientWhoAccusesEveryHolderAddsOneCopyOfALotAtMost(t *testing.T) {
 	if w.urgent > 0 || w.rebuilt > 0 {
 		t.Errorf("%d orders were for endangered lots, and %d for rebuilds", w.urgent, w.rebuilt)
 	}
+}
+
+func TestAccusedRelaysStillTakeTheCopiesThatNoOtherCan(t *testing.T) {
+	w := newWorld(t, 5, stripes(1), 3).handOff()
+	w.complain(w.relays...)
+	w.run(w.policy.Distrust / 4)
+	accused := w.keepers()[0].duty.Refusers()
+	if len(accused) != copies {
+		t.Fatalf("%d relays stand accused", len(accused))
+	}
+	w.kill(slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return slices.Contains(accused, r.ID) })...)
+	w.mended(w.policy.Distrust / 2)
 }
