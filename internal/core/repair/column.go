@@ -12,6 +12,9 @@ import (
 type column struct {
 	parts []part    // of the contacts that have one in it, and of some that had one
 	short *shortage // nil while it has its copies
+	// These are followed until the stripe has had all its copies.
+	sure    uint8 // its sure sources at the last count
+	hasLost bool  // they have ever become fewer
 }
 
 // A part is how one contact stood to a lot at the last review.

@@ -267,6 +267,37 @@ func TestAStripeIsLeftToTheSenderWhileItGainsCopies(t *testing.T) {
 	}
 }
 
+// The sender has vanished, and one holder spaces out its signatures.
+func TestSlowSignaturesDoNotPutOffTheRepairOfALostCopy(t *testing.T) {
+	for name, after := range map[string]int{"in the first period": 0, "later": 4} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 12, stripes(2), 8)
+			w.appoint()
+			first, slow, leaver, lot := w.relays[0], w.relays[1], w.relays[2], w.g.Width()-1
+			for lot := range w.g.Width() {
+				first.lots[lot], slow.placed = true, slow.placed.Union(delivery.Lots(lot))
+			}
+			leaver.lots[lot] = true
+			w.announce(first)
+			w.announce(leaver)
+			for _, k := range w.keepers() {
+				k.duty.NoteSender()
+			}
+			for round := range after + 4 {
+				slow.lots[round] = true
+				w.announce(slow)
+				if w.run(w.policy.Young / 2); round == after {
+					leaver.dead = true
+					w.list()
+				}
+			}
+			if got := len(w.holdersOf(lot)); got < copies || w.ordered != got-1 { // no other lot gets any
+				t.Errorf("the lot has %d copies, and %d were ordered in all", got, w.ordered)
+			}
+		})
+	}
+}
+
 func toggle(lots map[int]bool, lot int) {
 	if lots[lot] {
 		delete(lots, lot)
