@@ -4,11 +4,13 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/remote/lookup"
 )
 
 const (
@@ -17,20 +19,45 @@ const (
 	// Among more than smallRoster relays, churn endangers a lot of some large delivery at any time.
 	// So there a routine census takes the keepers' word that no other relay has it.
 	smallRoster = 128
+	// routineLookupTime is how long it waits for that word.
+	routineLookupTime = 15 * time.Second
 )
 
 // Sample is [Census.Take] for fewer bytes. It audits the holders on which the keepers differ, and has a sample of
 // the others look at their disks. If one of those fails, or the delivery seems to be in danger, it asks them all.
 func (c *Census) Sample(ctx context.Context) Report {
-	if c.sample(ctx) {
+	holders, silent := c.compareKeepers(ctx)
+	if silent && c.reliesOnKeepers() {
+		// So many keepers are asked that the trouble is most likely the node's own, and a call to every relay would add to it.
+		return c.Report()
+	}
+	if c.sample(ctx, holders) {
 		report := c.Report()
-		inDanger := report.seemsLost || report.Health.Endangered > 0 && (!c.Routine || len(c.Roster.Relays()) <= smallRoster)
+		inDanger := report.seemsLost || report.Health.Endangered > 0 && !c.reliesOnKeepers()
 		if !inDanger && !c.portsInDoubt(report) {
 			return report
 		}
 	}
 	c.Take(ctx)
 	return c.Report()
+}
+
+func (c *Census) reliesOnKeepers() bool { return c.Routine && len(c.Roster.Relays()) > smallRoster }
+
+// compareKeepers is [Census.askKeepers] that waits for a second keeper's word. It also reports whether
+// the time ran out before any had named a holder.
+func (c *Census) compareKeepers(ctx context.Context) (holders lookup.Holders, silent bool) {
+	patience := c.timeout
+	if c.reliesOnKeepers() {
+		patience = routineLookupTime
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	holders, checked, err := c.Finder.FindAgain(ctx, c.Roster, c.Checked)
+	if err == nil {
+		c.Checked = checked
+	}
+	return holders, err != nil && ctx.Err() != nil
 }
 
 // portsInDoubt reports whether a short delivery may only lack word from open ports that hold none of it.
@@ -40,8 +67,7 @@ func (c *Census) portsInDoubt(report Report) bool {
 }
 
 // sample reports whether the holders that it asks bear the keepers out. The rest then count on the keepers' word.
-func (c *Census) sample(ctx context.Context) bool {
-	holders, _ := c.askKeepers(ctx) // with none, the holders are asked
+func (c *Census) sample(ctx context.Context, holders lookup.Holders) bool {
 	var vouched, disputed []roster.Relay
 	c.vouched = map[identity.ID]delivery.LotSet{}
 	for _, h := range holders.All() {
