@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +45,6 @@ type Network struct {
 
 	Records, Relays []*Node
 	dev             *cluster.Cluster
-	inviting        sync.Mutex
 }
 
 // A Node is a record node or a relay. Only that of a local host has a process.
@@ -119,8 +117,6 @@ func (w *Network) invite(ctx context.Context, h *Host, args ...string) (string, 
 		return "", nil
 	}
 	return w.share(ctx, 0, "the invite of "+h.Name, func() (string, error) {
-		w.inviting.Lock()
-		defer w.inviting.Unlock()
 		return said(w.operate(ctx, append([]string{"invite"}, args...)...))
 	})
 }
