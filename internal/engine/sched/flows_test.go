@@ -130,3 +130,15 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 		}
 	}
 }
+
+// At its bound, a download used to close a flow for each that it dialled, and soon dial that one again.
+func TestADownloadAtItsBoundKeepsItsConnections(t *testing.T) {
+	t.Parallel()
+	const conns = 200
+	r := newRig(t, 2, trial{bytes: 1e9, link: link(1000), runs: true, relays: 32, conns: conns, memory: 60 << 20, relayOf: func(*world.World, int) world.Link {
+		return world.Link{Region: 1, Up: 300e6, Down: 300e6}
+	}})
+	if r.run(); r.node.Dials > 2*conns {
+		t.Errorf("it dialled %d times for %d connections", r.node.Dials, conns)
+	}
+}

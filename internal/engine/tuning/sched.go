@@ -22,6 +22,11 @@ const (
 	// each piece goes to another relay, on a flow that has to gather speed.
 	PullSpread = 2.0
 	PutSpread  = 6.0
+	// LastSpread stands for PullSpread near the end of a download from far holders. More flows than that
+	// hide no more slow holders. They only cut the pieces smaller, and each needs a handshake.
+	LastSpread = 2 * PullSpread
+	// Lately is how long an idle connection is still expected to be used again. A holder's next piece begins well within it.
+	Lately = 5 * time.Second
 	// Lasting is the time left above which that lower bound holds, and gauges are checked. A check costs
 	// up to half a second, and near the end many flows hide a slow holder.
 	Lasting = time.Minute
