@@ -50,7 +50,7 @@ func statusOf(s account.Status) Status {
 		State: State(s.State), Released: s.Released, Custody: Verdict(s.Custody), Checked: checkedOf(s.Checked), Standing: State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, recipientOf),
-		Lineage: lineageOf(s.Lineage), Versions: each(s.Versions, editionOf), Others: each(s.Others, recipientOf),
+		Lineage: lineageOf(s.Lineage), OnlyLent: s.OnlyLent, Versions: each(s.Versions, editionOf), Others: each(s.Others, recipientOf),
 		Mine: RecipientState(s.Mine), MyStanding: RecipientState(s.MyStanding), Request: originOf(s.Request),
 		AsDeputy: s.AsDeputy, CancelledBy: partyOf(s.CancelledBy), TermsBy: partyOf(s.TermsBy),
 	}
@@ -63,7 +63,7 @@ func (s Status) internal() account.Status {
 		State: record.State(s.State), Released: s.Released, Custody: placement.Verdict(s.Custody), Checked: s.Checked.internal(), Standing: record.State(s.Standing), Cancelled: s.Cancelled, Declined: s.Declined,
 		Offered: s.Offered, HandedOff: s.HandedOff, Expires: s.Expires, ExpiresSeconds: s.ExpiresSeconds, KeepSeconds: s.KeepSeconds, KeepFrom: s.KeepFrom, KeptUntil: s.KeptUntil,
 		TimesClaimed: s.TimesClaimed, Partial: s.Partial, Recipients: each(s.Recipients, Recipient.internal),
-		Lineage: s.Lineage.internal(), Versions: each(s.Versions, Edition.internal), Others: each(s.Others, Recipient.internal),
+		Lineage: s.Lineage.internal(), OnlyLent: s.OnlyLent, Versions: each(s.Versions, Edition.internal), Others: each(s.Others, Recipient.internal),
 		Mine: record.RecipientState(s.Mine), MyStanding: record.RecipientState(s.MyStanding),
 		Request:  account.Origin{ID: s.Request.ID, Name: s.Request.Name, By: identity.ID(s.Request.By)},
 		AsDeputy: s.AsDeputy, CancelledBy: s.CancelledBy.internal(), TermsBy: s.TermsBy.internal(),
@@ -107,11 +107,11 @@ func deputyOf(d account.Deputy) Deputy {
 }
 
 func lineageOf(l account.Lineage) Lineage {
-	return Lineage{Version: l.Version, Replaces: DeliveryID(l.Replaces), ReplacedBy: DeliveryID(l.ReplacedBy)}
+	return Lineage{Version: l.Version, Replaces: DeliveryID(l.Replaces), ReplacedBy: DeliveryID(l.ReplacedBy), BorrowsFrom: DeliveryID(l.BorrowsFrom), ChangesOnly: l.ChangesOnly}
 }
 
 func (l Lineage) internal() account.Lineage {
-	return account.Lineage{Version: l.Version, Replaces: deliveryID(l.Replaces), ReplacedBy: deliveryID(l.ReplacedBy)}
+	return account.Lineage{Version: l.Version, Replaces: deliveryID(l.Replaces), ReplacedBy: deliveryID(l.ReplacedBy), BorrowsFrom: deliveryID(l.BorrowsFrom), ChangesOnly: l.ChangesOnly}
 }
 
 func editionOf(e account.Edition) Edition {

@@ -26,6 +26,8 @@ type Status struct {
 
 	State    State `json:"state"`    // by all that is signed
 	Released bool  `json:"released"` // the relays may delete the data
+	// OnlyLent says that it has ended, and that the relays keep its data only because a later version needs it.
+	OnlyLent bool `json:"kept_for_later_version,omitempty"`
 	// Custody says how well the relays hold it. Only [Client.Judge] sets it.
 	Custody Verdict `json:"custody,omitempty"`
 	// Checked says what Custody rests on, if the relays could be asked.

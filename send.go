@@ -37,7 +37,10 @@ type SendOptions struct {
 	Request string
 	// Replaces names a delivery of the user's, of which this is the next version. Whatever is left out of To, Title,
 	// Note, Copies, Holders, Expires and Keep is then as that one was sent, but nobody who is revoked is carried over.
+	// While the relays keep that version, only what has changed is uploaded.
 	Replaces string
+	// ChangesOnly uploads only the changes also after that, and leaves the rest to the recipients' own copies. All must have signed for Replaces.
+	ChangesOnly bool
 	// NeverExpires keeps a new version from inheriting a time to expire.
 	NeverExpires bool
 
@@ -91,7 +94,7 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 		return options, err
 	}
 	options = sender.Options{
-		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: source.Links(o.Symlinks), Again: o.Again, Log: o.Log,
+		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: source.Links(o.Symlinks), Again: o.Again, ChangesOnly: o.ChangesOnly, Log: o.Log,
 		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: roster.Filter(o.Holders), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
 	if o.Portable {

@@ -15,6 +15,10 @@ type Lineage struct {
 	Version    int        `json:"version,omitempty"` // from 1
 	Replaces   DeliveryID `json:"replaces,omitzero"`
 	ReplacedBy DeliveryID `json:"replaced_by,omitzero"`
+	// BorrowsFrom is the earlier version whose data on the relays holds what has not changed.
+	BorrowsFrom DeliveryID `json:"borrows_from,omitzero"`
+	// ChangesOnly says that the relays hold only what has changed. Each recipient needs its own copy of the version that this replaces.
+	ChangesOnly bool `json:"changes_only,omitempty"`
 }
 
 // Replaced reports whether the sender has handed off a later version. That may have been cancelled since.
@@ -39,6 +43,8 @@ type Changes struct {
 // checkReplaces finds the faults in what o says of an earlier version.
 func (o SendOptions) checkReplaces() error {
 	switch {
+	case o.Replaces == "" && o.ChangesOnly:
+		return fault.Usage.Errorf("--changes-only needs --replaces, to name the version that the recipients have")
 	case o.Replaces == "":
 		return nil
 	case o.Request != "":

@@ -133,6 +133,7 @@ These are gone, but their lessons shaped the present one.
 - [guarding-links](guarding-links.md): links that lapse, generated passphrases, and the message to forward.
 - [short-links](short-links.md): links and invites that don't grow with the network's history.
 - [five-strangers](five-strangers.md): the main job as one test for two interfaces, and the tests of files under Wine.
+- [second-version](second-version.md): a correction that uploads only what has changed, and the loan that keeps the rest.
 - [upload-links](upload-links.md): one delivery from a stranger on a member's quota, with relays that need no upgrade.
 - [deputies](deputies.md): where a colleague's right to edit is kept, and how a removal deals with edits that have their votes.
 - [proofs-with-files](proofs-with-files.md): tying a proof to files without giving the key away.

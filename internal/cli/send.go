@@ -109,6 +109,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.IntVar(&options.Copies, "copies", baton.DefaultCopies, "how many different volunteers hold each part")
 	flags.String(requestFlag, "", "send to whoever made this upload `LINK`, with no invite; a file that holds it, or -, will do")
 	flags.StringVar(&options.Replaces, "replaces", "", "send the next version of this `DELIVERY`, by default to its recipients and with its terms")
+	flags.BoolVar(&options.ChangesOnly, "changes-only", false, "with --replaces: leave what has not changed to the copies that the recipients have signed for")
 	flags.StringVar(&options.Name, "name", "", "send the paths as one folder with this `NAME`")
 	flags.BoolVar(&dry, "dry-run", false, "list what would go and to whom, and send nothing")
 	flags.StringVar(&options.Title, "title", "", "a `TEXT` that recipients see before they download")

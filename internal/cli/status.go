@@ -108,6 +108,8 @@ func statusText(s titled) string {
 	switch {
 	case s.Released:
 		field("data", "released: the relays no longer keep it")
+	case s.OnlyLent:
+		field("data", "it stays only because a later version needs it, and is deleted when that ends")
 	case s.Cancelled:
 		field("data", "cancelled: the relays delete it")
 	default:

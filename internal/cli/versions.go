@@ -6,6 +6,7 @@ import (
 
 	"baton"
 	"baton/internal/cli/output"
+	"baton/internal/cli/units"
 	"baton/internal/core/printable"
 )
 
@@ -20,6 +21,11 @@ func lineageText(l baton.Lineage) string {
 	text := fmt.Sprint(l.Version)
 	if l.Replaces != (baton.DeliveryID{}) {
 		text += ", which replaces " + l.Replaces.Short()
+	}
+	if l.ChangesOnly {
+		text += "; the relays hold only the changes, so each recipient needs its own copy of that"
+	} else if l.BorrowsFrom != (baton.DeliveryID{}) {
+		text += "; the relays keep what has not changed as delivery " + l.BorrowsFrom.Short()
 	}
 	if l.Replaced() {
 		text += "; REPLACED by " + l.ReplacedBy.Short()
@@ -61,7 +67,7 @@ func inheritedText(h baton.Handoff) string {
 	for _, r := range h.To {
 		names = append(names, who(r.Name, r.ID.String()))
 	}
-	return fmt.Sprintf("\nversion   %s\nto        %s", lineageText(h.Lineage), strings.Join(names, ", "))
+	return fmt.Sprintf("\nversion   %s\nto        %s\nuploaded  %s", lineageText(h.Lineage), strings.Join(names, ", "), units.Size(h.SentBytes))
 }
 
 func changesText(c *baton.Changes) string {

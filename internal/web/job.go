@@ -37,7 +37,8 @@ type sendJob struct {
 	// Request is an upload link that this home owns, and that is so of no use to anyone else.
 	Request string `json:"request,omitempty"`
 	// Earlier is the delivery of which this is the next version. That gives it its recipients and its terms.
-	Earlier string `json:"earlier,omitempty"`
+	Earlier     string `json:"earlier,omitempty"`
+	ChangesOnly bool   `json:"changes_only,omitempty"`
 	// Called has the contacts that stood for its people when the form was sent.
 	Called map[string]baton.ID `json:"called,omitzero"`
 	// Unnamed has its people whose names an earlier version did not keep.
@@ -79,12 +80,14 @@ type outcome struct {
 	Delivered bool     `json:"delivered,omitempty"`
 	Copies    int      `json:"copies,omitempty"`
 	Changes   *changes `json:"changes,omitempty"`
+	// ChangesOnly says that the relays hold only what has changed since the earlier version.
+	ChangesOnly bool `json:"changes_only,omitempty"`
 }
 
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	if j.Send != nil {
 		sent, err := j.send(ctx, client)
-		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies}, err
+		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies, ChangesOnly: sent.ChangesOnly}, err
 	}
 	r := j.Receive
 	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Overwrite: r.update, Limit: j.Limit})
@@ -132,7 +135,7 @@ func (j job) sendOptions() baton.SendOptions {
 	s := j.Send
 	o := baton.SendOptions{
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
-		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(),
+		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(), ChangesOnly: s.ChangesOnly,
 	}
 	if o.Request, o.Replaces = s.Request, s.Earlier; o.Request+o.Replaces != "" {
 		o.Keep = nil

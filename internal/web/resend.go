@@ -27,7 +27,7 @@ func (s *server) upload(ctx context.Context, t transfer) (status baton.Status, l
 	if errors.Is(err, baton.ErrNotFound) {
 		return status, false, nil
 	}
-	return status, err == nil && !status.Cancelled && !status.Released, err
+	return status, err == nil && !status.Cancelled && !status.Released && !status.OnlyLent, err
 }
 
 // resend queues j, which is what the user has made of the form of an earlier send.

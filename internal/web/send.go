@@ -102,7 +102,8 @@ type sendForm struct {
 	Copies  int    `json:"copies"`
 	Again   bool   `json:"again"`
 	// Earlier is the delivery of which this is the next version. The form then has no recipients and no terms.
-	Earlier string `json:"earlier,omitempty"`
+	Earlier     string `json:"earlier,omitempty"`
+	ChangesOnly bool   `json:"changes_only,omitempty"`
 }
 
 // send queues a send, unless the form has a fault that shows at once.
@@ -119,7 +120,7 @@ func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 	send.Expires, send.Keep = f.Expires.duration(), f.Keep.duration()
 	send.LinkTerms = f.LinkTerms
 	contacts, err := s.client().Contacts()
-	if send.Earlier = f.Earlier; f.Earlier == "" {
+	if send.Earlier, send.ChangesOnly = f.Earlier, f.ChangesOnly; f.Earlier == "" {
 		err = cmp.Or(err, f.To.fix(send, s.client()))
 	}
 	if err = cmp.Or(err, j.sendOptions().Check()); err != nil {

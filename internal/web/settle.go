@@ -105,7 +105,7 @@ func (t *transfer) readdress(s *baton.Status) bool {
 
 func (n *since) take(s *baton.Status) {
 	n.Signed = n.Signed || s.Mine == baton.Complete // s may have been read just before the receipt
-	n.Closed = n.Closed || s.Cancelled || s.Released
+	n.Closed = n.Closed || s.Cancelled || s.Released || s.OnlyLent
 	if n.Standing = s.Standing; s.Standing == baton.InCustody {
 		n.Standing = ""
 	}
@@ -124,7 +124,7 @@ func (t *transfer) ending(s *baton.Status) state {
 		return cancelled
 	case t.Sending && (s.Arrived() || s.Custody == baton.Safe): // with less, its resume has copies to make
 		return replaced
-	case s.State == baton.Expired || s.Released:
+	case s.State == baton.Expired || s.Released || s.OnlyLent:
 		return expired
 	case !t.Sending && s.MyStanding == baton.Revoked:
 		return revoked

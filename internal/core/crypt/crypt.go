@@ -43,22 +43,40 @@ func Plain(sealed []byte) []byte { return sealed[NonceBytes : len(sealed)-aes.Bl
 // The nonce is a keyed hash of the plaintext. So sealing again gives the same
 // bytes, and other plaintext never meets the same key and nonce.
 func (k Key) Seal(sealed, plain []byte, index int) {
-	nonce := merkle.Keyed(digest.Sum("nonce key", k[:], digest.Number(index)), plain)
-	copy(sealed, nonce[:NonceBytes])
-	k.piece(index).Seal(sealed[:NonceBytes], nonce[:NonceBytes], plain, nil)
+	nonce := k.Nonce(plain, index)
+	copy(sealed, nonce[:])
+	k.Piece(index).aead().Seal(sealed[:NonceBytes], nonce[:], plain, nil)
+}
+
+// Nonce returns the one with which [Key.Seal] seals plain.
+func (k Key) Nonce(plain []byte, index int) [NonceBytes]byte {
+	hash := merkle.Keyed(digest.Sum("nonce key", k[:], digest.Number(index)), plain)
+	return [NonceBytes]byte(hash[:])
 }
 
 // Open decrypts the piece at index into plain, which may be Plain(sealed).
 func (k Key) Open(plain, sealed []byte, index int) error {
-	if _, err := k.piece(index).Open(plain[:0], sealed[:NonceBytes], sealed[NonceBytes:], nil); err != nil {
+	return k.Piece(index).Open(plain, sealed, index)
+}
+
+// A PieceKey opens one piece, and tells nothing of the key that it derives from. It never prints.
+type PieceKey [32]byte
+
+// Piece returns the key of the piece at index.
+func (k Key) Piece(index int) PieceKey {
+	return PieceKey(digest.Sum("piece key", k[:], digest.Number(index)))
+}
+
+// Open is [Key.Open] for its piece.
+func (k PieceKey) Open(plain, sealed []byte, index int) error {
+	if _, err := k.aead().Open(plain[:0], sealed[:NonceBytes], sealed[NonceBytes:], nil); err != nil {
 		return fault.Integrity.Errorf("piece %d does not open under the key that the sender committed to", index)
 	}
 	return nil
 }
 
-func (k Key) piece(index int) cipher.AEAD {
-	key := digest.Sum("piece key", k[:], digest.Number(index))
-	block, err := aes.NewCipher(key[:])
+func (k PieceKey) aead() cipher.AEAD {
+	block, err := aes.NewCipher(k[:])
 	if err != nil {
 		panic(err) // the key has a valid length
 	}
@@ -68,6 +86,8 @@ func (k Key) piece(index int) cipher.AEAD {
 	}
 	return gcm
 }
+
+func (PieceKey) String() string { return Key{}.String() }
 
 func (Key) String() string { return "(secret)" }
 

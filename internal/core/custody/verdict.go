@@ -17,6 +17,8 @@ const Unknown placement.Verdict = "unknown"
 // holder answers without it, or the record nodes have dropped that holder from the roster.
 // Silence is neither, since the fault may be the asker's own.
 type Evidence struct {
+	// Only, unless it is empty, has the lots that matter.
+	Only  delivery.LotSet
 	Shown []placement.Holding
 	// Unsure has the relays that may hold lots and have shown none, with any lots that they
 	// are said to hold. Each relay on a fresh roster that gave no answer belongs here.
@@ -38,19 +40,40 @@ type Finding struct {
 func Judge(c *placement.Counter, e Evidence) Finding {
 	held := c.Count(e.Shown)
 	counts := c.Exposed(held, func(id identity.ID) bool { _, unsure := e.Unsure[id]; return unsure })
-	shown := placement.Judge(c.Geometry, c.Copies, counts)
+	shown := placement.Judge(c.Geometry, c.Copies, e.mattering(c, counts))
 	possible := shown
 	if shown.Endangered > 0 {
-		possible.Endangered = placement.Judge(c.Geometry, c.Copies, c.Exposed(e.withUnsure(held), nil)).Endangered
+		possible.Endangered = placement.Judge(c.Geometry, c.Copies, e.mattering(c, c.Exposed(e.withUnsure(held), nil))).Endangered
 	}
 	if e.Unsettled || len(e.Unsure) > 0 { // repair may have given any lot to any relay, on an earlier roster
 		possible.Lost = 0
 	} else if shown.Lost > 0 {
-		possible.Lost = e.Remnants.lost(c.Geometry, counts)
+		possible.Lost = e.Remnants.lost(c.Geometry, e.mattering(c, counts))
 	}
 	finding := Finding{Verdict(shown, possible), counts, shown}
 	finding.Health.Lost = possible.Lost
 	return finding
+}
+
+// mattering returns counts as if the lots that don't matter had all their copies. All of a stripe matters
+// once a lot that does has no source, since that must be rebuilt from the others.
+func (e Evidence) mattering(c *placement.Counter, counts []placement.Count) []placement.Count {
+	if e.Only.Len() == 0 {
+		return counts
+	}
+	rebuilt := map[int]bool{}
+	for lot := range e.Only.All() {
+		if counts[lot].Sources == 0 {
+			rebuilt[c.Geometry.Stripe(lot)] = true
+		}
+	}
+	counts = slices.Clone(counts)
+	for lot := range counts {
+		if !e.Only.Has(lot) && !rebuilt[c.Geometry.Stripe(lot)] {
+			counts[lot] = placement.Count{Copies: c.Copies, Anywhere: c.Copies, Sure: c.Copies, Sources: c.Copies}
+		}
+	}
+	return counts
 }
 
 // Verdict is that of [Judge], for a caller that keeps its own counts. shown is the health by

@@ -52,7 +52,7 @@ type clues struct {
 	Times []byte // of each entry, in 8 bytes
 }
 
-// New returns the opening of a delivery, whose seal has lotRoots attached.
+// New returns the opening of a delivery, with lotRoots as [record.Record.OpenFileRoots] takes them.
 func New(id delivery.ID, lotRoots []byte, secrets Secrets, lock Lock) (Opening, error) {
 	l, err := listing.Decode(secrets.Listing)
 	if err != nil {
@@ -210,6 +210,6 @@ func (o *Opening) check(r *record.Record, maker identity.ID) error {
 		int64(len(o.Locked)) != int64(len(crypt.Key{})+geometry.Overhead)+r.Admitted.Geometry.ListingBytes {
 		return fmt.Errorf("it is not by a party to delivery %s, or is of another", r.ID.Short())
 	}
-	_, err := record.OpenLotRoots(r.Admitted, r.Seal.Root, o.LotRoots)
+	_, err := r.OpenFileRoots(o.LotRoots)
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -25,6 +26,8 @@ type Ballot struct {
 	Node  identity.ID
 	Epoch statement.Epoch // in which the node votes to release
 	Set   *Set
+	// Repaid are those of [Ballot.Borrowers] that the node knows to be released. Any other holds back the release.
+	Repaid []delivery.ID
 	Notes
 }
 
@@ -119,7 +122,7 @@ func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
 // VoteAll is [Ballot.Vote] for each of proposals in turn.
 func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
 	r, known := b.Set.head(), b.known()
-	voted, cancelling, spent := b.Ending(), b.Cancelling(), spendingOf(known)
+	cancelling, spent := b.Cancelling(), spendingOf(known)
 	var open []Proposal
 	opened := map[digest.Hash]bool{}
 	for _, m := range proposals {
@@ -129,13 +132,10 @@ func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, 
 		} else if b.Set.holds(it) || opened[it.hash] {
 			continue
 		}
-		// A cancellation promises nothing, nor do most revocations, and they may free the others to release.
-		frees := it.kind() == kindRevoke && !b.Set.promises(it)
-		ending := r.Release != nil || (r.Cancelled || voted && !frees) && it.kind() != kindCancellation
-		if ending && it.kind() != kindReplacement {
+		if b.tooLateFor(it, r) {
 			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
-		if cancelling && it.kind() != kindRevoke && b.Set.promises(it) {
+		if cancelling && it.kind() != kindRevoke && it.kind() != kindLoan && b.Set.promises(it) {
 			return b, fmt.Errorf("%w: a cancellation may yet take effect", ErrConflict)
 		}
 		if err := cmp.Or(checkRoot(it, known), checkVersion(it, known), b.Set.checkHouse(it), b.Set.checkBudget(spent, it, b.Lapsed[it.kind()])); err != nil {

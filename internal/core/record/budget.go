@@ -17,6 +17,7 @@ var budgets = map[signed.Kind]int{
 	kindRevoke:       4 * statement.MaxRecipients,
 	kindAppointment:  256,
 	kindSeal:         64,
+	kindLoan:         256,
 	kindVersion:      8,
 	kindReplacement:  64,
 	kindCertificate:  64,

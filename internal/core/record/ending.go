@@ -37,10 +37,12 @@ func (s *Set) checkQuorum(it *item) error {
 type ending struct {
 	release             statement.Release
 	delivered, timedOut bool
+	lapsed              bool // its time ran out while it was lent
 }
 
 // ending counts each epoch's votes apart.
 func (s *Set) ending() (end ending) {
+	end.lapsed = s.lapsed()
 	votes := map[statement.Epoch][]*item{}
 	for _, it := range s.frame().common {
 		if it.kind() == kindRelease {
@@ -142,7 +144,7 @@ func (b Ballot) Revives(news *Set) bool {
 		return false
 	}
 	for it := range news.outline.since(&b.Set.outline.table) {
-		if it.kind() == kindRelease && !present.IsRecordNode(it.author) {
+		if (it.kind() == kindRelease || it.kind() == kindExpiry) && !present.IsRecordNode(it.author) {
 			return true
 		}
 	}

@@ -85,13 +85,13 @@ func (b Ballot) CheckAttachments(m signed.Message, e Evidence) error {
 	return err
 }
 
-// OpenLotRoots checks a seal's attachment against its root.
+// OpenLotRoots checks a seal's attachment against its root. That of a patch has one more hash: see [Record.OpenSeal].
 func OpenLotRoots(a *statement.Admitted, root digest.Hash, attachment []byte) ([]digest.Hash, error) {
 	roots, err := digest.Split(attachment)
-	if err != nil || len(roots) != a.Geometry.Lots() || merkle.Root(a.ID, roots) != root {
+	if err != nil || len(roots) < a.Geometry.Lots() || len(roots) > a.Geometry.Lots()+1 || merkle.Root(a.ID, roots) != root {
 		return nil, fault.Integrity.Errorf("the lot roots don't give the sealed root")
 	}
-	return roots, nil
+	return roots[:a.Geometry.Lots()], nil
 }
 
 func (b Ballot) checkCertificate(certificate statement.Certificate, e Evidence) error {
@@ -177,6 +177,8 @@ func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 		return errors.New("the maker of its upload link has cancelled it")
 	case r.State == Cancelled && recipient.State != Complete:
 		return errors.New("the sender has cancelled it")
+	case r.lapsed && recipient.State != Complete:
+		return errors.New("its time is up")
 	case hash == recipient.PackageKey && !recipient.Collected:
 		return errors.New("the package key is handed out only once you have signed for it")
 	}

@@ -14,10 +14,12 @@ func (s *Set) checkFormat(it *item) error {
 	switch b := it.body.(type) {
 	case statement.Terms, statement.Cancel:
 		allowed = old
-	case statement.Amendment, statement.Cancellation, statement.Stamp, statement.LinkClaim, statement.Version, statement.Appointment:
+	case statement.Amendment, statement.Cancellation, statement.Stamp, statement.LinkClaim, statement.Loan, statement.Expiry, statement.Appointment:
 		allowed = !old
 	case statement.Recipients:
 		allowed = old && b.Plain() || !old && len(b.Named) == 1
+	case statement.Version:
+		allowed = !old && fitsOffer(b, s.admitted.Geometry)
 	case statement.Revoke:
 		allowed = old || len(b.Revoked) == 1
 	case statement.Complete:
@@ -32,7 +34,7 @@ func (s *Set) checkFormat(it *item) error {
 // checkKey refuses an author for whom anyone can sign. Format 1 took such keys, and
 // to refuse them there would make the whole record unreadable.
 func (s *Set) checkKey(it *item) error {
-	if s.admitted.Format == statement.Format1 || it.kind() == kindStamp || it.kind() == kindRelease {
+	if s.admitted.Format == statement.Format1 || it.kind() == kindStamp || it.kind() == kindRelease || it.kind() == kindExpiry {
 		return nil
 	}
 	return it.Statement.Author.Check()

@@ -25,7 +25,7 @@ type item struct {
 	stage    int
 	seq      int
 	time     int64
-	epoch    statement.Epoch // of a release vote or a stamp
+	epoch    statement.Epoch // of a release vote, an expiry or a stamp
 	owner    identity.ID     // of a claim to a link
 	// The terms that it sets, or nil.
 	expires, keep *time.Duration
@@ -80,6 +80,8 @@ var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindLinkClaim:    decodeAs[statement.LinkClaim],
 	kindRelease:      decodeAs[statement.ReleaseVote],
 	kindStamp:        decodeAs[statement.Stamp],
+	kindLoan:         decodeAs[statement.Loan],
+	kindExpiry:       decodeAs[statement.Expiry],
 	kindVersion:      decodeAs[statement.Version],
 	kindReplacement:  decodeAs[statement.Replacement],
 }
@@ -152,6 +154,11 @@ func (it *item) describe() (part []byte, ok bool) {
 	case statement.Version:
 		it.delivery = b.Delivery
 		return only, versionWithinLimits(b)
+	case statement.Loan:
+		it.delivery, it.seq = b.Delivery, b.Seq
+	case statement.Expiry:
+		it.delivery, it.epoch = b.Delivery, b.Epoch
+		return digest.Number(int(b.Epoch)), true
 	case statement.Replacement:
 		it.delivery, it.seq, it.time = b.Delivery, b.Seq, b.Time
 	case statement.Collected:
@@ -190,6 +197,10 @@ func (it *item) attachments() (hashes []digest.Hash) {
 		hashes = append(hashes, b.LotRoots)
 	case statement.Certificate:
 		hashes = append(hashes, b.Receipts)
+	case statement.Version:
+		if b.Patch.Borrows() {
+			hashes = append(hashes, b.Patch.Lender)
+		}
 	}
 	return hashes
 }

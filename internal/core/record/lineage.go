@@ -18,6 +18,7 @@ var (
 type Lineage struct {
 	Version    *statement.Version // nil for a first version
 	ReplacedBy delivery.ID        // or zero
+	LentTo     []delivery.ID      // the patches that borrow from it, or once did
 }
 
 // Replaces returns the version that the delivery takes the place of, or zero.
@@ -53,6 +54,10 @@ func (l *Lineage) fold(it *item) {
 	case statement.Version:
 		if l.Version == nil {
 			l.Version = &b
+		}
+	case statement.Loan:
+		if !slices.Contains(l.LentTo, b.To) {
+			l.LentTo = append(slices.Clip(l.LentTo), b.To)
 		}
 	case statement.Replacement:
 		l.ReplacedBy = b.By

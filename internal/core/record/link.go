@@ -83,7 +83,7 @@ func (b Ballot) VoteForClaim(m signed.Message, caller identity.ID, now time.Dura
 		return b, nil
 	case link.Owner != identity.ID{}:
 		return b, errLinkUsed
-	case r.Release != nil || r.Cancelled:
+	case r.Ended():
 		return b, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
 	}
 	if err := checkRound(it, b.Set.lockOf(it.author), b.bidsFor(it.author), caller); err != nil || !it.isBid() {

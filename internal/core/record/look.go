@@ -29,7 +29,7 @@ func (r *Record) Unused(link identity.ID, now time.Time) (line Recipient, _ erro
 		return line, errLinkRevoked
 	case line.Owner != identity.ID{}:
 		return line, errLinkUsed
-	case r.Release != nil || r.Cancelled:
+	case r.Ended():
 		return line, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
 	case r.LinkLapsed(line, now):
 		return line, ErrLapsed

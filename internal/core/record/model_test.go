@@ -47,6 +47,9 @@ func races(nodes int) map[string]race {
 		"no expiry":             {expiring, expiring.after(), expiring.Terms(statement.Terms{})},
 		"the same term anew":    {expiring, expiring.after(), expiring.Terms(statement.Terms{Expires: time.Hour})},
 		"a longer grace":        {kept, kept.after(kept.Complete(kept.bob)), kept.Terms(statement.Terms{Keep: record.Never})},
+		"a loan":                {plain, plain.after(plain.Complete(plain.bob)), plain.loan()},
+		"a loan once cancelled": {kept, kept.after(kept.Cancel()), kept.loan()},
+		"a loan at the expiry":  {expiring, expiring.after(), expiring.loan()},
 		"terms of format 1":     {old, old.after(), old.Terms(statement.Terms{})},
 	}
 }

@@ -21,6 +21,7 @@ type outline struct {
 	deputies  map[identity.ID]bool // all who were ever appointed
 	roots     map[digest.Hash]bool // of its seals
 	stampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
+	lent      bool                 // it has a loan
 
 	folding sync.Once
 	folded  *frame
@@ -37,7 +38,7 @@ func (o *outline) draft(by maker) *outline {
 	if o.maker == by {
 		return o
 	}
-	return &outline{maker: by, table: o.table, named: cloned(o.named), links: cloned(o.links), deputies: cloned(o.deputies), roots: cloned(o.roots), stampable: cloned(o.stampable)}
+	return &outline{maker: by, table: o.table, lent: o.lent, named: cloned(o.named), links: cloned(o.links), deputies: cloned(o.deputies), roots: cloned(o.roots), stampable: cloned(o.stampable)}
 }
 
 func cloned[K comparable](set map[K]bool) map[K]bool {
@@ -55,6 +56,8 @@ func (o *outline) add(it *item) {
 	switch b := it.body.(type) {
 	case statement.Appointment:
 		o.deputies[b.Deputy.ID] = true
+	case statement.Loan:
+		o.lent = true
 	case statement.Seal:
 		o.roots[b.Root] = true
 	case statement.Recipients:

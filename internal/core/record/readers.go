@@ -61,7 +61,9 @@ func (r *Record) Readers(withdrawn, acts func(identity.ID) bool) Readers {
 	readers, served := Readers{Closed: withdrawn(r.Sender)}, map[identity.ID]bool{}
 	var vouched []Mark
 	for _, deputy := range r.Deputies {
-		served[deputy.ID] = acts(deputy.ID)
+		if served[deputy.ID] = acts(deputy.ID); served[deputy.ID] && len(r.LentTo) > 0 { // her ticket is only for the borrower
+			vouched = append(vouched, markOf(r.ID, deputy.ID))
+		}
 	}
 	for _, line := range r.Recipients {
 		key, good := line.ID, !line.Revoked && !r.Void(line, withdrawn)

@@ -85,6 +85,7 @@ type Record struct {
 	revoked   map[int][]identity.ID // the keys of the revocations at each Seq
 	edited    time.Time             // the last naming or revocation after the handoff, by the sender's clock
 	census    census
+	lapsed    bool // see [ending]
 	timedOut  bool // see [ending]
 	lastTerms int  // see [Set.lastTerms]
 	straddles bool // see [Record.Straddles]
@@ -97,6 +98,8 @@ type Recipient struct {
 	Team, Link string        // the sender's name for its team, or for the link that it is
 	Owner      identity.ID   // of a link, once it is used
 	Lapse      time.Duration // of a link; see [Record.LinkLapses]
+
+	LenderTicket identity.Signature // see [statement.Recipients]
 
 	State     RecipientState
 	Step      int  // twentieths verified
@@ -197,7 +200,7 @@ func (r *Record) foldSender(it *item) {
 				r.Recipients = append(r.Recipients, Recipient{})
 			}
 			r.Recipients[at] = Recipient{
-				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse,
+				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse, LenderTicket: b.LenderTicket,
 				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time), AddedBy: r.deputyBehind(it),
 			}
 		}
@@ -313,6 +316,7 @@ func (r *Recipient) revoke(at time.Time) {
 
 // settle gives r its release and its state.
 func (r *Record) settle(end ending) {
+	r.lapsed = end.lapsed
 	if r.Release, r.timedOut = end.release, end.timedOut; r.Release != nil && end.delivered {
 		for i, recipient := range r.Recipients {
 			if recipient.unsigned() { // named too late
@@ -329,9 +333,9 @@ func (r *Record) state(delivered bool) State {
 	switch {
 	case delivered:
 		return Delivered
-	case r.Cancelled && !r.timedOut:
+	case r.Cancelled && !r.timedOut && !r.lapsed:
 		return Cancelled
-	case r.Release != nil || r.Cancelled:
+	case r.Ended():
 		return Expired
 	case r.Certificate != nil:
 		return InCustody

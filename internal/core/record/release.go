@@ -59,7 +59,7 @@ func (s *Set) promises(it *item) bool {
 	if revocation, ok := it.body.(statement.Revoke); ok {
 		return len(s.among(revocation.Revoked, func(line Recipient) bool { return line.State == Complete })) > 0
 	}
-	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment
+	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment || it.kind() == kindLoan
 }
 
 // Due returns the vote that the node may sign at now to release the delivery.
@@ -67,7 +67,7 @@ func (s *Set) promises(it *item) bool {
 func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 	b = b.Lapse(now)
 	at, reason := b.deadline()
-	if at > now {
+	if at > now || b.lent() {
 		return vote, false
 	}
 	vote = statement.ReleaseVote{Delivery: b.Set.id, Reason: reason, Epoch: b.Epoch}

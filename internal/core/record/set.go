@@ -198,7 +198,9 @@ func (s *Set) checkStatement(it *item) error {
 		if err := s.checkEditor(it); err != nil {
 			return err
 		}
-	case it.kind() == kindRelease || it.kind() == kindStamp:
+	case it.kind() == kindExpiry && !s.outline.lent:
+		return fmt.Errorf("%w: the loan", ErrContext)
+	case it.kind() == kindRelease || it.kind() == kindExpiry || it.kind() == kindStamp:
 		if voters, err := s.admitted.Voters(s.net, it.epoch); err != nil {
 			return err
 		} else if !voters.IsRecordNode(it.author) {

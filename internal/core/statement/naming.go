@@ -28,6 +28,8 @@ type Recipients struct {
 	// Lapse is how long a link can be claimed, from the handoff or from Time if that is later. Zero is for good.
 	// It limits access, so it is no optional field: a node that does not know it refuses the naming.
 	Lapse time.Duration `cbor:"9,keyasint,omitzero"`
+	// LenderTicket is the signature on a [Ticket] for the delivery that a patch borrows from.
+	LenderTicket identity.Signature `cbor:"10,keyasint,omitzero"`
 }
 
 // A Recipient is one entry of [Recipients].
@@ -41,7 +43,7 @@ type Recipient struct {
 
 // Plain reports whether r has only the fields of format 1.
 func (r Recipients) Plain() bool {
-	return r.Team == "" && r.Link == "" && r.From == network.Name{} && r.Member == nil && r.Lapse == 0
+	return r.Team == "" && r.Link == "" && r.From == network.Name{} && r.Member == nil && r.Lapse == 0 && r.LenderTicket == identity.Signature{}
 }
 
 type (

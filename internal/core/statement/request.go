@@ -149,7 +149,7 @@ func (r *Requested) CheckStatement(body signed.Body) error {
 		} else if b.From.Hash() != r.Name {
 			return fault.Integrity.Errorf("the name is not the one that the upload link was made for")
 		}
-	case Amendment, Revoke, Version, Replacement, Appointment:
+	case Amendment, Revoke, Version, Replacement, Loan, Appointment:
 		return fault.Integrity.Errorf("an upload link fixes the terms and the recipients of its delivery")
 	}
 	return nil

@@ -17,6 +17,7 @@ type Version struct {
 	Number   int         `cbor:"3,keyasint"` // the first version, which has no such statement, is 1
 	// Earlier are the versions before it, the latest first. Some may have been cancelled, so Replaces need not be the first.
 	Earlier codec.List[delivery.ID] `cbor:"4,keyasint"`
+	Patch   *Patch                  `cbor:"5,keyasint,omitempty"` // nil if the delivery carries all of its files
 }
 
 // A Replacement says that a later version has been handed off. It takes effect with a

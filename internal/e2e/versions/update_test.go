@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"baton"
+	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 )
 
@@ -22,6 +24,10 @@ func TestAnUpdateSaysWhatChangedAndNeedsConsent(t *testing.T) {
 		v2 := s.send("--replaces", v1.id)
 		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out), 5, "earlier version", "--overwrite")
 		equal(s, "a refusal leaves the folder as it was", maps.Equal(before, s.files(filepath.Join(out, "reel"))), true)
+		own := filepath.Join(out, "reel", "030b.dpx")
+		s.write(own, "mine")
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out, "--overwrite"), 5, "030b.dpx", "may be your own")
+		ct.Check(s, os.Remove(own))
 		got := s.receive(s.bob, v2.id, out, "--overwrite").Changes
 		equal(s, "changes", fmt.Sprint(*got), fmt.Sprint(baton.Changes{Since: v1.Delivery, Added: []string{"030b.dpx"}, Changed: []string{frame(5)}, Removed: []string{frame(20), "old/take.wav"}}))
 	})
@@ -49,4 +55,39 @@ func TestAnUpdateDeletesNothingOfTheUsersOwn(t *testing.T) {
 		equal(s, "only the frames that are as delivered have gone", maps.Equal(want, s.files(mine)), true)
 		equal(s, "what is named as left", fmt.Sprint(got.Extra), fmt.Sprint([]string{retouched, filepath.Join(mine, "notes.txt")}))
 	})
+}
+
+// Each run is killed a little later than the last, until one ends.
+func TestSendsAndUpdatesSurviveKills(t *testing.T) {
+	for _, flag := range []string{"--changes-only=false", "--changes-only"} {
+		t.Run(flag, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				insist := func(user *cluster.User, between func(), args ...string) {
+					for life := 10 * time.Millisecond; ; life += life / 4 {
+						running := user.Start(s.Context(), args...)
+						select {
+						case <-running.Done():
+							ct.Check(s, running.Wait().Err())
+							return
+						case <-time.After(life):
+							running.Kill()
+							between()
+						}
+					}
+				}
+				v1, out := s.send("--to", "bob"), s.TempDir()
+				mine := s.receive(s.bob, v1.id, out).Path
+				old := s.files(mine)
+				s.correct()
+				insist(s.alice, func() {}, "send", s.reel, "--replaces", v1.id, flag)
+				v2, now := s.status(s.bob, v1.id).ReplacedBy.String(), s.files(s.reel)
+				insist(s.bob, func() {
+					for name, data := range s.files(mine) {
+						equal(s, name+" is of one version", data == old[name] || data == now[name], true)
+					}
+				}, "receive", v2, "--out", out, "--overwrite")
+				equal(s, "the folder has the new version", maps.Equal(s.files(mine), now), true)
+			})
+		})
+	}
 }

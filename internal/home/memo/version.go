@@ -4,6 +4,9 @@ import (
 	"baton/internal/core/codec"
 	"baton/internal/core/digest"
 	"baton/internal/core/listing"
+	"baton/internal/core/patch"
+	"baton/internal/core/record"
+	"baton/internal/core/statement"
 )
 
 type fileHash struct {
@@ -29,4 +32,39 @@ func (m *Memo) KeepFileHashes(hashes map[int]digest.Hash) error {
 		kept = append(kept, fileHash{Entry: entry, Hash: hash})
 	}
 	return m.keep("cut", codec.Encode(kept))
+}
+
+// Index returns what the sender knows of the delivery's pieces, or nil.
+func (m *Memo) Index() patch.Index { return m.read("index", statement.MaxRecipeBytes) }
+
+// KeepIndex stores that, so that a later version need not upload them again.
+func (m *Memo) KeepIndex(index patch.Index) error { return m.keep("index", index) }
+
+// Recipe returns that of a patch which the home has sent, without its keys, or nil.
+func (m *Memo) Recipe() []byte { return m.read("recipe", statement.MaxRecipeBytes) }
+
+// KeepRecipe stores that.
+func (m *Memo) KeepRecipe(encoded []byte) error { return m.keep("recipe", encoded) }
+
+// Lender returns the attachment of a patch which the home has sent, or nil.
+func (m *Memo) Lender() []byte { return m.read("lender", record.MaxAttachmentBytes) }
+
+// KeepLender stores that.
+func (m *Memo) KeepLender(encoded []byte) error { return m.keep("lender", encoded) }
+
+// WholeRoots returns the lot roots of a patch's whole version, end to end, or nil.
+func (m *Memo) WholeRoots() []byte { return m.read("roots", record.MaxAttachmentBytes) }
+
+// KeepWholeRoots stores those.
+func (m *Memo) KeepWholeRoots(joined []byte) error { return m.keep("roots", joined) }
+
+// Extents returns those of a patch that the home has received, or none.
+func (m *Memo) Extents() []patch.Extent {
+	extents, _ := codec.Decode[[]patch.Extent](m.read("extents", statement.MaxRecipeBytes)) // a missing file gives none
+	return extents
+}
+
+// KeepExtents stores those.
+func (m *Memo) KeepExtents(extents []patch.Extent) error {
+	return m.keep("extents", codec.Encode(extents))
 }

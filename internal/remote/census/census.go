@@ -33,6 +33,7 @@ const (
 type Config struct {
 	Finder    lookup.Finder
 	Terms     placement.Terms
+	Only      delivery.LotSet // the lots that a report is about; none are all
 	Roster    *roster.Roster
 	Settled   bool // see [custody.Evidence.Unsettled]
 	RoundTrip time.Duration

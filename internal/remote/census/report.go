@@ -38,7 +38,7 @@ type Holder struct {
 
 // Report judges the answers so far.
 func (c *Census) Report() Report {
-	evidence, silent := custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}, Remnants: custody.Remnants{}, Unsettled: !c.Settled}, 0
+	evidence, silent := custody.Evidence{Unsure: map[identity.ID]delivery.LotSet{}, Remnants: custody.Remnants{}, Unsettled: !c.Settled, Only: c.Only}, 0
 	for _, relay := range c.Roster.Relays() {
 		answer, heard := c.answers[relay.ID]
 		if answer.Lots.Len() > 0 {
@@ -58,6 +58,9 @@ func (c *Census) Report() Report {
 	}
 	report := c.reportOf(evidence)
 	report.Silent, report.Checks, report.Refused = silent, c.checks(report, silent), c.refusedLots(evidence, report)
+	if c.Only.Len() > 0 {
+		return report.narrowed(c.Only)
+	}
 	return report
 }
 
@@ -102,6 +105,9 @@ func (c *Census) reportOf(evidence custody.Evidence) Report {
 	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: c.Terms.Copies}
 	for _, h := range evidence.Shown {
 		relay, overdue := h.Relay, c.answers[h.Relay.ID].Overdue
+		if c.Only.Len() > 0 {
+			h.Lots = h.Lots.Intersect(c.Only)
+		}
 		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining && !overdue, overdue})
 	}
 	finding := custody.Judge(placement.NewCounter(c.Terms, c.Roster), evidence)

@@ -20,11 +20,11 @@ func (c *Client) CheckVersions(ctx context.Context) error {
 	})
 }
 
-// Series returns r and those other versions of its package that the user may read, the oldest first.
-func (c *Client) Series(ctx context.Context, r *record.Record) ([]*record.Record, error) {
+// Series returns r and those other versions of its package that the user may read, the oldest first. more are later ones that r may not name yet.
+func (c *Client) Series(ctx context.Context, r *record.Record, more ...delivery.ID) ([]*record.Record, error) {
 	all, seen := []*record.Record{r}, map[delivery.ID]bool{r.ID: true, {}: true}
 	for at := 0; at < len(all); at++ {
-		for _, id := range append(slices.Clone(all[at].Earlier()), all[at].ReplacedBy) {
+		for _, id := range append(slices.Concat(all[at].Earlier(), more), all[at].ReplacedBy) {
 			if seen[id] {
 				continue
 			}

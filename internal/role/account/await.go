@@ -34,7 +34,7 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 		}
 		a.Progress.Wait("")
 		complete, named := s.Signed()
-		if s.Standing == record.Cancelled || s.Standing == record.Expired || s.Released {
+		if s.Standing == record.Cancelled || s.Standing == record.Expired || s.Released || s.OnlyLent {
 			return s, fault.NotFound.Errorf("delivery %s is %s, and %d of %d recipients had signed", id.Short(), s.Standing, complete, named)
 		}
 		for _, r := range s.Recipients {

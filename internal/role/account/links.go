@@ -62,7 +62,7 @@ func (a *Account) beforeClaim(ctx context.Context, id delivery.ID, link identity
 	if (r.Sender == a.Home.Key.ID() || line.AddedBy == a.Home.Key.ID()) && line.Owner == (identity.ID{}) {
 		return nil, fault.WithHint(fault.Usage.Errorf("that is your own link, and using it would lock out the house that it is for"), "pass it on: it is still unused")
 	}
-	if me.State != record.Complete || line.Owner != (identity.ID{}) || r.Release != nil {
+	if me.State != record.Complete || line.Owner != (identity.ID{}) || r.Release != nil || r.OnlyLent() {
 		return nil, nil
 	}
 	again := statement.Progress{Delivery: id, Seq: me.NextSeq, Time: a.clock.Now(ctx).UnixMilli(), Step: statement.ProgressSteps}

@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"slices"
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/fault"
@@ -47,6 +48,10 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record, path string) 
 	lotRoots, err := progress.Await(ctx, a.Progress, func() ([]byte, error) { return a.Records.Attachment(ctx, r.ID, r.Seal.LotRoots) })
 	if err != nil {
 		return nil, err
+	}
+	lotRoots = append(slices.Clip(lotRoots), kept.WholeRoots()...)
+	if _, err := r.OpenFileRoots(lotRoots); err != nil {
+		return nil, fault.WithHint(fault.Local.Errorf("this home's note of the files of delivery %s is damaged", r.ID.Short()), "ask another party for the proof")
 	}
 	o, err := opening.New(r.ID, lotRoots, secrets, lock)
 	if err == nil && path != "" {

@@ -35,6 +35,8 @@ type Status struct {
 
 	State    record.State `json:"state"`    // by all that is signed
 	Released bool         `json:"released"` // the relays may delete the data
+	// OnlyLent says that it has ended, and that the relays keep its data only because a later version needs it.
+	OnlyLent bool `json:"kept_for_later_version,omitempty"`
 	// Custody says how well the relays hold it. Only [Account.Judge] sets it.
 	Custody placement.Verdict `json:"custody,omitempty"`
 	// Checked says what Custody rests on, if the relays could be asked.
@@ -125,8 +127,8 @@ func (a *Account) Viewer() (Viewer, error) {
 func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
-		Bytes: r.Admitted.Geometry.ContentBytes, Copies: r.Admitted.Copies,
-		State: r.State, Released: len(r.Release) > 0, Cancelled: endsByCancel(r), Declined: endsByCancel(r) && r.Declined,
+		Bytes: r.Whole().ContentBytes, Copies: r.Admitted.Copies,
+		State: r.State, Released: len(r.Release) > 0, OnlyLent: r.OnlyLent(), Cancelled: endsByCancel(r), Declined: endsByCancel(r) && r.Declined,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r), Request: OriginOf(r), Lineage: LineageOf(r.Lineage),

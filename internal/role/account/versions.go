@@ -15,6 +15,10 @@ type Lineage struct {
 	Version    int         `json:"version,omitempty"` // from 1
 	Replaces   delivery.ID `json:"replaces,omitzero"`
 	ReplacedBy delivery.ID `json:"replaced_by,omitzero"`
+	// BorrowsFrom is the earlier version whose data on the relays holds what has not changed.
+	BorrowsFrom delivery.ID `json:"borrows_from,omitzero"`
+	// ChangesOnly says that the relays hold only what has changed. Each recipient needs its own copy of the version that this replaces.
+	ChangesOnly bool `json:"changes_only,omitempty"`
 }
 
 // LineageOf returns what a record says, in the form that people and scripts get.
@@ -22,7 +26,11 @@ func LineageOf(l record.Lineage) Lineage {
 	if l.Version == nil && !l.Replaced() {
 		return Lineage{}
 	}
-	return Lineage{Version: l.Number(), Replaces: l.Replaces(), ReplacedBy: l.ReplacedBy}
+	shown := Lineage{Version: l.Number(), Replaces: l.Replaces(), ReplacedBy: l.ReplacedBy, ChangesOnly: l.ChangesOnly()}
+	if l.Borrows() {
+		shown.BorrowsFrom = l.Patch().Base
+	}
+	return shown
 }
 
 // Replaced reports whether the sender has handed off a later version.

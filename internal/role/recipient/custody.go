@@ -3,6 +3,8 @@ package recipient
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -45,7 +47,21 @@ func takeCensus(ctx context.Context, opts Options, window *holder.Window, take f
 	if s.released() {
 		take = (*census.Census).Report
 	}
-	return CustodyReport{take(c), s.released(), s.record.Certificate != nil}, context.Cause(ctx)
+	var report census.Report
+	if s.record.Borrows() && !s.released() {
+		lent, err := s.lendersCensus(ctx, c)
+		if err != nil {
+			return CustodyReport{}, err
+		}
+		var own sync.WaitGroup
+		own.Go(func() { report = take(c) })
+		borrowed := take(lent)
+		own.Wait()
+		report = report.Plus(borrowed)
+	} else {
+		report = take(c)
+	}
+	return CustodyReport{report, s.released(), s.record.Certificate != nil}, context.Cause(ctx)
 }
 
 // newCensus waits for the record and the roster.
@@ -78,8 +94,18 @@ func (s *session) newCensus(ctx context.Context, window *holder.Window) (*census
 	}
 	return census.New(census.Config{
 		Finder: s.finder.lookup, Terms: rec.Placement(), Roster: relays, Settled: s.finder.settled.Load(),
-		RoundTrip: s.RoundTrip, Window: window, Signers: s.finder.signers, Heard: s.heardHolder,
+		RoundTrip: s.RoundTrip + s.queueTime(), Window: window, Signers: s.finder.signers, Heard: s.heardHolder,
 	}), nil
+}
+
+// queueTime returns how long a call may wait behind the handshakes of the others, under a limit on what the user sends.
+func (s *session) queueTime() time.Duration {
+	const queuedBytes = 64 << 10
+	limit := float64(s.Client.Link().UpLimit())
+	if limit == 0 {
+		return 0
+	}
+	return time.Duration(queuedBytes / limit * float64(time.Second))
 }
 
 func (s *session) heardHolder(relay identity.ID, lied bool) {

@@ -50,6 +50,11 @@ func newFinder(s *session) *finder {
 	return f
 }
 
+// copyFor returns a finder for another session, which begins with f's roster.
+func (f *finder) copyFor(s *session) *finder {
+	return &finder{session: s, roster: f.roster, askedAt: f.askedAt}
+}
+
 // refreshRoster falls back on the cached roster, which comes with the error.
 func (f *finder) refreshRoster() {
 	h, ask := f.session.Home, f.session.Roster
@@ -115,7 +120,7 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 		hints = glimpse.Hints
 	}
 	if reach == download.Signers && hints != nil {
-		if post(hinted(hints, relays)); f.session.geometry.Stripes() == 1 {
+		if post(hinted(hints, relays)); f.lookup.Delivery.Geometry.Stripes() == 1 {
 			return download.Searched{}
 		}
 	}

@@ -77,6 +77,9 @@ func (l *Look) Listing(ctx context.Context) (*listing.Listing, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if stated := l.Lineage.Patch(); stated != nil {
+		p.geometry = stated.Whole
+	}
 	err := p.readListing(false)
 	return p.listing, err
 }

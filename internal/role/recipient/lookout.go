@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
+	"baton/internal/engine/machine"
 	"baton/internal/system/wait"
 )
 
@@ -21,11 +22,12 @@ const firstLook, longestLook = 5 * time.Second, time.Minute
 type lookout struct {
 	*tasks
 	transfer *transfer
+	post     func(machine.Event)
 	looked   atomic.Pointer[time.Time]
 }
 
-func newLookout(ctx context.Context, t *transfer) *lookout {
-	l := &lookout{tasks: newTasks(ctx), transfer: t}
+func newLookout(ctx context.Context, t *transfer, post func(machine.Event)) *lookout {
+	l := &lookout{tasks: newTasks(ctx), transfer: t, post: post}
 	l.looked.Store(new(time.Now()))
 	return l
 }
@@ -45,7 +47,7 @@ func (l *lookout) start() {
 			}
 			if time.Since(tried) >= pause {
 				if err := l.look(ctx); err != nil {
-					l.transfer.host.Post(download.Ended{Err: err})
+					l.post(download.Ended{Err: err})
 					return
 				}
 				tried = time.Now()
@@ -68,7 +70,7 @@ func (l *lookout) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
 	rec, err := l.transfer.Records.Read(ctx, l.transfer.Delivery)
-	l.transfer.host.Post(download.Called{Failed: fault.Later.Has(err)})
+	l.post(download.Called{Failed: fault.Later.Has(err)})
 	if barred := l.transfer.barred(rec, err); barred != nil || err != nil {
 		return barred
 	}

@@ -111,7 +111,7 @@ func LockOfFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 
 // matchFiles calls matched if every file of the package is at path, with the bytes behind r's root.
 func matchFiles(ctx context.Context, r *record.Record, o *opening.Opening, path string, tracker *progress.Tracker, matched func(*knownPackage, *dest.View) error) error {
-	g := r.Admitted.Geometry
+	g := r.Whole()
 	p := &knownPackage{geometry: g, encoded: o.Outline}
 	if err := p.readListing(false); err != nil {
 		return fault.Integrity.Wrap(err)
@@ -142,7 +142,7 @@ func matchFiles(ctx context.Context, r *record.Record, o *opening.Opening, path 
 	p.sums = newSums(p)
 	p.files, p.encoded, p.packageKey = view, secrets.Listing, secrets.Key
 	p.listingKey = start(s.tasks, func(context.Context) (crypt.Key, error) { return secrets.Key.Listing(), nil })
-	if s.lotRoots, err = record.OpenLotRoots(r.Admitted, r.Seal.Root, o.LotRoots); err != nil {
+	if s.lotRoots, err = r.OpenFileRoots(o.LotRoots); err != nil {
 		return err
 	}
 	if err := (&transfer{session: s, pkg: p}).checkRoots(ctx, view); err != nil {

@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/crypt"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
+	"baton/internal/core/patch"
 	"baton/internal/home/memo"
 )
 
@@ -23,7 +24,8 @@ type knownPackage struct {
 	listing    *listing.Listing
 	only       listing.Selection
 	listingKey *future[crypt.Key]
-	packageKey crypt.Key // once it is collected
+	packageKey crypt.Key      // once it is collected
+	borrowed   *patch.KeyRing // in place of those keys, for the delivery that a patch borrows from
 	files      contents
 	sums       *Sums // of files; nil if nothing reads them again
 	memo       *memo.Memo
@@ -57,13 +59,23 @@ func (p *knownPackage) key(ctx context.Context, span geometry.Span) (crypt.Key, 
 	return p.packageKey, nil
 }
 
+func (p *knownPackage) pieceKey(ctx context.Context, index int) (crypt.PieceKey, error) {
+	if p.borrowed == nil {
+		key, err := p.key(ctx, p.geometry.Span(index))
+		return key.Piece(index), err
+	} else if key, has := p.borrowed.Key(index); has {
+		return key, nil
+	}
+	return crypt.PieceKey{}, errNotAtHand
+}
+
 // pad returns the whole piece that begins with lead, if the rest of its plaintext is zeros.
 func (p *knownPackage) pad(ctx context.Context, index int, lead []byte) ([]byte, error) {
 	span, sealed := p.geometry.Span(index), make([]byte, p.geometry.SealedBytes())
-	key, err := p.key(ctx, span)
+	key, err := p.pieceKey(ctx, index)
 	if err == nil {
 		copy(sealed, lead)
-		key.Pad(sealed, span.Length, index)
+		key.Pad(sealed, span.Length)
 	}
 	return sealed, err
 }
@@ -71,7 +83,7 @@ func (p *knownPackage) pad(ctx context.Context, index int, lead []byte) ([]byte,
 // open decrypts a piece in place, and returns its bytes and their place.
 func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plain []byte, off int64, err error) {
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
-	key, err := p.key(ctx, span)
+	key, err := p.pieceKey(ctx, index)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -80,6 +92,9 @@ func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plai
 
 // seal makes the data piece at index from the listing or the files. It shows saw what it has read, unless that is nil.
 func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte, saw func(plain []byte)) error {
+	if p.borrowed != nil {
+		return errNotAtHand
+	}
 	span, plain := p.geometry.Span(index), crypt.Plain(sealed)
 	clear(plain[span.Length:])
 	key, err := p.key(ctx, span)

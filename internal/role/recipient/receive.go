@@ -188,7 +188,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.lookout.glance}
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.updateConsent(), Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.lookout.glance}
 	options.Staging = func(folder string) { _ = places.Note(folder) } // in case of a kill; a failure shows below
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)

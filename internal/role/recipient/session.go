@@ -122,7 +122,7 @@ func (s *session) load(ctx context.Context) error {
 		if s.record, err = s.read(ctx); err != nil {
 			return err
 		}
-		s.geometry = s.record.Admitted.Geometry
+		s.geometry = s.record.Whole()
 		me, err := s.standing(s.record)
 		if err != nil {
 			return err
@@ -168,7 +168,7 @@ func (s *session) barred(rec *record.Record, err error) error {
 	switch s.seen.Store(&me); {
 	case me.Revoked:
 		return revoked(rec)
-	case me.State != record.Complete && (rec.State == record.Cancelled || rec.State == record.Expired):
+	case me.State != record.Complete && (rec.State == record.Cancelled || rec.State == record.Expired), rec.OnlyLent() && !s.released():
 		return ended(rec)
 	}
 	if slices.ContainsFunc(rec.Lines(s.Home.Key.ID()), func(line record.Recipient) bool { return line.ID == s.me.ID && line.Revoked }) {
@@ -204,7 +204,10 @@ func pieceAt(g geometry.Geometry, off int64) int {
 
 func (s *session) pieceAt(off int64) int { return pieceAt(s.geometry, off) }
 
-func (s *session) released() bool { return len(s.record.Release) > 0 }
+// released reports whether the relays no longer serve the delivery to this user.
+func (s *session) released() bool {
+	return len(s.record.Release) > 0 || s.record.OnlyLent() && s.me.ID != identity.ID{}
+}
 
 func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, error) {
 	return progress.Await(ctx, s.Progress, func() ([]byte, error) { return s.Records.Attachment(ctx, s.Delivery, hash) })
@@ -213,7 +216,7 @@ func (s *session) attachment(ctx context.Context, hash digest.Hash) ([]byte, err
 func (s *session) loadLotRoots(ctx context.Context) error {
 	joined, err := s.attachment(ctx, s.record.Seal.LotRoots)
 	if err == nil {
-		s.lotRoots, err = record.OpenLotRoots(s.record.Admitted, s.record.Seal.Root, joined)
+		s.lotRoots, err = s.record.OpenSeal(joined)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/digest"
 	"baton/internal/core/merkle"
+	"baton/internal/core/patch"
 	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
@@ -53,8 +54,9 @@ type transfer struct {
 	pkg     *knownPackage
 	host    *host.Host
 	lookout *lookout
-	locked  bool     // see [transfer.keepLock]
-	answers sync.Map // by lot, a channel for the hashes that were asked for
+	recipe  *patch.Patch // of a patch, once it is fetched
+	locked  bool         // see [transfer.keepLock]
+	answers sync.Map     // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
 	storing atomic.Int32 // pieces that the errand has in hand
 	waiting atomic.Bool  // for a holder
@@ -76,9 +78,13 @@ func (s *session) rootlessTransfer() (*transfer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.transferOf(p), nil
+}
+
+func (s *session) transferOf(p *knownPackage) *transfer {
 	t := &transfer{session: s, pkg: p}
 	t.scratch.New = func() any { return new(buffer.New(s.geometry.SealedBytes())) }
-	return t, nil
+	return t
 }
 
 // run returns when the errand has ended. With whole, it expects to need all the contents.
@@ -86,23 +92,33 @@ func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
 	if !t.pkg.kept {
 		t.Progress.Phase("reading the file list", 0)
 	}
+	if t.errand = e; t.record.Patch() != nil {
+		return t.runPatch(ctx)
+	}
+	t.newHost(t.do, whole)
+	defer t.startLookout(ctx, t.host.Post)()
+	return t.host.Run(ctx)
+}
+
+func (t *transfer) newHost(do func(context.Context, machine.Job) machine.Event, whole bool) {
 	m := download.New(download.Config{
 		MaxConns: 2 * transport.MaxFlows(),
 		Delivery: t.Delivery, Geometry: t.geometry, Copies: t.record.Admitted.Copies, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
 		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole, Punches: true,
 	})
-	t.errand = e
 	t.host = host.New(host.Config{
-		Machine: m, Client: t.relays.Within(t.record.Holders), Do: t.do, Lane: laneOf, Workers: laneWorkers,
+		Machine: m, Client: t.relays.Within(t.record.Holders), Do: do, Lane: laneOf, Workers: laneWorkers,
 		Punch:       punch.NewCaller(t.Home.Network, t.relays, t.Delivery, t.me.Ticket).Dial,
 		BufferBytes: tuning.MostMemory, AlignedAt: crypt.NonceBytes,
 	})
-	t.lookout = newLookout(ctx, t)
-	defer t.lookout.stop()
-	if _, checks := e.(*inspection); !checks || !t.pkg.kept { // one who is revoked may check what it has
+}
+
+func (t *transfer) startLookout(ctx context.Context, post func(machine.Event)) (stop func()) {
+	t.lookout = newLookout(ctx, t, post)
+	if _, checks := t.errand.(*inspection); !checks || !t.pkg.kept { // one who is revoked may check what it has
 		t.lookout.start()
 	}
-	return t.host.Run(ctx)
+	return t.lookout.stop
 }
 
 // useFiles says where the package's bytes are.
@@ -216,7 +232,9 @@ func (t *transfer) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
 // pieceHashes returns a lot's checked hashes, or nil if no holder gives them.
 // One call at a time may ask for a lot.
 func (t *transfer) pieceHashes(ctx context.Context, lot int) ([]digest.Hash, error) {
-	if t.released() {
+	if t.recipe != nil {
+		return t.recipe.LotHashes(lot), nil
+	} else if t.released() || t.record.Patch() != nil {
 		return nil, nil
 	}
 	answer := make(chan []digest.Hash, 1)

@@ -17,6 +17,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
+	"baton/internal/core/patch"
 	"baton/internal/core/record"
 	"baton/internal/files/dest"
 	"baton/internal/home/memo"
@@ -99,11 +100,40 @@ func (e *earlier) lookIn(folder string) (found bool) {
 	return true
 }
 
+// places returns where e has the bytes of a patch's base, if it is that or another patch on it.
+func (e *earlier) places(base delivery.ID) (_ patch.Map, related bool) {
+	if own := e.record.Patch(); own != nil && own.Base == base {
+		return patch.NewLayout(e.memo.Extents()).Map(true), true
+	}
+	return patch.Identity(e.listing.ContentBytes()), e.record.ID == base
+}
+
+// updateConsent returns the user's consent. In an update, that covers only the paths which an earlier
+// version has had: whatever has the name of a file that this version adds did not come from the sender.
+func (r *reception) updateConsent() dest.Consent {
+	updated := func(e *earlier) bool { return e.here && e.inPlace }
+	if !r.Consent.Overwrite || r.me.State == record.Complete || r.record.Replaced() || !slices.ContainsFunc(r.earlier, updated) {
+		return r.Consent
+	}
+	var consent dest.Consent
+	for _, e := range r.earlier {
+		for i, at := range r.pkg.listing.Counterparts(e.listing) {
+			if at >= 0 {
+				consent.Replace = append(consent.Replace, i)
+			}
+		}
+	}
+	return consent
+}
+
 // suggestUpdate helps one whose earlier version is in the way.
 func (r *reception) suggestUpdate(err error) error {
 	way, inTheWay := errors.AsType[*dest.InTheWay](err)
 	if !inTheWay || way.Blocked || !slices.ContainsFunc(r.earlier, func(e *earlier) bool { return e.inPlace }) {
 		return err
+	}
+	if r.Consent.Overwrite {
+		return fault.WithHint(err, "no earlier version had these, so they may be your own: move them away, and run the same command again")
 	}
 	return fault.WithHint(err, "that looks like an earlier version: add --overwrite to turn it into this one, or receive into another folder")
 }
@@ -156,7 +186,7 @@ func (r *reception) hashCut(ctx context.Context, e *earlier, cut []int) error {
 		return err
 	}
 	defer marks.close()
-	files, g := r.dest.Earlier(e.listing), e.record.Admitted.Geometry
+	files, g := r.dest.Earlier(e.listing), e.record.Whole()
 	defer files.Close()
 	p, sealed := &knownPackage{geometry: g, packageKey: key, files: files}, buffer.New(g.SealedBytes())
 	for _, index := range piecesOf(g, ranges) {
@@ -193,7 +223,7 @@ func (r *reception) removeCut(ctx context.Context) error {
 		if e.cut == nil {
 			continue
 		}
-		g, layout := e.record.Admitted.Geometry, e.listing.Layout()
+		g, layout := e.record.Whole(), e.listing.Layout()
 		room := make([]byte, g.PieceBytes)
 		err := r.dest.RemoveCut(ctx, e.listing, func(files *dest.View, i int) bool {
 			var hash digest.Hash

@@ -104,7 +104,7 @@ func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 	if n.store.isWithdrawn(offer.Invite) && !deputyCancels(b.Set, request) {
 		return errWithdrawn
 	}
-	if err := n.checkNames(request.Proposals); err != nil {
+	if err := cmp.Or(n.checkNames(request.Proposals), n.checkLoans(b, request.Proposals)); err != nil {
 		return err
 	}
 	onRecord, err := n.recordBytes(offer.Invite)

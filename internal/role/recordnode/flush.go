@@ -69,10 +69,9 @@ func onAllCores(count int, do func(i int) error) error {
 // flush writes the edited ballots, and all that derives from them.
 func (t *txn) flush() error {
 	for id := range t.recount {
-		if get(t.tx, liveBucket, id[:]) != nil {
-			t.err = cmp.Or(t.err, t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b, nil }))
-		}
+		t.touch(id)
 	}
+	t.reviewLenders()
 	ids := slices.SortedFunc(maps.Keys(t.after), delivery.Compare)
 	all := make([]derived, len(ids))
 	_ = onAllCores(len(ids), func(i int) error {
@@ -91,6 +90,13 @@ func (t *txn) flush() error {
 	}
 	t.putHead()
 	return cmp.Or(t.err, t.putChecks())
+}
+
+// touch has the commit write a live delivery's ballot again.
+func (t *txn) touch(id delivery.ID) {
+	if get(t.tx, liveBucket, id[:]) != nil {
+		t.err = cmp.Or(t.err, t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b, nil }))
+	}
 }
 
 // lastRow returns a delivery's live row, if only its recipients' own statements and the notes can have changed since.
@@ -125,7 +131,7 @@ func (t *txn) putBallot(id delivery.ID, o derived) {
 		if last != nil {
 			c.row = last.next(before, b)
 		} else {
-			c.row = newLiveRow(t.tx, b, o.record())
+			c.row = newLiveRow(t.tx, b, t.withBorrowers(o.record()))
 		}
 		t.put(liveBucket, id[:], codec.Encode(c.row))
 	} else {

@@ -124,13 +124,15 @@ func (n *node) place() (own, nodes int) {
 }
 
 func (n *node) release(ctx context.Context, id delivery.ID) error {
-	b, err := n.store.ballot(id)
+	b, err := n.withRepaid(n.store.ballot(id))
 	if b.Epoch = n.now().Epoch; err != nil || b.Set.Summary().Release.Check(n.net, id) == nil {
 		return err
 	}
 	now := n.store.clock.now()
 	if _, due := n.live.judged(b).Due(now); due {
 		return n.quorum.Release(ctx, id)
+	} else if n.live.judged(b).Expiring(now) {
+		return n.expire(ctx, id)
 	}
 	if len(b.Lapse(now).Open) == len(b.Open) {
 		return nil
@@ -144,7 +146,7 @@ func (n *node) release(ctx context.Context, id delivery.ID) error {
 // between the decision and the node's signature.
 func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.ReleaseRequest) (wire.Votes, error) {
 	id, term := request.Delivery, n.term.Load()
-	b, err := n.store.ballot(id)
+	b, err := n.withRepaid(n.store.ballot(id))
 	if err != nil {
 		return wire.Votes{}, err
 	}
@@ -164,9 +166,10 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 				return wire.Votes{}, errNotSounded
 			}
 		}
+		repaid := b.Repaid
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-				if b.Epoch = term.net.Epoch; !term.open() || !term.isReady() { // the vote would spread by merges
+				if b.Epoch, b.Repaid = term.net.Epoch, repaid; !term.open() || !term.isReady() { // the vote would spread by merges
 					return b, errClosed
 				}
 				if b, ok := n.live.judged(b).Release(n.key, t.now); ok {

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -34,6 +35,16 @@ func (s *send) offer(ctx context.Context) error {
 		return err
 	}
 	g, err := s.Plan(int64(len(s.listing)), s.source.Listing().ContentBytes())
+	var salt digest.Hash
+	rand.Read(salt[:])
+	key := crypt.PackageKey(s.Home.Key, salt)
+	var p *patching
+	if err == nil && s.next != nil {
+		p, err = s.planPatch(ctx, g, key)
+	}
+	if p != nil {
+		g, err = s.Plan(g.ListingBytes, int64(len(p.recipe))+p.NewBytes)
+	}
 	if err == nil {
 		err = s.checkHolders(ctx, g)
 	}
@@ -47,11 +58,9 @@ func (s *send) offer(ctx context.Context) error {
 		return err
 	}
 	offer := statement.Offer{
-		Format: statement.Format2, Geometry: g, Copies: s.Copies, Holders: s.Holders, Expires: s.Expires, Keep: s.Keep,
+		Format: statement.Format2, Salt: salt, Geometry: g, Copies: s.Copies, Holders: s.Holders, Expires: s.Expires, Keep: s.Keep,
 		Time: time.Now().UnixMilli(), Member: member, Epoch: s.Home.Network.Newest().Epoch,
 	}
-	rand.Read(offer.Salt[:])
-	key := crypt.PackageKey(s.Home.Key, offer.Salt)
 	offer.PackageKey, offer.ListingKey = key.Commitment(), key.Listing().Commitment()
 	s.serial++
 	a := &attempt{
@@ -63,6 +72,8 @@ func (s *send) offer(ctx context.Context) error {
 		return err
 	} else if err := s.open(a); err != nil {
 		return err
+	} else if err := s.keepPatch(a, p); err != nil {
+		return err
 	}
 	if s.saved = s.journal.begin(a); s.Offered != nil {
 		s.Offered(a.id())
@@ -73,14 +84,18 @@ func (s *send) offer(ctx context.Context) error {
 // newEncoder returns the encoder of the present attempt.
 func (s *send) newEncoder() (*encoder, error) {
 	offer, err := statement.OpenOffer(s.attempt.Offer, s.Home.Network)
-	if err != nil {
+	if err = cmp.Or(err, s.resumePatch()); err != nil {
 		return nil, err
 	}
-	return &encoder{
+	e := &encoder{
 		id: s.attempt.id(), g: offer.Geometry, key: crypt.PackageKey(s.Home.Key, offer.Salt),
-		listing: s.listing, contents: s.source, sender: s.Home.Key, network: s.Home.Network.ID,
-		journal: s.journal, code: parity.New(offer.Geometry), hasher: s.attemptsHasher(),
-	}, nil
+		listing: s.listing, contents: s.contents(), sender: s.Home.Key, network: s.Home.Network.ID,
+		journal: s.journal, code: parity.New(offer.Geometry),
+	}
+	if s.patch == nil { // whose rows are not the files
+		e.hasher = s.attemptsHasher()
+	}
+	return e, nil
 }
 
 // read returns the attempt's record, or nil if its offer never got onto it.
@@ -117,11 +132,13 @@ func (s *send) untouched() bool { return s.source.Stamp() == s.attempt.Stamp && 
 
 // matchBytes returns errChanged unless the last scan, which has the attempt's files, also gives
 // its bytes. It calls compare only if some may be new.
-func (s *send) matchBytes(compare func() error) error {
+func (s *send) matchBytes(ctx context.Context, compare func() error) error {
 	if s.untouched() {
 		return nil
 	}
-	if err := compare(); err != nil {
+	if err := s.compareWhole(ctx, everything); err != nil {
+		return err
+	} else if err := compare(); err != nil {
 		return err
 	}
 	s.attempt.note(s.source)

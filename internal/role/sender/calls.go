@@ -120,7 +120,7 @@ func (r *run) nameRecipients(ctx context.Context) error {
 		return err
 	}
 	by := issuer{crypt.PackageKey(r.Home.Key, a.Salt), r.senderName()}
-	named, err := nameOnce(r.Home, by, a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users), r.editor().now(ctx, nil))
+	named, err := nameOnce(r.Home, by, a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users, r.attempt.patch()), r.editor().now(ctx, nil))
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func (r *run) greet(ctx context.Context, relays *roster.Roster) {
 func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event, error) {
 	r.Log.Debug("the roll call is clean", "holders", len(call.Receipts))
 	id, key, network, root := r.admitted.ID, r.Home.Key, r.Home.Network.ID, r.root()
-	lotRoots, receipts := digest.Join(r.roots()), codec.Encode(call)
+	lotRoots, receipts := digest.Join(r.attempt.sealed(r.roots())), codec.Encode(call)
 	statements := []signed.Message{
 		signed.Sign(key, network, statement.Seal{Delivery: id, Seq: sealSeq, Root: root, LotRoots: statement.AttachmentHash(lotRoots)}),
 		signed.Sign(key, network, statement.Certificate{

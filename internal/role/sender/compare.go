@@ -90,7 +90,7 @@ func (r *run) rowChecks(earlier *upload.Earlier) []rowCheck {
 	for stripe := range e.g.Stripes() {
 		marked := r.unsure && mark.Next <= stripe && stripe < mark.End
 		for row := range e.g.RowsIn(stripe) {
-			c := rowCheck{twice: !sealed && r.source.NeedsSecondRead(e.contentsOf(len(rows))), encoded: earlier != nil && earlier.Encoded[stripe].Has(row)}
+			c := rowCheck{twice: !sealed && r.patch == nil && r.source.NeedsSecondRead(e.contentsOf(len(rows))), encoded: earlier != nil && earlier.Encoded[stripe].Has(row)}
 			c.owed = c.encoded && (c.twice || marked || e.hasher != nil && !e.hasher.Has(e.contentsOf(len(rows))))
 			rows = append(rows, c)
 		}
@@ -142,6 +142,12 @@ func (r *run) checkSource(ctx context.Context) error {
 	if err := r.sumRest(ctx, r.encoder); err != nil {
 		return err
 	}
+	if r.patch != nil && !r.patch.reread {
+		r.source.Refresh()
+		if err := r.compareWhole(ctx, r.source.NeedsSecondRead); err != nil {
+			return err
+		}
+	}
 	return r.checkUntouched(ctx, r.encoder, b.gaveUp && b.readsTwice())
 }
 
@@ -166,11 +172,11 @@ func (s *send) checkUntouched(ctx context.Context, e *encoder, unproven bool) er
 		if err := s.checkDrives(true); err != nil {
 			return err
 		}
-		e.contents = s.source
+		e.contents = s.contents()
 		if then, err := s.adoptListing(); then == nil {
 			return cmp.Or(err, errChanged)
 		}
-		if err := s.matchBytes(compare); err != nil {
+		if err := s.matchBytes(ctx, compare); err != nil {
 			return err
 		}
 	}

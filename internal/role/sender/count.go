@@ -19,7 +19,7 @@ const countingPhase = "asking the holders"
 // count returns the result for a delivery that is certified, by what its holders show now.
 // Beside the upload's own roll call, it is the only way to [Result.Safe].
 func (s *send) count(ctx context.Context, known *record.Record) (result Result, held recipient.CustodyReport, err error) {
-	result = resultOf(known.Admitted, known.Certificate.Root)
+	result = resultOf(known.Admitted, known.Certificate.Root, known.Whole().ContentBytes)
 	result.Delivered, result.Expires = known.Arrived(), known.ExpiresAt
 	s.Progress.Name(known.ID.String())
 	if result.Delivered && checkLive(known) != nil {

@@ -99,7 +99,9 @@ func mayBeCancelled(id delivery.ID) error {
 }
 
 func checkLive(known *record.Record) error {
-	if known.Release != nil || known.Cancelled {
+	if known.OnlyLent() {
+		return tooLate(fmt.Errorf("delivery %s is %s, and its data stays only for a later version", known.ID.Short(), known.State))
+	} else if known.Ended() {
 		return tooLate(fmt.Errorf("delivery %s is %s, and its data is released", known.ID.Short(), known.State))
 	}
 	return nil
@@ -176,7 +178,7 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	for _, p := range out {
 		e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
 	}
-	if err := e.checkTerm(ctx, known.Record, to); err != nil {
+	if err := cmp.Or(e.checkTerm(ctx, known.Record, to), e.checkNewcomers(ctx, known.Record, to)); err != nil {
 		return nil, err
 	}
 	if err := e.warnOfWithdrawn(ctx, known.Record, to); err != nil {
@@ -210,7 +212,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 	if err != nil {
 		return err
 	}
-	keys := missing.namings(e, id, known.Record, users)
+	keys := missing.namings(e, id, known.Record, users, known.Patch())
 	named, err := nameOnce(e.Home, by, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
 	if err != nil {
 		return err
@@ -286,7 +288,10 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 			return fault.Usage.Errorf("%s is no recipient of delivery %s", who, id.Short())
 		}
 	}
-	return e.shutOut(ctx, known, once.To)
+	if err := e.shutOut(ctx, known, once.To); err != nil {
+		return err
+	}
+	return e.warnOfOtherVersions(ctx, known.Record, once.To)
 }
 
 // shutOut is Revoke also for those who are not named yet.
@@ -384,12 +389,12 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	default:
 		cancellation = known.Admitted.Cancelling(known.NextSeq, time.Now())
 	}
-	if known.Cancelled || known.Release != nil {
-		return nil
+	if known.Ended() {
+		return e.nameWhatStays(ctx, known)
 	}
 	err = e.propose(ctx, id, []signed.Message{sign(e, cancellation)}, nil)
-	if errors.Is(err, quorum.ErrReleased) { // it has just ended by itself
-		return nil
+	if err == nil || errors.Is(err, quorum.ErrReleased) { // it may have just ended by itself
+		return e.nameWhatStays(ctx, known)
 	}
 	return err
 }

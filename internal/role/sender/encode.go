@@ -18,8 +18,8 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
-	"baton/internal/core/opening"
 	"baton/internal/core/parity"
+	"baton/internal/core/patch"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/files/mhl"
@@ -60,7 +60,7 @@ type encoder struct {
 type piece struct {
 	lot, row  int
 	sealed    []byte
-	sum       uint64 // see [opening.PieceSum]
+	print     patch.Print
 	hash      digest.Hash
 	signature identity.Signature
 }
@@ -120,11 +120,11 @@ func (e *encoder) encodeSome(ctx context.Context, row int, noted []digest.Hash, 
 }
 
 func (e *encoder) seal(ctx context.Context, p *piece, hasRead afterRead) error {
-	sum, err := e.sealInto(ctx, p.sealed, e.g.Index(p.lot, p.row), hasRead)
+	one, err := e.sealInto(ctx, p.sealed, e.g.Index(p.lot, p.row), hasRead)
 	if err != nil {
 		return err
 	}
-	p.sum = sum
+	p.print = one
 	e.sign(p)
 	return nil
 }
@@ -132,8 +132,8 @@ func (e *encoder) seal(ctx context.Context, p *piece, hasRead afterRead) error {
 // An afterRead is called once for a piece, with its part of the contents. That is empty if the read has failed.
 type afterRead func(part []byte, off int64)
 
-// sealInto reads the piece at index and seals it in place. It returns its sum.
-func (e *encoder) sealInto(ctx context.Context, sealed []byte, index int, hasRead afterRead) (uint64, error) {
+// sealInto reads the piece at index and seals it in place. It returns its print.
+func (e *encoder) sealInto(ctx context.Context, sealed []byte, index int, hasRead afterRead) (patch.Print, error) {
 	span, key, plain := e.g.Span(index), e.key, crypt.Plain(sealed)
 	var part []byte
 	err := context.Cause(ctx)
@@ -146,19 +146,20 @@ func (e *encoder) sealInto(ctx context.Context, sealed []byte, index int, hasRea
 		}
 	}
 	if hasRead(part, span.Offset); err != nil {
-		return 0, err
+		return patch.Print{}, err
 	}
 	clear(plain[span.Length:])
-	sum := opening.PieceSum(plain[:span.Length])
+	one := patch.PrintOf(plain[:span.Length])
 	key.Seal(sealed, plain, index)
-	return sum, nil
+	copy(one.Nonce[:], sealed)
+	return one, nil
 }
 
-// reread returns the hashes and the sums of a row's data pieces. Parity follows from those,
+// reread returns the hashes and the prints of a row's data pieces. Parity follows from those,
 // so it needs neither that nor a row of memory.
-func (e *encoder) reread(ctx context.Context, row int, pass passer) ([]digest.Hash, []uint64, error) {
+func (e *encoder) reread(ctx context.Context, row int, pass passer) ([]digest.Hash, patch.Index, error) {
 	e.makeCompared.Do(func() { e.compared = buffer.NewPool(tree.MaxFiles * buffer.RoundUp(e.g.SealedBytes())) }) // so no read waits for one
-	hashes, sums := make([]digest.Hash, e.g.Data), make([]uint64, e.g.Data)
+	hashes, prints := make([]digest.Hash, e.g.Data), patch.NewIndex(e.g.Data)
 	err := e.reader.Row(e.g.Data, func(column int, hasRead func()) error {
 		after := pass(column, hasRead)
 		sealed, err := e.compared.Get(ctx, e.g.SealedBytes())
@@ -167,12 +168,14 @@ func (e *encoder) reread(ctx context.Context, row int, pass passer) ([]digest.Ha
 			return err
 		}
 		defer e.compared.Put(sealed)
-		if sums[column], err = e.sealInto(ctx, sealed, row*e.g.Data+column, after); err == nil {
+		one, err := e.sealInto(ctx, sealed, row*e.g.Data+column, after)
+		if err == nil {
+			prints.Set(column, one)
 			hashes[column] = merkle.Piece(sealed)
 		}
 		return err
 	})
-	return hashes, sums, err
+	return hashes, prints, err
 }
 
 func (e *encoder) peek(ctx context.Context, row int) (digest.Hash, error) {
@@ -187,13 +190,13 @@ func (e *encoder) compare(ctx context.Context, row int) error {
 		return cmp.Or(err, e.journal.errLost())
 	}
 	return e.listed(row, func(pass passer) error {
-		hashes, sums, err := e.reread(ctx, row, pass)
+		hashes, prints, err := e.reread(ctx, row, pass)
 		if err != nil {
 			return err
 		} else if !slices.Equal(hashes, noted[:e.g.Data]) {
 			return errChanged
 		}
-		return e.journal.putSums(e.g, row, noted, sums)
+		return e.journal.putPrints(e.g, row, noted, prints)
 	})
 }
 
@@ -241,17 +244,18 @@ func (e *encoder) addParity(pieces []piece) error {
 // note journals a new row's hashes before any of it is sent, and holds a row
 // that is read again to them.
 func (e *encoder) note(packageRow int, noted []digest.Hash, pieces []piece) error {
-	hashes, sums := make([]digest.Hash, len(pieces)), make([]uint64, len(pieces))
+	hashes, prints := make([]digest.Hash, len(pieces)), patch.NewIndex(len(pieces))
 	for column, p := range pieces {
 		if noted != nil && p.sealed != nil && p.hash != noted[column] {
 			return errChanged
 		}
-		hashes[column], sums[column] = p.hash, p.sum
+		hashes[column] = p.hash
+		prints.Set(column, p.print)
 	}
 	if noted != nil {
 		return nil
 	}
-	if err := e.journal.putSums(e.g, packageRow, hashes, sums[:e.g.Data]); err != nil {
+	if err := e.journal.putPrints(e.g, packageRow, hashes, prints[:e.g.Data*patch.PrintBytes]); err != nil {
 		return err
 	}
 	return e.journal.putRow(packageRow, hashes)

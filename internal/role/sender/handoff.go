@@ -19,8 +19,8 @@ var errArrived = errors.New("every recipient has signed")
 // cancelTime bounds the courtesy of freeing the space of a failed send.
 const cancelTime = 5 * time.Second
 
-func resultOf(a *statement.Admitted, root digest.Hash) Result {
-	return Result{Delivery: a.ID, Root: root, Bytes: a.Geometry.ContentBytes, Copies: a.Copies}
+func resultOf(a *statement.Admitted, root digest.Hash, bytes int64) Result {
+	return Result{Delivery: a.ID, Root: root, Bytes: bytes, Copies: a.Copies}
 }
 
 // handOff takes the present attempt to its end. known is its record if an
@@ -30,7 +30,7 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 	defer func() { s.memo.end(err == nil) }()
 	ctx, stop := s.whileWorthWaiting(ctx)
 	defer stop()
-	for result, err = s.upload(ctx, known); errors.Is(err, errWidened); result, err = s.upload(ctx, known) {
+	for result, err = s.uploadAndCount(ctx, known); errors.Is(err, errWidened); result, err = s.uploadAndCount(ctx, known) {
 		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
 			return Result{}, err
 		}
@@ -43,6 +43,8 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 		return Result{}, s.pass(known, otherBytes)
 	case errors.Is(err, errChanged):
 		s.withdraw(ctx)
+	case errors.Is(err, errUnborrowed):
+		return s.giveUpLoan(ctx)
 	case errors.Is(err, errArrived), errors.Is(err, quorum.ErrReleased), errors.Is(err, quorum.ErrRefused):
 		return s.explainEnd(ctx, err)
 	}

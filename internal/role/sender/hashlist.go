@@ -84,7 +84,9 @@ func (s *send) listHashes(ctx context.Context, sent Result) error {
 // hashRest reads what this run has not, which is everything if it only reports an earlier delivery.
 func (s *send) hashRest(ctx context.Context, sent Result) error {
 	e, err := s.newEncoder()
-	if err != nil || e.hasher.Has(listing.Range{Length: e.g.ContentBytes}) {
+	if err == nil && s.patch != nil {
+		return s.hashWhole(ctx)
+	} else if err != nil || e.hasher.Has(listing.Range{Length: e.g.ContentBytes}) {
 		return err
 	}
 	err = s.matchRoot(ctx, e, sent.Root)

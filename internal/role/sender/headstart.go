@@ -19,7 +19,7 @@ const quickScan = 2 * time.Second
 // firstScan is [send.scan] for the start of a run. Many files on a cold disk or a share take up to minutes,
 // so an unfinished upload goes on meanwhile, by its own listing. The run then decides as if it had not.
 func (s *send) firstScan(ctx context.Context) error {
-	if s.attempt == nil || s.attempt.HandedOff {
+	if s.attempt == nil || s.attempt.HandedOff || s.attempt.patch() != nil {
 		return s.scan(ctx, s.Progress.Warn)
 	}
 	var found *source.Source

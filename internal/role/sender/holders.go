@@ -136,5 +136,8 @@ func (e Editor) Widen(ctx context.Context, id delivery.ID, more roster.Filter) e
 	if err := wider.Check(); err != nil || wider.Key() == known.Holders.Key() {
 		return err
 	}
+	if err := e.checkWidening(ctx, known.Record, wider); err != nil {
+		return err
+	}
 	return e.propose(ctx, id, []signed.Message{sign(e, statement.Amendment{Delivery: id, Seq: known.NextSeq, Holders: more})}, nil)
 }

@@ -6,6 +6,7 @@ package sender
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -40,7 +41,7 @@ func (o *Options) key() key {
 
 func (o *Options) pathsAndPeople() (what, to []byte) {
 	if o.inherits { // whom it is for may change, while the command stays the same
-		o = &Options{Path: o.Path, Parts: o.Parts, Replaces: o.Replaces}
+		o = &Options{Path: o.Path, Parts: o.Parts, Replaces: o.Replaces, ChangesOnly: o.ChangesOnly}
 	}
 	to = codec.Encode(slices.SortedFunc(slices.Values(o.To), identity.Compare))
 	var houses []string
@@ -54,7 +55,7 @@ func (o *Options) pathsAndPeople() (what, to []byte) {
 		to = append(to, o.link.ID().String()...)
 	}
 	if o.replaces() {
-		to = append(to, o.Replaces[:]...)
+		to = fmt.Append(to, o.Replaces, o.ChangesOnly)
 	}
 	return []byte(strings.Join(append([]string{o.Path}, slices.Sorted(slices.Values(o.Parts))...), "\x00")), to
 }
@@ -181,6 +182,7 @@ func (s *send) open(a *attempt) (err error) {
 	}
 	s.closeJournal()
 	s.attempt, s.earlier, s.unsure, s.saved, s.hasher, s.shownDone = a, nil, false, nil, nil, 0
+	s.patch = nil
 	s.adoptHeirs(a)
 	s.journal, err = openJournal(s.Home.Disk, a, s.what())
 	return err

@@ -2,7 +2,6 @@ package sender
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +17,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
-	"baton/internal/core/opening"
+	"baton/internal/core/patch"
 	"baton/internal/core/signed"
 	"baton/internal/files/source"
 	"baton/internal/system/disk"
@@ -84,7 +83,7 @@ type journal struct {
 	dir    string
 	unlock func()
 	id     delivery.ID
-	hashes disk.File // a checksum and the hashes of each row, at the row's place, and after all rows their sums in the same way
+	hashes disk.File // a checksum and the hashes of each row, at the row's place, and after all rows their prints in the same way
 	relays disk.File // ids, end to end
 }
 
@@ -227,30 +226,27 @@ func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
 	return digest.Split(joined)
 }
 
-func sumsStart(g geometry.Geometry) int64 { return int64(g.Rows()) * int64(rowEntryBytes(g)) }
+func printsStart(g geometry.Geometry) int64 { return int64(g.Rows()) * int64(rowEntryBytes(g)) }
 
-// putSums notes the [opening.PieceSum] of each data piece, from bytes that give the row's hashes.
-func (j *journal) putSums(g geometry.Geometry, row int, hashes []digest.Hash, sums []uint64) error {
+// putPrints notes the print of each data piece, from bytes that give the row's hashes.
+func (j *journal) putPrints(g geometry.Geometry, row int, hashes []digest.Hash, prints patch.Index) error {
 	of := j.entrySum("journal row", row, digest.Join(hashes))
-	joined, _ := binary.Append(of[:], binary.BigEndian, sums) // it takes any numbers
-	return j.putEntry("journal sums", sumsStart(g), row, joined)
+	return j.putEntry("journal prints", printsStart(g), row, append(of[:], prints...))
 }
 
-// sums returns what putSums noted for the row's present hashes, or nil.
-func (j *journal) sums(g geometry.Geometry, row int) ([]uint64, error) {
+// prints returns what putPrints noted for the row's present hashes, or nil.
+func (j *journal) prints(g geometry.Geometry, row int) (patch.Index, error) {
 	hashes, err := j.row(g, row)
 	if hashes == nil {
 		return nil, err
 	}
 	of := j.entrySum("journal row", row, digest.Join(hashes))
-	entry, err := j.entry("journal sums", sumsStart(g), row, digest.Size+g.Data*opening.SumBytes)
-	joined, fits := bytes.CutPrefix(entry, of[:])
+	entry, err := j.entry("journal prints", printsStart(g), row, digest.Size+g.Data*patch.PrintBytes)
+	prints, fits := bytes.CutPrefix(entry, of[:])
 	if !fits {
 		return nil, err
 	}
-	sums := make([]uint64, g.Data)
-	_, err = binary.Decode(joined, binary.BigEndian, sums)
-	return sums, err
+	return prints, nil
 }
 
 // errLost is for a row that putRow noted, and row does not return.

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/opening"
+	"baton/internal/core/patch"
 	"baton/internal/home/memo"
 )
 
@@ -27,35 +28,47 @@ func (s *send) beginMemo() *memoWriter {
 	return w
 }
 
-// keepLock is for when all rows are read. Sooner, the sample's seeks would slow a spinning disk.
+// keepLock also keeps the index for a later version. It is for when all rows are read.
+// Sooner, the sample's seeks would slow a spinning disk.
 func (w *memoWriter) keepLock(e *encoder) {
-	contents := e.contents
-	w.write(func(m *memo.Memo) error {
-		sample, err := opening.Sample(w.id, contents, e.g.ContentBytes)
+	contents, g, p := e.contents, e.g, w.send.patch
+	if p != nil {
+		contents, g = w.send.planned(), p.Whole
+	}
+	w.write(func(m *memo.Memo) (err error) {
+		var index patch.Index
+		if p != nil {
+			index = p.index
+		} else if index, err = e.index(); err != nil {
+			return err
+		} else {
+			w.write(func(m *memo.Memo) error { return m.KeepIndex(index) })
+		}
+		sample, err := opening.Sample(w.id, contents, g.ContentBytes)
 		if err != nil {
 			return err
 		}
-		lock, err := opening.NewLock(e.g, sample, e.stripeSums)
-		if err != nil {
-			return err
-		}
+		lock, _ := opening.NewLock(g, sample, func(stripe int) ([]uint64, error) {
+			return index.Sums(g.FirstRow(stripe)*g.Data, g.FirstRow(stripe+1)*g.Data), nil
+		})
 		return m.KeepLock(lock)
 	})
 }
 
-// stripeSums returns the sums of a stripe's data pieces.
-func (e *encoder) stripeSums(stripe int) (all []uint64, _ error) {
-	for row := range e.g.RowsIn(stripe) {
-		sums, err := e.journal.sums(e.g, e.g.FirstRow(stripe)+row)
-		if sums == nil {
+// index returns the prints of all data pieces.
+func (e *encoder) index() (patch.Index, error) {
+	all := patch.NewIndex(e.g.Rows() * e.g.Data)[:0]
+	for row := range e.g.Rows() {
+		prints, err := e.journal.prints(e.g, row)
+		if prints == nil {
 			return nil, cmp.Or(err, e.journal.errLost())
 		}
-		all = append(all, sums...)
+		all = append(all, prints...)
 	}
 	return all, nil
 }
 
-// sumRest reads the rows again whose sums the journal lacks, after a power cut or an upgrade.
+// sumRest reads the rows again whose prints the journal lacks, after a power cut or an upgrade.
 func (s *send) sumRest(ctx context.Context, e *encoder) error {
 	lacking, err := e.encodedRows()
 	if err != nil {
@@ -64,9 +77,9 @@ func (s *send) sumRest(ctx context.Context, e *encoder) error {
 	for stripe, encoded := range lacking {
 		lacking[stripe] = delivery.RowSet{}
 		for row := range encoded.All() {
-			if sums, err := e.journal.sums(e.g, e.g.FirstRow(stripe)+row); err != nil {
+			if prints, err := e.journal.prints(e.g, e.g.FirstRow(stripe)+row); err != nil {
 				return err
-			} else if sums == nil {
+			} else if prints == nil {
 				lacking[stripe].Add(row)
 			}
 		}
@@ -88,7 +101,7 @@ func (w *memoWriter) write(keep func(*memo.Memo) error) {
 func (w *memoWriter) end(handedOff bool) {
 	s := w.send
 	if err := w.writing.Wait(); handedOff && err != nil {
-		s.Progress.Warn("this home won't be able to save a proof with the files: " + err.Error())
+		s.Progress.Warn("this home won't be able to save a proof with the files, or to send only a correction's changes: " + err.Error())
 	} else if s.discarded == w.id {
 		_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, w.id.String())) // what stays means nothing
 	}

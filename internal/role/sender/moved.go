@@ -45,7 +45,7 @@ func fromDriveTops(paths, mounts []string) (inner []string, whole bool) {
 // hasMoved reports whether the last scan is of a's source. a must have the command's [Options.keyOnDrives].
 func (s *send) hasMoved(a *attempt) bool {
 	now := s.source.Listing()
-	if a.terms().Geometry.ContentBytes != now.ContentBytes() {
+	if a.bytes() != now.ContentBytes() {
 		return false
 	}
 	encoded, _ := s.readListing(a.id()) // without it, nothing shows that

@@ -50,16 +50,17 @@ func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Track
 type naming struct {
 	quorum.User
 	team, link string
-	lapse      time.Duration // of a link
+	lapse      time.Duration    // of a link
+	patch      *statement.Patch // that the delivery is, or nil
 }
 
 // namings returns the keys of a. known may be nil.
-func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User) (all []naming) {
+func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User, patch *statement.Patch) (all []naming) {
 	for _, p := range a.people() {
-		all = append(all, naming{User: users[p.id], team: p.team})
+		all = append(all, naming{User: users[p.id], team: p.team, patch: patch})
 	}
 	for _, name := range a.Links {
-		all = append(all, naming{User: quorum.User{Public: e.linkKey(id, known, name).Public()}, link: name, lapse: e.LinkTerms.Expires})
+		all = append(all, naming{User: quorum.User{Public: e.linkKey(id, known, name).Public()}, link: name, lapse: e.LinkTerms.Expires, patch: patch})
 	}
 	return all
 }
@@ -90,6 +91,9 @@ func name(h *home.Home, by issuer, a *statement.Admitted, seq int, recipients []
 			one := recipients[len(namings)]
 			body.From, body.Member, body.Team = by.from, one.Member, one.team
 			body.Link, body.Lapse = one.link, one.lapse
+			if one.patch.Borrows() {
+				body.LenderTicket = signed.Sign(h.Key, h.Network.ID, statement.Ticket{Delivery: one.patch.Base, Recipient: named[0].ID}).Signature
+			}
 		}
 		namings = append(namings, signed.Sign(h.Key, h.Network.ID, body))
 	}

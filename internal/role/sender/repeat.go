@@ -63,7 +63,7 @@ func (s *send) matchRoot(ctx context.Context, e *encoder, root digest.Hash) erro
 		}
 		lots = append(lots, roots.Roots...)
 	}
-	if merkle.Root(e.id, lots) != root {
+	if merkle.Root(e.id, s.attempt.sealed(lots)) != root {
 		return errors.Join(errChanged, s.journal.forgetRows())
 	}
 	return nil

@@ -73,7 +73,7 @@ func (s *send) goOn(ctx context.Context) (result Result, err error) {
 func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 	var differs error
 	for i, a := range s.own {
-		if _, ended := (journalled{id: a.id(), dir: a.dir}).ended(); i > 0 && (ended || a.HandedOff && a.terms().Geometry.ContentBytes != s.source.Listing().ContentBytes()) {
+		if _, ended := (journalled{id: a.id(), dir: a.dir}).ended(); i > 0 && (ended || a.HandedOff && a.bytes() != s.source.Listing().ContentBytes()) {
 			continue // that much shows without the network
 		}
 		if err := try(a); errors.Is(err, ErrDiffers) && a.id() != s.Resume {
@@ -125,10 +125,10 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	switch {
 	case errors.Is(err, ErrDiffers) && s.touched && !s.attempt.HandedOff: // the same sizes may hide other bytes
 		err = cmp.Or(s.compareAll(ctx, e), err)
-	case err == nil && known != nil && known.State == record.Uploading:
+	case err == nil && known != nil && known.State == record.Uploading && s.patch == nil:
 		s.unsure = !s.untouched() // the upload goes on while its rows are compared
 	case err == nil:
-		err = s.matchBytes(func() error { return s.compareBytes(ctx, e, known) })
+		err = s.matchBytes(ctx, func() error { return s.compareBytes(ctx, e, known) })
 	}
 	if errors.Is(err, errChanged) {
 		return Result{}, s.pass(known, otherBytes)
@@ -258,7 +258,7 @@ func (s *send) pass(known *record.Record, why string) error {
 func (s *send) leavePassed(ctx context.Context, anew bool) error {
 	for ; len(s.passed) > 0; s.passed = s.passed[1:] {
 		p := s.passed[0]
-		cancels := p.why == otherBytes && p.State == record.Uploading
+		cancels := (p.why == otherBytes || p.why == unborrowed) && p.State == record.Uploading
 		var next []string
 		if cancels {
 			next = append(next, "cancelling it")

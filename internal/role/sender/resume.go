@@ -118,7 +118,7 @@ func (s *send) checkResumedSource(ctx context.Context, id delivery.ID) error {
 	}
 	e, err := s.newEncoder()
 	if err == nil {
-		err = s.matchBytes(func() error { return s.compareBytes(ctx, e, s.earlier) })
+		err = s.matchBytes(ctx, func() error { return s.compareBytes(ctx, e, s.earlier) })
 	}
 	if errors.Is(err, errChanged) {
 		return other

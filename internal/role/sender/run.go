@@ -29,6 +29,7 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/remote/lookup"
 	"baton/internal/remote/quorum"
+	"baton/internal/system/wait"
 )
 
 // A run does the jobs of one upload machine.
@@ -40,6 +41,7 @@ type run struct {
 	known   *record.Record // what an earlier run put on record, or nil
 	// admitted is set by the Admit job, before any job that needs it.
 	admitted *statement.Admitted
+	declared chan struct{} // is closed once what the attempt says of other versions is on record
 
 	mu       sync.Mutex
 	lotRoots []digest.Hash
@@ -74,7 +76,10 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if err != nil {
 		return Result{}, err
 	}
-	r := &run{send: s, encoder: e, known: known, lotRoots: make([]digest.Hash, e.g.Lots())}
+	r := &run{send: s, encoder: e, known: known, declared: make(chan struct{}), lotRoots: make([]digest.Hash, e.g.Lots())}
+	if s.attempt.Edition == nil {
+		close(r.declared)
+	}
 	config, err := r.config()
 	if err != nil {
 		return Result{}, err
@@ -105,7 +110,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if err := r.host.Run(ctx); err != nil {
 		return Result{}, err
 	}
-	result := resultOf(r.admitted, r.root())
+	result := resultOf(r.admitted, r.root(), s.attempt.bytes())
 	result.Safe, result.lapses, result.Expires = true, uploading.Lapses(), r.expires // the machine ends only on a fresh roll call
 	return result, nil
 }
@@ -180,6 +185,11 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		if err := r.awaitSaved(); err != nil {
 			return nil, err
 		}
+		if err := wait.Until(ctx, r.declared); err != nil {
+			return nil, err
+		} else if err := r.awaitLender(ctx); err != nil {
+			return nil, err
+		}
 		if err := r.checkSource(ctx); err != nil {
 			return nil, err
 		}
@@ -241,7 +251,7 @@ func (r *run) roots() []digest.Hash {
 	return r.lotRoots
 }
 
-func (r *run) root() digest.Hash { return merkle.Root(r.encoder.id, r.roots()) }
+func (r *run) root() digest.Hash { return merkle.Root(r.encoder.id, r.attempt.sealed(r.roots())) }
 
 // verify fails only if the journal does. A false receipt is told in its event.
 func (r *run) verify(ctx context.Context, job upload.Verify) (machine.Event, error) {

@@ -67,6 +67,8 @@ type Options struct {
 	Again bool
 	// Replaces, if set, is the delivery of which this is the next version. With no recipients, it is for that one's. See [Editor.Inherit].
 	Replaces delivery.ID
+	// ChangesOnly leaves what has not changed since then to the recipients' own copies. All must have signed for that version.
+	ChangesOnly bool
 	// Resume, if set, is the delivery of an earlier try. No new one is made if that is finished or cancelled.
 	Resume delivery.ID
 	// Later are those whom the caller adds after the handoff, so the send does not warn that a new delivery lacks them.
@@ -119,6 +121,8 @@ type send struct {
 	journal   *journal
 	source    *source.Source
 	listing   []byte
+	patch     *patching   // of the attempt, if that is one; see resumePatch
+	unlent    bool        // a loan has failed, so the next attempt uploads everything
 	hasher    *mhl.Hasher // of the attempt; see attemptsHasher
 	shownDone int64       // the most bytes of the attempt that were shown as done
 	adopted   bool        // the listing is that of an earlier scan

@@ -26,7 +26,8 @@ import (
 type edition struct {
 	Version statement.Version // without its delivery
 	// Heirs are the recipients that it has taken from the version that it replaces, if the command named none.
-	Heirs *Addressees `cbor:",omitempty"`
+	Heirs   *Addressees `cbor:",omitempty"`
+	LoanSeq int         `cbor:",omitempty"` // so that a rerun signs the same loan
 }
 
 // Unstated says which of a new version's terms the user has left open, where their values can't show that.
@@ -94,15 +95,25 @@ func (s *send) beginEdition(ctx context.Context) error {
 	s.next = &edition{Version: statement.Version{Replaces: replaced.ID, Number: last.Number() + 1, Earlier: earlier[:min(len(earlier), statement.MaxEarlier)]}}
 	revoked := revokedSince(replaced, all)
 	if !s.inherits {
-		return s.checkNamed(replaced, revoked)
+		return cmp.Or(s.checkNamed(replaced, revoked), s.checkChangesOnly(replaced))
 	}
 	heirs := s.heirsOf(ctx, replaced).except(revoked)
 	if heirs.empty() {
 		return fault.WithHint(fault.Usage.Errorf("delivery %s has no recipient left to carry over", replaced.ID.Short()), "name the recipients with --to")
 	}
+	if s.ChangesOnly {
+		heirs = heirs.signersAmong(replaced)
+	}
 	s.next.Heirs = &heirs
 	s.address(heirs, s.strictestTerms(replaced, heirs.Links))
-	return nil
+	return s.checkChangesOnly(replaced)
+}
+
+func (s *send) checkChangesOnly(replaced *record.Record) error {
+	if !s.ChangesOnly {
+		return nil
+	}
+	return s.editor().checkSigned(replaced, s.addressees())
 }
 
 // checkLatest refuses to replace a version twice, unless all the later ones were cancelled or have expired.
@@ -210,14 +221,24 @@ func (a *attempt) version() statement.Version {
 	return version
 }
 
-// declare puts on record which version the attempt is.
+// declare puts on record which version the attempt is, and then its loan.
 func (r *run) declare(ctx context.Context) error {
-	if r.attempt.Edition == nil || r.known != nil && r.known.Version != nil {
+	if r.attempt.Edition == nil {
 		return nil
 	}
 	grant := r.admitted.Grant
 	statements := append([]signed.Message{sign(r.editor(), r.attempt.version()), grant.Offer}, grant.Votes...)
-	return r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, r.admitted.ID, statements, nil) })
+	var attachments [][]byte
+	if r.attempt.patch().Borrows() {
+		attachments = append(attachments, r.patch.lender)
+	}
+	if err := r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, r.admitted.ID, statements, attachments) }); err != nil {
+		return err
+	} else if err := r.borrow(ctx); err != nil {
+		return err
+	}
+	close(r.declared)
+	return nil
 }
 
 // followRevocations comes just before the handoff. It revokes the heirs whom the earlier version has revoked since they were copied.

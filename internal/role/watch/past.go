@@ -81,7 +81,7 @@ func closed(s account.Status) bool {
 }
 
 func over(s account.Status) bool {
-	return s.Released || s.Cancelled || s.State == record.Expired
+	return s.Released || s.OnlyLent || s.Cancelled || s.State == record.Expired
 }
 
 func takenBack(s account.Status) bool {

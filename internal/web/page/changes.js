@@ -67,8 +67,8 @@ export function changes(id, show) {
       });
     },
     cancel: () => ask({
-      title: "Cancel this delivery?", verb: "Cancel the delivery", tone: ".danger", submit: (_, signal) => change("cancel", {}, signal).then(() => toast("Cancelled. The relays delete the data.")),
-      content: h("p", "The relays delete it, and nobody else can receive it. This can't be undone. The record stays."),
+      title: "Cancel this delivery?", verb: "Cancel the delivery", tone: ".danger", submit: (_, signal) => change("cancel", {}, signal).then(() => toast("Cancelled.")),
+      content: h("p", "Nobody else can receive it, and the relays delete it unless a later version needs its data. This can't be undone. The record stays."),
     }),
   };
 }

@@ -2,7 +2,7 @@
 import { isActive, uploadOf } from "./board.js";
 import { badge } from "./dom.js";
 
-export const isOpen = (d) => !d.released && !d.cancelled && d.standing !== "expired";
+export const isOpen = (d) => !d.released && !d.kept_for_later_version && !d.cancelled && d.standing !== "expired";
 
 // isHeld reports whether the relays are meant to hold it for this user.
 export const isHeld = (d) => Boolean(d.handed_off) && isOpen(d) && d.my_standing !== "revoked";

@@ -9,7 +9,7 @@ import { showLinks } from "./links.js";
 import { editReceive } from "./receive.js";
 import { editSend } from "./send.js";
 import { dangerBadge, dangerOf } from "./verdicts.js";
-import { changesText } from "./versions.js";
+import { changesText, onlyChanges } from "./versions.js";
 
 const parts = (...all) => all.filter(Boolean).join(" · ");
 
@@ -32,10 +32,10 @@ const sequels = {
 
 const sequelOf = (t) => t.sending && (t.since?.standing ?? t.since?.danger);
 
-function handoffText({ bytes, repeated, safe, delivered, copies }, sequel) {
+function handoffText({ bytes, repeated, safe, delivered, copies, changes_only }, sequel) {
   if (sequels[sequel]) return `Handed off ${size(bytes)}. ${sequels[sequel]}`;
   const done = repeated ? `The same ${size(bytes)} are already in custody.` : `Handed off ${size(bytes)}.`;
-  if (safe) return `${done} It is safe to go offline.`;
+  if (safe) return `${done} It is safe to go offline.${changes_only ? ` ${onlyChanges}` : ""}`;
   if (delivered) return `${done} ${sequels.delivered}`;
   return copies ? `${done} Some parts are down to ${copies} copies, and the relays make the missing ones where there is room.` : done;
 }

@@ -2,9 +2,12 @@
 import { me, post } from "./api.js";
 import { badge, card, h, notice, table } from "./dom.js";
 import { called, count, lines, some } from "./format.js";
-import { ask, field, input, limitField, textarea } from "./forms.js";
+import { ask, field, input, limitField, textarea, tickBox } from "./forms.js";
 import { symlinksField, weigher } from "./send.js";
 import { sourcePicker } from "./sources.js";
+import { isOpen } from "./states.js";
+
+export const onlyChanges = "The relays hold only the changes, so each recipient needs its own copy of the earlier version.";
 
 export const canReplace = (d) => d.from === me.id && !d.request && Boolean(d.handed_off) &&
   (d.versions ?? []).every((v) => v.version <= d.version || v.standing === "cancelled" || v.standing === "expired");
@@ -18,15 +21,22 @@ export function askReplace(d) {
     content: h(".stack", { onchange: scale.check },
       h("p", "It goes to ", h("bdi", some(heirs, undefined, 8)), ", with the terms that this one was sent with. Nobody who is revoked gets it. Everyone then sees this one as replaced."),
       sources.el, field("Title", input("title", d.title, { maxlength: 1024 })), field("Note", textarea("note", d.note), "An empty title or note stays as it was."),
-      h(".columns", field("Leave out", exclude), symlinks, limitField()), scale.tally, scale.trouble),
-    async submit({ title, note, limit }, signal) {
-      await post("send", { ...contents(), title, note, limit, earlier: d.delivery }, signal);
+      h(".columns", field("Leave out", exclude), symlinks, limitField()),
+      h("p.dim", isOpen(d) && !d.changes_only ? "Only what has changed is uploaded. The relays then keep this version's data for as long as the new one needs it." : "The relays don't hold all of this version, so everything is uploaded unless you send only the changes."),
+      d.signed === d.named && tickBox("changes_only", "Send only the changes, and rely on the recipients to have kept this version's files"), scale.tally, scale.trouble),
+    async submit({ title, note, limit, changes_only }, signal) {
+      await post("send", { ...contents(), title, note, limit, earlier: d.delivery, changes_only: Boolean(changes_only) }, signal);
       location.hash = "#/transfers";
     },
   });
 }
 
-export function versionNotice(d, box) {
+export const versionNotice = (d, box) => [
+  replacedNotice(d, box), d.changes_only && notice(h("p", onlyChanges)),
+  d.kept_for_later_version && notice(h("p", "Its data stays on the relays only because a later version needs it, and is deleted when that ends.")),
+];
+
+function replacedNotice(d, box) {
   if (!d.replaced_by) return null;
   const later = d.versions?.find((v) => v.delivery === d.replaced_by);
   return notice(h("p", h("strong", "The sender has replaced this delivery. "), later && [h("a", { href: `#/${box}/${later.delivery}` }, `Version ${later.version}`),

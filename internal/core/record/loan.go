@@ -1,0 +1,121 @@
+package record
+
+// A loan is a promise like an added recipient, so release.go's rules for a race with a release hold for it too.
+// A delivery that is lent still ends for its own recipients: by a cancellation, or by a quorum's expiries.
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+)
+
+var (
+	kindLoan   = statement.Loan{}.Kind()
+	kindExpiry = statement.Expiry{}.Kind()
+)
+
+// Ended reports whether the delivery takes no more recipients or terms. Its data may still be lent.
+func (r *Record) Ended() bool { return r.Release != nil || r.Cancelled || r.lapsed }
+
+// OnlyLent reports whether the delivery has ended, and its data stays only for a later version.
+func (r *Record) OnlyLent() bool { return r.Ended() && r.Release == nil && len(r.LentTo) > 0 }
+
+// Lineage is that of [Set.Record], and costs the same for any number of recipients.
+func (s *Set) Lineage() Lineage { return s.frame().blank.Lineage }
+
+// Borrowers returns the patches to which the delivery is lent, or may be by an open proposal.
+func (b Ballot) Borrowers() []delivery.ID {
+	ids := slices.Clip(b.Set.Lineage().LentTo)
+	for _, p := range b.Open {
+		if loan, err := signed.Decode[statement.Loan](p.Statement); err == nil {
+			ids = append(ids, loan.To)
+		}
+	}
+	return ids
+}
+
+// lent reports whether a loan holds back the release. One that an earlier epoch gave stands.
+func (b Ballot) lent() bool {
+	return slices.ContainsFunc(b.Borrowers(), func(id delivery.ID) bool { return !slices.Contains(b.Repaid, id) }) && b.Set.head().Release == nil
+}
+
+// tooLateFor reports whether the delivery, whose head is r, has come too near its end for a vote on it.
+func (b Ballot) tooLateFor(it *item, r *Record) bool {
+	switch it.kind() {
+	case kindReplacement:
+		return false
+	case kindCancellation: // it promises nothing, and may free the others to release
+		return r.Release != nil
+	case kindLoan: // what is kept for one patch can be kept for the next
+		return r.Release != nil || b.Ending()
+	}
+	frees := it.kind() == kindRevoke && !b.Set.promises(it) // as a cancellation does
+	return r.Ended() || !frees && (b.Ending() || b.hasExpired(func(*item) bool { return true }))
+}
+
+// Expiring reports whether the node should sign its [statement.Expiry] at now.
+func (b Ballot) Expiring(now time.Duration) bool {
+	if len(b.Set.Lineage().LentTo) == 0 || !b.lent() || b.Set.head().Ended() || b.hasExpired(func(it *item) bool { return it.epoch == b.Epoch }) {
+		return false
+	}
+	at, _ := b.Lapse(now).deadline()
+	return at <= now
+}
+
+// Expire returns b with that statement, signed by the node's key, if it is due.
+func (b Ballot) Expire(key *identity.Key, now time.Duration) Ballot {
+	if !b.Expiring(now) {
+		return b
+	}
+	return b.Merge(b.Set.signedHere(signed.Sign(key, b.Set.net.ID, statement.Expiry{Delivery: b.Set.id, Epoch: b.Epoch})), now)
+}
+
+// hasExpired reports whether the node has signed an expiry that fits.
+func (b Ballot) hasExpired(fits func(*item) bool) bool {
+	return slices.ContainsFunc(b.Set.frame().common, func(it *item) bool { return it.kind() == kindExpiry && it.author == b.Node && fits(it) })
+}
+
+// lapsed reports whether a quorum of one epoch has signed its expiry.
+func (s *Set) lapsed() bool {
+	votes := map[statement.Epoch]int{}
+	return slices.ContainsFunc(s.frame().common, func(it *item) bool {
+		if it.kind() != kindExpiry {
+			return false
+		}
+		votes[it.epoch]++
+		return votes[it.epoch] >= s.size(it.epoch).Quorum()
+	})
+}
+
+// WithBorrowers returns the record by which [Record.Readers] are found for a delivery that is lent to these patches.
+// A key is served if any of them serves it, and one that has ended serves nobody.
+func (r *Record) WithBorrowers(patches []*Record) *Record {
+	all := *r
+	all.Recipients = nil
+	var barred []Recipient
+	for _, one := range append([]*Record{r}, patches...) {
+		if one != r && !one.Ended() {
+			all.Deputies = slices.Concat(all.Deputies, one.Deputies)
+		}
+		for _, line := range one.Recipients {
+			if line.Revoked = line.Revoked || one.Ended(); line.Revoked {
+				barred = append(barred, line)
+			} else {
+				all.Recipients = append(all.Recipients, line)
+			}
+		}
+	}
+	all.Recipients = append(all.Recipients, barred...)
+	keys := map[identity.ID]bool{}
+	all.Recipients = slices.DeleteFunc(all.Recipients, func(line Recipient) bool { // beyond the limit, it is better to serve one too many than one too few
+		if len(keys) < 2*statement.MaxRecipients {
+			keys[line.ID] = true
+		}
+		return !keys[line.ID]
+	})
+	return &all
+}

@@ -1,0 +1,117 @@
+package whohas
+
+import (
+	"maps"
+	"slices"
+)
+
+// This model follows docs/versions.md, and uses none of baton's code. It follows all versions of one package at once, for people alone.
+
+// A version is one delivery of the package.
+type version struct {
+	id     string
+	number int
+	files  map[string]string
+
+	replaces, replacedBy *version
+	lender               *version // or nil
+	changesOnly          bool
+	inherits             bool // its recipients are those of replaces
+
+	revoked map[string]bool // has everyone who was ever named
+	signed  map[string]bool
+
+	uploading, keepsNothing       bool
+	cancelled, timedOut, released bool
+}
+
+func (v *version) ended() bool { return v.cancelled || v.timedOut }
+
+func (v *version) good() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.revoked)), func(who string) bool { return v.revoked[who] })
+}
+
+func (v *version) hasSigned(who string) bool { return v.signed[who] && !v.revoked[who] }
+
+func (v *version) allSigned(people []string) bool {
+	return !slices.ContainsFunc(people, func(who string) bool { return !v.hasSigned(who) })
+}
+
+func (v *version) state() string {
+	switch good := v.good(); {
+	case len(good) > 0 && v.allSigned(good):
+		return "delivered"
+	case v.cancelled:
+		return "cancelled"
+	case v.timedOut:
+		return "expired"
+	case v.uploading:
+		return "uploading"
+	}
+	return "in_custody"
+}
+
+// A series is all the versions, the oldest first.
+type series []*version
+
+// settle lets the time pass in which what is due happens.
+func (all series) settle() {
+	for _, v := range slices.Backward(all) {
+		v.timedOut = v.timedOut || !v.cancelled && v.keepsNothing && v.state() == "delivered"
+		v.released = v.ended() && !slices.ContainsFunc(all, func(later *version) bool { return later.lender == v && !later.released })
+	}
+}
+
+// handedOff leaves out the uploads, also those that were cancelled.
+func (all series) handedOff() series {
+	return slices.DeleteFunc(slices.Clone(all), func(v *version) bool { return v.uploading })
+}
+
+// next returns the version that a send in the place of old makes, or nil if that is refused. With no names it inherits them.
+func (all series) next(old *version, to []string, changesOnly bool) *version {
+	sent := all.handedOff()
+	v := &version{
+		number: sent[len(sent)-1].number + 1, replaces: old, changesOnly: changesOnly, inherits: to == nil,
+		revoked: map[string]bool{}, signed: map[string]bool{}, uploading: true,
+	}
+	if v.inherits {
+		to = old.good()
+	}
+	for _, later := range sent[slices.Index(sent, old):] {
+		rest := slices.DeleteFunc(slices.Clone(to), func(who string) bool { return later.revoked[who] })
+		if later != old && later.state() != "cancelled" && later.state() != "expired" || !v.inherits && len(rest) < len(to) {
+			return nil
+		}
+		to = rest
+	}
+	if len(to) == 0 || changesOnly && !old.allSigned(to) {
+		return nil
+	}
+	for _, who := range to {
+		v.revoked[who] = false
+	}
+	if v.lender = old.lender; v.lender == nil {
+		v.lender = old
+	}
+	if changesOnly || old.changesOnly || v.lender.ended() && old.ended() {
+		v.lender = nil
+	}
+	return v
+}
+
+func (v *version) handOff() {
+	v.uploading, v.replaces.replacedBy = false, v
+	for who := range v.revoked {
+		v.revoked[who] = v.revoked[who] || v.inherits && v.replaces.revoked[who]
+	}
+}
+
+// latest returns the number of the latest version that someone has signed for, or 0.
+func (all series) latest(who string) (number int) {
+	for _, v := range all {
+		if v.signed[who] {
+			number = v.number
+		}
+	}
+	return number
+}

@@ -1,0 +1,294 @@
+package recipient
+
+// This file puts the pieces of a whole version together. Their new bytes come from the patch. The others come from the
+// user's copies of earlier versions or, failing that, from the lender. No local byte is trusted: each piece must give the recipe's hash.
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"baton/internal/core/crypt"
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/merkle"
+	"baton/internal/core/patch"
+	"baton/internal/engine/download"
+	"baton/internal/files/dest"
+	"baton/internal/files/tree"
+)
+
+// An assembly makes some pieces, and gives each to the reception.
+type assembly struct {
+	*patching
+	into   *reception
+	copies []localCopy
+	bench  *bench
+
+	mu    sync.Mutex
+	lacks []lack // by piece; zero for one that is done, or is not wanted
+}
+
+// A lack counts the bytes of a piece that have yet to come.
+type lack struct{ fresh, shared int32 }
+
+func (l *lack) of(shared bool) *int32 {
+	if shared {
+		return &l.shared
+	}
+	return &l.fresh
+}
+
+// A localCopy may have some of the base's bytes.
+type localCopy struct {
+	files  contents
+	places patch.Map
+}
+
+// read fills p with the base's bytes from off on, if the copy has something for all of them.
+func (c localCopy) read(p []byte, off int64) bool {
+	next := off
+	for place := range c.places.Within(listing.Range{Off: off, Length: int64(len(p))}) {
+		if end := place.Off + place.Length; end > next {
+			if place.Off > next || c.files.ReadAt(p[place.Off-off:end-off], place.At) != nil {
+				return false
+			}
+			next = end
+		}
+	}
+	return next == off+int64(len(p))
+}
+
+func (p *patching) assemble(ctx context.Context, into *reception, pieces download.Pieces) error {
+	if p.recipe == nil {
+		return ended(p.record)
+	}
+	g := p.geometry
+	a := &assembly{patching: p, into: into, lacks: make([]lack, g.Pieces()), bench: newBench(filepath.Join(into.dest.PartialPath(), "parts"), g.PieceBytes)}
+	defer a.bench.close()
+	defer a.openCopies()() // before the commit, since Windows replaces no file that is open
+	for index := range filter(between(0, g.Pieces()), pieces.Has) {
+		for part := range p.recipe.Parts(rangeOf(g, index)) {
+			*a.lacks[index].of(part.Shared) += int32(part.Length)
+		}
+	}
+	steps := []func(context.Context) error{a.takeLocal, a.takeNew, a.takeBorrowed}
+	if len(a.copies) == 0 { // the bulk comes first, for disks that are slow to write far beyond a file's end
+		steps = []func(context.Context) error{a.takeBorrowed, a.takeNew}
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(a.lacks, func(l lack) bool { return l != lack{} }) {
+		return errWrongRecipe
+	}
+	return nil
+}
+
+var errWrongRecipe = fault.Integrity.Errorf("the bytes that the sender gave for this version are not those that it signed for")
+
+// openCopies finds the base's files, and those of other patches on it.
+func (a *assembly) openCopies() (closeAll func()) {
+	var views []*dest.View
+	for _, e := range a.into.earlier {
+		places, related := e.places(a.record.Patch().Base)
+		for _, path := range e.paths {
+			if view, err := dest.ViewOf(path, e.listing, listing.Selection{}); related && err == nil {
+				views, a.copies = append(views, view), append(a.copies, localCopy{view, places})
+			}
+		}
+	}
+	// A power cut during the commit may leave bytes only in the partial data, and take the note that they are there.
+	if a.record.ChangesOnly() && a.into.dest.Resumed() {
+		a.copies = append(a.copies, localCopy{a.into.dest, a.recipe.Map(true)})
+	}
+	return func() {
+		for _, view := range views {
+			_ = view.Close() // it was only read
+		}
+	}
+}
+
+// takeLocal makes the pieces that have no new bytes from the user's copies, as far as those are right.
+func (a *assembly) takeLocal(ctx context.Context) error {
+	onlyShared := func(index int) bool { return a.lacks[index].shared > 0 && a.lacks[index].fresh == 0 }
+	return a.pkg.sums.each(ctx, slices.Collect(filter(between(0, len(a.lacks)), onlyShared)), func(index int, sealed []byte, hasRead func()) error {
+		a.stirs.Add(1)
+		a.Progress.Advance(0)
+		return a.tryCopies(ctx, index, sealed, hasRead)
+	})
+}
+
+// tryCopies finishes a piece whose new bytes have all come, if one of the copies has the right bytes for the rest.
+func (a *assembly) tryCopies(ctx context.Context, index int, sealed []byte, hasRead func()) error {
+	whole := rangeOf(a.geometry, index)
+	for _, c := range a.copies {
+		plain, found := crypt.Plain(sealed)[:whole.Length], true
+		if err := a.bench.read(index, plain); err != nil {
+			return err
+		}
+		for part := range a.recipe.Parts(whole) {
+			found = found && (!part.Shared || c.read(plain[part.At-whole.Off:][:part.Length], part.Off))
+		}
+		if !found {
+			continue
+		}
+		if hasRead(); a.seals(index, sealed) {
+			return a.finish(ctx, index, sealed)
+		}
+	}
+	return nil
+}
+
+// seals seals a piece in place, and reports whether it is the sender's.
+func (a *assembly) seals(index int, sealed []byte) bool {
+	plain := crypt.Plain(sealed)
+	clear(plain[a.geometry.Span(index).Length:])
+	a.pkg.packageKey.Seal(sealed, plain, index)
+	return merkle.Piece(sealed) == a.recipe.Hash(index)
+}
+
+func (a *assembly) finish(ctx context.Context, index int, sealed []byte) error {
+	a.bench.free(index)
+	a.mu.Lock()
+	a.lacks[index] = lack{}
+	a.mu.Unlock()
+	_, err := a.into.store(ctx, index, sealed)
+	return err
+}
+
+// lacking calls visit for each part that is still needed from the base, or else from the new bytes.
+func (a *assembly) lacking(shared bool, visit func(index int, _ patch.Part)) {
+	for index := range filter(between(0, len(a.lacks)), func(index int) bool { return *a.lacks[index].of(shared) > 0 }) {
+		for part := range a.recipe.Parts(rangeOf(a.geometry, index)) {
+			if part.Shared == shared {
+				visit(index, part)
+			}
+		}
+	}
+}
+
+// needed returns the pieces of a delivery that hold what is lacking of a source, which begins at start in its contents.
+func (a *assembly) needed(shared bool, of *session, start int64) (pieces download.Pieces) {
+	a.lacking(shared, func(_ int, part patch.Part) {
+		for index := range patch.PiecesOf(of.geometry, listing.Range{Off: start + part.Off, Length: part.Length}) {
+			pieces.Add(index)
+		}
+	})
+	return pieces
+}
+
+func (a *assembly) takeNew(ctx context.Context) error {
+	start := a.record.Patch().RecipeBytes
+	pieces := a.needed(false, a.carrier, start)
+	if pieces.Len() == 0 {
+		return nil
+	}
+	return a.fetchCarried(ctx, pieces, a.scatter(ctx, false, start))
+}
+
+func (a *assembly) takeBorrowed(ctx context.Context) error {
+	if !slices.ContainsFunc(a.lacks, func(l lack) bool { return l.shared > 0 }) {
+		return nil
+	} else if a.record.ChangesOnly() {
+		return a.nameMissing()
+	}
+	lender, _, err := a.lender(ctx)
+	if err != nil {
+		return err
+	}
+	keys, err := a.recipe.KeyRing(lender.geometry)
+	if err != nil {
+		return err
+	}
+	plan := download.Plan{Fetch: a.needed(true, lender, 0)}
+	if a.into.dest.TakesAnyOrder() && !a.Hashed {
+		plan.First = download.OwnStripe(lender.geometry, a.Home.Key.ID())
+	}
+	return a.fetch(ctx, lender.transferOf(&knownPackage{geometry: lender.geometry, kept: true, borrowed: keys}), plan, a.scatter(ctx, true, 0))
+}
+
+// scatter returns the user of a source's pieces, which lays their bytes wherever they are lacking.
+func (a *assembly) scatter(ctx context.Context, shared bool, start int64) pieceUser {
+	places := a.recipe.Map(shared)
+	return func(plain []byte, off int64) error {
+		for part := range places.Within(listing.Range{Off: off - start, Length: int64(len(plain))}) {
+			data := plain[start+part.Off-off:][:part.Length]
+			for index := range patch.PiecesOf(a.geometry, listing.Range{Off: part.At, Length: part.Length}) {
+				whole := rangeOf(a.geometry, index)
+				from, to := max(whole.Off, part.At), min(whole.Off+whole.Length, part.At+part.Length)
+				if err := a.lay(ctx, index, shared, data[from-part.At:to-part.At], from-whole.Off); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+}
+
+// lay adds some bytes to a piece, and finishes it if it can.
+func (a *assembly) lay(ctx context.Context, index int, shared bool, data []byte, off int64) error {
+	count := func(bytes int) lack {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		*a.lacks[index].of(shared) -= int32(bytes)
+		return a.lacks[index]
+	}
+	if left := count(0); *left.of(shared) == 0 {
+		return nil
+	} else if err := a.bench.write(index, data, off); err != nil {
+		return err
+	}
+	left := count(len(data))
+	if *left.of(shared) > 0 || left.fresh > 0 {
+		return nil
+	}
+	room := a.scratch.Get().(*[]byte)
+	defer a.scratch.Put(room)
+	if left.shared > 0 {
+		return a.tryCopies(ctx, index, *room, func() {})
+	} else if err := a.bench.read(index, crypt.Plain(*room)); err != nil {
+		return err
+	} else if !a.seals(index, *room) {
+		return errWrongRecipe
+	}
+	return a.finish(ctx, index, *room)
+}
+
+// nameMissing returns the error for the shared bytes that neither the user nor any relay has.
+func (a *assembly) nameMissing() error {
+	base, files := a.record.Patch().Base, a.pkg.listing
+	if at := slices.IndexFunc(a.into.earlier, func(e *earlier) bool { return e.record.ID == base }); at >= 0 {
+		files = a.into.earlier[at].listing
+	}
+	type suspect struct{ piece, entry int }
+	var suspects []suspect
+	layout, gone, explained := files.Layout(), map[int]string{}, map[int]bool{}
+	a.lacking(true, func(index int, part patch.Part) {
+		in := part.Range
+		if files == a.pkg.listing { // only the new names are known
+			in.Off = part.At
+		}
+		for span := range layout.Spans(in) {
+			suspects = append(suspects, suspect{index, span.Entry})
+			has := func(c localCopy) bool { return c.files != a.pkg.files && c.read(make([]byte, 1), part.Off+span.To-1) }
+			if !slices.ContainsFunc(a.copies, has) {
+				gone[span.Entry], explained[index] = "is missing", true
+			}
+		}
+	})
+	var problems tree.Problems
+	named := map[int]bool{}
+	for _, s := range suspects {
+		if !named[s.entry] && (gone[s.entry] != "" || !explained[s.piece]) {
+			named[s.entry] = true
+			problems.Add(files.Path(s.entry), cmp.Or(gone[s.entry], "has changed, or a file beside it has"))
+		}
+	}
+	return fault.WithHint(problems.Err("this delivery carries only the changes since delivery "+base.Short()+", and needs these files as they were then"),
+		"put them back where you received them, or ask the sender to send it again without --changes-only")
+}

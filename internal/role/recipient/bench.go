@@ -1,0 +1,82 @@
+package recipient
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"baton/internal/files/tree"
+)
+
+// A bench holds the pieces of which only some bytes have come. A slow holder can leave gigabytes of them waiting, so they
+// lie in a file. Its slots are used again, and so mostly stay in the cache. It is safe for concurrent use.
+type bench struct {
+	path      string
+	slotBytes int64
+
+	mu    sync.Mutex
+	file  *os.File      // nil until the first write
+	slots map[int]int64 // by piece
+	spare []int64
+}
+
+func newBench(path string, pieceBytes int) *bench {
+	return &bench{path: path, slotBytes: int64(pieceBytes), slots: map[int]int64{}}
+}
+
+// take returns where a piece lies, and gives it a place if it has none.
+func (b *bench) take(index int) (at int64, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.file == nil {
+		_ = os.Remove(b.path) // that of a run which was killed
+		if b.file, err = os.OpenFile(b.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+			return 0, err
+		}
+	}
+	at, has := b.slots[index]
+	if last := len(b.spare) - 1; !has && last >= 0 {
+		at, b.spare = b.spare[last], b.spare[:last]
+	} else if !has {
+		at = int64(len(b.slots)) * b.slotBytes
+	}
+	b.slots[index] = at
+	return at, nil
+}
+
+func (b *bench) write(index int, data []byte, off int64) error {
+	at, err := b.take(index)
+	if err == nil {
+		_, err = b.file.WriteAt(data, at+off)
+	}
+	return tree.Failure("write", b.path, err)
+}
+
+// read fills in the bytes of a piece that were written. The others may be anything.
+func (b *bench) read(index int, plain []byte) error {
+	b.mu.Lock()
+	at, has := b.slots[index]
+	if b.mu.Unlock(); !has {
+		return nil
+	}
+	if _, err := b.file.ReadAt(plain, at); !errors.Is(err, io.EOF) {
+		return tree.Failure("read", b.path, err)
+	}
+	return nil
+}
+
+func (b *bench) free(index int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if at, has := b.slots[index]; has {
+		b.spare = append(b.spare, at)
+		delete(b.slots, index)
+	}
+}
+
+func (b *bench) close() {
+	if b.file != nil {
+		_, _ = b.file.Close(), os.Remove(b.path) // what stays goes with the partial data
+	}
+}

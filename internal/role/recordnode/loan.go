@@ -1,0 +1,98 @@
+package recordnode
+
+// This file has all that one delivery's record needs to know of another's: see [statement.Loan].
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+)
+
+// checkLoans lets a delivery that is handed off lend only to an upload of the same sender's.
+// So no loan outlasts all that its sender can cancel, and no two deliveries keep each other.
+func (n *node) checkLoans(b record.Ballot, proposals []signed.Message) error {
+	for _, m := range proposals {
+		loan, err := signed.Decode[statement.Loan](m)
+		if err != nil || slices.Contains(b.Set.Lineage().LentTo, loan.To) {
+			continue
+		}
+		borrower, err := n.store.ballot(loan.To)
+		if err != nil {
+			return err
+		} else if borrower.Set.Len() == 0 || borrower.Set.Lineage().Version == nil {
+			return wire.Unavailable.Refuse("the record node has not heard of the borrower yet")
+		}
+		lender, to := b.Set.Record(), borrower.Set.Record()
+		if lender.Certificate == nil || lender.Patch() != nil || to.Sender != lender.Sender || !to.Borrows() || to.Patch().Base != lender.ID {
+			return fmt.Errorf("%w: a loan is from a whole delivery that is handed off, to its sender's patch on it", record.ErrConflict)
+		}
+	}
+	return nil
+}
+
+// withRepaid returns b, knowing which of its borrowers are released. They stay so for good.
+func (n *node) withRepaid(b record.Ballot, err error) (record.Ballot, error) {
+	if err != nil || len(b.Borrowers()) == 0 {
+		return b, err
+	}
+	for _, id := range b.Borrowers() {
+		borrower, err := n.store.ballot(id)
+		if err != nil {
+			return b, err
+		} else if borrower.Set.Summary().Release != nil {
+			b.Repaid = append(slices.Clip(b.Repaid), id)
+		}
+	}
+	return b, nil
+}
+
+// expire signs that a lent delivery's time is up. Reads and merges bring the nodes' words together.
+func (n *node) expire(ctx context.Context, id delivery.ID) error {
+	term := n.term.Load()
+	return n.store.update(ctx, func(t *txn) error {
+		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
+			if b.Epoch = term.net.Epoch; !term.open() || !term.isReady() {
+				return b, errClosed
+			}
+			return n.live.judged(b).Expire(n.key, t.now), nil
+		})
+	})
+}
+
+// reviewLenders has the commit look again at the lenders of the patches whose readers it may change.
+func (t *txn) reviewLenders() {
+	for _, id := range slices.Collect(maps.Keys(t.after)) {
+		set := t.after[id].Set
+		if lineage := set.Lineage(); lineage.Borrows() && (t.recount[id] || !set.SameOutline(t.before[id].Set)) {
+			t.recount[lineage.Patch().Base] = true
+			t.touch(lineage.Patch().Base)
+		}
+	}
+}
+
+// withBorrowers returns r, or for a delivery that is lent [record.Record.WithBorrowers], as the commit leaves them.
+func (t *txn) withBorrowers(r *record.Record) *record.Record {
+	if len(r.LentTo) == 0 {
+		return r
+	}
+	var patches []*record.Record
+	for _, id := range r.LentTo {
+		b, edited := t.after[id]
+		var err error
+		if !edited {
+			b, err = t.store.ballotIn(t.tx, id)
+		}
+		if t.err = cmp.Or(t.err, err); err == nil && b.Set.Len() > 0 {
+			patches = append(patches, b.Set.Record())
+		}
+	}
+	return r.WithBorrowers(patches)
+}
