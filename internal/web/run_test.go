@@ -112,6 +112,28 @@ func TestACancelOrARevocationIsNoFailure(t *testing.T) {
 	})
 }
 
+func TestARunningRowLearnsItsTitleAndWhetherItsFolderAnswers(t *testing.T) {
+	atADesk(t, func(d *desk) {
+		d.receive(baton.DeliveryID{1})
+		soon := func() transferView {
+			time.Sleep(2 * lookPatience)
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			return d.list[0].transferView
+		}
+		back := make(chan bool)
+		lookInto(string(d.stored(1).Job.Path), func() bool { return <-back })
+		if !soon().Silent {
+			d.Error("the row does not say that its folder hangs")
+		}
+		close(back)
+		d.retitle(func(baton.DeliveryID) string { return "Reel 1" })
+		if row := soon(); row.Silent || row.Heading != "Reel 1" {
+			d.Errorf("once the folder answers and the title is known, the row is %+v", row)
+		}
+	})
+}
+
 func TestAStoppedDownloadOutlastsOneIntoAnotherFolder(t *testing.T) {
 	row := func(folder string, s state) *transfer {
 		return &transfer{
