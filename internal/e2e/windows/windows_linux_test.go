@@ -16,9 +16,13 @@ func TestMain(m *testing.M) { ct.Main(m) }
 func TestTheTestsOfFilesPassUnderWine(t *testing.T) {
 	t.Parallel()
 	// Reading the folders outdates the cached result when a test there changes.
-	ct.Check(t, filepath.WalkDir("../../files", func(_ string, _ fs.DirEntry, err error) error { return err }))
-	log := wine.Start(t).Go(t, "test", "-exec", "wine", "-tags", "long", "-count", "1", "-p", "2", "-v", "baton/internal/files/...")
-	for _, test := range []string{"TestOtherWritersAreLockedOut", "TestWritersAreKeptOutOrElseTheirFileIsReadTwice"} { // which only the Windows build has
+	for _, folder := range []string{"files", "system/disk", "web"} {
+		ct.Check(t, filepath.WalkDir("../../"+folder, func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	windows := wine.Start(t)
+	log := windows.Go(t, "test", "-exec", "wine", "-tags", "long", "-count", "1", "-p", "2", "-v", "baton/internal/files/...")
+	log += "\n" + windows.Go(t, "test", "-exec", "wine", "-count", "1", "-v", "-run", "EveryDrive|Private", "baton/internal/web", "baton/internal/system/disk")
+	for _, test := range []string{"TestOtherWritersAreLockedOut", "TestWritersAreKeptOutOrElseTheirFileIsReadTwice", "TestBrowseOffersEveryDrive", "TestPrivateModesKeepOthersOut"} { // which only the Windows build has
 		if !strings.Contains(log, "--- PASS: "+test) {
 			t.Errorf("%s has not run:\n%s", test, log)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/lab/kit/treetest"
 	"baton/internal/system/disk"
 )
 
@@ -50,6 +51,7 @@ func TestALockThatCannotBeLookedAtIsNotFree(t *testing.T) {
 	if err := disk.CheckUnlocked(path); err != nil {
 		t.Errorf("a lock that was never taken gives %v", err)
 	}
+	treetest.NotOnWindows(t, treetest.NeedsLinks)
 	if err := os.Symlink(path, path); err != nil {
 		t.Skip(err)
 	}
