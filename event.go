@@ -80,6 +80,7 @@ type Event struct {
 	Request  Origin     `json:"request,omitzero"` // the upload link by which it came
 	Bytes    int64      `json:"bytes"`
 	Custody  Verdict    `json:"custody,omitempty"` // as last found, for [Client.Wait]
+	Lineage
 
 	Recipient *Recipient  `json:"recipient,omitempty"`
 	Unsigned  []Recipient `json:"unsigned,omitempty"` // those that are overdue
@@ -111,7 +112,7 @@ func (c *Client) newEvent(e watch.Event) Event {
 	label := c.Label(s.Delivery)
 	shown := Event{
 		Kind: EventKind(e.Kind), ID: e.ID(), Time: noticed(),
-		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Request: s.Request, Bytes: s.Bytes, Custody: s.Custody,
+		Delivery: s.Delivery, Root: s.Root, From: s.From, FromName: s.FromName, Request: s.Request, Bytes: s.Bytes, Custody: s.Custody, Lineage: s.Lineage,
 		Recipient: optional(e.About, recipientOf), Unsigned: each(e.Late, recipientOf),
 		Path: e.Path, Title: cmp.Or(e.Title, label.Title), Name: label.Name, HashList: e.HashList,
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -277,4 +278,26 @@ func TestADeputyManagesAVersionThatBorrows(t *testing.T) {
 		s.receive(s.carol, v2.id, s.TempDir())
 		equal(s, "what the deputy finds", s.status(s.dave, v2.id).Custody, baton.Safe)
 	})
+}
+
+func TestAPatchNeverMixesTwoStatesOfItsSource(t *testing.T) {
+	for _, name := range []string{frame(12), "030b.dpx"} { // one that is borrowed, and one that is new
+		t.Run(name, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				v1 := s.send("--to", "bob")
+				s.correct()
+				path := filepath.Join(s.reel, name)
+				before := ct.Must(os.Stat(path))(s).ModTime()
+				sending := s.alice.Start(s.Context(), "send", s.reel, "--replaces", v1.id, "--limit", "20kB")
+				for !strings.Contains(sending.Stderr(), "asking the network for room") { // after the first read
+					time.Sleep(time.Millisecond)
+				}
+				s.render(name)
+				ct.Check(s, os.Chtimes(path, before, before))
+				ct.Fails(s, sending.Wait(), 5, "the source changed")
+				equal(s, "the first is replaced", s.status(s.bob, v1.id).Replaced(), false)
+				s.receive(s.bob, s.patch(v1, v1).id, s.TempDir())
+			})
+		})
+	}
 }

@@ -54,6 +54,7 @@ func TestAVersionIsReplacedOnlyOnceAndOnlyByItsSender(t *testing.T) {
 		s.receive(s.carol, v1.id, s.TempDir())
 		s.awaitRelease(v1.id)
 		ct.Fails(s, s.bob.Run(s.Context(), "send", s.reel, "--replaces", v1.id), 3, "not yours")
+		ct.Fails(s, s.alice.Run(s.Context(), "send", s.TempDir(), "--replaces", v1.id), 5, "holds no data")
 		s.correct()
 		v2 := s.send("--replaces", v1.id)
 		again := s.send("--replaces", v1.id)

@@ -1,6 +1,7 @@
 package versions_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -90,4 +91,40 @@ func TestSendsAndUpdatesSurviveKills(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWatchTellsOfANewVersionAndLeavesTheEarlierOne(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		out := s.TempDir()
+		watch := func(sent handoff) baton.Event {
+			watching := s.bob.Start(s.Context(), "watch", "--from", "alice", "--out", out, "--json")
+			s.edit("status", sent.id, "--wait", "--timeout", "10m")
+			time.Sleep(time.Minute)
+			events := strings.Split(strings.TrimSpace(watching.Kill().Stdout), "\n")
+			var last baton.Event
+			ct.Check(s, json.Unmarshal([]byte(events[len(events)-1]), &last))
+			return last
+		}
+		v1 := s.send("--to", "bob")
+		watch(v1)
+		s.correct()
+		last := watch(s.send("--replaces", v1.id, "--changes-only"))
+		equal(s, "the last event", fmt.Sprint(last.Kind, last.Version, last.Replaces), fmt.Sprint(baton.EventReceived, 2, v1.Delivery))
+		for name, copies := range map[string]int{frame(1): 2, frame(20): 1, "030b.dpx": 1} {
+			equal(s, "the copies of "+name, len(ct.Must(filepath.Glob(filepath.Join(out, "*", "reel", name)))(s)), copies)
+		}
+	})
+}
+
+func TestTheChangesAreCountedFromAVersionThatWasSignedFor(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		s.receive(s.bob, v1.id, out)
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		s.run(s.bob, []string{"receive", v2.id, "--out", out, "--only", frame(1)})
+		s.render(frame(9))
+		got := s.receive(s.bob, s.send("--replaces", v2.id).id, out, "--overwrite").Changes
+		equal(s, "changes", fmt.Sprint(got.Since, got.Changed, got.Removed), fmt.Sprint(v1.Delivery, []string{frame(5), frame(9)}, []string{frame(20)}))
+	})
 }

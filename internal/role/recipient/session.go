@@ -193,6 +193,8 @@ func ended(rec *record.Record) error {
 		why = "was cancelled by its sender"
 	case rec.State == record.Expired:
 		why = "has expired"
+	case rec.OnlyLent():
+		why = "was received by all its recipients, and has ended"
 	}
 	return fault.WithHint(fault.NotFound.Errorf("delivery %s %s", rec.ID.Short(), why), "ask the sender to send it again")
 }

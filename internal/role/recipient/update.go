@@ -31,6 +31,7 @@ type earlier struct {
 	listing *listing.Listing
 	memo    *memo.Memo
 	paths   []string // where its files may be, the likeliest first
+	signed  bool     // by the user
 	here    bool     // it was received into the destination
 	inPlace bool     // something is under the path that it shares with this version
 	// cut has the hashes of those of its files that this version lacks, as far as they are known.
@@ -53,7 +54,7 @@ func (s *session) warnIfReplaced() {
 	}
 }
 
-// findEarlier sets r.earlier: those that were received into the destination first, and then the latest first.
+// findEarlier sets r.earlier, in the order of [earlier.rank] and then the latest first.
 func (r *reception) findEarlier(ctx context.Context) error {
 	out, _ := os.Stat(r.Out) // it may not be there yet
 	for _, id := range r.record.Earlier() {
@@ -68,13 +69,14 @@ func (r *reception) findEarlier(ctx context.Context) error {
 			return err
 		}
 		// Anyone who knows its id can name a delivery, and must not have another sender's files read or deleted.
-		if me, _ := rec.Recipient(r.Home.ID()); rec.Sender != r.record.Sender || !me.Collected {
+		me, _ := rec.Recipient(r.Home.ID())
+		if rec.Sender != r.record.Sender || !me.Collected {
 			continue
 		}
 		if e.memo, err = memo.Open(r.Home, id); err != nil {
 			return err
 		}
-		e.record = rec
+		e.record, e.signed = rec, me.State == record.Complete
 		e.inPlace = e.lookIn(r.Out) && e.listing.Name == r.pkg.listing.Name
 		for _, partial := range placesOf(r.Home, id).Folders() {
 			if around, err := os.Stat(filepath.Dir(partial)); err == nil && os.SameFile(around, out) {
@@ -85,10 +87,13 @@ func (r *reception) findEarlier(ctx context.Context) error {
 		}
 		r.earlier = append(r.earlier, e)
 	}
-	if at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return e.here }); at > 0 {
-		r.earlier = slices.Concat(r.earlier[at:at+1], r.earlier[:at], r.earlier[at+1:])
-	}
+	slices.SortStableFunc(r.earlier, func(a, b *earlier) int { return a.rank() - b.rank() })
 	return nil
+}
+
+// rank is lower for a version that the user more likely has.
+func (e *earlier) rank() int {
+	return slices.Index([]bool{e.signed && e.here, e.signed, e.here, true}, true)
 }
 
 func (e *earlier) lookIn(folder string) (found bool) {

@@ -85,7 +85,7 @@ func (s *send) beginEdition(ctx context.Context) error {
 	}
 	all, replaced, err := s.series(ctx)
 	if err == nil {
-		err = cmp.Or(checkLatest(replaced, all), s.checkNodesKnowVersions(ctx))
+		err = cmp.Or(checkLatest(replaced, all), s.checkNotEmpty(replaced), s.checkNodesKnowVersions(ctx))
 	}
 	if err != nil {
 		return err
@@ -125,6 +125,15 @@ func checkLatest(replaced *record.Record, all []*record.Record) error {
 		}
 	}
 	return nil
+}
+
+// checkNotEmpty guards against a drive that is not mounted: an update to an empty version deletes all of the earlier one.
+func (s *send) checkNotEmpty(replaced *record.Record) error {
+	if s.Again || s.source.Listing().ContentBytes() > 0 || replaced.Whole().ContentBytes == 0 {
+		return nil
+	}
+	return fault.WithHint(fault.Local.Errorf("%s holds no data, so this version would cut every file of delivery %s", printable.Text(s.Path), replaced.ID.Short()),
+		"mount its drive; to send it as it is, add --again")
 }
 
 func (s *send) checkNodesKnowVersions(ctx context.Context) error {
