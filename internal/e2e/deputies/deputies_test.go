@@ -257,6 +257,23 @@ func TestANewVersionKeepsWhatADeputyHasDone(t *testing.T) {
 	})
 }
 
+func TestADeputyWatchesAndHerCancelIsNotDatedBeforeHer(t *testing.T) {
+	inStudio(t, func(t *testing.T, s *studio) {
+		id, _ := s.send("--to", "dora")
+		watching := s.dora.Start(t.Context(), "watch", "--sent")
+		time.Sleep(30 * time.Second)
+		named := time.Now()
+		s.run(s.alice, "deputy", "add", "dora")
+		s.run(s.dora, "cancel", id)
+		if e := last[baton.LogEntry](t, s.alice, "log", id); e.Kind != baton.EventCancelled || e.Time.Before(named) {
+			t.Errorf("she was named at %v, and the log ends with %+v", named, e)
+		}
+		time.Sleep(30 * time.Second)
+		ct.Check(t, watching.Signal(os.Interrupt))
+		s.says(watching.Wait().Stdout, "cancelled")
+	})
+}
+
 func TestWhoCanBeADeputy(t *testing.T) {
 	inStudio(t, func(t *testing.T, s *studio) {
 		id, files := s.send()

@@ -65,10 +65,12 @@ func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all 
 		return nil, err
 	}
 	slices.SortStableFunc(acts, func(a, b record.Act) int { return cmp.Compare(turnOf(a), turnOf(b)) })
-	reader := chronicle{Viewer: v, record: r, named: map[identity.ID]bool{}, after: map[identity.ID]time.Time{}, collected: map[identity.ID]time.Time{}}
+	reader := chronicle{Viewer: v, record: r, named: map[identity.ID]bool{}, after: map[identity.ID]time.Time{}, collected: map[identity.ID]time.Time{}, appointed: map[identity.ID]time.Time{}}
 	for _, act := range acts {
 		if _, is := act.Body.(statement.Collected); is {
 			reader.collected[act.Author] = act.Time
+		} else if b, is := act.Body.(statement.Appointment); is {
+			reader.appointed[b.Deputy.ID] = cmp.Or(reader.appointed[b.Deputy.ID], act.Time)
 		}
 	}
 	for _, act := range acts {
@@ -78,12 +80,12 @@ func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all 
 	return all, nil
 }
 
-// turnOf puts the offer first, then the edits as their signers numbered them, and then the rest.
+// turnOf puts the offer and the appointments first, then the edits as their signers numbered them, and then what recipients signed.
 func turnOf(act record.Act) int {
 	switch act.Body.(type) {
-	case statement.Offer:
+	case statement.Offer, statement.Appointment:
 		return 0
-	case statement.Appointment, statement.LinkClaim, statement.Collected, statement.Progress, statement.Failed, statement.Complete:
+	case statement.LinkClaim, statement.Collected, statement.Progress, statement.Failed, statement.Complete:
 		return record.MaxSeq + 1
 	}
 	return act.Seq
@@ -98,16 +100,16 @@ type chronicle struct {
 	edited    time.Time                 // the Order of the last edit
 	after     map[identity.ID]time.Time // for each recipient, the Order of what its statements rest on
 	collected map[identity.ID]time.Time
+	appointed map[identity.ID]time.Time
 }
 
 // date returns act's signer and times. Clocks disagree, so its Order is never before that of what it rests on.
 func (s *chronicle) date(act record.Act, noted time.Time) Action {
 	a, earliest := Action{Clock: SignerClock, By: s.party(act.Author)}, s.after[act.Author]
+	_, appoints := act.Body.(statement.Appointment) // only the deputy's own edits rest on that
 	isEdit := turnOf(act) <= record.MaxSeq
 	if isEdit {
-		earliest = s.edited
-	} else if _, appoints := act.Body.(statement.Appointment); appoints {
-		earliest = record.Claimed(s.record.Admitted.Time)
+		earliest = slices.MaxFunc([]time.Time{s.edited, s.appointed[act.Author]}, time.Time.Compare)
 	} else if s.handedOff.After(earliest) {
 		earliest = s.handedOff
 	}
@@ -129,7 +131,7 @@ func (s *chronicle) date(act record.Act, noted time.Time) Action {
 	if a.Time, a.Order = act.Shown(), act.Time; earliest.After(a.Order) {
 		a.Order = earliest
 	}
-	if isEdit {
+	if isEdit && !appoints {
 		s.edited = a.Order
 	} else if isClaim {
 		s.after[claim.OwnerID()] = cmp.Or(s.after[claim.OwnerID()], a.Order)

@@ -32,6 +32,8 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record, path string) 
 		hint := "receive it, or run `baton check` on the files, and then try again"
 		if isSender {
 			hint = "use the home that sent it, or ask a recipient for the proof"
+		} else if _, named := r.Recipient(a.Home.ID()); !named {
+			hint = "a deputy saves proofs only without files; ask the sender or a recipient for one with them"
 		}
 		return nil, fault.WithHint(fault.Local.Errorf("this home has no note of the files of delivery %s", r.ID.Short()), hint)
 	}

@@ -50,7 +50,7 @@ func (w *sentWatch) look(ctx context.Context) error {
 	catalog.IDs = slices.DeleteFunc(catalog.IDs, w.settled)
 	statuses, err := w.Account.Statuses(ctx, catalog)
 	statuses = slices.DeleteFunc(statuses, func(s account.Status) bool {
-		w.ended[s.Delivery] = !viewer.Manages(s)
+		w.ended[s.Delivery] = !viewer.Manages(s) && s.Released // a recipient may yet be made a deputy
 		return !viewer.Manages(s)
 	})
 	if w.before == nil {
