@@ -50,6 +50,7 @@ func (c *Client) WatchSent(ctx context.Context, o WatchSentOptions) error {
 		if o.Started != nil {
 			o.Started()
 		}
-		return w.serve(ctx, outbox, watch.RunSent, watch.Config{Account: user, PastFile: filepath.Join(dir, pastName), Overdue: o.Overdue})
+		readTitles := func(ctx context.Context, all []account.Status) { c.ReadLabels(ctx, each(all, statusOf)...) }
+		return w.serve(ctx, outbox, watch.RunSent, watch.Config{Account: user, PastFile: filepath.Join(dir, pastName), Overdue: o.Overdue, ReadTitles: readTitles})
 	})
 }

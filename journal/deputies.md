@@ -50,4 +50,9 @@ Relays already ask the record nodes whom to refuse. That answer now also lists w
 ## What was checked
 
 The release model has three more races, in which the promise is a deputy's. The search of merges appoints, removes and voids deputies who are also recipients, and the search of who has what gives half of its stories a deputy.
+From new seeds, 450 stories of merges and 302 of who has what found nothing.
+
+By hand, deputies and a removal outlasted the replacement of all five record nodes. With two of six relays at commit b613c1b, a recipient whom a deputy had added got its files. That release's `receive` worked beside a deputy, and its `status` failed once she had changed the terms.
+The story of a coordinator's day off found that a deputy's mail had no title. A look at the log found that her cancel, whose number is fixed, was listed before the handoff.
+
 The fault runs have no deputies.

@@ -206,7 +206,8 @@ func TestADeputyCancelsForAWithdrawnSenderUnlessSheIsVoided(t *testing.T) {
 func TestAWithdrawnDeputyStopsNoSendAndHerUnusedLinksAreVoid(t *testing.T) {
 	inStudio(t, func(t *testing.T, s *studio) {
 		s.run(s.alice, "deputy", "add", "dora")
-		id, _ := s.send()
+		id, _ := s.send("--title", "Feature")
+		s.says(s.run(s.dora, "watch", "--sent", "--once", "--json"), `"title":"Feature"`)
 		link := s.link(s.dora, id, "North")
 		s.withdraw("dora")
 		ct.Fails(t, s.house().Run(t.Context(), "receive", link, "--out", t.TempDir()), 3, "withdrawn")

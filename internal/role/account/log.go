@@ -85,6 +85,8 @@ func turnOf(act record.Act) int {
 	switch act.Body.(type) {
 	case statement.Offer, statement.Appointment:
 		return 0
+	case statement.Cancellation: // that of a deputy or an upload link's maker has a fixed number
+		return record.MaxSeq
 	case statement.LinkClaim, statement.Collected, statement.Progress, statement.Failed, statement.Complete:
 		return record.MaxSeq + 1
 	}

@@ -24,7 +24,7 @@ type sentWatch struct {
 }
 
 // RunSent is [Run] for the user's own deliveries: it tells of what happens to them, and fetches nothing. Of config it needs only
-// Account, PastFile, Every, Patience, Once, Overdue, Tell and History.
+// Account, PastFile, Every, Patience, Once, Overdue, ReadTitles, Tell and History.
 func RunSent(ctx context.Context, config Config) (err error) {
 	w := &sentWatch{watch: &watch{Config: config}, lookouts: account.Lookouts{}, ended: map[delivery.ID]bool{}}
 	if w.before, err = readPast[account.History](w.PastFile); err != nil {
@@ -62,6 +62,7 @@ func (w *sentWatch) look(ctx context.Context) error {
 		}
 	}
 	w.lookouts.Judge(ctx, w.Account, statuses, w.history)
+	w.ReadTitles(ctx, statuses)
 	now := sync.OnceValue(func() time.Time { return w.Account.Now(ctx) })
 	for _, s := range statuses {
 		if !w.settled(s.Delivery) {

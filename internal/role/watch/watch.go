@@ -75,6 +75,8 @@ type Config struct {
 	History func(delivery.ID) account.History
 	// Elsewhere returns what the same hooks have been told of each delivery, by its id, for each other folder.
 	Elsewhere func() []map[string][]string
+	// ReadTitles is given what [RunSent] has read, before it tells of that. A deputy has the titles only from the relays.
+	ReadTitles func(context.Context, []account.Status)
 }
 
 // An entry is what the watch knows of one delivery.
