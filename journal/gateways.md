@@ -83,5 +83,19 @@ Where a handshake takes over 1.5 s, no gateway passes for answering, and flows a
 
 The goal was 90% of the link. In three runs of `scripts/through-gateways` with 3 GB, on a quiet 32-core machine, receives got 94.4 to 94.5%, and 94.8 to 94.9% when a gateway was killed. Sends got 85.4 to 86.5%, which misses it.
 
-The likely cause is parity, not the gateways. In one run with 900 MB on a busy machine, the sender uploaded 10.8% more than the package through gateways, and 9.8% more directly under `--limit`. So among these eight relays it uploads nearly all the parity itself either way.
-With packets' headers, that alone bounds a send at 87.4%. That run's send got only 55%, and three others on the busy machine 83 to 84%. I did not find out why the relays build so little parity there, and did not time a direct send over the same link.
+The sender uploaded 110.5% of the package, so nearly all the parity. With packets' headers, that alone bounds a send at about 87%.
+
+My first guess was that eight relays have too little uplink to build parity. That was wrong: the cause was in the script. Its relays listened on loopback, and a sender takes such relays for its own machine, where building saves nothing. The script now moves them to another address.
+
+Three runs of 3 GB followed, on commit 1d6aa715, each with three networks side by side on 32 cores. The host was busy: in each run of under two minutes, the cores waited 600 to 990 s in all for it.
+
+| Relays | Uploaded, of the package | `send`, of the link | `receive`, of the link |
+|---|---|---|---|
+| 8 | 104.7, 105.4, 105.7% | 88.6, 74.9, 78.7% | 82.8, 88.3, 90.7% |
+| 16 | 104.4, 106.0, 105.2% | 88.1, 74.9, 80.3% | 82.7, 89.4, 90.4% |
+| 32 | 104.8, 104.4, 104.7% | 87.9, 72.8, 79.9% | 81.9, 89.1, 90.3% |
+
+The three networks were slow together, and the receives fell too, so these rates say more of the host than of baton. The number of relays made no difference.
+At 105% the bytes allow 91% of the link. A sender mostly keeps the parity of its last 10 s, which would explain most of the 5%, so a longer send should do better. Neither has been shown, and the goal stays missed until a quiet run shows it.
+
+On a machine with a load of over 100, single sends of 300 to 1,200 MB at 200 Mbit/s still uploaded 107 to 112%. I did not trace why.
