@@ -51,6 +51,7 @@ func (m *Machine) judge() {
 		}
 	}
 	m.measure()
+	m.oustSlowRelays()
 	for _, r := range m.relays {
 		m.judgeRelay(r)
 	}
@@ -147,14 +148,23 @@ func (m *Machine) idle(since time.Time) bool {
 // fresh returns how long a new holder may take for l: one wait, and then the rows at the
 // best uplink that has them, or in a jam as slowly as others get theirs.
 func (m *Machine) fresh(l *lot) time.Duration {
+	bearable := sched.Bearable(m.roundTrip)
+	if m.timeLeft() < tuning.Standstill { // from now on each second is the user's
+		bearable -= tuning.Patience / 2
+	}
+	rows := max(m.copyTime(l), time.Duration(l.sent.Len())*min(m.usual, m.jamDelay()))
+	return m.contact() + bearable + m.jamDelay() + max(m.usual, m.pending) + rows
+}
+
+// copyTime returns how long the best uplink that has most of l's rows needs for all of them.
+func (m *Machine) copyTime(l *lot) time.Duration {
 	uplink := tuning.FastFlow
 	for _, h := range l.copies {
 		if h.present() && 2*h.has().Len() >= l.sent.Len() {
 			uplink = max(uplink, h.relay.uplink())
 		}
 	}
-	row := max(timeFor(m.g.SealedBytes(), uplink), min(m.usual, m.jamDelay()))
-	return m.contact() + sched.Bearable(m.roundTrip) + m.jamDelay() + max(m.usual, m.pending) + time.Duration(l.sent.Len())*row
+	return timeFor(l.sent.Len()*m.g.SealedBytes(), uplink)
 }
 
 func timeFor(bytes int, rate float64) time.Duration {
@@ -187,7 +197,7 @@ func (m *Machine) judgeRelay(r *relay) {
 	}
 	// It has the bytes, so its receipt is worth as long a wait as another copy would take.
 	// While others' proofs keep coming, it may be behind them on the sender's own link.
-	fresh = m.patience(r, fresh) + 2*m.usualAnswer
+	fresh += 2 * m.usualAnswer
 	late, stuck := m.overdue(&r.debt, fresh) && m.now.Sub(m.provedAt) > m.contact(), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
 		r.debt.late, r.debt.stuck = true, stuck
@@ -222,11 +232,11 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
 		rescue = rescue || stuck
 		m.judgeCopy(h, fresh, stuck, blamed)
-		// Feeding does not help one that lacks what another has got. But a link that has nothing else to do tries it before a spare is due.
-		// One that is stuck and not to blame gets no successor, so it must be fed.
-		blamed = blamed || !stuck && d.oldest >= 0 && l.passed().Has(d.oldest)
-		if h.awaitsOthers() && !h.spared() && (!blamed || noSpare || m.timeLeft() == 0 && !d.late) {
-			rescue = m.feedIfDue(h, stuck, mayRescue && (!blamed || m.jammed())) || rescue
+		// Feeding does not help one that lacks what another has got. But one that is not to blame gets no
+		// spare, so it is fed once it is stuck, or the link has nothing else to do.
+		futile := blamed || !stuck && d.oldest >= 0 && l.obtainable(d.oldest)
+		if h.awaitsOthers() && !h.spared() && (!futile || noSpare || !blamed && m.timeLeft() == 0 && !d.late) {
+			rescue = m.feedIfDue(h, stuck, mayRescue && (!futile || m.jammed())) || rescue
 		}
 	}
 	return rescue || standstill
@@ -235,10 +245,6 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 // judgeCopy decides whether h is late, which earns its lot a spare.
 func (m *Machine) judgeCopy(h *holding, fresh time.Duration, stuck, blamed bool) {
 	d := &h.debt
-	if !d.late && m.trails(h) {
-		d.late = true
-		m.blame(h.relay, 1, errTrails)
-	}
 	if blamed {
 		if stuck && !d.stuck {
 			m.rest(h.relay, 1, errors.New("it gains nothing"))
@@ -255,7 +261,7 @@ func (m *Machine) judgeCopy(h *holding, fresh time.Duration, stuck, blamed bool)
 func (m *Machine) feedIfDue(h *holding, stuck, mayRescue bool) (rescue bool) {
 	d, wait := &h.debt, m.contact()+m.usual
 	rows, failed := d.rows.Intersect(h.lot.out()).Without(h.has()), m.waitedLong(h)
-	starves := m.lacked(h, entered) > m.slack(h)
+	starves := !h.lot.served().Has(d.oldest)
 	if m.atLastLots() {
 		wait = m.contact() + min(m.usual, tuning.Spread)
 	}
@@ -280,7 +286,7 @@ func (m *Machine) toBlame(h *holding) bool {
 	lacksToo := func(other *holding) bool {
 		return other != h && other.present() && other.debt.late && !other.has().Has(row)
 	}
-	return !h.awaitsOthers() || !m.jammed() && h.lot.passed().Has(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
+	return !h.awaitsOthers() || !m.jammed() && h.lot.obtainable(row) && !slices.ContainsFunc(h.lot.copies, lacksToo)
 }
 
 // waitedLong reports whether h has waited for one row longer than a busy machine explains.
@@ -294,9 +300,12 @@ func (m *Machine) feed(h *holding, rows delivery.RowSet) {
 	l, row := h.lot, h.debt.oldest
 	h.fed = h.fed.Union(rows)
 	for _, other := range l.copies {
-		if !other.has().Has(row) {
+		switch {
+		case other == h && !m.jammed(): // if it is slow to take them too, the whole wait was its own
+			h.debt.since = m.now
+		case !other.has().Has(row):
 			other.debt.postpone(other.debt.age(m.now), m.now)
-		} else if !l.passed().Has(row) {
+		case !l.passed().Has(row):
 			if other.relay.suspected.IsZero() {
 				m.strike(other.relay)
 			}

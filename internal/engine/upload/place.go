@@ -249,6 +249,9 @@ func (m *Machine) use(entry roster.Relay) *relay {
 func (m *Machine) staff(l *lot) {
 	for l.count((*holding).reliable) < l.wanted && m.addHolder(l) {
 	}
+	for _, h := range l.copies { // a slow relay's signed copy will do, if it has no spare
+		h.ousted = h.ousted && (h.state < whole || l.count((*holding).reliable) >= l.wanted)
+	}
 	for len(l.copies) > l.wanted {
 		h := m.surplus(l)
 		if h == nil {

@@ -129,7 +129,7 @@ func (m *Machine) wantsReceipt(r *relay) bool {
 	if slices.ContainsFunc(r.copies, func(h *holding) bool { return h.state != attested }) {
 		return true
 	}
-	return m.age(r.last) > m.life()*2/3 && m.timeLeft() < tuning.ReceiptLife/3
+	return m.age(r.last) > m.life()*2/3-r.answerTime && m.timeLeft() < tuning.ReceiptLife/3
 }
 
 // ask prepares a question for r, if one is due.
@@ -208,8 +208,8 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 }
 
 // tooSlow reports whether proofs took so much longer than is usual that r may have
-// fetched them elsewhere, or would serve no better. While it is needed, it gets
-// twice as long each time.
+// fetched them elsewhere, or would serve no better. It gets twice as long the second time,
+// and each further time while it is needed.
 func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	limit := 4 * (m.contact() + m.usualAnswer) << r.tardy
 	if r.debt.owed == 0 { // it has not said that it has signed, so its time has not begun, and only a second answer can show it
@@ -217,7 +217,11 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	}
 	r.answerTime = r.debt.age(m.now)
 	slow := len(roll.Spots) > 0 && r.answerTime > limit
-	if r.debt.since = m.now; slow {
+	switch r.debt.since = m.now; {
+	case !slow:
+	case r.tardy == 0 && !r.debt.late: // a second question costs less than new copies of all its lots
+		r.tardy++
+	default:
 		r.debt.late, r.suspected = true, m.now
 		m.touchLotsOf(r)
 	}

@@ -2,10 +2,12 @@ package upload
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
+	"baton/internal/engine/sched"
 	"baton/internal/engine/tuning"
 )
 
@@ -38,36 +40,102 @@ func (m *Machine) noteSpread(l *lot) {
 	out := l.out()
 	for i, rows := range [...]delivery.RowSet{entered: out, passedOn: l.spread[passedOn].Union(l.passed()).Intersect(out)} {
 		for row := range rows.Without(l.spread[i]).All() {
-			l.spreadAt[row][i] = m.now
+			if l.spreadAt[row][i] = m.now; stage(i) == passedOn && m.now.Sub(l.spreadAt[row][entered]) < m.usual {
+				l.acquit(row)
+			}
 		}
 		l.spread[i] = rows
 	}
 }
 
-// lacked returns for how long h has lacked a row which has reached a stage.
-func (m *Machine) lacked(h *holding, reached stage) time.Duration {
-	row, lacks := first(h.lot.spread[reached].Without(h.has()))
-	if !lacks || h.debt.owed == 0 {
-		return 0
+// acquit forgets the hold-ups of those who were given a row, and have passed it on promptly.
+func (l *lot) acquit(row int) {
+	for _, h := range l.copies {
+		if h.given.Has(row) {
+			h.relay.holdUps = 0
+		}
 	}
+}
+
+// oustSlowRelays gives a spare to every lot that a slow relay is filling. That does not wait for the
+// end of the upload: by then it would be behind by whole lots, and as slow to answer the roll call.
+// Where many hold rows up, the fault is not theirs, and spares would only add to the load.
+func (m *Machine) oustSlowRelays() {
+	if m.crowded() || len(m.line) > 0 { // what holders have is not known between their turns
+		return
+	}
+	usual := max(m.usual, m.pending)
+	slack := m.contact() + max(sched.Bearable(m.roundTrip), 2*usual) + min(m.jamDelay(), usual)
+	for _, l := range m.active {
+		for _, h := range l.copies {
+			if row, wait := m.holdUp(h); wait > slack && !h.ousted && h.relay.downAt.IsZero() {
+				h.heldUp.Add(row)
+				h.relay.holdUps, h.relay.heldUpAt = m.holdUps(h.relay)+1, m.now
+			}
+		}
+	}
+	slow := slices.DeleteFunc(slices.Clone(m.relays), func(r *relay) bool { return m.holdUps(r) == 0 })
+	if len(slow) > max(len(m.relays)/tuning.SlowPart, 1) {
+		return
+	}
+	for _, r := range slow {
+		if r.holdUps >= tuning.HoldUps && r.heldUpAt.Equal(m.now) {
+			m.oust(r)
+		}
+	}
+}
+
+// holdUp returns the first row that waits for h alone and has not been counted, and how long it has
+// waited. Either no other holder has got it from h, or h lacks it though another was able to get it.
+func (m *Machine) holdUp(h *holding) (row int, wait time.Duration) {
+	l := h.lot
+	if row, keeps := first(h.unpassed().Intersect(l.spread[entered]).Without(h.heldUp)); keeps {
+		for _, other := range l.copies {
+			if other != h && other.debt.owed > 0 && other.relay.downAt.IsZero() {
+				wait = max(wait, m.lacked(other, row, entered))
+			}
+		}
+		return row, wait
+	}
+	row, lacks := first(l.spread[passedOn].Intersect(l.served()).Without(h.has()).Without(h.heldUp))
+	if !lacks {
+		return 0, 0
+	}
+	// One that still gains rows may be catching up, so it also gets the time of a new holder.
+	return row, min(m.lacked(h, row, passedOn), max(h.debt.age(m.now), h.debt.left(m.now)-tuning.Standstill-m.copyTime(l)))
+}
+
+// lacked returns for how long h has lacked a row since that reached a stage.
+func (m *Machine) lacked(h *holding, row int, reached stage) time.Duration {
 	return min(m.now.Sub(h.lot.spreadAt[row][reached]), m.now.Sub(h.debt.began))
 }
 
-// slack returns how long h may lack a row. Far from the end that is longer, since h may yet catch up.
-func (m *Machine) slack(h *holding) time.Duration {
-	return m.patience(h.relay, m.fresh(h.lot)+min(m.timeLeft()/4, tuning.Standstill))
+func (m *Machine) oust(r *relay) {
+	copies := r.unsigned()
+	for _, h := range copies {
+		h.ousted, h.wasLate = true, true
+		m.touch(h.lot)
+	}
+	if len(copies) > 0 {
+		m.strike(r)
+		m.blame(r, len(copies), errTrails)
+	}
 }
 
-// trails reports whether h has long lacked a row that another holder was able to get, and is not about to catch up.
-// That does not depend on when the upload ends: by then h would be behind by whole lots.
-func (m *Machine) trails(h *holding) bool {
-	return min(m.lacked(h, passedOn), h.debt.left(m.now)) > m.slack(h)
-}
-
-// A record is how often a relay has held up a lot of this upload.
+// A record is what a relay has held up in this upload.
 type record struct {
+	holdUps      int // rows, since it last passed one on promptly
+	heldUpAt     time.Time
 	strikes      int
 	avoidedUntil int // so many stripes have been opened
+}
+
+// holdUps returns how many rows r has lately held up.
+func (m *Machine) holdUps(r *relay) int {
+	if m.now.Sub(r.heldUpAt) > tuning.LongestQueue {
+		return 0
+	}
+	return r.holdUps
 }
 
 // strike makes r the last choice for new lots: in the open stripes, and in one more for each of its strikes.
@@ -80,12 +148,4 @@ func (m *Machine) strike(r *relay) {
 func (m *Machine) avoids(id identity.ID) (excluded, avoided bool) {
 	r := m.byID[id]
 	return false, r != nil && m.opened < r.avoidedUntil
-}
-
-// patience returns r's part of the time that a holder is usually given: half after one strike, and a third after more.
-func (m *Machine) patience(r *relay, usual time.Duration) time.Duration {
-	if m.jamDelay() > 0 { // in which sound relays get strikes too
-		return usual
-	}
-	return m.contact() + (usual-m.contact())/time.Duration(1+min(r.strikes, 2))
 }

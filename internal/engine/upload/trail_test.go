@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/geometry"
 	"baton/internal/core/roster"
+	"baton/internal/engine/tuning"
 )
 
 // crawlerRig returns a send of five minutes in five stripes. One holder of the first stripe gains a row
@@ -71,5 +72,66 @@ func TestOfHoldersThatAllHaveRowsToPassOnTheQuickestGetsMore(t *testing.T) {
 	}
 	if fast.rows = l.sent; !fast.piles() {
 		t.Error("a holder that passes nothing on is excused by the uplink that it declares")
+	}
+}
+
+// hoarderRig returns a send of two minutes in one stripe, and the first relay that holds several lots and takes pieces for one.
+func hoarderRig(t *testing.T) (*rig, *fake) {
+	const piece, rows = 64 << 10, 60
+	g := geometry.Geometry{ListingBytes: 80, ContentBytes: (rows*8 - 1) * piece, PieceBytes: piece, Data: 8, Parity: 2, StripeRows: rows}
+	r := newRigFor(t, g, 16, 0, 2*time.Minute)
+	r.run(10 * time.Second)
+	entry := r.m.relays[slices.IndexFunc(r.m.relays, func(holder *relay) bool {
+		return len(holder.copies) > 1 && slices.ContainsFunc(holder.copies, func(h *holding) bool { return h.given == h.lot.sent })
+	})]
+	return r, r.fakes[entry.ID[0]-1]
+}
+
+func TestARelayThatPassesNothingOnLosesAllItsLotsDuringTheUpload(t *testing.T) {
+	r, hoarder := hoarderRig(t)
+	lots := len(hoarder.rows)
+	hoarder.hoards = true
+	if r.run(40 * time.Second); len(hoarder.rows) > 0 {
+		t.Errorf("it still has %d of its %d lots", len(hoarder.rows), lots)
+	}
+	r.ends(80 * time.Second)
+	r.wantBeyond(4*lots, lots)
+}
+
+func TestWhileAllRelaysHoldRowsUpNoneLosesItsLots(t *testing.T) {
+	r, _ := hoarderRig(t)
+	r.spread = 2900 * time.Millisecond
+	r.ends(2 * time.Minute)
+	r.wantBeyond(r.g.Width(), 0)
+}
+
+func TestOneSlowProofIsAskedForAgainAndCostsNoCopy(t *testing.T) {
+	r := newRig(t, 12, 1, 0, 10*time.Second)
+	r.run(time.Second)
+	holder := r.m.relays[0]
+	f := r.fakes[holder.ID[0]-1]
+	r.spread, f.proofTime = 2500*time.Millisecond, 1500*time.Millisecond
+	for holder.tardy == 0 && !r.finished {
+		r.run(trip)
+	}
+	if holder.audited {
+		t.Fatal("the slow proof counts")
+	}
+	f.proofTime = 0
+	r.ends(5 * time.Second)
+	r.wantBeyond(0, 0)
+}
+
+func TestASlowRelayThatNoneCanReplaceKeepsNoSignedLotActive(t *testing.T) {
+	r := newRig(t, 3, 30, 0, 10*time.Minute)
+	r.run(10 * time.Second)
+	slow := r.fakes[0]
+	slow.rowTime = 2 * time.Second
+	if r.run(30 * time.Second); r.m.byID[slow.ID].holdUps < tuning.HoldUps {
+		t.Fatal("it has held nothing up")
+	}
+	slow.rowTime = 0
+	if r.run(2 * time.Minute); len(r.m.active) > 2*r.g.Width() {
+		t.Errorf("%d lots are active", len(r.m.active))
 	}
 }

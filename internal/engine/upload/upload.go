@@ -4,7 +4,7 @@
 // ledger.go has what is known of each copy. place.go gives lots their holders,
 // rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
 // them, and roll.go gathers and records their receipts. debt.go has what each holder owes,
-// trail.go how far each is behind the others, late.go helps those that owe too long, and silence.go finds those that are gone.
+// trail.go finds the relays that hold rows up, late.go helps those that owe too long, and silence.go finds those that are gone.
 // turns.go says who is connected, and reach.go whether enough can be.
 // parity.go decides who makes each row's parity, and builders.go chooses and briefs the relays that do.
 package upload
