@@ -11,6 +11,7 @@ import (
 
 func init() {
 	var model spindle.Model
+	var log bool
 	cmd := &cobra.Command{
 		Use:   "spindle IMAGE FOLDER",
 		Short: "Serve a disk image with the timing of a spinning disk",
@@ -24,6 +25,9 @@ func init() {
 			if model.MBPerSecond <= 0 || model.RPM <= 0 || model.Depth < 1 || model.CacheMiB < 0 {
 				return fault.Usage.Errorf("--rate, --rpm and --depth must be above 0, and --cache can't be negative")
 			}
+			if log {
+				model.Log = cmd.OutOrStdout()
+			}
 			return model.Serve(cmd.Context(), args[0], args[1])
 		},
 	}
@@ -34,5 +38,6 @@ func init() {
 	flags.DurationVar(&model.Flush, "flush", 10*time.Millisecond, "what a flush takes once the cache is empty")
 	flags.IntVar(&model.Depth, "depth", 32, "how many waiting reads the disk chooses from; 1 for plain USB")
 	flags.Int64Var(&model.CacheMiB, "cache", 32, "`MiB` of writes that the disk holds and reorders")
+	flags.BoolVar(&log, "log", false, "print each request: its start, seconds, kind, offset and bytes")
 	root.AddCommand(cmd)
 }

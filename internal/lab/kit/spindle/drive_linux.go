@@ -1,6 +1,8 @@
 package spindle
 
 import (
+	"fmt"
+	"io"
 	"math"
 	"slices"
 	"sync"
@@ -25,6 +27,8 @@ const (
 	flush
 )
 
+var kindNames = [...]string{read: "read", write: "write", flush: "flush"}
+
 var deadline = [...]float64{read: 0.5, write: 5, flush: math.Inf(1)}
 
 type request struct {
@@ -39,6 +43,7 @@ type drive struct {
 	size, cache               int64
 	rate, turn, stroke, flush float64
 	depth                     int
+	log                       io.Writer // or nil
 
 	mu                sync.Mutex
 	changed           sync.Cond
@@ -148,6 +153,9 @@ func (d *drive) serve() {
 		d.bytes[r.kind] += r.size
 	}
 	d.clock, d.busy = start+cost, d.busy+cost
+	if d.log != nil {
+		_, _ = fmt.Fprintf(d.log, "%.4f %.4f %s %d %d\n", start, cost, kindNames[r.kind], r.off, r.size)
+	}
 	for left := d.clock - now(); left > 0; left = d.clock - now() {
 		d.mu.Unlock()
 		pause := syscall.NsecToTimespec(int64(left * 1e9)) // finer than time.Sleep

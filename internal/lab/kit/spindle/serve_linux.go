@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"syscall"
 	"time"
@@ -20,6 +21,7 @@ type Model struct {
 	Flush       time.Duration // what a flush takes once the cache is empty
 	Depth       int           // how many waiting reads the disk chooses from
 	CacheMiB    int64         // of writes that it holds and reorders
+	Log         io.Writer     // gets a line for each request: start, seconds, kind, offset, bytes; may be nil
 }
 
 // Serve mounts two files on folder: "disk", which has the image's bytes and the model's timing,
@@ -36,7 +38,7 @@ func (m Model) Serve(ctx context.Context, imagePath, folder string) error {
 	}
 	d := &drive{
 		size: info.Size(), rate: m.MBPerSecond * 1e6, turn: 60 / m.RPM, stroke: m.Stroke.Seconds(), flush: m.Flush.Seconds(),
-		depth: m.Depth, cache: m.CacheMiB << 20,
+		depth: m.Depth, cache: m.CacheMiB << 20, log: m.Log,
 	}
 	d.start()
 	root := &fs.Inode{}
