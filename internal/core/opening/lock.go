@@ -8,38 +8,16 @@ import (
 	"golang.org/x/crypto/argon2"
 
 	"baton/internal/core/crypt"
-	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/geometry"
 )
 
 const (
-	// A sample is few enough reads for a spinning disk to do in a moment.
-	sampleRanges, sampleRangeBytes = 32, 32 << 10
-
 	// SumBytes is the length of a [PieceSum].
 	SumBytes = 8
 	// hintBytes is all that a proof gives away of the sums of a lot.
 	hintBytes = 2
 )
-
-// Contents are a package's files, end to end.
-type Contents interface {
-	ReadAt(p []byte, off int64) error
-}
-
-// Sample returns a secret of those who have much the same files: a hash of ranges from all over
-// them, the first and the last bytes included.
-func Sample(id delivery.ID, contents Contents, size int64) (digest.Hash, error) {
-	sample := make([]byte, min(size, sampleRanges*sampleRangeBytes))
-	for i, part := range slices.Collect(slices.Chunk(sample, sampleRangeBytes)) {
-		skipped := (size - int64(len(sample))) * int64(i) / (sampleRanges - 1)
-		if err := contents.ReadAt(part, int64(i)*sampleRangeBytes+skipped); err != nil {
-			return digest.Hash{}, err
-		}
-	}
-	return digest.Sum("sample", id[:], sample), nil
-}
 
 // PieceSum returns the checksum of a piece's part of the contents.
 func PieceSum(plain []byte) uint64 { return xxhash.Sum64(plain) }

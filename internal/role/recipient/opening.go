@@ -29,16 +29,13 @@ func PackageKey(ctx context.Context, opts Options) (crypt.Key, error) {
 }
 
 // keepLock makes the lock of this user's openings, unless it has that, and stores it beside
-// the caller's further work. Only a later `proof --with-files` needs it. Bytes that have changed give none.
+// the caller's further work. Only a later `proof --with-files` needs it. Every piece must be verified by now.
 func (t *transfer) keepLock() {
 	if t.locked || !t.pkg.only.All() {
 		return
 	}
-	sample, err := opening.Sample(t.Delivery, t.pkg.sums.guard(t.pkg.files), t.geometry.ContentBytes)
-	if t.locked = err == nil; !t.locked {
-		return
-	}
-	lock, _ := t.pkg.sums.lock(sample)
+	t.locked = true
+	lock := t.pkg.sums.lock(t.Delivery)
 	t.spawn(func(context.Context) {
 		if kept, _ := t.pkg.memo.Lock(); kept.Whole != lock.Whole {
 			_ = t.pkg.memo.KeepLock(lock) // a full home must not keep a package from its receipt
@@ -60,7 +57,7 @@ func lockOf(ctx context.Context, id delivery.ID, o *opening.Opening, p *knownPac
 	if err := sums.noteAll(ctx, view, tracker); err != nil {
 		return lock, err
 	}
-	lock, _ = sums.lock(lock.Sample)
+	lock = sums.lock(id)
 	var wrong []dest.Difference
 	for _, lot := range differing(lock) {
 		stripe, column := lot/g.Data, lot%g.Data
@@ -99,12 +96,9 @@ func VerifyFiles(ctx context.Context, r *record.Record, o *opening.Opening, path
 // LockOfFiles checks the files at path as [VerifyFiles] does, and returns the lock that takes all their bytes.
 // Other files may lie among them, such as those that the send left out.
 func LockOfFiles(ctx context.Context, r *record.Record, o *opening.Opening, path string, tracker *progress.Tracker) (lock opening.Lock, err error) {
-	err = matchFiles(ctx, r, o, path, tracker, func(p *knownPackage, view *dest.View) error {
-		sample, err := opening.Sample(r.ID, p.sums.guard(view), p.geometry.ContentBytes)
-		if err == nil {
-			lock, err = p.sums.lock(sample)
-		}
-		return err
+	err = matchFiles(ctx, r, o, path, tracker, func(p *knownPackage, _ *dest.View) error {
+		lock = p.sums.lock(r.ID)
+		return nil
 	})
 	return lock, err
 }

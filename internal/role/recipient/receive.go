@@ -262,7 +262,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	r.Progress.Rename("syncing")
 	defer r.localWork(ctx)()
 	r.pkg.sums.awaitTrail()
-	r.keepLock() // the files may be taken away as soon as they have their name
+	r.keepLock()
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		_, bytes := r.pkg.bytes(slices.Values(piecesOf(r.geometry, ranges)))
 		r.Progress.Expect(bytes)
@@ -276,7 +276,6 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	if r.filling != nil {
 		r.filling.meter.finish()
 	}
-	r.keepLock()
 	if err := r.removeCut(ctx); err != nil {
 		return err
 	}

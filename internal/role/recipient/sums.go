@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
@@ -37,10 +38,14 @@ type Sums struct {
 	reader   tree.Reader
 	trail    *trail // or nil
 	rooms    sync.Pool
+
+	noting  sync.Mutex // keeps the sampler in step with the checksums
+	sampler *opening.Sampler
 }
 
 func newSums(p *knownPackage) *Sums {
 	s := &Sums{geometry: p.geometry, listing: p.listing, layout: p.listing.Layout(), only: p.only, byPiece: make([]atomic.Uint64, p.geometry.Pieces())}
+	s.sampler = opening.NewSampler(s.geometry.ContentBytes)
 	s.rooms.New = func() any { return new(buffer.New(s.geometry.SealedBytes())) }
 	return s
 }
@@ -71,7 +76,10 @@ func (s *Sums) of(index int, plain []byte) uint64 {
 // note takes a piece's plaintext. If that then fails its check, the right one must be noted before any use.
 func (s *Sums) note(index int, plain []byte) (sum uint64) {
 	sum = s.of(index, plain)
-	if old := s.byPiece[index].Swap(sum); old != 0 && old != sum {
+	s.noting.Lock()
+	s.sampler.Add(plain, s.geometry.Span(index).Offset)
+	old := s.byPiece[index].Swap(sum)
+	if s.noting.Unlock(); old != 0 && old != sum {
 		s.forget(index)
 	}
 	return sum
@@ -88,14 +96,17 @@ func (s *Sums) read(files contents, index int, room []byte, hasRead func()) (pla
 }
 
 // lock is for when all is wanted, and every piece is noted.
-func (s *Sums) lock(sample digest.Hash) (opening.Lock, error) {
+func (s *Sums) lock(id delivery.ID) opening.Lock {
+	s.noting.Lock()
+	defer s.noting.Unlock()
 	g := s.geometry
-	return opening.NewLock(g, sample, func(stripe int) (sums []uint64, _ error) {
+	lock, _ := opening.NewLock(g, s.sampler.Sum(id), func(stripe int) (sums []uint64, _ error) {
 		for index := range between(g.FirstRow(stripe)*g.Data, min(g.FirstRow(stripe+1)*g.Data, g.Pieces())) {
 			sums = append(sums, s.byPiece[index].Load())
 		}
 		return sums, nil
 	})
+	return lock
 }
 
 // piecesOf returns the pieces that hold some ranges, which are in order.
