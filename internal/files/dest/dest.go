@@ -217,7 +217,7 @@ func (d *Dest) ReadAt(p []byte, off int64) error {
 	if d.Existing() {
 		return d.final.ReadAt(p, off)
 	}
-	return d.stage.tree.ReadSpans(d.layout, p, off, d.ifWanted(d.stage.withBorrowed(d.stage.read)))
+	return d.stage.tree.Reads.EachPart(d.layout, p, off, d.ifWanted(d.stage.withBorrowed(d.stage.read)))
 }
 
 // ifWanted makes use pass over the files that are not wanted.

@@ -65,6 +65,9 @@ type stage struct {
 	fast      atomic.Bool   // they are the better choice
 
 	creating, writing turns // by folder, and by file
+	// Small files get their places on the disk in the order in which they are made. If all writers
+	// made theirs at once, whoever reads the package later would pay a seek for each.
+	writes *tree.Neighbours
 }
 
 // The kernel lets one thread at a time create in a folder, or write to a file
@@ -94,7 +97,7 @@ func newStage(d *Dest) *stage {
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
 		clock: d.clock, consent: d.consent, present: d.present, tree: d.stagedTree(), newTree: d.stagedTree,
 		made: make([]atomic.Bool, entries), used: make([]atomic.Bool, entries), dressed: make([]atomic.Bool, entries), inherited: make([]atomic.Bool, entries),
-		creating: newTurns(), writing: newTurns(),
+		creating: newTurns(), writing: newTurns(), writes: tree.NewNeighbours(),
 		prints: make([]fingerprint, entries), hadBytes: make([]bool, entries), follower: follower{gates: make([]gate, entries)},
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
 	}
@@ -148,7 +151,7 @@ func (s *stage) isDirect(i int) bool {
 }
 
 func (s *stage) writeAt(p []byte, off int64) error {
-	if err := tree.EachSpan(s.layout, p, off, s.ifWanted(s.write)); err != nil {
+	if err := s.writes.EachSpan(s.layout, p, off, s.ifWanted(s.write)); err != nil {
 		return err
 	}
 	r := Range{Off: off, Length: int64(len(p))}

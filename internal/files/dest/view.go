@@ -87,7 +87,7 @@ func Present(ctx context.Context, path string, l *listing.Listing) ([]bool, erro
 
 // ReadAt fills p with the contents from off on.
 func (v *View) ReadAt(p []byte, off int64) error {
-	return v.tree.ReadSpans(v.layout, p, off, v.ifWanted(v.read))
+	return v.tree.Reads.EachPart(v.layout, p, off, v.ifWanted(v.read))
 }
 
 // Extra returns the paths in the tree that the package does not have, leaving

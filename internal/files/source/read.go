@@ -10,7 +10,7 @@ import (
 // modification time than it had. Subtler changes are left to [Source.Unchanged], so that the
 // caller can read again and see whether any byte differs.
 func (s *Source) ReadAt(p []byte, off int64) error {
-	return s.tree.ReadSpans(s.layout, p, off, s.readPart)
+	return s.tree.Reads.EachSpan(s.layout, p, off, s.readPart)
 }
 
 func (s *Source) readPart(i int, part []byte, fileOff int64) error {

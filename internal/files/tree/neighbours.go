@@ -2,32 +2,66 @@ package tree
 
 import (
 	"cmp"
+	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/listing"
+	"baton/internal/system/wait"
 )
 
-// ReadSpans is [EachSpan] for reads. It reads many small files side by side, and begins on another caller's only after its own.
-// A share needs many reads at once. On a spinning disk, reads from several parts of the package would cost a seek for each file.
-func (t *Tree) ReadSpans(layout listing.Layout, p []byte, off int64, read func(i int, part []byte, fileOff int64) error) error {
+// partBytes is one request to most FUSE programs. A longer read becomes several requests in turn, with other reads' between them.
+const partBytes = 128 << 10
+
+// Neighbours keep the calls that several goroutines make on a package's files close together. A share
+// needs many calls at once. On a spinning disk, calls from several parts of the package would cost a seek each.
+type Neighbours struct {
+	turn    wait.Mutex
+	calls   chan struct{} // has a token for each that is under way
+	callers atomic.Int32  // of [Neighbours.EachPart]
+}
+
+// NewNeighbours returns ones that allow [MaxFiles] calls at once.
+func NewNeighbours() *Neighbours { return &Neighbours{calls: make(chan struct{}, MaxFiles)} }
+
+// EachSpan is [EachSpan], but uses many small files side by side, and begins on another caller's only after its own.
+func (n *Neighbours) EachSpan(layout listing.Layout, p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {
 	files := 0
 	for range layout.Spans(listing.Range{Off: off, Length: int64(len(p))}) {
 		files++
 	}
 	if files <= MaxFiles {
-		return EachSpan(layout, p, off, read)
+		return EachSpan(layout, p, off, use)
 	}
-	var reads errgroup.Group
-	t.smallTurn.Lock()
-	err := EachSpan(layout, p, off, func(i int, part []byte, fileOff int64) error {
-		t.smallReads <- struct{}{}
-		reads.Go(func() error {
-			defer func() { <-t.smallReads }()
-			return read(i, part, fileOff)
-		})
+	return n.inTurn(layout, p, off, len(p), use)
+}
+
+// EachPart is [Neighbours.EachSpan], and treats the parts of large files like small files while there are several callers.
+// That takes more CPU, and makes many reads at once almost as good for a spinning disk as one.
+func (n *Neighbours) EachPart(layout listing.Layout, p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {
+	defer n.callers.Add(-1)
+	if n.callers.Add(1) == 1 {
+		return n.EachSpan(layout, p, off, use)
+	}
+	return n.inTurn(layout, p, off, partBytes, use)
+}
+
+func (n *Neighbours) inTurn(layout listing.Layout, p []byte, off int64, mostBytes int, use func(i int, part []byte, fileOff int64) error) error {
+	var calls errgroup.Group
+	n.turn.Lock()
+	err := EachSpan(layout, p, off, func(i int, span []byte, next int64) error {
+		for part := range slices.Chunk(span, mostBytes) {
+			fileOff := next
+			next += int64(len(part))
+			n.calls <- struct{}{}
+			calls.Go(func() error {
+				defer func() { <-n.calls }()
+				return use(i, part, fileOff)
+			})
+		}
 		return nil
 	})
-	t.smallTurn.Unlock()
-	return cmp.Or(reads.Wait(), err)
+	n.turn.Unlock()
+	return cmp.Or(calls.Wait(), err)
 }

@@ -19,7 +19,6 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
-	"baton/internal/system/wait"
 )
 
 // MaxFiles is how many files a [Tree] keeps open.
@@ -54,13 +53,12 @@ type Tree struct {
 	folders *Pool[int32, *os.Root]
 	files   *Pool[int, *os.File]
 
-	smallTurn  wait.Mutex    // see [Tree.ReadSpans]
-	smallReads chan struct{} // has a token for each that is under way
+	Reads *Neighbours // keep all reads of the contents in order
 }
 
 // New returns the tree whose entry 0 is at top. With no top, all its children must be grafts. It opens nothing yet.
 func New(top string, l *listing.Listing) *Tree {
-	t := &Tree{listing: l, grafts: map[int]string{0: top}, smallReads: make(chan struct{}, MaxFiles)}
+	t := &Tree{listing: l, grafts: map[int]string{0: top}, Reads: NewNeighbours()}
 	t.folders = NewPool(maxFolders, t.openFolder)
 	t.files = NewPool(MaxFiles, t.Open)
 	return t
