@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"io/fs"
 	"os"
@@ -64,16 +65,18 @@ type stage struct {
 	direct    atomic.Bool   // the file system takes direct writes
 	fast      atomic.Bool   // they are the better choice
 
-	creating, writing turns // by folder, and by file
-	// Small files get their places on the disk in the order in which they are made. If all writers
-	// made theirs at once, whoever reads the package later would pay a seek for each.
-	writes *tree.Neighbours
+	creating, writing turns                    // by folder, and by file
+	makers            [makers]*tree.Neighbours // by folder
 }
 
 // The kernel lets one thread at a time create in a folder, or write to a file
 // through the page cache, and the others spin. With a few of them let in, the
 // lock is never idle and the rest sleep.
 const threadsPerTurn = 3
+
+// Small files get their places on the disk in the order in which they are made. If all writers made theirs at once,
+// whoever reads the package later would pay a seek for each. So one piece at a time does, in each of a few folders.
+const makers = 4
 
 // turns holds a queue for each entry, which it shares with some others.
 type turns [64]chan struct{}
@@ -97,12 +100,15 @@ func newStage(d *Dest) *stage {
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
 		clock: d.clock, consent: d.consent, present: d.present, tree: d.stagedTree(), newTree: d.stagedTree,
 		made: make([]atomic.Bool, entries), used: make([]atomic.Bool, entries), dressed: make([]atomic.Bool, entries), inherited: make([]atomic.Bool, entries),
-		creating: newTurns(), writing: newTurns(), writes: tree.NewNeighbours(),
+		creating: newTurns(), writing: newTurns(),
 		prints: make([]fingerprint, entries), hadBytes: make([]bool, entries), follower: follower{gates: make([]gate, entries)},
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
 	}
 	if d.volume.canGuard(d.area.dirPath) {
 		s.guards.sentry, s.guards.byEntry = newSentry(d.area, d.shape), map[int]*guard{}
+	}
+	for i := range s.makers {
+		s.makers[i] = tree.NewNeighbours(openFiles / makers)
 	}
 	s.follower.moved.L = &s.follower.mu
 	s.files = tree.NewPool(openFiles, s.open)
@@ -150,11 +156,19 @@ func (s *stage) isDirect(i int) bool {
 	return s.listing.Entries[i].Size >= largeFileBytes && s.direct.Load() && s.fast.Load()
 }
 
+// makerOf chooses by the folder in which r begins.
+func (s *stage) makerOf(r Range) *tree.Neighbours {
+	for span := range s.layout.Spans(r) {
+		return s.makers[maphash.Comparable(fingerprintSeed, s.listing.Entries[span.Entry].Parent)%makers]
+	}
+	return s.makers[0]
+}
+
 func (s *stage) writeAt(p []byte, off int64) error {
-	if err := s.writes.EachSpan(s.layout, p, off, s.ifWanted(s.write)); err != nil {
+	r := Range{Off: off, Length: int64(len(p))}
+	if err := s.makerOf(r).EachSpan(s.layout, p, off, s.ifWanted(s.write)); err != nil {
 		return err
 	}
-	r := Range{Off: off, Length: int64(len(p))}
 	if s.arrived(r); s.sweep == nil {
 		return nil
 	}

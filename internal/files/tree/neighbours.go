@@ -22,8 +22,8 @@ type Neighbours struct {
 	callers atomic.Int32  // of [Neighbours.EachPart]
 }
 
-// NewNeighbours returns ones that allow [MaxFiles] calls at once.
-func NewNeighbours() *Neighbours { return &Neighbours{calls: make(chan struct{}, MaxFiles)} }
+// NewNeighbours returns ones that allow so many calls at once.
+func NewNeighbours(calls int) *Neighbours { return &Neighbours{calls: make(chan struct{}, calls)} }
 
 // EachSpan is [EachSpan], but uses many small files side by side, and begins on another caller's only after its own.
 func (n *Neighbours) EachSpan(layout listing.Layout, p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {

@@ -58,7 +58,7 @@ type Tree struct {
 
 // New returns the tree whose entry 0 is at top. With no top, all its children must be grafts. It opens nothing yet.
 func New(top string, l *listing.Listing) *Tree {
-	t := &Tree{listing: l, grafts: map[int]string{0: top}, Reads: NewNeighbours()}
+	t := &Tree{listing: l, grafts: map[int]string{0: top}, Reads: NewNeighbours(MaxFiles)}
 	t.folders = NewPool(maxFolders, t.openFolder)
 	t.files = NewPool(MaxFiles, t.Open)
 	return t
