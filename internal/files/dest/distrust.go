@@ -50,14 +50,14 @@ func uncacheFile(parent tree.Parent, name string) error {
 }
 
 // reopenFile has a staged file read from the device. It also sets the length
-// again: XFS stores that only with a write that succeeds, and a lost tail of
-// zeros would pass the check.
+// again: XFS stores that only with a write that succeeds, and ext4 only with one
+// that finds a block. A lost tail of zeros would pass the check.
 func (s *stage) reopenFile(folder *os.Root, name string, size int64) error {
 	if err := uncacheFile(folder, name); err != nil {
 		return err
 	}
 	return withFile(folder, name, os.O_RDWR, func(f *os.File) error {
-		if ignoresSameLength(f) {
+		if hasStoredLength(f, size) {
 			return nil
 		}
 		return s.volume.resize(f, size)

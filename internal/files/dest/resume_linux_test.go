@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -50,4 +51,17 @@ func receiveUntilKilled(t *testing.T, args []string) {
 		}
 		return nil
 	}})
+}
+
+// A write that found no block leaves a hole, and a length that only the cache knows.
+func TestTheLengthOfAFileThatEndsInAHoleIsNotTrusted(t *testing.T) {
+	const size = 1 << 20
+	f, err := os.Create(filepath.Join(t.TempDir(), "kept"))
+	must(t, err)
+	defer f.Close()
+	_, err = f.WriteString("only its start was stored")
+	must(t, errors.Join(err, f.Truncate(size)))
+	if hasStoredLength(f, size) {
+		t.Error("a rerun would not set its length again")
+	}
 }

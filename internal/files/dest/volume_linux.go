@@ -96,11 +96,15 @@ func (disk) reserve(f *os.File, size int64) error {
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
-// ignoresSameLength is true on ext4, which stores a length only if it is a new one. Setting
-// it again would still read and write the file's last block, at two seeks for each file.
-func ignoresSameLength(f *os.File) bool {
+// hasStoredLength is true for an uncached file on ext4 whose last byte has a block, since ext4 stores the length
+// when it gives that block. Setting the length again would read and write the block, at two seeks for each file.
+func hasStoredLength(f *os.File, size int64) bool {
 	var stat unix.Statfs_t
-	return unix.Fstatfs(int(f.Fd()), &stat) == nil && uint32(stat.Type) == unix.EXT4_SUPER_MAGIC
+	if unix.Fstatfs(int(f.Fd()), &stat) != nil || uint32(stat.Type) != unix.EXT4_SUPER_MAGIC {
+		return false
+	}
+	_, err := f.Seek(size-1, unix.SEEK_DATA)
+	return err == nil
 }
 
 // writesBack leaves out overlayfs, whose files have no pages of their own.

@@ -14,7 +14,7 @@ const (
 
 func stopReadahead(*os.File) {}
 
-func ignoresSameLength(*os.File) bool { return false }
+func hasStoredLength(*os.File, int64) bool { return false }
 
 func fileSystemName(string) string { return "" }
 
