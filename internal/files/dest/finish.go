@@ -77,6 +77,11 @@ func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unrea
 	if err := eachOf(ctx, files, s.finishFile); err != nil {
 		return nil, err
 	}
+	if !s.syncAllReports { // only once all have their times, so that the first sync stores those together
+		if err := eachOf(ctx, files, s.syncFinished); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.clock.awaitTick(ctx); err != nil {
 		return nil, err
 	}
@@ -136,23 +141,28 @@ func (s *stage) finishFile(i int) error {
 	if s.dressed[i].Store(true); held != nil {
 		s.guards.sentry.rest(held, time.Unix(0, e.ModTime))
 	}
-	action := "finish"
-	err = s.at(i, func(folder *os.Root, name string) error {
+	return s.failure("finish", i, s.at(i, func(folder *os.Root, name string) error {
 		info, err := s.dress(folder, name, e)
-		if err == nil && !s.syncAllReports { // before the fingerprint, which some shares move at a sync
-			if err = s.syncFile(folder, name, held); err != nil {
-				action = "sync"
-				s.syncErr.CompareAndSwap(nil, new(s.failure(action, i, err)))
-				return err
-			}
-			info, err = folder.Lstat(name)
+		if err == nil && s.syncAllReports {
+			s.prints[i] = s.clock.printOf(folder, name, info)
 		}
+		return err
+	}))
+}
+
+// syncFinished takes the fingerprint after the sync, since some shares move it then.
+func (s *stage) syncFinished(i int) error {
+	return s.failure("sync", i, s.at(i, func(folder *os.Root, name string) error {
+		if err := s.syncFile(folder, name, s.guards.of(i)); err != nil {
+			s.syncErr.CompareAndSwap(nil, new(s.failure("sync", i, err)))
+			return err
+		}
+		info, err := folder.Lstat(name)
 		if err == nil {
 			s.prints[i] = s.clock.printOf(folder, name, info)
 		}
 		return err
-	})
-	return s.failure(action, i, err)
+	}))
 }
 
 func (s *stage) syncFile(folder *os.Root, name string, held *guard) error {
