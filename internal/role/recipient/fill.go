@@ -132,6 +132,7 @@ func (f *filling) write(ctx context.Context, index int, sealed []byte) (held boo
 		return false, err
 	}
 	f.pkg.sums.pass(index, plain, sum, f.trailed)
+	f.pkg.sums.letTrailGain()
 	f.marks.set(index, sealed)
 	f.meter.see(index)
 	f.meter.pass(index)

@@ -14,8 +14,9 @@ import (
 // A trail makes the hashes of a hash list from the pieces that pass. A file's hash takes its pieces in order,
 // so one that comes early is read again when its turn comes, which is mostly from the cache.
 type trail struct {
-	sums  *Sums
-	tasks *tasks
+	sums   *Sums
+	tasks  *tasks
+	gained chan struct{} // lets one writer go on; see [Sums.letTrailGain]
 
 	mu      sync.Mutex
 	hasher  *mhl.Hasher
@@ -31,7 +32,7 @@ type duePiece struct {
 
 // startHashes makes s gather the hashes of a hash list, until [Sums.stopTrail].
 func (s *Sums) startHashes(ctx context.Context) {
-	s.trail = &trail{sums: s, tasks: newTasks(ctx), hasher: mhl.List{Listing: s.listing, Only: s.only}.NewHasher()}
+	s.trail = &trail{sums: s, tasks: newTasks(ctx), gained: make(chan struct{}), hasher: mhl.List{Listing: s.listing, Only: s.only}.NewHasher()}
 }
 
 // pass takes a piece whose checksum is sum. Unless files is nil, the trail may read those until [Sums.awaitTrail].
@@ -60,11 +61,45 @@ func (s *Sums) pass(index int, plain []byte, sum uint64, files contents) {
 func (t *trail) catchUp(ctx context.Context) {
 	room := t.sums.rooms.Get().(*[]byte)
 	defer t.sums.rooms.Put(room)
-	for due, ok := t.next(ctx); ok; due, ok = t.next(ctx) {
+	for reads := 1; ; reads++ {
+		due, ok := t.next(ctx)
+		if !ok {
+			return
+		}
 		if plain, sum, same, _ := t.sums.read(due.files, due.index, *room, func() {}); same { // or else it is read again at the end
 			t.sums.pass(due.index, plain, sum, due.files)
 		}
+		if reads%readsPerWrite == 0 {
+			select {
+			case t.gained <- struct{}{}:
+			default:
+			}
+		}
 	}
+}
+
+// readsPerWrite is the trail's share of the disk while it is behind.
+const readsPerWrite = 2
+
+// letTrailGain holds a writer back while the trail is catching up. A trail that has lost the cache
+// once would otherwise never regain it on a slow disk, and the rest of the package would be read from there.
+func (s *Sums) letTrailGain() {
+	if reading := s.trail.catchingUp(); reading != nil {
+		select {
+		case <-reading:
+		case <-s.trail.gained:
+		}
+	}
+}
+
+// catchingUp returns a channel that is closed once t has caught up, or nil if it has. t may be nil.
+func (t *trail) catchingUp() <-chan struct{} {
+	if t == nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.reading
 }
 
 // next takes the latest piece that is due, which keeps to one file.
@@ -92,12 +127,8 @@ func (s *Sums) forget(index int) {
 
 // awaitTrail returns once the trail has caught up with the pieces that have passed.
 func (s *Sums) awaitTrail() {
-	if t := s.trail; t != nil {
-		t.mu.Lock()
-		reading := t.reading
-		if t.mu.Unlock(); reading != nil {
-			<-reading
-		}
+	if reading := s.trail.catchingUp(); reading != nil {
+		<-reading
 	}
 }
 
