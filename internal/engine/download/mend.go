@@ -20,6 +20,8 @@ type mend struct {
 	fetched map[int]arrival // the inputs that holders gave, by column
 	unread  []int           // the columns that failed to be read back
 	stuckAt time.Time       // when one of its pieces last was
+	idleAt  time.Time       // when it last had no job
+	slow    bool            // its jobs have taken so long that the holders may be quicker after all
 }
 
 // startMend reports false if it has no room.
@@ -49,7 +51,7 @@ func (m *Machine) startMend(s *stripe, row int, unread []int) bool {
 	if r == nil {
 		return false
 	}
-	s.mends[row] = &mend{Row: r, stripe: s, row: row, fetched: map[int]arrival{}, unread: unread, stuckAt: m.now}
+	s.mends[row] = &mend{Row: r, stripe: s, row: row, fetched: map[int]arrival{}, unread: unread, stuckAt: m.now, idleAt: m.now}
 	m.mends[r] = s.mends[row]
 	m.sums += len(wanted)
 	m.feed(s.mends[row])
@@ -124,13 +126,25 @@ func (m *Machine) feed(r *mend) {
 	for _, l := range fresh {
 		m.pull(l, delivery.OneRow(r.row))
 	}
-	if len(fresh) == 0 && len(r.fetched) > 0 { // the rest costs no traffic, so the holders have lost the race
-		for _, column := range r.Recipe().Wanted {
-			m.unpull(r.stripe.lots[column], r.row)
-		}
-	}
+	m.raceHolders(r, len(fresh) == 0 && len(r.fetched) > 0)
 	if len(parts) > 0 {
 		r.Give(m.out, parts...)
+	}
+}
+
+// raceHolders stops pulling a mend's pieces once it needs no more traffic. But each rebuilt piece takes
+// a read of its whole row, so the holders are asked again if that keeps the user's disk busy for long.
+func (m *Machine) raceHolders(r *mend, needsNoTraffic bool) {
+	if !r.Busy() {
+		r.idleAt = m.now
+	}
+	r.slow = r.slow || m.now.Sub(r.idleAt) >= tuning.Patience
+	for _, column := range r.Recipe().Wanted {
+		if l := r.stripe.lots[column]; r.slow {
+			m.pull(l, l.need.Intersect(delivery.OneRow(r.row)))
+		} else if needsNoTraffic {
+			m.unpull(l, r.row)
+		}
 	}
 }
 

@@ -54,6 +54,16 @@ func TestParityOvertakesALotWhoseHoldersAreAllSlow(t *testing.T) {
 	}
 }
 
+// The disk needs over two minutes for the slow lot's rows, and its holder 30 s for the lot.
+func TestASlowHolderOvertakesParityOnASlowerDisk(t *testing.T) {
+	r := newRig(t, planned(t, 240e6), 200, 100*time.Millisecond)
+	r.readTime = world.TimeFor(int64(r.g.PieceBytes), 1.5e6)
+	slow := r.addRelay()
+	slow.SetLink(world.Link{Region: 1, Up: mbit, Down: mbit})
+	r.holders[7] = []*relay{slow}
+	r.fetch(time.Hour).butForRaces().mustSucceed(t, time.Minute, 0.02)
+}
+
 func TestAHolderThatServesInBurstsDoesNotRestartTheParity(t *testing.T) {
 	r := newRig(t, planned(t, 33e6), 60, 250*time.Millisecond)
 	r.setLink(20*mbit, 0)

@@ -55,6 +55,8 @@ type rig struct {
 	falseParity bool
 	unheard     bool
 	writeTime   time.Duration
+	readTime    time.Duration // for each input of a mend, one after another
+	diskFreeAt  time.Duration
 	refuse      error           // the destination's
 	kept        download.Pieces // by an earlier run
 	rotten      download.Pieces // on the disk
@@ -158,7 +160,12 @@ func (r *rig) do(job machine.Job) {
 	case download.Take:
 		r.user.After(r.writeTime, func() { tell(r.take(j)) })
 	case rebuild.Fold:
-		tell(r.fold(j))
+		if r.readTime == 0 {
+			tell(r.fold(j))
+			break
+		}
+		r.diskFreeAt = max(r.diskFreeAt, r.Elapsed()) + time.Duration(len(j.Parts))*r.readTime
+		r.user.After(r.diskFreeAt-r.Elapsed(), func() { tell(r.fold(j)) })
 	case download.Search:
 		r.searches[j.Reach]++
 		tell(r.find(j.Reach))

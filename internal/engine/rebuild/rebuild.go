@@ -68,12 +68,20 @@ func (r *Row) Give(out *machine.Effects, parts ...Part) {
 	r.fold(out)
 }
 
+// mostReads keeps a job short if its parts come from a disk, so that a Row that is closed soon leaves that disk alone.
+const mostReads = 4
+
 // fold runs one job at a time, since all write to the same sums.
 func (r *Row) fold(out *machine.Effects) {
-	if r.running == nil && len(r.given) > 0 {
-		out.Add(Fold{Row: r, Recipe: r.recipe, Sums: r.sums, Parts: r.given, First: !r.begun})
-		r.running, r.given, r.begun = r.given, nil, true
+	if r.running != nil || len(r.given) == 0 {
+		return
 	}
+	n := len(r.given)
+	if n-r.Buffers() > mostReads {
+		n = mostReads
+	}
+	out.Add(Fold{Row: r, Recipe: r.recipe, Sums: r.sums, Parts: r.given[:n], First: !r.begun})
+	r.running, r.given, r.begun = r.given[:n], r.given[n:], true
 }
 
 // Folded must see the end of each of r's jobs, also after [Row.Close]. Inputs that
