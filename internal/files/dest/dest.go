@@ -156,7 +156,7 @@ func (d *Dest) startStage(ctx context.Context) error {
 		}
 	}
 	entries, _ := d.wanted()
-	d.pins.start(d.volume, int(entries))
+	d.pins.start(d.volume, int(entries), d.volume.syncAllReports(d.area.dirPath))
 	d.stage = newStage(d)
 	if err := d.stage.prepare(ctx, d.resumed); err != nil {
 		return err

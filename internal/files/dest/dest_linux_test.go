@@ -117,6 +117,34 @@ func TestEveryClosedFileIsPinnedOrElseAllIsSynced(t *testing.T) {
 	refused(t, err, "input/output error")
 }
 
+// As on a share, where a second sync for each file costs a seek.
+func TestAFileThatIsSyncedByItselfIsPinnedUntilThen(t *testing.T) {
+	content := files{}
+	for i := range 100 {
+		content[fmt.Sprint("film/", i)] = "x"
+	}
+	p := pack(t, content)
+	for _, noPins := range []error{nil, syscall.EMFILE} {
+		var syncs atomic.Int64
+		p.mustReceive(t, t.TempDir(), Options{}, spy{kernel: "5.7", before: func(call, name string) error {
+			switch {
+			case call == "pins":
+				return noPins
+			case call == "syncFile":
+				if pinned, begun := pinnedFiles(), syncs.Add(1); noPins == nil && pinned <= 100-begun {
+					t.Errorf("%d files are pinned at sync %d", pinned, begun)
+				}
+			case call == "rename" && name == "film" && pinnedFiles() > 0:
+				t.Error("files are still pinned after their sync")
+			}
+			return nil
+		}})
+		if want := map[bool]int64{true: 100, false: 200}[noPins == nil]; syncs.Load() != want {
+			t.Errorf("%d syncs, want %d", syncs.Load(), want)
+		}
+	}
+}
+
 func pinnedFiles() (count int64) {
 	handles, _ := filepath.Glob("/proc/self/fdinfo/*")
 	for _, handle := range handles {

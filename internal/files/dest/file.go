@@ -9,8 +9,9 @@ import (
 // A stagedFile is an open file of a stage.
 type stagedFile struct {
 	*os.File
-	stage *stage
-	entry int
+	stage  *stage
+	entry  int
+	pinned bool // or needs no pin
 
 	openDirect sync.Once
 	direct     *os.File // the same file, past the page cache
@@ -46,7 +47,7 @@ func (s *stage) open(i int) (*stagedFile, error) {
 			return nil, err
 		}
 	}
-	s.pins.add(opened)
+	f.pinned = s.pins.add(i, opened)
 	s.made[i].Store(true)
 	return f, nil
 }
@@ -77,7 +78,7 @@ func (f *stagedFile) directHandle() (*os.File, error) {
 // Close syncs the file first if a failed write might be forgotten with it.
 func (f *stagedFile) Close() error {
 	var syncErr, directErr error
-	if s := f.stage; !s.syncAllReports && s.pins.missed.Load() && s.guards.of(f.entry) == nil {
+	if s := f.stage; !s.syncAllReports && !f.pinned && s.guards.of(f.entry) == nil {
 		syncErr = s.volume.syncOpen(f.File)
 	}
 	if f.direct != nil {

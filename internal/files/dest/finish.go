@@ -157,6 +157,7 @@ func (s *stage) syncFinished(i int) error {
 			s.syncErr.CompareAndSwap(nil, new(s.failure("sync", i, err)))
 			return err
 		}
+		s.pins.remove(i)
 		info, err := folder.Lstat(name)
 		if err == nil {
 			s.prints[i] = s.clock.printOf(folder, name, info)

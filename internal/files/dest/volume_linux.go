@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -152,10 +153,19 @@ func (disk) newPinner() (pinner, error) {
 	return watches(fd), nil
 }
 
-func (w watches) pin(f *os.File) error {
-	_, err := unix.InotifyAddWatch(int(w), pathOf(f), unix.IN_DELETE_SELF)
-	return err
+func (w watches) pin(f *os.File) (unpin func(), _ error) {
+	watch, err := unix.InotifyAddWatch(int(w), pathOf(f), unix.IN_DELETE_SELF)
+	return func() { _, _ = unix.InotifyRmWatch(int(w), uint32(watch)) }, err // it has ended if the file has gone
 }
+
+// most leaves other programs three quarters of the user's watches.
+func (watches) most() int { return max(maxPins, allowedWatches()/4) }
+
+var allowedWatches = sync.OnceValue(func() (count int) {
+	text, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches")
+	_, _ = fmt.Sscan(string(text), &count)
+	return count
+})
 
 func (w watches) Close() error { return unix.Close(int(w)) }
 
