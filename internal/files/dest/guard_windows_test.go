@@ -11,10 +11,6 @@ import (
 )
 
 // syncOpen is how a locked file is synced.
-func (s spy) syncOpen(f *os.File) error {
-	return s.around("syncFile", filepath.Base(f.Name()), func() error { return s.disk.syncOpen(f) })
-}
-
 func wantLockedOut(t *testing.T, path string) {
 	t.Helper()
 	if f, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {

@@ -218,6 +218,10 @@ func (s spy) syncFile(in tree.Parent, name string) error {
 	return s.around("syncFile", name, func() error { return s.disk.syncFile(in, name) })
 }
 
+func (s spy) syncOpen(f *os.File) error {
+	return s.around("syncFile", filepath.Base(f.Name()), func() error { return s.disk.syncOpen(f) })
+}
+
 func (s spy) syncFolder(in tree.Parent, name string) error {
 	shown := name
 	if root, ok := in.(*os.Root); ok && name == "." && filepath.Base(root.Name()) == "film" {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -50,7 +52,7 @@ func TestAReadBackFindsThePiecesWhoseWantedBytesChanged(t *testing.T) {
 	}
 }
 
-// Samples and hash lists are made through this reader.
+// Hash lists are made through this reader.
 func TestAGuardGivesOnlyVerifiedBytes(t *testing.T) {
 	sums, files := noted(t)
 	got := make([]byte, 9)
@@ -91,6 +93,30 @@ func TestAHashListReadsOnlyThePiecesThatCameEarly(t *testing.T) {
 			t.Errorf("the order %v gives %x after %d reads, want %x after %d", order, hashes[1:], disk.reads.Load(), want, early)
 		}
 	}
+}
+
+// slow are contents on a disk that needs a second for each read.
+type slow struct{ memory }
+
+func (s slow) ReadAt(p []byte, off int64) error {
+	time.Sleep(time.Second)
+	return s.memory.ReadAt(p, off)
+}
+
+func TestAWriterWaitsOnlyWhileAHashListCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sums, files := noted(t)
+		sums.startHashes(t.Context())
+		defer sums.stopTrail()
+		for at, want := range []time.Duration{0, time.Second, time.Second} { // each begins a file that the piece after it ends
+			index, began := 3-at, time.Now()
+			plain := files[4*(index-1) : min(4*index, len(files))]
+			sums.pass(index, plain, sums.note(index, plain), slow{files})
+			if sums.letTrailGain(); time.Since(began) != want {
+				t.Errorf("the writer of piece %d waits %s, want %s", index, time.Since(began), want)
+			}
+		}
+	})
 }
 
 func TestProgressNeverRunsBackwards(t *testing.T) {
