@@ -31,7 +31,7 @@ Cells are the stretch in `scripts/true-size`, with 400 MB of memory, and then th
 
 The medium receive gained for another reason than order. The flusher stands back while other programs have much unwritten, so on that machine the disk had idled for the first 7 s.
 
-ext4 stores a length only if it differs from the old one, so leaving that call out loses nothing there. XFS needs the call, and probably still pays for it.
+I held that ext4 stores a length only if it differs from the old one. [That was wrong](needless-reads.md#a-change-that-was-not-sound). XFS needs the call, and probably still pays for it.
 
 ## Options that lost
 
