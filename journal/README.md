@@ -23,6 +23,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [other-programs](other-programs.md): signing only for the package, among taggers, containers and earlier versions.
 - [guards-and-read-behind](guards-and-read-behind.md): showing that nobody else wrote to a file, so that a recipient need not read it back.
 - [files-in-order](files-in-order.md): where a spinning disk still sought, for reruns and for small files.
+- [needless-reads](needless-reads.md): what else held a recipient up on a spinning disk: the sample, rebuilds, hash lists and tiny files.
 - [writers-beside-a-transfer](writers-beside-a-transfer.md): an independent test of those guards, and the wrong receipts that it found.
 - [other-systems](other-systems.md): what ZFS, macOS and Windows do otherwise, URLs as paths, and a link in a file.
 - [proxies](proxies.md): sparing a password that a proxy has refused, and naming a refusal once.

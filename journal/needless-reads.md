@@ -54,7 +54,7 @@ A rerun now leaves the call out only if the file's last byte has a block. I foun
 
 - I blamed the link for the ten-minute miss, since it carried 1.5% more than the package. But those runs scale the disk down to 3 MB/s, and the sample's 32 MB then take 11 s of 600.
 - I blamed the server's journal for the tiny files on a share, and changed the order of times and syncs first. The log looked just the same afterwards.
-- I took the misses of shares and hash lists for an effect of 400 MB of memory. They stayed with 512 MB, because a lot may lag by two bands.
+- I took the misses of shares and hash lists for an effect of 400 MB of memory. They stayed with 512 MB, probably because a lot may lag by two bands.
 
 ## What is left
 
