@@ -232,9 +232,6 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
 		rescue = rescue || stuck
 		m.judgeCopy(h, fresh, stuck, blamed)
-		if m.hasTimeFor(h) {
-			h.fed = h.fed.Union(l.out().Without(h.has()))
-		}
 		// Feeding does not help one that lacks what another has got. But one that is not to blame gets no
 		// spare, so it is fed once it is stuck, or the link has nothing else to do.
 		futile := blamed || !stuck && d.oldest >= 0 && l.obtainable(d.oldest)
@@ -243,18 +240,6 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		}
 	}
 	return rescue || standstill
-}
-
-// hasTimeFor reports whether the sender should put all the rows that h lacks, though no holder is at fault. In a jam the relays'
-// uplinks are what is short, while that of a sender who has put everything once is idle. See journal/overload.md.
-func (m *Machine) hasTimeFor(h *holding) bool {
-	row := h.debt.oldest
-	if !m.jammed() || m.unencoded > 0 || m.timeLeft() >= tuning.Patience || !h.awaitsOthers() || !h.lot.spread[entered].Has(row) {
-		return false
-	}
-	// The bytes are worth it only if the wait is a good part of the whole send.
-	need := time.Duration(float64(m.g.UploadBytes()) / m.sched.Totals().LinkRate * float64(time.Second))
-	return m.lacked(h, row, entered) > max(tuning.Standstill, need/3)
 }
 
 // judgeCopy decides whether h is late, which earns its lot a spare.

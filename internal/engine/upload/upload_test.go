@@ -61,17 +61,6 @@ func TestInAJamNobodyIsReplaced(t *testing.T) {
 	r.wantBeyond(r.g.Rows()*r.g.Width()/10, 0)
 }
 
-func TestInAJamASenderWithNothingLeftToPutMakesTheLastCopies(t *testing.T) {
-	r := newRig(t, 12, 2, 0, 40*time.Second)
-	for _, spread := range []time.Duration{2 * time.Second, 5 * time.Second, 10 * time.Second} {
-		r.spread = spread
-		r.run(12 * time.Second)
-	}
-	r.spread = time.Minute
-	r.ends(30 * time.Second)
-	r.wantBeyond(r.g.Rows()*r.g.Width()/2, 1)
-}
-
 func TestSignedLotsOutlastAReboot(t *testing.T) {
 	for away, copied := range map[time.Duration]bool{45 * time.Second: false, 2 * tuning.Reboot: true} {
 		r := newRig(t, 3*6+1, 60, 0, 10*time.Minute)
