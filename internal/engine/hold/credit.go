@@ -75,9 +75,10 @@ func (m *Machine) giveCredit(s *shelf) {
 }
 
 // creditFor shares the intake among the uploads. It gives none while the relay can't
-// pass on what it has of this one.
+// pass on what it has of this one. Nor does it let a new one begin while it can't pass
+// on those that have begun: their pieces would wait longer, and none would end sooner.
 func (m *Machine) creditFor(s *shelf) int {
-	if m.outlet.saturated(m.now) && m.isBehind(s) {
+	if m.outlet.saturated(m.now) && (m.isBehind(s) || s.put.IsZero() && m.intake.behind > 1) {
 		return 0
 	}
 	uploads := m.intake.uploads
@@ -91,10 +92,12 @@ func (m *Machine) creditFor(s *shelf) int {
 func (m *Machine) isUploading(s *shelf) bool { return m.now.Sub(s.put) < tuning.Partial }
 
 func (m *Machine) countUploads() {
-	m.intake.uploads = 0
+	m.intake.uploads, m.intake.behind = 0, 0
 	for _, s := range m.active {
 		if m.isUploading(s) {
-			m.intake.uploads++
+			if m.intake.uploads++; m.isBehind(s) {
+				m.intake.behind++
+			}
 		}
 	}
 }

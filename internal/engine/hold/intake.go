@@ -24,9 +24,9 @@ var errFalse = wire.Malformed.Refuse("the piece is not the one that its sender s
 
 // intake is the state of the pieces that senders put.
 type intake struct {
-	bytes   *share.Pool // of the arrivals
-	writes  map[machine.Buffer]write
-	uploads int // deliveries that are being put
+	bytes           *share.Pool // of the arrivals
+	writes          map[machine.Buffer]write
+	uploads, behind int // deliveries that are being put, and those of them that wait to be passed on
 
 	fresh      []*fresh // oldest first
 	freshOf    map[frame.Piece]*fresh

@@ -142,13 +142,3 @@ func TestADownloadAtItsBoundKeepsItsConnections(t *testing.T) {
 		t.Errorf("it dialled %d times for %d connections", r.node.Dials, conns)
 	}
 }
-
-// An overloaded relay gives each of its many callers a few kB a second.
-func TestADownloadFillsItsLinkFromHoldersThatAllCrawl(t *testing.T) {
-	t.Parallel()
-	r := lasting{trial: trial{link: link(2), relayOf: giving(0.08)}}.start(t, 7, false)
-	r.watch(2 * time.Minute)
-	if later := r.watch(time.Minute); later.share < 0.75 {
-		t.Errorf("it uses %.2f of the link, with %.0f flows", later.share, later.flows)
-	}
-}

@@ -17,8 +17,6 @@ const (
 	// spreads a fast link over enough relays, whatever their own queues seem to say.
 	SlowFlow = 30e3
 	FastFlow = 200e3
-	// CrowdedFlow takes the place of SlowFlow in a download. An overloaded relay has no more than that for each of its callers.
-	CrowdedFlow = 5e3
 	// PullSpread and PutSpread lower that second bound on a fast link, from n flows to so many times
 	// the root of n: the spare flows only cover the others' ups and downs. Puts need more, since
 	// each piece goes to another relay, on a flow that has to gather speed.
