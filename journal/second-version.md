@@ -1,7 +1,7 @@
 # A second version
 
 A corrected master differs from the first in a few frames, and cost a whole new upload: 13 hours for 6 TB at 1 Gbit/s. The goals were the changed bytes plus 1% of the package,
-a wait of one read, and under 5% more CPU for a send that is never replaced. [Performance](../docs/performance.md) has the results.
+a wait of one read, and under 5% more CPU for a send that is never replaced. [Performance](../docs/performance.md#a-second-version) has the results.
 
 The rules make this hard, and not the delta. The sender may have overwritten the first version, and a recipient may never have had it. Nobody may gain a cut frame. Relays upgrade late, so they can be taught nothing.
 And "safe" must cover bytes that this send never uploads.
@@ -63,6 +63,7 @@ At 5% churn an hour, one of 384 holders leaves every three minutes, and its lots
 
 ## Smaller choices
 
+- A file that changes is rebuilt beside the old one, so 1 MB in a file of 10 GB costs a recipient a read, a copy and a read-back: 14 to 42 s, where a whole download over loopback took 8 to 12. Writing in place would cost one read, but a power cut would leave neither version.
 - A send names exactly one delivery, and is refused if that is replaced already. b567e40 worked out which version a rerun meant, and that led to a revoked recipient getting a third version.
 - Recipients are copied once, into the journal. Just before the handoff the send reads the earlier record again, and follows its new revocations.
 - A cancelled version keeps its number and its place among the earlier ones. So versions form a line, and a house that took the cancelled one can still update.
@@ -73,4 +74,4 @@ At 5% churn an hour, one of 384 holders leaves every three minutes, and its lots
 
 - Under `--limit 20kB`, the count of the lender's copies timed out behind its own handshakes. It found 62 of 68 lots short, and the send uploaded everything. A count now allows for the limit.
 - A recipient who had lost one earlier file and changed another was told only of the first, since the fetch came before the check of what was in place. A patch now checks first.
-- The search of who has which version found that a cut file stays for one who is revoked from the earlier version, who gets no key to check it by. That is the safe side, and the manual now says so.
+- The search of who has which version found that a cut file stays for one who is revoked from the earlier version, who gets no key to check it by. That is the safe side, and the manual now says so. It found nothing else in 160 stories of 24 steps.
