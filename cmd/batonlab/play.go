@@ -16,7 +16,7 @@ import (
 
 func init() {
 	stage, plan, worst := rig.Stage{}, rig.PlanOf(workload.Workload{}), 0
-	timeScale, timeout := 0, time.Duration(0)
+	timeScale, timeout, load := 0, time.Duration(0), loadFlag(1)
 	cmd := &cobra.Command{
 		Use:   "play WORKLOAD",
 		Short: "Play a workload on real processes, on one machine or many",
@@ -46,7 +46,7 @@ func init() {
 				return fault.Usage.Wrap(err)
 			}
 			work.TimeScale, work.Timeout = cmp.Or(timeScale, work.TimeScale), cmp.Or(timeout, work.Timeout)
-			plan.Workload = rig.PlanOf(work).Workload
+			plan.Workload = rig.PlanOf(work.Under(float64(load))).Workload
 			return nil
 		},
 	}
@@ -61,6 +61,7 @@ func init() {
 	})
 	flags := cmd.Flags()
 	flags.Uint64Var(&plan.Seed, "seed", 1, "of the workload and its data")
+	load.addTo(cmd)
 	flags.IntVar(&worst, "worst", 10, "how many trips, and how many busy machines, to list")
 	flags.StringVar(&plan.Congestion, "congestion", plan.Congestion, "bbr or cubic, on every host, whatever a socket asks for")
 	flags.DurationVar(&timeout, "timeout", 0, "after which every trip that still runs has failed (default: the workload's)")

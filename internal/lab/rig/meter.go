@@ -147,40 +147,6 @@ func (r *run) meter(ctx context.Context) {
 	r.note(func(p *Played) { p.Machines, p.Uplink = []Machine{machine}, uplink })
 }
 
-// watchLink follows t's link until the result is called. That returns the bytes that have
-// crossed it in the package's direction, and those of the median second.
-func watchLink(t *traveller) func() (bytes, usual int64) {
-	count := func() int64 {
-		sent, received := t.port.Moved()
-		if t.sends() {
-			return sent
-		}
-		return received
-	}
-	first, stop, median := count(), make(chan struct{}), make(chan float64)
-	go func() {
-		gains := []float64{0} // for the last part of a second
-		seconds := time.NewTicker(time.Second)
-		defer seconds.Stop()
-		for last, since := first, time.Now(); ; {
-			select {
-			case <-seconds.C:
-				now := count()
-				gains = append(gains, float64(now-last)/time.Since(since).Seconds())
-				last, since = now, time.Now()
-			case <-stop:
-				slices.Sort(gains)
-				median <- gains[len(gains)/2]
-				return
-			}
-		}
-	}()
-	return func() (int64, int64) {
-		close(stop)
-		return count() - first, int64(<-median)
-	}
-}
-
 // countHomes notes what this machine's relays store, and what those that still answer have spliced.
 func (r *run) countHomes(ctx context.Context) {
 	if !slices.ContainsFunc(r.Relays, func(relay workload.Relay) bool { return relay.OutboundOnly }) {

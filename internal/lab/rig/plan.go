@@ -94,6 +94,9 @@ func (r *run) cast() {
 		at := add(relay.Link, links.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
 		at.SetRates(r.Directions(relay.Mbit, false))
 		at.DiskBytes, at.OutboundOnly, r.relays = relay.DiskBytes, relay.OutboundOnly, append(r.relays, at)
+		if r.NoPunches {
+			at.Router = hosted.RandomPorts
+		}
 	}
 	var fastest float64
 	for i, d := range r.Deliveries {

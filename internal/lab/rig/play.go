@@ -20,8 +20,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// manyRelays would take minutes to invite one by one.
-const manyRelays = 400
+// manyHosts would take minutes to invite one by one.
+const manyHosts = 400
 
 // A run is one machine's part of a plan under way. Every machine knows all hosts.
 type run struct {
@@ -49,9 +49,9 @@ type run struct {
 func Play(ctx context.Context, stage Stage, plan Plan) (_ Played, err error) {
 	r := &run{Stage: stage, Plan: plan}
 	r.network.Config, r.network.TimeScale = stage.Config, plan.TimeScale
-	r.network.InGroups = len(plan.Relays) > manyRelays
 	r.network.Board.Machines, r.network.Board.Self = stage.Machines, stage.Self
 	r.cast()
+	r.network.InGroups = len(r.ports) > manyHosts
 	leave, err := r.network.Board.Open(ctx)
 	if err != nil {
 		return Played{}, err

@@ -25,16 +25,27 @@ const Skew = 200 * time.Millisecond
 type Trip struct {
 	workload.Outcome
 	Cost
-	Host    string `json:"host"`
-	Machine int    `json:"machine"`
-	Wire    int64  `json:"wire"`  // bytes over its link, with headers and what TCP sent again
-	Usual   int64  `json:"usual"` // of those, in its median second
+	Host    string  `json:"host"`
+	Machine int     `json:"machine"`
+	Wire    int64   `json:"wire"`  // bytes over its link, with headers and what TCP sent again
+	Usual   int64   `json:"usual"` // of those, in its median second
+	Traffic Traffic `json:"traffic"`
 	// Neighbour is the bytes that one other connection moved on its link meanwhile.
 	Neighbour int64 `json:"neighbour,omitempty"`
 	Direct    int64 `json:"direct"` // of those, straight from outbound-only relays
 	// ID is its delivery's, and Stranded says that too few copies of that were in reach during a cut.
 	ID       string `json:"id"`
 	Stranded bool   `json:"stranded,omitempty"`
+}
+
+func (t Trip) line() string {
+	text := fmt.Sprintf("delivery %d, recipient %d: %.0f Mbit/s in region %d, from %.0f s, needs %.0f s, stretch %.3f",
+		t.Delivery, t.Recipient, t.Link.Mbit, t.Link.Region, t.Started.Seconds(), t.Needs().Seconds(), t.Stretch())
+	if t.Error != "" {
+		return fmt.Sprintf("%s %.200s", text, t.Error)
+	}
+	start, middle, end := t.Traffic.idle(t.Wait)
+	return fmt.Sprintf("%s, idle for %.1f s at the start, %.1f in the middle and %.1f at the end", text, start, middle, end)
 }
 
 // Played is how a plan went.
@@ -155,10 +166,9 @@ func (p *Played) Text(worst int) string {
 	workload.WriteOverruns(&text, outcomes)
 	p.writeInReach(&text)
 	p.Homes.Write(&text, outcomes)
-	slices.SortStableFunc(outcomes, workload.WorstFirst)
-	for _, o := range outcomes[:min(worst, len(outcomes))] {
-		fmt.Fprintf(&text, "delivery %d, recipient %d: %.0f Mbit/s in region %d, from %.0f s, needs %.0f s, stretch %.3f %.200s\n",
-			o.Delivery, o.Recipient, o.Link.Mbit, o.Link.Region, o.Started.Seconds(), o.Needs().Seconds(), o.Stretch(), o.Error)
+	trips := slices.SortedStableFunc(slices.Values(p.Trips), func(a, b Trip) int { return workload.WorstFirst(a.Outcome, b.Outcome) })
+	for _, t := range trips[:min(worst, len(trips))] {
+		fmt.Fprintln(&text, t.line())
 	}
 	if len(p.Plain) > 0 {
 		text.WriteString("Plain TCP on the same links:\n")
@@ -172,7 +182,7 @@ func (p *Played) Text(worst int) string {
 	if p.Replaced > 0 {
 		fmt.Fprintf(&text, "A record node was replaced in %.1f s.\n", p.Replaced.Seconds())
 	}
-	fmt.Fprintf(&text, "Memory: %d MB in a client, %d MB in a relay. ", clientBytes/1e6, p.Relays.PeakBytes/1e6)
+	fmt.Fprintf(&text, "Memory: %d MB in a client, %d in a relay, %d in a record node. ", clientBytes/1e6, p.Relays.PeakBytes/1e6, p.Records.PeakBytes/1e6)
 	p.writeMachines(&text, worst)
 	fmt.Fprintf(&text, "The checker finds %d violations in %d commands.", len(p.Verdict.Violations), p.Verdict.Counts["commands"])
 	return text.String()

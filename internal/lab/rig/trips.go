@@ -207,7 +207,8 @@ func (r *run) time(ctx context.Context, t *traveller, c client.Call, then func(*
 		endNeighbour = r.neighbour(ctx, t)
 	}
 	c.Args, c.Then = append(c.Args, r.Flags...), func(done *history.Command) {
-		trip.Wire, trip.Usual = watched()
+		trip.Traffic = watched()
+		trip.Wire, trip.Usual = trip.Traffic.sum(), trip.Traffic.median()
 		trip.Neighbour = endNeighbour()
 		trip.Direct = t.port.FromHomes()
 		then(done)

@@ -21,6 +21,7 @@ import (
 
 const (
 	relayDisk    = 20e9
+	mostUsers    = 2000
 	readyTimeout = 2 * time.Minute
 	readyEvery   = 250 * time.Millisecond
 )
@@ -40,11 +41,12 @@ type Network struct {
 	TimeScale int
 	Desk      *Host // where the operator's commands run, on the first machine; nil is this process's own namespace
 	Board     Board // every machine makes the same calls, and each does the part of its own hosts
-	// InGroups has the relays of a region share one invite, which is quicker. Builds before 2609d00 can't make such.
+	// InGroups has the users share one invite, and the relays of each region another, which is quicker. Builds before 2609d00 can't make such.
 	InGroups bool
 
 	Records, Relays []*Node
 	dev             *cluster.Cluster
+	usersInvite     string // with InGroups
 }
 
 // A Node is a record node or a relay. Only that of a local host has a process.
@@ -141,6 +143,9 @@ func (w *Network) Start(ctx context.Context, records, relays []*Host) error {
 		return err
 	}
 	groups, err := w.inviteGroups(ctx)
+	if err == nil && w.InGroups {
+		w.usersInvite, err = w.inviteMany(ctx, "users", mostUsers, "--user", "user")
+	}
 	if err != nil {
 		return err
 	}
@@ -297,7 +302,10 @@ func (w *Network) Join(ctx context.Context, h *Host) (user *cluster.User, err er
 	if w.dev != nil {
 		user = w.dev.User(h.Name)
 	} else {
-		token, err := w.invite(ctx, h, "--user", h.Name)
+		token := w.usersInvite
+		if token == "" {
+			token, err = w.invite(ctx, h, "--user", h.Name)
+		}
 		if err != nil || h.Remote {
 			return nil, err
 		}

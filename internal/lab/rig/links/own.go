@@ -108,6 +108,8 @@ func (p *Port) wire(ctx context.Context) error {
 		%[5]s; %[6]s`, p.Name, p.Addr, end, p.net.Congestion, p.shaping(), p.forwarding(true))
 	if !p.OutboundOnly {
 		script += fmt.Sprintf("\nnft add rule ip batonlab calls ip daddr %s tcp dport %d-%d dnat to %s", p.Public.Addr(), p.Public.Port(), p.Spare().Port(), p.Addr)
+	} else if p.Router == hosted.RandomPorts {
+		script += fmt.Sprintf("\nnft insert rule ip batonlab callers ip saddr %s snat to %s fully-random", p.Addr, p.Public.Addr())
 	}
 	return hosted.Script(ctx, script)
 }
