@@ -2,7 +2,6 @@
 package census
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -140,13 +139,13 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 	c.asked[relay.ID] = true
 	c.calls.Go(func() {
 		var answer holder.Answer
-		heard := c.call(ctx, func(ctx context.Context) (err error) {
-			if answer, err = c.audit(ctx, relay, claimed); wire.Unknown.Has(err) { // only that says that the relay holds nothing
-				return nil
-			}
-			return cmp.Or(err, c.fetch(ctx, relay, answer))
-		})
-		if heard {
+		audit := func(ctx context.Context) bool {
+			var err error
+			answer, err = c.audit(ctx, relay, claimed)
+			return err == nil || wire.Unknown.Has(err) // only that says that the relay holds nothing
+		}
+		fetch := func(ctx context.Context) bool { return c.fetch(ctx, relay, answer) == nil }
+		if c.Window.Do(ctx, c.timeout, c.RoundTrip, audit, fetch) {
 			c.note(relay.ID, c.afterReading(ctx, relay, answer))
 		}
 	})
@@ -155,26 +154,17 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 // afterReading asks a holder with a slow disk again until it has checked its rows or the spare time is over, and returns its last answer.
 func (c *Census) afterReading(ctx context.Context, relay network.Peer, answer holder.Answer) holder.Answer {
 	for answer.Unread && len(answer.Failed) == 0 && c.Window.Age() < spareTime && ctx.Err() == nil {
-		c.call(ctx, func(ctx context.Context) error {
+		c.Window.Do(ctx, c.timeout, c.RoundTrip, func(ctx context.Context) bool {
 			next, err := c.audit(ctx, relay, answer.Lots)
 			if err == nil {
 				answer = next
 			} else if ctx.Err() == nil { // it is not merely slow
 				answer.Unread = false
 			}
-			return err
+			return err == nil
 		})
 	}
 	return answer
-}
-
-// call reports whether ask has succeeded in its turn.
-func (c *Census) call(ctx context.Context, ask func(context.Context) error) (answered bool) {
-	c.Window.Do(ctx, c.timeout, c.RoundTrip, func(ctx context.Context) bool {
-		answered = ask(ctx) == nil
-		return answered
-	})
-	return answered
 }
 
 // audit returns an answer that names all the lots which were audited, or none. A holder withdraws a lot in which the audit

@@ -51,26 +51,35 @@ func (w *Window) Age() time.Duration {
 	return time.Since(w.began)
 }
 
-// Do waits for a place, and makes calls that may stand still for patience. ask reports whether it got an answer.
-func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, ask func(context.Context) bool) {
+// Do waits for a place, and makes calls in turn that may each stand still for patience. Each reports whether it
+// got an answer, and Do whether all did. They are timed apart, or their round trips would add up to look like a full link.
+func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, asks ...func(context.Context) bool) bool {
 	w.Age()
 	select {
 	case <-w.free:
 	case <-ctx.Done():
-		return
+		return false
 	}
-	began := time.Now()
-	answered, crowded := w.try(ctx, patience, roundTrip, ask)
-	if !answered && crowded && ctx.Err() == nil { // its packets may have been lost among the others'
-		answered, _ = w.try(ctx, patience, roundTrip, ask)
+	var slowest time.Duration
+	for _, ask := range asks {
+		began := time.Now()
+		answered, crowded := w.try(ctx, patience, roundTrip, ask)
+		if !answered && crowded && ctx.Err() == nil { // its packets may have been lost among the others'
+			answered, _ = w.try(ctx, patience, roundTrip, ask)
+		}
+		if !answered {
+			w.free <- struct{}{}
+			return false
+		}
+		slowest = max(slowest, time.Since(began))
 	}
-	switch {
-	case answered && time.Since(began) < patience/2:
+	if slowest < patience/2 {
 		w.grow(1)
-	case answered && w.shrink():
-		return
+	} else if w.shrink() {
+		return true
 	}
 	w.free <- struct{}{}
+	return true
 }
 
 // try also reports whether the link was still busy in the second half of the patience.
