@@ -43,8 +43,9 @@ func (c *conn) send(f frame.Frame) {
 	before := len(c.tail)
 	c.tail = frame.Append(c.tail, f)
 	c.count(len(c.tail) - before)
-	if have, ok := f.(frame.Have); ok && have.Refusal == nil {
+	if have, ok := f.(frame.Have); ok && have.Refusal == nil && c.number < 0 {
 		c.work()
+		c.stream.Stand()
 	}
 	c.rouse()
 }

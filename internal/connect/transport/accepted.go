@@ -1,11 +1,11 @@
 package transport
 
 import (
-	"cmp"
 	"container/list"
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,19 +16,26 @@ import (
 // handshake, or between two calls.
 const surplusAge = 5 * time.Second
 
+// handshakeTime is enough for a far caller to make its first request.
+const handshakeTime = 2 * time.Second
+
 // accepted holds a server's connections. When they reach the limit it closes an idle
 // one, of whoever has most of those, so idle and abandoned connections never keep a
 // caller out. A client repeats a call that meets a closed one.
+//
+// A caller that waits for news on a connection would replace it at once, so closing
+// that frees nothing. Such a standing connection is never surplus, and goes last.
 //
 // With a share, the last quarter of the limit is kept for the origins that have
 // less than that. Until then an origin may have any number, as an office has.
 type accepted struct {
 	limit, share int
-	idle         int // if not 0, more idle connections than this are surplus
+	idle         int // if not 0, more spare connections than this are surplus
 
 	mu      sync.Mutex
 	open    map[net.Conn]*inbound
 	quiet   list.List // of *inbound, longest first
+	spare   list.List // those of quiet that are not standing
 	origins map[netip.Prefix]*origin
 }
 
@@ -46,6 +53,8 @@ type inbound struct {
 	key       identity.ID // zero until the handshake has ended
 	rested    time.Time
 	all, same *list.Element // its places in the two lists; nil while a request is served
+	spare     *list.Element // likewise, but always nil if it is standing
+	standing  bool
 }
 
 func newAccepted(limit, share int) *accepted {
@@ -68,17 +77,17 @@ func (c *accepted) note(conn net.Conn, state http.ConnState) {
 		c.forget(g)
 	}
 	for c.surplus() {
-		c.closeHeaviest(&c.quiet, surplusAge)
+		c.closeHeaviest(&c.spare, surplusAge)
 	}
 }
 
 // surplus reports whether too many connections have been idle for long.
 func (c *accepted) surplus() bool {
-	if c.idle == 0 || c.quiet.Len() <= c.idle {
+	if c.idle == 0 || c.spare.Len() <= c.idle {
 		return false
 	}
-	e := c.quiet.Back()
-	for range c.quiet.Len() - c.idle - 1 {
+	e := c.spare.Back()
+	for range c.spare.Len() - c.idle - 1 {
 		e = e.Prev()
 	}
 	return time.Since(e.Value.(*inbound).rested) >= surplusAge
@@ -117,10 +126,16 @@ func Site(ip netip.Addr) netip.Prefix {
 func (c *accepted) rest(g *inbound) {
 	c.wake(g)
 	g.all, g.same, g.rested = c.quiet.PushBack(g), g.origin.quiet.PushBack(g), time.Now()
-	g.origin.keys[g.key]++
+	if g.origin.keys[g.key]++; !g.standing {
+		g.spare = c.spare.PushBack(g)
+	}
 }
 
 func (c *accepted) wake(g *inbound) {
+	if g.spare != nil {
+		c.spare.Remove(g.spare)
+		g.spare = nil
+	}
 	if g.all != nil {
 		c.quiet.Remove(g.all)
 		g.origin.quiet.Remove(g.same)
@@ -145,21 +160,26 @@ func (c *accepted) makeRoom() {
 	}
 }
 
-// closeHeaviest closes one of those that have been idle for age: of the source that has
-// most idle ones, and there of the key that has most. Up to the share all are equal, and
-// among equals the longest idle one goes.
+// closeHeaviest closes one of those that have been idle for age: of the source that has most
+// idle ones, and there of the key that has most. Up to the share all are equal. Among equals a
+// spare one goes first, unless it may still be in its handshake, and then the longest idle one.
 func (c *accepted) closeHeaviest(quiet *list.List, age time.Duration) {
-	weight := func(g *inbound) (ofOrigin, ofKey int) {
+	now := time.Now()
+	weight := func(g *inbound) [3]int {
+		ofKey, spare := 0, 0
 		if g.key != (identity.ID{}) {
 			ofKey = g.origin.keys[g.key]
 		}
-		return max(g.origin.quiet.Len(), c.share), max(ofKey, c.share)
+		if !g.standing && now.Sub(g.rested) >= handshakeTime {
+			spare = 1
+		}
+		return [3]int{max(g.origin.quiet.Len(), c.share), max(ofKey, c.share), spare}
 	}
-	worst, before := quiet.Front().Value.(*inbound), time.Now().Add(-age)
-	mostOfOrigin, mostOfKey := weight(worst)
-	for e := quiet.Front().Next(); e != nil && !e.Value.(*inbound).rested.After(before); e = e.Next() {
-		if ofOrigin, ofKey := weight(e.Value.(*inbound)); cmp.Or(ofOrigin-mostOfOrigin, ofKey-mostOfKey) > 0 {
-			worst, mostOfOrigin, mostOfKey = e.Value.(*inbound), ofOrigin, ofKey
+	worst := quiet.Front().Value.(*inbound)
+	most := weight(worst)
+	for e := quiet.Front().Next(); e != nil && now.Sub(e.Value.(*inbound).rested) >= age; e = e.Next() {
+		if w := weight(e.Value.(*inbound)); slices.Compare(w[:], most[:]) > 0 {
+			worst, most = e.Value.(*inbound), w
 		}
 	}
 	c.forget(worst)
@@ -174,6 +194,17 @@ func (c *accepted) identify(conn net.Conn, key identity.ID) {
 		c.wake(g)
 		g.key = key
 		c.rest(g)
+	}
+}
+
+// stand notes that conn's caller waits for news on it.
+func (c *accepted) stand(conn net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.open[conn]; g != nil {
+		if g.standing = true; g.spare != nil {
+			c.rest(g)
+		}
 	}
 }
 

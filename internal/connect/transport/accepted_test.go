@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,4 +121,55 @@ func TestLightConnectionsCloseOnlyTheirOwn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStandingConnectionsAreNoSurplusAndGoLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newAccepted(10, 0)
+		c.idle = 2
+		var conns []*fakeConn
+		connect := func(standing bool) {
+			conn := &fakeConn{from: fmt.Sprint("192.0.2.", len(conns))}
+			if c.note(conn, http.StateNew); standing {
+				c.stand(conn)
+			}
+			conns = append(conns, conn)
+		}
+		wantClosed := func(want ...int) {
+			t.Helper()
+			for i, conn := range conns {
+				if conn.closed != slices.Contains(want, i) {
+					t.Fatalf("connection %d is closed: %t; only %v should be", i, conn.closed, want)
+				}
+			}
+		}
+		for i := range 8 {
+			connect(i < 5)
+		}
+		time.Sleep(time.Minute)
+		connect(true)
+		wantClosed(5)
+		for range 3 {
+			connect(false)
+		}
+		wantClosed(5, 6, 7)
+		connect(false) // the spare ones that are left may be in their handshakes
+		wantClosed(0, 5, 6, 7)
+	})
+}
+
+func TestStandingConnectionsPushOutNoLighterCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, honest := newAccepted(100, 4), &fakeConn{from: "192.0.2.1"}
+		c.note(honest, http.StateNew)
+		for i := range 250 {
+			conn := &fakeConn{from: fmt.Sprint("203.0.113.", max(i%3, i-200))}
+			c.note(conn, http.StateNew)
+			c.stand(conn)
+			time.Sleep(time.Second / 10)
+		}
+		if honest.closed || len(c.open) > 100 {
+			t.Errorf("%d connections are open, and the honest one is closed: %t", len(c.open), honest.closed)
+		}
+	})
 }

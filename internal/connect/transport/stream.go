@@ -83,5 +83,12 @@ func (s *Stream) SetBusy(busy bool) {
 	}
 }
 
+// Stand says that the caller of an accepted stream waits for news on it, also while it is not at work.
+func (s *Stream) Stand() {
+	if s.accepted != nil {
+		s.accepted.stand(s.conn)
+	}
+}
+
 // Close ends the stream after what the socket has taken.
 func (s *Stream) Close() error { return s.conn.Close() }
