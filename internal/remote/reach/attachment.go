@@ -31,6 +31,7 @@ type attachment struct {
 	middle roster.Relay
 	began  time.Time
 	retire time.Time // when another should take its place
+	among  int       // how many relays the roster had when it was drawn
 	stop   context.CancelFunc
 	proven atomic.Bool // a call has come through it
 	over   atomic.Bool

@@ -71,7 +71,14 @@ func (s *Service) forgetLost() {
 func (s *Service) sound(a *attachment, agreed roster.Reach) bool {
 	now, listed := s.follower.Roster().Get(a.middle.ID)
 	unlisted := !slices.Contains(agreed.Middles[:], a.middle.Reach().Main) && time.Since(a.began) > 2*s.follower.Pace().Down
-	return !s.follower.Fresh() || listed && now.Reachable() && now.Addr == a.middle.Addr && !unlisted && time.Now().Before(a.retire)
+	return !s.follower.Fresh() || listed && now.Reachable() && now.Addr == a.middle.Addr && !unlisted && !a.outgrown() && time.Now().Before(a.retire)
+}
+
+// outgrown reports whether the roster has doubled since a was drawn. Without another draw, a
+// network's first reachable relays would pass on all calls to its early outbound-only ones.
+func (a *attachment) outgrown() bool {
+	const few = 16 // so many can't crowd a middle relay
+	return len(a.follower.Roster().Relays()) >= 2*max(a.among, few)
 }
 
 // pick prefers the middle relays that the roster names already, since callers know those.
@@ -95,7 +102,7 @@ func (s *Service) attach(ctx context.Context, middle roster.Relay) *attachment {
 	term := max(s.node.Network.Timers.Scrub/4, leastTerm)
 	ctx, stop := context.WithCancel(ctx)
 	a := &attachment{
-		Service: s, middle: middle, stop: stop, answers: share.NewPool(maxAnswers),
+		Service: s, middle: middle, stop: stop, answers: share.NewPool(maxAnswers), among: len(s.follower.Roster().Relays()),
 		began: time.Now(), retire: time.Now().Add(term/2 + time.Duration(s.rng.Int64N(int64(term)))),
 	}
 	s.attachments = append(s.attachments, a)
