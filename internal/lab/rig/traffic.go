@@ -56,7 +56,7 @@ const edgeSeconds = 8
 func (t Traffic) idle(wait time.Duration) (start, middle, end float64) {
 	edge := min(edgeSeconds, len(t)/2)
 	between := func(from, to int) float64 {
-		return min(float64(to), wait.Seconds()) - float64(from) - float64(t[from:to].sum())/float64(max(t.median(), 1))
+		return min(float64(to), wait.Seconds()) - min(float64(from), wait.Seconds()) - float64(t[from:to].sum())/float64(max(t.median(), 1))
 	}
 	return between(0, edge), between(edge, len(t)-edge), between(len(t)-edge, len(t))
 }
