@@ -33,3 +33,7 @@ This prediction, from `batonlab seeded busy --seed 7501`, was committed before t
 | The 20 GB | 1.620 | 1.021, 1.033, 1.019, 1.025 |
 
 The reachable uplinks should be 74% busy in the rush.
+
+## The first run collapsed
+
+285 of the 300 sends hung, because relays ran out of connections. So the question stands. The second run has the same program with only the mends of that, which the model does not reach, and so the same prediction.

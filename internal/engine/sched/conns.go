@@ -15,6 +15,7 @@ type routing struct {
 	passedAt  time.Time // when the newest connection that has opened was dialled
 	foundAt   time.Time // or zero
 	wayConns  int       // the limit while it gives way to calls, or 0
+	evictions []eviction
 }
 
 func (s *Scheduler) maxConns() int {
@@ -68,8 +69,16 @@ func (s *Scheduler) watchRouter() {
 			s.HangUp(p.to.ID)
 		}
 	}
-	s.mostConns, s.foundAt = s.config.MaxConns, s.now
-	s.setMaxConns(open - tuning.CallConns)
+	s.narrow(open - tuning.CallConns)
+}
+
+// narrow keeps to so many connections for some time.
+func (s *Scheduler) narrow(conns int) {
+	if s.foundAt.IsZero() {
+		s.mostConns = s.config.MaxConns
+	}
+	s.foundAt = s.now
+	s.setMaxConns(conns)
 }
 
 func (s *Scheduler) setMaxConns(conns int) {

@@ -109,7 +109,7 @@ func New(config Config) *Machine {
 		reaching: reaching{answered: map[identity.ID]bool{}},
 		budget:   machine.Budget{Limit: max(min(tuning.UploadMemory, tuning.RowsAhead*row), 2*row)},
 	}
-	m.sched = sched.New(sched.Config{Budget: &m.budget, Greet: m.greet, Limit: config.Limit, MaxConns: config.MaxConns})
+	m.sched = sched.New(sched.Config{Budget: &m.budget, Greet: m.greet, Limit: config.Limit, MaxConns: config.MaxConns, TakesTurns: true})
 	for index := range g.Stripes() {
 		s := &stripe{index: index}
 		if config.Earlier != nil && index < len(config.Earlier.Encoded) {

@@ -11,15 +11,16 @@ const (
 
 // A Link joins a node to a network that has delay and no other limit.
 type Link struct {
-	Region   int
-	Delay    time.Duration // that it adds to every round trip
-	Up, Down float64       // bits a second, headers included
-	Queue    time.Duration // what each direction holds before it drops packets; 50 ms if zero
-	Loss     float64       // the share of packets that is lost at random, each way
-	Cubic    bool          // the node's sockets have CUBIC, and not BBR
-	Limit    float64       // bytes a second that the program lets itself move each way; no limit if zero
-	MaxConns int           // beyond which its router drops the connections that it dials; no limit if zero
-	CutAfter int64         // bytes after which a proxy resets each connection that the node dials; never if zero
+	Region      int
+	Delay       time.Duration // that it adds to every round trip
+	Up, Down    float64       // bits a second, headers included
+	Queue       time.Duration // what each direction holds before it drops packets; 50 ms if zero
+	Loss        float64       // the share of packets that is lost at random, each way
+	Cubic       bool          // the node's sockets have CUBIC, and not BBR
+	Limit       float64       // bytes a second that the program lets itself move each way; no limit if zero
+	MaxConns    int           // beyond which its router drops the connections that it dials; no limit if zero
+	MaxAccepted int           // beyond which the node closes an idle connection of a caller; no limit if zero. A divided world can't have one
+	CutAfter    int64         // bytes after which a proxy resets each connection that the node dials; never if zero
 }
 
 // PayloadRate returns the bytes a second that TCP carries on a link of so many bits a second.
