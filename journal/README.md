@@ -67,6 +67,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [flows-follow-need](flows-follow-need.md): as many connections as the link needs, and what a byte costs on them.
 - [wake-ups](wake-ups.md): raw socket calls, the kernel's round trip and long windows, with the trials that failed.
 - [rush-on-real-processes](rush-on-real-processes.md): a send to 717 holders and its crowd, beside the model's prediction.
+- [busy-uplinks](busy-uplinks.md): nearly full uplinks on real processes, and a collapse when relays ran out of connections.
 - [crowds](crowds.md): wider pools, and enough flows among busy holders and at 10 Gbit/s.
 - [neighbours](neighbours.md): three ways to leave room for another connection, none of them free.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.
