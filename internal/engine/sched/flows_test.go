@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/engine/tuning"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -135,10 +136,21 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 func TestADownloadAtItsBoundKeepsItsConnections(t *testing.T) {
 	t.Parallel()
 	const conns = 200
-	r := newRig(t, 2, trial{bytes: 1e9, link: link(1000), runs: true, relays: 32, conns: conns, memory: 60 << 20, relayOf: func(*world.World, int) world.Link {
-		return world.Link{Region: 1, Up: 300e6, Down: 300e6}
-	}})
+	r := newRig(t, 2, trial{bytes: 1e9, link: link(1000), runs: true, relays: 32, conns: conns, memory: 60 << 20, relayOf: alike})
 	if r.run(); r.node.Dials > 2*conns {
 		t.Errorf("it dialled %d times for %d connections", r.node.Dials, conns)
 	}
 }
+
+// A router also counts the connections that are closing, and those of calls.
+func TestIdleFlowsDoNotFillTheBound(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, trial{bytes: 3e9, link: link(1000), runs: true, relays: 32, conns: tuning.UserConns, memory: 60 << 20, relayOf: alike})
+	for range 8 {
+		if r.watch(time.Second); r.user.s.Conns() > tuning.UserConns-32 {
+			t.Fatalf("it has %d connections for %d busy flows", r.user.s.Conns(), r.user.s.Busy())
+		}
+	}
+}
+
+func alike(*world.World, int) world.Link { return world.Link{Region: 1, Up: 300e6, Down: 300e6} }
