@@ -14,7 +14,7 @@ func (s *Scheduler) longWindow(f *flow) int {
 		return 0
 	}
 	// All flows together ask for half of the buffers at most, or some would take them from the rest.
-	lasts := min(tuning.LongWindow, timeFor((s.config.Budget.Limit-s.config.Spare)/2, s.best))
+	lasts := min(tuning.LongWindow, s.buffersLast())
 	bytes := int(min(f.rate(0)*lasts.Seconds(), float64(f.moved), tuning.LongWindowBytes))
 	if !s.tunnel.allows(s.now, f, bytes) {
 		return 0
