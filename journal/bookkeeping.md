@@ -224,7 +224,7 @@ Keepers report only how many deliveries are in trouble, not which. So a node sti
 Taking the agreeing keepers' word with no signature was ruled out: they could then invent a holder, which a sample of 12 would seldom meet.
 
 **A near keeper cut the far ones off.** A lookup gave the other keepers as long again as the first took, plus 50 ms. With one answer no holder is agreed on, so the node audited all of them in place of twelve.
-A record node now waits 2 s more for a second keeper. A test in fake time shows the fault; the gain was not timed by itself. A user's `status` still has the short wait.
+A record node now waits 2 s more for a second keeper. A test in fake time shows the fault; the gain was not timed by itself. A user's `status` now waits so too.
 
 **The first repair of the rig was not enough.** It showed 25% of a core and 470 MB at rest, but its holders showed no placements, so no copy counted. Only logging each verdict revealed that.
 Now each node judges each delivery once in two minutes. These are single runs of `batonlab books --relays 500 --rest 2m` on two busy cores:
@@ -243,6 +243,9 @@ The smaller run is nearly all one crowd: 40 recipients of 8 TB on 450 holders, w
 
 - **A cache of 16,384 verified signatures for the whole process** was written and dropped, since we measured no gain worth its shared state. All checks of signed messages are 12% of the record nodes' profile in `play tiny` and 10% of the relays', and those under a nonce never repeat.
   While that network starts and its users join, the record nodes took 9.4 CPU-seconds (9.1 to 9.9) with the cache and 9.5 (9.4 to 10.1) without, in three runs on a quiet 32-core machine. It was not timed during transfers.
-- **The comparison with da7122e failed.** One noisy `play tiny` took 39 CPU-seconds in record nodes against 21, and 138 in relays against 92. We timed the first 80 s of each on the quiet machine, but those turned out to be different phases:
-  transfers begin after 18 to 20 s at da7122e, and now after 78 to 79 s. Inviting and joining the users takes 51 s in place of 4; we did not find out why. That setup alone costs the record nodes 9.5 CPU-seconds and the relays 5.7, so whole runs overstate the cost at the peak.
-- **A starved node makes itself more work.** When keepers don't answer in time, it asks the whole roster about the delivery. It also does so at each early pass over a lost delivery, until that expires.
+- **The first comparisons with da7122e were of different phases.** One noisy `play tiny` took 39 CPU-seconds in record nodes against 21, and 138 in relays against 92. But its transfers began after 78 s, not 19.
+  `network invite` asks every record node for a later epoch, which takes a second at 250 ms, and the lab made its invites one at a time. It now makes them side by side, and transfers began after 21 s against 16.
+- **In the minute from the first send**, the five record nodes took 11.3 CPU-seconds against 8.3 at da7122e, and the 20 relays 44.5 against 37.5. That is one run each, with a profiler, on a very busy machine.
+  The record nodes' profile grew by 3.0 s. Verdicts, the first suspect, are 0.55 s of that, their dials 0.4, collecting garbage 0.5, and serving calls 0.7. The relays' grew almost evenly, and most in handshakes (0.9 s) and served calls (1.1 s).
+- **A starved node made itself more work.** When keepers did not answer within 4 s, it asked the whole roster about the delivery. Among more than 128 relays it now waits 15 s, by when it has asked 24 relays as keepers, and then says `unknown`.
+  It still asks the whole roster at each early pass over a lost delivery, until that expires. Those passes take a fifth of the time at most.

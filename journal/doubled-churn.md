@@ -114,8 +114,15 @@ We chose 1.25 because 1.5 let a stripe lack six lots, and 1 admits only about th
 A second model then ran six fresh seeds with half of the relays outbound-only, once each, at commit 2c74c9e0. None lost a delivery. Seeds 88101 to 88105 had a worst of 2, 1, 1, 1 and 1, and seed 88106, with true lots, had 1.
 On seed 88101 half of the lots were still short of copies when the day ended.
 
+## After the work on crowds
+
+Placement had changed, so seeds 9201 to 9203 ran beside b613c1b: doubled churn, the week and the colluders' week. Nothing was lost, where b613c1b lost ten deliveries to the doubling.
+One figure was worse. On seed 9202 a stripe had four lots whose only counting copies were colluders', against two; the lots with no honest copy were three in every run of both builds.
+Seed 9201 ran at commit ec853045, and the others with the two changes to repair that end in a55553ed.
+
 ## What is left
 
+- **Repair fell far behind on seed 9201**, with every relay reachable. No stripe lacked more than two lots, but 836 lots lost their last copy. We did not trace why.
 - **Seed 7003 only just meets the goal.** A stripe lacked four lots, 768 lots lost their last copy, and 29,000 copies were still short when the day ended. A longer doubling might lose deliveries there. The bound of 1 is the safer setting, and the dearer one.
 - One run of a setting says little. The discount to 3/4 passed seed 3003 with 183 TB, where the bound of 1.5 nearly lost a delivery with 192. Each setting admits other deliveries, and some are released during the day.
 - Among 200 relays, half of them outbound-only, the bound admitted 0.8 to 1.1 times the peak load, and 0.9 on average. With three quarters it admits about half, and one stripe still lacked four lots. We did not trace why.

@@ -202,10 +202,47 @@ Now those five minutes start again with each further copy that the sender has pl
 The ceiling was chosen on seed 1001. Two of the measures mislead:
 
 - "Useful" counts every second and third copy, also one that the sender put itself. So it can pass 100%, and it flatters b613c1b, whose senders upload 82 and 116% extra in the median, against 32 and 48% now.
-- "Stored" is all that relays hold when the run ends, while "due" leaves out deliveries that are released. This workload releases each as soon as it is received. That is the likely reason why the ratio does not follow the surplus; I did not confirm it.
+- "Stored" is all that relays hold when the run ends, while "due" leaves out deliveries that are released. This workload releases each as soon as it is received. So that column means nothing.
+  The model now takes each delivery's copies at its release, and the very run that gave 2.23 gives **1.05**.
 
 Much of the fault comes from the fast timers. With packages a quarter the size, keepers had 732 lots copied under the old rule, and none with true timers.
 
-The price: if a sender vanishes before its handoff, holders that space out their signatures can put off a stripe's repair for an hour, where it was five minutes.
-After the handoff they can do that only to keepers that have not learnt of it.
-One run of doubled churn (seed 7001, half of the relays outbound-only) had lost nothing, with a worst stripe of 1, when I stopped it after 24 of its 26 hours.
+The price was that, if a sender vanished before its handoff, one holder that spaced out its signatures could put off all repair of a stripe for an hour.
+A model that reviewed the change showed it: a lot whose honest holder had left stayed at one copy. The added time now does not cover a lot that has lost a copy.
+Ending the whole stripe's wait would be simpler, but among 60 relays each death touches nearly every stripe. That was reasoned, not run.
+What is left is that a copy which was never signed for can be an hour late, in an upload that nobody was promised.
+
+## The least share
+
+**The goal of a third is not met, and every cure below was taken back.** I traced the worst transfers of `roomy-overload` on seed 1001: each holder's rows every 10 s, and the relays' schedulers.
+Most are sends of 5 to 25 MB, which need 20 s. Two thirds of their third copies are there after 40 s, and the rest take another minute or two. There are five causes.
+
+| Cause | How it showed | Trial |
+|---|---|---|
+| A relay that is behind with two uploads gives a new one no credit | Lots with three such holders had no row after a minute | **Credit**: no such rule (commit 087b42aa), or only for 10 s |
+| In a jam the sender waits up to 70 s for each row, also at a relay that has slowed or can't reach the others | The last lots were on three such relays | **Impatience**: no jam is assumed once all is put and half of the lots are done, and a stuck holder is fed all its rows |
+| A relay's 24 places go to holders that crawl and never run dry, and with each holder the largest lot goes first | 9 to 18 holders had rows on offer and no flow | **Turns**: deliveries take turns by bytes, a holder that crawls gets one flow, and there are 96 places |
+| The sender's link is idle while the relays' uplinks are full | | **Feeding**: it then puts the rows that holders have lacked for 10 s. Commit 99b47744 also waits a third of the send's need |
+| A download keeps one flow for each 30 kB/s that it gets, and a full relay gives each caller 5 to 15 | Among holders of 10 kB/s it used 0.40 of 2 Mbit/s, with 9 flows | **Flows**: one for each 5 kB/s (commit f875ca5f) |
+
+These are single runs, stopped after 330 s, which flatters them. Runs that differ only a little differ by 0.05 or more, so no small gain here is real.
+
+| Least share | Seed 1001 | Seed 1002 | Cost |
+|---|---|---|---|
+| As it was, whole runs | 0.18 | 0.17 | |
+| Only turns between deliveries, a piece at a time | 0.12 | 0.18 | |
+| The same with 96 places | 0.14 | | More flows to one holder only lengthen each one's wait |
+| Turns, flows | 0.16 | 0.22 | |
+| Feeding, flows | 0.19 | | |
+| Impatience, flows | 0.27 | 0.14 | |
+| Impatience, flows, turns, credit | 0.28 | 0.32 | |
+| Impatience, flows, feeding, credit | 0.25 | 0.31 | A send drops 2.1 sound relays in `jam`, not 1.3, and 7.0 in `jam-throttled`, not about 5 |
+| All five | 0.28 | 0.39 | |
+| Flows, feeding, credit, once [slow relays lost all their lots](lagging-holders.md) | 0.29 | 0.23 | |
+| The three commits, whole runs | 0.19 | 0.23 | See below |
+
+- **No cure helps alone**, since a send ends with the slowest of its 210 copies. I was sure that the order of a relay's pulls was the whole cause, and mending it gained nothing.
+- **Feeding halves the time of short sends**: their median stretch fell from 9.6 to 5.2 with the three commits. But they uploaded 139% extra, not 48%, and `busy-relays` 32%, against a goal of 15%.
+  It also lifts "useful" to 113%, which shows how much that measure flatters.
+- **Flows** changed downloads among idle relays too, and under overload recipients fetched 4 to 6% extra, not 0.8%. With flows and credit, a sender in `full-uplinks` fell to 0.49 of its share.
+- **Not tried:** a relay shares its uplink among the volunteers that pull, so it can't be fair among senders. Sharing it by the delivery's sender would be. It needs a bound on what a hostile relay gains by naming many deliveries.

@@ -56,6 +56,9 @@ A mender audits the holders itself, and the liar passes that. It therefore leave
 
 The first version made no copy at all: keepers chose the accused relay itself as the new holder, 493 times in 18 minutes of the test. Its volunteer now stays among the lot's holders for that choice.
 
+An accused relay at first got no repair of any lot of the delivery. So a recipient could stop repair in a small network for an hour: in a test with five relays, of which the two that were not accused left, lots stayed at one copy.
+It is now only the last choice. Ignoring the claim would send the extra copy to another refuser. A recipient can still steer copies to its friends, but only within each lot's window, where they could fetch it unasked.
+
 ## Liars who pose as old relays
 
 The fallback served only relays of da7122e and earlier, and is deleted. A holder that refuses an audit is silent, so the operator sees `unknown`.
