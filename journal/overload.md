@@ -239,10 +239,12 @@ These are single runs, stopped after 330 s, which flatters them. Runs that diffe
 | Impatience, flows, feeding, credit | 0.25 | 0.31 | A send drops 2.1 sound relays in `jam`, not 1.3, and 7.0 in `jam-throttled`, not about 5 |
 | All five | 0.28 | 0.39 | |
 | Flows, feeding, credit, once [slow relays lost all their lots](lagging-holders.md) | 0.29 | 0.23 | |
-| The three commits, whole runs | 0.19 | 0.23 | See below |
+| Whole runs from here on, with that change alone | 0.15 | 0.18 | |
+| Flows, credit | 0.12 | 0.13 | On seed 1003 it rose from 0.22 to 0.27 |
+| The three commits | 0.19 | 0.23 | See below |
 
 - **No cure helps alone**, since a send ends with the slowest of its 210 copies. I was sure that the order of a relay's pulls was the whole cause, and mending it gained nothing.
-- **Feeding halves the time of short sends**: their median stretch fell from 9.6 to 5.2 with the three commits. But they uploaded 139% extra, not 48%, and `busy-relays` 32%, against a goal of 15%.
+- **Feeding halves the time of short sends**: their median stretch fell from 10.0 to 5.2 with the three commits. But they uploaded 139% extra, not 55%, and `busy-relays` 32%, against a goal of 15%.
   It also lifts "useful" to 113%, which shows how much that measure flatters.
-- **Flows** changed downloads among idle relays too, and under overload recipients fetched 4 to 6% extra, not 0.8%. With flows and credit, a sender in `full-uplinks` fell to 0.49 of its share.
+- **Flows** changed downloads among idle relays too, and under overload recipients fetched up to 5% extra in the median, not 1%. With flows and credit, a sender in `full-uplinks` fell to 0.49 of its share.
 - **Not tried:** a relay shares its uplink among the volunteers that pull, so it can't be fair among senders. Sharing it by the delivery's sender would be. It needs a bound on what a hostile relay gains by naming many deliveries.
