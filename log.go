@@ -19,15 +19,16 @@ import (
 
 // What [Client.Log] lists besides the events that hooks get.
 const (
-	EventOffered      = EventKind(account.Offered)      // the send began
-	EventAdded        = EventKind(account.Added)        // a recipient was named, at the send or later
-	EventTermsChanged = EventKind(account.TermsChanged) // by [Client.SetTerms]
-	EventWidened      = EventKind(account.Widened)      // by [Client.Widen]
-	EventDeputyAdded  = EventKind(account.DeputyAdded)  // a deputy was given its keys
-	EventLinkUsed     = EventKind(account.LinkUsed)     // a link got its owner
-	EventFetchedAgain = EventKind(account.FetchedAgain) // the latest download by one who had signed
-	EventNewVersion   = EventKind(account.NewVersion)   // it was sent in the place of [LogEntry.Other]
-	EventReplaced     = EventKind(account.Replaced)     // by [LogEntry.Other]
+	EventOffered       = EventKind(account.Offered)       // the send began
+	EventAdded         = EventKind(account.Added)         // a recipient was named, at the send or later
+	EventTermsChanged  = EventKind(account.TermsChanged)  // by [Client.SetTerms]
+	EventWidened       = EventKind(account.Widened)       // by [Client.Widen]
+	EventDeputyAdded   = EventKind(account.DeputyAdded)   // a deputy was given its keys, or was named again
+	EventDeputyRemoved = EventKind(account.DeputyRemoved) // by [Client.RemoveDeputy]
+	EventLinkUsed      = EventKind(account.LinkUsed)      // a link got its owner
+	EventFetchedAgain  = EventKind(account.FetchedAgain)  // the latest download by one who had signed
+	EventNewVersion    = EventKind(account.NewVersion)    // it was sent in the place of [LogEntry.Other]
+	EventReplaced      = EventKind(account.Replaced)      // by [LogEntry.Other]
 )
 
 // A Source says what a line of the log rests on.
@@ -129,8 +130,24 @@ func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryI
 	if undated > 0 {
 		user.Progress.Warn(fmt.Sprintf("edits whose time is not known are left out, and may lie in this period: %d; the whole log has them", undated))
 	}
+	all.replaceAfterHandoffs()
 	slices.SortStableFunc(all, func(a, b LogEntry) int { return a.order.Compare(b.order) })
 	return all, nil
+}
+
+// replaceAfterHandoffs keeps a replacement from being sorted before the handoff of the new version, which has another clock.
+func (l Log) replaceAfterHandoffs() {
+	handedOff := map[DeliveryID]time.Time{}
+	for _, e := range l {
+		if e.Kind == EventHandedOff {
+			handedOff[e.Delivery] = e.order
+		}
+	}
+	for i, e := range l {
+		if at := handedOff[e.Other]; e.Kind == EventReplaced && !e.order.After(at) {
+			l[i].order = at.Add(time.Nanosecond)
+		}
+	}
 }
 
 func signedLog(ctx context.Context, user *account.Account, ids []deliveryID) (Log, error) {
@@ -141,17 +158,13 @@ func signedLog(ctx context.Context, user *account.Account, ids []deliveryID) (Lo
 		return nil, err
 	}
 	user.Progress.Phase("reading the records", 0)
-	logs := make([]Log, len(ids))
+	logs, historian := make([]Log, len(ids)), &account.Historian{Account: user, Viewer: viewer, Noted: noted}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(atOnce)
 	for i, id := range ids {
 		reads.Go(func() error {
-			proved, err := user.Prove(ctx, id)
-			if err != nil {
-				return err
-			}
+			actions, err := historian.History(ctx, id)
 			user.Progress.Advance(0)
-			actions, err := viewer.Actions(proved, noted)
 			logs[i] = each(actions, func(a account.Action) LogEntry { return logEntryOf(id, a) })
 			return err
 		})

@@ -210,7 +210,7 @@ func NewRequest(ctx context.Context, method string, peer network.Peer, path stri
 		return nil, err
 	}
 	req.Host = "baton"
-	req.Header["User-Agent"] = []string{""}
+	req.Header["User-Agent"] = []string{"baton"} // see [IsNameless]
 	// Every call is idempotent. This marks it so, without sending a header, and
 	// net/http repeats it if a pooled connection turns out to be closed.
 	req.Header["Idempotency-Key"] = nil

@@ -2,6 +2,8 @@ package record
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
@@ -17,10 +19,11 @@ const MaxDeputations = 200
 // A Deputation is the last word on one deputy of one member. Of two such words the same one
 // wins in any order. One with no Deputy is the operator's, and its Member stands for an invite.
 type Deputation struct {
-	Signed         signed.Message
-	Member, Deputy identity.ID
-	Time           int64
-	Removed        bool
+	Signed           signed.Message
+	Member, Deputy   identity.ID
+	Time             int64
+	Removed, Settled bool
+	Turns            []int64
 }
 
 // ReadDeputation decodes a [statement.Deputation] or a [statement.Voiding], and checks no signature.
@@ -29,7 +32,7 @@ func ReadDeputation(m signed.Message) (Deputation, error) {
 		return Deputation{Signed: m, Member: standIn(voiding.Invite), Removed: true}, nil
 	}
 	body, err := signed.Decode[statement.Deputation](m)
-	return Deputation{m, m.Author.ID(), body.Deputy, body.Time, body.Removed}, err
+	return Deputation{m, m.Author.ID(), body.Deputy, body.Time, body.Removed, body.Settled, body.Turns}, err
 }
 
 // OpenDeputation is [ReadDeputation] for a message that is still to be checked.
@@ -72,10 +75,42 @@ func (d Deputation) Key() digest.Hash { return DeputationKey(d.Member, d.Deputy)
 // Voids reports whether d is the operator's.
 func (d Deputation) Voids() bool { return d.Deputy == identity.ID{} }
 
-// Outranks reports whether d replaces another with its key. Of two with one time, a removal wins.
+// Outranks reports whether d replaces another with its key. Of two with one time, a removal wins, and then one that is settled.
 func (d Deputation) Outranks(other Deputation) bool {
 	if d.Time == other.Time && d.Removed != other.Removed {
 		return d.Removed
+	} else if d.Time == other.Time && d.Settled != other.Settled {
+		return d.Settled
 	}
 	return cmp.Or(cmp.Compare(d.Time, other.Time), digest.Compare(d.Signed.Hash(), other.Signed.Hash())) > 0
+}
+
+// maxTurns bounds the history in one deputation.
+const maxTurns = 1000
+
+// Next returns a word that outranks d, which is zero if there has been none. The caller adds its membership.
+func (d Deputation) Next(deputy identity.ID, removed bool, now time.Time) statement.Deputation {
+	word := statement.Deputation{Deputy: deputy, Time: max(now.UnixMilli(), d.Time+1), Removed: removed, Turns: d.Turns, Settled: removed && d.Settled}
+	if len(d.Turns) == 0 || d.Removed != removed {
+		word.Turns = append(slices.Clone(d.Turns[max(0, len(d.Turns)+1-maxTurns):]), word.Time)
+	}
+	return word
+}
+
+// A Turn is a naming or a removal of a deputy.
+type Turn struct {
+	Time    time.Time
+	Removed bool
+}
+
+// TurnsSince returns what has become of a deputy since an appointment, beginning with a removal. One that stands is never left out, whatever the clocks say.
+func (d Deputation) TurnsSince(appointed time.Time) (turns []Turn) {
+	for i, at := range d.Turns {
+		later := len(d.Turns) - 1 - i
+		turn := Turn{Claimed(at), d.Removed == (later%2 == 0)}
+		if len(turns) > 0 || turn.Removed && (later == 0 || turn.Time.After(appointed)) {
+			turns = append(turns, turn)
+		}
+	}
+	return turns
 }

@@ -44,6 +44,11 @@ func (r *Record) Appointed(id identity.ID) bool {
 	return appointed
 }
 
+// ShownToDeputy reports whether reader, who has read r, was a deputy just then. A former one is shown at most a slice.
+func (r *Record) ShownToDeputy(reader identity.ID) bool {
+	return r.Slice == identity.ID{} && r.Appointed(reader)
+}
+
 // Appointed reports whether s has an appointment of id.
 func (s *Set) Appointed(id identity.ID) bool { return s.outline.deputies[id] }
 

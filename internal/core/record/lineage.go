@@ -18,6 +18,7 @@ var (
 type Lineage struct {
 	Version    *statement.Version // nil for a first version
 	ReplacedBy delivery.ID        // or zero
+	Successors []delivery.ID      // all that it was ever marked as replaced by
 	LentTo     []delivery.ID      // the patches that borrow from it, or once did
 }
 
@@ -48,6 +49,15 @@ func (l Lineage) Earlier() []delivery.ID {
 	return l.Version.Earlier
 }
 
+// HasDeputiesOrVersions reports whether s has statements about those, which programs up to commit b613c1b can't read.
+func (s *Set) HasDeputiesOrVersions() bool {
+	if s.Len() == 0 {
+		return false
+	}
+	l := s.Lineage()
+	return len(s.Deputies()) > 0 || l.Version != nil || l.Replaced() || len(l.LentTo) > 0
+}
+
 // fold takes the sender's statements in order.
 func (l *Lineage) fold(it *item) {
 	switch b := it.body.(type) {
@@ -60,7 +70,7 @@ func (l *Lineage) fold(it *item) {
 			l.LentTo = append(slices.Clip(l.LentTo), b.To)
 		}
 	case statement.Replacement:
-		l.ReplacedBy = b.By
+		l.ReplacedBy, l.Successors = b.By, append(slices.Clip(l.Successors), b.By)
 	}
 }
 

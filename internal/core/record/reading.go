@@ -20,6 +20,7 @@ import (
 type Reading struct {
 	nonce    custody.Nonce
 	reader   identity.ID // zero for one who sees every record whole
+	former   bool        // see [Reading.AsFormerDeputy]
 	union    *Set
 	trusted  *Set
 	verified map[digest.Hash]Entry // also those that the union has outdated
@@ -45,6 +46,19 @@ func (r *Reading) Trust(set *Set) { r.trusted = set }
 // For has r take only the views that reader is due: of a recipient, its slice.
 func (r *Reading) For(reader identity.ID) { r.reader = reader }
 
+// ErrFormerDeputy is the error of a view that shows a deputy only her slice as a recipient.
+var ErrFormerDeputy = errors.New("it takes you for no deputy of the sender")
+
+// AsFormerDeputy has r take only slices, even if they appoint its reader. A quorum's views must all be of one kind.
+func (r *Reading) AsFormerDeputy() { r.former = true }
+
+func (r *Reading) sliceOf(union *Set) identity.ID {
+	if r.former {
+		return r.reader
+	}
+	return union.SliceOf(r.reader)
+}
+
 // AddView takes one node's reply. After an error, r is as it was: a node that
 // withholds or invents a statement loses only its own say.
 func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry) error {
@@ -60,7 +74,10 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 	err := r.add(fresh, func(union *Set) error {
 		due := View{Delivery: union.id, Nonce: r.nonce, Digest: digestOf(hashes), Epoch: union.net.Epoch}
 		if len(entries) > 0 {
-			due = due.as(union.SliceOf(r.reader), view)
+			due = due.as(r.sliceOf(union), view)
+		}
+		if !r.former && union.Appointed(r.reader) && hear([]signed.Message{view}).slice == r.reader {
+			return ErrFormerDeputy
 		}
 		return CheckVote(union.net, view, node, due)
 	})
@@ -77,7 +94,7 @@ func (r *Reading) add(fresh []Entry, check func(*Set) error) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(check(union), union.checkSlice(union.SliceOf(r.reader))); err != nil {
+	if err := cmp.Or(check(union), union.checkSlice(r.sliceOf(union))); err != nil {
 		return err
 	}
 	for _, it := range items {

@@ -15,10 +15,14 @@ import (
 
 // SliceOf returns reader if it may see at most a slice of s, and otherwise zero.
 func (s *Set) SliceOf(reader identity.ID) identity.ID {
-	if s.admitted == nil || s.admitted.Format == statement.Format1 || reader == s.admitted.Sender || s.Appointed(reader) || s.net.Newest().IsRecordNode(reader) {
+	if !s.hasSliceFor(reader) || s.Appointed(reader) {
 		return identity.ID{}
 	}
 	return reader
+}
+
+func (s *Set) hasSliceFor(reader identity.ID) bool {
+	return s.admitted != nil && s.admitted.Format != statement.Format1 && reader != s.admitted.Sender && !s.net.Newest().IsRecordNode(reader)
 }
 
 // IsFor reports whether r is as much of its record as a user is due.
@@ -29,14 +33,20 @@ func (r *Record) IsFor(user identity.ID) bool {
 // SeenBy returns what reader may see of s. For a recipient that is its slice: what
 // concerns the whole delivery, and what concerns itself, its teams and its links.
 // A slice is a valid set.
-func (s *Set) SeenBy(reader identity.ID) *Set { return s.seenBy(reader, s.frame().sameTerm) }
+func (s *Set) SeenBy(reader identity.ID) *Set {
+	if s.Readable(reader) && s.SliceOf(reader) == (identity.ID{}) {
+		return s
+	}
+	return s.SeenAsRecipient(reader)
+}
+
+// SeenAsRecipient returns reader's slice even if s appoints her, as is right for a former deputy.
+func (s *Set) SeenAsRecipient(reader identity.ID) *Set { return s.seenBy(reader, s.frame().sameTerm) }
 
 // seenBy shows reader those who have had its team's name, and for whom fellows holds.
 func (s *Set) seenBy(reader identity.ID, fellows fellowship) *Set {
-	if !s.Readable(reader) {
+	if !s.Readable(reader) || s.OnlyAppointed(reader) {
 		return NewSet(s.net, s.id)
-	} else if s.SliceOf(reader) == (identity.ID{}) {
-		return s
 	}
 	slice := NewSet(s.net, s.id)
 	for _, it := range s.withStamps(s.withAppointments(slices.Concat(s.frame().common, s.sliceOf(reader, fellows)))) {
@@ -249,7 +259,7 @@ func (r *Record) Done() bool {
 // have had a team's name, as older proofs show them, and a node may that lacks a revocation.
 func (s *Set) checkSlice(slice identity.ID) error {
 	anyTerm := func(seat, *item) bool { return true }
-	if slice != (identity.ID{}) && (s.SliceOf(slice) != slice || s.seenBy(slice, anyTerm).Len() != s.Len()) {
+	if slice != (identity.ID{}) && (!s.hasSliceFor(slice) || s.seenBy(slice, anyTerm).Len() != s.Len()) {
 		return fault.Integrity.Errorf("a recipient's part of the record has statements that are no part of it")
 	}
 	return nil

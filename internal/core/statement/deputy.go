@@ -16,6 +16,10 @@ type Deputation struct {
 	Time    int64              `cbor:"2,keyasint"` // the latest one counts
 	Removed bool               `cbor:"3,keyasint,omitzero"`
 	Member  network.Membership `cbor:"4,keyasint"` // the author's
+	// Turns are the latest times at which she was named or removed, which alternate. The last made her what she is.
+	Turns codec.List[int64] `cbor:"5,keyasint,omitempty"`
+	// Settled says of a removal that the edits which she had begun are on record.
+	Settled bool `cbor:"6,keyasint,omitzero"`
 }
 
 // A Voiding is signed by the network's root key. It ends all deputies of an invite's member, once that member is withdrawn.

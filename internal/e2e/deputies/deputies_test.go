@@ -154,17 +154,59 @@ func TestARemovedDeputyCanDoNothingAndHerEditsStand(t *testing.T) {
 	})
 }
 
-func TestADeputyWhoIsARecipientStaysOne(t *testing.T) {
+func TestAFormerDeputyWhoIsARecipientSeesOnlyHerPart(t *testing.T) {
 	inStudio(t, func(t *testing.T, s *studio) {
-		id, files := s.send("--to", "dora")
+		plain, plainFiles := s.send("--to", "dora")
+		edited, editedFiles := s.send("--to", "dora") // her part of this one has her appointment
 		s.wantSent(s.dora, 0)
 		s.run(s.alice, "deputy", "add", "dora")
-		s.wantSent(s.dora, 1)
+		s.run(s.dora, "expire", edited, "--expires", "3d")
+		s.wantSent(s.dora, 2)
+		s.Records()[0].Host.CutOff() // which goes on showing her all
 		s.run(s.alice, "deputy", "remove", "dora")
+		s.Records()[0].Host.Reconnect()
 		s.wantSent(s.dora, 0)
-		ct.Fails(t, s.dora.Run(t.Context(), "revoke", id, "--to", "bob"), 3, "no longer a deputy")
-		ct.Fails(t, s.dora.Run(t.Context(), "add", id, "--to", "carol"), 3, "no longer a deputy")
-		ct.Receive(t, s.dora, id, files)
+		time.Sleep(2 * time.Minute)
+		for id, files := range map[string]sample.Manifest{plain: plainFiles, edited: editedFiles} {
+			ct.Fails(t, s.dora.Run(t.Context(), "revoke", id, "--to", "bob"), 3, "not yours to change")
+			ct.Fails(t, s.dora.Run(t.Context(), "add", id, "--to", "carol"), 3, "not yours to change")
+			ct.Receive(t, s.dora, id, files)
+			proof := filepath.Join(t.TempDir(), "proof")
+			s.run(s.dora, "proof", id, "--out", proof)
+			for _, args := range [][]string{{"status", id}, {"log", id}, {"inbox"}, {"verify", proof, "--network", s.NetworkFile}} {
+				if shown := s.run(s.dora, append(args, "--json")...); strings.Contains(shown, s.bob.ID) || !strings.Contains(shown, s.dora.ID) {
+					t.Errorf("%s shows her: %s", args[0], shown)
+				}
+			}
+		}
+		s.run(s.alice, "deputy", "add", "dora")
+		s.wantSent(s.dora, 2)
+		s.run(s.dora, "revoke", plain, "--to", "bob")
+	})
+}
+
+func TestTheLogHasEachRemovalAndReturnOnce(t *testing.T) {
+	inStudio(t, func(t *testing.T, s *studio) {
+		deputy := func(verbs ...string) {
+			for _, verb := range verbs {
+				s.run(s.alice, "deputy", verb, "dora")
+				time.Sleep(5 * time.Second)
+			}
+		}
+		first, _ := s.send()
+		deputy("add", "add", "remove", "remove", "add")
+		s.run(s.dora, "revoke", first, "--to", "bob")
+		second, _ := s.send()
+		deputy("remove")
+		for id, want := range map[string]string{first: "deputy_added deputy_removed deputy_added revoked deputy_removed", second: "deputy_added deputy_removed"} {
+			var hers []string
+			for _, e := range ct.Must(cluster.Lines[baton.LogEntry](s.alice.JSON(t.Context(), "log", id)))(t) {
+				if e.ByMember == "dora" || e.RecipientMember == "dora" && e.ByMember == "alice" {
+					hers = append(hers, string(e.Kind))
+				}
+			}
+			ct.Check(t, ct.Want("her lines of the log", strings.Join(hers, " "), want))
+		}
 	})
 }
 
@@ -255,6 +297,20 @@ func TestANewVersionKeepsWhatADeputyHasDone(t *testing.T) {
 		ct.Receive(t, s.carol, second.Delivery, files)
 		ct.Fails(t, s.bob.Run(t.Context(), "status", second.Delivery), 3)
 		s.run(s.dora, "cancel", second.Delivery)
+	})
+}
+
+func TestAFormerDeputyInheritsNothingByHavingAddedHerself(t *testing.T) {
+	inStudio(t, func(t *testing.T, s *studio) {
+		s.run(s.alice, "deputy", "add", "dora")
+		first, _ := s.send()
+		s.run(s.dora, "add", first, "--to", s.dora.ID)
+		s.run(s.dora, "cancel", first) // so that her removal does not list it
+		s.run(s.alice, "deputy", "remove", "dora")
+		path, _ := ct.Package(t, 3, 1e5, 9)
+		ct.Fails(t, s.alice.Run(t.Context(), "send", path, "--replaces", first), 2, "former deputy dora")
+		s.run(s.alice, "send", path, "--replaces", first, "--to", "bob")
+		ct.Check(t, ct.Want("the log's last line", last[baton.LogEntry](t, s.alice, "log").Kind, baton.EventReplaced))
 	})
 }
 

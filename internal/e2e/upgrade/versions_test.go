@@ -22,6 +22,7 @@ func TestRelaysThatAreNotUpgradedLendToANewVersion(t *testing.T) {
 	}
 	first := ct.Must(alice.Send(ctx, path, "bob"))(t).Delivery
 	ct.Must(bob.Receive(ctx, first, out))(t)
+	late := bob
 	alice.Binary, bob.Binary, carol.Binary = latest, latest, latest
 	edit("second")
 	ct.Fails(t, alice.Run(ctx, "send", path, "--replaces", first), 2, "older baton", "upgrade")
@@ -31,6 +32,8 @@ func TestRelaysThatAreNotUpgradedLendToANewVersion(t *testing.T) {
 	second := ct.Must(alice.Send(ctx, path, "bob", "--replaces", first))(t)
 	ct.Check(t, ct.Want("it says why all is uploaded", strings.Contains(second.Run.Stderr, "earlier release of baton"), true))
 	ct.Check(t, manifest.Check(ct.Must(bob.Receive(ctx, second.Delivery, out, "--overwrite"))(t).Path))
+
+	ct.Fails(t, late.Run(ctx, "receive", second.Delivery, "--out", out, "--timeout", "10s"), 75, "upgrade yours")
 
 	edit("third")
 	third := ct.Must(alice.Send(ctx, path, "carol", "--replaces", second.Delivery))(t)

@@ -46,13 +46,6 @@ func (c *Client) Deputations(ctx context.Context, member identity.ID) (map[ident
 	return all, err
 }
 
-// ActsFor reports whether the client is one of member's deputies now.
-func (c *Client) ActsFor(ctx context.Context, member identity.ID) (bool, error) {
-	all, err := c.Deputations(ctx, member)
-	own, named := all[c.key.ID()]
-	return named && !own.Removed, err
-}
-
 // Depute puts the client's word on one of its deputies on record.
 func (c *Client) Depute(ctx context.Context, d statement.Deputation) error {
 	return c.depute(ctx, signed.Sign(c.key, c.net.ID, d))

@@ -143,11 +143,24 @@ func (c *Client) Held(ctx context.Context, id delivery.ID) (longest time.Duratio
 // take returns the first quorum of views. Given what is known of the record, it
 // teaches a node that shows nothing, and counts no empty view.
 func (v *views) take(ctx context.Context, checked *record.Set, known []record.Entry) (*record.Reading, error) {
+	reading, sliced, err := v.takeAs(ctx, checked, known, false)
+	if err != nil && sliced {
+		if slice, _, err := v.takeAs(ctx, checked, known, true); err == nil {
+			return slice, nil
+		}
+	}
+	return reading, err
+}
+
+// takeAs is take for a reader who is a former deputy, or is none. sliced says that some node took her for one.
+func (v *views) takeAs(ctx context.Context, checked *record.Set, known []record.Entry, former bool) (_ *record.Reading, sliced bool, _ error) {
 	c, id := v.client, checked.ID()
 	reading := record.NewReading(c.net, id, v.nonce)
 	reading.Trust(checked)
-	reading.For(v.reader())
-	return reading, gather(ctx, c, round[wire.ViewReply]{
+	if reading.For(v.reader()); former {
+		reading.AsFormerDeputy()
+	}
+	err := gather(ctx, c, round[wire.ViewReply]{
 		what: "read the record", delivery: id,
 		ask: func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
 			reply, err := v.calls[node.ID].wait(ctx)
@@ -166,9 +179,12 @@ func (v *views) take(ctx context.Context, checked *record.Set, known []record.En
 			if v.open != nil {
 				v.open.proposals = append(v.open.proposals, reply.Open...)
 			}
-			return reading.AddView(node.ID, reply.View, reply.Entries)
+			err := reading.AddView(node.ID, reply.View, reply.Entries)
+			sliced = sliced || errors.Is(err, record.ErrFormerDeputy)
+			return err
 		},
 	})
+	return reading, sliced, err
 }
 
 // A Batch reads many records with one call to each node for every [wire.MaxViews].

@@ -94,17 +94,17 @@ func (a *Account) oneColleague(who string) (identity.ID, error) {
 	return identity.ID{}, err
 }
 
-// depute signs a word on a deputy that outranks last, and returns its time.
-func (a *Account) depute(ctx context.Context, id identity.ID, removed bool, last record.Deputation) (int64, error) {
-	word := statement.Deputation{Deputy: id, Time: max(a.Now(ctx).UnixMilli(), last.Time+1), Removed: removed, Member: a.Home.Member.Unnamed()}
+// depute puts a word on a deputy on record.
+func (a *Account) depute(ctx context.Context, word statement.Deputation) error {
+	word.Member = a.Home.Member.Unnamed()
 	if err := a.Progress.Retry(ctx, func() error { return a.Records.Depute(ctx, word) }); err != nil {
-		return 0, err
+		return err
 	}
 	now, err := a.deputations(ctx, a.Home.ID())
-	if err == nil && now[id].Removed != removed {
+	if err == nil && now[word.Deputy].Removed != word.Removed {
 		err = fault.WithHint(errors.New("another command changed that deputy at the same time"), "see `baton deputy list`, and run this again if it is still what you want")
 	}
-	return word.Time, err
+	return err
 }
 
 // AddDeputy makes a member the user's deputy, for the live deliveries and all later ones. Repeating it is harmless.
@@ -123,8 +123,8 @@ func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 	} else if err != nil {
 		return Deputy{}, err
 	}
-	since, err := a.depute(ctx, id, false, all[id])
-	if err != nil {
+	word := all[id].Next(id, false, a.Now(ctx))
+	if err := a.depute(ctx, word); err != nil {
 		return Deputy{}, err
 	}
 	if _, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) {
@@ -132,7 +132,7 @@ func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 	}); err != nil {
 		return Deputy{}, err
 	}
-	return a.describeDeputy(ctx, id, since)
+	return a.describeDeputy(ctx, id, word.Time)
 }
 
 func (a *Account) appoint(ctx context.Context, id delivery.ID, deputy quorum.User) error {
@@ -164,13 +164,25 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	if _, named := all[id]; err == nil && !named {
 		err = fault.WithHint(fault.Usage.Errorf("%s has never been your deputy", id), "`baton deputy list` shows who is")
 	}
-	if err == nil {
-		_, err = a.depute(ctx, id, true, all[id])
-	}
 	if err != nil {
 		return Party{}, nil, err
 	}
-	added, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) { return a.additions(ctx, live, id) })
+	word := all[id].Next(id, true, a.Now(ctx))
+	if err := a.depute(ctx, word); err != nil {
+		return Party{}, nil, err
+	}
+	added, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) {
+		// Once a removal is settled, an edit that a node shows as begun can only be a new one, and that node a liar.
+		if !word.Settled {
+			if err := a.Editor().Settle(ctx, live, id); err != nil {
+				return nil, err
+			}
+		}
+		return a.additions(ctx, live, id)
+	})
+	if word.Settled = true; err == nil {
+		err = a.depute(ctx, word)
+	}
 	if err != nil {
 		return Party{}, nil, err
 	}
@@ -178,13 +190,13 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	return former.Party, added, err
 }
 
-// additions settles what a deputy who is removed had begun in a delivery, and returns whom she has named there.
+// additions returns whom a deputy has named in a delivery.
 func (a *Account) additions(ctx context.Context, id delivery.ID, deputy identity.ID) (added []Addition, _ error) {
 	viewer, err := a.Viewer()
 	if err != nil {
 		return nil, err
 	}
-	known, err := a.Editor().Settle(ctx, id, deputy)
+	known, err := a.Read(ctx, id, "")
 	if err != nil || known.Cancelled {
 		return nil, err
 	}
@@ -203,7 +215,7 @@ func onLive(ctx context.Context, a *Account, work func(context.Context, delivery
 		return nil, err
 	}
 	results := make([][]Addition, len(all))
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group // one delivery's failure must not leave the others undone
 	group.SetLimit(parallelReads)
 	for i, s := range all {
 		if s.From != a.Home.ID() || s.Released || s.Request != (Origin{}) {
@@ -229,21 +241,4 @@ func (v Viewer) deputyParty(r *record.Record, id identity.ID) Party {
 		return Party{}
 	}
 	return Party{id, v.Contacts.NameOf(id), deputy.Member}
-}
-
-// markFormer clears AsDeputy where the user is a deputy no more. The record nodes still show her the deliveries that name her as a recipient.
-func (a *Account) markFormer(ctx context.Context, statuses []Status) (err error) {
-	acts := map[identity.ID]bool{}
-	for i, s := range statuses {
-		if !s.AsDeputy || s.Mine == "" {
-			continue
-		}
-		if _, known := acts[s.From]; !known {
-			if acts[s.From], err = a.Records.ActsFor(ctx, s.From); err != nil {
-				return err
-			}
-		}
-		statuses[i].AsDeputy = acts[s.From]
-	}
-	return nil
 }

@@ -107,9 +107,6 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 	}
 	slices.SortFunc(all, Older)
 	a.markStalled(ctx, all...)
-	if err == nil {
-		err = persist(ctx, func() error { return a.markFormer(ctx, all) })
-	}
 	return all, err
 }
 

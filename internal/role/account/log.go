@@ -2,6 +2,7 @@ package account
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -11,19 +12,21 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
+	"baton/internal/system/wait"
 )
 
 // What a record shows besides the kinds that hooks are told of.
 const (
-	Offered      EventKind = "offered"
-	Added        EventKind = "added"
-	TermsChanged EventKind = "terms_changed"
-	Widened      EventKind = "widened"
-	DeputyAdded  EventKind = "deputy_added"
-	LinkUsed     EventKind = "link_used"
-	FetchedAgain EventKind = "fetched_again"
-	NewVersion   EventKind = "new_version"
-	Replaced     EventKind = "replaced"
+	Offered       EventKind = "offered"
+	Added         EventKind = "added"
+	TermsChanged  EventKind = "terms_changed"
+	Widened       EventKind = "widened"
+	DeputyAdded   EventKind = "deputy_added"
+	DeputyRemoved EventKind = "deputy_removed"
+	LinkUsed      EventKind = "link_used"
+	FetchedAgain  EventKind = "fetched_again"
+	NewVersion    EventKind = "new_version"
+	Replaced      EventKind = "replaced"
 )
 
 // A Clock says whose word a time is.
@@ -78,6 +81,55 @@ func (v Viewer) Actions(r *record.Record, noted map[digest.Hash]time.Time) (all 
 	}
 	slices.SortStableFunc(all, func(a, b Action) int { return a.Order.Compare(b.Order) })
 	return all, nil
+}
+
+// A Historian reads the histories of deliveries. It is safe for concurrent use.
+type Historian struct {
+	*Account
+	Viewer Viewer
+	Noted  map[digest.Hash]time.Time // see [Viewer.Actions]
+
+	asking wait.Mutex
+	words  map[identity.ID]map[identity.ID]record.Deputation // by member
+}
+
+// History returns the actions in a delivery's record, and then the removals and returns of its deputies.
+// A deputy learns only of her own, and a recipient of none.
+func (h *Historian) History(ctx context.Context, id delivery.ID) ([]Action, error) {
+	r, err := h.Prove(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	all, err := h.Viewer.Actions(r, h.Noted)
+	if err != nil || len(r.Deputies) == 0 || r.Slice != (identity.ID{}) {
+		return all, err
+	}
+	words, err := h.wordsOf(ctx, r.Sender)
+	for _, deputy := range r.Deputies {
+		a := all[slices.IndexFunc(all, func(a Action) bool { return a.Kind == DeputyAdded && a.Whom.ID == deputy.ID })]
+		for _, turn := range words[deputy.ID].TurnsSince(a.Time) {
+			if a.Kind, a.Time, a.Order = DeputyAdded, turn.Time, slices.MaxFunc([]time.Time{a.Order, turn.Time}, time.Time.Compare); turn.Removed {
+				a.Kind = DeputyRemoved
+			}
+			all = append(all, a)
+		}
+	}
+	return all, err
+}
+
+func (h *Historian) wordsOf(ctx context.Context, member identity.ID) (map[identity.ID]record.Deputation, error) {
+	h.asking.Lock()
+	defer h.asking.Unlock()
+	if h.words == nil {
+		h.words = map[identity.ID]map[identity.ID]record.Deputation{}
+	} else if known := h.words[member]; known != nil {
+		return known, nil
+	}
+	words, err := h.deputations(ctx, member)
+	if err == nil {
+		h.words[member] = words
+	}
+	return words, err
 }
 
 // turnOf puts the offer and the appointments first, then the edits as their signers numbered them, and then what recipients signed.
@@ -210,7 +262,7 @@ func (s *chronicle) party(id identity.ID) Party {
 	}
 	if p.Member = line.Member; id == s.record.Sender {
 		p.Member = s.record.SenderName
-	} else if s.ID == s.record.Sender || s.record.Appointed(s.ID) { // who has named its links
+	} else if s.ID == s.record.Sender || s.record.ShownToDeputy(s.ID) { // who has named its links
 		p.Name = cmp.Or(p.Name, line.Link)
 	}
 	return p

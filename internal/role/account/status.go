@@ -102,6 +102,8 @@ type Recipient struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// HasVersion is the latest version of the package that it has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`
+	// HasDelivery is that version. Two corrections that were sent at once have one number.
+	HasDelivery delivery.ID `json:"has_delivery,omitzero"`
 
 	Link  bool        `json:"link,omitempty"`
 	Owner identity.ID `json:"owner,omitzero"` // the key that has used the link
@@ -132,7 +134,7 @@ func (v Viewer) Status(r *record.Record) Status {
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,
 		Recipients: v.houses(r), Request: OriginOf(r), Lineage: LineageOf(r.Lineage),
-		AsDeputy: r.Appointed(v.ID), CancelledBy: v.deputyParty(r, r.CancelledBy), TermsBy: v.deputyParty(r, r.TermsBy),
+		AsDeputy: r.ShownToDeputy(v.ID), CancelledBy: v.deputyParty(r, r.CancelledBy), TermsBy: v.deputyParty(r, r.TermsBy),
 	}
 	if r.Seal != nil {
 		s.Root = r.Seal.Root.String()

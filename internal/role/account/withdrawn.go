@@ -22,11 +22,7 @@ func (a *Account) statusOf(ctx context.Context, viewer Viewer, r *record.Record)
 }
 
 func (a *Account) withWithdrawals(ctx context.Context, viewer Viewer, r *record.Record) (Status, error) {
-	one := []Status{viewer.Status(r)}
-	if err := a.Progress.Retry(ctx, func() error { return a.markFormer(ctx, one) }); err != nil {
-		return Status{}, err
-	}
-	s := one[0]
+	s := viewer.Status(r)
 	a.markStalled(ctx, s)
 	var others []identity.ID
 	if viewer.Manages(s) {

@@ -26,7 +26,7 @@ import (
 var (
 	deputationsBucket = []byte("deputations")
 	deputiesBucket    = []byte("deputies")  // each member's deputations
-	appointedBucket   = []byte("appointed") // the sender of each delivery to which someone is a party only as a deputy
+	appointedBucket   = []byte("appointed") // the sender of each delivery of a deputy's, and a mark if she is also its recipient
 )
 
 var errNoDeputy = wire.Forbidden.Refuse("you are no longer a deputy of its sender")
@@ -153,17 +153,18 @@ func (s *store) isFormerDeputy(set *record.Set, user identity.ID) (bool, error) 
 	return query(s, func(tx *bolt.Tx) (bool, error) { return isFormerDeputy(tx, set, user), nil })
 }
 
-// ballotFor is [store.ballot], but has nothing for a former deputy who is not also a recipient.
-func (s *store) ballotFor(id delivery.ID, reader identity.ID) (record.Ballot, error) {
-	b, err := s.ballot(id)
-	if err != nil || !b.Set.OnlyAppointed(reader) {
-		return b, err
+// seenBy returns what reader may see of set now, and reader if that is a slice. A former deputy sees what any recipient would.
+func (s *store) seenBy(set *record.Set, reader identity.ID) (_ *record.Set, slice identity.ID, _ error) {
+	if former, err := s.isFormerDeputy(set, reader); err != nil {
+		return nil, slice, err
+	} else if !former {
+		set = set.SeenBy(reader)
+		return set, set.SliceOf(reader), nil
 	}
-	former, err := s.isFormerDeputy(b.Set, reader)
-	if former {
-		b = record.Ballot{Set: record.NewSet(s.net, id)}
+	if set = set.SeenAsRecipient(reader); set.Len() > 0 {
+		slice = reader
 	}
-	return b, err
+	return set, slice, nil
 }
 
 // checkDeputysKey refuses a former deputy the keys that were wrapped for her as a deputy.
@@ -201,9 +202,11 @@ func deputyCancels(set *record.Set, request wire.VoteRequest) bool {
 
 func rowsOfAppointed(set *record.Set) (rows []derivedRow) {
 	for _, deputy := range set.Deputies() {
-		if id := set.ID(); set.OnlyAppointed(deputy.ID) {
-			rows = append(rows, exactRow(appointedBucket, join(deputy.ID[:], id[:]), set.Admitted().Sender[:]))
+		id, value := set.ID(), set.Admitted().Sender[:]
+		if !set.OnlyAppointed(deputy.ID) {
+			value = join(value, marked)
 		}
+		rows = append(rows, exactRow(appointedBucket, join(deputy.ID[:], id[:]), value))
 	}
 	return rows
 }
@@ -213,24 +216,23 @@ func (t *txn) putAppointed(set *record.Set) {
 	id := set.ID()
 	for _, deputy := range set.Deputies() {
 		t.remove(versionsBucket, join(id[:], deputy.ID[:]))
-		t.remove(appointedBucket, join(deputy.ID[:], id[:]))
 	}
 	for _, row := range rowsOfAppointed(set) {
 		t.put(row.bucket, row.key, row.value)
 	}
 }
 
-// hiddenFrom returns the deliveries to which user is a party only as a former deputy.
-func hiddenFrom(tx *bolt.Tx, user identity.ID) map[delivery.ID]bool {
-	hidden, acts := map[delivery.ID]bool{}, map[identity.ID]bool{}
+// formerlyManaged returns the deliveries of which user is a former deputy, and whether each names her as a recipient.
+func formerlyManaged(tx *bolt.Tx, user identity.ID) map[delivery.ID]bool {
+	named, acts := map[delivery.ID]bool{}, map[identity.ID]bool{}
 	for id, value := range scan(tx.Bucket(appointedBucket), user[:], nil) {
 		sender := identity.ID(value)
 		if _, known := acts[sender]; !known {
 			acts[sender] = actsFor(tx, sender, user)
 		}
 		if !acts[sender] {
-			hidden[delivery.ID(id)] = true
+			named[delivery.ID(id)] = len(value) > len(sender)
 		}
 	}
-	return hidden
+	return named
 }

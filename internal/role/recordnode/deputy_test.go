@@ -1,13 +1,20 @@
 package recordnode
 
 import (
+	"context"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/recordtest"
+	"baton/internal/role/account"
 	"baton/internal/system/progress"
 )
 
@@ -34,7 +41,8 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 		depute(2, true)
 		editor := n.editor()
 		editor.Progress = progress.New(func(warning string) { t.Log(warning) })
-		settled := must(editor.Settle(t.Context(), d.ID, dora.ID()))(t)
+		check(t, editor.Settle(t.Context(), d.ID, dora.ID()))
+		settled := n.read(d)
 		added, _ := settled.Line(erin.ID())
 		revoked, _ := settled.Line(n.bob.ID())
 		if added.AddedBy != dora.ID() || revoked.RevokedBy != dora.ID() {
@@ -57,5 +65,83 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 		if state := n.read(d).State; state != record.InCustody {
 			t.Errorf("the delivery is %s", state)
 		}
+	})
+}
+
+// withDeputy returns a delivery of alice's with a deputy, and a function that removes her as the command does.
+func (n *testNet) withDeputy(t *testing.T) (_ *recordtest.Delivery, _ *recordtest.Member, remove func() error) {
+	d, dora, h := n.handOff(keep, n.bob), n.User("dora", 0), n.editor().Home
+	h.Member = n.alice.Membership
+	n.joinEverywhere(n.alice)
+	n.joinEverywhere(dora)
+	check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 1, Member: n.alice.Membership}))
+	time.Sleep(time.Second)
+	check(t, n.propose(d, d.Appoint(dora)))
+	time.Sleep(time.Second)
+	return d, dora, func() error {
+		alice := account.New(h, transport.NewLink(0, 0), progress.New(func(warning string) { t.Log(warning) }))
+		defer alice.Close()
+		alice.Records = n.as(n.alice)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, _, err := alice.RemoveDeputy(ctx, dora.ID().String())
+		if ctx.Err() != nil {
+			t.Fatal("it still waits: ", alice.Progress.Snapshot().Waiting)
+		}
+		return err
+	}
+}
+
+func TestARemovalFailsWhileAnEditOfHersMayYetTakeEffect(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		d.As(dora, func() (none signed.Message) {
+			n.interrupted(d, d.Revoke(n.bob))
+			return none
+		})
+		n.stop(1)
+		n.lieAbout(d)
+		if err := remove(); err == nil || !strings.Contains(err.Error(), "can't be finished") {
+			t.Fatalf("the removal in a split vote: %v", err)
+		}
+		n.start(1)
+		check(t, remove())
+		if bob, _ := must(n.as(n.alice).Read(t.Context(), d.ID))(t).Line(n.bob.ID()); bob.RevokedBy != dora.ID() {
+			t.Errorf("the rerun has not finished her edit: %+v", bob)
+		}
+	})
+}
+
+func TestALiarSlipsNoEditIntoARepeatedRemoval(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		check(t, remove())
+		n.stop(1) // so that the liar is in every quorum
+		n.lieAbout(d, d.CancelAs(dora))
+		check(t, remove())
+		if shown := must(call(n, n.alice.Key, 2, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Open: true}))(t); len(shown.Open) > 0 || n.own(2, d.ID).Cancelled {
+			t.Error("a node has voted for her cancel")
+		}
+	})
+}
+
+// lieAbout is [testNet.voteAgainst] for a node that also forgets all deputies, and shows edits as begun.
+func (n *testNet) lieAbout(d *recordtest.Delivery, begun ...signed.Message) {
+	n.impersonate(0, func(mux *http.ServeMux) {
+		n.mountOpponent(mux, d, begun)
+		transport.Handle(mux, wire.RecordDepute, func(context.Context, identity.ID, signed.Message) (wire.None, error) { return wire.None{}, nil })
+		passOn(n, mux, wire.RecordList)
+		passOn(n, mux, wire.RecordKey)
+	})
+}
+
+// passOn answers a call as another node would to alice.
+func passOn[Request, Reply any](n *testNet, mux *http.ServeMux, c wire.Call[Request, Reply]) {
+	transport.Handle(mux, c, func(ctx context.Context, _ identity.ID, request Request) (Reply, error) {
+		return transport.Do(ctx, n.transport(n.alice.Key), n.Net.Records[2], c, request)
 	})
 }

@@ -61,9 +61,10 @@ func (s *store) list(party identity.ID, request wire.ListRequest) (wire.ListRepl
 func listed(tx *bolt.Tx, party identity.ID, request wire.ListRequest) iter.Seq2[delivery.ID, digest.Hash] {
 	prefix := request.Prefix
 	return func(yield func(delivery.ID, digest.Hash) bool) {
-		hidden := hiddenFrom(tx, party)
+		former := formerlyManaged(tx, party)
 		for id, row := range scan(tx.Bucket(partiesBucket), party[:], join(request.After[:], marked)) {
-			if prefix == "" && bytes.Equal(row, unlisted) || hidden[delivery.ID(id)] {
+			named, removed := former[delivery.ID(id)]
+			if prefix == "" && bytes.Equal(row, unlisted) || removed && !named {
 				continue
 			}
 			summed := len(row) == summaryBytes
@@ -76,6 +77,9 @@ func listed(tx *bolt.Tx, party identity.ID, request wire.ListRequest) iter.Seq2[
 				version = digest.Hash(row[1+rootStart:])
 			} else if request.Versions {
 				version = versionIn(tx, id, party)
+			}
+			if removed { // what she has kept of the whole record is not her slice
+				version = digest.Sum("former deputy", version[:])
 			}
 			if !yield(delivery.ID(id), version) {
 				return

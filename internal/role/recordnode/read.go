@@ -39,14 +39,16 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	if request.Collected != nil {
 		return n.collect(ctx, from, request)
 	}
-	b, err := n.store.ballotFor(request.Delivery, from)
+	b, err := n.store.ballot(request.Delivery)
 	if err != nil {
 		return wire.Attachment{}, err
 	}
-	if !b.Set.Readable(from) {
+	own, _, err := n.store.seenBy(b.Set, from)
+	if err != nil {
+		return wire.Attachment{}, err
+	} else if own.Len() == 0 {
 		return wire.Attachment{}, errNotYours
 	}
-	own := b.Set.SeenBy(from)
 	r := own.Record()
 	if from != r.Sender && !r.Shared(request.Hash) {
 		r, err = n.recordForKey(ctx, from, own)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
@@ -50,18 +51,23 @@ func (n *node) keepShare(view *wire.ViewReply) {
 // show gives a stranger what it gives for a delivery that does not exist, and a
 // recipient its slice.
 func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRequest) (reply wire.ViewReply, _ *record.Set, _ error) {
-	b, err := n.store.ballotFor(request.Delivery, reader)
+	b, err := n.store.ballot(request.Delivery)
 	if err != nil {
 		return reply, nil, err
 	}
-	set := b.Set.SeenBy(reader)
+	set, slice, err := n.store.seenBy(b.Set, reader)
+	if err != nil {
+		return reply, nil, err
+	} else if transport.IsNameless(ctx) && set.HasDeputiesOrVersions() {
+		return reply, nil, wire.Unavailable.Refuse("this delivery has a deputy or another version, which takes a newer baton: upgrade yours, and run the same command again")
+	}
 	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
 		reply.Held = b.Held(n.store.clock.now())
 	}
 	if request.Open && set.Len() > 0 && (set.Admitted().Sender == reader || set.Appointed(reader)) {
 		reply.Open = b.Unsettled()
 	}
-	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: set.SliceOf(reader), Epoch: n.now().Epoch}
+	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: slice, Epoch: n.now().Epoch}
 	if view.Slice != (identity.ID{}) {
 		view.Checked = request.Check
 		if view.Delivered, err = n.delivered(ctx, b.Set, set, request.Check); err != nil {

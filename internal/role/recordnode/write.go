@@ -52,7 +52,11 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	}
 	reply := wire.WriteReply{Stored: n.signStored(request), Late: b.Late(request.Entries)}
 	if len(request.Date) > 0 {
-		reply.Stamps = b.Set.SeenBy(from).Stamps(request.Date)
+		seen, _, err := n.store.seenBy(b.Set, from)
+		if err != nil {
+			return wire.WriteReply{}, err
+		}
+		reply.Stamps = seen.Stamps(request.Date)
 	}
 	return reply, nil
 }
@@ -65,7 +69,7 @@ func (n *node) signStored(request wire.WriteRequest) signed.Message {
 // forgeries are refused and how, who is named in it and who has signed.
 func (n *node) checkSigned(from identity.ID, id delivery.ID, entries []record.Entry) error {
 	b, err := n.store.ballot(id)
-	if err != nil || b.Set.Readable(from) && b.Set.SliceOf(from) == (identity.ID{}) {
+	if err != nil || b.Set.Readable(from) && b.Set.SliceOf(from) == (identity.ID{}) && !b.Set.Appointed(from) {
 		return err
 	}
 	return record.CheckSigned(n.net, entries)

@@ -90,26 +90,30 @@ func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, deputies ...
 	return e.Progress.Retry(ctx, func() error { return e.Records.Propose(ctx, a.ID, p.Statements, p.Attachments) })
 }
 
-// Settle finishes the edits that a deputy who is removed had begun, and returns the record. She may have
-// a quorum's votes for them, which stay good, and could otherwise make them take effect at any later time.
-func (e Editor) Settle(ctx context.Context, id delivery.ID, deputy identity.ID) (*record.Record, error) {
+// Settle finishes the edits that a deputy who is removed had begun. She may have a quorum's votes
+// for them, which stay good, and could otherwise make them take effect at any later time.
+func (e Editor) Settle(ctx context.Context, id delivery.ID, deputy identity.ID) error {
 	known, err := e.editable(ctx, id)
-	begun := known.open.By(deputy)
-	if err != nil || len(begun) == 0 || checkLive(known.Record) != nil {
-		return known.Record, err
+	if err != nil || known.Ended() {
+		return err
 	}
-	for _, edit := range begun {
+	var failure error
+	for _, edit := range known.open.By(deputy) {
 		switch err := e.finish(ctx, id, edit); {
 		case err == nil:
 			e.Progress.Warn(fmt.Sprintf("the deputy had begun a change to delivery %s, which is now in effect; `baton log %[1]s` shows it", id.Short()))
 		case fault.NotFound.Has(err), errors.Is(err, quorum.ErrReleased): // a node that votes keeps the attachments, so this had no quorum
-		case errors.Is(err, quorum.ErrRefused), errors.Is(err, quorum.ErrSplit):
-			e.Progress.Warn(fmt.Sprintf("the deputy had begun a change to delivery %s, which can't be finished and may yet take effect; to be sure, cancel that delivery", id.Short()))
 		default:
-			return nil, err
+			failure = err
 		}
 	}
-	return e.own(ctx, id)
+	if failure == nil {
+		return nil
+	} else if now, err := e.own(ctx, id); err != nil || now.Ended() {
+		return err
+	}
+	return fault.WithHint(fmt.Errorf("the deputy can begin no more changes, but one that she had begun can't be finished: %w", failure),
+		"run this again once `baton network status` shows every record node up; if that fails too, first run `baton cancel "+id.Short()+"`")
 }
 
 func (e Editor) finish(ctx context.Context, id delivery.ID, edit signed.Message) error {
@@ -134,15 +138,6 @@ func (e Editor) issuedByAnother(known *record.Record, name string) bool {
 func errAnothersLink(name string) error {
 	return fault.WithHint(fault.Usage.Errorf("a colleague has issued the link for %s, and nobody else can show it", printable.Text(name)),
 		"to replace it, revoke the link and add it again")
-}
-
-// checkDeputy refuses a former deputy, who can still read a record that names her as a recipient.
-func (e Editor) checkDeputy(ctx context.Context, known *record.Record) error {
-	acts, err := progress.Await(ctx, e.Progress, func() (bool, error) { return e.Records.ActsFor(ctx, known.Sender) })
-	if err == nil && !acts {
-		return fault.NotFound.Errorf("delivery %s is not yours to change: you are no longer a deputy of its sender", known.ID.Short())
-	}
-	return err
 }
 
 // checkSender refuses a deputy what only the sender may do.

@@ -48,14 +48,12 @@ func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error)
 	if err != nil {
 		return nil, err
 	}
-	return known, e.checkOwn(ctx, known)
+	return known, e.checkOwn(known)
 }
 
-func (e Editor) checkOwn(ctx context.Context, known *record.Record) error {
-	if known.Appointed(e.Home.Key.ID()) {
-		return e.checkDeputy(ctx, known)
-	} else if known.Sender != e.Home.Key.ID() {
-		return fault.NotFound.Errorf("delivery %s is not yours to change: only its sender can", known.ID.Short())
+func (e Editor) checkOwn(known *record.Record) error {
+	if me := e.Home.Key.ID(); known.Sender != me && !known.ShownToDeputy(me) {
+		return fault.NotFound.Errorf("delivery %s is not yours to change: only its sender can, or a deputy of its sender", known.ID.Short())
 	}
 	return nil
 }
@@ -69,7 +67,7 @@ func (e Editor) editable(ctx context.Context, id delivery.ID) (known basis, err 
 	if err != nil {
 		return known, err
 	}
-	return known, cmp.Or(e.checkOwn(ctx, known.Record), checkEditable(known.Record))
+	return known, cmp.Or(e.checkOwn(known.Record), checkEditable(known.Record))
 }
 
 // live is editable for a delivery whose data the relays still keep.
@@ -288,10 +286,11 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 			return fault.Usage.Errorf("%s is no recipient of delivery %s", who, id.Short())
 		}
 	}
-	if err := e.shutOut(ctx, known, once.To); err != nil {
-		return err
+	err = e.shutOut(ctx, known, once.To)
+	if err == nil || known.Ended() { // it is not too late for the other versions
+		err = cmp.Or(err, e.warnOfOtherVersions(ctx, known.Record, once.To))
 	}
-	return e.warnOfOtherVersions(ctx, known.Record, once.To)
+	return err
 }
 
 // shutOut is Revoke also for those who are not named yet.

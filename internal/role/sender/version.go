@@ -26,8 +26,10 @@ import (
 type edition struct {
 	Version statement.Version // without its delivery
 	// Heirs are the recipients that it has taken from the version that it replaces, if the command named none.
-	Heirs   *Addressees `cbor:",omitempty"`
-	LoanSeq int         `cbor:",omitempty"` // so that a rerun signs the same loan
+	Heirs *Addressees `cbor:",omitempty"`
+	// Pardoned are those whom the command names with --again, though they were revoked when it began.
+	Pardoned Addressees `cbor:",omitzero"`
+	LoanSeq  int        `cbor:",omitempty"` // so that a rerun signs the same loan
 }
 
 // Unstated says which of a new version's terms the user has left open, where their values can't show that.
@@ -90,11 +92,15 @@ func (s *send) beginEdition(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	last := all[len(all)-1]
-	earlier := append([]delivery.ID{last.ID}, last.Earlier()...)
-	s.next = &edition{Version: statement.Version{Replaces: replaced.ID, Number: last.Number() + 1, Earlier: earlier[:min(len(earlier), statement.MaxEarlier)]}}
+	var earlier []delivery.ID
+	for _, version := range slices.Backward(all) {
+		earlier = append(earlier, version.ID)
+	}
+	number := max(all[len(all)-1].Number(), len(all)) + 1
+	s.next = &edition{Version: statement.Version{Replaces: replaced.ID, Number: number, Earlier: earlier[:min(len(earlier), statement.MaxEarlier)]}}
 	revoked := revokedSince(replaced, all)
 	if !s.inherits {
+		s.next.Pardoned = s.addressees().among(revoked)
 		return cmp.Or(s.checkNamed(replaced, revoked), s.checkChangesOnly(replaced))
 	}
 	heirs := s.heirsOf(ctx, replaced).except(revoked)
@@ -106,7 +112,24 @@ func (s *send) beginEdition(ctx context.Context) error {
 	}
 	s.next.Heirs = &heirs
 	s.address(heirs, s.strictestTerms(replaced, heirs.Links))
-	return s.checkChangesOnly(replaced)
+	return cmp.Or(s.checkChangesOnly(replaced), s.checkFormerDeputies(ctx, replaced, heirs))
+}
+
+// checkFormerDeputies keeps a deputy who has added herself from inheriting new packages after her removal.
+func (s *send) checkFormerDeputies(ctx context.Context, replaced *record.Record, heirs Addressees) error {
+	for _, heir := range heirs.people() {
+		if !slices.ContainsFunc(replaced.Lines(heir.id), func(line record.Recipient) bool { return line.AddedBy == heir.id }) {
+			continue
+		}
+		words, err := progress.Await(ctx, s.Progress, func() (map[identity.ID]record.Deputation, error) { return s.records.Deputations(ctx, s.Home.ID()) })
+		if err != nil {
+			return err
+		} else if words[heir.id].Removed {
+			her := Addressees{To: []identity.ID{heir.id}}
+			return fault.WithHint(fault.Usage.Errorf("your former deputy %s had added herself to delivery %s", her.describe(s.Home), replaced.ID.Short()), "name the new version's recipients with --to")
+		}
+	}
+	return nil
 }
 
 func (s *send) checkChangesOnly(replaced *record.Record) error {
@@ -147,10 +170,12 @@ func (s *send) checkNodesKnowVersions(ctx context.Context) error {
 	})
 }
 
-// revokedSince returns those who are revoked in replaced, or in a later version that has ended.
+// revokedSince returns those who are revoked in replaced, in a later version that has ended, or in one that was sent at the same time.
 func revokedSince(replaced *record.Record, all []*record.Record) (revoked Addressees) {
-	for _, version := range all[slices.Index(all, replaced):] {
-		revoked = revoked.with(allRevokedIn(version))
+	for _, version := range all {
+		if version.Number() >= replaced.Number() {
+			revoked = revoked.with(allRevokedIn(version))
+		}
 	}
 	return revoked
 }
@@ -250,9 +275,9 @@ func (r *run) declare(ctx context.Context) error {
 	return nil
 }
 
-// followRevocations comes just before the handoff. It revokes the heirs whom the earlier version has revoked since they were copied.
+// followRevocations comes just before the handoff. It revokes those whom the earlier version has revoked since the send began.
 func (r *run) followRevocations(ctx context.Context) error {
-	if e := r.attempt.Edition; e == nil || e.Heirs == nil || r.known != nil && r.known.Certificate != nil {
+	if r.attempt.Edition == nil || r.known != nil && r.known.Certificate != nil {
 		return nil
 	}
 	editor := r.editor()
@@ -260,7 +285,7 @@ func (r *run) followRevocations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gone := r.addressees().among(allRevokedIn(replaced))
+	gone := r.addressees().among(allRevokedIn(replaced)).except(r.attempt.Edition.Pardoned)
 	if gone.empty() {
 		return nil
 	}
