@@ -128,3 +128,44 @@ func TestTheChangesAreCountedFromAVersionThatWasSignedFor(t *testing.T) {
 		equal(s, "changes", fmt.Sprint(got.Since, got.Changed, got.Removed), fmt.Sprint(v1.Delivery, []string{frame(5), frame(9)}, []string{frame(20)}))
 	})
 }
+
+func TestAnUpdateNeverReplacesAFileThatTheSenderDidNotPutThere(t *testing.T) {
+	for _, how := range []string{"replaced again", "moved", "cut and added again", "signed elsewhere", "the one before signed elsewhere"} {
+		t.Run(how, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				v1, out, name := s.send("--to", "bob"), s.TempDir(), "030b.dpx"
+				mine := s.receive(s.bob, v1.id, out).Path
+				s.correct()
+				next := s.send("--replaces", v1.id)
+				ct.Fails(s, s.bob.Run(s.Context(), "receive", next.id, "--out", out), 5)
+				switch how {
+				case "replaced again":
+					s.send("--replaces", next.id)
+				case "moved":
+					out = s.TempDir()
+					ct.Check(s, os.Rename(mine, filepath.Join(out, "reel")))
+				case "cut and added again":
+					s.receive(s.bob, next.id, out, "--overwrite")
+					name = frame(20)
+					s.render(name)
+					next = s.send("--replaces", next.id)
+				case "signed elsewhere":
+					s.receive(s.bob, next.id, s.TempDir())
+				default:
+					s.receive(s.bob, next.id, s.TempDir())
+					next = s.send("--replaces", next.id)
+				}
+				own := filepath.Join(out, "reel", name)
+				s.write(own, "mine")
+				for range 2 {
+					ct.Fails(s, s.bob.Run(s.Context(), "receive", next.id, "--out", out, "--overwrite"), 5, name, "may be your own")
+				}
+				equal(s, "the user's file", string(ct.Must(os.ReadFile(own))(s)), "mine")
+				ct.Check(s, os.Remove(own))
+				s.receive(s.bob, next.id, out, "--overwrite")
+				s.write(own, "damaged")
+				s.receive(s.bob, next.id, out, "--overwrite")
+			})
+		})
+	}
+}

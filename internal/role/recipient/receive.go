@@ -276,6 +276,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	if r.filling != nil {
 		r.filling.meter.finish()
 	}
+	_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full home must not keep a package from its receipt
 	if err := r.removeCut(ctx); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"baton/internal/core/patch"
 	"baton/internal/core/record"
 	"baton/internal/files/dest"
+	"baton/internal/home"
 	"baton/internal/home/memo"
 	"baton/internal/system/buffer"
 	"baton/internal/system/progress"
@@ -56,7 +57,6 @@ func (s *session) warnIfReplaced() {
 
 // findEarlier sets r.earlier, in the order of [earlier.rank] and then the latest first.
 func (r *reception) findEarlier(ctx context.Context) error {
-	out, _ := os.Stat(r.Out) // it may not be there yet
 	for _, id := range r.record.Earlier() {
 		e := &earlier{listing: memo.Files(r.Home, id)}
 		if e.listing == nil {
@@ -76,12 +76,10 @@ func (r *reception) findEarlier(ctx context.Context) error {
 		if e.memo, err = memo.Open(r.Home, id); err != nil {
 			return err
 		}
-		e.record, e.signed = rec, me.State == record.Complete
+		e.record, e.signed, e.here = rec, me.State == record.Complete, r.arrivedHere(id)
 		e.inPlace = e.lookIn(r.Out) && e.listing.Name == r.pkg.listing.Name
 		for _, partial := range placesOf(r.Home, id).Folders() {
-			if around, err := os.Stat(filepath.Dir(partial)); err == nil && os.SameFile(around, out) {
-				e.here = true
-			} else {
+			if !r.isHere(partial) {
 				e.lookIn(filepath.Dir(partial))
 			}
 		}
@@ -93,7 +91,8 @@ func (r *reception) findEarlier(ctx context.Context) error {
 
 // rank is lower for a version that the user more likely has.
 func (e *earlier) rank() int {
-	return slices.Index([]bool{e.signed && e.here, e.signed, e.here, true}, true)
+	nowhereElse := e.inPlace && len(e.paths) == 1
+	return slices.Index([]bool{e.signed && e.here, e.signed && nowhereElse, e.signed, e.here, true}, true)
 }
 
 func (e *earlier) lookIn(folder string) (found bool) {
@@ -113,22 +112,54 @@ func (e *earlier) places(base delivery.ID) (_ patch.Map, related bool) {
 	return patch.Identity(e.listing.ContentBytes()), e.record.ID == base
 }
 
-// updateConsent returns the user's consent. In an update, that covers only the paths which an earlier
-// version has had: whatever has the name of a file that this version adds did not come from the sender.
+// updateConsent returns the user's consent. In an update, that covers only the paths which the sender has
+// put into that folder: whatever else has the name of one of this version's files is the user's own.
 func (r *reception) updateConsent() dest.Consent {
-	updated := func(e *earlier) bool { return e.here && e.inPlace }
-	if !r.Consent.Overwrite || r.me.State == record.Complete || r.record.Replaced() || !slices.ContainsFunc(r.earlier, updated) {
+	if !r.Consent.Overwrite || !slices.ContainsFunc(r.earlier, func(e *earlier) bool { return e.inPlace }) {
 		return r.Consent
 	}
 	var consent dest.Consent
-	for _, e := range r.earlier {
-		for i, at := range r.pkg.listing.Counterparts(e.listing) {
+	for _, files := range r.inFolder() {
+		for i, at := range r.pkg.listing.Counterparts(files) {
 			if at >= 0 {
 				consent.Replace = append(consent.Replace, i)
 			}
 		}
 	}
 	return consent
+}
+
+// inFolder returns the versions whose files may be in the destination: the latest earlier one that was received there and signed
+// for, and what has come there since. A folder that was moved or copied there is judged by [earlier.rank].
+func (r *reception) inFolder() (versions []*listing.Listing) {
+	for _, id := range append([]delivery.ID{r.Delivery}, r.record.Successors...) {
+		if files := memo.Files(r.Home, id); files != nil && r.arrivedHere(id) {
+			versions = append(versions, files)
+		}
+	}
+	likeliest := r.earlier[slices.IndexFunc(r.earlier, func(e *earlier) bool { return e.inPlace })]
+	for _, e := range r.earlier {
+		if e == likeliest || e.here && e.inPlace && (!likeliest.here || e.record.Number() >= likeliest.record.Number()) {
+			versions = append(versions, e.listing)
+		}
+	}
+	return versions
+}
+
+// arrivalsOf are those of [placesOf] where the files got their final names. A receive that was refused has none.
+func arrivalsOf(h *home.Home, id delivery.ID) home.Places {
+	return h.Places(memo.Kind, filepath.Join(id.String(), "arrived"))
+}
+
+func (r *reception) arrivedHere(id delivery.ID) bool {
+	return slices.ContainsFunc(arrivalsOf(r.Home, id).Folders(), r.isHere)
+}
+
+// isHere reports whether a receive's hidden folder is, or was, in the destination.
+func (r *reception) isHere(partial string) bool {
+	out, _ := os.Stat(r.Out) // it may not be there yet
+	around, err := os.Stat(filepath.Dir(partial))
+	return err == nil && os.SameFile(around, out)
 }
 
 // suggestUpdate helps one whose earlier version is in the way.
