@@ -80,7 +80,8 @@ func recipientOf(r account.Recipient) Recipient {
 	return Recipient{
 		ID: ID(r.ID), Name: r.Name, Member: r.Member, State: RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf), HasVersion: r.HasVersion,
+		Link: r.Link, Owner: ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, recipientOf),
+		HasVersion: r.HasVersion, HasDelivery: DeliveryID(r.HasDelivery),
 		Reason: Reason(r.Reason), ReasonText: r.ReasonText,
 		AddedBy: partyOf(r.AddedBy), RevokedBy: partyOf(r.RevokedBy),
 	}
@@ -90,7 +91,8 @@ func (r Recipient) internal() account.Recipient {
 	return account.Recipient{
 		ID: identity.ID(r.ID), Name: r.Name, Member: r.Member, State: record.RecipientState(r.State), Percent: r.Percent, Collected: r.Collected, Time: r.Time,
 		Revoked: r.Revoked, RevokedAt: r.RevokedAt, Added: r.Added, Standing: record.RecipientState(r.Standing), Stalled: r.Stalled, Withdrawn: r.Withdrawn,
-		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal), HasVersion: r.HasVersion,
+		Link: r.Link, Owner: identity.ID(r.Owner), LinkLapses: r.LinkLapses, Lapsed: r.Lapsed, Team: each(r.Team, Recipient.internal),
+		HasVersion: r.HasVersion, HasDelivery: deliveryID(r.HasDelivery),
 		Reason: statement.Cause(r.Reason), ReasonText: r.ReasonText,
 		AddedBy: r.AddedBy.internal(), RevokedBy: r.RevokedBy.internal(),
 	}

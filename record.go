@@ -74,8 +74,8 @@ func (s Status) Signed() (complete, named int) { return s.internal().Signed() }
 func (s Status) Unsigned() []Recipient { return each(s.internal().Unsigned(), recipientOf) }
 
 // Having returns those for whom a version is the latest that they have signed for.
-func (s Status) Having(version int) []Recipient {
-	return each(s.internal().Having(version), recipientOf)
+func (s Status) Having(version DeliveryID) []Recipient {
+	return each(s.internal().Having(deliveryID(version)), recipientOf)
 }
 
 // Arrived reports whether every recipient who is not revoked has signed, and there is one.
@@ -114,6 +114,8 @@ type Recipient struct {
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// HasVersion is the latest version of the package that it has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`
+	// HasDelivery is that version. Two corrections that were sent at once have one number.
+	HasDelivery DeliveryID `json:"has_delivery,omitzero"`
 
 	Link  bool        `json:"link,omitempty"`
 	Owner ID          `json:"owner,omitzero"` // the key that has used the link

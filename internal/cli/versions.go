@@ -51,7 +51,7 @@ func versionsText(s baton.Status) string {
 	}
 	return "\n" + output.Table(s.Versions, []string{"VERSION", "DELIVERY", "STATE", "LATEST SIGNED FOR BY"}, func(v baton.Edition) []string {
 		var names []string
-		for _, r := range s.Having(v.Version) {
+		for _, r := range s.Having(v.Delivery) {
 			names = append(names, person(r.Name, r.Member, r.ID))
 		}
 		return []string{fmt.Sprint(v.Version), v.Delivery.Short(), string(v.Standing), strings.Join(names, ", ")}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -22,9 +23,9 @@ func (c *Client) CheckVersions(ctx context.Context) error {
 
 // Series returns r and those other versions of its package that the user may read, the oldest first. more are later ones that r may not name yet.
 func (c *Client) Series(ctx context.Context, r *record.Record, more ...delivery.ID) ([]*record.Record, error) {
-	all, seen := []*record.Record{r}, map[delivery.ID]bool{r.ID: true, {}: true}
+	all, seen := []*record.Record{r}, map[delivery.ID]bool{r.ID: true}
 	for at := 0; at < len(all); at++ {
-		for _, id := range append(slices.Concat(all[at].Earlier(), more), all[at].ReplacedBy) {
+		for _, id := range slices.Concat(all[at].Earlier(), more, all[at].Successors) {
 			if seen[id] {
 				continue
 			}
@@ -37,6 +38,8 @@ func (c *Client) Series(ctx context.Context, r *record.Record, more ...delivery.
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b *record.Record) int { return a.Number() - b.Number() })
+	slices.SortStableFunc(all, func(a, b *record.Record) int { // two that were sent at once have one number
+		return cmp.Or(a.Number()-b.Number(), cmp.Compare(a.Admitted.Time, b.Admitted.Time))
+	})
 	return all, nil
 }

@@ -72,12 +72,12 @@ func (s *Status) noteSigner(signer Recipient, version Status, number int) {
 	for _, lines := range [][]Recipient{s.Recipients, s.Others} {
 		for i := range lines {
 			if lines[i].isHouseOf(signer, !s.revokes(signer.ID) && !version.revokes(lines[i].ID)) {
-				lines[i].HasVersion, named = number, true
+				lines[i].HasVersion, lines[i].HasDelivery, named = number, version.Delivery, true
 			}
 		}
 	}
 	if !named && !s.Partial {
-		signer.HasVersion = number
+		signer.HasVersion, signer.HasDelivery = number, version.Delivery
 		s.Others = append(s.Others, signer)
 	}
 }
@@ -99,6 +99,6 @@ func (r Recipient) isHouseOf(signer Recipient, trusted bool) bool {
 }
 
 // Having returns those for whom a version is the latest that they have signed for.
-func (s Status) Having(version int) []Recipient {
-	return slices.DeleteFunc(slices.Concat(s.Recipients, s.Others), func(r Recipient) bool { return r.HasVersion != version })
+func (s Status) Having(version delivery.ID) []Recipient {
+	return slices.DeleteFunc(slices.Concat(s.Recipients, s.Others), func(r Recipient) bool { return r.HasDelivery != version })
 }

@@ -45,7 +45,7 @@ function replacedNotice(d, box) {
 
 export function versionsCard(d, box) {
   if (!(d.versions?.length > 1)) return null;
-  const having = (v) => [...d.recipients, ...(d.others ?? [])].filter((r) => r.has_version === v.version).map((r) => (r.id === me.id ? "You" : called(r)));
+  const having = (v) => [...d.recipients, ...(d.others ?? [])].filter((r) => r.has_delivery === v.delivery).map((r) => (r.id === me.id ? "You" : called(r)));
   const row = (v) => h("tr",
     h("td", v.delivery === d.delivery ? `Version ${v.version}, this one` : h("a", { href: `#/${box}/${v.delivery}` }, `Version ${v.version}`),
       (v.standing === "cancelled" || v.standing === "expired") && [" ", badge("quiet", v.standing === "cancelled" ? "Cancelled" : "Expired")]),
