@@ -35,7 +35,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	dir := ct.Must(os.MkdirTemp("", "baton-faults-"))(t)
 	report := judged(t, ct.Lab(t), "faults", "--baton", baton, "--dir", dir, "--seed", "1", "--runs", "2", "--deliveries", "8", "--for", "10s", "--scenes", "none")
 	ct.Check(t, os.RemoveAll(dir)) // a failure leaves the history and the logs
-	if report.Counts[checker.LiveFaults] == 0 || report.Counts[checker.Striped] == 0 || report.Counts[checker.Raced] == 0 || report.Counts[checker.Restricted] == 0 || report.Counts[checker.Requested] == 0 {
+	if report.Counts[checker.LiveFaults] == 0 || report.Counts[checker.Striped] == 0 || report.Counts[checker.Raced] == 0 || report.Counts[checker.Restricted] == 0 || report.Counts[checker.Requested] == 0 ||
+		report.Counts[checker.Corrected] == 0 {
 		t.Errorf("the runs tried too little: %v", report.Counts)
 	}
 }

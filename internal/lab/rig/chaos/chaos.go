@@ -85,9 +85,9 @@ type lab struct {
 
 	relays, records []*machine
 	gateways        []*machine
-	users           []*cluster.User
-	links           *links // nil without the rights
-	downloads       *disk  // the recipients' disk; nil without the rights
+	users, studio   []*cluster.User // see [load.Config]
+	links           *links          // nil without the rights
+	downloads       *disk           // the recipients' disk; nil without the rights
 	clientClock     *Clock
 	load            *load.Run // the latest of loads
 	loads           []*load.Run
@@ -164,6 +164,10 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 		return err
 	}
 	names := []string{"ana", "bo", "cy", "di", "ed", "flo"}
+	users := len(names)
+	for i := 0; i < load.StudioSize && !l.staged(); i++ {
+		names = append(names, fmt.Sprint("studio", i))
+	}
 	made, err := cluster.Start(ctx, cluster.Options{
 		Binary: l.Baton, Dir: l.netDir(), Relays: l.shape.relays, Records: l.shape.records,
 		Users: names, Capacity: l.capacity, TimeScale: l.timeScale, OutboundOnly: l.homeRelays(), Gateways: l.gatewayAddrs(),
@@ -182,6 +186,7 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 		user.Env = l.clientClock.env()
 		l.users = append(l.users, user)
 	}
+	l.users, l.studio = l.users[:users], l.users[users:]
 	for _, node := range made.Nodes() {
 		m, err := l.newMachine(ctx, node)
 		if err != nil {
@@ -283,7 +288,7 @@ func (l *lab) newLoad(traffic load.Traffic, restriction load.Restriction, calm <
 		return err
 	}
 	l.load, err = load.New(load.Config{
-		Traffic: traffic, Homes: l.users, Lab: l.Lab, Dir: sources, Out: filepath.Join(l.work, "downloads"), Guests: front.HomesDir(l.netDir()),
+		Traffic: traffic, Homes: l.users, Studio: l.studio, Lab: l.Lab, Dir: sources, Out: filepath.Join(l.work, "downloads"), Guests: front.HomesDir(l.netDir()),
 		Start: time.Now(), Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.succeeded, Calm: calm, Restriction: restriction,
 	})
 	l.loads = append(l.loads, l.load)

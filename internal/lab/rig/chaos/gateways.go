@@ -24,7 +24,7 @@ func (l *lab) shutUsersIn() (release func()) {
 	proxy := farlink.Open(farlink.Shape{}, func(addr string) bool {
 		return slices.ContainsFunc(l.gateways, func(m *machine) bool { return m.addr == addr })
 	})
-	for _, user := range l.users {
+	for _, user := range slices.Concat(l.users, l.studio) {
 		user.Env = append(user.Env, proxy.Env()...)
 	}
 	return proxy.Close

@@ -39,6 +39,7 @@ const (
 	Untold    Rule = "untold"     // a hook or a verdict never told what was so
 	Grudge    Rule = "grudge"     // after the faults a command went on waiting, and a rerun finished
 	Revoked   Rule = "revoked"    // a recipient got a package after being revoked
+	Deputy    Rule = "deputy"     // a deputy's edit took effect after her removal
 	Privacy   Rule = "privacy"    // a recipient was shown another
 	Link      Rule = "link"       // a link served two homes, or the record shows another owner; an upload link gave two deliveries, or one once revoked
 	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
@@ -74,6 +75,7 @@ const (
 	Restricted = "deliveries handed off with a restriction"
 	Raced      = "links refused to a second home"
 	Requested  = "deliveries handed off by upload links"
+	Corrected  = "corrections sent and managed by a deputy"
 	LiveFaults = "faults on nodes with live work"
 	Punched    = "MB sent on punched connections"
 )
@@ -125,6 +127,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkRestriction(d)
 	}
 	c.checkRequests()
+	c.checkDesks()
 	c.checkNodes()
 	c.checkEpochs()
 	return c.Report
@@ -149,7 +152,7 @@ type command struct {
 }
 
 func (c command) String() string {
-	verb := c.Verb
+	verb := cmp.Or(string(c.Step), c.Verb)
 	if c.Way != history.ByCommand {
 		verb += " (" + c.Way + ")"
 	}

@@ -84,6 +84,8 @@ func (c *checker) allowed(cmd command) bool {
 		return cmd.Signal != ""
 	case cmd.Code == exitInterrupted:
 		return cmd.Signal == history.Interrupted
+	case cmd.Desk != "":
+		return cmd.allowedAtDesk()
 	case cmd.aboutRequest():
 		return cmd.allowedForRequest()
 	case cmd.Code == exitLater && d != nil && c.splitsVote(d, cmd):

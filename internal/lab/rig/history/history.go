@@ -130,6 +130,10 @@ type Command struct {
 	Code     int    `json:"code"`
 	Stderr   string `json:"stderr,omitempty"` // its end
 
+	// Desk names the story of which it is a Step, if it is one.
+	Desk string `json:"desk,omitempty"`
+	Step Step   `json:"step,omitempty"`
+
 	Results []Result `json:"results,omitempty"` // the lines of its output
 	// Tree is the hash of what stood under the final name after a receive, if anything did.
 	Tree string `json:"tree,omitempty"`
@@ -180,6 +184,12 @@ type Result struct {
 	Holders     []Holder    `json:"holders,omitempty"`
 	Links       []Link      `json:"links,omitempty"`
 	HeldOnlyOn  Holders     `json:"held_only_on,omitzero"`
+	BorrowsFrom string      `json:"borrows_from,omitempty"`
+
+	// Event, By and Whom are those of a line of the log.
+	Event string `json:"event,omitempty"`
+	By    string `json:"by,omitempty"`
+	Whom  string `json:"recipient,omitempty"`
 
 	// Link and Closing are those of an upload link.
 	Link    string `json:"link,omitempty"`
@@ -220,6 +230,8 @@ type Recipient struct {
 	Collected bool   `json:"key_collected,omitempty"`
 	Revoked   bool   `json:"revoked,omitempty"`
 	Time      string `json:"time,omitempty"`
+	// HasVersion is the latest version that it has signed for.
+	HasVersion int `json:"has_version,omitempty"`
 }
 
 // Kept is what stood under a received package's name after its disk lost power.

@@ -23,6 +23,7 @@ import (
 type Config struct {
 	Traffic
 	Homes    []*cluster.User // the users who run here
+	Studio   []*cluster.User // none, or [StudioSize] more, who send corrections and have deputies
 	Lab      string          // the batonlab program, which sends in small stripes
 	Dir, Out string          // for the sources, and for what is received
 	Guests   string          // for the homes that links make; Dir if empty
@@ -131,6 +132,10 @@ func (r *Run) Play(ctx context.Context) {
 		for i := range requestsARun {
 			r.work.Go(func() { r.request(ctx, i) })
 		}
+	}
+	if len(r.Studio) > 0 && !r.Overloaded {
+		r.work.Go(func() { r.playDesk(ctx, 0) })
+		r.work.Go(func() { r.playDesk(ctx, 1) })
 	}
 	for user := range r.homes {
 		r.work.Go(func() { r.watchInbox(ctx, user) })

@@ -1,0 +1,128 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"baton/internal/lab/rig/history"
+)
+
+// A desk has the last run of each of its steps.
+type desk map[history.Step]command
+
+func (d desk) did(step history.Step) bool { return d[step].Command != nil && d[step].Code == 0 }
+
+func (d desk) result(step history.Step) (first history.Result) {
+	if d.did(step) && len(d[step].Results) > 0 {
+		return d[step].Results[0]
+	}
+	return first
+}
+
+// line returns what the status of a step says of a house.
+func (d desk) line(step history.Step, house string) (none history.Recipient) {
+	for _, line := range d.result(step).Recipients {
+		if line.ID == house {
+			return line
+		}
+	}
+	return none
+}
+
+// allowedAtDesk leaves it to [checker.checkDesk] whether a refusal had a cause.
+func (c command) allowedAtDesk() bool {
+	mayBeRefused := []history.Step{history.RevokeLate, history.CancelTooLate, history.FetchLeaked, history.FetchLate}
+	return c.Code == exitLater && c.mayGiveUp() || c.Code == exitNotFound && slices.Contains(mayBeRefused, c.Step)
+}
+
+func (c *checker) checkDesks() {
+	desks := map[string]desk{}
+	for _, cmd := range c.commands {
+		if cmd.Desk == "" {
+			continue
+		} else if desks[cmd.Desk] == nil {
+			desks[cmd.Desk] = desk{}
+		}
+		desks[cmd.Desk][cmd.Step] = cmd
+	}
+	for name, d := range desks {
+		if !d.did(history.ReadLog) {
+			c.broke(Hang, "the story of %s never came to its end", name)
+			continue
+		}
+		if c.Counts[Corrected]++; d.result(history.SendCorrection).BorrowsFrom != "" {
+			c.Counts["corrections that borrow"]++
+		}
+		c.checkDesk(d)
+		c.checkDismissal(d)
+		c.checkLog(d)
+	}
+}
+
+// checkDesk wants each house to have the bytes and the version that are its due.
+func (c *checker) checkDesk(d desk) {
+	for fetch, send := range map[history.Step]history.Step{
+		history.FetchMaster: history.SendMaster, history.Update: history.SendCorrection,
+		history.FetchNewcomer: history.SendCorrection, history.FetchLate: history.SendCorrection,
+	} {
+		if d.did(fetch) && d[fetch].Tree != d[send].Tree {
+			c.broke(WrongByte, "%s got other files than were sent", d[fetch])
+		}
+		if has := d.line(history.LookLast, d[fetch].User).HasVersion; send == history.SendCorrection && d.did(fetch) != (has == 2) {
+			c.broke(Standing, "%s exited with %d, and its house is said to have version %d", d[fetch], d[fetch].Code, has)
+		}
+	}
+	if leaked := d[history.FetchLeaked]; leaked.Code == 0 || leaked.Tree != "" {
+		c.broke(Revoked, "%s got the correction of a master from which it was revoked", leaked)
+	}
+	switch late := d[history.FetchLate]; {
+	case !d.line(history.LookLast, late.User).Revoked:
+		if late.Code != 0 {
+			c.broke(Lost, "%s was refused, and is not revoked: %s", late, late.Stderr)
+		}
+	case late.Code == 0 || late.Tree != "":
+		c.broke(Revoked, "%s got a correction from which it was revoked", late)
+	}
+}
+
+// checkDismissal wants the deputy's last edit to be in effect before her removal has ended, or never.
+func (c *checker) checkDismissal(d desk) {
+	raced := d[history.RevokeLate]
+	then, last := d.line(history.LookAfterDismissal, raced.Target).Revoked, d.line(history.LookLast, raced.Target).Revoked
+	switch {
+	case then != last:
+		c.broke(Deputy, "the effect of %s changed after %s", raced, d[history.Dismiss])
+	case raced.Code == 0 && !last:
+		c.broke(Edit, "%s had no effect", raced)
+	case !last:
+		c.Counts["deputies' edits stopped by their removal"]++
+	}
+	if d.did(history.CancelTooLate) || d.result(history.LookLast).State == "cancelled" {
+		c.broke(Deputy, "%s was not refused", d[history.CancelTooLate])
+	}
+}
+
+// checkLog wants exactly the deputy's edits, her removal and the receipts in the correction's log.
+func (c *checker) checkLog(d desk) {
+	deputy := d[history.AddNewcomer].User
+	deed := func(event, by, whom string) string { return fmt.Sprintf("%s by %.10s of %.10s", event, by, whom) }
+	want := []string{deed("added", deputy, d[history.AddNewcomer].Target), deed("deputy_removed", d[history.Dismiss].User, deputy)}
+	if late := d[history.RevokeLate].Target; d.line(history.LookLast, late).Revoked {
+		want = append(want, deed("revoked", deputy, late))
+	}
+	for _, fetch := range []history.Step{history.Update, history.FetchNewcomer, history.FetchLate} {
+		if d.did(fetch) {
+			want = append(want, deed("signed", d[fetch].User, ""))
+		}
+	}
+	var got []string
+	for _, line := range d[history.ReadLog].Results {
+		if line.By == deputy || line.Event == "signed" || line.Event == "deputy_removed" {
+			got = append(got, deed(line.Event, line.By, line.Whom))
+		}
+	}
+	slices.Sort(got)
+	if slices.Sort(want); !slices.Equal(got, want) {
+		c.broke(Record, "%s lists %q, where %q happened", d[history.ReadLog], got, want)
+	}
+}
