@@ -23,6 +23,8 @@ type Consent struct {
 	Overwrite bool  // any file or link that is in the way may be replaced
 	Replace   []int // these entries may, by their index in the listing
 	AddBeside bool  // the package may join a folder that has other files; the two above imply it
+	// Update says that an earlier version is there, so that most files of the right size will stay.
+	Update bool
 }
 
 func (c Consent) sorted() Consent {

@@ -119,6 +119,16 @@ func TestSpace(t *testing.T) {
 	expect(t, out, p.files)
 }
 
+func TestAnUpdateNeedsNoRoomForTheFilesThatStay(t *testing.T) {
+	stays, out := noise(1<<20), t.TempDir()
+	treetest.Write(t, out, files{"film/stays": stays, "film/changes": "old"})
+	p, little := pack(t, files{"film/stays": stays, "film/changes": "longer"}), small{free: usage{8192, 9}}
+	_, err := open(t.Context(), out, p.listing, Options{Consent: Consent{Overwrite: true}}, little)
+	refused(t, err, "not enough space")
+	p.mustReceive(t, out, Options{Consent: Consent{Overwrite: true, Update: true}}, little)
+	expect(t, out, p.files)
+}
+
 // share rounds times to two seconds.
 type share struct{ spy }
 

@@ -190,7 +190,8 @@ var errNotEnough = errors.New("not enough")
 func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || isFull(err) }
 
 // checkSpace counts each file in whole blocks and at its full length, since
-// holes are written out. One that is in place counts only if it may be replaced.
+// holes are written out. One that is in place counts only if it may be replaced, and
+// not in an update, where three new frames would then need room for the whole master.
 func (s *stage) checkSpace(kept usage) error {
 	free, err := s.volume.space(s.area.dirPath)
 	if err != nil || free.totalBytes == 0 {
@@ -200,7 +201,7 @@ func (s *stage) checkSpace(kept usage) error {
 	block := min(max(free.blockBytes, 1), maxBlockBytes)
 	need := usage{-kept.bytes, -kept.files}
 	for i := range s.listing.Entries {
-		if e := &s.listing.Entries[i]; s.only.Has(i) && e.Kind != listing.Folder && (!s.borrows(i) || s.consent.replaces(i)) {
+		if e := &s.listing.Entries[i]; s.only.Has(i) && e.Kind != listing.Folder && (!s.borrows(i) || s.consent.replaces(i) && !s.consent.Update) {
 			need.bytes += (e.Size + block - 1) / block * block
 			need.files++
 		}

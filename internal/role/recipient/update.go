@@ -118,7 +118,7 @@ func (r *reception) updateConsent() dest.Consent {
 	if !r.Consent.Overwrite || !slices.ContainsFunc(r.earlier, func(e *earlier) bool { return e.inPlace }) {
 		return r.Consent
 	}
-	var consent dest.Consent
+	consent := dest.Consent{Update: true}
 	for _, files := range r.inFolder() {
 		for i, at := range r.pkg.listing.Counterparts(files) {
 			if at >= 0 {
