@@ -85,7 +85,7 @@ func (c *checker) allowed(cmd command) bool {
 	case cmd.Code == exitInterrupted:
 		return cmd.Signal == history.Interrupted
 	case cmd.Desk != "":
-		return cmd.allowedAtDesk()
+		return c.allowedAtDesk(cmd)
 	case cmd.aboutRequest():
 		return cmd.allowedForRequest()
 	case cmd.Code == exitLater && d != nil && c.splitsVote(d, cmd):

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"baton/internal/lab/rig/history"
 )
@@ -30,9 +31,22 @@ func (d desk) line(step history.Step, house string) (none history.Recipient) {
 }
 
 // allowedAtDesk leaves it to [checker.checkDesk] whether a refusal had a cause.
-func (c command) allowedAtDesk() bool {
-	mayBeRefused := []history.Step{history.RevokeLate, history.CancelTooLate, history.FetchLeaked, history.FetchLate}
-	return c.Code == exitLater && c.mayGiveUp() || c.Code == exitNotFound && slices.Contains(mayBeRefused, c.Step)
+func (c *checker) allowedAtDesk(cmd command) bool {
+	struck := slices.ContainsFunc(c.faultsIn(cmd.span), func(f fault) bool { return !isRelay(f.Nodes[0]) })
+	split := cmd.Code == exitLater && struck && strings.Contains(cmd.Stderr, "the record nodes are split")
+	switch cmd.Step {
+	case history.SendCorrection, history.Dismiss: // which race with a release, and with an edit
+		return split
+	case history.EndMaster: // the run that was killed may have ended it
+		return split || cmd.Code == exitOther && slices.ContainsFunc(c.commands, func(earlier command) bool {
+			return earlier.Desk == cmd.Desk && earlier.Step == cmd.Step && earlier.start.Before(cmd.start)
+		})
+	case history.RevokeLate: // the removal may come before her read, or before her vote
+		return slices.Contains([]int{exitNotFound, exitOther}, cmd.Code) || split
+	case history.CancelTooLate, history.FetchLeaked, history.FetchLate:
+		return cmd.Code == exitNotFound
+	}
+	return cmd.Code == exitLater && (cmd.mayGiveUp() || cmd.Step == history.ReadLog && c.hindered(cmd))
 }
 
 func (c *checker) checkDesks() {
