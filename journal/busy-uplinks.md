@@ -36,4 +36,65 @@ The reachable uplinks should be 74% busy in the rush.
 
 ## The first run collapsed
 
-285 of the 300 sends hung, because relays ran out of connections. So the question stands. The second run has the same program with only the mends of that, which the model does not reach, and so the same prediction.
+It had 36 machines with 164 cores. **285 of the 300 sends never ended**, while the reachable uplinks were at most 30% busy. Senders logged 613,000 times that a relay had fallen out, mostly because it had closed a connection.
+
+The relays had run out of connections, and the model had no limit on those. In so small a network every sender keeps one to every relay, and those to outbound-only relays take a place on a middle relay too. The steps were:
+
+1. A relay with over 320 idle connections closed the oldest. Those included splices, and the connections on which senders wait for news of their lots.
+2. A sender dialled again at once, which pushed out another sender. After two closings it took the holder for down.
+3. It began after five seconds, on 13 outbound-only relays. They had joined first, and had drawn their middle relays among the first few reachable ones.
+4. At about 165 transfers, handshakes began to fail too. Holders could no longer copy from each other, and senders moved lots until every relay had its share. Since no send ended, the load only grew.
+
+The rig made it come sooner: a machine's hosts share an address, and the last quarter of a relay's 1,024 connections is closed to an address that has 16.
+
+### The mends
+
+To repeat it on one machine, trial builds had lower limits. Each row below is one run on a busy machine, with 60 relays and sends of a minute at 1 or 2 Mbit/s.
+
+| Senders; limit; idle ones allowed | Build | Median stretch | Holders taken for down after a closing |
+|---|---|---|---|
+| 30; 1,024; 320 | before | 1.14 | 0 |
+| 30; 128; 40 | before | 1.32 | 6,400 |
+| 30; 128; 40 | the relays' two mends | 1.31 | 6,200 |
+| 30; 220; 40 | the relays' two mends | 1.15 | 105 |
+| 80; 200; 64 | the release b613c1b | 79 of 80 had not ended after 200 s | 20,600 |
+| 80; 200; 64 | the relays' two mends | none had ended | 25,600 |
+| 80; 200; 64 | **those, and senders that back off** | 2.11, and all ended | 1,700 |
+
+- **Relays keep the connections on which callers wait for news.** Closing one frees nothing, since it is replaced at once. At the limit a spare one goes first, but only among equally heavy addresses and keys. Otherwise one caller's splices could push out everybody's idle connections.
+- **Middle relays are drawn again when the roster has doubled.** Leaving a middle relay that the roster shows as crowded would let colluders drive relays away from honest ones.
+- **A sender halves its connections** when over an eighth of its holders, and over eight, have each hung up twice within 30 s. The holders then take turns, as they do behind [a small router](bugs/few-connections.md). One closing does not count, since a restart or a short outage causes that.
+
+I had expected the first two to be enough. They put the trouble off, but at the limit only callers that ask for less can end it. Their gains were not measured apart.
+A higher limit was not tried, since relays are already over their memory there.
+
+The model can now limit a node's callers, and `TestSendsEndAmongRelaysThatAreShortOfConnections` uses that. Without the senders' rule, 18 and 19 of its 20 sends hang on two seeds. The workloads don't set the limit, because the model does not count splices against it.
+
+## The second run
+
+It had the same workload, seed and number of machines, and the same program but for these mends. So the prediction stood. [Performance](../docs/performance.md#300-senders-on-60-relays) has the figures.
+
+All 300 sends ended. In the first three minutes, closings made holders fall out about 600 times a minute, against 5,400 to 8,100. From the peak on the relays were at their limit again, and long sends took twice their need.
+The send of 20 GB had put 96% after about four minutes, and needed six more for the rest.
+
+**So the question is still open.** The crowd came late, when the uplinks were half busy. Its receives took 1.017 to 1.056, where 1.019 to 1.033 were predicted for the peak.
+More machines would not lift the relays' limit, so there was no third run. These are the next steps:
+
+- A slow send of a small package should use fewer holders, so that it needs fewer connections.
+- Relays should back off among themselves. With 30 senders on one machine, about two thirds of a relay's inbound sockets came from other relays.
+- The model should count splices, and give every relay the true limit.
+- A run with a third of the senders would answer the question about uplinks alone.
+
+## A slow status
+
+In a rush among 400 relays, `status` took 45 s for a delivery with 294 holders. One of its sample had just vanished, so it asked them all.
+The window of calls timed a holder's audit and its fetch together. From far away their round trips looked like a full link, so the window stayed at eight.
+
+| `custody` of 80 holders, in fake time | 250 ms | 400 ms | 600 ms | 250 ms and 2 Mbit/s |
+|---|---|---|---|---|
+| Before | 7.1 s | 26.0 s | 38.8 s | 15.7 s |
+| Each call waits for a place of its own | 4.9 s | 7.7 s | 11.5 s | 11.8 s |
+| **One place, and each call is timed by itself** | 7.1 s | 11.3 s | 16.9 s | 11.6 s |
+
+The quicker design lost. Its fetches queue behind all audits, so a search of a large roster would end before any holder that it found had been counted.
+On real processes that `status` then took 21 s and 15 s, on a busy machine. That is still over the promise of 15 s.

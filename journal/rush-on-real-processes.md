@@ -25,20 +25,34 @@ The prediction was committed before the run. On seed 7401 it gave the send 1.090
 
 **The send agrees. The receives are 0.010 slower on average, and three of the six miss the aim**, by up to 0.004. The model's median is 1.010 on three other seeds too, so its own noise does not explain that.
 
-The gap is 1.6 s. Extra bytes explain 0.3 s. Every link was full in its median second, so the rest is idle time in a minority of the seconds. Whether that lies at the start, the faults or the end was not recorded, so neither model nor engine was changed.
-If it comes once, it is 0.001 of half an hour. The next step is to keep each link's count for every second, and to run once without faults.
+The gap is 1.6 s. Extra bytes explain 0.3 s. Every link was full in its median second, so the rest is idle time in a minority of the seconds. That run did not record where it lies.
+If it comes once, it is 0.001 of half an hour.
 
 - Recipients got 19 to 28% of their bytes through punched holes. Without any punch the model gives 1.010 and 1.014, so failed punches would not explain the gap.
 - `rush-24`, with transfers of 41 s, had a send of 1.101 against 1.094 modelled, and a worst receive of 1.028 against 1.024, on a busy machine. So the gap is not just a program's start.
-- A record node peaked at 625 MB. Relays logged "a record node refuses this relay" 17 times, and the reasons were not kept. Neither was looked into.
+- A record node peaked at 625 MB. Relays logged "a record node refuses this relay" 17 times, and the reasons were not kept.
 - Starting the network takes 203 s, most of it before any node runs.
 
-## What only more machines can answer
+## Looking for the gap
 
-A send to 640 holders needs no cluster: one machine showed it, at 56% of its cores.
+The rig now keeps each link's count for every second. No quiet machine was free for 1,500 relays, so a copy ran on a busy one, with 400 relays and 1 GB. It has the same rates and faults.
 
-One question remains. **Do real flows share nearly full uplinks as modelled ones do, at true rates?** The figures of 200 and 400 Gbit/s rest on that, and here the reachable uplinks were only 9% busy.
-One machine can still try it at low rates, with fewer or slower relays, and should do so first. It can't try true rates: 1.2 Gbit/s took half of its cores, with the lab's links and the idle relays.
+| Receives of 41 s | Real | Modelled |
+|---|---|---|
+| 100 named, and two come | 1.030, 1.030 | 1.056, 1.058 |
+| 400 named, and three come | 1.044, 1.046, 1.053 | 1.024, 1.030, 1.038 |
 
-The smallest cluster for that has one recipient's share of a crowd: 16 relays, half of them outbound-only, for each 1 Gbit/s. Four recipients are about the fewest that compete. That makes 64 relays, plain TCP to fill 60% of their reachable uplink, and 20 GB for transfers of nearly three minutes.
-About 12 Gbit/s would then flow. By estimate that needs 18 machines of 8 cores on their own network, six in each region: four for the users, and 14 for the relays, the record nodes and the plain traffic. The rig has no such plain load yet.
+Both average 1.041, so **the gap did not show at this size, and its cause is still unknown**. Single receives differ by up to 1.2 s either way. Neither model nor engine was changed.
+
+- The real links were idle for 0.1 to 0.4 s at the start, at most 0.1 s in the middle, and 0.8 to 1.2 s at the end. The faults cost nothing, and nothing grows with the transfer's length.
+- In a third run, the end had 0.02 s for syncing, 0.16 s for the receipt and 0.03 s for the exit. The rest was the wait for the last pieces.
+- I suspected the large record. But on loopback a receive takes 0.1 s, whether 6 or 400 are named. A send does pay: it takes 0.3 s with 6, and 2.9 s with 400.
+
+## The record nodes
+
+A record node's memory peaks while all relays join at once. Among 400, the largest had 4,200 goroutines and 218 MB of Go's memory then, and a profile of the heap showed mostly connections' buffers. Another fell from 120 MB to 76 within four minutes.
+The peak of 625 MB among 1,500 relays is in proportion to that.
+
+No relay was refused in those three runs. In [the runs on many machines](busy-uplinks.md), every such line came from a record node's dial-back that an overloaded relay had dropped. The 17 may have been failed dial-backs too, but that is a guess.
+
+Here the reachable uplinks were only 9% busy. [Nearly full uplinks](busy-uplinks.md) have an entry of their own.

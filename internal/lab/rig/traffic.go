@@ -7,6 +7,7 @@ import (
 
 // Traffic is the bytes that crossed a user's link in each second of a transfer, in the package's
 // direction. They include headers and what TCP sent again. The last second is only a part of one.
+// On the machines' own network, a recipient's also include what its link then drops.
 type Traffic []int64
 
 // watchLink follows t's link until the result is called.
