@@ -126,6 +126,7 @@ These are gone, but their lessons shaped the present one.
 
 - [record](record.md): a leaderless set of statements that no author can flood.
 - [release-votes](release-votes.md): why a release never deletes promised data.
+- [lease](lease.md): a download holds the data for 30 minutes, in place of guesses about who else is downloading.
 - [stamps](stamps.md): record nodes date receipts and time the terms.
 - [slices](slices.md): a recipient sees only its own part.
 - [barred-keys](barred-keys.md): how nodes refuse revoked and withdrawn keys.

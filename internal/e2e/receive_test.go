@@ -328,30 +328,30 @@ func TestReceiveOnlySomeFiles(t *testing.T) {
 
 func TestReceiveAgainChecksWhatIsThere(t *testing.T) {
 	t.Parallel()
-	c := ct.Start(t, cluster.Options{})
-	kept := sendParcel(t, c, 20, 40_000_000, "--keep", "1h")
-	kept.arrives()
-	if again := kept.arrives(); again.ReceivedBytes > 1<<20 {
-		t.Errorf("a rerun fetched %d bytes", again.ReceivedBytes)
-	}
-	file := largestFile(t, kept.path)
-	invertByte(t, file, 1<<20)
-	ct.Fails(t, kept.start().Wait(), 5, filepath.Base(file))
-	kept.arrives("--overwrite")
+	ct.InFakeTime(t, func(t *testing.T) {
+		c := ct.Start(t, cluster.Options{})
+		kept := sendParcel(t, c, 20, 40_000_000, "--keep", "1h")
+		kept.arrives()
+		if again := kept.arrives(); again.ReceivedBytes > 1<<20 {
+			t.Errorf("a rerun fetched %d bytes", again.ReceivedBytes)
+		}
+		file := largestFile(t, kept.path)
+		invertByte(t, file, 1<<20)
+		ct.Fails(t, kept.start().Wait(), 5, filepath.Base(file))
+		kept.arrives("--overwrite")
 
-	released := sendParcel(t, c, 20, 40_000_000)
-	released.arrives()
-	ct.Eventually(t, time.Minute, func() error {
-		return ct.Want("released", ct.Must(released.bob.Status(t.Context(), released.id))(t).Released, true)
+		released := sendParcel(t, c, 20, 40_000_000)
+		released.arrives()
+		ct.AwaitRelease(t, released.bob, released.id)
+		released.arrives()
+		file = largestFile(t, released.path)
+		invertByte(t, file, 1<<20)
+		run := released.bob.Run(t.Context(), "check", released.id, released.path)
+		ct.Fails(t, run, 4, filepath.Base(file))
+		released.out = t.TempDir()
+		ct.Fails(t, released.start().Wait(), 3, "deleted")
+		ct.Check(t, ct.Want("entries left behind", len(ct.Must(os.ReadDir(released.out))(t)), 0))
 	})
-	released.arrives()
-	file = largestFile(t, released.path)
-	invertByte(t, file, 1<<20)
-	run := released.bob.Run(t.Context(), "check", released.id, released.path)
-	ct.Fails(t, run, 4, filepath.Base(file))
-	released.out = t.TempDir()
-	ct.Fails(t, released.start().Wait(), 3, "deleted")
-	ct.Check(t, ct.Want("entries left behind", len(ct.Must(os.ReadDir(released.out))(t)), 0))
 }
 
 func TestCancelEndsARunningReceive(t *testing.T) {

@@ -45,11 +45,11 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | A11, A12 | [`receive --mhl` waited for holders with no hold on the release](hash-list-wait-gets-no-overtime.md) | mended | none |
 | A11 | [The last holder refused the recipient, to keep its limit for a handing on that could not happen](last-holder-saves-its-limit.md) | mended | recipients can use up the reserve of a relay whose drain has stood still for 24 minutes |
 | A11 | [A relay with a monthly limit served nothing once its disk took no writes](limit-stops-serving.md) | mended | a restart forgets the traffic since the disk failed, so restarts on a failed disk can pass the limit; a stalled disk holds traffic up once, for 3 s |
-| A12 (a lead) | [New record nodes forgot that a key receives in two homes](new-nodes-forget-two-homes.md) | mended | one optional field in a merge. A node that starts fetches each such live delivery from every peer, and a new one holds it for 30 minutes |
+| A12 (a lead) | [New record nodes forgot that a key receives in two homes](new-nodes-forget-two-homes.md) | mended | by [a lease](../lease.md), the data goes up to 30 minutes after the last download |
 | A12 | [A receive got no overtime until data came](no-overtime-before-the-first-byte.md) | mended | a delivery that waits for its turn shows as `receiving`, and takes a read and a write of its record every 10 minutes. A receive that is refused within 30 minutes of the release can delay that by 30 minutes |
-| A12 | [A receive by hand ended the overtime in a long queue](long-queue-loses-overtime.md) | mended | while over 16 deliveries wait in one watch or page, any receipt from that home takes one more statement, and can delay its release by 30 minutes |
+| A12 | [A receive by hand ended the overtime in a long queue](long-queue-loses-overtime.md) | mended | by [a lease](../lease.md), the data goes up to 30 minutes after the last download |
 | A12 | [A merge that waited for its turn got no overtime](merge-waits-without-overtime.md) | mended | a receive that waits for a folder's lock can hold off the release by 72 hours |
-| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. A receipt after progress comes with one more statement. |
+| A12 | [The data was deleted under a download that advanced](overtime-rested-on-passing-state.md) | mended | by [a lease](../lease.md), the data goes up to 30 minutes after the last download |
 | A12 (the recipient's side) | [A receive that checked or copied what was there signed no progress](progress-in-every-phase.md) | mended | one more statement for a receive of over half a second, and one for each ten minutes of work on its own disk |
 | A13 | [After a withdrawal the data was deleted too early](wait-for-withdrawn-recipients.md) | mended | A delivery with a revoked, withdrawn recipient who never signed is kept three days, also with a shorter `--keep`. |
 | A14 | [A revocation exited 0, and the data was deleted on the revoked receipt](revocation-was-no-promise.md) | mended | A `revoke` that is killed between its two round trips delays a `delivered` release by 72 hours. |

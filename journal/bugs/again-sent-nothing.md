@@ -1,7 +1,7 @@
 # `send --again` reported an old delivery
 - Rows: none (found in this round)
-- Scripts: again-sends-nothing
-- Tests: its scripts
+- Scripts: none
+- Tests: its scripts, TestAgainSendsAnewThoughTheFirstSendFailedAfterItsHandoff
 - State: mended
 - Cost: one optional field in a send's journal
 

@@ -1,7 +1,7 @@
 # After the release, `status` no longer said that the sender is withdrawn
 - Rows: new
-- Scripts: ended-delivery-hides-withdrawn-sender
-- Tests: TestAnEndedDeliveryShowsThatItsSenderIsWithdrawn
+- Scripts: none
+- Tests: TestAnEndedDeliveryShowsThatItsSenderIsWithdrawn, TestAReleasedDeliveryShowsThatItsSenderIsWithdrawn
 - State: mended
 - Cost: one more round trip in a recipient's `status` of an ended delivery
 

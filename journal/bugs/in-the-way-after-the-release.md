@@ -1,7 +1,7 @@
 # A receive asked for room for data that was deleted
 - Rows: T6
-- Scripts: truncated-file-unnamed-after-release
-- Tests: TestStories/in_the_way_too_late
+- Scripts: none
+- Tests: TestStories/in_the_way_too_late, TestAFileThatIsCutShortAfterTheReleaseIsNamed
 - State: mended
 - Cost: none
 

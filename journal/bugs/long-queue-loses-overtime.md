@@ -1,8 +1,8 @@
 # A receive by hand ended the overtime in a long queue
 - Rows: A12
-- Scripts: receive-ends-overtime-in-a-long-queue
-- Tests: TestAReceiveSeesEachOneThatWaits
-- State: mended
+- Scripts: none
+- Tests: TestOneDownloadEndsNoOthersLease
+- State: mended; [a lease](../lease.md) has since replaced the locks and marks that are described here
 - Cost: while over 16 deliveries wait in one watch or page, any receipt from that home takes one more statement, and can delay its release by 30 minutes
 
 A model found it by reading, and the script showed it at the first try: of 20 queued deliveries that were also received by hand, four were deleted before their turn.

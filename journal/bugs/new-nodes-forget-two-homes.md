@@ -1,8 +1,8 @@
 # New record nodes forgot that a key receives in two homes
 - Rows: A12 (a lead)
-- Scripts: new-nodes-forget-two-homes
-- Tests: TestNewNodesLearnThatAKeyHasReceivedInTwoHomes
-- State: mended
+- Scripts: none
+- Tests: TestNewNodesKeepTheLeaseOfAKeyThatHasSigned
+- State: mended; [a lease](../lease.md) has since replaced the locks and marks that are described here
 - Cost: one optional field in a merge. A node that starts fetches each such live delivery from every peer, and a new one holds it for 30 minutes
 
 A model that read the code gave the lead, and it repeated on the real programs: after all five nodes had got new disks in turn, the data was deleted under a paused download.

@@ -1,7 +1,7 @@
 # Two houses learned of each other through a team's name
 - Rows: B14
-- Scripts: revoked-team-watches-successors, regrouped-team-shows-expired
-- Tests: TestATeamsNameShowsNoEarlierOrLaterHouse
+- Scripts: revoked-team-watches-successors
+- Tests: TestATeamsNameShowsNoEarlierOrLaterHouse, TestAFormerTeammateSeesThatItWasDelivered
 - State: mended
 - Cost: none
 

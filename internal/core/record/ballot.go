@@ -50,7 +50,6 @@ type Notes struct {
 	// Sounding is the latest for which the node has voted to release, or that it has inherited.
 	Sounding statement.Sounding `cbor:",omitempty"`
 
-	ManyHomes bool          `cbor:",omitempty"` // a key has received it in several, so only time ends the hold of any progress
 	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
 	Excused   []identity.ID `cbor:",omitempty"` // the recipients who are not served, and whose invites are withdrawn
@@ -94,13 +93,13 @@ func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
 				b.Amended = now
 			}
 		case kindProgress:
-			b = b.progressed(it, old, now)
+			b = b.renewed(it.author, now)
 		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for one more
 			if old.rival(it) == nil && !it.isBid() {
 				b.Settled = now
 			}
-			if it.kind() == kindLinkClaim && b.Set.signsFor(it.owner, Recipient.fetching) { // its progress may have come first
-				b.Fetched = now
+			if it.kind() == kindLinkClaim { // its owner's progress may have come first
+				b = b.renewed(it.owner, now)
 			}
 		}
 	}
@@ -175,18 +174,6 @@ func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
 	}
 	return b
 }
-
-// AdoptHomes returns b once a peer has said, at the node's start, that a key has received in several homes.
-// The set no longer shows that, nor when the last of them advanced.
-func (b Ballot) AdoptHomes(now time.Duration) Ballot {
-	if !b.ManyHomes {
-		b.ManyHomes, b.Fetched = true, now
-	}
-	return b
-}
-
-// ToAdopt reports whether b has something for [Ballot.Adopt] or [Ballot.AdoptHomes].
-func (b Ballot) ToAdopt() bool { return len(b.Open) > 0 || b.ManyHomes }
 
 func (b Ballot) proposed(m signed.Message) (*item, error) {
 	if _, votable := budgets[m.Kind]; !votable {

@@ -105,7 +105,6 @@ type Recipient struct {
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
 	Revoked   bool // also if it is complete
-	Again     bool // it has said that it fetches the package though it is complete, and not that it has ended
 	RevokedAt int  // Seq of the first revocation that holds, or 0
 	// Time is of the statement that gave it its state: by the stamps for a receipt of
 	// format 2, and otherwise by the author's clock.
@@ -121,7 +120,6 @@ type Recipient struct {
 	issued    time.Time // of its latest naming
 	namedAt   int       // Seq of its latest naming
 	advanced  bool      // it has signed some progress
-	unended   bool      // its latest is from a home that says when it ends, so a receipt alone is another home's
 	served    bool      // it is complete, or one of its team is who is not revoked
 	signedFor bool      // it or another of its team is complete, revoked or not
 }
@@ -131,12 +129,6 @@ func (r Recipient) Added() time.Time { return r.issued }
 
 // Pending reports whether the delivery waits for the recipient.
 func (r Recipient) Pending() bool { return !r.Revoked && !r.served }
-
-// fetching reports whether the recipient may be downloading. A failure does not say
-// otherwise, since it may be another command's.
-func (r Recipient) fetching() bool {
-	return !r.Revoked && (r.Again || r.unended || r.advanced && r.State != Complete)
-}
 
 // unsigned is [Recipient.Pending] by the rule of earlier versions, for which a revoked member's
 // receipt stood for its team. Their votes to release are still on record.
@@ -241,8 +233,7 @@ func (r *Recipient) fold(it *item) {
 		}
 	case statement.Progress:
 		r.Step, r.NextSeq = max(r.Step, b.Step), b.Seq+1
-		r.advanced, r.Again = true, b.Step == statement.ProgressSteps || r.Again && b.Verified != digest.Hash{}
-		_, r.unended = b.Home()
+		r.advanced = true
 	case statement.Failed:
 		state, r.NextSeq, r.Failure = Failed, b.Seq+1, b.Reason()
 	case statement.Complete:

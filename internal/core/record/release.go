@@ -154,7 +154,7 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
 	}
 	slices.SortFunc(known, compareItems)
-	expiry := b.overtime(actual, b.expiry(actual, known))
+	expiry := b.overtime(b.expiry(actual, known))
 	if slices.ContainsFunc(open, func(it *item) bool { return it.kind() == kindRevoke }) { // who is awaited is not settled
 		return expiry, statement.Expired
 	}
@@ -163,9 +163,9 @@ func (b Ballot) deadline() (time.Duration, statement.Reason) {
 		hope.put(it)
 	}
 	keep, hoped := b.longestKeep(actual, known), hope.head()
-	expiry = min(expiry, b.overtime(actual, b.excusedExpiry(hope, keep)))
+	expiry = min(expiry, b.overtime(b.excusedExpiry(hope, keep)))
 	if actual.allSigned() && hoped.allSigned() {
-		return min(expiry, b.overtime(actual, max(after(b.Settled, keep), b.replacedBy()))), statement.Delivered
+		return min(expiry, b.overtime(max(after(b.Settled, keep), b.replacedBy()))), statement.Delivered
 	}
 	return expiry, statement.Expired
 }

@@ -26,7 +26,6 @@ func (s *Set) Summary() Summary {
 type census struct {
 	unrevoked         int
 	pending, unsigned int // each are among the one before
-	fetching          int
 }
 
 // add counts lines, or with a step of -1 takes them out.
@@ -41,7 +40,6 @@ func (c *census) add(lines []Recipient, step int) {
 		count(&c.unrevoked, !line.Revoked)
 		count(&c.pending, line.Pending())
 		count(&c.unsigned, line.unsigned())
-		count(&c.fetching, line.fetching())
 	}
 }
 

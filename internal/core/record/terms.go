@@ -4,25 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/statement"
 )
-
-// leastPatience outlasts a few round trips and a piece, at any time scale.
-const leastPatience = 10 * time.Second
-
-// Patience returns for how long after its last progress a download holds off the
-// release. A recipient shows progress several times in it.
-func Patience(net *network.Network) time.Duration { return max(3*net.Timers.Heartbeat, leastPatience) }
-
-// overtime returns at, or later while a download is under way.
-func (b Ballot) overtime(actual *Record, at time.Duration) time.Duration {
-	if b.Fetched == 0 || actual.census.fetching == 0 && !b.ManyHomes {
-		return at
-	}
-	return min(max(at, after(b.Fetched, Patience(b.Set.net))), after(at, b.Set.lapse()))
-}
 
 // Held returns for how long the node has known of the handoff, from which the
 // terms of format 1 count.

@@ -69,7 +69,7 @@ func TestADownloadHoldsOffTheExpiryForABoundedTime(t *testing.T) {
 		"one that has stalled": {handedOff.Merge(s.after(s.Progress(s.bob, 1, 7)), time.Hour), expiry, statement.Expired},
 		"one beside a failure": {fetching.Merge(s.after(s.failed(2)), last), last + patience, statement.Expired},
 		"one under a new term": {fetching.Merge(s.after(s.amend(9, new(time.Second), nil)), last), last + patience, statement.Expired},
-		"one that has ended":   {fetching.Merge(s.after(s.Complete(s.bob)), last), expiry, statement.Expired},
+		"one that has ended":   {fetching.Merge(s.after(s.Complete(s.bob)), last), last + patience, statement.Expired},
 		"one that never ends":  {endless, expiry + s.Net.Timers.Abandon, statement.Expired},
 		"one who is revoked":   {revoked.Merge(s.after(s.Progress(s.bob, 1, 7)), last), expiry, statement.Expired},
 	})
@@ -84,11 +84,12 @@ func TestADownloadHoldsOffTheReleaseOfADeliveredOne(t *testing.T) {
 	twice := s.ballot(s.after(s.Complete(s.bob), south, s.Progress(s.bob, 1, again)), now-1).Merge(s.after(south, s.Claim(link, s.bob, 1, true)), now)
 	checkDue(t, map[string]dueCase{
 		"a teammate's":                      {teamed, now + patience, statement.Delivered},
-		"a revoked teammate's":              {teamed.Merge(s.after(s.Revoke(s.carol)), now), now, statement.Delivered},
+		"a teammate's who is then revoked":  {teamed.Merge(s.after(s.Revoke(s.carol)), now).Merge(s.after(s.NameAs(s.carol, team), s.Revoke(s.carol), s.Progress(s.carol, 2, 8)), now+1), now + patience, statement.Delivered},
 		"a signer's, by a link":             {twice, now + patience, statement.Delivered},
 		"one that began before the receipt": {twice.Merge(s.after(s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: 2, Step: 7, Verified: s.Root})), 2*now), 2*now + patience, statement.Delivered},
-		"a signer's that has ended":         {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now, statement.Delivered},
-		"one learned with its receipt":      {s.ballot(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now, statement.Delivered},
+		"one that an earlier release ends":  {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now + patience, statement.Delivered},
+		"one learned with its receipt":      {s.ballot(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now + patience, statement.Delivered},
+		"a receipt with no progress":        {s.ballot(s.after(s.Complete(s.bob)), now), now, statement.Delivered},
 	})
 }
 
@@ -185,38 +186,27 @@ func TestTheEndIsFinal(t *testing.T) {
 	}
 }
 
-func TestOneHomeEndsNoOtherHomesDownload(t *testing.T) {
+func TestOneDownloadEndsNoOthersLease(t *testing.T) {
 	const now = time.Hour
 	s := newScene(5, statement.Offer{})
 	patience := record.Patience(s.Net)
-	from := func(home byte, seq, step int) signed.Message {
-		return s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: seq, Step: step, Verified: statement.HomeMark{home}.On(s.Root)})
-	}
-	unmarked := func(seq, step int) signed.Message {
-		return s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: seq, Step: step, Verified: s.Root})
-	}
-	slow := s.ballot(s.after(from(1, 5, 7)), now-1)
+	step := func(seq, step int) signed.Message { return s.Progress(s.bob, seq, step) }
 	then := func(b record.Ballot, statements ...signed.Message) record.Ballot {
 		return b.Merge(s.after(statements...), now)
 	}
-	hear := func(b record.Ballot, m signed.Message) record.Ballot {
-		b, _ = b.Hear(s.bob.ID(), s.Entries(m), now)
+	hear := func(b record.Ballot, from identity.ID, m signed.Message) record.Ballot {
+		b, _ = b.Hear(from, s.Entries(m), now)
 		return b
 	}
-	signs, replaced := s.Complete(s.bob), then(slow, from(2, 6, 7))
-	again := s.ballot(s.after(signs, from(1, 5, statement.ProgressSteps)), now-1)
+	slow, signs := s.ballot(s.after(step(5, 7)), now-1), s.Complete(s.bob)
+	replaced, again := then(slow, step(6, 7)), s.ballot(s.after(signs, step(5, statement.ProgressSteps)), now-1)
 	checkDue(t, map[string]dueCase{
-		"one home":                 {then(slow, from(1, 6, 18), s.Progress(s.bob, 7, 19), signs), now, statement.Delivered},
-		"a receipt with no end":    {then(slow, signs), now - 1 + patience, statement.Delivered},
-		"the other signs":          {then(slow, from(2, 6, 19), signs), now + patience, statement.Delivered},
-		"its step was replaced":    {then(replaced, signs), now + patience, statement.Delivered},
-		"it goes on":               {then(replaced, signs).Merge(s.after(from(1, 7, 7)), 2*now), 2*now + patience, statement.Delivered},
-		"its number was too low":   {then(hear(slow, from(2, 4, 7)), signs), now + patience, statement.Delivered},
-		"too low, in the same one": {hear(again, from(1, 4, statement.ProgressSteps)), now + patience, statement.Delivered},
-		"the other's ends":         {then(then(again, from(2, 6, statement.ProgressSteps)), s.Progress(s.bob, 7, 19)), now + patience, statement.Delivered},
-		"an old program signs":     {then(slow, unmarked(6, 19), signs), now + patience, statement.Delivered},
-		"an old one is under way":  {then(s.ballot(s.after(unmarked(5, 7)), now-1), from(1, 6, 19), signs), now + patience, statement.Delivered},
-		"an old one alone":         {then(s.ballot(s.after(unmarked(5, 7)), now-1), unmarked(6, 19), signs), now, statement.Delivered},
-		"a new node learns of all": {s.ballot(s.after(from(1, 5, 7), from(2, 6, 19), signs), now), now + patience, statement.Delivered},
+		"a receipt alone":           {then(slow, signs), now - 1 + patience, statement.Delivered},
+		"a step and a receipt":      {then(slow, step(6, 19), signs), now + patience, statement.Delivered},
+		"its step was replaced":     {then(replaced, signs), now + patience, statement.Delivered},
+		"it goes on":                {then(replaced, signs).Merge(s.after(step(7, 7)), 2*now), 2*now + patience, statement.Delivered},
+		"its number was too low":    {then(hear(slow, s.bob.ID(), step(4, 7)), signs), now + patience, statement.Delivered},
+		"too low, after a receipt":  {hear(again, s.bob.ID(), step(4, statement.ProgressSteps)), now + patience, statement.Delivered},
+		"an old step, from another": {then(hear(slow, s.carol.ID(), step(4, 7)), signs), now - 1 + patience, statement.Delivered},
 	})
 }

@@ -19,36 +19,14 @@ type Collected struct {
 // Progress says that Step twentieths of the package are verified. A recipient
 // may skip steps, and signs a long one again to show that it goes on.
 //
-// The last step is only for one who is complete, and says that it fetches the package
-// again. A later statement with another step and a zero Verified ends that.
+// The last step is only for one who is complete, and says that it fetches the package again.
 type Progress struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
 	Seq      int // a recipient numbers its progress and failures, from 1
 	Time     int64
 	Step     int
-	Verified digest.Hash // merkle.Subset of the lots verified so far, which may end with a [HomeMark]
-}
-
-// A HomeMark tells apart the homes that receive one delivery with one key.
-type HomeMark [8]byte
-
-// markTag comes before the mark in [Progress.Verified]. The statement can have no
-// field for it, since every reader must decode every statement.
-const markTag = "home"
-
-const markAt = digest.Size - len(HomeMark{})
-
-// On returns a subset's root with m in place of its end.
-func (m HomeMark) On(root digest.Hash) digest.Hash {
-	copy(root[markAt-len(markTag):], markTag+string(m[:]))
-	return root
-}
-
-// Home returns the mark of the home that signed p, if it has one.
-func (p Progress) Home() (HomeMark, bool) {
-	mark := HomeMark(p.Verified[markAt:])
-	return mark, mark.On(p.Verified) == p.Verified
+	Verified digest.Hash // merkle.Subset of the lots verified so far; nothing checks it, and earlier releases put other bytes here
 }
 
 // Failed says that the recipient could not get the package. A later

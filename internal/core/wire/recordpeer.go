@@ -112,9 +112,7 @@ type Item struct {
 	Deputation *signed.Message `cbor:",omitempty"`
 	// Attachments may be some of the delivery's.
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
-	// ManyHomes is the node's note of that name.
-	ManyHomes bool `cbor:",omitempty"`
-	// Next is where a delivery's entries go on, if this is not their last page. Only that has Open and ManyHomes.
+	// Next is where a delivery's entries go on, if this is not their last page. Only that has Open.
 	Next *record.Place `cbor:",omitempty"`
 }
 

@@ -73,6 +73,7 @@ func TestSmallRestrictedOffersDoNotStarveALargeOne(t *testing.T) {
 			if _ = sendSmall(); len(live) > 0 { // it is refused once room is held for the large one
 				out := t.TempDir()
 				ct.Must(c.User("bob").Receive(t.Context(), live[0], out, "--timeout", "20s"))(t)
+				ct.Check(t, c.User("carol").Run(t.Context(), "cancel", live[0]).Err()) // which does not wait for the download's lease
 				ct.Check(t, os.RemoveAll(out))
 				live = live[1:]
 			}

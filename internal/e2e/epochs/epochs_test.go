@@ -120,10 +120,11 @@ func TestEveryRecordNodeIsReplaced(t *testing.T) {
 	proofs := []string{n.proof("first")}
 
 	// This relay and carol hear nothing until no node that they know is left.
-	ended, content := n.send("bob", "--keep", "0")
+	ended, content := n.send("bob")
 	sleeper := n.Fullest(1)[0]
 	ct.Check(t, sleeper.Kill())
 	ct.Receive(t, n.bob, ended, content)
+	ct.Check(t, n.alice.Run(t.Context(), "cancel", ended).Err()) // which no lease puts off, so the first nodes release it
 	for i, old := range n.Records() {
 		switch i {
 		case 1:

@@ -60,10 +60,17 @@ func TestARevocationCoversAllThatWasMeantAndLasts(t *testing.T) {
 		team := run(t, alice, "add", id, "--to-any", "South=carol,dana").of("South").Team
 		ct.Check(t, ct.Want("someone is left out", slices.ContainsFunc(team, func(l line) bool { return l.State != "waiting" }), false))
 	})
-	t.Run("after the release", func(t *testing.T) {
-		id := send(t, "--to", "bob", "--keep", "0").Delivery
-		ct.Receive(t, bob, id, want)
-		ct.Eventually(t, patience, func() error { return ct.Want("released", run(t, alice, "status", id).Released, true) })
+}
+
+func TestNobodyIsRevokedAfterTheRelease(t *testing.T) {
+	t.Parallel()
+	ct.InFakeTime(t, func(t *testing.T) {
+		c := ct.Start(t, cluster.Options{Relays: 3})
+		ctx, alice := t.Context(), c.User("alice")
+		source, want := ct.Package(t, 0, 1000, 1)
+		id := run(t, alice, "send", source, "--to", "bob", "--keep", "0").Delivery
+		ct.Receive(t, c.User("bob"), id, want)
+		ct.AwaitRelease(t, alice, id)
 		ct.Fails(t, alice.Run(ctx, "revoke", id, "--to", "bob"), 1, "its record is final")
 	})
 }

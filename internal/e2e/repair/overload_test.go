@@ -118,8 +118,12 @@ func overload(t *testing.T) {
 			return fmt.Errorf("delivery %d has %d copies", i, custody.MinCopies)
 		})
 	}
-	for i, id := range handedOff {
+	receiveAndFree := func(i int, id string) {
 		ct.Receive(t, bob, id, manifests[i])
+		ct.Check(t, alice.Run(t.Context(), "cancel", id).Err()) // which does not wait for the download's lease
+	}
+	for i, id := range handedOff {
+		receiveAndFree(i, id)
 	}
 
 	for _, relay := range c.Relays() {
@@ -130,7 +134,7 @@ func overload(t *testing.T) {
 	// Relays keep an admitted upload for its sender's rerun.
 	for _, i := range unfinished {
 		sent := ct.Must(alice.Send(t.Context(), paths[i], "bob", "--keep", "0", "--timeout", "20s"))(t)
-		ct.Receive(t, bob, sent.Delivery, manifests[i])
+		receiveAndFree(i, sent.Delivery)
 	}
 	ct.Eventually(t, time.Hour, func() error { return allFree(t, c) })
 	ct.Must(alice.Send(t.Context(), refused, "bob", "--timeout", "20s"))(t)

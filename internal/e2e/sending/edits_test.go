@@ -82,22 +82,24 @@ func TestByDefaultTheDataOutlastsTheLastReceipt(t *testing.T) {
 
 func TestADownloadOutlastsTheExpiry(t *testing.T) {
 	t.Parallel()
-	c, ctx := ct.Start(t, cluster.Options{Relays: 3, Records: 1}), t.Context()
-	alice, bob := c.User("alice"), c.User("bob")
-	path, want := ct.Package(t, 0, 12e6, 1)
-	id := ct.Must(alice.Send(ctx, path, "bob"))(t).Delivery
-	var got cluster.Transfer
-	out, received := t.TempDir(), make(chan error, 1)
-	go func() {
-		var err error
-		got, err = bob.Receive(ctx, id, out, "--limit", "1MB")
-		received <- err
-	}()
-	ct.Eventually(t, time.Minute, func() error {
-		return ct.Want("bob has begun", ct.Must(alice.Status(ctx, id))(t).Recipients[0].Percent > 0, true)
+	ct.InFakeTime(t, func(t *testing.T) {
+		c, ctx := ct.Start(t, cluster.Options{Relays: 3, Records: 1}), t.Context()
+		alice, bob := c.User("alice"), c.User("bob")
+		path, want := ct.Package(t, 0, 12e6, 1)
+		id := ct.Must(alice.Send(ctx, path, "bob"))(t).Delivery
+		var got cluster.Transfer
+		out, received := t.TempDir(), make(chan error, 1)
+		go func() {
+			var err error
+			got, err = bob.Receive(ctx, id, out, "--limit", "1MB")
+			received <- err
+		}()
+		ct.Eventually(t, time.Minute, func() error {
+			return ct.Want("bob has begun", ct.Must(alice.Status(ctx, id))(t).Recipients[0].Percent > 0, true)
+		})
+		ct.Check(t, alice.Run(ctx, "expire", id, "--expires", "1s").Err())
+		ct.Check(t, <-received)
+		ct.Check(t, want.Check(got.Path))
+		ct.AwaitRelease(t, alice, id)
 	})
-	ct.Check(t, alice.Run(ctx, "expire", id, "--expires", "1s").Err())
-	ct.Check(t, <-received)
-	ct.Check(t, want.Check(got.Path))
-	ct.Eventually(t, time.Minute, func() error { return ct.Want("released", ct.Must(alice.Status(ctx, id))(t).Released, true) })
 }

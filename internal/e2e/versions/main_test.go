@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"baton"
 	"baton/internal/lab/cluster"
@@ -133,7 +132,7 @@ func (s *studio) guest() *cluster.User {
 
 func (s *studio) awaitRelease(id string) {
 	s.Helper()
-	ct.Eventually(s, 10*time.Minute, func() error { return ct.Want("released", s.status(s.alice, id).Released, true) })
+	ct.AwaitRelease(s, s.alice, id)
 }
 
 func equal[T comparable](s *studio, what string, got, want T) {

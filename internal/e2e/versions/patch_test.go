@@ -36,7 +36,7 @@ func (s *studio) patch(replaced, lender handoff, flags ...string) handoff {
 
 func (s *studio) awaitEmptyRelays() {
 	s.Helper()
-	ct.Eventually(s, 10*time.Minute, func() error {
+	ct.Eventually(s, ct.Lease+10*time.Minute, func() error {
 		return ct.Want("a relay has lots", slices.ContainsFunc(s.Relays(), func(n *cluster.Node) bool { return len(n.SignedLots()) > 0 }), false)
 	})
 }
@@ -120,7 +120,7 @@ func TestTheEarlierVersionMayEndAtAnyStage(t *testing.T) {
 	endings := map[baton.State]func(*studio, string){
 		baton.Cancelled: func(s *studio, id string) { s.edit("cancel", id) },
 		baton.Expired:   func(s *studio, id string) { s.edit("expire", id, "--expires", "1s") },
-		baton.Delivered: func(s *studio, id string) { s.run(s.bob, []string{"receive", id, "--out", s.TempDir()}) },
+		baton.Delivered: func(s *studio, id string) { s.run(s.bob, []string{"receive", id, "--out", s.TempDir()}) }, // too quick to take a lease
 	}
 	for state, end := range endings {
 		for _, stage := range []string{"before", "at the start", "during", "after"} {

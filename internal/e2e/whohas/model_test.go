@@ -55,7 +55,6 @@ type download struct {
 	hasKey bool
 	parts  map[string]bool // in the person's folder
 	signed time.Time
-	again  bool // it has signed, and may have begun to fetch again without ending
 }
 
 type delivery struct {
@@ -195,13 +194,8 @@ func (d *delivery) awaitsNewKey() bool {
 	})
 }
 
-// mayBeFetched reports whether a download that has not ended may put off the release.
-func (d *delivery) mayBeFetched() bool {
-	return !d.cancelled && slices.ContainsFunc(d.seats, func(s *seat) bool {
-		got := d.downloads[s.holder]
-		return s.good() && got != nil && (got.again || got.state != "complete")
-	})
-}
+// mayBeFetched reports whether a download's lease may put off the release. Only a cancellation overrides that.
+func (d *delivery) mayBeFetched() bool { return !d.cancelled && len(d.downloads) > 0 }
 
 // due returns the earliest time at which the data may go, if that is within the story.
 func (d *delivery) due() (at time.Time, soon bool) {
@@ -404,7 +398,6 @@ func (m *model) receive(who, how string) int {
 			state = "receiving"
 		}
 	}
-	got.again = got.state == "complete" && how == "fails"
 	got.hasKey = got.hasKey || how != "fails"
 	if state == "complete" {
 		clear(got.parts) // the folder is taken away

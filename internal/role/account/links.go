@@ -24,15 +24,10 @@ func (a *Account) UseLink(ctx context.Context, link network.DeliveryLink) (deliv
 	}
 	a.Progress.Phase("claiming the link", 0)
 	if err := a.Progress.Retry(ctx, func() error {
-		again, err := a.beforeClaim(ctx, link.Delivery, key.ID())
-		if err != nil {
+		if err := a.beforeClaim(ctx, link.Delivery, key.ID()); err != nil {
 			return err
 		}
-		if err = a.Records.Claim(ctx, link.Delivery, key, member); fault.NotFound.Has(err) && again != nil {
-			again.Seq, again.Step = again.Seq+1, again.Step-1
-			_ = a.putProgress(ctx, *again) // else the release is only late
-		}
-		return err
+		return a.Records.Claim(ctx, link.Delivery, key, member)
 	}); err != nil {
 		return delivery.ID{}, withLinkHint(err)
 	}
@@ -49,29 +44,21 @@ func withLinkHint(err error) error {
 // beforeClaim refuses the sender, who would use up a house's link. It also says
 // that one who has signed already is about to fetch the package again. Its
 // receipt counts for the link too, so the claim alone could have the data released.
-// It returns that statement, if a failed claim is to take it back.
-func (a *Account) beforeClaim(ctx context.Context, id delivery.ID, link identity.ID) (*statement.Progress, error) {
+func (a *Account) beforeClaim(ctx context.Context, id delivery.ID, link identity.ID) error {
 	r, err := a.Records.Read(ctx, id)
 	if fault.NotFound.Has(err) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	me, _ := r.Recipient(a.Home.Key.ID())
 	line, _ := r.Recipient(link)
 	if (r.Sender == a.Home.Key.ID() || line.AddedBy == a.Home.Key.ID()) && line.Owner == (identity.ID{}) {
-		return nil, fault.WithHint(fault.Usage.Errorf("that is your own link, and using it would lock out the house that it is for"), "pass it on: it is still unused")
+		return fault.WithHint(fault.Usage.Errorf("that is your own link, and using it would lock out the house that it is for"), "pass it on: it is still unused")
 	}
 	if me.State != record.Complete || line.Owner != (identity.ID{}) || r.Release != nil || r.OnlyLent() {
-		return nil, nil
+		return nil
 	}
 	again := statement.Progress{Delivery: id, Seq: me.NextSeq, Time: a.clock.Now(ctx).UnixMilli(), Step: statement.ProgressSteps}
-	if me.Again { // another download relies on it too
-		return nil, a.putProgress(ctx, again)
-	}
-	return &again, a.putProgress(ctx, again)
-}
-
-func (a *Account) putProgress(ctx context.Context, body statement.Progress) error {
-	return a.Records.Write(ctx, body.Delivery, signed.Sign(a.Home.Key, a.Home.Network.ID, body))
+	return a.Records.Write(ctx, id, signed.Sign(a.Home.Key, a.Home.Network.ID, again))
 }

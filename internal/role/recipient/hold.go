@@ -10,7 +10,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
-	"baton/internal/home/memo"
 	"baton/internal/system/wait"
 )
 
@@ -21,8 +20,6 @@ var holdCalls = semaphore.NewWeighted(8)
 // It fetches nothing and collects no key. Whatever is wrong is left for the receive to say.
 func Hold(ctx context.Context, opts Options) {
 	h := &holding{session: plainSession(opts), began: time.Now()}
-	defer h.leave()
-	_, _ = h.join() // before any call has its turn; renew tries again
 	renewal := record.Patience(h.Home.Network) / 3
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil && holdCalls.Acquire(ctx, 1) == nil; {
 		switch err := h.renew(ctx); {
@@ -41,53 +38,35 @@ func Hold(ctx context.Context, opts Options) {
 type holding struct {
 	*session
 	began time.Time
-	quit  func() // its place among the home's receives, which would else end the hold with their receipt
 }
 
-// renew signs nothing for a short wait, unless the release is near.
+// renew signs nothing for a short wait, unless the release is near, or would be once another receive has signed for the user.
 func (h *holding) renew(ctx context.Context) (err error) {
 	if h.record, err = h.Records.Read(ctx, h.Delivery); err != nil {
 		return err
 	} else if h.me, err = h.standing(h.record); err != nil || h.me.Revoked || h.released() {
 		return err
-	} else if time.Since(h.began) < firstLook && !h.releaseNear(ctx) {
+	} else if time.Since(h.began) < firstLook && !h.keptBriefly() && !h.releaseNear(ctx) {
 		return nil
-	}
-	c, err := h.join()
-	if err != nil {
-		return err
 	}
 	ago := time.Since(h.began)
 	if h.me.State == record.Receiving { // another receive may be advancing
 		ago = min(ago, max(h.clock.Now(ctx).Sub(h.me.Time), 0))
 	}
-	return h.signHold(ctx, c, ago)
+	return h.signHold(ctx, ago)
 }
 
-// join does not ask whether the release is near, since the sender may bring that forward.
-func (h *holding) join() (company, error) {
-	kept, err := memo.Open(h.Home, h.Delivery)
-	if err != nil {
-		return company{}, err
+// agreed returns the record as a quorum has it. The session must be confirmed.
+func (s *session) agreed() *record.Record {
+	if s.Glimpse != nil {
+		return s.Glimpse.Whole
 	}
-	if h.quit == nil {
-		h.quit = waitInCompany(h.Home, kept.Dir)
-	}
-	return companyOf(h.Home, kept.Dir), nil
-}
-
-func (h *holding) leave() {
-	if h.quit != nil {
-		h.quit()
-	}
+	return s.record
 }
 
 // releaseNear reports whether the data may be released within a patience, unless progress is signed. The session must be confirmed.
 func (s *session) releaseNear(ctx context.Context) bool {
-	r, patience := s.record, record.Patience(s.Home.Network)
-	if s.Glimpse != nil {
-		r = s.Glimpse.Whole
-	}
+	r, patience := s.agreed(), record.Patience(s.Home.Network)
 	awaited := s.me.Pending() && s.me.Team == ""
 	if !awaited && r.Keep < patience { // another's receipt may be the last
 		return true
@@ -99,21 +78,25 @@ func (s *session) releaseNear(ctx context.Context) bool {
 }
 
 // signHold holds off the release for a receive that has not advanced. A failure stays the user's state, with its date.
-func (s *session) signHold(ctx context.Context, c company, ago time.Duration) error {
+func (s *session) signHold(ctx context.Context, ago time.Duration) error {
 	step := min(s.me.Step, statement.ProgressSteps-1)
 	if s.me.State == record.Complete {
 		step = statement.ProgressSteps
 	}
-	progress := s.progress(ctx, step, s.subset(c, delivery.LotSet{}), ago)
+	progress := s.progress(ctx, step, delivery.LotSet{}, ago)
 	if s.me.State != record.Failed {
-		return s.putProgress(ctx, progress)
+		return s.Records.Write(ctx, s.Delivery, progress)
 	}
-	return s.putProgress(ctx, progress, s.failure(s.me.Failure, s.me.Time))
+	return s.Records.Write(ctx, s.Delivery, progress, s.failure(s.me.Failure, s.me.Time))
 }
 
+// keptBriefly reports whether another receive with the user's key could bring on the release within a patience, by signing.
+func (s *session) keptBriefly() bool { return s.agreed().Keep < record.Patience(s.Home.Network) }
+
 // holdAtOnce does not wait for the first advance if the release may come before that.
+// If only the user's own receipt can bring that on, it first lets a tiny package arrive, which then needs no lease.
 func (r *reception) holdAtOnce(ctx context.Context) {
-	for due := r.releaseNear(ctx); due; {
-		due = fault.Later.Has(r.signHold(ctx, r.company, 0)) && wait.Sleep(ctx, reportEvery) == nil
+	for due := r.releaseNear(ctx) || r.keptBriefly() && wait.Sleep(ctx, reportEvery) == nil; due; {
+		due = fault.Later.Has(r.signHold(ctx, 0)) && wait.Sleep(ctx, reportEvery) == nil
 	}
 }

@@ -76,7 +76,6 @@ type reception struct {
 	rechecks int        // of files that other programs have changed
 
 	reporter *tasks
-	company  company
 	opened   atomic.Bool // the destination has passed its checks
 	heldUp   atomic.Bool // by another's lock on the destination
 	tally    atomic.Pointer[tally]
@@ -94,7 +93,6 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
-	r.company = joinCompany(r.Home, t.pkg.memo.Dir)
 	defer r.close()
 	if !r.released() {
 		r.reporter.spawn(r.report)
@@ -133,7 +131,6 @@ func (r *reception) close() {
 		_ = r.dest.Close() // it gives no error
 	}
 	r.marks.close()
-	r.company.leave()
 }
 
 func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, error) {
@@ -156,7 +153,7 @@ func (r *reception) step(ctx context.Context, job machine.Job) (machine.Event, e
 		return download.Committed{}, err
 	}
 	r.reporter.stop()
-	if r.handOver(ctx, r.pkg.only.All()); !r.pkg.only.All() {
+	if !r.pkg.only.All() {
 		return download.Ended{}, nil
 	}
 	return download.Ended{}, r.complete(ctx)

@@ -39,7 +39,6 @@ func (r *reception) report(ctx context.Context) {
 	r.holdAtOnce(ctx)
 	var signedAt time.Time
 	var signedBytes int64
-	var endedAt int
 	var signedFor, seen motion
 	movedAt := time.Now()
 	began, renewal := time.Now(), record.Patience(r.Home.Network)/3
@@ -48,9 +47,6 @@ func (r *reception) report(ctx context.Context) {
 		now, t, bytes := r.motion(), r.tally.Load(), int64(0)
 		if now != seen {
 			seen, movedAt = now, time.Now()
-		}
-		if line := r.lastSeen(); line.State == record.Complete && !line.Again && line.NextSeq != endedAt {
-			signedAt, endedAt = time.Time{}, line.NextSeq // another command has ended the key's hold
 		}
 		// A run that is refused at once signs no progress, unless the release is near.
 		underWay := r.opened.Load() || r.waiting.Load() || time.Since(began) > firstLook

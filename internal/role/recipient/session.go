@@ -36,7 +36,6 @@ type session struct {
 	me       record.Recipient
 	geometry geometry.Geometry
 
-	marked    bool          // some progress of its own is on record
 	stepped   bool          // it has signed a step, which outdates an earlier failure
 	lotRoots  []digest.Hash // set by loadLotRoots
 	published string        // where a reception has given the files their final names

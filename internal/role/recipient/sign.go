@@ -48,16 +48,13 @@ func (s *session) stepOf(bytes int64) int {
 	return min(int(bytes*statement.ProgressSteps/max(s.geometry.ContentBytes, 1)), statement.ProgressSteps-1)
 }
 
-// signProgress gives the last step for one who is complete, since no other holds off the release then.
+// signProgress gives the last step for a user who is complete, which the record shows as a second fetch.
 func (r *reception) signProgress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
 	if r.me.State == record.Complete || r.lastSeen().State == record.Complete {
 		step = statement.ProgressSteps
 	}
-	return r.signStep(ctx, step, r.subset(r.company, verified), ago)
-}
-
-func (s *session) subset(c company, lots delivery.LotSet) digest.Hash {
-	return c.mark(s.Home.Key).On(merkle.Subset(s.Delivery, lots, func(lot int) digest.Hash { return s.lotRoots[lot] }))
+	r.stepped = true
+	return r.Records.Write(ctx, r.Delivery, r.progress(ctx, step, verified, ago))
 }
 
 // lastSeen returns the user's line as it was last read in a download. Another command may have changed it.
@@ -68,24 +65,12 @@ func (s *session) lastSeen() record.Recipient {
 	return record.Recipient{}
 }
 
-func (s *session) signStep(ctx context.Context, step int, verified digest.Hash, ago time.Duration) error {
-	s.stepped = true
-	return s.putProgress(ctx, s.progress(ctx, step, verified, ago))
-}
-
 // progress dates the step by when the work last advanced, which was so long ago.
-func (s *session) progress(ctx context.Context, step int, verified digest.Hash, ago time.Duration) signed.Message {
-	s.me.Again = step == statement.ProgressSteps
+func (s *session) progress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) signed.Message {
 	return sign(s, statement.Progress{
 		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
-		Verified: verified,
+		Verified: merkle.Subset(s.Delivery, verified, func(lot int) digest.Hash { return s.lotRoots[lot] }),
 	})
-}
-
-func (s *session) putProgress(ctx context.Context, statements ...signed.Message) error {
-	err := s.Records.Write(ctx, s.Delivery, statements...)
-	s.marked = s.marked || err == nil
-	return err
 }
 
 // reportPart signs for the share of the package that this part and earlier ones have left
@@ -126,14 +111,7 @@ func (s *session) complete(ctx context.Context) error {
 		receipt.Time = s.clock.Now(ctx).UnixMilli()
 	}
 	m := sign(s, receipt)
-	write := func(statements ...signed.Message) error {
-		return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, statements...) })
-	}
-	// The end of the key's hold goes with the receipt, unless it has passed to others. Its refusal is no reason not to sign.
-	if max(s.me.NextSeq, s.lastSeen().NextSeq) > 1 && !s.me.Again && !s.released() && write(s.progress(ctx, statement.ProgressSteps-1, digest.Hash{}, 0), m) == nil {
-		return nil
-	}
-	return write(m)
+	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
 }
 
 // explain returns the error that a failed run should end with. Data that has vanished may

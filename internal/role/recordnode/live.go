@@ -26,7 +26,7 @@ type liveRow struct {
 	HandedOff   bool
 	RecordBytes int64
 	Wake        time.Duration // record.Ballot.Wake
-	Open        bool          // a starting node must adopt some of its notes
+	Open        bool          // it has open proposals, which a starting node must adopt
 	Unpledged   bool          // it is known not to be record.Ballot.Ending
 	Readers     *record.Readers
 	Expected    int // recipients
@@ -46,14 +46,14 @@ func newLiveRow(tx *bolt.Tx, b record.Ballot, r *record.Record) *liveRow {
 	acts := func(deputy identity.ID) bool { return actsFor(tx, r.Sender, deputy) }
 	return &liveRow{
 		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx), acts)),
-		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: b.ToAdopt(), Unpledged: !b.Ending(), Expected: expected(r),
+		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(), Expected: expected(r),
 	}
 }
 
 // next returns the row of b, which has the outline and the attachments of before.
 func (row liveRow) next(before, b record.Ballot) *liveRow {
 	row.RecordBytes += int64(b.Set.Bytes() - before.Set.Bytes() + len(codec.Encode(b.Notes)) - len(codec.Encode(before.Notes)))
-	row.Wake, row.Open, row.Unpledged = b.Wake(), b.ToAdopt(), !b.Ending()
+	row.Wake, row.Open, row.Unpledged = b.Wake(), len(b.Open) > 0, !b.Ending()
 	return &row
 }
 

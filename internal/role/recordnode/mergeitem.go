@@ -143,7 +143,7 @@ func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, ad
 	case item.Deputation != nil:
 		return n.checkDeputation(key, *item.Deputation)
 	case !adopt:
-		item.Open, item.ManyHomes = nil, false
+		item.Open = nil
 	}
 	return n.checkDelivery(delivery.ID(key), item, vouched, since)
 }
@@ -188,7 +188,7 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 	}
 	if err != nil {
 		return nil, bad(err)
-	} else if b.Set.Merge(verified) == b.Set && len(item.Open) == 0 && (!item.ManyHomes || b.ManyHomes) || n.checkForged(b, verified) != nil {
+	} else if b.Set.Merge(verified) == b.Set && len(item.Open) == 0 || n.checkForged(b, verified) != nil {
 		return nil, nil
 	}
 	attachments := map[digest.Hash][]byte{}
@@ -212,16 +212,13 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 	}, nil
 }
 
-// adopt returns b with what a peer's item has of its notes.
+// adopt returns b with the open proposals of a peer's item.
 func (t *txn) adopt(b record.Ballot, item *wire.Item) record.Ballot {
 	if len(item.Open) > 0 {
 		b = b.Adopt(item.Open, t.now)
 		for _, p := range b.Open { // those who voted for them may be leaving
 			t.want(b.Set.ID(), record.Attachments(p.Statement))
 		}
-	}
-	if item.ManyHomes {
-		b = b.AdoptHomes(t.now)
 	}
 	return b
 }

@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -43,7 +44,8 @@ func second[T any](_ T, err error) error { return err }
 func TestDeliveryFromOfferToProof(t *testing.T) {
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
-		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
+		shortLease := func(timers *network.Timers) { noGossip(timers); timers.Heartbeat = time.Second }
+		n, ctx := startNet(t, netOptions{timers: shortLease}), t.Context()
 		d := n.handOff(statement.Offer{}, n.bob, n.carol)
 		bob := n.as(n.bob)
 		if id := must(bob.Resolve(ctx, d.Root.String()[:8]))(t).ID; id != d.ID || !slices.Equal(must(bob.List(ctx))(t), []delivery.ID{d.ID}) {
@@ -61,6 +63,8 @@ func TestDeliveryFromOfferToProof(t *testing.T) {
 				t.Fatalf("via %s: %s", node.Addr, r.State)
 			}
 		}
+		n.kept(d, 0, 1, 2, 3, 4) // for the lease that bob's progress has taken
+		time.Sleep(record.Patience(n.Net))
 		n.awaitRelease(d, record.Delivered)
 		wantError(t, "a sign of life", second(n.as(n.alice).Admit(ctx, d.Offer)), quorum.ErrReleased)
 		wantError(t, "a late recipient", n.propose(d, d.Name(n.User("dave", 0))), quorum.ErrRefused)

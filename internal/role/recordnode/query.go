@@ -247,7 +247,6 @@ func (s *store) item(key digest.Hash, request wire.ItemsRequest) (*wire.Item, er
 		if item.Entries, item.Next = b.Set.Page(request.Have, request.From, wire.PageBytes); item.Next != nil {
 			return item, nil
 		}
-		item.ManyHomes = b.ManyHomes
 		for _, p := range b.Open {
 			item.Open = append(item.Open, p.Statement)
 		}

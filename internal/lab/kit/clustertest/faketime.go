@@ -47,6 +47,17 @@ func isInFakeTime(t testing.TB) bool {
 	return is
 }
 
+// Lease is for how long a download's last progress holds the data, with true timers.
+const Lease = 30 * time.Minute
+
+// AwaitRelease waits until user sees that a delivery is released. A receive that was slow enough
+// to sign progress puts that off for a [Lease], so the test must run in fake time.
+func AwaitRelease(t testing.TB, user *cluster.User, delivery string) {
+	t.Helper()
+	Check(t, Want("whether the test runs in fake time", isInFakeTime(t), true))
+	Eventually(t, Lease+time.Minute, func() error { return Want("released", Must(user.Status(t.Context(), delivery))(t).Released, true) })
+}
+
 // memoryFolder returns a folder in memory if there is one with room for many clusters, or else "".
 // Fake time waits for each sync in turn, and on a disk those take a third of a test's time.
 func memoryFolder() string {

@@ -29,6 +29,7 @@ type world struct {
 func newWorld(port uint16) world {
 	w := world{recordtest.NewWorld(recordNodes), port}
 	w.Net.Timers.Audit = 1000 * time.Hour // there is no data to prove
+	w.Net.Timers.Heartbeat = time.Second  // for the shortest lease; the played senders have no heartbeat
 	for i := range w.Net.Records {
 		w.Net.Records[i].Addr = w.addr(i - recordNodes)
 	}

@@ -1,0 +1,48 @@
+package record
+
+// A download holds a lease on the data. Progress by any recipient who is not revoked renews it, and only time
+// ends it. A receipt does not, because other downloads may be using the same key, in this home or another.
+
+import (
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+)
+
+// leastPatience outlasts a few round trips and a piece, at any time scale.
+const leastPatience = 10 * time.Second
+
+// Patience returns for how long after its last progress a download holds off the
+// release. A recipient shows progress several times in it.
+func Patience(net *network.Network) time.Duration { return max(3*net.Timers.Heartbeat, leastPatience) }
+
+// overtime returns at, or the end of the lease if that is later. Renewals can't put it off for good.
+func (b Ballot) overtime(at time.Duration) time.Duration {
+	if b.Fetched == 0 {
+		return at
+	}
+	return min(max(at, after(b.Fetched, Patience(b.Set.net))), after(at, b.Set.lapse()))
+}
+
+// renewed returns b with the lease renewed at now, if signer has progress on record and is not revoked.
+func (b Ballot) renewed(signer identity.ID, now time.Duration) Ballot {
+	if b.Set.signsFor(signer, func(line Recipient) bool { return line.advanced && !line.Revoked }) {
+		b.Fetched = now
+	}
+	return b
+}
+
+// Hear renews the lease for progress that its author has sent, and that the set does not keep because another
+// command with the same key gave a higher number. The entries must be checked. It reports whether there was any.
+func (b Ballot) Hear(author identity.ID, entries []Entry, now time.Duration) (_ Ballot, heard bool) {
+	for _, e := range entries {
+		if e.Statement.Kind != kindProgress || e.Statement.Author.ID() != author {
+			continue
+		}
+		if it, err := parse(e); err == nil && !b.Set.holds(it) && !b.Set.wants(it) {
+			return b.renewed(author, now), true
+		}
+	}
+	return b, false
+}

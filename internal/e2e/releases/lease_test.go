@@ -1,0 +1,66 @@
+package releases
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/memnet"
+)
+
+func copyOf(t *testing.T, user *cluster.User) *cluster.User {
+	t.Helper()
+	other := &cluster.User{Home: filepath.Join(t.TempDir(), "home"), Binary: user.Binary, Host: cluster.NewHost()}
+	ct.Check(t, os.CopyFS(other.Home, os.DirFS(user.Home)))
+	return other
+}
+
+func TestAReceiveHasALeaseBeforeItHasTheFileList(t *testing.T) {
+	onStage(t, func(t *testing.T, s stage) {
+		id, manifest := s.send("--to", "bob", "--keep", "0")
+		bob := s.User("bob")
+		other, opens := copyOf(t, bob), time.Now().Add(10*time.Second)
+		for _, relay := range s.Relays() {
+			relay.Host.SetFirewall(func(caller *memnet.Host) memnet.Verdict {
+				return map[bool]memnet.Verdict{true: memnet.Drop}[caller == bob.Host && time.Now().Before(opens)]
+			})
+		}
+		slow := bob.Start(t.Context(), "receive", id, "--out", t.TempDir())
+		time.Sleep(time.Second)
+		ct.Receive(t, other, id, manifest)
+		ct.Check(t, slow.Wait().Err())
+	})
+}
+
+// Bob's slow download outlasts a lease. Meanwhile a quick one with his key signs the last receipt.
+func TestAReceiptEndsNoOtherDownloadOfItsKey(t *testing.T) {
+	t.Parallel()
+	for name, copied := range map[string]bool{"in the same home": false, "in a copy of the home": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ct.InFakeTime(t, func(t *testing.T) {
+				s := newStage(t, 1)
+				bob, other := s.User("bob"), s.User("bob")
+				if copied {
+					other = copyOf(t, bob)
+				}
+				source, manifest := ct.Package(t, 0, 44e6, 1)
+				id, out := ct.Must(s.alice.Send(t.Context(), source, "bob", "--keep", "0"))(t).Delivery, t.TempDir()
+				slow := bob.Start(t.Context(), "receive", id, "--out", out, "--limit", "20kB")
+				time.Sleep(30 * time.Second)
+				ct.Receive(t, other, id, manifest)
+				signed := time.Now()
+				ct.Check(t, slow.Wait().Err())
+				ct.Check(t, manifest.Check(filepath.Join(out, filepath.Base(source))))
+				ct.Check(t, ct.Want("whether it had to renew its lease", time.Since(signed) > ct.Lease, true))
+
+				time.Sleep(ct.Lease * 2 / 3) // it renews after each third
+				ct.Check(t, ct.Want("released before the lease has run out", s.status(id).Released, false))
+				ct.AwaitRelease(t, s.alice, id)
+			})
+		})
+	}
+}
