@@ -55,6 +55,8 @@ All blocking tactics together lost deliveries from hour 83, and a wide outage at
 
 ![Copies short under the attack, before](plots/sim-backlog.svg)
 
+`batonlab sim plot` drew this. That command has since been deleted; commit b613c1b has it.
+
 We suspected four causes, and took them out one at a time under the old rules:
 
 | Run | Result |

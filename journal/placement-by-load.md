@@ -23,7 +23,7 @@ rebooting relay and not the fetch.
 Two choices looked better at first: on 500 relays it had 40,000 copies short 2.6 hours after an
 outage, where weights alone had 111,000 after 2.25 hours. That comparison led to the refusal.
 
-On real processes, `BenchmarkRepairAmongSlowRelays` kills 6 of 24 relays while 6 others download at 500 kbit/s, and times about 50 copies. We ran it twice
+On real processes, `BenchmarkRepairAmongSlowRelays` (since deleted; commit b613c1b has it) kills 6 of 24 relays while 6 others download at 500 kbit/s, and times about 50 copies. We ran it twice
 each way on a loaded machine, with `placement.Busy` switched off for the second row. Every time includes the grace of 2 minutes.
 
 | | Median | p90 | Last copy |

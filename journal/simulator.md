@@ -88,6 +88,8 @@ Run for a whole week, the peak load loses nothing, and no stripe has more than 2
 
 ![Repair traffic at admission's limit](plots/sim-repair.svg)
 
+`batonlab sim plot` drew this. That command has since been deleted; commit b613c1b has it.
+
 ### Other churn
 
 More is offered than admission takes, with `--stand-in --outages=false`. The relays can **bear** their usable capacity at the true churn. Figures are means of a run's second half.

@@ -46,11 +46,11 @@ func simCommand() *cobra.Command {
 	f.Float64Var(&linkScale, "link-scale", linkScale, "factor on the relays' links of 100 to 1,000 Mbit/s")
 	f.BoolVar(&outages, "outages", outages, "lose a tenth of the relays at once, and later the largest volunteer")
 	f.StringVar(&out, "out", "", outUsage)
-	cmd.AddCommand(simCollusionCommand(), simBlockadeCommand(), simAbsenceCommand(), simPlotCommand(), simCompareCommand(), simOddsCommand())
+	cmd.AddCommand(simCollusionCommand(), simBlockadeCommand(), simAbsenceCommand(), simCompareCommand(), simOddsCommand())
 	return cmd
 }
 
-const outUsage = "also write the whole report to this `file`, for sim plot"
+const outUsage = "also write the whole report to this `file`, as JSON"
 
 func addWorldFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f := cmd.Flags()

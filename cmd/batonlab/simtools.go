@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,29 +12,6 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/lab/sim"
 )
-
-func simPlotCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "plot backlog|repair|records|lost SVG REPORT...",
-		Short: "Draw one figure of saved reports over time",
-		Args:  cobra.MinimumNArgs(3),
-		RunE: func(_ *cobra.Command, args []string) error {
-			at := slices.IndexFunc(sim.Measures, func(m sim.Measure) bool { return m.Name == args[0] })
-			if at < 0 {
-				return fault.Usage.Errorf("there is no figure %q to plot", args[0])
-			}
-			var reports []*sim.Report
-			for _, path := range args[2:] {
-				report, err := sim.Load(path)
-				if err != nil {
-					return err
-				}
-				reports = append(reports, report)
-			}
-			return fault.Local.Wrap(os.WriteFile(args[1], sim.Plot(sim.Measures[at], reports), 0o644))
-		},
-	}
-}
 
 func simCompareCommand() *cobra.Command {
 	trial := sim.Trial{Relays: 16, Killed: 2, TimeScale: 20, Bytes: 400e6, RelayLink: 25e6 / 8, ClientLink: 100e6 / 8}

@@ -173,16 +173,3 @@ func (r *Report) Save(path string) error {
 	}
 	return fault.Local.Wrap(os.WriteFile(path, append(data, '\n'), 0o644))
 }
-
-// Load reads what [Report.Save] wrote.
-func Load(path string) (*Report, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fault.Local.Wrap(err)
-	}
-	var r Report
-	if err := json.Unmarshal(data, &r); err != nil || len(r.Samples) == 0 {
-		return nil, fault.Local.Errorf("%s is not a report of batonlab sim --out", path)
-	}
-	return &r, nil
-}

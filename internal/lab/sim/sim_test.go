@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"encoding/xml"
 	"math"
-	"path/filepath"
 	"reflect"
-	"strings"
 	"testing"
 	"time"
 
@@ -104,29 +101,6 @@ func TestBadScenario(t *testing.T) {
 		spoil(&s)
 		if _, err := Run(t.Context(), s, nil); !fault.Usage.Has(err) {
 			t.Errorf("%+v gave %v", s, err)
-		}
-	}
-}
-
-func TestSavedReportPlots(t *testing.T) {
-	s, path := small(), filepath.Join(t.TempDir(), "report.json")
-	s.Duration = time.Hour
-	if err := run(t, s).Save(path); err != nil {
-		t.Fatal(err)
-	}
-	r, err := Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, m := range Measures {
-		svg := Plot(m, []*Report{r})
-		var drawing struct {
-			Line struct {
-				Points string `xml:"points,attr"`
-			} `xml:"polyline"`
-		}
-		if err := xml.Unmarshal(svg, &drawing); err != nil || strings.Count(drawing.Line.Points, ",") != len(r.Samples) || strings.Contains(string(svg), "NaN") {
-			t.Errorf("%s: %v\n%s", m.Name, err, svg)
 		}
 	}
 }
