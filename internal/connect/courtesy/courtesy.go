@@ -71,9 +71,10 @@ func Run(ctx context.Context, config Config) {
 
 // fill keeps a witness in a seat. It looks less often while there is none to be had.
 func (w *watch) fill(ctx context.Context, seat int) {
-	for pause := idleStep; wait.Sleep(ctx, pause) == nil; pause = min(2*pause, idleProbe) {
+	pauses := wait.Backoff{First: idleStep, Longest: idleProbe}
+	for wait.Sleep(ctx, pauses.Next()) == nil {
 		if peer, ok := w.witness(seat); ok && w.probe(ctx, seat, peer) || w.busy.Load() {
-			pause = idleStep / 2
+			pauses.Reset()
 		}
 	}
 }

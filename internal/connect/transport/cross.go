@@ -68,8 +68,9 @@ func (f *foothold) cross(ctx context.Context, to netip.AddrPort, listen bool) (n
 
 // keepDialling tries again after a reset, with which some routers answer a packet that comes too early.
 func (f *foothold) keepDialling(ctx context.Context, to netip.AddrPort) (net.Conn, error) {
-	for pause := firstRedial; ; pause *= 2 {
-		again := time.After(pause)
+	pauses := wait.Backoff{First: firstRedial, Longest: time.Minute}
+	for {
+		again := time.After(pauses.Next())
 		conn, err := f.ports.dialFrom(ctx, f.port(), to.String())
 		if err == nil || wait.Until(ctx, again) != nil {
 			return conn, err

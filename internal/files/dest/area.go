@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/printable"
 	"baton/internal/files/tree"
+	"baton/internal/system/wait"
 )
 
 const areaName = ".baton-%x.partial"
@@ -246,11 +247,13 @@ func (a *area) remove() error {
 	}
 	// Windows and network shares keep a name for as long as its file is open.
 	_ = a.own.Close()
-	for pause := time.Millisecond; ; pause *= 2 {
+	pauses := wait.Backoff{First: time.Millisecond, Longest: time.Second}
+	for {
+		pause := pauses.Next()
 		err := a.dir.RemoveAll(a.name)
 		if err == nil {
 			break
-		} else if pause > time.Second {
+		} else if pause == pauses.Longest {
 			return tree.Failure("remove", a.path(""), err)
 		}
 		_ = a.lock.Close()

@@ -19,6 +19,7 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/system/wait"
 )
 
 // MaxFiles is how many files a [Tree] keeps open.
@@ -152,12 +153,13 @@ func (byPath) OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error
 // that up. An open that does not wait, as with [ReadOnly], is tried again until it has.
 func OpenFile(parent Parent, name string, flag int, perm fs.FileMode) (*os.File, error) {
 	const leaseTime, longestPause = time.Minute, 100 * time.Millisecond // Linux breaks a lease after 45 s
-	for began, pause := time.Now(), time.Millisecond; ; pause = min(2*pause, longestPause) {
+	pauses := wait.Backoff{First: time.Millisecond, Longest: longestPause}
+	for began := time.Now(); ; {
 		f, err := parent.OpenFile(name, flag|largeFile, perm)
 		if !errors.Is(err, syscall.EAGAIN) || time.Since(began) > leaseTime {
 			return f, err
 		}
-		time.Sleep(pause)
+		time.Sleep(pauses.Next())
 	}
 }
 

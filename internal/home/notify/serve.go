@@ -84,7 +84,9 @@ func (o *Outbox) report(s Setback) {
 }
 
 func (o *Outbox) tell(ctx context.Context, q *queue, t *telling) error {
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+	pauses := wait.Backoff{First: firstPause, Longest: longestPause}
+	for {
+		pause := pauses.Next()
 		err := o.call(ctx, q, t)
 		if err == nil {
 			return nil

@@ -37,8 +37,9 @@ var errNoProgress = errors.New("the reply answers nothing that was asked, or mor
 func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged chan<- merge) {
 	gossip := max(n.net.Timers.Gossip, leastGossip)
 	warnings := rate.NewLimiter(rate.Every(warnEvery), 1)
-	for pause := firstCall; t.net.IsRecordNode(peer.ID) || !t.isReady(); pause = min(2*pause, tick) {
-		skipped := n.badItems.Load()
+	pauses := wait.Backoff{First: firstCall, Longest: tick}
+	for t.net.IsRecordNode(peer.ID) || !t.isReady() {
+		pause, skipped := pauses.Next(), n.badItems.Load()
 		m, err := n.mergeAll(ctx, t, peer)
 		n.tellIfBehind(ctx, t, peer, err)
 		n.metrics.noteMerge(err)

@@ -26,16 +26,18 @@ import (
 // heal mends the relay's damaged lots in place. Each try reads them, so those
 // that can't be mended are tried ever more rarely.
 func (r *relay) heal(ctx context.Context) error {
-	for pause := r.net.Timers.Probe; wait.Sleep(ctx, leastSweep) == nil; {
+	pauses := wait.Backoff{First: r.net.Timers.Probe, Longest: r.net.Timers.Audit}
+	for pause := pauses.Next(); wait.Sleep(ctx, leastSweep) == nil; {
 		var again <-chan time.Time
 		if r.store.Usage().Damaged > 0 {
 			again = time.After(pause)
 		}
 		select {
 		case <-r.damaged:
-			pause = r.net.Timers.Probe
+			pauses.Reset()
+			pause = pauses.Next()
 		case <-again:
-			pause = min(2*pause, r.net.Timers.Audit)
+			pause = pauses.Next()
 		case <-ctx.Done():
 		}
 		surveyed := -1 // the count of withdrawn lots at the last survey

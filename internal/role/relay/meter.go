@@ -285,15 +285,15 @@ func (m *meter) learnTime(ctx context.Context) error {
 // An idle relay's little traffic can wait, so that its disk can sleep.
 func (m *meter) keepTime(ctx context.Context) {
 	const settleEvery, settleIdleEvery, idleBytes = 10 * time.Minute, 12 * time.Hour, 256 << 20
-	least := max(m.node.Network.Timers.CheckIn, idleInterval)
+	pauses := wait.Backoff{First: max(m.node.Network.Timers.CheckIn, idleInterval), Longest: settleEvery}
 	settled, settledCost := time.Now(), int64(0)
-	for pause := least; wait.Sleep(ctx, pause) == nil; {
+	for wait.Sleep(ctx, pauses.Next()) == nil {
 		err := m.learnTime(ctx)
 		if since, cost := time.Since(settled), m.cost.Load(); since > settleIdleEvery || since > settleEvery && cost-settledCost > idleBytes {
 			err, settled, settledCost = cmp.Or(m.settle(), err), time.Now(), cost
 		}
-		if pause = min(2*pause, settleEvery); err == nil {
-			pause = least
+		if err == nil {
+			pauses.Reset()
 		}
 	}
 }

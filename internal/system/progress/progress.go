@@ -239,8 +239,8 @@ func (t *Tracker) awaitStall(ctx context.Context, why string, timeLeft func() ti
 // and shows each such error as what the work waits for. When ctx ends, it
 // returns the cause.
 func (t *Tracker) Retry(ctx context.Context, try func() error) error {
-	const first, longest = 50 * time.Millisecond, 2 * time.Second
-	for pause := first; ; pause = min(2*pause, longest) {
+	pauses := wait.Backoff{First: 50 * time.Millisecond, Longest: 2 * time.Second}
+	for {
 		err := try()
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -249,6 +249,7 @@ func (t *Tracker) Retry(ctx context.Context, try func() error) error {
 			return err
 		}
 		t.noteRetry(err)
+		pause := pauses.Next()
 		if err := wait.Sleep(ctx, pause/2+rand.N(pause)); err != nil {
 			return err
 		}
