@@ -198,8 +198,11 @@ func (b *tab) download(label, name string) string {
 	b.click(label)
 	path := filepath.Join(b.downloads, name)
 	ct.Eventually(b.t, patience, func() error {
-		_, err := os.Stat(path)
-		return err
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		return ct.Want("whether "+name+" is empty", info.Size() == 0, false) // the name can appear before the content
 	})
 	return path
 }
