@@ -202,5 +202,6 @@ func logEntryOf(id deliveryID, a account.Action) LogEntry {
 		Time: a.Time, order: a.Order, Clock: Clock(a.Clock), Delivery: DeliveryID(id), Kind: EventKind(a.Kind), Source: SourceRecord,
 		By: ID(a.By.ID), ByName: a.By.Name, ByMember: a.By.Member, Recipient: ID(a.Whom.ID), RecipientName: a.Whom.Name, RecipientMember: a.Whom.Member,
 		ExpiresSeconds: optional(a.Expires, time.Duration.Seconds), KeepSeconds: optional(a.Keep, time.Duration.Seconds), Holders: Holders(a.Holders), Other: DeliveryID(a.Other),
+		Reason: Reason(a.Reason), ReasonText: a.Reason.Explain(),
 	}
 }

@@ -75,6 +75,9 @@ type LogEntry struct {
 	KeepSeconds    *float64 `json:"keep_seconds,omitempty"`
 	Holders        Holders  `json:"holders,omitzero"`
 	Error          string   `json:"error,omitempty"`
+	// Reason says why a receive failed, and ReasonText says that in words. Earlier releases gave none.
+	Reason     Reason `json:"reason,omitempty"`
+	ReasonText string `json:"reason_text,omitempty"`
 
 	order time.Time
 }
@@ -209,7 +212,7 @@ func (l Log) CSV() ([]byte, error) {
 	}
 	rows := [][]string{{
 		"time", "clock", "title", "name", "delivery", "event", "source", "by_name", "by_member", "by",
-		"recipient_name", "recipient_member", "recipient", "expires_seconds", "keep_seconds", "holders", "error", "other_version",
+		"recipient_name", "recipient_member", "recipient", "expires_seconds", "keep_seconds", "holders", "error", "other_version", "reason", "reason_text",
 	}}
 	for _, e := range l {
 		var recipient, holders, other string
@@ -224,7 +227,7 @@ func (l Log) CSV() ([]byte, error) {
 		}
 		rows = append(rows, []string{
 			e.Time.UTC().Format(time.RFC3339), string(e.Clock), e.Title, e.Name, e.Delivery.String(), string(e.Kind), string(e.Source), e.ByName, e.ByMember, e.By.String(),
-			e.RecipientName, e.RecipientMember, recipient, seconds(e.ExpiresSeconds), seconds(e.KeepSeconds), holders, e.Error, other,
+			e.RecipientName, e.RecipientMember, recipient, seconds(e.ExpiresSeconds), seconds(e.KeepSeconds), holders, e.Error, other, string(e.Reason), e.ReasonText,
 		})
 	}
 	return report.Table(rows)

@@ -47,7 +47,8 @@ type SendOptions struct {
 	Title, Note string   // recipients can read them before they download
 	Exclude     []string // patterns, such as "*.tmp" or "proxies/*"
 	Symlinks    Symlinks
-	// Portable refuses names that Windows or macOS can't hold, with [ErrLocal] and before the upload. They draw warnings otherwise.
+	// Portable refuses symbolic links, and names that Windows or macOS can't hold, with [ErrLocal] and before the upload.
+	// Such names draw warnings otherwise.
 	Portable bool
 
 	Copies  int            // how many volunteers hold each part; 0 is [DefaultCopies]
@@ -130,9 +131,15 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 
 func checkPortable(found *source.Source) error {
 	var problems tree.Problems
-	found.Listing().Unportable(func(i int, why string) { problems.Add(found.Listing().Path(i), why) })
+	files := found.Listing()
+	files.Unportable(func(i int, why string) { problems.Add(files.Path(i), why) })
+	for i, entry := range files.Entries {
+		if entry.Kind == listing.Link {
+			problems.Add(files.Path(i), "Windows makes symbolic links only in Developer Mode or for an administrator")
+		}
+	}
 	if err := problems.Err("not every system can hold these names"); err != nil {
-		return fault.WithHint(err, "rename them, or leave them out with --exclude")
+		return fault.WithHint(err, "rename them, put copies in the place of links, or leave them out with --exclude")
 	}
 	return nil
 }

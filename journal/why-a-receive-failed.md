@@ -25,4 +25,5 @@ Such numbers begin at 2^24, which no earlier release has counted to. They lie 25
 - A key can give about 127,000 reasons for one delivery. Its later failures have none.
 - If one command fails while another of the same key downloads, the line says `failed` until that one has read the record again and signed its next step.
 
-`--portable` judges names alone. It lets symbolic links pass, since Windows can hold them in Developer Mode. A house without that mode fails with the reason `names`.
+`--portable` also refuses symbolic links. At first it let them pass, since Windows can make them in Developer Mode. But that mode is off by default, so an ordinary house could not sign for a package that had passed the check.
+Without the flag a link draws no warning, since most packages with links go between systems that hold them.

@@ -104,6 +104,9 @@ func logDetail(e baton.LogEntry, me baton.ID) string {
 	if e.Kind == baton.EventReplaced {
 		parts = append(parts, "by "+e.Other.Short())
 	}
+	if e.ReasonText != "" {
+		parts = append(parts, e.ReasonText)
+	}
 	if e.Error != "" {
 		parts = append(parts, shortened(printable.Text(e.Error)))
 	}

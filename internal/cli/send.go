@@ -116,7 +116,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.StringVar(&options.Note, "note", "", "a longer `TEXT` for the recipients")
 	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, such as '*.tmp'; may be repeated")
-	flags.BoolVar(&options.Portable, "portable", false, "refuse names that Windows or macOS can't hold")
+	flags.BoolVar(&options.Portable, "portable", false, "refuse symbolic links, and names that Windows or macOS can't hold")
 	flags.BoolVar(&followLinks, "follow-links", false, "send what links out of the package lead to")
 	flags.BoolVar(&keepLinks, "keep-links", false, "send links out of the package as links")
 	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for these people, or you have revoked one of them")

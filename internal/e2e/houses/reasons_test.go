@@ -2,6 +2,7 @@ package houses
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -27,6 +28,19 @@ func TestAPortableSendRefusesNamesBeforeTheUpload(t *testing.T) {
 	})
 }
 
+func TestAPortableSendRefusesTheLinksThatWouldTravel(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		alice, ctx := ct.Start(t, cluster.Options{Relays: 3}).User("alice"), t.Context()
+		reel := filepath.Join(treetest.Write(t, t.TempDir(), treetest.Files{"reel/v2.mov": "1", "lut": "2"}), "reel")
+		ct.Check(t, errors.Join(os.Symlink("v2.mov", filepath.Join(reel, "latest")), os.Symlink("../lut", filepath.Join(reel, "look"))))
+		send := func(flags ...string) cluster.Result {
+			return alice.Run(ctx, append([]string{"send", reel, "--to", "bob", "--portable"}, flags...)...)
+		}
+		ct.Fails(t, send("--keep-links"), 5, "latest: Windows makes symbolic links only", "look: Windows makes symbolic links only")
+		ct.Check(t, send("--follow-links", "--exclude", "latest").Err())
+	})
+}
+
 func TestAFailedReceiveTellsTheSenderWhy(t *testing.T) {
 	ct.InFakeTime(t, func(t *testing.T) {
 		c, ctx := ct.Start(t, cluster.Options{Relays: 3}), t.Context()
@@ -41,6 +55,12 @@ func TestAFailedReceiveTellsTheSenderWhy(t *testing.T) {
 			ct.Check(t, ct.Want("the reason", line().Reason, why))
 			if status := alice.Run(ctx, "status", id).Stdout; !strings.Contains(status, "failed: "+line().ReasonText) {
 				t.Errorf("the sender sees:\n%s", status)
+			}
+			ct.Check(t, ct.Want("the reason in the log", ct.Must(cluster.Last[baton.LogEntry](alice.JSON(ctx, "log", id)))(t).Reason, why))
+			for _, args := range [][]string{{"log"}, {"log", "--csv"}} {
+				if log := alice.Run(ctx, args...).Stdout; !strings.Contains(log, line().ReasonText) {
+					t.Errorf("%s gives no reason:\n%s", args, log)
+				}
 			}
 		}
 		ct.Must(bob.Receive(ctx, id, t.TempDir()))(t)

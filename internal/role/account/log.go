@@ -59,6 +59,8 @@ type Action struct {
 
 	Expires, Keep *time.Duration // the terms that it sets
 	Holders       roster.Filter  // that it adds
+
+	Reason statement.Cause // for a failure
 }
 
 // Actions returns the history in a record that has a proof, oldest first. noted has this home's times for statements without one.
@@ -241,7 +243,7 @@ func (s *chronicle) tell(act record.Act, a Action) (all []Action) {
 			a.Kind = FetchedAgain
 		}
 	case statement.Failed:
-		a.Kind = RecipientFailed
+		a.Kind, a.Reason = RecipientFailed, b.Reason()
 	case statement.Complete:
 		a.Kind = Signed
 	}

@@ -45,7 +45,7 @@ export function weigher(contents) {
 export const symlinksField = (chosen = "") =>
   field("Shortcuts (symlinks) that lead elsewhere", choice("symlinks", { "Stop, and list them": "", "Send what they lead to": "follow", "Send only the shortcuts": "keep" }, chosen));
 
-export const portableBox = (ticked) => tickBox("portable", "Refuse names that Windows or macOS can't hold", ticked);
+export const portableBox = (ticked) => tickBox("portable", "Refuse shortcuts (symlinks), and names that Windows or macOS can't hold", ticked);
 
 // newDraft starts from the form of an earlier transfer, which it then replaces, or from nothing.
 // After a reload it shows what the user had made of that first form.

@@ -3,7 +3,7 @@ import { me, post } from "./api.js";
 import { badge, card, h, notice, table } from "./dom.js";
 import { called, count, lines, some } from "./format.js";
 import { ask, field, input, limitField, textarea, tickBox } from "./forms.js";
-import { symlinksField, weigher } from "./send.js";
+import { portableBox, symlinksField, weigher } from "./send.js";
 import { sourcePicker } from "./sources.js";
 import { isOpen } from "./states.js";
 
@@ -14,14 +14,16 @@ export const canReplace = (d) => d.from === me.id && !d.request && Boolean(d.han
 
 export function askReplace(d) {
   const sources = sourcePicker(), symlinks = symlinksField(), exclude = textarea("exclude", "", { rows: 1, placeholder: "Such as *.tmp, one a line" });
-  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value }), scale = weigher(contents);
+  const portable = portableBox();
+  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value, portable: portable.control.checked });
+  const scale = weigher(contents);
   const heirs = d.recipients.filter((r) => r.standing !== "revoked" && !r.lapsed).map(called);
   ask({
     title: "Send a new version", spec: ".wide", verb: "Send",
     content: h(".stack", { onchange: scale.check },
       h("p", "It goes to ", h("bdi", some(heirs, undefined, 8)), ", with the terms that this one was sent with. Nobody who is revoked gets it. Everyone then sees this one as replaced."),
       sources.el, field("Title", input("title", d.title, { maxlength: 1024 })), field("Note", textarea("note", d.note), "An empty title or note stays as it was."),
-      h(".columns", field("Leave out", exclude), symlinks, limitField()),
+      h(".columns", field("Leave out", exclude), symlinks, limitField()), portable,
       h("p.dim", isOpen(d) && !d.changes_only ? "Only what has changed is uploaded. The relays then keep this version's data for as long as the new one needs it." : "The relays don't hold all of this version, so everything is uploaded unless you send only the changes."),
       d.signed === d.named && tickBox("changes_only", "Send only the changes, and rely on the recipients to have kept this version's files"), scale.tally, scale.trouble),
     async submit({ title, note, limit, changes_only }, signal) {
