@@ -101,7 +101,7 @@ So the further flows take from senders about half of what they give recipients a
 
 ## What is left
 
-The goal is missed; [the performance page](../docs/performance.md#while-holders-slow-down) has the figures. Three things remain:
+The goal was missed, and [a later rule](slow-relays.md) replaced trailing and the shorter patience. Three things remained:
 
 - The slow relays' uplinks are nearly full at the peak, even with no fault. Placement gives no relay more than twice a median one's weight, since uplinks are only declared, so the fastest stay 70% idle.
 - A holder with a slow uplink and a good downlink keeps up with its lots, and is found only by its slow audit. That costs 8 to 12 s at the end.
