@@ -68,7 +68,7 @@ func (m *Machine) oustSlowRelays() {
 	slack := m.contact() + max(sched.Bearable(m.roundTrip), 2*usual) + min(m.jamDelay(), usual)
 	for _, l := range m.active {
 		for _, h := range l.copies {
-			if row, wait := m.holdUp(h); wait > slack && !h.ousted && h.relay.downAt.IsZero() {
+			if row, wait := m.holdUp(h); wait > slack && !h.ousted && h.relay.downAt.IsZero() && (m.jamDelay() == 0 || h.farBehind()) {
 				h.heldUp.Add(row)
 				h.relay.holdUps, h.relay.heldUpAt = m.holdUps(h.relay)+1, m.now
 			}
@@ -103,6 +103,13 @@ func (m *Machine) holdUp(h *holding) (row int, wait time.Duration) {
 	}
 	// One that still gains rows may be catching up, so it also gets the time of a new holder.
 	return row, min(m.lacked(h, row, passedOn), max(h.debt.age(m.now), h.debt.left(m.now)-tuning.Standstill-m.copyTime(l)))
+}
+
+// farBehind reports whether h lacks several of the rows that others have got, and most of them. Only that
+// counts in a jam, where any relay holds a row up now and then, and its lots would be moved for nothing.
+func (h *holding) farBehind() bool {
+	passed := h.lot.spread[passedOn]
+	return passed.Without(h.has()).Len() >= max(tuning.FarBehind, (passed.Len()+1)/2)
 }
 
 // lacked returns for how long h has lacked a row since that reached a stage.

@@ -135,3 +135,20 @@ func TestASlowRelayThatNoneCanReplaceKeepsNoSignedLotActive(t *testing.T) {
 		t.Errorf("%d lots are active", len(r.m.active))
 	}
 }
+
+func TestInAJamOnlyARelayThatIsFarBehindHoldsRowsUp(t *testing.T) {
+	r, crawler := crawlerRig(t)
+	r.spread, crawler.rowTime = 4*time.Second, 0
+	r.run(40 * time.Second)
+	holder := r.m.byID[crawler.ID]
+	holder.holdUps, crawler.rowTime = 0, 10*time.Second
+	for holder.holdUps == 0 && !r.finished {
+		r.run(trip)
+	}
+	lacksHalf := func(h *holding) bool {
+		return 2*h.has().Len() <= h.lot.sent.Len() && h.lot.sent.Len() >= tuning.FarBehind
+	}
+	if r.m.jamDelay() == 0 || !slices.ContainsFunc(holder.copies, lacksHalf) {
+		t.Errorf("it has held %d rows up though it has most of each lot, in a jam of %v", holder.holdUps, r.m.jamDelay())
+	}
+}
