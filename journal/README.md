@@ -179,6 +179,7 @@ These are gone, but their lessons shaped the present one.
 Each lists what a second reading found, and what it left.
 
 - [fresh-look-engine](fresh-look-engine.md): the transfer engine.
+- [fresh-look-desk](fresh-look-desk.md): versions, deputies and the log, and their fault runs.
 - [fresh-look-files](fresh-look-files.md): the commands, the page and the user's files.
 - [fresh-look-gateways-and-punching](fresh-look-gateways-and-punching.md): gateways and hole punching, and why the fault runs punched so little.
 - [fresh-look-record](fresh-look-record.md): the record and admission.

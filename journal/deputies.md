@@ -17,7 +17,7 @@ A deputy must list, add, revoke, expire and cancel with her own key. Once her re
 We chose the last. A set takes an edit by anyone who was ever appointed, if a quorum voted for it. The nodes look at the member's latest word in the commit of each vote.
 There is one word for each pair of member and deputy, not one list. With a list, two homes that change it at once could undo a removal.
 
-The price is that a former deputy who is also a recipient goes on seeing that delivery's whole record. A slice for her would let one lying node, by answering first with the whole, make her reject the honest ones.
+At first a former deputy who is also a recipient went on seeing that delivery's whole record. With a slice, one lying node could answer first with the whole, and make her reject the honest ones. She now gets a slice, and a read that fails in that way goes through the same answers again and takes only slices.
 
 A send puts its offer on record and then reads its deputies. `deputy add` writes the deputy and then lists the deliveries. So one of them always sees the other. The read costs a send one round trip, beside its upload.
 
@@ -32,7 +32,8 @@ Votes stay good, so a deputy could gather a quorum for a cancel, keep it, and wr
 | **`deputy remove` finishes them, and says so** | she gains nothing that she could not have done a moment earlier |
 
 Any quorum shows the sender every edit that had a quorum's votes. The nodes vote for a former deputy's edit only if the sender brings it.
-One node's word must be enough to show such an edit. So a lying node and a former deputy together can slip a new edit into a repeated `deputy remove`, which then warns of it.
+One node's word must be enough to show such an edit. So a lying node and a former deputy together could slip a new edit into a repeated `deputy remove`. A removal therefore ends by signing that it is settled, and only an unsettled one finishes edits. A note in the home would not have bound the sender's other computers.
+A removal that can't finish an edit used to warn and exit 0. It now fails, and stays unsettled.
 
 ## Tickets
 
@@ -55,4 +56,4 @@ From new seeds, 450 stories of merges and 302 of who has what found nothing.
 By hand, deputies and a removal outlasted the replacement of all five record nodes. With two of six relays at commit b613c1b, a recipient whom a deputy had added got its files. That release's `receive` worked beside a deputy, and its `status` failed once she had changed the terms.
 The story of a coordinator's day off found that a deputy's mail had no title. A look at the log found that her cancel, whose number is fixed, was listed before the handoff.
 
-The fault runs have no deputies.
+[A fresh look](fresh-look-desk.md) has the fault runs.
