@@ -33,6 +33,8 @@ func TestASenderLearnsWhatAHouseCannotHold(t *testing.T) {
 			m.click("Reel 1")
 			m.seeIn("tr", "Failed", "other files are in the way in its folder")
 			m.shoot("reason")
+			m.click("Show history")
+			m.seeIn(".history", "Could not receive: other files are in the way")
 		},
 	})
 }

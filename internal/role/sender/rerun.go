@@ -195,7 +195,7 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 	case then == nil:
 		return s.pass(known, "has other files, and was sent with another --exclude or choice for links")
 	case s.inOvertime(ctx, known):
-		return s.pass(known, "has expired, and stays only for a download that is under way")
+		return s.pass(known, "has expired, and stays only for a download that may be under way")
 	case s.addressees().missing(known, false).empty() && !slices.ContainsFunc(known.Recipients, func(r record.Recipient) bool { return !r.Revoked }):
 		return s.pass(known, "has no recipient left")
 	case differs != nil && s.Again && known.ID != s.Resume:
