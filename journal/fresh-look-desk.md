@@ -28,8 +28,8 @@ In fake time, lots that stay only for a correction were repaired, and a record n
 
 ## Fault runs
 
-Seeds 46101 to 46110 had 826 faults on nodes with live work, 454 ordinary deliveries and no violation. Two runs had overload, and so no corrections.
-Of the other runs' 16 corrections, 11 borrowed from the master. In 10 the removal stopped the deputy's last edit, and in the rest that edit came first.
+Seeds 46101 to 46110 ran with their scenes, and 46201 to 46210 without them, after the last fixes. They had 1,559 faults on nodes with live work, 830 ordinary deliveries and no violation. Six runs had overload, and so no corrections.
+Of the other runs' 28 corrections, 18 borrowed from the master. In 19 the removal stopped the deputy's last edit, and in the rest that edit came first.
 
 In a first trial no correction borrowed, since the deputy ended the master too soon. One of the two coordinators' deputies now waits for the handoff.
 
