@@ -80,7 +80,7 @@ func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err erro
 	if err := d.area.checkInPlace(); err != nil { // before hours of reading, and again after them
 		return nil, err
 	}
-	if err := cmp.Or(d.stage.copyBorrowed(ctx), d.stage.release(true)); err != nil {
+	if err := cmp.Or(d.stage.copyBorrowed(ctx, d.prints, check), d.stage.release(true)); err != nil {
 		return nil, err
 	}
 	for reads := 0; ; reads++ {

@@ -341,7 +341,7 @@ func TestBytesThatChangeInPlaceBeforeTheyAreCopiedAreNoticed(t *testing.T) {
 			}
 			return nil
 		}}
-		must(t, d.stage.copyBorrowed(t.Context()))
+		must(t, d.stage.copyBorrowed(t.Context(), d.prints, p.check))
 		awaitFollower(d)
 		wantChanged(t, p, d, Range{Length: int64(size)})
 		must(t, d.Close())

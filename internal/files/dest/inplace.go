@@ -1,7 +1,7 @@
 package dest
 
 // A file of the right size under the final name lends the stage its bytes, so they are checked where they are.
-// It stays in place unless some prove wrong. Then the right ones go to the stage, and the commit copies the rest.
+// It stays in place unless some prove wrong. Then the right ones go to the stage, and the commit adds the rest: see complete.go.
 
 import (
 	"cmp"
@@ -49,44 +49,6 @@ func (s *stage) withBorrowed(staged fileReader) fileReader {
 		}
 		return upTo(r.Length, staged)
 	}
-}
-
-// copyBorrowed completes the files that have both staged and borrowed bytes. They are then read back like any that is in doubt.
-func (s *stage) copyBorrowed(ctx context.Context) error {
-	defer s.final.Release()
-	part := make([]byte, bounceBytes)
-	for i := range s.listing.Entries {
-		if !s.borrows(i) || s.inPlace(i) {
-			continue
-		}
-		whole := s.rangeOf(i)
-		gaps := s.own.gaps(whole)
-		if len(gaps) > 0 {
-			s.distrustWrites(i)
-		}
-		for _, gap := range gaps {
-			for off := gap.Off; off < endOf(gap); off += bounceBytes {
-				p := part[:min(endOf(gap)-off, bounceBytes)]
-				if s.final.ReadAt(i, p, off-whole.Off) != nil {
-					break // the read back finds it missing
-				}
-				if err := cmp.Or(s.writeAt(p, off), context.Cause(ctx)); err != nil {
-					return err
-				}
-			}
-		}
-		s.own.add(whole)
-	}
-	return nil
-}
-
-// distrustWrites leaves only a [Check] to find entry i right. It comes before a copy, whose bytes
-// may have changed since they were checked: the follower takes the file as soon as that is whole.
-func (s *stage) distrustWrites(i int) {
-	s.used[i].Store(true)
-	s.files.Drop(i)
-	s.guards.drop(i)
-	s.small.take(i) // the copy's own sums can't fill the file
 }
 
 // examineFinal looks at the final tree. A file that has gone from its place is missing from the stage from now on.

@@ -49,10 +49,13 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	return found, d.refuseConflicts(ctx, found, false)
 }
 
+// equalContent begins where the two files most likely differ.
 func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool, error) {
 	size := d.listing.Entries[i].Size
 	ours, theirs := make([]byte, min(size, compareBytes)), make([]byte, min(size, compareBytes))
-	for off := int64(0); off < size; off += compareBytes {
+	parts := (size + compareBytes - 1) / compareBytes
+	for part := range parts {
+		off := (d.stage.firstOwn[i]/compareBytes + part) % parts * compareBytes
 		if err := ctx.Err(); err != nil {
 			return false, err
 		}

@@ -46,6 +46,7 @@ type stage struct {
 	follower follower
 	present  findings              // see [stage.borrows]
 	own      rangeSet              // the staged bytes of the files that borrow
+	firstOwn map[int]int64         // where those begin in each, once it is completed
 	written  rangeSet              // by this run
 	hadBytes []bool                // when this run began
 	kept     rangeSet              // from an earlier run
@@ -101,7 +102,7 @@ func newStage(d *Dest) *stage {
 		clock: d.clock, consent: d.consent, present: d.present, tree: d.stagedTree(), newTree: d.stagedTree,
 		made: make([]atomic.Bool, entries), used: make([]atomic.Bool, entries), dressed: make([]atomic.Bool, entries), inherited: make([]atomic.Bool, entries),
 		creating: newTurns(), writing: newTurns(),
-		prints: make([]fingerprint, entries), hadBytes: make([]bool, entries), follower: follower{gates: make([]gate, entries)},
+		prints: make([]fingerprint, entries), hadBytes: make([]bool, entries), firstOwn: map[int]int64{}, follower: follower{gates: make([]gate, entries)},
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),
 	}
 	if d.volume.canGuard(d.area.dirPath) {

@@ -97,6 +97,11 @@ func (disk) reserve(f *os.File, size int64) error {
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
+// cloneRange has two files share the blocks that one has from off on.
+func cloneRange(to, from *os.File, off, length int64) error {
+	return unix.IoctlFileCloneRange(int(to.Fd()), &unix.FileCloneRange{Src_fd: int64(from.Fd()), Src_offset: uint64(off), Src_length: uint64(length), Dest_offset: uint64(off)})
+}
+
 // hasStoredLength is true for an uncached file on ext4 whose last byte has a block, since ext4 stores the length
 // when it gives that block. Setting the length again would read and write the block, at two seeks for each file.
 func hasStoredLength(f *os.File, size int64) bool {

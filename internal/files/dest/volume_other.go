@@ -14,6 +14,8 @@ const (
 
 func stopReadahead(*os.File) {}
 
+func cloneRange(_, _ *os.File, _, _ int64) error { return errors.ErrUnsupported }
+
 func hasStoredLength(*os.File, int64) bool { return false }
 
 func fileSystemName(string) string { return "" }
