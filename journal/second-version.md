@@ -50,20 +50,64 @@ b567e40 also ended an earlier version by itself once its last recipients had sig
 
 ## What "safe" means
 
-At 5% churn an hour, one of 384 holders leaves every three minutes, and its lots take longer than that to mend. So some borrowed lot of a large master nearly always lacks a copy. The sender can't upload that copy, since it no longer has the bytes that changed.
+Repair spreads a master of 6 TB over all of 2,000 relays within a day or two. At 5% churn an hour, one of its holders then leaves every 36 s. Keepers need about four minutes to notice that, wait out a reboot and make the copies.
+So some borrowed lot nearly always lacks a copy. The sender can't upload that copy, since it no longer has the bytes that changed.
+
+An ordinary send says "safe" on one roll call in which every lot has all its copies. It gets that moment by replacing a silent holder at once, and the new holder fetches from the other two. That needs the sender's signature, but none of its bytes.
 
 | Option | Verdict |
 |---|---|
 | Say "safe" once each lot has been seen whole and none is endangered, as in b567e40 | It ends, but the first promise would be false at that moment |
-| Wait for ever | It is never wrong, and may never end |
-| **Wait for about as long as a whole upload takes, and then upload everything** | Chosen. It is never wrong, and costs about twice a whole upload at worst. **At the full size under churn it will often save nothing.** That was worked out, and not run |
-| Send the lots that have become short as a further patch, until none is | Not built. Each round is shorter than the last, so it may end. It needs several seals for one version |
+| Wait for the keepers about as long as a whole upload takes, and then upload everything | Built first. It is never wrong, but under churn it saves nothing: see below |
+| Send the lots that have become short as a further patch, until none is | Not built. Each departure would cost an upload of 10 GB, which takes 80 s at 1 Gbit/s, and it needs several seals for one version |
+| Run the upload's machine on the lender | Not built. The machine falls back on reading the source, and checks proofs against a journal that the lender may no longer have |
+| **After each count, sign placements for the copies that are missing** | Chosen. The count that says "safe" is unchanged. Relays learn nothing new: they get the frame with which any upload reserves a lot |
+
+`TestBorrowingOutrunsTheChurnOfALargeNetwork -relays 60 -lot 8192` has 560 lots in fake time, with true timers, and a relay that vanishes every 36 s. The chosen design was safe after 10 s.
+
+That test is kind to the new design, since its lots are copied in no time. It is hard on the old one, since each departure takes a far larger share of the copies, and no pause between two is ever longer.
+The true size was only worked out. If departures come at random and each leaves lots short for a time T, all are whole for a share e^(-T/36 s) of the time.
+
+| T | Share of the time | A spell with some lot short lasts |
+|---|---|---|
+| 1 minute: a count, and 256 MiB at 100 Mbit/s | 19% | 2.6 minutes |
+| 2 minutes: the same on slow or busy links | 3.6% | 16 minutes |
+| 4 minutes: the keepers | 0.13% | 7.8 hours |
+
+Three more rules of the first design would have cost as much:
+
+- It uploaded again every lot that was short when the send began. Under this churn that is 1% of the package, which is the whole goal. Now a first try leaves out only the lots with no copy, and the stripes that parity no longer covers.
+- When the last count failed, it ran the whole upload again, with a scan of the source before the next count. Now it goes back only if the patch's own lots are short.
+- One lot that stayed short, or one lost stripe, made it upload everything. Now the next try borrows all the rest. That still costs a second read, which is why the wait before it is long.
+
+A version that is on record can't make way for another try. So the wait has no bound from then on, as for any upload.
 
 `--changes-only` borrows nothing, so it does not have this problem.
 
+## One small change in a large file
+
+An update for 1 MB in a file of 10 GB took 14 to 42 s, where a whole download over loopback took 8 to 12. Counting the bytes showed why. The file was read to check it, read to copy it, and read back.
+Then both files were read up to their first difference, only to learn that they differ. Nobody had noticed that last step.
+
+| Step, in multiples of the file, for a change at two thirds of it | Read | Written |
+|---|---|---|
+| Before | 4.36 | 1.00 |
+| Begin the last comparison where the first new bytes were written | 1.33 less | |
+| Check the bytes on their way through the copy, and let the guard vouch for the file as after a download | 1 less, which leaves 2.04 | 1.00 |
+| Clone the unchanged ranges, on XFS and Btrfs | 1.05 | 0.01 |
+
+The totals are from `TestASmallChangeToALargeFileCostsOneReadAndAtMostOneCopy`, with a file of 48 MB. The two savings were not counted apart.
+A clone is not read back. It has the very blocks that were found right, and counts only if the old file's fingerprint is still the one from before that read. That is the rule for a file that stays in place.
+
+An update in place, with a journal of the old bytes, would bring ext4 and NTFS down to one read too, and would need no spare room. It was not built.
+From the first write until the last, the master under its own name would be neither version. After a power cut it would stay so until someone ran baton again, and for good if they deleted the hidden folder.
+A player that has the file open would see the mix, and a hard link in an archive would be changed with it. A rename has none of these faults.
+
+The sender already read the file once: 1.16 times at 48 MB, with its sockets and the changed pieces. So what it loses against a plain read at 3 GB/s is not reading.
+It seals and hashes every byte, and its reads pause at the end of each batch of 32 MiB. Which of those costs more was not measured.
+
 ## Smaller choices
 
-- A file that changes is rebuilt beside the old one, so 1 MB in a file of 10 GB costs a recipient a read, a copy and a read-back: 14 to 42 s, where a whole download over loopback took 8 to 12. Writing in place would cost one read, but a power cut would leave neither version.
 - A send names exactly one delivery, and is refused if that is replaced already. b567e40 worked out which version a rerun meant, and that led to a revoked recipient getting a third version.
 - Recipients are copied once, into the journal. Just before the handoff the send reads the earlier record again, and follows its new revocations.
 - A cancelled version keeps its number and its place among the earlier ones. So versions form a line, and a house that took the cancelled one can still update.

@@ -11,6 +11,7 @@ import (
 
 // Plus returns the report of a patch, given that of its own lots and that of those which it borrows. The latter come last.
 func (r Report) Plus(lent Report) Report {
+	r.Lent = &lent
 	refused := slices.Collect(r.Refused.All())
 	for lot := range lent.Refused.All() {
 		refused = append(refused, r.Lots+lot)

@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
+	"baton/internal/core/roster"
 )
 
 // A Report is what the holders said just now.
@@ -23,6 +24,10 @@ type Report struct {
 	// Refused has the lots that have their copies only if those count which a recipient says it was refused.
 	// Verdict leaves that claim out, so that it can't hold up a sender.
 	Refused delivery.LotSet
+	// Evidence and Roster are what was judged. They keep the delivery's own numbers of lots.
+	Evidence custody.Evidence
+	Roster   *roster.Roster
+	Lent     *Report // the part of a patch's report that is about the lots which it borrows
 
 	seemsLost bool // by the copies that were shown
 }
@@ -102,7 +107,7 @@ func (c *Census) refusedLots(evidence custody.Evidence, report Report) delivery.
 }
 
 func (c *Census) reportOf(evidence custody.Evidence) Report {
-	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: c.Terms.Copies}
+	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: c.Terms.Copies, Evidence: evidence, Roster: c.Roster}
 	for _, h := range evidence.Shown {
 		relay, overdue := h.Relay, c.answers[h.Relay.ID].Overdue
 		if c.Only.Len() > 0 {

@@ -9,10 +9,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/fault"
-	"baton/internal/core/identity"
 	"baton/internal/core/merkle"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
@@ -57,35 +55,15 @@ func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) er
 	return nil
 }
 
-func (a Auditor) fetch(ctx context.Context, peer network.Peer, want frame.Range) ([]byte, error) {
-	stream, err := a.Client.Dial(ctx, peer)
+func (a Auditor) fetch(ctx context.Context, peer network.Peer, want frame.Range) (got []byte, _ error) {
+	// A busy relay holds repair back, but soon gives a turn to any other asker that has had none.
+	answers, err := a.talk(ctx, peer, frame.Want{Range: want, Priority: wire.Handoff})
 	if err != nil {
 		return nil, err
 	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
-	request := frame.Append(nil, frame.Ours())
-	if a.Ticket != (identity.Signature{}) {
-		request = frame.Append(request, frame.Ticket{Delivery: a.Delivery.ID, Signature: a.Ticket})
-	}
-	// A busy relay holds repair back, but soon gives a turn to any other asker that has had none.
-	if err := stream.Write(frame.Append(request, frame.Want{Range: want, Priority: wire.Handoff})); err != nil {
-		return nil, err
-	}
-	return readRange(stream, want)
-}
-
-func readRange(stream *transport.Stream, want frame.Range) (got []byte, _ error) {
-	var decoder frame.Decoder
-	var in []byte
-	for buffer := make([]byte, 2*want.Length); len(got) < want.Length; {
-		if len(in) == 0 {
-			n, err := stream.Read(buffer)
-			if in = buffer[:n]; n == 0 && err != nil {
-				return nil, err
-			}
-		}
-		next, data, err := decoder.Next(&in)
+	defer answers.close()
+	for len(got) < want.Length {
+		next, data, err := answers.next()
 		switch f := next.(type) {
 		case nil, frame.Hello, frame.Vouch, frame.Ping:
 		case frame.Data:

@@ -86,7 +86,7 @@ func (s *send) findBase(ctx context.Context) (known *record.Record, base patch.B
 // cantBorrow returns why the new version must take nothing from lender, or "".
 func (s *send) cantBorrow(lender, replaced *record.Record) string {
 	switch {
-	case s.unlent:
+	case s.badLoans >= mostBadLoans:
 		return "can't be relied on"
 	case lender.Release != nil || lender.Ended() && replaced.Ended():
 		return "is no longer kept by the relays (see --changes-only)"
@@ -102,13 +102,20 @@ func (s *send) cantBorrow(lender, replaced *record.Record) string {
 	return ""
 }
 
-// leaveShortLots takes the pieces out of base whose lots lack a copy just now.
+// leaveShortLots takes the pieces out of base whose lots can't be copied just now, or lie in a stripe that parity no longer covers.
+// Once an attempt has waited in vain, it takes out all whose lots lack a copy.
 func (s *send) leaveShortLots(ctx context.Context, lender *record.Record, base patch.Base) error {
 	s.Progress.Phase("asking the holders of the earlier version", 0)
 	held, err := s.custodyOf(ctx, lender, delivery.LotSet{})
-	short := 0
+	g, short := base.Geometry, 0
+	gone := make([]int, g.Stripes())
 	for lot, copies := range held.Copies {
-		if g := base.Geometry; copies < held.Wanted && g.Column(lot) < g.Data {
+		if copies == 0 {
+			gone[g.Stripe(lot)]++
+		}
+	}
+	for lot, copies := range held.Copies {
+		if g.Column(lot) < g.Data && (copies == 0 || gone[g.Stripe(lot)] > g.Parity || s.badLoans > 0 && copies < held.Wanted) {
 			for row := range g.LotRows(lot) {
 				base.Index.Set(g.Index(lot, row), patch.Print{})
 			}

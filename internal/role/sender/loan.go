@@ -25,12 +25,16 @@ import (
 	"baton/internal/system/wait"
 )
 
-// wholeUploadRate, in bytes a second, prices a whole upload against waiting for the lender's repair.
-const wholeUploadRate = 125e6
+const (
+	// newTryRate, in bytes a second, prices a new attempt, which reads all the files, against waiting for the lender's copies.
+	newTryRate = 125e6
+	// After mostBadLoans attempts that could not have what they borrowed, the next uploads everything.
+	mostBadLoans = 3
+)
 
 const unborrowed = "can't have all that it takes from the earlier version"
 
-// errUnborrowed means that the attempt must make way for one that uploads everything.
+// errUnborrowed means that the attempt must make way for one that borrows less.
 var errUnborrowed = errors.New(unborrowed)
 
 // lenderID returns the delivery that the attempt borrows from, or zero.
@@ -50,6 +54,7 @@ func (s *send) borrow(ctx context.Context) error {
 	e, id := s.editor(), s.attempt.lenderID()
 	err := e.propose(ctx, id, []signed.Message{sign(e, statement.Loan{Delivery: id, Seq: s.attempt.Edition.LoanSeq, To: s.attempt.id()})}, nil)
 	if errors.Is(err, quorum.ErrRefused) || errors.Is(err, quorum.ErrSplit) || errors.Is(err, quorum.ErrReleased) {
+		s.badLoans = mostBadLoans
 		return errUnborrowed
 	}
 	return err
@@ -61,34 +66,51 @@ func (s *send) custodyOf(ctx context.Context, lender *record.Record, lots delive
 	})
 }
 
-// awaitLender returns nil once every borrowed lot has all its copies. It waits for their repair for about as long as a whole upload would take.
-func (s *send) awaitLender(ctx context.Context) error {
-	if !s.attempt.patch().Borrows() {
-		return nil
-	}
-	t := s.Home.Network.Timers
-	patience := max(2*(t.RelayDown+t.Grace+2*t.Turn), time.Duration(float64(s.attempt.bytes())/wholeUploadRate*float64(time.Second)))
+// tendLender has the borrowed lots' missing copies made, until a census finds them all. It returns errUnborrowed if
+// some are lost, or once patience is over, unless that is 0. count may end the wait by returning no report.
+func (s *send) tendLender(ctx context.Context, patience time.Duration, count func(*refill) (*census.Report, error)) (err error) {
+	f := &refill{send: s, placed: map[int][]placedCopy{}, named: map[identity.ID]delivery.LotSet{}}
 	for began := time.Now(); ; {
-		lender, err := s.editor().own(ctx, s.attempt.lenderID())
-		if err != nil {
+		if f.lender, err = s.editor().own(ctx, s.attempt.lenderID()); err != nil {
 			return err
-		} else if lender.Release != nil {
+		} else if f.lender.Release != nil {
 			return errUnborrowed
+		} else if f.lots.Len() == 0 {
+			f.lots = s.patch.SharedLots(f.lender.Admitted.Geometry)
 		}
-		held, err := s.custodyOf(ctx, lender, s.patch.SharedLots(lender.Admitted.Geometry))
-		if err != nil || held.Verdict == placement.Safe {
+		countedAt := time.Now()
+		held, err := count(f)
+		if err != nil || held == nil || held.Verdict == placement.Safe {
 			return err
-		} else if held.Verdict == placement.Lost || wait.Since(began) > patience {
+		} else if held.Verdict == placement.Lost || patience > 0 && wait.Since(began) > patience {
 			return errUnborrowed
 		}
 		s.Progress.Wait(fmt.Sprintf("%d parts of the earlier version lack a copy, which the relays make again", held.Health.Short))
-		if err := wait.Sleep(ctx, min(tuning.SearchPause+wait.Since(began)/4, time.Minute)); err != nil {
+		longest := time.Minute
+		if f.order(ctx, *held, countedAt) { // the moment must not pass unseen
+			longest = tuning.ReceiptLife / 2
+		}
+		if err := wait.Sleep(ctx, min(tuning.SearchPause+wait.Since(began)/4, longest)); err != nil {
 			return err
 		}
 	}
 }
 
+// awaitLender holds the handoff back until every borrowed lot has all its copies, for about as long as a new attempt would take.
+func (r *run) awaitLender(ctx context.Context) error {
+	if !r.attempt.patch().Borrows() || r.known != nil && r.known.Certificate != nil {
+		return nil
+	}
+	t := r.Home.Network.Timers
+	patience := max(2*(t.RelayDown+t.Grace+2*t.Turn), time.Duration(float64(r.attempt.bytes())/newTryRate*float64(time.Second)))
+	return r.tendLender(ctx, patience, func(f *refill) (*census.Report, error) {
+		held, err := r.custodyOf(ctx, f.lender, f.lots)
+		return &held, err
+	})
+}
+
 // uploadAndCount is [send.upload]. For a patch that borrows, it then counts its own copies and the borrowed ones at one time.
+// The version is on record by then, so it waits as long as any upload would.
 func (s *send) uploadAndCount(ctx context.Context, known *record.Record) (Result, error) {
 	for {
 		result, err := s.upload(ctx, known)
@@ -98,24 +120,36 @@ func (s *send) uploadAndCount(ctx context.Context, known *record.Record) (Result
 		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
 			return Result{}, err
 		}
-		if result, _, err = s.count(ctx, known); err != nil || result.Safe || result.Delivered {
-			return result, err
-		}
-		if err := wait.Sleep(ctx, tuning.SearchPause); err != nil {
+		err = s.tendLender(ctx, 0, func(*refill) (_ *census.Report, err error) {
+			var held recipient.CustodyReport
+			if result, held, err = s.count(ctx, known); result.Delivered {
+				held.Lent = nil
+			}
+			return held.Lent, err
+		})
+		if err != nil {
+			return Result{}, err
+		} else if result.Safe || result.Delivered {
+			return result, nil
+		} else if err := wait.Sleep(ctx, tuning.SearchPause); err != nil {
 			return Result{}, err
 		}
 	}
 }
 
-// giveUpLoan ends an attempt that can't have what it borrows, so that the next uploads everything.
+// giveUpLoan ends an attempt that can't have what it borrows, so that the next uploads those parts.
 func (s *send) giveUpLoan(ctx context.Context) (Result, error) {
 	known, err := s.read(ctx)
-	if err != nil {
+	switch {
+	case err != nil:
 		return Result{}, err
-	} else if known != nil && (known.Ended() || known.Arrived()) { // and the lender has gone with it
+	case known != nil && (known.Ended() || known.Arrived()): // and the lender has gone with it
 		return s.explainEnd(ctx, errUnborrowed)
+	case known != nil && known.Certificate != nil:
+		return Result{}, fault.WithHint(fmt.Errorf("the relays have lost parts that delivery %s takes from the earlier version", known.ID.Short()),
+			"to upload those, send the files with --replaces "+known.ID.Short())
 	}
-	s.unlent = true
+	s.badLoans++
 	return Result{}, s.pass(known, unborrowed)
 }
 

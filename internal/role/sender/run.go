@@ -2,10 +2,8 @@ package sender
 
 import (
 	"context"
-	crand "crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -123,15 +121,13 @@ func (s *send) awaitSaved() error {
 }
 
 func (r *run) config() (upload.Config, error) {
-	var seed [32]byte
-	crand.Read(seed[:])
 	e, offer := r.encoder, r.attempt.terms()
 	config := upload.Config{
 		MaxConns:   2 * transport.MaxFlows(),
 		Terms:      placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Holders: r.holders(), Unplaced: offer.Format == statement.Format1},
 		Recipients: len(r.To) + len(r.Teams) + len(r.ToLinks),
 		Cached:     follow.Cached(r.Home.Network, r.Home.RosterFile()),
-		Probe:      r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: rand.New(rand.NewChaCha8(seed)),
+		Probe:      r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: unguessable(),
 		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {
 			return custody.Place(r.Home.Key, r.Home.Network.ID, e.id, relay, lots)
 		},

@@ -122,7 +122,7 @@ type send struct {
 	source    *source.Source
 	listing   []byte
 	patch     *patching   // of the attempt, if that is one; see resumePatch
-	unlent    bool        // a loan has failed, so the next attempt uploads everything
+	badLoans  int         // the attempts that could not have all that they borrowed
 	hasher    *mhl.Hasher // of the attempt; see attemptsHasher
 	shownDone int64       // the most bytes of the attempt that were shown as done
 	adopted   bool        // the listing is that of an earlier scan

@@ -1,0 +1,203 @@
+package versions_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"baton"
+	"baton/internal/core/delivery"
+	"baton/internal/core/geometry"
+	"baton/internal/core/identity"
+	"baton/internal/home"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/memnet"
+	"baton/internal/lab/lies/front"
+	"baton/internal/role/sender"
+	"baton/internal/system/progress"
+	"baton/internal/system/wait"
+)
+
+var (
+	churnRelays = flag.Int("relays", 30, "the relays of TestBorrowingOutrunsTheChurnOfALargeNetwork")
+	churnLot    = flag.Int("lot", 32<<10, "the bytes of each of its lots")
+)
+
+// sendWith sends the reel to bob, with options that no command has.
+func (s *studio) sendWith(o sender.Options) delivery.ID {
+	o.Home, o.To = ct.Must(home.Open(s.alice.Home))(s), []identity.ID{ct.Must(home.Open(s.bob.Home))(s).ID()}
+	o.Client, o.Progress, o.Path, o.Copies = front.NewClient(o.Home.Key), progress.New(func(warning string) { s.Log(warning) }), s.reel, 3
+	defer o.Client.Close()
+	sent := ct.Must(sender.Send(s.alice.Context(s.Context()), o))(s)
+	equal(s, "safe", sent.Safe, true)
+	return sent.Delivery
+}
+
+// sendInLots sends the reel in lots of one piece.
+func (s *studio) sendInLots(lotBytes int) delivery.ID {
+	return s.sendWith(sender.Options{Plan: func(listingBytes, contentBytes int64) (geometry.Geometry, error) {
+		return geometry.Geometry{ListingBytes: listingBytes, ContentBytes: contentBytes, PieceBytes: lotBytes, Data: 64, Parity: 6, StripeRows: 1}, nil
+	}})
+}
+
+// churn has one relay after another vanish without a word, and a new one join, until stop is called.
+func (s *studio) churn(every time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(s.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for next := time.Now(); wait.Sleep(ctx, time.Until(next)) == nil; next = next.Add(every) {
+			live := cluster.Live(s.Relays())
+			leaving := live[rand.N(len(live))]
+			leaving.Host.CutOff()
+			if err := leaving.Kill(); err != nil {
+				s.Error(err)
+			} else if _, err := s.AddRelays(context.WithoutCancel(ctx), 1); err != nil {
+				s.Error(err)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// Repair spreads 6 TB over all of 2,000 relays. If 5% of those leave each hour, a holder goes every 36 s, and the keepers
+// take minutes to replace each. Here the relays are fewer, and leave at that pace.
+func TestBorrowingOutrunsTheChurnOfALargeNetwork(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		ct.Must(s.AddRelays(s.Context(), *churnRelays-len(s.Relays())))(s)
+		v1 := s.sendInLots(*churnLot)
+		s.correct()
+		var first delivery.ID
+		var began time.Time
+		stop := func() {}
+		defer func() { stop() }()
+		v2 := s.sendWith(sender.Options{Replaces: v1, Offered: func(id delivery.ID) {
+			if first == (delivery.ID{}) {
+				first, stop = id, s.churn(36*time.Second)
+				time.Sleep(80 * time.Second) // for the hours in which 6 TB are read
+				began = time.Now()
+			}
+		}})
+		s.Logf("the send took %v", time.Since(began))
+		stop()
+		equal(s, "its lender", s.status(s.alice, v2.String()).BorrowsFrom.String(), v1.String())
+		equal(s, "the try that is handed off", v2, first)
+		s.receive(s.bob, v2.String(), s.TempDir())
+	})
+}
+
+// removeLot takes all but some copies of a lot from the relays, and returns a count of its copies.
+func (s *studio) removeLot(pattern string, leave int) (copies func() int) {
+	copies = func() (n int) {
+		for _, relay := range s.Relays() {
+			n += len(relay.Files(pattern))
+		}
+		return n
+	}
+	for _, relay := range s.Relays() {
+		if files := relay.Files(pattern); len(files) > 0 && copies() > leave {
+			ct.Check(s, relay.Kill())
+			ct.Check(s, os.Remove(files[0]))
+			ct.Check(s, relay.Restart(s.Context()))
+		}
+	}
+	return copies
+}
+
+func TestASendHasABorrowedLotCopiedWithoutWaitingForTheKeepers(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob")
+		s.correct()
+		copies, began := s.removeLot(v1.id+"-15-*.lot", 2), time.Now()
+		s.patch(v1, v1)
+		equal(s, "it has its copies when it is safe", copies() >= 3, true)
+		equal(s, "it came before the keepers", time.Since(began) < time.Minute, true)
+	})
+}
+
+// stopPatch begins the next version, and kills its send before the handoff.
+func (s *studio) stopPatch(v1 string) (id string) {
+	sending := s.alice.Start(s.Context(), "send", s.reel, "--replaces", v1, "--limit", "20kB")
+	defer sending.Kill()
+	return s.awaitUpload()
+}
+
+func TestALotThatStaysShortCostsAWaitAndItsOwnBytes(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob").id
+		s.correct()
+		first := s.stopPatch(v1)
+		s.keepRelaysApart()
+		copies, began := s.removeLot(v1+"-15-*.lot", 2), time.Now()
+		v2 := s.send("--replaces", v1)
+		waited := time.Since(began)
+		equal(s, "it has waited for two repairs, and no longer", waited > 18*time.Minute && waited < 20*time.Minute, true)
+		equal(s, "copies", copies(), 2)
+		equal(s, "the first try", s.status(s.alice, first).State, baton.Cancelled)
+		equal(s, "its lender", v2.BorrowsFrom.String(), v1)
+		equal(s, "its fewest copies", ct.Must(s.alice.Custody(s.Context(), v2.id))(s).MinCopies, 3)
+		s.atMost("stored", s.storedOf(v2.id), little)
+		s.receive(s.bob, v2.id, s.TempDir())
+	})
+}
+
+// keepRelaysApart lets no relay copy from another.
+func (s *studio) keepRelaysApart() {
+	relays := s.Relays()
+	for _, relay := range relays {
+		relay.Host.SetFirewall(func(caller *memnet.Host) memnet.Verdict {
+			if caller != relay.Host && slices.ContainsFunc(relays, func(n *cluster.Node) bool { return n.Host == caller }) {
+				return memnet.Reject
+			}
+			return memnet.Admit
+		})
+	}
+	for _, relay := range relays { // which ends the connections that they have
+		ct.Check(s, relay.Kill())
+		ct.Check(s, relay.Restart(s.Context()))
+	}
+}
+
+// storedOf returns the size of one copy of a delivery.
+func (s *studio) storedOf(id string) (bytes int64) {
+	for lot := 0; ; lot++ {
+		var copies []string
+		for _, relay := range s.Relays() {
+			copies = append(copies, relay.Files(fmt.Sprintf("%s-%d-*.lot", id, lot))...)
+		}
+		if copies == nil {
+			return bytes
+		}
+		bytes += ct.Must(os.Stat(copies[0]))(s).Size()
+	}
+}
+
+func TestARerunSaysWhatToDoIfBorrowedLotsAreLostAfterTheHandoff(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.sendInLots(16 << 10).String()
+		s.correct()
+		v2 := s.send("--replaces", v1)
+		for _, relay := range s.Relays() {
+			ct.Check(s, relay.Kill())
+			for _, file := range relay.Files(v1 + "-1?-*") {
+				ct.Check(s, os.Remove(file))
+			}
+		}
+		for _, relay := range s.Relays() {
+			ct.Check(s, relay.Restart(s.Context()))
+		}
+		ct.Fails(s, s.alice.Run(s.Context(), "send", s.reel, "--replaces", v1), 1, "have lost parts", "--replaces "+v2.Delivery.Short())
+		v3 := s.send("--replaces", v2.id)
+		equal(s, "the lender of the other stripes", v3.BorrowsFrom.String(), v1)
+		s.receive(s.bob, v3.id, s.TempDir())
+	})
+}

@@ -1,0 +1,127 @@
+package sender
+
+// Keepers take minutes to replace a holder, and among thousands another has left by then. So no moment at which a large
+// delivery has all its copies comes by itself. An upload makes one by replacing its holders at once. This file does that for borrowed lots.
+
+import (
+	"context"
+	crand "crypto/rand"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/custody"
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/placement"
+	"baton/internal/core/record"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+	"baton/internal/engine/tuning"
+	"baton/internal/remote/census"
+	"baton/internal/remote/holder"
+)
+
+// A refill has relays copy a lender's short lots from the holders that are left. It is never told how a copy ends:
+// only the next census says what is held.
+type refill struct {
+	*send
+	lender *record.Record
+	lots   delivery.LotSet                 // that are borrowed
+	placed map[int][]placedCopy            // by lot, while that is short
+	named  map[identity.ID]delivery.LotSet // by the placements that it has signed
+}
+
+type placedCopy struct {
+	relay roster.Relay
+	due   time.Time // from then on, another is placed beside it
+}
+
+// order places the copies that are lacking by a census, but for those that are on their way. It reports whether any are.
+func (f *refill) order(ctx context.Context, held census.Report, countedAt time.Time) (coming bool) {
+	terms, orders := f.lender.Placement(), map[identity.ID][]wire.LotOrder{}
+	counts, placer := placement.NewCounter(terms, held.Roster).Count(held.Evidence.Shown), f.newPlacer(held)
+	room := min(transport.MaxFlows(), wire.MaxOrders) // which also bounds what a fault of the sender's own link can set off
+	for lot := range f.lots.All() {
+		missing := counts[lot].Missing(terms.Copies)
+		if missing == 0 || counts[lot].Sources == 0 { // keepers have such a one rebuilt without a wait
+			delete(f.placed, lot)
+			continue
+		}
+		for _, c := range f.placed[lot] {
+			if placer.Note(lot, c.relay); countedAt.Before(c.due) {
+				missing, coming = missing-1, true
+			}
+		}
+		for ; missing > 0 && room > 0; missing, room = missing-1, room-1 {
+			relay, err := placer.Pick(lot)
+			if err != nil {
+				break
+			}
+			// Each further copy gets more time, or slow links would be given ever more to do.
+			takes := tuning.ReceiptLife + 2*time.Duration(terms.Geometry.LotBytes(lot)/placement.Uplink(&relay))*time.Second
+			f.placed[lot] = append(f.placed[lot], placedCopy{relay, time.Now().Add(takes << len(f.placed[lot]))})
+			orders[relay.ID], coming = append(orders[relay.ID], wire.LotOrder{Lot: lot, Peers: sourcesOf(held, lot)}), true
+		}
+	}
+	f.place(ctx, held, orders)
+	return coming
+}
+
+// newPlacer returns one that knows all holders, and picks only among the relays that have answered.
+func (f *refill) newPlacer(held census.Report) *placement.Placer {
+	a := f.lender.Admitted
+	placer := placement.New(placement.ForUpload(a.Geometry, a.Copies, len(f.lender.Recipients)), held.Roster.Within(f.lender.Holders), unguessable())
+	for _, h := range held.Evidence.Shown {
+		for lot := range h.Lots.All() {
+			placer.Note(lot, h.Relay)
+		}
+	}
+	for id := range held.Evidence.Unsure {
+		placer.Exclude(id)
+	}
+	return placer
+}
+
+// unguessable returns draws that relays can't predict.
+func unguessable() *rand.Rand {
+	var seed [32]byte
+	crand.Read(seed[:])
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+func sourcesOf(held census.Report, lot int) (sources []network.Peer) {
+	for _, h := range held.Evidence.Shown {
+		if h.Lots.Has(lot) && len(sources) < wire.MaxPeers {
+			sources = append(sources, h.Relay.Peer())
+		}
+	}
+	return sources
+}
+
+// place gives each relay its orders. A placement takes the place of the last, so it also names the lots of that one.
+func (f *refill) place(ctx context.Context, held census.Report, orders map[identity.ID][]wire.LotOrder) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	caller := holder.Auditor{Client: f.Client.Within(f.lender.Holders), Network: f.Home.Network, Delivery: f.lender.Admitted}
+	var calls sync.WaitGroup
+	for id, lots := range orders {
+		if at := slices.IndexFunc(held.Evidence.Shown, func(h placement.Holding) bool { return h.Relay.ID == id }); at >= 0 {
+			f.named[id] = f.named[id].Union(held.Evidence.Shown[at].Placed)
+		}
+		for _, order := range lots {
+			f.named[id] = f.named[id].Union(delivery.Lots(order.Lot))
+		}
+		relay, _ := held.Roster.Get(id)
+		placed := custody.Place(f.Home.Key, f.Home.Network.ID, f.lender.ID, id, f.named[id])
+		calls.Go(func() {
+			if err := caller.Place(ctx, relay.Peer(), placed, lots); err != nil { // its lots go to another when they are due
+				f.Log.Debug("a relay takes no copy of a borrowed lot", "relay", id.Short(), "err", err)
+			}
+		})
+	}
+	calls.Wait()
+}
