@@ -63,7 +63,9 @@ An ordinary send says "safe" on one roll call in which every lot has all its cop
 | Run the upload's machine on the lender | Not built. The machine falls back on reading the source, and checks proofs against a journal that the lender may no longer have |
 | **After each count, sign placements for the copies that are missing** | Chosen. The count that says "safe" is unchanged. Relays learn nothing new: they get the frame with which any upload reserves a lot |
 
-`TestBorrowingOutrunsTheChurnOfALargeNetwork -relays 60 -lot 8192` has 560 lots in fake time, with true timers, and a relay that vanishes every 36 s. The chosen design was safe after 10 s.
+`TestBorrowingOutrunsTheChurnOfALargeNetwork -relays 60 -lot 8192` has 560 lots in fake time, with true timers, and a relay that vanishes every 36 s.
+In one run each, the first design waited out its 18 minutes and uploaded everything, and the chosen one was safe after 10 s.
+The first form of the test let the old design borrow too: its small files were read at once, so the lots that it left out at the start were the only short ones at the end. It now pauses in between.
 
 That test is kind to the new design, since its lots are copied in no time. It is hard on the old one, since each departure takes a far larger share of the copies, and no pause between two is ever longer.
 The true size was only worked out. If departures come at random and each leaves lots short for a time T, all are whole for a share e^(-T/36 s) of the time.
