@@ -37,6 +37,10 @@ var lastings = []lasting{
 	{"lossy-cubic", trial{link: with(link(50), lossy)}, 0, 0},
 	{"lossy-cubic-new-route", trial{link: with(link(50), lossy)}, 10 * time.Millisecond, 0},
 	{"cubic-50", trial{link: with(link(50), func(l *world.Link) { l.Cubic = true }), relayOf: unequal}, 0, 0},
+	{"far-20", trial{link: link(20)}, 0, 0},
+	{"cubic-20", trial{link: with(link(20), func(l *world.Link) { l.Cubic = true }), relayOf: unequal}, 0, 0},
+	{"lossy-cubic-20", trial{link: with(link(20), lossy)}, 0, 0},
+	{"thin-holders-new-route-20", trial{link: link(20), relayOf: giving(2.7)}, 30 * time.Millisecond, 0},
 	{"busy-holders", trial{link: link(20), relays: 24, relayOf: giving(10)}, 0, 4},
 }
 

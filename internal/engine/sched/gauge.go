@@ -71,7 +71,7 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 	switch {
 	case took-f.peer.roundTrip <= tuning.Jitter:
 		s.believe()
-		if s.short() {
+		if s.neighbours.idleAt = s.now; s.short() {
 			s.width *= tuning.Gain
 			s.noteGap()
 		}
@@ -95,7 +95,7 @@ func (s *Scheduler) believe() {
 // the quickest of the slow pongs met no queue. Otherwise no trial is needed while that rate holds.
 func (s *Scheduler) checkGauges() {
 	t := &s.trial
-	if s.opening() || t.width == 0 && (!s.short() || !s.lasting()) {
+	if s.opening() || t.width == 0 && (!s.short() || !s.lasting() || s.neighbours.room) {
 		s.believe()
 	}
 	if s.now.Before(t.next) {
