@@ -74,6 +74,7 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 		if s.neighbours.idleAt = s.now; s.short() {
 			s.width *= tuning.Gain
 			s.noteGap()
+			s.doubtRoute(f.peer)
 		}
 	case s.trial.width == 0:
 		f.quickest = min(cmp.Or(f.quickest, took), took)
@@ -81,6 +82,14 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 		s.gaps *= tuning.GapFade
 	}
 	s.fitPlaces()
+}
+
+// doubtRoute takes back the longer route that a trial has found, once that asks for more flows than the link can use.
+// A trial can gain by chance, or at the cost of other traffic. A queue that stays at its limit then passes for none, for good.
+func (s *Scheduler) doubtRoute(p *peer) {
+	if p.earlierTrip > 0 && s.width > tuning.LeastFlows+s.best/tuning.SlowFlow {
+		p.roundTrip, p.earlierTrip = min(p.roundTrip, p.earlierTrip), 0
+	}
 }
 
 // believe puts the next trial off.
@@ -120,6 +129,7 @@ func (s *Scheduler) checkGauges() {
 			return
 		}
 		for _, f := range s.gauges {
+			f.peer.earlierTrip = cmp.Or(f.peer.earlierTrip, f.peer.roundTrip)
 			f.peer.roundTrip = max(f.peer.roundTrip, min(f.quickest, tuning.Patience/2))
 		}
 		s.width *= rate / t.rate

@@ -25,3 +25,14 @@ func TestATransferLeavesRoomOnlyWhileItsLinkIsShared(t *testing.T) {
 		})
 	}
 }
+
+func TestAQueueThatWasTakenForALongerRouteIsFoundOut(t *testing.T) {
+	t.Parallel()
+	r := lasting{trial: trial{link: link(20), relays: 12, relayOf: alike, runs: true}}.start(t, 1, false)
+	r.watch(5 * time.Second) // the first flows keep the queue at its limit
+	r.user.s.MistakeRoute()
+	r.watch(time.Minute)
+	if flows := r.watch(20 * time.Second).flows; flows > 20 {
+		t.Errorf("it keeps %.0f flows on 20 Mbit/s", flows)
+	}
+}
