@@ -37,10 +37,6 @@ var lastings = []lasting{
 	{"lossy-cubic", trial{link: with(link(50), lossy)}, 0, 0},
 	{"lossy-cubic-new-route", trial{link: with(link(50), lossy)}, 10 * time.Millisecond, 0},
 	{"cubic-50", trial{link: with(link(50), func(l *world.Link) { l.Cubic = true }), relayOf: unequal}, 0, 0},
-	{"far-20", trial{link: link(20)}, 0, 0},
-	{"cubic-20", trial{link: with(link(20), func(l *world.Link) { l.Cubic = true }), relayOf: unequal}, 0, 0},
-	{"lossy-cubic-20", trial{link: with(link(20), lossy)}, 0, 0},
-	{"thin-holders-new-route-20", trial{link: link(20), relayOf: giving(2.7)}, 30 * time.Millisecond, 0},
 	{"busy-holders", trial{link: link(20), relays: 24, relayOf: giving(10)}, 0, 4},
 }
 
@@ -158,3 +154,14 @@ func TestIdleFlowsDoNotFillTheBound(t *testing.T) {
 }
 
 func alike(*world.World, int) world.Link { return world.Link{Region: 1, Up: 300e6, Down: 300e6} }
+
+func TestAQueueThatWasTakenForALongerRouteIsFoundOut(t *testing.T) {
+	t.Parallel()
+	r := lasting{trial: trial{link: link(20), relays: 12, relayOf: alike, runs: true}}.start(t, 1, false)
+	r.watch(5 * time.Second) // the first flows keep the queue at its limit
+	r.user.s.MistakeRoute()
+	r.watch(time.Minute)
+	if flows := r.watch(20 * time.Second).flows; flows > 20 {
+		t.Errorf("it keeps %.0f flows on 20 Mbit/s", flows)
+	}
+}

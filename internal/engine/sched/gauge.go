@@ -71,7 +71,7 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 	switch {
 	case took-f.peer.roundTrip <= tuning.Jitter:
 		s.believe()
-		if s.neighbours.idleAt = s.now; s.short() {
+		if s.short() {
 			s.width *= tuning.Gain
 			s.noteGap()
 			s.doubtRoute(f.peer)
@@ -104,7 +104,7 @@ func (s *Scheduler) believe() {
 // the quickest of the slow pongs met no queue. Otherwise no trial is needed while that rate holds.
 func (s *Scheduler) checkGauges() {
 	t := &s.trial
-	if s.opening() || t.width == 0 && (!s.short() || !s.lasting() || s.neighbours.room) {
+	if s.opening() || t.width == 0 && (!s.short() || !s.lasting()) {
 		s.believe()
 	}
 	if s.now.Before(t.next) {

@@ -27,11 +27,8 @@ func (s *Scheduler) longWindow(f *flow) int {
 // it would arrive in a burst, and a slow link has [Scheduler.thrifty] spans instead.
 func (s *Scheduler) linkHoldsBack(p *peer) bool {
 	return s.config.Limit == 0 && !s.opening() && s.best > tuning.LeastFlows*tuning.FastFlow &&
-		s.peersAreQuiet() && p.hasRoom()
+		s.peersAreQuiet() && p.rate(0) < p.uplink/4
 }
-
-// hasRoom reports whether this transfer takes little of p's declared link.
-func (p *peer) hasRoom() bool { return p.rate(0) < p.uplink/4 }
 
 // peersAreQuiet reports whether enough pongs have come to tell that the peers are not busy.
 func (s *Scheduler) peersAreQuiet() bool {

@@ -63,21 +63,6 @@ const (
 	Memory = time.Second
 )
 
-// Leaving room for other traffic on a user's link.
-const (
-	// SteadyTime is how long a rate is measured to be sure of it within a hundredth.
-	SteadyTime = 10 * time.Second
-	// SharedBelow is the share of its best such rate under which a transfer on a full link has company.
-	SharedBelow = 0.965
-	// PeakMemory fades that best rate by a hundredth in five minutes, in case the link has become slower.
-	PeakMemory = 500 * time.Minute
-	// NeighbourFlow is the bytes a second of the link for each flow that the transfer then keeps: six on 20 Mbit/s.
-	NeighbourFlow = 360e3
-	// RoomTime is how long it keeps so few, unless it is left with under KeptShare of its best rate.
-	RoomTime  = 2 * time.Minute
-	KeptShare = 0.7
-)
-
 // Lateness and signs of life.
 const (
 	// WasteShare bounds the bytes that are moved twice on a prediction, as a share of the
