@@ -29,6 +29,8 @@ Cells are the stretch in `scripts/true-size`, unless they give seconds. Each is 
 | One piece at a time makes its files in a folder | 60,000 tiny files: receive | 1.47 | 1.18 |
 | | `check` | stopped at 6.2, half done | 2.45 |
 | | from 90%, after a kill | stopped at 6.0 | 3.37 |
+| The sweep takes files from 16 KiB, not 128 | on a USB disk with no queue, `check` of files of 100 kB; of 30 kB | 5.56; 7.08 | 0.99; 2.22 |
+| | their receive through `watch` | 1.66; 1.32 | 1.49; **1.47** |
 | A pin ends with its file's sync | 15,000 tiny files onto a share | 62% had come after 45 s | 47 s |
 | A quarter of the user's inotify watches may be pins | the same | 47 s | 34 s |
 

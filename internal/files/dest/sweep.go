@@ -21,7 +21,7 @@ const (
 	// gappedBytes may wait for their runs' missing pieces. That is two bands of a download.
 	gappedBytes = 512 << 20
 	// Files under tinyFileBytes reach the disk faster all together.
-	tinyFileBytes = 128 << 10
+	tinyFileBytes = 16 << 10
 	// A disk that takes judgedBytes at fastDisk bytes a second does not spin. Writing to it past
 	// the page cache is then twice as quick, and order gains nothing.
 	judgedBytes, fastDisk = 128 << 20, 400e6
