@@ -36,6 +36,9 @@ Cells are the stretch in `scripts/true-size`, unless they give seconds. Each is 
 
 A batch of files on a share also gets its times before any is synced. By itself that showed no gain, since the syncs at closing hid it. With the pins, most syncs now cost the server a flush and no write.
 
+The wider sweep has a price. 50,000 files of 24 kB onto a fast disk, with no limit on the link, take 2.6 to 2.8 s instead of 2.0 to 2.1 (three runs in turns, on a quiet machine).
+That is still 3.4 Gbit/s, and few recipients have more, so I kept it.
+
 ## Options that lost
 
 | Option | Verdict |
@@ -60,6 +63,7 @@ A rerun now leaves the call out only if the file's last byte has a block. I foun
 
 ## What is left
 
+- **Five of six receives of ten minutes** took 12 to 19 s more than the sixth, while 21 other cases ran beside them. None read from the disk. I kept no logs of them, and suspect the busy machine.
 - **Frames onto a share** meet their goal only while the server's cache still has each frame when it is whole. Once it has not, reads and writes share one head, and the reader does not catch up before the end.
 - **Tiny files on a share** need a sync each. This server does about five for each flush of its disk, or 480 a second.
 - **Tiny files on a local disk** still take about five seeks for each piece.
