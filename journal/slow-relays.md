@@ -33,7 +33,7 @@ I printed each send's slowest lots every two seconds, and counted the reasons fo
 
 ## The design
 
-- **A relay holds a row up** if the row waits for it alone for twice the usual wait: nobody gets it from that relay, or the relay lacks it though another got it. In a jam the limit is three times the usual wait.
+- **A relay holds a row up** if the row waits for it alone for twice the usual wait: nobody gets it from that relay, or the relay lacks it though another got it. In a jam the limit is three times the usual wait, and [the relay must be far behind](#half-an-hour-showed-what-five-minutes-did-not).
 - **Two hold-ups cost a relay all the lots that it is filling.** The spares catch up while the sender's link is busy, so they cost the user nothing.
 - **A row that it passes on promptly clears its count**, and nobody loses lots while more than an eighth of the relays hold rows up.
 
@@ -76,6 +76,20 @@ The changes were measured in the order made. Single runs differ by about a third
 
 More flows alone took the idle time in a send's first two minutes from 0.9 s to none.
 **The receives pay about 2 s for the senders' 3.** They lose it while all eight sends are in their last rows, when copies and builders' inputs come from the reachable relays.
+
+## Half an hour showed what five minutes did not
+
+I tuned on `long-short --load 2`, where a send moved no copy of a sound relay. In `long-double` more relays leave, the reachable uplinks are 96% busy and not 92%, and the rules of commit 12cd199b moved 20 to 44 copies a send.
+A spare is always a reachable relay, so each move adds to the load that caused it. Since commit 8347e5f9 a hold-up counts in a jam only if the relay lacks four rows or more, and half of those that others have got.
+
+| Seeds 9201 to 9203 | 12cd199b | 8347e5f9, which also has other changes to the scheduler |
+|---|---|---|
+| `long-double`: copies moved for each send | 44, 20, 26 | LDCOPIES |
+| Its worst sends | 1.052, 1.027, 1.044 | LDSENDS |
+| Its worst receives | 1.055, 1.026, 1.037 | LDRECV |
+| `slow-holders`: misses; worst overrun | 18 of 90; 15 | 18; 23 |
+| `slow-holders-long`: median and worst overrun | 10.7, 12.7 | 14.5, 17.6 |
+| `jam-throttled`: median and worst stretch; drops | 1.30, 4.01; 3.7 | 1.37, 3.70; 3.3 |
 
 ## What lost
 
