@@ -80,16 +80,21 @@ More flows alone took the idle time in a send's first two minutes from 0.9 s to 
 ## Half an hour showed what five minutes did not
 
 I tuned on `long-short --load 2`, where a send moved no copy of a sound relay. In `long-double` more relays leave, the reachable uplinks are 96% busy and not 92%, and the rules of commit 12cd199b moved 20 to 44 copies a send.
-A spare is always a reachable relay, so each move adds to the load that caused it. Since commit 8347e5f9 a hold-up counts in a jam only if the relay lacks four rows or more, and half of those that others have got.
+I took that for the cause of their stretch, since a spare is always a reachable relay. Since commit 8347e5f9 a hold-up counts in a jam only if the relay lacks four rows or more, and half of those that others have got.
 
 | Seeds 9201 to 9203 | 12cd199b | 8347e5f9, which also has other changes to the scheduler |
 |---|---|---|
-| `long-double`: copies moved for each send | 44, 20, 26 | LDCOPIES |
-| Its worst sends | 1.052, 1.027, 1.044 | LDSENDS |
-| Its worst receives | 1.055, 1.026, 1.037 | LDRECV |
+| `long-double`: copies moved for each send | 44, 20, 26 | 39, 18, 34 |
+| Its worst sends | 1.052, 1.027, 1.044 | 1.051, 1.029, 1.053 |
+| Its worst receives | 1.055, 1.026, 1.037 | 1.050, 1.027, 1.029 |
 | `slow-holders`: misses; worst overrun | 18 of 90; 15 | 18; 23 |
 | `slow-holders-long`: median and worst overrun | 10.7, 12.7 | 14.5, 17.6 |
 | `jam-throttled`: median and worst stretch; drops | 1.30, 4.01; 3.7 | 1.37, 3.70; 3.3 |
+
+**That guess was wrong twice.** The stricter rule hardly lowered the moves, so sound holders do fall that far behind, or another of this page's changes moves them. I did not find out which.
+Nor do the moves explain the stretch. The commit before all this work moved no copy on seed 9201, and had a worst send of 1.051 and a worst receive of 1.057.
+So `long-double` has gained nothing. Its faster senders lose 18 to 46 s to their own parity, 13 to 32 s to other bytes and 14 to 21 s to an idle link, where the goal allows 27 s in all.
+Its work needs about 83% of the reachable uplink before any relay leaves. Relays resend what recipients' full links lose, which may be most of the rest.
 
 ## What lost
 
