@@ -66,11 +66,11 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [overload](overload.md): what happens at three times the load that relays can carry.
 - [jam](jam.md): the three loops that fed a jam among slow relays, and a fast first holder.
 - [flows-follow-need](flows-follow-need.md): as many connections as the link needs, and what a byte costs on them.
-- [wake-ups](wake-ups.md): raw socket calls, the kernel's round trip and long windows, with the trials that failed.
+- [wake-ups](wake-ups.md): raw socket calls, the kernel's round trip and long windows, needless dials and the timers' slack, with the trials that failed.
 - [rush-on-real-processes](rush-on-real-processes.md): a send to 717 holders and its crowd, beside the model's prediction.
 - [busy-uplinks](busy-uplinks.md): nearly full uplinks on real processes, and a collapse when relays ran out of connections.
 - [crowds](crowds.md): wider pools, and enough flows among busy holders and at 10 Gbit/s.
-- [neighbours](neighbours.md): three ways to leave room for another connection, none of them free.
+- [neighbours](neighbours.md): five ways to leave room for another connection, none of them free, and a queue that passed for a route.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.
 - [taking-turns](taking-turns.md): record nodes that are short of CPU finish earlier callers before they greet new ones.
 - [transport](transport.md): mutual TLS with the id in the certificate.

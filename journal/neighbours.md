@@ -21,4 +21,30 @@ The neighbour's rates are of real processes, one run each on a busy machine. The
 - A longer route looks like a neighbour's queue. The last design told them apart with a pause, which drains only a true queue.
 - Its tries were too short for a modelled neighbour to grow, which got 0.7 Mbit/s. Among busy holders it also took 3.6% of the first 20 s.
 
+## Fewer flows only while somebody takes the room
+
+A fixed number of seven flows meets the goal. These are single real runs of 200 MB with `--copies 2`, on a busy machine. Cells are the neighbour's Mbit/s beside a send and a receive.
+
+| Design | CUBIC at 20 ms | CUBIC at 80 ms | BBR at 80 ms |
+|---|---|---|---|
+| The usual rules | 1.6, 0.8 | 1.7, 1.2 | 2.1, 1.9 |
+| Always seven flows | 2.3, 2.3 | 2.8, 2.7 | 5.5, 8.5 |
+| Seven while the queue stands and the rate is 3.5% under its best (commit 47e3e23); 330 MB | 2.0, 1.8 | 1.9, 1.9 | 0.7, 1.6 |
+| The same with 750 MB | 2.1, 0.3 | 2.0, 2.1 | not run |
+
+A floor of seven cost a modelled transfer that was alone up to 1.1% among quiet holders, 9% among busy ones and 28% among slow ones.
+The second design cost at most 0.25% from its second to its tenth minute. But it must try once in each transfer, since the neighbour may have come first.
+A change of route during that try cost a lossy link 9 s. It also did little with BBR, which most relays use, so it was taken back.
+
+Its first build saw a neighbour everywhere. Bytes that wait behind the opening's lost packets arrive together, so the best rate was 4 to 12% over the link's.
+
+## The worst figures had another cause
+
+The 0.3 above came with half as much CPU again. A trace of a like run showed 80 flows on 20 Mbit/s, and pongs that all seemed to meet no queue, from the moment of the first [trial](flows-follow-need.md#telling-a-longer-route-from-a-queue).
+A trial can gain 5% by chance, or from the neighbour. It then takes the link's full queue for a longer route, and the flows that follow keep the queue at its limit, so no pong ever corrects that.
+
+The scheduler now takes such a route back once it asks for as many flows as the link's rate allows. That was **kept**.
+Beside sends of 260 MB with BBR, a neighbour got 1.2, 1.4 and 1.6 Mbit/s, against 0.4 and 0.6, and the sender took a fifth less CPU. Both builds also had the second design above.
+By itself, in the model, it brings such a download from 42 flows to under 20. True changes of route cost no more than before.
+
 The next thing to try is the kernel's receive window, which works in single packets and needs no shorter spans. The model lacks it, and each system sets it differently.

@@ -67,10 +67,10 @@ Each transfer lasts over a minute, so the rule applies. Neither change costs tim
 | `--size 18MB --link 2Mbit --rtt 200ms` | b613c1b | 81.3, 81.5, 84.5 | 77.8, 77.8, 78.0 | 0.65 |
 | | 6542798 | 81.6, 81.9, 82.2 | 77.5, 77.8, 78.2 | 0.57 |
 
-## Not mended: thousands of handshakes at 1 Gbit/s
+## Thousands of handshakes at 1 Gbit/s
 
 In `batonlab far --size 3GB --link 1Gbit --rtt 80ms --relays 32 --uplink 300Mbit`, the recipient opened 5,000 to 5,900 connections in half a minute.
-It is at its bound of 496, and closes a flow that was in use a moment ago in order to dial another. The scheduler's model shows the same.
+It was at its bound of 496, and closed a flow that was in use a moment ago in order to dial another. The scheduler's model showed the same.
 
 | Design | Dials | Price |
 |---|---|---|
@@ -97,7 +97,46 @@ So the wait ran alone on real processes, with `--size 1700MB`, in turns on a ver
 | The wait | 1,000 to 1,200 | 7.3, 7.1, 5.7 | 1.30, 1.28, 1.20 | 376 to 383; 185 to 202 |
 
 It saves two CPU-seconds, and probably costs half a second of the user's time. A download wants so many flows only in its last minute, so the saving would not grow with the package.
-The next thing to try is both rules, with the lower floor only among far holders.
+
+### The cause, and the rules that were kept
+
+The flows' windows together asked for about twice what the download's buffers held. So some holders took all the buffers, the other holders' flows fell idle, and those were closed to make room.
+I found that last, when a trace showed a link at 80% with no free buffer. The rows are the same modelled receives, and each adds to the one before.
+
+| Rule | Dials | Seconds over the link's time |
+|---|---|---|
+| None | 5,700 to 5,900 | 1.40 to 1.59 |
+| Close a flow that was used within 5 s only if that evens out the peers' flows (this row had 2 s) | 2,000 to 2,100 | 1.83 to 2.10 |
+| Among far holders, the floor of n flows is four times the root of n in the last minute | 1,100 to 1,200 | 1.29 to 1.60 |
+| Further flows to a peer stop at seven eighths of the bound | 1,000 to 1,100 | 1.18 to 1.29 |
+| Windows shrink to what half of the buffers hold, but not under three round trips | 540 to 630 | 0.82 to 1.14 |
+| **The same, but not under four** | 760 to 820 | 0.82 to 1.05 |
+
+The lower floor alone gave 1,600 to 3,200 dials and 1.15 to 1.49 s.
+
+- **Three round trips were too few** for far holders at 10 Gbit/s. A modelled receive among 2,000 relays took 1.034, against 1.021 before. With four it took 1.017.
+- **The first rule cost a lossy link 5%**, and I landed it before I had run `seeded lossy-cubic`. The median receive took 1.179, against 1.128 at b613c1b. There nearly every connection must be at work.
+  So the rule no longer holds while the flows are slow and their places are over two thirds of the bound. That gives 1.124, with 8,400 to 9,500 dials as before.
+- **The third rule is for routers.** A real recipient had 507 open sockets, but 566 with those that were closing. With the first two rules it still had 541 while it punched holes. With the third it had 465 in both cases.
+  A transfer whose places or holders need the whole bound can still pass 512 by those that are closing.
+- That rule made `TestADownloadMayBeginAtAnyStripe` miss its limit of 15.3 s, though the mean of 20 other seeds stayed at 14.6 s. Exempting near holders did not help. The shorter windows did, and the test is unchanged.
+
+### A whole send at 10 Gbit/s
+
+`batonlab seeded rush --crowds 0 --lead 5s --sends 1 --mbit 10000 --size 200GB --for 0` needs 166 s of the link, and takes 20 minutes and 9 GB to model.
+The rate fell by half at each new stripe, since the rows in memory last under a second, and 210 new holders must be dialled and give credit first.
+
+| Rule, each added to the one before | Seed | Stretch | Seconds with the link idle; waiting for the last copies | Dials |
+|---|---|---|---|---|
+| None | 9301 | 1.237 | 29.9; 4.1 | 48,600 |
+| The first rule above, for puts too | 9301 | 1.215 | 23.6; 8.0 | 21,000 |
+| A stripe is placed 2 s before its first row is encoded | 9301 | 1.228 | 19.1; 15.5 | 23,300 |
+| | 9302 | 1.174 | 14.4; 10.9 | 32,400 |
+| The third rule above, with other work on [slow holders](slow-holders.md) | 9301 | 1.195 | 22.1; 6.2 | 21,700 |
+| | 9303 | 1.106 | 14.1; 0.6 | 27,800 |
+
+Over a window of 22 s the early stripe gave 1.11 for 1.19, so I expected it to meet the goal. But on that seed the wait for the last copies grew by more than the link had gained.
+Holders that are slower than their lots probably fall further behind a faster sender. If so, a larger package keeps more of the gain. None was run.
 
 ## Where the rest goes
 
@@ -110,6 +149,18 @@ These are shares of Go's CPU profiles, from one run each on a busy machine: 800 
 | Files | 11% | 9% | 18% |
 | Go's scheduler | 11% | 10% | 10% |
 | Allocation | 5% | 4% | 4% |
+
+A later trial bounded what fewer wake-ups could still save, for example by writing from the goroutine that steps the machine. With one thread no goroutine wakes another thread.
+These are CPU-seconds a GB for 250 MB at 50 Mbit/s, side by side on a busy machine, in one run. The transfer was too short for long windows, and its files were on tmpfs.
+
+| Threads | Sender | Recipient | Relay |
+|---|---|---|---|
+| As on a large computer | 6.4 | 7.2 | 4.6 |
+| Two, as the lab sets | 6.0 | 6.4 | 4.5 |
+| One | 5.6 | 6.0 | 4.1 |
+| The essential work, with a relay's building | 1.9 | 1.6 | 1.5 |
+
+That is a tenth to a sixth, where the goal needs a third to a half. So I did not build it.
 
 At 1 Gbit/s, handshakes take 7% of a recipient and 9% of a relay, and planning takes 10% of a recipient.
 
@@ -130,7 +181,7 @@ Without the read-back, a receive took 1.56 to 1.62 s in the four runs of six in 
 | Begin no piece with another holder while the one that has it in memory is quick | 1.52 | The relays read under 100 MB from the disk, not 400 to 500. I had expected that to show in the time |
 | Both, with 64 open pieces and 32 MB waiting for the disk | 1.50 | too little, and a kill would lose more |
 
-None was kept. The disk took about 1.5 GB/s in these receives and 3 GB/s in the handoffs, so something else holds a receive back. I did not find it.
+None was kept. The disk took about 1.5 GB/s in these receives and 3 GB/s in the handoffs, so [something else](#the-timers-slack) held a receive back.
 
 ### Timelines
 
@@ -148,7 +199,39 @@ The handoff followed 70 ms later. In the one relay that I read, the writers spen
 
 In two more receives, one thread nearly always waited in the kernel's throttle for background writes (`rq_qos_wait`). That is probably the sweep, which would then take a fast disk for a slow one.
 
-These are suspects, and none has been timed on a quiet machine: the serial syncs at the start, that throttle, and the relays' early writeback.
+That gave three suspects, and none was the cause. In a later trace the syncs took about 10 ms together. A receive that wrote nothing at all was no quicker.
+Without the relays' early writeback, handoffs took 2.43 and 2.60 s against 2.45 and 2.89 s, which is within their noise.
+
+### The timers' slack
+
+The disk of a quiet 32-core machine took 2 GiB of direct writes in any order in 0.51 to 0.82 s, so it was not the limit. Counters in the recipient showed 15 pieces handed to workers, and only 7 being worked on.
+
+The cause was the [2 ms of timer slack](cpu.md#the-profile-did-not-add-up) that saves a relay's wake-ups. Go's scheduler sleeps 3 µs before it takes a new goroutine from a busy thread, and the slack stretches that sleep too.
+These are receives of 2 GiB in turns, from one build with switches. The machine's host was busy, above all in the second round.
+
+| | First round, s | Second round, s | The recipient's CPU-seconds |
+|---|---|---|---|
+| As it was | 1.46 | 1.67 | 4.5, 5.1 |
+| No slack in the recipient | the disk stalled | 2.15 | 5.8, 7.2 |
+| That, and direct writes from the start | 1.19 | 1.34 | 5.1, 5.9 |
+| No slack, and only the holder that has a piece in memory | 1.10 | 1.91 | 5.3, 6.9 |
+| All three | 1.08 | 1.44 | 5.3, 6.5 |
+
+With the slack, on a quieter machine, the other two changes together gained nothing: 1.53 and 1.55 s against 1.53 and 1.44 s. Three to four times the buffers hid the slack (1.16 and 1.18 s), but a kill would lose more.
+To time the slack by itself, receives of 1.5 GiB wrote nothing, and asked only the holders with the piece in memory.
+
+| | Seconds |
+|---|---|
+| With the slack | 1.24, 1.44, 1.52 |
+| **None in the recipient** | 1.01, 1.09, 0.83 |
+| None in the relays either | 0.96 |
+| That, with six threads in each relay, in a quieter minute | 0.63 |
+
+So only nodes keep the slack. A whole receive [then took](../docs/performance.md#with-no-limit-on-the-link) 0.98 to 1.21 s. Without the slack, relays at 50 Mbit/s took 6% more CPU, and users no more. With no limit on the link a user takes about a sixth more.
+CUBIC, fixed socket buffers, waking for each packet and `io_submit` in the recipient each changed nothing beyond the noise.
+
+The handoff keeps the disk busy from its first tenth of a second to its last. It took 2.2 to 2.9 s while only writing as many bytes took 1.7 to 2.2 s.
+More threads in the relays, no cached copy, three cached copies and no list of signed lots were all no quicker. The goal of 2.2 times the peer needs about 0.4 s less in all.
 
 ## Many files
 
