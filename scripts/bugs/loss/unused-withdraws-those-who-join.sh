@@ -16,7 +16,8 @@ for round in 1 2 3; do
   "$B" network invite --dir net --user school$round --count 250 >invite || setup invite; J=
   for i in $(seq 12); do { sleep 0.$(printf %02d $((i*3))); as u$round-$i join invite --timeout 20s >/dev/null 2>&1 && touch joined-u$round-$i; } & J="$J $!"; done
   [ -z "$CONTROL" ] || wait $J
-  sleep .1; "$B" network withdraw --dir net school$round --unused || setup withdraw; wait $J 2>/dev/null
+  sleep .1; for _ in $(seq 2000); do compgen -G "joined-u$round-*" >/dev/null && break; sleep .01; done # a busy machine needs longer for the first join
+  "$B" network withdraw --dir net school$round --unused || setup withdraw; wait $J 2>/dev/null
 done
 all=0 out=0; for f in joined-*; do [ -e $f ] || setup "nobody joined"; all=$((all+1)); as ${f#joined-} inbox 2>&1 | grep -q withdrawn && out=$((out+1)); done
 [ $out = 0 ] && { echo "right: all $all who joined are members"; exit 0; }
