@@ -1,7 +1,7 @@
 # A source changed with no change of its times, and two versions were mixed
 - Rows: A6
 - Scripts: no-ctime-mixes-versions, power-cut-hides-a-change-of-the-source, long-write-mixes-versions, mapped-write-on-overlay-mixes-versions, cached-reread-mixes-versions
-- Tests: TestAWriteThatIsUnderWayIsWaitedOut, TestTimesTellNothingWhileAFileHasAWriter
+- Tests: TestAWriteThatIsUnderWayIsWaitedOut, TestAKnownWritersCallIsWaitedOutToo, TestTimesTellNothingWhileAFileHasAWriter
 - State: mended
 - Cost: the first rerun after a restart or a remount reads again what it had sent; a source on a share, exFAT, FUSE, overlayfs or Windows, or with a writer, is read twice, and again by each rerun: 9 hours more for 6 TB at 180 MB/s, by arithmetic
 
@@ -17,3 +17,11 @@ What stays unseen is a direct write that stands still for over an hour, and on a
 
 A model that tested power cuts showed that `fdatasync` saves a write in place and not its times. After a cut within the next seconds, a rerun mixed both versions on XFS and ext4.
 The stamp now covers the boot, and on Linux each mounting of the source's drives. Linux before 6.8 can give a drive that is plugged in again its old number, and macOS gives none, so there only a restart shows. The macOS part was not run.
+
+## It came back when the two reads moved closer together
+
+`long-write-mixes-versions` failed once on a busy machine. The scan waited for a write only where it could not see the writer. Where it saw one, it relied on the second read.
+That read used to follow the upload, seconds later. It now runs beside the upload, so for a small file both reads can fall into one short pause of the write. They then agree on a half-written file, and no time moves when the write goes on.
+That cause is from reading the code; the failed run left no trace. The scan now waits for the write in both cases, so any later write moves the times.
+
+On file systems whose times are not trusted, such as shares, the scan does not wait. One call that stands still during both reads can still go unseen there, and the package then holds the file as it was at that moment.

@@ -7,7 +7,14 @@ import (
 	"testing"
 )
 
-func TestAWriteThatIsUnderWayIsWaitedOut(t *testing.T) {
+func TestAWriteThatIsUnderWayIsWaitedOut(t *testing.T) { wantWriteWaitedOut(t, awaitWrite) }
+
+func TestAKnownWritersCallIsWaitedOutToo(t *testing.T) {
+	wantWriteWaitedOut(t, func(file *os.File) bool { return !new(Source).settle(file, fingerprint{}) })
+}
+
+// wantWriteWaitedOut calls wait during one long write. It must return true, and only after that write.
+func wantWriteWaitedOut(t *testing.T, wait func(*os.File) bool) {
 	const size = 128 << 20
 	path := filepath.Join(t.TempDir(), "a")
 	writer, err := os.Create(path)
@@ -32,9 +39,9 @@ func TestAWriteThatIsUnderWayIsWaitedOut(t *testing.T) {
 	for first[0] == 0 && len(written) == 0 {
 		_, _ = reader.ReadAt(first[:], 0)
 	}
-	awaited := awaitWrite(reader)
+	awaited := wait(reader)
 	_, _ = reader.ReadAt(last[:], size-1)
 	if err := <-written; err != nil || !awaited || last[0] != 1 {
-		t.Errorf("awaitWrite is %v, the last byte %d, and the write's error %v", awaited, last[0], err)
+		t.Errorf("the wait returned %v, the last byte is %d, and the write's error %v", awaited, last[0], err)
 	}
 }

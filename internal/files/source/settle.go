@@ -47,10 +47,12 @@ func (s *Source) settle(file *os.File, m fingerprint) bool {
 	if age.Abs() < tick {
 		time.Sleep(tick - age)
 	}
-	if written, known := hasWriter(file); known {
-		return !written
+	written, known := hasWriter(file)
+	if known && !written {
+		return true
 	}
-	return age > longestWrite && awaitWrite(file) && s.volumes.cleanMappedPages(file)
+	// Wait even if the file will be read twice, since both reads could fall into one pause of that write.
+	return awaitWrite(file) && !known && age > longestWrite && s.volumes.cleanMappedPages(file)
 }
 
 // TimesTell reports whether [Source.Stamp] shows every write, so that a later run can trust it.
