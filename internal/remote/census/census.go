@@ -60,6 +60,8 @@ type Census struct {
 	asked   map[identity.ID]bool
 	named   map[identity.ID]lookup.Holder // by the roll call or the keepers, with the lots of both
 	answers map[identity.ID]holder.Answer // of those that have said what they hold
+	// cutShort has those of the asked whose time ran out with that of the census, so that their silence says nothing.
+	cutShort []identity.ID
 }
 
 // New returns a census that has asked nobody yet.
@@ -147,6 +149,10 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 		fetch := func(ctx context.Context) bool { return c.fetch(ctx, relay, answer) == nil }
 		if c.Window.Do(ctx, c.timeout, c.RoundTrip, audit, fetch) {
 			c.note(relay.ID, c.afterReading(ctx, relay, answer))
+		} else if ctx.Err() != nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.cutShort = append(c.cutShort, relay.ID)
 		}
 	})
 }

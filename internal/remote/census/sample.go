@@ -21,11 +21,14 @@ const (
 	smallRoster = 128
 	// routineLookupTime is how long it waits for that word.
 	routineLookupTime = 15 * time.Second
+	// sampleTime is how much of a query's 15 s a user's sample and the closer look after it may take.
+	sampleTime = 8 * time.Second
 )
 
 // Sample is [Census.Take] for fewer bytes. It audits the holders on which the keepers differ, and has a sample of
-// the others look at their disks. If one of those fails, or the delivery seems to be in danger, it asks them all.
+// the others look at their disks. If one of those fails, or the delivery seems to be in danger, it looks closer.
 func (c *Census) Sample(ctx context.Context) Report {
+	began := time.Now()
 	holders, silent := c.compareKeepers(ctx)
 	if silent && c.reliesOnKeepers() {
 		// So many keepers are asked that the trouble is most likely the node's own, and a call to every relay would add to it.
@@ -38,8 +41,37 @@ func (c *Census) Sample(ctx context.Context) Report {
 			return report
 		}
 	}
-	c.Take(ctx)
+	if c.Routine {
+		c.Take(ctx)
+	} else {
+		c.lookCloser(ctx, max(sampleTime-time.Since(began), c.timeout))
+	}
 	return c.Report()
+}
+
+// lookCloser is [Census.Take] for some time, which may be too short for hundreds of holders.
+// The keepers still speak for those that it leaves out, if most of the sample has borne them out.
+func (c *Census) lookCloser(ctx context.Context, lasts time.Duration) {
+	lead := 0
+	for id := range c.vouched {
+		if c.bearsOut(id) {
+			lead++
+		} else if c.asked[id] {
+			lead--
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, lasts)
+	defer cancel()
+	if c.Take(ctx); lead > 0 {
+		for _, id := range c.cutShort {
+			delete(c.asked, id)
+		}
+	}
+}
+
+// bearsOut reports whether a holder has shown all that the keepers have vouched for.
+func (c *Census) bearsOut(id identity.ID) bool {
+	return !c.answers[id].Overdue && c.vouched[id].Without(c.answers[id].Lots).Len() == 0
 }
 
 func (c *Census) reliesOnKeepers() bool { return c.Routine && len(c.Roster.Relays()) > smallRoster }
@@ -84,7 +116,5 @@ func (c *Census) sample(ctx context.Context, holders lookup.Holders) bool {
 		c.ask(ctx, relay.Peer(), c.named[relay.ID].Record.Lots)
 	}
 	c.calls.Wait()
-	return !slices.ContainsFunc(sample, func(r roster.Relay) bool {
-		return c.answers[r.ID].Overdue || c.vouched[r.ID].Without(c.answers[r.ID].Lots).Len() > 0
-	})
+	return !slices.ContainsFunc(sample, func(r roster.Relay) bool { return !c.bearsOut(r.ID) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,12 +22,12 @@ import (
 	"baton/internal/system/wait"
 )
 
-// sampleAmong samples a delivery of which every relay holds all. The keepers' answers take as long as
-// delay says, counted from 1. It returns the verdict, and how many questions the relays got as holders.
-func sampleAmong(t *testing.T, count int, routine bool, delay func(nth int64) time.Duration) (placement.Verdict, int64) {
+// censusAmong returns the census of a delivery of which the keepers say that every relay holds all. Their answers take
+// as long as delay says, counted from 1. A relay that is the nth to be asked bears them out if holds says so.
+func censusAmong(t *testing.T, count int, delay func(nth int64) time.Duration, holds func(ctx context.Context, nth int64) bool) *Census {
 	world := lotkit.NewWorld(1, 1)
 	d := world.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 3)
-	var lookups, questions atomic.Int64
+	var lookups, asked atomic.Int64
 	var c *Census
 	relays, claims := make([]roster.Relay, count), make([]signed.Message, count)
 	for i := range relays {
@@ -37,17 +38,20 @@ func sampleAmong(t *testing.T, count int, routine bool, delay func(nth int64) ti
 		transport.Handle(mux, wire.Lookup, func(ctx context.Context, _ identity.ID, _ wire.LookupRequest) (wire.LookupReply, error) {
 			return wire.LookupReply{Records: claims}, wait.Sleep(ctx, delay(lookups.Add(1)))
 		})
-		transport.Handle(mux, wire.Custody, func(_ context.Context, _ identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {
-			questions.Add(1)
+		nth := sync.OnceValue(func() int64 { return asked.Add(1) })
+		transport.Handle(mux, wire.Custody, func(ctx context.Context, _ identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {
+			if !holds(ctx, nth()) {
+				return wire.CustodyReply{}, wire.Unknown.Refuse("its disk is empty")
+			}
 			return wire.CustodyReply{Record: claim(request.Nonce)}, nil
 		})
 		census, peer := censusOf(t, world, d, key, mux)
 		c, relays[i], claims[i] = census, roster.Relay{ID: peer.ID, Addr: peer.Addr, Volunteer: fmt.Sprint(i)}, claim(custody.Nonce{})
 	}
-	c.Roster, c.Settled, c.Routine = roster.New(relays), true, routine
+	c.Roster, c.Settled = roster.New(relays), true
 	c.Window.Age()
 	time.Sleep(2 * spareTime) // so that a user asks for no pieces, which these relays lack
-	return c.Sample(t.Context()).Verdict, questions.Load()
+	return c
 }
 
 func TestSlowKeepersDoNotMakeACensusAskEveryRelay(t *testing.T) {
@@ -64,14 +68,48 @@ func TestSlowKeepersDoNotMakeACensusAskEveryRelay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			memnet.InFakeTime(t, func(t *testing.T) {
-				verdict, questions := sampleAmong(t, c.relays, c.routine, func(nth int64) time.Duration {
+				var asked atomic.Int64
+				census := censusAmong(t, c.relays, func(nth int64) time.Duration {
 					if nth == 1 {
 						return c.first
 					}
 					return c.later
-				})
-				if verdict != c.verdict || questions != c.questions {
+				}, func(context.Context, int64) bool { asked.Add(1); return true })
+				census.Routine = c.routine
+				if verdict, questions := census.Sample(t.Context()).Verdict, asked.Load(); verdict != c.verdict || questions != c.questions {
 					t.Errorf("it is %s after %d questions, want %s after %d", verdict, questions, c.verdict, c.questions)
+				}
+			})
+		})
+	}
+}
+
+// The holders are so busy that asking all of them takes a minute, and the first that is asked has always failed.
+func TestAUsersCloserLookEndsInTime(t *testing.T) {
+	const relays = 300
+	for name, c := range map[string]struct {
+		gone, wiped int64 // one in so many
+		verdict     placement.Verdict
+	}{
+		"a few have left, so the keepers speak for the rest": {20, relays, placement.Safe},
+		"all are empty, so the keepers speak for none":       {relays, 1, custody.Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.InFakeTime(t, func(t *testing.T) {
+				census := censusAmong(t, relays, func(int64) time.Duration { return 0 }, func(ctx context.Context, nth int64) bool {
+					if nth%c.gone == 1 {
+						<-ctx.Done()
+					}
+					_ = wait.Sleep(ctx, 1500*time.Millisecond)
+					return nth%c.wiped != 0
+				})
+				began := time.Now()
+				report := census.Sample(t.Context())
+				if took := time.Since(began); took > sampleTime || report.Verdict != c.verdict || report.Silent == 0 || len(census.answers) < 2*sampleSize {
+					t.Errorf("after %v it is %s, with %d answers and %d silent holders", took, report.Verdict, len(census.answers), report.Silent)
+				}
+				if c.verdict == placement.Safe && (report.Silent > relays/int(c.gone) || report.Checks.Sampled != len(census.answers)) {
+					t.Errorf("%d holders count as silent and %d as sampled, after %d answers", report.Silent, report.Checks.Sampled, len(census.answers))
 				}
 			})
 		})
