@@ -15,6 +15,18 @@ The routers of the outbound-only relays choose random ports, so no punch works a
 
 The real reachable uplinks were up to 99% busy.
 
+**The two did not have the same queues.** The rig lets every link queue at least 72 kB (`leastQueueBytes`), to hold a few of its largest packets. The model's least is four packets, or 6 kB.
+So they differ under 11.5 Mbit/s for a stated queue of 50 ms, under 5.8 for 100 ms, and under 2.3 for 250 ms. Here the slowest uplinks, of 1.7 Mbit/s, queued 346 ms on the rig and the stated 100 ms, or 21 kB, in the model.
+A later build of the model ran this seed with each floor:
+
+| Median, worst | 6 kB | 72 kB |
+|---|---|---|
+| The crowd's four receives | 1.061, 1.071 | 1.064, 1.091 |
+| Six receives of five minutes | 1.009, 1.014 | 1.009, 1.011 |
+| Seven sends | 1.087, 1.114 | 1.087, 1.101 |
+
+The medians moved by at most 0.003, so on this one seed the floor does not explain the senders' gap. Both floors stay. A comparison of losses or delays on such slow links must allow for them.
+
 ## The question for many machines
 
 **Does that also hold at true rates, with hundreds of users on each relay?** A relay of 1 Gbit/s with 200 users meets its limits on connections, memory and processor, which the model has only in part.
@@ -97,4 +109,17 @@ The window of calls timed a holder's audit and its fetch together. From far away
 | **One place, and each call is timed by itself** | 7.1 s | 11.3 s | 16.9 s | 11.6 s |
 
 The quicker design lost. Its fetches queue behind all audits, so a search of a large roster would end before any holder that it found had been counted.
-On real processes that `status` then took 21 s and 15 s, on a busy machine. That is still over the promise of 15 s.
+On real processes that `status` then took 21 s and 15 s, on a busy machine. That was still over the promise of 15 s.
+
+The cause was that nothing bounded the asking of all holders, since a query's deadline leaves out the time that its bytes take. With 5% of the holders gone, 46% of all samples meet one.
+Now that closer look ends 8 s after the census began. The verdict already says how many holders were sampled, so it stays true. The keepers speak for the rest, unless half of the sample has contradicted them.
+
+These are the calls that looked closer, of four on each link, in fake time. The delivery had 300 holders, of which 20 had just been cut off.
+
+| `status` | 250 ms | 400 ms | 250 ms and 2 Mbit/s |
+|---|---|---|---|
+| Before | 11.3 to 12.6 s | 14.2 s | 16.3 to 16.4 s, once `unknown` |
+| With the bound | 9.5 s | 10.4 to 12.1 s | 9.7 to 11.0 s |
+| Holders that had answered by then | 276 to 280 | 59 to 266 | 52 to 113 |
+
+The other verdicts were all `short`. Not looking closer at all after one silent holder would be quicker, but a relay whose disk is missing is silent too, and most deliveries have few enough holders to ask.
