@@ -14,14 +14,15 @@ import (
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/core/statement"
 	"baton/internal/system/disk"
 )
 
 // backupMark is the first file of a backup, and names its format.
 const backupMark = "baton-backup-1"
 
-// maxBackedUpBytes bounds one file of a backup. The largest is a delivery's file list.
-const maxBackedUpBytes = listing.MaxEncodedBytes + 1<<10
+// maxBackedUpBytes bounds one file of a backup. The largest are a delivery's file list and a correction's recipe.
+const maxBackedUpBytes = max(listing.MaxEncodedBytes, statement.MaxRecipeBytes) + 1<<10
 
 // backedUp are the patterns of the files in a backup, in its order. Beside the
 // identity and the names, they are the titles and file lists that no relay has
@@ -56,6 +57,11 @@ func (h *Home) Backup(to io.Writer, passphrase string) error {
 func archiveFile(archive *tar.Writer, files fs.FS, name string) error {
 	if path.Ext(name) == ".tmp" { // another command is writing it
 		return nil
+	}
+	if info, err := fs.Stat(files, name); err != nil || info.IsDir() { // a folder is another program's
+		return err
+	} else if info.Size() > maxBackedUpBytes { // a restore would refuse the whole backup
+		return fmt.Errorf("%s is too large to be one of baton's files: move it out of the home", name)
 	}
 	data, err := fs.ReadFile(files, name)
 	if err == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"filippo.io/age"
@@ -56,5 +57,24 @@ func TestARestoreKeepsTheKeyOfAnUnfinishedJoin(t *testing.T) {
 	_, err := Restore(filepath.Dir(path), bytes.NewReader(backupOf(t, backupMark, keyFile, membershipFile)), "words")
 	if key, _ := readKey(path); !fault.Local.Has(err) || key == nil {
 		t.Errorf("the restore gives %v, and leaves %v", err, key)
+	}
+}
+
+func TestABackupHasADeliverysNotesAndNoFolderBesideThem(t *testing.T) {
+	t.Parallel()
+	h, restored := &Home{Dir: t.TempDir()}, &Home{Dir: t.TempDir()}
+	begun, finished, places := t.TempDir(), t.TempDir(), h.Places("received", "id")
+	var backup bytes.Buffer
+	if err := errors.Join(places.Note(begun), places.Arrivals().Note(finished),
+		os.Mkdir(filepath.Join(places.dir, "@eaDir"), privateFolder), h.Backup(&backup, "words")); err != nil {
+		t.Fatal(err)
+	}
+	plain, err := decrypt(&backup, "words")
+	if err == nil {
+		_, err = restored.unpack(tar.NewReader(plain))
+	}
+	places = restored.Places("received", "id")
+	if used, arrived := places.Folders(), places.Arrivals().Folders(); err != nil || !slices.Equal(used, []string{begun}) || !slices.Equal(arrived, []string{finished}) {
+		t.Errorf("the restore gives %v, the places %q and the arrivals %q", err, used, arrived)
 	}
 }

@@ -17,21 +17,30 @@ import (
 	"baton/internal/system/disk"
 )
 
-const placePrefix = "place.1."
+const (
+	placePrefix   = "place.1."
+	arrivalPrefix = "arrived.1."
+)
 
 // Places are the folders that the runs of one piece of work have used, with
 // the drives that they were on.
 type Places struct {
 	dir     string
 	earlier string // another folder of notes, which is only read
+	prefix  string // of the notes' names
 }
 
 // Places returns those that are noted in that [Home.WorkDir]. It creates nothing.
-func (h *Home) Places(kind, key string) Places { return Places{dir: h.WorkPath(kind, key)} }
+func (h *Home) Places(kind, key string) Places {
+	return Places{dir: h.WorkPath(kind, key), prefix: placePrefix}
+}
+
+// Arrivals returns a second list in the same folder, for the places where the work was finished.
+func (p Places) Arrivals() Places { return Places{dir: p.dir, prefix: arrivalPrefix} }
 
 // Drives returns the mount points of all that the user has sent and received. Watches used to keep a list of their own.
 func (h *Home) Drives() Places {
-	return Places{h.WorkPath("drives", "used"), h.WorkPath("watched", "folders")}
+	return Places{h.WorkPath("drives", "used"), h.WorkPath("watched", "folders"), placePrefix}
 }
 
 // A place has its paths as bytes, since they need not be text.
@@ -50,7 +59,7 @@ func (p Places) all() (places []place, unread error) {
 			unread = cmp.Or(unread, err)
 		}
 		for _, entry := range entries {
-			if !strings.HasPrefix(entry.Name(), placePrefix) {
+			if !strings.HasPrefix(entry.Name(), p.prefix) {
 				continue
 			}
 			if found, err := readPlace(filepath.Join(dir, entry.Name())); err == nil {
@@ -79,7 +88,7 @@ func (p Places) Note(folder string) error {
 		return fault.Local.Wrap(err)
 	}
 	sum, data := digest.Sum("place", []byte(folder)), codec.Encode(place{Folder: []byte(folder), Mount: []byte(mount)})
-	note := filepath.Join(p.dir, fmt.Sprintf("%s%x", placePrefix, sum[:8]))
+	note := filepath.Join(p.dir, fmt.Sprintf("%s%x", p.prefix, sum[:8]))
 	if known, _ := disk.ReadFile(note); bytes.Equal(known, data) {
 		return nil
 	}

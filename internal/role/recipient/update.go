@@ -147,9 +147,7 @@ func (r *reception) inFolder() (versions []*listing.Listing) {
 }
 
 // arrivalsOf are those of [placesOf] where the files got their final names. A receive that was refused has none.
-func arrivalsOf(h *home.Home, id delivery.ID) home.Places {
-	return h.Places(memo.Kind, filepath.Join(id.String(), "arrived"))
-}
+func arrivalsOf(h *home.Home, id delivery.ID) home.Places { return placesOf(h, id).Arrivals() }
 
 func (r *reception) arrivedHere(id delivery.ID) bool {
 	return slices.ContainsFunc(arrivalsOf(r.Home, id).Folders(), r.isHere)
