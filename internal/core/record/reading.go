@@ -53,7 +53,7 @@ var ErrFormerDeputy = errors.New("it takes you for no deputy of the sender")
 func (r *Reading) AsFormerDeputy() { r.former = true }
 
 func (r *Reading) sliceOf(union *Set) identity.ID {
-	if r.former {
+	if r.former && union.Len() > 0 { // a node that has missed her naming shows her nothing
 		return r.reader
 	}
 	return union.SliceOf(r.reader)

@@ -254,7 +254,13 @@ func (s *story) checkDerived(n *node) {
 			return none, errors.New("the live row")
 		}
 		for _, deputy := range fresh.Deputies() {
-			if versionIn(tx, s.d.ID[:], deputy.ID) != fresh.Sum() || (get(tx, appointedBucket, join(deputy.ID[:], s.d.ID[:])) != nil) != fresh.OnlyAppointed(deputy.ID) {
+			row := r.Sender[:]
+			if !fresh.OnlyAppointed(deputy.ID) { // she keeps her slice when she is removed
+				row = join(row, marked)
+			}
+			if versionIn(tx, s.d.ID[:], deputy.ID) != fresh.Sum() {
+				return none, errors.New("a deputy's version")
+			} else if !bytes.Equal(get(tx, appointedBucket, join(deputy.ID[:], s.d.ID[:])), row) {
 				return none, errors.New("a deputy's row")
 			}
 		}
@@ -270,7 +276,8 @@ func (s *story) checkDerived(n *node) {
 
 // checkViews has parties read the record, through the wire's limits.
 func (s *story) checkViews(n *node) {
-	parties := s.ballot(n).Set.Parties()
+	set := s.ballot(n).Set
+	parties := set.Parties()
 	for _, reader := range parties[max(0, len(parties)-2*fewKeys):] {
 		view, _, err := n.show(context.Background(), reader, wire.ReadRequest{Delivery: s.d.ID})
 		need(s.t, "show the record", err)
@@ -279,6 +286,10 @@ func (s *story) checkViews(n *node) {
 		}
 		reading := record.NewReading(s.Net, s.d.ID, wire.ReadRequest{}.Nonce)
 		reading.For(reader)
+		former, err := n.store.isFormerDeputy(set, reader)
+		if need(s.t, "look up a deputy", err); former { // she must be shown her slice, and no more
+			reading.AsFormerDeputy()
+		}
 		need(s.t, "take a view", reading.AddView(n.key.ID(), view.View, view.Entries))
 	}
 }
