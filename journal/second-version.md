@@ -78,11 +78,23 @@ The true size was only worked out. If departures come at random and each leaves 
 
 Three more rules of the first design would have cost as much:
 
-- It uploaded again every lot that was short when the send began. Under this churn that is 1% of the package, which is the whole goal. Now a first try leaves out only the lots with no copy, and the stripes that parity no longer covers.
+- It uploaded again every lot that was short when the send began. Under this churn that is 1% of the package, which is the whole goal. Now a first try leaves out only the stripes that parity no longer covers.
 - When the last count failed, it ran the whole upload again, with a scan of the source before the next count. Now it goes back only if the patch's own lots are short.
 - One lot that stayed short, or one lost stripe, made it upload everything. Now the next try borrows all the rest. That still costs a second read, which is why the wait before it is long.
 
 A version that is on record can't make way for another try. So the wait has no bound from then on, as for any upload.
+
+### Which lots count
+
+At first only the lots with borrowed pieces counted. A version could then be "safe" with no copy of its lender's parity, where an ordinary send needs all of them.
+
+| Option | Verdict |
+|---|---|
+| Count the parity lots too | Parity rebuilds a lot only together with the other data of its stripe. With six unborrowed lots gone, all its copies would protect nothing |
+| **Count every lot of a stripe with a borrowed piece** | Chosen. It is the rule of any send, and the verdict loses a special case |
+
+This has two costs, which were not measured. A first try now waits for the keepers to rebuild a lot with no copy, where it used to upload that lot's bytes.
+And a later try can avoid a short lot only by uploading its whole stripe. If 1% of the lots are short at that moment, half of the stripes of 70 are.
 
 `--changes-only` borrows nothing, so it does not have this problem.
 

@@ -17,7 +17,7 @@ const Unknown placement.Verdict = "unknown"
 // holder answers without it, or the record nodes have dropped that holder from the roster.
 // Silence is neither, since the fault may be the asker's own.
 type Evidence struct {
-	// Only, unless it is empty, has the lots that matter.
+	// Only, unless it is empty, has the lots of the stripes that matter.
 	Only  delivery.LotSet
 	Shown []placement.Holding
 	// Unsure has the relays that may hold lots and have shown none, with any lots that they
@@ -55,21 +55,14 @@ func Judge(c *placement.Counter, e Evidence) Finding {
 	return finding
 }
 
-// mattering returns counts as if the lots that don't matter had all their copies. All of a stripe matters
-// once a lot that does has no source, since that must be rebuilt from the others.
+// mattering returns counts as if the lots that don't matter had all their copies.
 func (e Evidence) mattering(c *placement.Counter, counts []placement.Count) []placement.Count {
 	if e.Only.Len() == 0 {
 		return counts
 	}
-	rebuilt := map[int]bool{}
-	for lot := range e.Only.All() {
-		if counts[lot].Sources == 0 {
-			rebuilt[c.Geometry.Stripe(lot)] = true
-		}
-	}
 	counts = slices.Clone(counts)
 	for lot := range counts {
-		if !e.Only.Has(lot) && !rebuilt[c.Geometry.Stripe(lot)] {
+		if !e.Only.Has(lot) {
 			counts[lot] = placement.Count{Copies: c.Copies, Anywhere: c.Copies, Sure: c.Copies, Sources: c.Copies}
 		}
 	}

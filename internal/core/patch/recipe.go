@@ -141,11 +141,17 @@ func (r *KeyRing) Key(index int) (key crypt.PieceKey, ok bool) {
 	return key, ok
 }
 
-// SharedLots returns the base's lots that hold shared pieces.
-func (p *Patch) SharedLots(base geometry.Geometry) delivery.LotSet {
+// BorrowedLots returns all lots of the base's stripes that hold shared pieces. A lot that is lost is rebuilt
+// from the parity and from the other data of its stripe, so those protect the shared pieces too.
+func (p *Patch) BorrowedLots(base geometry.Geometry) delivery.LotSet {
+	shared := make([]bool, base.Stripes())
+	for index := range p.Map(true).Pieces(base) {
+		lot, _ := base.Locate(index)
+		shared[base.Stripe(lot)] = true
+	}
 	return delivery.CollectLots(func(yield func(int) bool) {
-		for index := range p.Map(true).Pieces(base) {
-			if lot, _ := base.Locate(index); !yield(lot) {
+		for lot := range base.Lots() {
+			if shared[base.Stripe(lot)] && !yield(lot) {
 				return
 			}
 		}

@@ -35,7 +35,7 @@ func (v Version) Binding() digest.Hash { return digest.Sum("version", codec.Enco
 type Lender struct {
 	Grant    Grant           `cbor:"1,keyasint"`
 	LotRoots []byte          `cbor:"2,keyasint"`
-	Lots     delivery.LotSet `cbor:"3,keyasint"` // those with borrowed pieces
+	Lots     delivery.LotSet `cbor:"3,keyasint"` // all those of the stripes with borrowed pieces
 }
 
 // An OpenedLender is a checked [Lender].

@@ -41,9 +41,14 @@ func (s *studio) sendWith(o sender.Options) delivery.ID {
 }
 
 // sendInLots sends the reel in lots of one piece.
-func (s *studio) sendInLots(lotBytes int) delivery.ID {
+func (s *studio) sendInLots(lotBytes int) delivery.ID { return s.sendInStripes(lotBytes, 64, 6) }
+
+// sendInNarrowStripes sends the reel in eight stripes of five lots. Frame 5 lies in lots 5 and 6.
+func (s *studio) sendInNarrowStripes() delivery.ID { return s.sendInStripes(128<<10, 4, 1) }
+
+func (s *studio) sendInStripes(lotBytes, data, parity int) delivery.ID {
 	return s.sendWith(sender.Options{Plan: func(listingBytes, contentBytes int64) (geometry.Geometry, error) {
-		return geometry.Geometry{ListingBytes: listingBytes, ContentBytes: contentBytes, PieceBytes: lotBytes, Data: 64, Parity: 6, StripeRows: 1}, nil
+		return geometry.Geometry{ListingBytes: listingBytes, ContentBytes: contentBytes, PieceBytes: lotBytes, Data: data, Parity: parity, StripeRows: 1}, nil
 	}})
 }
 
@@ -113,14 +118,32 @@ func (s *studio) removeLot(pattern string, leave int) (copies func() int) {
 	return copies
 }
 
+// eachKindOfLot runs a test with the files of a lot of a first version, in the stripe of a frame that has changed since.
+func eachKindOfLot(t *testing.T, test func(s *studio, v1, pattern string)) {
+	t.Parallel()
+	for kind, lot := range map[string]int{"shared data": 7, "data that has changed": 5, "parity": 9} {
+		t.Run(kind, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				v1 := s.sendInNarrowStripes().String()
+				s.render(frame(5))
+				test(s, v1, fmt.Sprintf("%s-%d-*.lot", v1, lot))
+			})
+		})
+	}
+}
+
 func TestASendHasABorrowedLotCopiedWithoutWaitingForTheKeepers(t *testing.T) {
-	inStudio(t, func(s *studio) {
-		v1 := s.send("--to", "bob")
-		s.correct()
-		copies, began := s.removeLot(v1.id+"-15-*.lot", 2), time.Now()
-		s.patch(v1, v1)
+	eachKindOfLot(t, func(s *studio, v1, pattern string) {
+		copies, began := s.removeLot(pattern, 2), time.Now()
+		v2 := s.send("--replaces", v1)
+		equal(s, "its lender", v2.BorrowsFrom.String(), v1)
+		s.atMost("uploaded", v2.SentBytes, little)
 		equal(s, "it has its copies when it is safe", copies() >= 3, true)
 		equal(s, "it came before the keepers", time.Since(began) < time.Minute, true)
+
+		s.keepRelaysApart()
+		s.removeLot(pattern, 2)
+		equal(s, "the fewest copies that a recipient finds", result[cluster.Custody](s, s.bob, "custody", v2.id).MinCopies, 2)
 	})
 }
 
@@ -131,13 +154,11 @@ func (s *studio) stopPatch(v1 string) (id string) {
 	return s.awaitUpload()
 }
 
-func TestALotThatStaysShortCostsAWaitAndItsOwnBytes(t *testing.T) {
-	inStudio(t, func(s *studio) {
-		v1 := s.send("--to", "bob").id
-		s.correct()
+func TestALotThatStaysShortCostsAWaitAndItsStripe(t *testing.T) {
+	eachKindOfLot(t, func(s *studio, v1, pattern string) {
 		first := s.stopPatch(v1)
 		s.keepRelaysApart()
-		copies, began := s.removeLot(v1+"-15-*.lot", 2), time.Now()
+		copies, began := s.removeLot(pattern, 2), time.Now()
 		v2 := s.send("--replaces", v1)
 		waited := time.Since(began)
 		equal(s, "it has waited for two repairs, and no longer", waited > 18*time.Minute && waited < 20*time.Minute, true)
@@ -147,6 +168,31 @@ func TestALotThatStaysShortCostsAWaitAndItsOwnBytes(t *testing.T) {
 		equal(s, "its fewest copies", ct.Must(s.alice.Custody(s.Context(), v2.id))(s).MinCopies, 3)
 		s.atMost("stored", s.storedOf(v2.id), little)
 		s.receive(s.bob, v2.id, s.TempDir())
+	})
+}
+
+func TestEverythingIsUploadedAfterThreeTriesToBorrow(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.sendInNarrowStripes()
+		s.correct()
+		var tries []delivery.ID
+		v2 := s.sendWith(sender.Options{Replaces: v1, Offered: func(id delivery.ID) {
+			if !slices.Contains(tries, id) {
+				for column := range 2 { // a stripe that this try has found whole is lost
+					s.removeLot(fmt.Sprintf("%s-%d-*.lot", v1, 5*(1+len(tries))+column), 0)
+				}
+				tries = append(tries, id)
+			}
+		}})
+		equal(s, "the tries before the one that is handed off", slices.Index(tries, v2), 3)
+		for _, id := range tries[:3] {
+			got := s.status(s.alice, id.String())
+			equal(s, "a try and its lender", fmt.Sprint(got.State, got.BorrowsFrom), fmt.Sprint(baton.Cancelled, v1))
+		}
+		equal(s, "the last one's lender", s.status(s.alice, v2.String()).BorrowsFrom, baton.DeliveryID{})
+		s.edit("cancel", v1.String())
+		s.awaitRelease(v1.String()) // so no loan is left over
+		s.receive(s.bob, v2.String(), s.TempDir())
 	})
 }
 

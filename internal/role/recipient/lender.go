@@ -26,7 +26,7 @@ func (s *session) beside(rec *record.Record, lotRoots []digest.Hash, ticket iden
 	return other
 }
 
-// lender returns a session on the delivery that a patch borrows from, and the lots that it needs of that.
+// lender returns a session on the delivery that a patch borrows from, and the lots of that which it counts on.
 // It does without the lender's record, which the patch's recipients may have no right to read.
 func (s *session) lender(ctx context.Context) (*session, delivery.LotSet, error) {
 	encoded, err := s.attachment(ctx, s.record.Patch().Lender)

@@ -41,7 +41,7 @@ func (s *send) planPatch(ctx context.Context, whole geometry.Geometry, key crypt
 			return nil, err
 		}
 		p.recipe = p.EncodeWithKeys(base.Geometry, base.Key)
-		p.lender = codec.Encode(statement.Lender{Grant: known.Admitted.Grant, LotRoots: roots, Lots: p.SharedLots(base.Geometry)})
+		p.lender = codec.Encode(statement.Lender{Grant: known.Admitted.Grant, LotRoots: roots, Lots: p.BorrowedLots(base.Geometry)})
 		stated.Lender, s.next.LoanSeq = statement.AttachmentHash(p.lender), known.NextSeq
 	}
 	stated.RecipeBytes = int64(len(p.recipe))
@@ -78,7 +78,7 @@ func (s *send) findBase(ctx context.Context) (known *record.Record, base patch.B
 		return nil, base, "delivery " + known.ID.Short() + " was sent from another home, or by an earlier release of baton", err
 	}
 	if !s.ChangesOnly {
-		err = s.leaveShortLots(ctx, known, base)
+		err = s.leaveShortStripes(ctx, known, base)
 	}
 	return known, base, "", err
 }
@@ -102,30 +102,29 @@ func (s *send) cantBorrow(lender, replaced *record.Record) string {
 	return ""
 }
 
-// leaveShortLots takes the pieces out of base whose lots can't be copied just now, or lie in a stripe that parity no longer covers.
-// Once an attempt has waited in vain, it takes out all whose lots lack a copy.
-func (s *send) leaveShortLots(ctx context.Context, lender *record.Record, base patch.Base) error {
+// leaveShortStripes takes the pieces out of base that lie in a stripe which parity no longer covers.
+// Once an attempt has waited in vain, it takes out every stripe in which a lot lacks a copy.
+func (s *send) leaveShortStripes(ctx context.Context, lender *record.Record, base patch.Base) error {
 	s.Progress.Phase("asking the holders of the earlier version", 0)
 	held, err := s.custodyOf(ctx, lender, delivery.LotSet{})
-	g, short := base.Geometry, 0
-	gone := make([]int, g.Stripes())
-	for lot, copies := range held.Copies {
-		if copies == 0 {
-			gone[g.Stripe(lot)]++
+	if err != nil {
+		return err
+	}
+	g, left := base.Geometry, 0
+	for stripe := range g.Stripes() {
+		copies := held.Copies[g.Lot(stripe, 0):][:g.Width()]
+		if readable := slices.DeleteFunc(slices.Clone(copies), func(n int) bool { return n == 0 }); len(readable) >= g.Data && (s.badLoans == 0 || slices.Min(copies) >= held.Wanted) {
+			continue
 		}
-	}
-	for lot, copies := range held.Copies {
-		if g.Column(lot) < g.Data && (copies == 0 || gone[g.Stripe(lot)] > g.Parity || s.badLoans > 0 && copies < held.Wanted) {
-			for row := range g.LotRows(lot) {
-				base.Index.Set(g.Index(lot, row), patch.Print{})
-			}
-			short++
+		for index := g.FirstRow(stripe) * g.Data; index < g.FirstRow(stripe+1)*g.Data; index++ {
+			base.Index.Set(index, patch.Print{})
 		}
+		left++
 	}
-	if short > 0 {
-		s.Progress.Warn(fmt.Sprintf("%d of the %d parts of delivery %s lack a copy just now; what they hold is uploaded again", short, held.Lots, lender.ID.Short()))
+	if left > 0 {
+		s.Progress.Warn(fmt.Sprintf("%d of the %d sections of delivery %s lack copies just now; what they hold is uploaded again", left, g.Stripes(), lender.ID.Short()))
 	}
-	return err
+	return nil
 }
 
 // hasSigned reports whether someone's receipt for known counts.

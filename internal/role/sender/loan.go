@@ -76,7 +76,7 @@ func (s *send) tendLender(ctx context.Context, patience time.Duration, count fun
 		} else if f.lender.Release != nil {
 			return errUnborrowed
 		} else if f.lots.Len() == 0 {
-			f.lots = s.patch.SharedLots(f.lender.Admitted.Geometry)
+			f.lots = s.patch.BorrowedLots(f.lender.Admitted.Geometry)
 		}
 		countedAt := time.Now()
 		held, err := count(f)
