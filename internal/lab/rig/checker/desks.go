@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"baton/internal/lab/rig/history"
 )
@@ -30,6 +31,22 @@ func (d desk) line(step history.Step, house string) (none history.Recipient) {
 	return none
 }
 
+// Exit code 1 stands for any failure, so these refusals are known by their words.
+const isNoDeputy = "you are no longer a deputy of its sender"
+
+var hasEnded = []string{"its data is released", "its data stays only for a later version", "the delivery has ended", "the delivery is ending"}
+
+func (cmd command) refusedWith(reasons ...string) bool {
+	return cmd.Code == exitOther && slices.ContainsFunc(reasons, func(reason string) bool { return strings.Contains(cmd.Stderr, reason) })
+}
+
+// begunBefore reports whether a step of cmd's desk had begun before a time.
+func (c *checker) begunBefore(cmd command, step history.Step, at time.Time) bool {
+	return slices.ContainsFunc(c.commands, func(other command) bool {
+		return other.Desk == cmd.Desk && other.Step == step && other.start.Before(at)
+	})
+}
+
 // allowedAtDesk leaves it to [checker.checkDesk] whether a refusal had a cause.
 func (c *checker) allowedAtDesk(cmd command) bool {
 	struck := slices.ContainsFunc(c.faultsIn(cmd.span), func(f fault) bool { return !isRelay(f.Nodes[0]) })
@@ -37,12 +54,10 @@ func (c *checker) allowedAtDesk(cmd command) bool {
 	switch cmd.Step {
 	case history.SendCorrection, history.Dismiss: // which race with a release, and with an edit
 		return split
-	case history.EndMaster: // the run that was killed may have ended it
-		return split || cmd.Code == exitOther && slices.ContainsFunc(c.commands, func(earlier command) bool {
-			return earlier.Desk == cmd.Desk && earlier.Step == cmd.Step && earlier.start.Before(cmd.start)
-		})
+	case history.EndMaster: // the run that was killed may have ended it, which only a cancel takes for a success
+		return split || cmd.Verb == history.Expire && cmd.refusedWith(hasEnded...) && c.begunBefore(cmd, history.EndMaster, cmd.start)
 	case history.RevokeLate: // the removal may come before her read, or before her vote
-		return slices.Contains([]int{exitNotFound, exitOther}, cmd.Code) || split
+		return split || (cmd.Code == exitNotFound || cmd.refusedWith(isNoDeputy)) && c.begunBefore(cmd, history.Dismiss, cmd.end)
 	case history.CancelTooLate, history.FetchLeaked, history.FetchLate:
 		return cmd.Code == exitNotFound
 	}

@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	h "baton/internal/lab/rig/history"
 )
@@ -52,11 +53,42 @@ func TestDesksAreJudged(t *testing.T) {
 			if cmd.Desk, cmd.Step = "desk", step; cmd.Results == nil {
 				cmd.Results = []h.Result{{}}
 			}
-			events = append(events, h.Event{Command: cmd})
+			events = append(events, h.Event{Start: time.Unix(1, 0), End: time.Unix(2, 0), Command: cmd})
 		}
 		broken := Check(events, 0).Violations
 		if (c.want != "" || len(broken) > 0) && !slices.ContainsFunc(broken, func(v Violation) bool { return v.Rule == c.want }) {
 			t.Errorf("%s breaks %v, want %q", name, broken, c.want)
+		}
+	}
+}
+
+func TestOnlyTheRightRefusalIsExcusedAtADesk(t *testing.T) {
+	const released, other = "delivery 1a is expired, and its data is released", "the home is damaged"
+	at := func(second int64, cmd h.Command) command {
+		cmd.Desk = "desk"
+		return command{span{time.Unix(second, 0), time.Unix(second+1, 0)}, &cmd}
+	}
+	for _, c := range []struct {
+		step, cause  h.Step
+		verb, stderr string
+		code         int
+		excused      bool
+	}{
+		{h.EndMaster, h.EndMaster, h.Expire, released, exitOther, true},
+		{h.EndMaster, h.EndMaster, h.Expire, other, exitOther, false},
+		{h.EndMaster, h.EndMaster, h.Expire, isNoDeputy, exitOther, false},
+		{h.EndMaster, h.EndMaster, h.Cancel, released, exitOther, false},
+		{h.RevokeLate, h.Dismiss, h.Revoke, isNoDeputy, exitOther, true},
+		{h.RevokeLate, h.Dismiss, h.Revoke, "", exitNotFound, true},
+		{h.RevokeLate, h.Dismiss, h.Revoke, other, exitOther, false},
+		{h.RevokeLate, h.Dismiss, h.Revoke, released, exitOther, false},
+	} {
+		refused := at(10, h.Command{Step: c.step, Verb: c.verb, Code: c.code, Stderr: c.stderr})
+		for _, second := range []int64{5, 15} {
+			judge := &checker{commands: []command{at(second, h.Command{Step: c.cause}), refused}}
+			if got := judge.allowedAtDesk(refused); got != (c.excused && second < 10) {
+				t.Errorf("%+v, with its cause at second %d: excused is %v", c, second, got)
+			}
 		}
 	}
 }
