@@ -40,6 +40,19 @@ A removal that can't finish an edit used to warn and exit 0. It now fails, and s
 Relays serve whoever has a ticket signed by the sender, which a deputy can't make. A chain of signatures in place of the ticket would change the frames of every download, and a removed deputy could go on making tickets.
 Relays already ask the record nodes whom to refuse. That answer now also lists whom deputies have named, and f+1 nodes must agree. Older relays skip the new field and refuse those recipients, and still learn whom to bar.
 
+## Whom a former deputy has added
+
+Her edits stand, but a correction has a new key. At first a send refused only to carry over a former deputy who had added herself. She could get round that with a link that she used in a second home, or if one correction had already copied her name.
+
+| Option | Result |
+|---|---|
+| Carry them over | She goes on reading new versions after her removal |
+| Leave them out, with a warning | A true house misses the correction, and nothing calls it overdue |
+| **Refuse, and have the sender name the recipients** | It costs one longer command for each package |
+
+The record does not say whether a recipient was named or inherited. So the send looks through all versions, unless the one that it replaces was begun after the removal. That compares the sender's clock with the record nodes'.
+An unused link of hers is carried over, since only the sender sees the new one.
+
 ## Smaller choices
 
 - Her cancellation is the one fixed statement by which an upload link's maker cancels, and passes the same checks.

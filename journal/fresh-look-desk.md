@@ -11,7 +11,7 @@ A model that had written none of these features tried them from the manual, and 
 | After two corrections at once, `status` listed each house under both, and a revocation in one did not name the other | Versions were told apart by number, and a record kept only its latest successor | They are told apart by id, and all successors are followed |
 | A house that a deputy revoked during the upload got the new version, if the send had `--to` | Only inherited recipients were followed | All are, but for those that `--again` names though they are revoked |
 | `revoke` on an ended version said that nobody could fetch it, and nothing of the live one | The warning came only after a success | It comes in both cases |
-| A deputy who had added herself inherited the correction after her removal. The removal had not listed her, since that delivery had ended | Her edits stand | The sender must then name the recipients. Others whom she added are still carried over |
+| A deputy who had added herself inherited the correction after her removal. The removal had not listed her, since that delivery had ended | Her edits stand | The sender must then name the recipients. That now holds for [all whom she added](deputies.md#whom-a-former-deputy-has-added) |
 | The log had no removal, and put `replaced` before the new version's handoff | Only the latest word on a deputy is kept; two clocks | That word carries the times of the earlier ones |
 | Commit b613c1b blamed the connection for a record with a version or a deputy's edit | The nodes could not tell it from a new program | New programs name themselves in each request, and the nodes tell the others to upgrade |
 

@@ -308,7 +308,7 @@ func TestAFormerDeputyInheritsNothingByHavingAddedHerself(t *testing.T) {
 		s.run(s.dora, "cancel", first) // so that her removal does not list it
 		s.run(s.alice, "deputy", "remove", "dora")
 		path, _ := ct.Package(t, 3, 1e5, 9)
-		ct.Fails(t, s.alice.Run(t.Context(), "send", path, "--replaces", first), 2, "former deputy dora")
+		ct.Fails(t, s.alice.Run(t.Context(), "send", path, "--replaces", first), 2, "a former deputy of yours has added dora")
 		s.run(s.alice, "send", path, "--replaces", first, "--to", "bob")
 		ct.Check(t, ct.Want("the log's last line", last[baton.LogEntry](t, s.alice, "log").Kind, baton.EventReplaced))
 	})

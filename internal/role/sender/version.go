@@ -112,24 +112,33 @@ func (s *send) beginEdition(ctx context.Context) error {
 	}
 	s.next.Heirs = &heirs
 	s.address(heirs, s.strictestTerms(replaced, heirs.Links))
-	return cmp.Or(s.checkChangesOnly(replaced), s.checkFormerDeputies(ctx, replaced, heirs))
+	return cmp.Or(s.checkChangesOnly(replaced), s.checkFormerDeputies(ctx, replaced, all, heirs))
 }
 
-// checkFormerDeputies keeps a deputy who has added herself from inheriting new packages after her removal.
-func (s *send) checkFormerDeputies(ctx context.Context, replaced *record.Record, heirs Addressees) error {
-	for _, heir := range heirs.people() {
-		if !slices.ContainsFunc(replaced.Lines(heir.id), func(line record.Recipient) bool { return line.AddedBy == heir.id }) {
-			continue
-		}
-		words, err := progress.Await(ctx, s.Progress, func() (map[identity.ID]record.Deputation, error) { return s.records.Deputations(ctx, s.Home.ID()) })
-		if err != nil {
-			return err
-		} else if words[heir.id].Removed {
-			her := Addressees{To: []identity.ID{heir.id}}
-			return fault.WithHint(fault.Usage.Errorf("your former deputy %s had added herself to delivery %s", her.describe(s.Home), replaced.ID.Short()), "name the new version's recipients with --to")
+// checkFormerDeputies refuses to carry over anyone whom a deputy has added who is now removed, since any such key may be her own.
+// That holds through any number of versions, up to one that the sender began after the removal.
+func (s *send) checkFormerDeputies(ctx context.Context, replaced *record.Record, all []*record.Record, heirs Addressees) error {
+	if !slices.ContainsFunc(all, func(version *record.Record) bool { return len(version.Deputies) > 0 }) {
+		return nil
+	}
+	words, err := progress.Await(ctx, s.Progress, func() (map[identity.ID]record.Deputation, error) { return s.records.Deputations(ctx, s.Home.ID()) })
+	if err != nil {
+		return err
+	}
+	var added Addressees
+	for _, version := range all {
+		for _, line := range version.Recipients {
+			if word := words[line.AddedBy]; word.Removed && (version == replaced || replaced.Admitted.Time <= word.Time) {
+				added.To = append(added.To, line.Signer())
+			}
 		}
 	}
-	return nil
+	doubted := heirs.among(added)
+	if doubted.empty() {
+		return nil
+	}
+	return fault.WithHint(fault.Usage.Errorf("a former deputy of yours has added %s, so only you can name them for a new version", doubted.describe(s.Home)),
+		"name the new version's recipients with --to; `baton status "+replaced.ID.Short()+"` lists the earlier ones")
 }
 
 func (s *send) checkChangesOnly(replaced *record.Record) error {
