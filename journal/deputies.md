@@ -59,6 +59,7 @@ An unused link of hers is carried over, since only the sender sees the new one.
 - A deputy could have locked the sender out, by signing the highest number or by using up the revocations. She gets half of the numbers and three quarters of each limit.
 - A slice has an appointment only if that deputy has signed some of it. So naming a deputy changes nothing for recipients with older programs until she acts.
 - A link derives from its issuer's secret, so only the issuer can show it again. Deriving it from the package's key would have given a former deputy every later link.
+- A version with only the changes is for those who signed for its base, which a deputy who was named later could not read. She is now appointed to the base too, even after its release. A list of the signers in the new version would have shown the recipients to each other.
 - The operator voids by the invite's serial, since that is all that an operator knows of a member.
 
 ## What was checked

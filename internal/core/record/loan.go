@@ -46,7 +46,7 @@ func (b Ballot) lent() bool {
 // tooLateFor reports whether the delivery, whose head is r, has come too near its end for a vote on it.
 func (b Ballot) tooLateFor(it *item, r *Record) bool {
 	switch it.kind() {
-	case kindReplacement:
+	case kindReplacement, kindAppointment: // neither promises data, and a later version may need both
 		return false
 	case kindCancellation: // it promises nothing, and may free the others to release
 		return r.Release != nil

@@ -144,10 +144,8 @@ func (a *Account) appoint(ctx context.Context, id delivery.ID, deputy quorum.Use
 		a.Progress.Warn(fmt.Sprintf("delivery %s is of format 1, which has no deputies", id.Short()))
 		return nil
 	}
-	err = a.Editor().Appoint(ctx, known.Admitted, deputy)
-	if errors.Is(err, quorum.ErrReleased) {
-		return nil
-	} else if errors.Is(err, quorum.ErrRefused) {
+	err = a.Editor().Appoint(ctx, known.Admitted, known.Patch(), deputy)
+	if errors.Is(err, quorum.ErrRefused) {
 		a.Progress.Warn(fmt.Sprintf("delivery %s is not covered: %v", id.Short(), err))
 		return nil
 	}

@@ -65,7 +65,7 @@ func (r *run) appointDeputies(ctx context.Context) error {
 			deputies = append(deputies, user)
 		}
 	}
-	return r.editor().Appoint(ctx, r.admitted, deputies...)
+	return r.editor().Appoint(ctx, r.admitted, r.attempt.patch(), deputies...)
 }
 
 // TakesDeputies reports whether a delivery can have deputies.
@@ -73,9 +73,24 @@ func TakesDeputies(a *statement.Admitted) bool {
 	return a.Format != statement.Format1 && a.Requested() == nil
 }
 
-// Appoint gives deputies the keys of one of the user's deliveries.
-func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, deputies ...quorum.User) error {
-	if len(deputies) == 0 {
+// Appoint gives deputies the keys of one of the user's deliveries, whose patch may be nil. The changes alone are only for
+// those who have signed for their base, so the deputies are first appointed to that, even if it has ended.
+func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, patch *statement.Patch, deputies ...quorum.User) error {
+	if patch != nil && !patch.Borrows() && len(deputies) > 0 {
+		base, err := e.own(ctx, patch.Base)
+		if err != nil {
+			return err
+		}
+		strangers := slices.DeleteFunc(slices.Clone(deputies), func(deputy quorum.User) bool { return base.Appointed(deputy.Card().ID()) })
+		if err := e.appoint(ctx, base.Admitted, strangers); err != nil {
+			return err
+		}
+	}
+	return e.appoint(ctx, a, deputies)
+}
+
+func (e Editor) appoint(ctx context.Context, a *statement.Admitted, deputies []quorum.User) error {
+	if len(deputies) == 0 || !TakesDeputies(a) {
 		return nil
 	}
 	var p proposal
