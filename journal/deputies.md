@@ -60,6 +60,7 @@ An unused link of hers is carried over, since only the sender sees the new one.
 - A slice has an appointment only if that deputy has signed some of it. So naming a deputy changes nothing for recipients with older programs until she acts.
 - A link derives from its issuer's secret, so only the issuer can show it again. Deriving it from the package's key would have given a former deputy every later link.
 - A version with only the changes is for those who signed for its base, which a deputy who was named later could not read. She is now appointed to the base too, even after its release. A list of the signers in the new version would have shown the recipients to each other.
+- A proof with files is locked by their bytes, so a deputy runs `check` first. The nodes delete her wrapped keys at the release, and we kept that, so she can't make one later.
 - The operator voids by the invite's serial, since that is all that an operator knows of a member.
 
 ## What was checked

@@ -206,7 +206,7 @@ func VerifyProof(data []byte, net *network.Network) (*record.Record, *Opening, e
 }
 
 func (o *Opening) check(r *record.Record, maker identity.ID) error {
-	if _, named := r.Recipient(maker); !named && maker != r.Sender || o.Delivery != r.ID || r.Seal == nil ||
+	if _, named := r.Recipient(maker); !named && maker != r.Sender && !r.Appointed(maker) || o.Delivery != r.ID || r.Seal == nil ||
 		int64(len(o.Locked)) != int64(len(crypt.Key{})+geometry.Overhead)+r.Admitted.Geometry.ListingBytes {
 		return fmt.Errorf("it is not by a party to delivery %s, or is of another", r.ID.Short())
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // WithFiles returns the proof of r, which is from [Account.Prove], with what an outsider
-// needs for [recipient.VerifyFiles]. The user must have sent or received the whole package.
+// needs for [recipient.VerifyFiles]. The user must have sent, received or checked the whole package.
 //
 // If path is not empty, the package's files are read there, and the proof is locked by all their bytes.
 // A home that used commit da7122e or earlier needs that once, since it has noted only a sample of them.
@@ -33,7 +33,7 @@ func (a *Account) WithFiles(ctx context.Context, r *record.Record, path string) 
 		if isSender {
 			hint = "use the home that sent it, or ask a recipient for the proof"
 		} else if _, named := r.Recipient(a.Home.ID()); !named {
-			hint = "a deputy saves proofs only without files; ask the sender or a recipient for one with them"
+			hint = "run `baton check` on the files and then try again, or ask the sender or a recipient for the proof"
 		}
 		return nil, fault.WithHint(fault.Local.Errorf("this home has no note of the files of delivery %s", r.ID.Short()), hint)
 	}

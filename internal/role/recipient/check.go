@@ -13,7 +13,7 @@ import (
 )
 
 // Check reports whether the file or folder at path holds exactly the bytes of a
-// delivery that this user has collected. It needs no relay, so it works after the
+// delivery that this user has collected or is a deputy for. It needs no relay, so for a recipient it works after the
 // release. A difference is an error of class [fault.Integrity] that names the
 // files. So is a file that the package does not have.
 func Check(ctx context.Context, opts Options, path string) (*Sums, error) {
@@ -37,11 +37,16 @@ func (s *session) check(ctx context.Context, path string) (*Sums, error) {
 }
 
 func (s *session) loadCollected(ctx context.Context) error {
-	err := s.load(ctx)
-	if err == nil && !s.me.Collected {
+	s.looks = true
+	if err := s.load(ctx); err != nil {
+		return err
+	} else if !s.me.Collected {
 		return fault.WithHint(fault.NotFound.Errorf("you have not collected the key of delivery %s", s.Delivery.Short()), "receive it first")
 	}
-	return err
+	if _, asDeputy := s.deputysLine(s.record); asDeputy && s.released() { // the record nodes delete her keys with the data
+		return fault.WithHint(fault.NotFound.Errorf("delivery %s has ended, so a deputy can no longer compare files with it", s.Delivery.Short()), "ask the sender or a recipient for a proof with files")
+	}
+	return nil
 }
 
 // An inspection is the errand of [Check].

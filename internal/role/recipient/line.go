@@ -40,10 +40,11 @@ func (s *session) line(rec *record.Record) (_ record.Recipient, named bool) {
 }
 
 // deputysLine returns the ticket and the keys with which a deputy looks at a delivery, unless she can do so as a recipient.
+// She signs for no key.
 func (s *session) deputysLine(rec *record.Record) (_ record.Recipient, is bool) {
 	deputy, appointed := rec.Deputy(s.Home.Key.ID())
 	me, named := rec.Recipient(s.Home.Key.ID())
-	return record.Recipient{Recipient: deputy.Recipient, State: record.Waiting}, s.looks && appointed && (!named || me.Revoked)
+	return record.Recipient{Recipient: deputy.Recipient, State: record.Waiting, Collected: true}, s.looks && appointed && (!named || me.Revoked)
 }
 
 func (s *session) hasKeyOf(line record.Recipient) bool {

@@ -28,7 +28,7 @@ type session struct {
 	finder *finder
 	named  *identity.Key     // the key that the sender has named: the user's, or its link's
 	relays *transport.Client // proves named, unless the sender is withdrawn
-	looks  bool              // it fetches no contents, so a deputy may run it
+	looks  bool              // it saves no contents and signs nothing, so a deputy may run it
 	clock  *follow.Clock     // dates its statements
 
 	// Set by load.

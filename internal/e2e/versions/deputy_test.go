@@ -1,0 +1,95 @@
+package versions_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"baton"
+	"baton/internal/home"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+func TestALateDeputyAddsThoseWhoSignedToTheChangesAlone(t *testing.T) {
+	t.Parallel()
+	for _, when := range []string{"before the correction", "after it"} {
+		t.Run(when, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				v1, carols := s.send("--to", "bob,carol", "--keep", "0"), s.TempDir()
+				s.receive(s.bob, v1.id, s.TempDir())
+				s.receive(s.carol, v1.id, carols)
+				s.awaitEmptyRelays()
+				if s.correct(); when == "before the correction" {
+					s.edit("deputy", "add", "dave")
+					ct.Fails(s, s.dave.Run(s.Context(), "status", v1.id), 3)
+				}
+				v2 := s.send("--replaces", v1.id, "--changes-only", "--to", "bob")
+				if when == "after it" {
+					s.edit("deputy", "add", "dave")
+				}
+				ct.Fails(s, s.dave.Run(s.Context(), "add", v2.id, "--to", s.dave.ID), 2, "these have not")
+				ct.Fails(s, s.dave.Run(s.Context(), "add", v1.id, "--to", s.dave.ID), 1, "its data is released")
+				s.run(s.dave, []string{"add", v2.id, "--to", "carol"})
+				s.receive(s.carol, v2.id, carols, "--overwrite")
+				equal(s, "who has what, to the deputy", whoHas(s.status(s.dave, v2.id)), "bob=1 carol=2")
+				equal(s, "the first stays released", s.status(s.alice, v1.id).Released, true)
+				s.edit("deputy", "remove", "dave")
+				ct.Fails(s, s.dave.Run(s.Context(), "status", v1.id), 3)
+			})
+		})
+	}
+}
+
+func TestOnlyTheSenderCarriesOverWhomAFormerDeputyHasAdded(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		s.edit("deputy", "add", "dave")
+		v1, secondHome := s.send("--to", "bob"), s.guest()
+		s.receive(secondHome, result[baton.Handoff](s, s.dave, "add", v1.id, "--to", "carol", "--to-link", "North").Links[0].Secret, s.TempDir())
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		equal(s, "the houses while she is a deputy", len(s.status(s.alice, v2.id).Recipients), 3)
+		s.edit("cancel", v1.id)
+		s.edit("deputy", "remove", "dave")
+		s.render(frame(1))
+		ct.Fails(s, s.alice.Run(s.Context(), "send", s.reel, "--replaces", v2.id), 2, "former deputy", "carol", ct.Must(home.Open(secondHome.Home))(s).ID().String())
+		v3 := s.send("--replaces", v2.id, "--to", "bob,carol")
+		s.render(frame(2))
+		v4 := s.send("--replaces", v3.id)
+		equal(s, "the houses from then on", len(s.status(s.alice, v4.id).Recipients), 2)
+		ct.Fails(s, secondHome.Run(s.Context(), "status", v4.id), 3)
+	})
+}
+
+func TestADeputyWhoHasCheckedTheFilesProvesWithThem(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		s.edit("deputy", "add", "dave")
+		prove := func(id string) {
+			proof := filepath.Join(s.TempDir(), "proof")
+			s.run(s.dave, []string{"proof", id, "--with-files", "--out", proof})
+			s.run(s.guest(), []string{"verify", proof, "--network", s.NetworkFile, "--files", s.reel})
+		}
+		checkAndProve := func(id string) {
+			ct.Fails(s, s.dave.Run(s.Context(), "proof", id, "--with-files", "--out", filepath.Join(s.TempDir(), "proof")), 5, "baton check")
+			logged := func() int {
+				return len(ct.Must(cluster.Lines[baton.LogEntry](s.alice.JSON(s.Context(), "log", id)))(s))
+			}
+			before := logged()
+			s.run(s.dave, []string{"check", id, s.reel})
+			prove(id)
+			equal(s, "the lines of the log", logged(), before)
+			ct.Fails(s, s.dave.Run(s.Context(), "receive", id, "--out", s.TempDir()), 3)
+		}
+		v1 := s.send("--to", "bob", "--keep", "0")
+		checkAndProve(v1.id)
+		s.render(frame(5))
+		ct.Fails(s, s.dave.Run(s.Context(), "check", v1.id, s.reel), 4, frame(5))
+		v2 := s.patch(v1, v1)
+		checkAndProve(v2.id)
+		s.receive(s.bob, v2.id, s.TempDir())
+		s.awaitRelease(v2.id)
+		ct.Fails(s, s.dave.Run(s.Context(), "proof", v2.id, "--with-files", "--out", filepath.Join(s.TempDir(), "proof")), 3, "ask the sender or a recipient")
+		prove(v1.id)
+		s.edit("deputy", "remove", "dave")
+		ct.Fails(s, s.dave.Run(s.Context(), "check", v1.id, s.reel), 3)
+	})
+}
