@@ -33,7 +33,7 @@ const (
 
 // held reports whether the relays are meant to hold it for the viewer.
 func (s Status) held() bool {
-	return !s.Released && !s.OnlyLent && !s.Cancelled && s.MyStanding != record.Revoked && (s.State == record.InCustody || s.State == record.Delivered)
+	return !s.Released && !s.OnlyLent && !s.Cancelled && (s.MyStanding != record.Revoked || s.AsDeputy) && (s.State == record.InCustody || s.State == record.Delivered)
 }
 
 // Judge sets Custody and Checked in those of statuses that the relays are meant to hold. The
