@@ -96,6 +96,17 @@ Three runs of 3 GB followed, on commit 1d6aa715, each with three networks side b
 | 32 | 104.8, 104.4, 104.7% | 87.9, 72.8, 79.9% | 81.9, 89.1, 90.3% |
 
 The three networks were slow together, and the receives fell too, so these rates say more of the host than of baton. The number of relays made no difference.
-At 105% the bytes allow 91% of the link. A sender mostly keeps the parity of its last 10 s, which would explain most of the 5%, so a longer send should do better. Neither has been shown, and the goal stays missed until a quiet run shows it.
+At 105% the bytes allow 91% of the link. A sender mostly keeps the parity of its last 10 s, which would explain most of the 5%, so a longer send should do better.
+
+It did. Three runs of commit 7446f94e had 6 GB, and one network at a time. No other commit ran in turn with them, since the figure is against the link.
+
+| The cores' wait for the host | Uploaded, of the package | `send`, of the link | `receive` | With a gateway killed | Gateways' CPU for a GB |
+|---|---|---|---|---|---|
+| 627 s | 102.8% | 89.5% | 90.6% | 93.3% | 6.3 s |
+| 221 s | 102.6% | 91.5% | 94.4% | 94.6% | 6.1 s |
+| 42 s | 102.4% | 92.8% | 94.9% | 94.9% | 5.1 s |
+
+Two sends of three met the goal, and the miss came with the longest wait. The extra upload is about 150 MB at both sizes, which fits the parity of the last seconds.
+The gateways took more CPU than the 4.1 s of the first runs. I did not look for the cause.
 
 On a machine with a load of over 100, single sends of 300 to 1,200 MB at 200 Mbit/s still uploaded 107 to 112%. I did not trace why.
