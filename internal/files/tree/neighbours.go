@@ -47,21 +47,39 @@ func (n *Neighbours) EachPart(layout listing.Layout, p []byte, off int64, use fu
 	return n.inTurn(layout, p, off, partBytes, use)
 }
 
+// A filePart is the bytes of one file from an offset on.
+type filePart struct {
+	file  int
+	bytes []byte
+	off   int64
+}
+
+// inTurn starts a worker for each token that comes free, and the workers take the parts in order.
+// A goroutine for each part would make small files that are in the cache wait for the one that starts them.
 func (n *Neighbours) inTurn(layout listing.Layout, p []byte, off int64, mostBytes int, use func(i int, part []byte, fileOff int64) error) error {
-	var calls errgroup.Group
 	n.turn.Lock()
-	err := EachSpan(layout, p, off, func(i int, span []byte, next int64) error {
+	var parts []filePart
+	err := EachSpan(layout, p, off, func(i int, span []byte, fileOff int64) error {
 		for part := range slices.Chunk(span, mostBytes) {
-			fileOff := next
-			next += int64(len(part))
-			n.calls <- struct{}{}
-			calls.Go(func() error {
-				defer func() { <-n.calls }()
-				return use(i, part, fileOff)
-			})
+			parts = append(parts, filePart{i, part, fileOff})
+			fileOff += int64(len(part))
 		}
 		return nil
 	})
+	var workers errgroup.Group
+	var taken atomic.Int64
+	take := func() int { return int(taken.Add(1)) - 1 }
+	for int(taken.Load()) < len(parts) {
+		n.calls <- struct{}{}
+		first := take()
+		workers.Go(func() (err error) {
+			defer func() { <-n.calls }()
+			for at := first; at < len(parts); at = take() {
+				err = cmp.Or(err, use(parts[at].file, parts[at].bytes, parts[at].off))
+			}
+			return err
+		})
+	}
 	n.turn.Unlock()
-	return cmp.Or(calls.Wait(), err)
+	return cmp.Or(workers.Wait(), err)
 }
