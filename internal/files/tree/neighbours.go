@@ -3,9 +3,8 @@ package tree
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"baton/internal/core/listing"
 	"baton/internal/system/wait"
@@ -56,6 +55,7 @@ type filePart struct {
 
 // inTurn starts a worker for each token that comes free, and the workers take the parts in order.
 // A goroutine for each part would make small files that are in the cache wait for the one that starts them.
+// Of several parts that fail, it reports the one that comes first in the package.
 func (n *Neighbours) inTurn(layout listing.Layout, p []byte, off int64, mostBytes int, use func(i int, part []byte, fileOff int64) error) error {
 	n.turn.Lock()
 	var parts []filePart
@@ -66,20 +66,21 @@ func (n *Neighbours) inTurn(layout listing.Layout, p []byte, off int64, mostByte
 		}
 		return nil
 	})
-	var workers errgroup.Group
+	errs := make([]error, len(parts))
+	var workers sync.WaitGroup
 	var taken atomic.Int64
 	take := func() int { return int(taken.Add(1)) - 1 }
 	for int(taken.Load()) < len(parts) {
 		n.calls <- struct{}{}
 		first := take()
-		workers.Go(func() (err error) {
+		workers.Go(func() {
 			defer func() { <-n.calls }()
 			for at := first; at < len(parts); at = take() {
-				err = cmp.Or(err, use(parts[at].file, parts[at].bytes, parts[at].off))
+				errs[at] = use(parts[at].file, parts[at].bytes, parts[at].off)
 			}
-			return err
 		})
 	}
 	n.turn.Unlock()
-	return cmp.Or(workers.Wait(), err)
+	workers.Wait()
+	return cmp.Or(cmp.Or(errs...), err)
 }
