@@ -3,6 +3,7 @@ package versions_test
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"baton"
 	"baton/internal/home"
@@ -63,11 +64,6 @@ func TestOnlyTheSenderCarriesOverWhomAFormerDeputyHasAdded(t *testing.T) {
 func TestADeputyWhoHasCheckedTheFilesProvesWithThem(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		s.edit("deputy", "add", "dave")
-		prove := func(id string) {
-			proof := filepath.Join(s.TempDir(), "proof")
-			s.run(s.dave, []string{"proof", id, "--with-files", "--out", proof})
-			s.run(s.guest(), []string{"verify", proof, "--network", s.NetworkFile, "--files", s.reel})
-		}
 		checkAndProve := func(id string) {
 			ct.Fails(s, s.dave.Run(s.Context(), "proof", id, "--with-files", "--out", filepath.Join(s.TempDir(), "proof")), 5, "baton check")
 			logged := func() int {
@@ -75,7 +71,9 @@ func TestADeputyWhoHasCheckedTheFilesProvesWithThem(t *testing.T) {
 			}
 			before := logged()
 			s.run(s.dave, []string{"check", id, s.reel})
-			prove(id)
+			proof := filepath.Join(s.TempDir(), "proof")
+			s.run(s.dave, []string{"proof", id, "--with-files", "--out", proof})
+			s.run(s.guest(), []string{"verify", proof, "--network", s.NetworkFile, "--files", s.reel})
 			equal(s, "the lines of the log", logged(), before)
 			ct.Fails(s, s.dave.Run(s.Context(), "receive", id, "--out", s.TempDir()), 3)
 		}
@@ -88,8 +86,24 @@ func TestADeputyWhoHasCheckedTheFilesProvesWithThem(t *testing.T) {
 		s.receive(s.bob, v2.id, s.TempDir())
 		s.awaitRelease(v2.id)
 		ct.Fails(s, s.dave.Run(s.Context(), "proof", v2.id, "--with-files", "--out", filepath.Join(s.TempDir(), "proof")), 3, "ask the sender or a recipient")
-		prove(v1.id)
 		s.edit("deputy", "remove", "dave")
 		ct.Fails(s, s.dave.Run(s.Context(), "check", v1.id, s.reel), 3)
+	})
+}
+
+func TestADeputySeesNoLessForBeingARecipient(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob,dave").id
+		s.correct()
+		v2 := s.stopPatch(v1)
+		s.edit("add", v2, "--to", "dave") // in case the kill came first
+		s.edit("deputy", "add", "dave")
+		s.edit("cancel", v2)
+		s.awaitRelease(v2)
+		time.Sleep(time.Minute) // until every node knows
+		equal(s, "her list", len(ct.Must(s.dave.Sent(s.Context()))(s)), 2)
+		equal(s, "her inbox", len(ct.Must(s.dave.Inbox(s.Context()))(s)), 1)
+		s.edit("revoke", v1, "--to", "dave")
+		equal(s, "the verdict that she sees", s.status(s.dave, v1).Custody, baton.Safe)
 	})
 }

@@ -24,7 +24,10 @@ const readingRecords = "reading the records"
 // Inbox returns the deliveries that name the user, oldest first.
 func (a *Account) Inbox(ctx context.Context) ([]Status, error) {
 	all, err := a.Deliveries(ctx)
-	return slices.DeleteFunc(all, func(s Status) bool { return s.Mine == "" }), err
+	return slices.DeleteFunc(all, func(s Status) bool {
+		abandoned := s.Released && s.HandedOff.IsZero() && s.From != a.Home.Key.ID() // the nodes list that only for a deputy's sake
+		return s.Mine == "" || abandoned
+	}), err
 }
 
 // Sent returns the deliveries that the user sent or is a deputy for, oldest first.

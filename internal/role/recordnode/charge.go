@@ -91,7 +91,7 @@ func (t *txn) end(before, b record.Ballot, r *record.Record) {
 	}
 	if r.Certificate == nil {
 		for _, recipient := range r.Recipients {
-			if signer := recipient.Signer(); signer != r.Sender && signer != (identity.ID{}) {
+			if signer := recipient.Signer(); signer != r.Sender && !r.Appointed(signer) && signer != (identity.ID{}) {
 				t.put(partiesBucket, join(signer[:], r.ID[:]), unlisted)
 			}
 		}
