@@ -39,6 +39,20 @@ A batch of files on a share also gets its times before any is synced. By itself 
 The wider sweep has a price. 50,000 files of 24 kB onto a fast disk, with no limit on the link, take 2.6 to 2.8 s instead of 2.0 to 2.1 (three runs in turns, on a quiet machine).
 That is still 3.4 Gbit/s, and few recipients have more, so I kept it.
 
+## Ten minutes, with nothing beside them
+
+`JOBS=6 SIZE=3600 LINK=6 scripts/true-size receive:{file,frames}:local:1.5{,0,00}` runs three receives of each shape at once. The link needs 600 s.
+It first ran beside 21 other cases. One file took 1.00, 1.02 and 1.02, and frames 1.01, 1.02 and 1.02. Five of the six took 12 to 19 s more than the sixth, and I suspected the busy machine.
+
+That guess was wrong. Commit cb4237c2 ran it once more, alone on a quiet 32-core machine whose cores waited under 2 s for the host. No receive read from its disk, and all files were right.
+
+| Shape | Whole command, s | Stretch, which leaves out the start and the last writes | Goal |
+|---|---|---|---|
+| One file | 618.4, 620.4, 621.6 | **1.02**, 1.01, 1.01 | 1.01 |
+| Frames | 623.3, 623.4, 634.1 | 1.02, 1.01, 1.02 | 1.02 |
+
+The script prints two decimals, so a figure that equals its goal may lie up to 0.005 above it.
+
 ## Options that lost
 
 | Option | Verdict |
@@ -63,7 +77,7 @@ A rerun now leaves the call out only if the file's last byte has a block. I foun
 
 ## What is left
 
-- **Five of six receives of ten minutes** took 12 to 19 s more than the sixth, while 21 other cases ran beside them. None read from the disk. I kept no logs of them, and suspect the busy machine.
+- **Receives of ten minutes** take 18 to 34 s more than their link needs, also on a quiet machine. I kept no logs that would show where the time goes.
 - **Frames onto a share** meet their goal only while the server's cache still has each frame when it is whole. Once it has not, reads and writes share one head, and the reader does not catch up before the end.
 - **Tiny files on a share** need a sync each. This server does about five for each flush of its disk, or 480 a second.
 - **Tiny files on a local disk** still take about five seeks for each piece.
