@@ -33,6 +33,26 @@ The medium receive gained for another reason than order. The flusher stands back
 
 I held that ext4 stores a length only if it differs from the old one. [That was wrong](needless-reads.md#a-change-that-was-not-sound). XFS needs the call, and probably still pays for it.
 
+## What the order costs a sender of a million files
+
+A send of a million files of 2 kB took 25, 29 and 34 s on a busy machine, against 17, 20 and 21 s for b613c1b. The first guess was the index that is kept for later versions, but it did not stand out in a profile.
+That profile had half a million files in memory, on four cores. The send took 31.7 CPU-seconds against 27.7, and two things had grown:
+
+- Reading the files took 16.6 s against 13.6, and starting a goroutine for each took 0.9 s more. A few workers now take the files in the same order.
+- The two walks of the folder took 2.2 s against 1.2, since each name is matched against every junk pattern. A search for each pattern's plain text can rule out most names first.
+
+These sends ran in turns on a quiet 32-core machine, from cached files on ext4 to six relays. Time ran out in the third round.
+
+| | Seconds | The sender's CPU-seconds |
+|---|---|---|
+| b613c1b | 18.5, 16.2, 17.9 | 63, 56, 60 |
+| Commit cb4237c2 | 16.1, 15.7 | 72, 68 |
+| The same with the workers and the search | 15.2, 17.0 | 68, 76 |
+
+So with free cores the send is no slower than the release's. It takes about a sixth more CPU, which may be part of why it lost on the busy machine. **The two changes showed no gain**, and were not timed apart. The search was dropped, and the workers stayed.
+
+They did bring a fault to light. With two unreadable files in one piece, the error named whichever read failed first, and a test failed in 12 runs of 300. It now names the first in the package.
+
 ## Options that lost
 
 | Option | Verdict |

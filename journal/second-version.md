@@ -113,6 +113,16 @@ Then both files were read up to their first difference, only to learn that they 
 The totals are from `TestASmallChangeToALargeFileCostsOneReadAndAtMostOneCopy`, with a file of 48 MB. The two savings were not counted apart.
 A clone is not read back. It has the very blocks that were found right, and counts only if the old file's fingerprint is still the one from before that read. That is the rule for a file that stays in place.
 
+Reading less has not been seen to save time. The benchmark with 10 GB ran again on a quiet 32-core machine, on ext4. The earlier code did not run in turn with it, and time ran out before the third run's receives ended.
+
+| Seconds | First run | Second | Third |
+|---|---|---|---|
+| The update; its CPU | 46.5; 78.8 | 15.9; 24.4 | stopped |
+| A whole download of the second version | 5.5 | 5.3 | stopped |
+| The second send; one plain read | 4.2; 2.6 | 4.8; 2.6 | 4.6; 2.7 |
+
+So over loopback an update still takes three to eight times as long as a whole download. I did not find out why the two runs differ so much.
+
 An update in place, with a journal of the old bytes, would bring ext4 and NTFS down to one read too, and would need no spare room. It was not built.
 From the first write until the last, the master under its own name would be neither version. After a power cut it would stay so until someone ran baton again, and for good if they deleted the hidden folder.
 A player that has the file open would see the mix, and a hard link in an archive would be changed with it. A rename has none of these faults.
