@@ -88,3 +88,8 @@ Taking the network from the tests nearly broke CI on a new machine, where a quic
 | `TestFalseReportsOfRefusalsCostOneCopyOfALot` | 4 of 25 on one core | It made the keepers disagree and still wanted a further copy of every lot, but a mender acts only on a majority. | It wants exact counts after a report on which all agree, and keeps the upper bound where they don't. A second model reviewed that. It passed 42 of 42. |
 | `TestEachStepOnTheWayToANodeIsNamedWhenItFails` | once | The port of a closed server was given to another of the test's proxies. | `ct.ClosedPort` keeps the port taken. |
 | `TestAReaderFindsTheQuickerWayAlsoWhenThatChanges` | often | A change to the reader left it no margin, and fake time does not fix the order of goroutines. | The reader tries single reads again sooner. The worst of 200 runs is 0.988, against a limit of 0.95. |
+
+## Two tests that a quicker run broke
+
+- `demo-hangup-leaves-nodes` slept for a second before its signal, and on an idle machine the whole demo now takes less. It now pauses the demo as soon as the network is up.
+- `TestARecipientsRowsFollowTheRecordAndTheDisk` counted the saved files once, and found none just after it had seen one. We infer that the list was being drawn again. It now waits for the same count.

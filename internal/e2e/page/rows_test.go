@@ -83,7 +83,8 @@ func TestARecipientsRowsFollowTheRecordAndTheDisk(t *testing.T) {
 			m.click("Inbox")
 			m.click("Reel 2")
 			m.seeIn(".files tr", "a.txt", "Saved")
-			ct.Check(m.t, ct.Want("the files that are marked", eval[int](m.tab, `document.querySelectorAll(".files .badge").length`), 1))
+			m.count(".files .badge", 1) // the list may be drawn again meanwhile
+			m.seeIn(".files tr", "a.txt", "Saved")
 		},
 	})
 }
