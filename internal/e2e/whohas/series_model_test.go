@@ -21,6 +21,10 @@ type version struct {
 	revoked map[string]bool // has everyone who was ever named
 	signed  map[string]bool
 
+	appointed bool            // the deputy is
+	deputys   map[string]bool // whose last naming is hers
+	vetted    bool            // it was begun after her last removal
+
 	uploading, keepsNothing       bool
 	cancelled, timedOut, released bool
 }
@@ -72,7 +76,7 @@ func (all series) next(old *version, to []string, changesOnly bool) *version {
 	sent := all.handedOff()
 	v := &version{
 		number: sent[len(sent)-1].number + 1, replaces: old, changesOnly: changesOnly, inherits: to == nil,
-		revoked: map[string]bool{}, signed: map[string]bool{}, uploading: true,
+		revoked: map[string]bool{}, signed: map[string]bool{}, deputys: map[string]bool{}, uploading: true, vetted: true,
 	}
 	if v.inherits {
 		to = old.good()

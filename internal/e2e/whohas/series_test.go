@@ -1,6 +1,7 @@
 package whohas
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,7 +21,9 @@ const seriesSteps, mostVersions = 24, 5
 
 // TestWhoHasWhichVersion plays random stories about the versions of one package, each on a network of its own in fake time. Any version may be
 // cancelled, expire or be released before, during or after the upload of the next. In the end, everyone who is due a version must get it.
-func TestWhoHasWhichVersion(t *testing.T) {
+func TestWhoHasWhichVersion(t *testing.T) { searchSeries(t, false) }
+
+func searchSeries(t *testing.T, withDeputy bool) {
 	seed, began := max(*firstSeed, 1), time.Now()
 	if *searchFor > 0 && *firstSeed == 0 {
 		seed = 1 + rand.IntN(1<<30)
@@ -30,7 +33,7 @@ func TestWhoHasWhichVersion(t *testing.T) {
 			for n := range *howMany {
 				t.Run(fmt.Sprint(seed+n), func(t *testing.T) {
 					t.Parallel()
-					ct.InFakeTime(t, func(t *testing.T) { playSeries(t, uint64(seed+n)) })
+					ct.InFakeTime(t, func(t *testing.T) { playSeries(t, uint64(seed+n), withDeputy) })
 				})
 			}
 		})
@@ -46,14 +49,21 @@ type seriesPlay struct {
 	dir    string
 	rerun  []string            // the send of the last version, while that is unfinished
 	holds  map[string]*version // what each person's folder has
+
+	deputy  string // who may be named as one, if anyone
+	deputed bool
 }
 
 func oneOf[T any](p *seriesPlay, from ...T) T { return from[p.random.IntN(len(from))] }
 
-func playSeries(t *testing.T, seed uint64) {
-	c := ct.Start(t, cluster.Options{Relays: 3, Users: append([]string{sender}, members...)})
+func playSeries(t *testing.T, seed uint64, withDeputy bool) {
+	users := append([]string{sender}, members...)
+	if withDeputy {
+		users = append(users, deputy)
+	}
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: users})
 	p := &seriesPlay{T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), holds: map[string]*version{}}
-	first := &version{number: 1, files: map[string]string{}, revoked: map[string]bool{"bob": false}, signed: map[string]bool{}}
+	first := &version{number: 1, files: map[string]string{}, revoked: map[string]bool{"bob": false}, signed: map[string]bool{}, deputys: map[string]bool{}}
 	if oneOf(p, true, false) {
 		first.revoked["carol"] = false
 	}
@@ -62,7 +72,11 @@ func playSeries(t *testing.T, seed uint64) {
 	}
 	first.id = ct.Must(cluster.Last[status](p.must(exitDone, sender, "send", p.source(first.files), "--to", strings.Join(first.good(), ","))))(t).Delivery
 	p.series = series{first}
+	if withDeputy {
+		p.deputy = oneOf(p, deputy, "carol")
+	}
 	for range seriesSteps {
+		p.turnDeputy()
 		p.step()
 		p.look()
 	}
@@ -134,32 +148,43 @@ func (p *seriesPlay) step() {
 		p.receive(v, who)
 	case verb == "lose":
 		p.loseFiles(who)
-	case verb == "add" && v.ended():
-		p.must(exitFailed, sender, "add", v.id, "--to", who)
-	case verb == "add" && v.changesOnly && !v.replaces.hasSigned(who) && !slices.Contains(v.good(), who):
-		p.must(exitUsage, sender, "add", v.id, "--to", who)
 	case verb == "add", verb == "revoke" && named && !v.ended():
-		p.must(exitDone, sender, verb, v.id, "--to", who)
-		v.revoked[who] = verb == "revoke"
+		p.changeRecipient(v, verb, who)
 	case verb == "end":
 		p.end(v)
 	}
 }
 
+func (p *seriesPlay) changeRecipient(v *version, verb, who string) {
+	args, isNew := []string{verb, v.id, "--to", p.User(who).ID}, verb == "add" && !slices.Contains(v.good(), who)
+	switch by := p.editor(v, args...); {
+	case v.ended():
+		p.must(exitFailed, by, args...)
+	case isNew && v.changesOnly && !v.replaces.hasSigned(who):
+		p.must(exitUsage, by, args...)
+	default:
+		p.must(exitDone, by, args...)
+		if v.revoked[who] = verb == "revoke"; isNew {
+			v.deputys[who] = by != sender
+		}
+	}
+}
+
 func (p *seriesPlay) end(v *version) {
-	switch flag := oneOf(p, "", "--expires=1s", "--keep=0"); {
+	flag := oneOf(p, "", "--expires=1s", "--keep=0")
+	switch args := []string{"expire", v.id, flag}; {
 	case flag == "":
 		p.cancel(v)
 	case v.ended():
-		p.must(exitFailed, sender, "expire", v.id, flag)
+		p.must(exitFailed, p.editor(v, args...), args...)
 	default:
-		p.must(exitDone, sender, "expire", v.id, flag)
+		p.must(exitDone, p.editor(v, args...), args...)
 		v.timedOut, v.keepsNothing = flag == "--expires=1s", v.keepsNothing || flag == "--keep=0"
 	}
 }
 
 func (p *seriesPlay) cancel(v *version) {
-	p.must(exitDone, sender, "cancel", v.id)
+	p.must(exitDone, p.editor(v, "cancel", v.id), "cancel", v.id)
 	v.cancelled = v.cancelled || !v.timedOut
 }
 
@@ -180,13 +205,16 @@ func (p *seriesPlay) send(old *version) {
 		args = append(args, "--to", to[0])
 	}
 	v := p.next(old, to, changesOnly)
-	if v == nil {
+	if v == nil || !p.deputed && p.inheritsFromDeputy(v) {
 		if ran := p.run(sender, args...); ran.Code != exitFailed && ran.Code != exitUsage {
 			p.Fatalf("it is not refused: %v", &cluster.ExitError{Result: ran})
 		}
 		return
 	}
 	v.files, p.rerun, p.series = files, args, append(p.series, v)
+	if p.deputed {
+		v.appoint()
+	}
 	if oneOf(p, true, false) {
 		p.finishSend()
 		return
@@ -200,7 +228,9 @@ func (p *seriesPlay) send(old *version) {
 		if at < 0 {
 			return fmt.Errorf("no upload (%w): %s", err, sending.Stderr())
 		}
-		v.id = all[at].Delivery
+		if v.id = all[at].Delivery; p.deputed {
+			return p.compareDeputysList()
+		}
 		return nil
 	})
 }
@@ -270,42 +300,46 @@ func (v *version) idOrZero() string {
 	return v.id
 }
 
-// look waits until the sender's status of each version is the model's. A failed download may put off an end for half an hour.
+// look waits until the sender's and the deputy's status of each version is the model's. A failed download may put off an end for half an hour.
 func (p *seriesPlay) look() {
 	p.Helper()
 	p.settle()
 	time.Sleep(5 * time.Second) // in which a release that is not due would show
 	for _, v := range p.series {
 		ct.Eventually(p, time.Hour, func() error {
-			err := p.compare(v)
+			err := p.compare(v, sender)
+			if err == nil && p.manages(v) {
+				err = p.compare(v, p.deputy)
+			}
 			if err != nil {
 				time.Sleep(10 * time.Second)
 			}
 			return err
 		})
 	}
+	ct.Check(p, p.compareDeputysList())
 }
 
-func (p *seriesPlay) compare(v *version) error {
-	got, err := cluster.Last[baton.Status](p.User(sender).JSON(p.Context(), "status", v.id))
+func (p *seriesPlay) compare(v *version, viewer string) error {
+	got, err := cluster.Last[baton.Status](p.User(viewer).JSON(p.Context(), "status", v.id))
 	if err != nil {
 		return err
 	}
 	said := []string{fmt.Sprint(got.State, " ", got.Released, got.OnlyLent, got.ChangesOnly), fmt.Sprint(got.Replaces, got.ReplacedBy, got.BorrowsFrom)}
 	want := []string{fmt.Sprint(v.state(), " ", v.released, v.ended() && !v.released, v.changesOnly), strings.Join([]string{v.replaces.idOrZero(), v.replacedBy.idOrZero(), v.lender.idOrZero()}, " ")}
 	for _, r := range got.Recipients {
-		said = append(said, fmt.Sprint(r.Name, " ", r.Revoked, r.State == baton.Complete, r.HasVersion))
+		said = append(said, fmt.Sprint(cmp.Or(r.Name, viewer), " ", r.Revoked, r.State == baton.Complete, r.HasVersion, r.AddedBy.Member != ""))
 	}
 	for _, r := range got.Others {
-		said = append(said, fmt.Sprint(r.Name, " ", r.HasVersion))
+		said = append(said, fmt.Sprint(cmp.Or(r.Name, viewer), " ", r.HasVersion))
 	}
 	for _, who := range members {
-		latest := p.latest(who)
+		latest := p.latestSeen(viewer, v, who)
 		if v.replaces == nil && v.replacedBy == nil {
 			latest = 0
 		}
 		if revoked, named := v.revoked[who]; named {
-			want = append(want, fmt.Sprint(who, " ", revoked, v.signed[who], latest))
+			want = append(want, fmt.Sprint(who, " ", revoked, v.signed[who], latest, v.deputys[who]))
 		} else if latest > 0 {
 			want = append(want, fmt.Sprint(who, " ", latest))
 		}
@@ -313,5 +347,5 @@ func (p *seriesPlay) compare(v *version) error {
 	if !v.ended() && !v.uploading {
 		said, want = append(said, string(got.Custody)), append(want, "safe")
 	}
-	return ct.Want(fmt.Sprint("version ", v.number), sorted(said), sorted(want))
+	return ct.Want(fmt.Sprint("version ", v.number, " to ", viewer), sorted(said), sorted(want))
 }
