@@ -33,6 +33,24 @@ Of the other runs' 28 corrections, 18 borrowed from the master. In 19 the remova
 
 In a first trial no correction borrowed, since the deputy ended the master too soon. One of the two coordinators' deputies now waits for the handoff.
 
+## A second look
+
+Another model later searched versions and a deputy together. That found two faults, both for a deputy who is also a recipient. Once revoked, she saw no verdict. And a cancelled upload left her `sent`.
+The model of the manual was wrong once: it forgot that she can follow the versions through one that names her only as a recipient.
+After the fixes, seeds 46401 to 46440 found nothing. In them the earlier version ended so many times:
+
+| | Before the next one's upload | During it | After it |
+|---|---|---|---|
+| Cancelled | 7 | 6 | 3 |
+| Expired | 7 | 2 | 2 |
+| Delivered, and its time up | 12 | 2 | 8 |
+
+It also tried these once, on real processes with six relays of commit b613c1b, and found no fault:
+
+- A data lot and a parity lot of the lender each lacked a copy. The correction was safe after 4 s, and the disks then had three of each.
+- Version 1.4.2 of the Standard Webhooks library for JavaScript accepted all 40 posts, with both forms of the secret. It refused each with a changed body or another key.
+- The controls of [the security page](../docs/security.md) that a user can see, but for mail, teams and a package that writes outside its destination. The algorithms, lying nodes, invite keys, signed programs and the units were not tried.
+
 ## Not covered
 
 - The fault runs do not count a correction's copies on the disks, and use only commands for it.
