@@ -51,12 +51,13 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	window := holder.NewWindow(a.Client.Link())
 	var group errgroup.Group
 	group.SetLimit(judgedAtOnce)
-	var allBegun atomic.Bool
+	var queued atomic.Int64
 	for i, s := range slices.Backward(statuses) { // the newest first
 		if !s.held() {
 			continue
 		}
 		statuses[i].Custody, statuses[i].Checked = Unknown, Checked{}
+		queued.Add(1)
 		group.Go(func() error {
 			options := quiet.Receiving(s.Delivery)
 			options.Roster = func(context.Context) (follow.Survey, error) { return roster() }
@@ -64,13 +65,12 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 				held := custodyOf(s.Delivery, report)
 				statuses[i].Custody, statuses[i].Checked = held.Verdict, held.Checked
 			}
-			if statuses[i].Custody != Unknown && !allBegun.Load() {
+			if statuses[i].Custody != Unknown && queued.Load() > judgedAtOnce { // a long list goes on while verdicts come
 				tracker.Advance(0)
 			}
 			return nil
 		})
 	}
-	allBegun.Store(true)
 	_ = group.Wait() // what failed is Unknown
 }
 
