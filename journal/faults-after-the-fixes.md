@@ -14,7 +14,7 @@ A `+` marks a commit with one or two of this page's changes on top. Two runs wer
 | 91012 | `baton ui` died of a nil pointer after a handoff | [A dismissed holder](bugs/dismissed-holder-panics.md). Mended |
 | 91018 | A ruined delivery's receive waited for a relay that had refused | [Inputs failed unasked](bugs/inputs-failed-unasked.md). Mended. A `status` also gave up, as in the next row |
 | 91019, 91037, 91040 | `status --node` gave up beside a quorum, or `inbox` took 16 s | The machine. In those seconds the median of all `status` commands was 5 to 8.5 s, against 0.5 s at the end of the same runs, and no record node had a passing fault. That is inferred, **not mended and not run again**. 91040 came after 967d343's fixes to queries |
-| 91029 | `custody` exited 75 among silent holders | It dropped its verdict when the query's time ended. Mended in d925be3; the script is `late-custody-gives-no-verdict` |
+| 91029 | `custody` exited 75 among silent holders | It dropped its verdict when the query's time ended. Mended in d925be3; the test is `TestCustodyGivesAVerdictThoughTheRecordCameLate` |
 | 91046 | `custody` said `safe` of a copy whose checksum differed | The lab. Its checksum covered a file's padding, which healing leaves as it is. That is inferred, as the disks were not kept. The census now sums only the pieces |
 
 | Seed | Commit | Result | Later commit | Result |

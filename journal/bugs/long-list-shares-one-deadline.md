@@ -1,7 +1,7 @@
 # A long list called its older deliveries unknown
 - Rows: T6, K2
-- Scripts: long-list-runs-out-of-verdicts
-- Tests: its script, TestLimitsAndAge with `-full`
+- Scripts: none
+- Tests: TestLimitsAndAge with `-full`, TestALongListOnASlowLineGetsEveryVerdict
 - State: mended
 - Cost: `inbox` and `sent` of over 16 live deliveries can take longer than 15 s, while verdicts keep coming
 
