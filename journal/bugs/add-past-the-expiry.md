@@ -1,7 +1,7 @@
 # `add` exited 0 past the expiry
 - Rows: none (a lead)
-- Scripts: add-past-the-expiry
-- Tests: TestNobodyIsAddedPastTheExpiry
+- Scripts: none
+- Tests: TestNobodyIsAddedPastTheExpiry, TestNothingIsPromisedOfAnExpiredDeliveryThatADownloadKeeps
 - State: mended
 - Cost: `add` to a delivery that expires asks the record nodes for the time. In the overtime it needs `expire` first, also to undo a revocation
 

@@ -1,7 +1,7 @@
 # `add` took one character of an id
 - Rows: B10
-- Scripts: add-takes-one-character
-- Tests: its scripts
+- Scripts: none
+- Tests: TestAnEditGivesTheFilesToThoseItNames
 - State: mended
 - Cost: none
 

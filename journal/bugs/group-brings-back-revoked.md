@@ -1,7 +1,7 @@
 # Adding a group brought back a revoked person
 - Rows: P4
-- Scripts: group-revoked-together-stays-out, grown-group-stays-revoked, group-brings-back-one-revoked-alone, add-to-an-ended-delivery
-- Tests: TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone
+- Scripts: group-brings-back-one-revoked-alone
+- Tests: TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone, TestEditsByGroup
 - State: mended
 - Cost: one more read of the record when a group or a list is added; to revoke by name one who was revoked with others is an edit, which begins `--keep` anew
 

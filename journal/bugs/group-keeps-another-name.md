@@ -1,7 +1,7 @@
 # A group kept another name than the one given
 - Rows: none
-- Scripts: group-keeps-another-name, group-of-ids-reaches-removed-contact
-- Tests: its scripts
+- Scripts: group-of-ids-reaches-removed-contact
+- Tests: its scripts, TestEditsByGroup
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # A repeated send said "safe" of a delivery past its expiry
 - Rows: none (found in this round)
-- Scripts: rerun-safe-in-overtime
-- Tests: its scripts
+- Scripts: none
+- Tests: TestNothingIsPromisedOfAnExpiredDeliveryThatADownloadKeeps
 - State: mended
 - Cost: a rerun of a delivery that expires asks the record nodes for the time
 

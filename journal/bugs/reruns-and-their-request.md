@@ -1,7 +1,7 @@
 # A rerun compared with a request that was saved too late, or not found
 - Rows: A19, B10
-- Scripts: rerun-after-other-exclusion-regrants, interrupted-rerun-forgets-expire, send-prints-a-revoked-link, edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, rerun-through-last-link-regrants, more-regions-cancel-widened-upload
-- Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames
+- Scripts: rerun-after-other-exclusion-regrants, interrupted-rerun-forgets-expire, edit-leaves-dropped-recipient, second-edit-keeps-first, resume-ignores-edits, rerun-after-upgrade-regrants, rerun-for-nobody, touched-send-twice, interrupted-rerun-keeps-its-term, interrupted-rerun-forgets-revocation, rerun-through-link-regrants, rerun-through-last-link-regrants, more-regions-cancel-widened-upload
+- Tests: TestEditsLeaveTheRecipientsThatTheLastOneNames, TestAnEditGivesTheFilesToThoseItNames
 - State: mended
 - Cost: optional fields in a send's journal; a first send reads the attempt of every journal in the home
 

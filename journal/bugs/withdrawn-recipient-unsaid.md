@@ -1,7 +1,7 @@
 # A rerun and `add` said nothing of a withdrawn recipient
 - Rows: new
-- Scripts: add-of-a-withdrawn-exits-0
-- Tests: TestARerunAndAnAddNameAWithdrawnRecipient
+- Scripts: none
+- Tests: TestARerunAndAnAddNameAWithdrawnRecipient, TestAnEditGivesTheFilesToThoseItNames
 - State: mended
 - Cost: one more round trip to the record nodes in a rerun, and in an `add` of someone who is awaited already
 
