@@ -1,7 +1,7 @@
 # Lists showed less than `status` had shown
 - Rows: A18, B7
-- Scripts: inbox-stays-in-custody, sent-keeps-a-later-time
-- Tests: TestTheSendersOwnReceiptChangesTheOthersVersions, TestAStampChangesTheVersionsOfThoseWhoSeeIt, TestVersionsOfAnEarlierReleaseAreRenewed, TestListsShowAReceiptThatCameAfterTheRelease
+- Scripts: none
+- Tests: TestTheSendersOwnReceiptChangesTheOthersVersions, TestAStampChangesTheVersionsOfThoseWhoSeeIt, TestVersionsOfAnEarlierReleaseAreRenewed, TestListsShowAReceiptThatCameAfterTheRelease, TestWhoseReceiptCountsAndWhoSeesIt, TestAListLearnsTheEarlierTimeOfAReceipt
 - State: mended
 - Cost: A list reads a record again until a quorum has merged its stamps, about 10 s. After the upgrade each node renews its versions once, and lists read every record until a quorum has.
 

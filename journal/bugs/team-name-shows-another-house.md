@@ -1,7 +1,7 @@
 # Two houses learned of each other through a team's name
 - Rows: B14
-- Scripts: revoked-team-watches-successors
-- Tests: TestATeamsNameShowsNoEarlierOrLaterHouse, TestAFormerTeammateSeesThatItWasDelivered
+- Scripts: none
+- Tests: TestATeamsNameShowsNoEarlierOrLaterHouse, TestAFormerTeammateSeesThatItWasDelivered, TestWhoseReceiptCountsAndWhoSeesIt
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # A revoked signer made a delivery `delivered`
 - Rows: B6
-- Scripts: state-delivered-by-revoked-signer, keyless-signer-makes-it-delivered, recipient-told-delivered-early, revoked-receipt-in-messages
-- Tests: TestARevokedSignerDeliversNothing, TestOneReceiptServesATeam
+- Scripts: none
+- Tests: TestARevokedSignerDeliversNothing, TestOneReceiptServesATeam, TestWhoseReceiptCountsAndWhoSeesIt
 - State: mended
 - Cost: `state` in JSON changes for such deliveries, also in old proofs, and a revocation can undo `delivered` until the release.
 
