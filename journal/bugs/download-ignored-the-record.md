@@ -1,7 +1,7 @@
 # A download went on after a cancel, and one that exited 0 recorded a failure
 - Rows: B8
-- Scripts: cancel-in-the-last-read, cancelled-download-goes-on, only-exits-0-records-failed, merge-goes-on-after-cancel
-- Tests: its scripts
+- Scripts: cancel-in-the-last-read
+- Tests: its scripts, TestWhatTakingOneFilePutsOnRecord, TestAReceiveNoticesByItselfThatItIsTakenBack
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # A relay with over 42 deliveries learned of no revocation
 - Rows: new
-- Scripts: relay-with-50-deliveries-bars-nobody, relay-with-50-deliveries-lifts-no-bar
-- Tests: TestAFullBatchOfEmptyAnswersIsDecoded
+- Scripts: none
+- Tests: TestAFullBatchOfEmptyAnswersIsDecoded, TestRelaysWithSixtyDeliveriesLearnWhoMayRead
 - State: mended
 - Cost: a list in a peer's message may take 4 KiB more than eight times its bytes, where it was 1 KiB. A relay of an earlier release has the bug until it is upgraded
 

@@ -1,7 +1,7 @@
 # A part after the receipt said that the record is not complete
 - Rows: new
-- Scripts: part-after-the-receipt
-- Tests: its scripts
+- Scripts: none
+- Tests: TestWhatTakingOneFilePutsOnRecord
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # `key protect` left the plain key behind a symbolic link
 - Rows: none
-- Scripts: protect-leaves-plain-key
-- Tests: its scripts
+- Scripts: none
+- Tests: TestWhatARecipientKeepsBesideThePackage
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # A recipient with a link and a name was stranded or refused
 - Rows: B8, C6
-- Scripts: add-by-id-hidden-by-link, revoked-link-strands-download
-- Tests: its scripts
+- Scripts: revoked-link-strands-download
+- Tests: its scripts, TestWhatARecipientKeepsBesideThePackage
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # Lists of file names ignored the umask
 - Rows: B14
-- Scripts: umask-ignored-for-lists, no-backup-on-drive-without-modes
-- Tests: its scripts
+- Scripts: no-backup-on-drive-without-modes
+- Tests: its scripts, TestWhatARecipientKeepsBesideThePackage
 - State: mended
 - Cost: none
 
