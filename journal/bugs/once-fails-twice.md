@@ -1,6 +1,6 @@
 # `watch --once` failed twice for one end
 - Rows: none (a lead)
-- Scripts: once-fails-twice-for-one-end
+- Scripts: none
 - Tests: TestOnceTellsOfAnEndAsItRunsAndFailsOnlyThen
 - State: mended
 - Cost: none
