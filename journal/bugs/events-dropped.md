@@ -1,7 +1,7 @@
 # A hook never got an event
 - Rows: B11
-- Scripts: event-deleted-on-read-error, full-disk-silences-hooks, added-again-missed-in-silence, upgraded-watch-misses-expired
-- Tests: TestAWarningShowsOnlyAWebhooksHost, TestEventsThatWaitAreNotDroppedUnsaidWhenTheFolderChanges, TestInheritedEventsTakeTheirPlaceByAge, TestAPostThatAKillCutShortIsFinished, TestAnOldEventOutlastsALongAbsenceOfItsHook, TestABadRedirectShowsNoSecret
+- Scripts: event-deleted-on-read-error, full-disk-silences-hooks, upgraded-watch-misses-expired
+- Tests: TestAWarningShowsOnlyAWebhooksHost, TestEventsThatWaitAreNotDroppedUnsaidWhenTheFolderChanges, TestInheritedEventsTakeTheirPlaceByAge, TestAPostThatAKillCutShortIsFinished, TestAnOldEventOutlastsALongAbsenceOfItsHook, TestABadRedirectShowsNoSecret, TestTheLastEventOfADeliveryIsTrue
 - State: mended
 - Cost: a watch reads one small file for each event that it has ever told, at its start; a hook that always fails on an event gets it for ever
 

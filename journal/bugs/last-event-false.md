@@ -1,7 +1,7 @@
 # A hook's last event was false
 - Rows: B12
-- Scripts: signer-added-again-stays-revoked, ended-though-files-are-here, ended-names-a-stray-file
-- Tests: TestAWaitThatStartsAgainTellsOfAShortageOnlyAfterTenMinutes, TestAWatchTellsOfASecondRevocation, TestAWaitTellsDeliveredAgainAfterTheDeliveryWasReopened, TestAWaitTakesBackATeamsReceiptWhenItsSignerIsRevoked, TestARepeatedEventIsNotAHooksLastWord, TestOnePassingFailureDoesNotFailEveryLaterRun, TestATeamsSignatureIsToldAndTakenBack, TestWhatIsSoAgainIsToldAgain
+- Scripts: none
+- Tests: TestAWaitThatStartsAgainTellsOfAShortageOnlyAfterTenMinutes, TestAWatchTellsOfASecondRevocation, TestAWaitTellsDeliveredAgainAfterTheDeliveryWasReopened, TestAWaitTakesBackATeamsReceiptWhenItsSignerIsRevoked, TestARepeatedEventIsNotAHooksLastWord, TestOnePassingFailureDoesNotFailEveryLaterRun, TestATeamsSignatureIsToldAndTakenBack, TestWhatIsSoAgainIsToldAgain, TestTheLastEventOfADeliveryIsTrue
 - State: mended
 - Cost: after a repeat, a hook gets the events that undid it once more
 

@@ -1,7 +1,7 @@
 # A watch with another folder never told what became of a delivery
 - Rows: new
-- Scripts: new-out-never-tells-received
-- Tests: TestAWatchAccountsForEveryDelivery
+- Scripts: none
+- Tests: TestAWatchAccountsForEveryDelivery, TestTheLastEventOfADeliveryIsTrue
 - State: mended
 - Cost: such a delivery is fetched again. A folder's first look reads the ledgers of the same hooks' other folders
 

@@ -1,7 +1,7 @@
 # A watch signed for a sender that it no longer trusted, and passed on a sender's words
 - Rows: B13
-- Scripts: distrusted-sender-still-received
-- Tests: TestAnEventsTextHoldsNothingThatTheSenderWrote, and its scripts
+- Scripts: none
+- Tests: TestAnEventsTextHoldsNothingThatTheSenderWrote, and its scripts, TestTheLastEventOfADeliveryIsTrue
 - State: mended
 - Cost: none
 
