@@ -1,7 +1,7 @@
 # An invite key gave any region, and acted after its term
 - Rows: B15
-- Scripts: inviter-names-any-region, expired-invite-key-still-acts
-- Tests: TestVotesForASeatBuyNoRegionThatItsKeyMayNotGive
+- Scripts: inviter-names-any-region
+- Tests: TestVotesForASeatBuyNoRegionThatItsKeyMayNotGive, TestAnInviteKeyDoesOnlyWhatItStillMay
 - State: mended
 - Cost: an invite key gives no region until a change allows it; earlier programs can't read an epoch that does
 
