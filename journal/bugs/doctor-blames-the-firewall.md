@@ -1,7 +1,7 @@
 # Doctor sent a withdrawn relay's volunteer to the firewall
 - Rows: new
-- Scripts: doctor-blames-the-firewall-of-a-withdrawn-relay
-- Tests: its scripts
+- Scripts: none
+- Tests: TestAnOperatorCanActOnWhatTheCommandsSay
 - State: mended
 - Cost: a relay's status has one more optional field, `refused`
 

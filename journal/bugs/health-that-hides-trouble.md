@@ -1,7 +1,7 @@
 # Alerts, doctor and the health page passed a broken node
 - Rows: B18
-- Scripts: capped-relay-read-only-has-no-alert, no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting, doctor-passes-a-firewalled-record-node, two-cut-off-nodes-raise-no-alert, endangered-verdict-has-no-alert, doctor-passes-a-new-firewalled-node
-- Tests: its scripts
+- Scripts: capped-relay-read-only-has-no-alert, no-quorum-without-alert, doctor-passes-broken-store, full-record-node-says-starting, two-cut-off-nodes-raise-no-alert
+- Tests: its scripts, TestAnOperatorCanActOnWhatTheCommandsSay, TestAnAlertHoldsWhileOneOpenPortCarriesADelivery
 - State: mended
 - Cost: `doctor` waits for the peers of a record node that has just started, for up to a minute
 
