@@ -1,7 +1,7 @@
 # A drain ended, or was forgotten, while the relay was needed
 - Rows: A8, B4
-- Scripts: drain-ends-on-unread-lots, second-drain-forgotten, drain-leaves-no-reachable-holder
-- Tests: TestADrainWaitsForLotsThatItCannotRead
+- Scripts: drain-ends-on-unread-lots
+- Tests: TestADrainWaitsForLotsThatItCannotRead, TestARestartKeepsTheLastOrderAboutADrain, TestTheOnlyReachableHolderDoesNotEndItsDrain
 - State: mended
 - Cost: a relay that can read no header of a delivery is `unknown` to its askers, and can't finish a drain, until a keeper gives it the grant
 

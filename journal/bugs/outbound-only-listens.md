@@ -1,7 +1,7 @@
 # An outbound-only relay took calls at a named address
 - Rows: B15
-- Scripts: outbound-only-still-listens
-- Tests: its scripts
+- Scripts: none
+- Tests: TestAnOutboundOnlyRelayTakesNoCallAtANamedAddress
 - State: mended
 - Cost: none
 

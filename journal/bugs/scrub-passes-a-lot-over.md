@@ -1,7 +1,7 @@
 # The scrub could leave a lot unread for days
 - Rows: X16
-- Scripts: scrub-passes-a-lot-over
-- Tests: TestAScrubReadsAnyStoreWithinItsPeriod, TestAScrubGoesOnWhereItStopped
+- Scripts: none
+- Tests: TestAScrubReadsAnyStoreWithinItsPeriod, TestAScrubGoesOnWhereItStopped, TestARelayThatRestartsFourTimesADayScrubsEveryLot
 - State: mended
 - Cost: a small file in the relay's folder, written up to 96 times a day; after a stop or a rest the disk is read faster until the scrub has caught up
 

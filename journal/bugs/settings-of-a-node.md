@@ -1,7 +1,7 @@
 # A change of a relay's settings was lost, or cut off its commands
 - Rows: B17
-- Scripts: relay-set-loses-change, set-addr-cuts-off-drain
-- Tests: its scripts
+- Scripts: set-addr-cuts-off-drain
+- Tests: its scripts, TestNoSettingOfARelayIsLostInSilence
 - State: mended
 - Cost: none
 

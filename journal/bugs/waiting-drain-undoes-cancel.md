@@ -1,7 +1,7 @@
 # A waiting drain undid its cancel
 - Rows: new
-- Scripts: waiting-drain-undoes-cancel
-- Tests: its scripts
+- Scripts: none
+- Tests: TestARestartKeepsTheLastOrderAboutADrain
 - State: mended
 - Cost: none
 
