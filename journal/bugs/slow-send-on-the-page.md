@@ -1,7 +1,7 @@
 # A slow send was slow to stop, and a resumed one misnamed its work
 - Rows: P12
-- Scripts: slow-send-stops-late, resumed-send-shows-100-percent
-- Tests: TestAHolderThatAResumeHasFoundIsNoProgressUntilItAnswers, TestASlowSendGoesOnAtAnotherSpeed, TestStopOutranksANewLimitThatIsUnderWay
+- Scripts: slow-send-stops-late
+- Tests: TestAHolderThatAResumeHasFoundIsNoProgressUntilItAnswers, TestASlowSendGoesOnAtAnotherSpeed, TestStopOutranksANewLimitThatIsUnderWay, TestAResumedSendDoesNotShowAllAsUploadedAtOnce
 - State: mended
 - Cost: none
 
