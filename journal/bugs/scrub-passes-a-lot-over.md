@@ -10,4 +10,4 @@ With four restarts a day, 20 of 30 damaged lots were unseen after a day and a ha
 
 Each lot now has one of 95 turns of 15 minutes, by a hash, and the relay notes the last turn that it has done. The cap grows with the store, so only the disk bounds it. That part has only a test of its arithmetic: no store of that size was run.
 
-The first script passed on the old program, since healing one lot reads its whole stripe and so found the rest. It now spoils one lot in each of 30 deliveries.
+The first script passed on the old program, since healing one lot reads its whole stripe and so found the rest. The test spoils one lot in each of 30 deliveries.

@@ -1,7 +1,7 @@
 # A watch signed for a sender that it no longer trusted, and passed on a sender's words
 - Rows: B13
 - Scripts: none
-- Tests: TestAnEventsTextHoldsNothingThatTheSenderWrote, and its scripts, TestTheLastEventOfADeliveryIsTrue
+- Tests: TestAnEventsTextHoldsNothingThatTheSenderWrote, TestTheLastEventOfADeliveryIsTrue
 - State: mended
 - Cost: none
 
