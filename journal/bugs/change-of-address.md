@@ -1,7 +1,7 @@
 # A change of record nodes was checked at the old addresses
 - Rows: A23
-- Scripts: wrong-addresses-cannot-be-undone, moved-node-jams-change, wrong-addresses-are-rescued, full-record-node-counts-for-a-change
-- Tests: its scripts
+- Scripts: wrong-addresses-are-rescued, full-record-node-counts-for-a-change
+- Tests: its scripts, TestAChangeOfAddressesNeverJamsTheNetwork
 - State: mended
 - Cost: a change that gives nodes new addresses waits until a quorum answers at them; a node that can't write counts neither there nor with its approval
 

@@ -1,7 +1,7 @@
 # On a slow link a sound holder was now and then called silent
 - Rows: C2
-- Scripts: slow-link-rerun-never-ends
-- Tests: TestOnlyAHolderThatIsSilentOnABusyLinkIsAskedAgain
+- Scripts: none
+- Tests: TestASenderOnASlowLineHearsSixtyHolders, TestOnlyAHolderThatIsSilentOnABusyLinkIsAskedAgain
 - State: mended
 - Cost: a holder that is silent while the link is busy takes twice the wait
 

@@ -1,7 +1,7 @@
 # A send could not replace damaged lots
 - Rows: new
-- Scripts: all-headers-damaged
-- Tests: its scripts
+- Scripts: none
+- Tests: TestARepeatedSendMakesGoodWhatTheRelaysHaveLost
 - State: mended
 - Cost: until a replacement is signed for, a relay holds both files, beyond the delivery's share
 

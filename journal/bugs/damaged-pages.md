@@ -1,7 +1,7 @@
 # A damaged page hung or crashed a record node
 - Rows: C10
-- Scripts: damaged-db-hangs-or-crashes, damaged-free-list-hangs, damaged-node-never-exits, running-damage-fills-memory
-- Tests: TestALargeStoreHasItsPagesWalked
+- Scripts: damaged-node-never-exits, running-damage-fills-memory
+- Tests: TestARecordNodeDoesNotStartOnADamagedPage, TestALargeStoreHasItsPagesWalked
 - State: partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by
 - Cost: one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages
 

@@ -1,7 +1,7 @@
 # Record nodes that could not write took a download for silent
 - Rows: none (a lead, and a tester's find)
-- Scripts: unwritable-nodes-end-overtime
-- Tests: TestATermEndsThoughANodeIsDownAndOneCannotDialAnother, TestTheClockStandsWhileNoProgressCouldGetOnRecord
+- Scripts: none
+- Tests: TestADownloadKeepsTheDataWhileTheRecordNodesCannotWrite, TestATermEndsThoughANodeIsDownAndOneCannotDialAnother, TestTheClockStandsWhileNoProgressCouldGetOnRecord
 - State: mended
 - Cost: Every term runs late by the time that the nodes could not write, were changing epoch, or had no quorum.
 

@@ -1,7 +1,7 @@
 # A drain never ended on a slow link, or with one holder out of its reach
 - Rows: new
-- Scripts: drain-never-ends
-- Tests: its scripts
+- Scripts: none
+- Tests: TestADrainEndsOnAPoorLine
 - State: mended
 - Cost: a new call between relays. Among keepers that are not upgraded, or if a holder answers and gives no proof, a drain takes the keepers' word after 15 minutes
 

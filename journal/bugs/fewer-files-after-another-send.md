@@ -1,7 +1,7 @@
 # After a send in between, or a change of a group, a rerun gave the files to a revoked recipient
 - Rows: new
-- Scripts: third-exclusion-regrants, changed-group-regrants, page-changed-group-regrants, revoked-during-upload-regrants, changed-group-and-send-between-regrants, group-as-before-regrants
-- Tests: its scripts
+- Scripts: third-exclusion-regrants, changed-group-regrants, revoked-during-upload-regrants, changed-group-and-send-between-regrants, group-as-before-regrants
+- Tests: its scripts, TestASecondFormLosesNothingOfItsOwnOrOfTheFirst
 - State: mended
 - Cost: a new send reads the kept listings of its larger forerunners. A send to a group or list exits 1 without `--again` if one of them is revoked in a send of the same paths and files to other people
 

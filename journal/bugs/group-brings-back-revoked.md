@@ -1,7 +1,7 @@
 # Adding a group brought back a revoked person
 - Rows: P4
-- Scripts: group-brings-back-one-revoked-alone
-- Tests: TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone, TestEditsByGroup
+- Scripts: none
+- Tests: TestAGroupBringsTheFilesToNobodyWhoWasLeftOut, TestASendersPageSaysWhatIsSoAndAsksFirst/a_group_has_one_who_was_revoked_alone, TestEditsByGroup
 - State: mended
 - Cost: one more read of the record when a group or a list is added; to revoke by name one who was revoked with others is an edit, which begins `--keep` anew
 

@@ -1,7 +1,7 @@
 # A group kept another name than the one given
 - Rows: none
-- Scripts: group-of-ids-reaches-removed-contact
-- Tests: its scripts, TestEditsByGroup
+- Scripts: none
+- Tests: TestAGroupBringsTheFilesToNobodyWhoWasLeftOut, TestEditsByGroup
 - State: mended
 - Cost: none
 

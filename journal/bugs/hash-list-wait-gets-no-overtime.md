@@ -1,7 +1,7 @@
 # `receive --mhl` waited for holders with no hold on the release
 - Rows: A11, A12
-- Scripts: hash-list-receive-gets-no-overtime
-- Tests: its scripts
+- Scripts: none
+- Tests: TestAReceiveThatWaitsForItsHoldersKeepsTheData
 - State: mended
 - Cost: none
 

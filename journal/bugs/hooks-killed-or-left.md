@@ -1,7 +1,7 @@
 # Hooks were killed at work, or outlived their watch
 - Rows: C9, D5
-- Scripts: observer-kills-a-watchs-working-hook
-- Tests: TestATimeoutDoesNotKillAHookAtWork, TestAHooksWorkEndsWithItsWatch, TestWhatAHookLeavesRunningOutlivesTheWatch, TestAHookThatPrintsWorksThoughNobodyReadsStandardError, TestASpooledCommandWaitsForNoReader, TestAnObserversTimeoutSparesAWatchsHookAtWork
+- Scripts: none
+- Tests: TestAnObserversTimeoutSparesAWatchsProgramAtWork, TestATimeoutDoesNotKillAHookAtWork, TestAHooksWorkEndsWithItsWatch, TestWhatAHookLeavesRunningOutlivesTheWatch, TestAHookThatPrintsWorksThoughNobodyReadsStandardError, TestASpooledCommandWaitsForNoReader, TestAnObserversTimeoutSparesAWatchsHookAtWork
 - State: mended
 - Cost: a hook can't read from the terminal, and one that hangs is not ended by `--timeout`; where standard error is a pipe, each call has one more shell, or on Windows a temporary file, in which the output of work that is left running stays unread
 

@@ -1,7 +1,7 @@
 # An interrupted or simultaneous edit undid one that had exited 0
 - Rows: A15
-- Scripts: interrupted-edit-undoes-later-one, interrupted-add-undoes-revoke, two-adds-one-person, interrupted-cancel-deletes-what-is-safe
-- Tests: TestAnEditOutranksAnEarlierOneThatArrivesLater, TestNoNamingMovesAPersonToAnotherHouse, TestNothingIsPromisedWhileACancellationMayYetArrive
+- Scripts: none
+- Tests: TestAnInterruptedEditUndoesNoLaterOne, TestOnlyOneOfTwoAddsPutsAPersonInAHouse, TestAnEditOutranksAnEarlierOneThatArrivesLater, TestNoNamingMovesAPersonToAnotherHouse, TestNothingIsPromisedWhileACancellationMayYetArrive
 - State: mended
 - Cost: optional fields in a read and in a node's notes, so record nodes upgrade first; an edit's reads also carry the edits that are open. After an interrupted `cancel` a delivery takes no more promises
 

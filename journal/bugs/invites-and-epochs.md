@@ -1,7 +1,7 @@
 # An invite could not be used after many changes of the network
 - Rows: new
-- Scripts: invites-outgrow-their-limit, unused-invite-stranded-by-change
-- Tests: TestALongInviteIsReadToItsEnd
+- Scripts: invites-outgrow-their-limit
+- Tests: TestBackupsAndInvitesOutlastTheRecordNodesThatTheyName, TestALongInviteIsReadToItsEnd
 - State: mended
 - Cost: none
 

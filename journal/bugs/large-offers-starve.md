@@ -1,7 +1,7 @@
 # Small offers starved a large or a restricted one
 - Rows: C7, K2
-- Scripts: shared-hours-admit-nothing
-- Tests: TestSmallOffersDoNotStarveALargeOne, TestSmallRestrictedOffersDoNotStarveALargeOne, TestAnOfferThatWaitsForAFewVolunteersHoldsUpNoOther, TestRoomForManyEvenSharesIsHeldForOneAtATime, TestRoomIsHeldOnTheRelaysOfARestrictedOffer, TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes, TestOffersForAnyRelayDoNotStarveARestrictedOne, TestSmallOffersPassOneOfNearlyTheWholeNetworkAndDoNotDelayIt, TestAnOfferThatWaitsForTheVolunteersHoursIsToldSo. The stated limits: TestRoomForManyEvenSharesIsHeldForOneAtATime, TestARestrictedOfferOfMostOfItsRelaysIsPassed
+- Scripts: none
+- Tests: TestASendIsHandedOffOrToldOfTheVolunteersHours, TestSmallOffersDoNotStarveALargeOne, TestSmallRestrictedOffersDoNotStarveALargeOne, TestAnOfferThatWaitsForAFewVolunteersHoldsUpNoOther, TestRoomForManyEvenSharesIsHeldForOneAtATime, TestRoomIsHeldOnTheRelaysOfARestrictedOffer, TestARestrictedOfferWaitsForFullDisksButNotForSmallOrFewOnes, TestOffersForAnyRelayDoNotStarveARestrictedOne, TestSmallOffersPassOneOfNearlyTheWholeNetworkAndDoNotDelayIt, TestAnOfferThatWaitsForTheVolunteersHoursIsToldSo. The stated limits: TestRoomForManyEvenSharesIsHeldForOneAtATime, TestARestrictedOfferOfMostOfItsRelaysIsPassed
 - State: partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space
 - Cost: one user can gather its whole quota on a full network, and delay new offers for a day while it does
 

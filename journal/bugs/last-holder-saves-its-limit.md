@@ -1,7 +1,7 @@
 # The last holder refused the recipient, to keep its limit for a handing on that could not happen
 - Rows: A11
-- Scripts: last-holder-saves-its-limit
-- Tests: its scripts
+- Scripts: none
+- Tests: TestTheLastOfAMonthlyLimit
 - State: mended
 - Cost: recipients can use up the reserve of a relay whose drain has stood still for 24 minutes
 

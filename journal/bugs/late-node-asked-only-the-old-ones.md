@@ -1,7 +1,7 @@
 # A new record node that was down during the change never joined
 - Rows: none (a tester's find)
-- Scripts: late-new-node-never-joins
-- Tests: TestANodeSeeksTheNextEpochAtItsDraftsNodes
+- Scripts: none
+- Tests: TestANewNodeThatMissesTheStartOfItsEpochJoins, TestANodeSeeksTheNextEpochAtItsDraftsNodes
 - State: mended
 - Cost: none
 

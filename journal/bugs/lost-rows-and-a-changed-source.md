@@ -1,7 +1,7 @@
 # A send whose journal had lost rows blamed every relay
 - Rows: none (a lead)
-- Scripts: lost-rows-stall-resumed-send
-- Tests: its scripts
+- Scripts: none
+- Tests: TestASendThatWasStoppedGoesOn
 - State: mended
 - Cost: none
 

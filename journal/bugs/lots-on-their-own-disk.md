@@ -1,7 +1,7 @@
 # A relay took its unmounted lots for none
 - Rows: new, like A8
-- Scripts: late-second-drive-is-refused, restore-bars-a-moved-store, set-store-takes-half-a-move, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, link-to-nothing-passes-for-a-store, restore-forgets-the-lots-disk, doctor-looks-at-the-wrong-disk, late-drive-is-never-read, restore-takes-the-earlier-store, first-move-takes-an-earlier-copy, slow-copy-takes-the-latest-stamp
-- Tests: TestARelayThatFindsNoneOfItsLotsDoesNotStart, TestARunningRelayWaitsForTheDriveOfItsLots, TestADriveThatIsDueOnTheWayToTheLotsMustBeMounted, TestACopyWithALotCutShortIsRefused, TestRestoringADamagedMarkerGivesUpNoDisk, TestLotsThatAStoreLacksShowAndHoldUpADrain, TestADrainEndsOnceItsMissingLotsAreAccountedFor, TestMendingAMarkerOrRestoringABackupGivesUpNoLot, TestTheLotsOfAnotherRelayDoNotPassForItsOwn, TestPowerCutAtEveryOperationOnTheLedger
+- Scripts: late-second-drive-is-refused, restore-bars-a-moved-store, set-store-takes-half-a-move, lots-folder-unmounted, linked-lots-drive-unmounted, other-relays-lots-disk-passes, disk-unmounted-when-a-rest-ends, shift-begins-without-lots-disk, restore-forgets-the-lots-disk, doctor-looks-at-the-wrong-disk, late-drive-is-never-read, restore-takes-the-earlier-store, first-move-takes-an-earlier-copy, slow-copy-takes-the-latest-stamp
+- Tests: TestALinkToNothingDoesNotPassForAStore, TestARelayThatFindsNoneOfItsLotsDoesNotStart, TestARunningRelayWaitsForTheDriveOfItsLots, TestADriveThatIsDueOnTheWayToTheLotsMustBeMounted, TestACopyWithALotCutShortIsRefused, TestRestoringADamagedMarkerGivesUpNoDisk, TestLotsThatAStoreLacksShowAndHoldUpADrain, TestADrainEndsOnceItsMissingLotsAreAccountedFor, TestMendingAMarkerOrRestoringABackupGivesUpNoLot, TestTheLotsOfAnotherRelayDoNotPassForItsOwn, TestPowerCutAtEveryOperationOnTheLedger
 - State: mended: the relay lists its signed lots beside its key
 - Cost: one synced append for each batch of signings; a relay whose folder takes no writes takes no lots; one on an old disk with none of its lots needs `relay restore`
 

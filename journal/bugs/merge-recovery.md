@@ -1,7 +1,7 @@
 # The rerun of an interrupted merge moved the user's files
 - Rows: A3
-- Scripts: merge-hides-users-files, power-cut-after-merge, sealed-partial-unchecked, whole-receive-deletes-hidden-own-files
-- Tests: TestANameThatTheDiskFailedToStoreIsGivenAgain, TestOnlyAMergeOfAnEarlierReleaseIsNotDiscardedUnseen, TestAnInterruptedMergeMovesNothingOfTheUsers, TestWhatAnInterruptedMergeLeftIsCheckedAgain, TestFilesThatAnEarlierReleaseHidAreNotDeleted, TestPartialDataThatCannotBeExaminedIsKept, TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice
+- Scripts: merge-hides-users-files, power-cut-after-merge, whole-receive-deletes-hidden-own-files
+- Tests: TestARerunChecksWhatAFailedMergeLeftToMove, TestANameThatTheDiskFailedToStoreIsGivenAgain, TestOnlyAMergeOfAnEarlierReleaseIsNotDiscardedUnseen, TestAnInterruptedMergeMovesNothingOfTheUsers, TestWhatAnInterruptedMergeLeftIsCheckedAgain, TestFilesThatAnEarlierReleaseHidAreNotDeleted, TestPartialDataThatCannotBeExaminedIsKept, TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice
 - State: mended
 - Cost: the rerun of a merge that was stopped among its renames copies the moved files again, and needs room for them; a resumed `--overwrite` of a folder with all the right sizes reads that folder again
 

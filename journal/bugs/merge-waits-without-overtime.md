@@ -1,7 +1,7 @@
 # A merge that waited for its turn got no overtime
 - Rows: A12
-- Scripts: merge-waiting-its-turn-expires
-- Tests: TestAMergeThatWaitsForItsTurnRenewsItsHold
+- Scripts: none
+- Tests: TestAMergeThatWaitsForItsTurnOutlastsTheExpiry, TestAMergeThatWaitsForItsTurnRenewsItsHold
 - State: mended
 - Cost: a receive that waits for a folder's lock can hold off the release by 72 hours
 

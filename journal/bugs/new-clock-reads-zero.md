@@ -1,7 +1,7 @@
 # New record nodes released a delivery under its download
 - Rows: new
-- Scripts: new-nodes-end-the-overtime
-- Tests: its scripts
+- Scripts: none
+- Tests: TestADownloadKeepsTheDataWhenItsTermChanges
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # A new record node never served
 - Rows: C11
-- Scripts: restart-in-change-never-catches-up, packaged-new-node-stalls-change, draftless-new-node-stalls-change-unnamed
-- Tests: its scripts, TestWhatAChangeOfKeysLeavesValid
+- Scripts: none
+- Tests: TestANewNodeThatMissesTheStartOfItsEpochJoins, TestANewNodeThatRunsAsAServiceJoinsOrIsNamed, TestWhatAChangeOfKeysLeavesValid
 - State: mended
 - Cost: one more row in a new node's store
 

@@ -1,7 +1,7 @@
 # A receive got no overtime until data came
 - Rows: A12
-- Scripts: receive-ends-a-queued-ones-overtime, queued-receive-gets-no-overtime, receive-begun-just-in-time, receive-holds-at-once
-- Tests: its scripts
+- Scripts: none
+- Tests: TestADeliveryThatWaitsBehindOthersOutlastsItsExpiry, TestAReceiveThatWaitsForItsHoldersKeepsTheData
 - State: mended
 - Cost: a delivery that waits for its turn shows as `receiving`, and takes a read and a write of its record every 10 minutes. A receive that is refused within 30 minutes of the release can delay that by 30 minutes
 

@@ -1,7 +1,7 @@
 # A pattern for some files took the whole package
 - Rows: new
-- Scripts: only-from-the-top-takes-everything
-- Tests: its scripts
+- Scripts: none
+- Tests: TestAReceiveReplacesNoFileThatItWasNotAskedTo
 - State: mended
 - Cost: `--only ./PACKAGE/FILE` is now refused as matching nothing, as it is read for `--exclude`
 

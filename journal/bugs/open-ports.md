@@ -1,7 +1,7 @@
 # "Safe" behind one open port, and no end with few
 - Rows: A10, C3
-- Scripts: spent-empty-relay-never-drains, one-open-port-is-safe, few-open-ports-send-never-ends, dead-open-port-counts, dead-full-port-counts, drain-counts-dead-open-port, drain-counts-absent-ports, empty-open-port-drains, two-ports-drain-at-once, unreachable-port-ends-its-drain, withdrawn-relays-drain-never-ends, restarted-drain-ends-in-an-outage, default-port-ends-its-drain, resting-open-port-drains, resting-port-ends-its-drain, relay-drained-at-rest-is-awaited, window-without-open-port
-- Tests: TestAnEmptyRelayPastItsLimitDrains, TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount, TestSilentPortsAreCalledSideBySide
+- Scripts: default-port-ends-its-drain
+- Tests: TestTheLastOfAMonthlyLimit, TestASendUploadsNothingUntilThreePortsAreOpen, TestThreeOpenPortsAmongThirtyVolunteersAreEnough, TestASendDoesNotCountAnOpenPortThatHasJustDied, TestADrainCountsOnlyTheOpenPortsThatStay, TestTheThirdOpenPortEndsNoDrainThoughItHoldsNothing, TestADrainEndsThoughItsRelayIsNotAsItWas, TestAReceiveOfLostDataWaitsForNoRelayThatHasLeftForGood, TestALotGetsAReachableCopyFromBeyondItsWindow, TestAnEmptyRelayPastItsLimitDrains, TestCopiesCountNoFurtherThanOpenPorts, TestASilentOpenPortDoesNotCount, TestSilentPortsAreCalledSideBySide
 - State: mended
 - Cost: a network with fewer than k open ports takes no send with k copies; where under about a quarter have one, some lots are read only through middle relays; the last k open ports can't finish a drain while a delivery is in custody, and none can while the record nodes have no quorum. That holds for any relay without `--outbound-only`, even if nobody can call it. An empty relay that is drained at rest works for up to 30 s an hour, which may take it past its monthly limit by 1 MiB at each start, or by 1% of a limit that it has passed already
 

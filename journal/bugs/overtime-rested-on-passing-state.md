@@ -1,7 +1,7 @@
 # The data was deleted under a download that advanced
 - Rows: A12
-- Scripts: failed-second-receive-ends-overtime, shorter-expiry-kills-download, second-link-released-before-download, second-receive-ends-the-first, other-home-ends-the-overtime, other-home-ends-a-second-download
-- Tests: TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne, TestOneDownloadEndsNoOthersLease, TestAReceiptEndsNoOtherDownloadOfItsKey
+- Scripts: none
+- Tests: TestNoOtherReceiveWithItsKeyEndsADownloadPastTheExpiry, TestADownloadKeepsTheDataWhenItsTermChanges, TestADownloadHoldsOffTheExpiryForABoundedTime, TestADownloadHoldsOffTheReleaseOfADeliveredOne, TestOneDownloadEndsNoOthersLease, TestAReceiptEndsNoOtherDownloadOfItsKey
 - State: mended; [a lease](../lease.md) has since replaced the locks and marks that are described here
 - Cost: A release can come 30 minutes after a download stops, however short the term, and always does once a key has received in two homes. Using a link takes one more round trip. A receipt after progress comes with one more statement.
 

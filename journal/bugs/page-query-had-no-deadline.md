@@ -1,7 +1,7 @@
 # A query on the page could outlast its 15 s
 - Rows: K2, X8
-- Scripts: page-query-outlasts-its-time
-- Tests: TestTheStepsOfAQueryShareItsTime, TestOnlyAnOutageGivesAQueryTheRelaysTimeBesides
+- Scripts: none
+- Tests: TestAVerdictComesInTimeThoughItFirstWaitsForTheRecordNodes, TestTheStepsOfAQueryShareItsTime, TestOnlyAnOutageGivesAQueryTheRelaysTimeBesides
 - State: mended
 - Cost: after an outage of the record nodes, a verdict has only the rest of the 11 s, and so is more often `unknown`
 

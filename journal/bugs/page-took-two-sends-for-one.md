@@ -1,7 +1,7 @@
 # The page took two sends of one folder for the same
 - Rows: new
-- Scripts: page-swallows-another-choice-of-links, page-drops-a-send-that-never-went, page-edit-meets-a-running-send
-- Tests: its scripts
+- Scripts: none
+- Tests: TestASecondFormLosesNothingOfItsOwnOrOfTheFirst
 - State: mended
 - Cost: the row of a failed try stays in the list if the send that worked left out more
 

@@ -1,7 +1,7 @@
 # A receive by hand ended the overtime of a watch between two tries
 - Rows: A12 (a lead)
-- Scripts: receive-ends-a-paused-watchs-overtime
-- Tests: TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds
+- Scripts: none
+- Tests: TestAWatchKeepsTheDataBetweenItsTries, TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds
 - State: mended
 - Cost: a read and a write of the record in each such pause. A delivery whose folder does not answer is held too, and shows as `receiving`
 

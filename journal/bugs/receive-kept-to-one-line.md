@@ -1,7 +1,7 @@
 # A recipient with a link and a name was stranded or refused
 - Rows: B8, C6
-- Scripts: revoked-link-strands-download
-- Tests: its scripts, TestWhatARecipientKeepsBesideThePackage
+- Scripts: none
+- Tests: TestADownloadEndsWhenItsLinkIsRevokedAndItsOwnerIsNamed, TestWhatARecipientKeepsBesideThePackage
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # A restarted relay served a revoked recipient
 - Rows: A20
-- Scripts: restarted-relay-forgets-revocation, three-nodes-tell-no-revocation
-- Tests: TestRelaysRefuseRevokedAndWithdrawnRecipients, TestLessThanAQuorumOnlyBarsMoreKeys, TestLessThanAQuorumIsAskedAboutEveryBatchOfReaders, TestABusyRelayLearnsOfARevocationFromThreeRecordNodes
+- Scripts: three-nodes-tell-no-revocation
+- Tests: TestRelaysRefuseARevokedRecipientAfterARestart, TestRelaysRefuseRevokedAndWithdrawnRecipients, TestLessThanAQuorumOnlyBarsMoreKeys, TestLessThanAQuorumIsAskedAboutEveryBatchOfReaders, TestABusyRelayLearnsOfARevocationFromThreeRecordNodes
 - State: mended
 - Cost: A relay keeps one more small file, `readers.cbor`.
 

@@ -1,7 +1,7 @@
 # A repeated send stopped after replacing some damaged lots
 - Rows: none (found in this round)
-- Scripts: replaced-lots-stay-charged
-- Tests: its scripts
+- Scripts: none
+- Tests: TestARepeatedSendMakesGoodWhatTheRelaysHaveLost
 - State: mended
 - Cost: while a send is short of relays, one that has just filled up may be asked once a second until the roster shows that
 

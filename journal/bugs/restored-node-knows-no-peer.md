@@ -1,7 +1,7 @@
 # A restored record node stayed in an epoch whose other nodes were gone
 - Rows: none (a tester's find, and a lead)
-- Scripts: restored-node-ignores-its-peers-epoch
-- Tests: its scripts, TestAnOperatorCanActOnWhatTheCommandsSay
+- Scripts: none
+- Tests: TestBackupsAndInvitesOutlastTheRecordNodesThatTheyName, TestAnOperatorCanActOnWhatTheCommandsSay
 - State: mended
 - Cost: one new call among record nodes
 

@@ -1,7 +1,7 @@
 # A send exited 0, or said "safe", with fewer than k copies
 - Rows: A17, C2, K3
-- Scripts: rerun-exits-0-short, rerun-safe-after-two-sleeps, safe-said-late-with-expires, rerun-hangs-after-release
-- Tests: TestARepeatedSendSaysSafeOnlyOfAllItsCopies, TestASendThatIsHeldUpAfterItsRollCallCountsAgain
+- Scripts: rerun-safe-after-two-sleeps, safe-said-late-with-expires
+- Tests: TestARepeatedSendMakesGoodWhatTheRelaysHaveLost, TestARepeatedSendMeetsTheEndOfItsDelivery, TestARepeatedSendSaysSafeOnlyOfAllItsCopies, TestASendThatIsHeldUpAfterItsRollCallCountsAgain
 - State: mended
 - Cost: a rerun that finds a copy missing reads the whole source, and waits while no relay can take the copy
 

@@ -1,7 +1,7 @@
 # A send took an error for absence, or an end for a failure
 - Rows: A16
-- Scripts: failed-rerun-deletes-proof-note
-- Tests: TestAnUnreadableNoteCancelsNoUpload
+- Scripts: none
+- Tests: TestARepeatedSendMeetsTheEndOfItsDelivery, TestAnUnreadableNoteCancelsNoUpload
 - State: mended
 - Cost: a rerun with fewer copies waits 30 s for silent relays before it gives up its upload
 

@@ -1,7 +1,7 @@
 # A send took along the key, partial downloads, junk and excluded files
 - Rows: A2
-- Scripts: follow-links-sends-key, send-takes-partial-data-along
-- Tests: TestAPatternIsReadFromThePackagesTopOrRefused, TestWhatAPatternPicksInAPackageCalledFilm, TestAnExcludedFolderIsNeverOpened, TestWhatIsNeverSentStaysOutHoweverItIsReached
+- Scripts: none
+- Tests: TestASendTakesNoSecretOfBatonsAlong, TestAPatternIsReadFromThePackagesTopOrRefused, TestWhatAPatternPicksInAPackageCalledFilm, TestAnExcludedFolderIsNeverOpened, TestWhatIsNeverSentStaysOutHoweverItIsReached
 - State: mended, by [one reading of patterns](../one-reading-of-exclude.md)
 - Cost: one more `lstat` for each folder; a send whose only path is skipped or excluded exits 2; patterns that are paths on the disk must be rewritten
 

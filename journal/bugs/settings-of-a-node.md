@@ -1,7 +1,7 @@
 # A change of a relay's settings was lost, or cut off its commands
 - Rows: B17
-- Scripts: set-addr-cuts-off-drain
-- Tests: its scripts, TestNoSettingOfARelayIsLostInSilence
+- Scripts: none
+- Tests: TestADrainEndsThoughItsRelayIsNotAsItWas, TestNoSettingOfARelayIsLostInSilence
 - State: mended
 - Cost: none
 

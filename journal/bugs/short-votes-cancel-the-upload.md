@@ -1,7 +1,7 @@
 # A send cancelled its own finished upload after short votes
 - Rows: A16
-- Scripts: short-votes-cancel-the-upload
-- Tests: TestAHolderThatARecordNodeDoesNotCountIsReplaced, TestATrialVoteUsesUpNoLimit
+- Scripts: none
+- Tests: TestASendAvoidsRelaysThatARecordNodeHasDropped, TestAHolderThatARecordNodeDoesNotCountIsReplaced, TestATrialVoteUsesUpNoLimit
 - State: mended
 - Cost: three optional fields on the wire, so record nodes upgrade first; one more round trip for the certificate of a resumed send
 

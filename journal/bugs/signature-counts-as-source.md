@@ -1,7 +1,7 @@
 # Verdicts took a signature for a source, and silence for a loss
 - Rows: B1, B2, K4
-- Scripts: stalled-disks-called-safe, keeper-hides-danger, slow-link-rerun-never-ends, one-damaged-lot-called-safe
-- Tests: TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore, TestLiarsWhoPoseAsOldRelaysHideNoLoss, TestEveryVerdictSaysWhatWasCheckedAndWhen, TestDamageThatAQuestionMissesIsYoungerThanTheReadThatItNames, TestTheOnlyHolderIsNotSafeOnceItHasRefusedARecipient, TestSoundHoldersRaiseNoAlarm, TestCustodyGivesAVerdictThoughTheRecordCameLate, TestNewKeepersThatReachNoHolderReportNoLoss, TestASilentHolderAmongManyNewRelaysIsNoLoss, TestARelayThatAnswersOnlyRecordNodesHidesNoLoss, TestWhatCannotBeReceivedIsSoonNotCalledSafe, TestARestrictedDeliveryOnClosedPortsIsNotSaidToBeReceivable
+- Scripts: stalled-disks-called-safe, keeper-hides-danger, one-damaged-lot-called-safe
+- Tests: TestASenderOnASlowLineHearsSixtyHolders, TestOnlyEvidenceMakesADeliveryLost, TestAUsersQuestionFindsDamageInAnyRow, TestAKeeperReportsNoLossUntilItHasHeardEveryRelay, TestAHolderThatServesNobodyIsNoCopy, TestLyingKeepersHideNothingFromTheOperator, TestAHolderCannotWithdrawUntilItIsAskedForALotThatItHas, TestAHolderThatDisownsOneAuditedLotMustProveMore, TestLiarsWhoPoseAsOldRelaysHideNoLoss, TestEveryVerdictSaysWhatWasCheckedAndWhen, TestDamageThatAQuestionMissesIsYoungerThanTheReadThatItNames, TestTheOnlyHolderIsNotSafeOnceItHasRefusedARecipient, TestSoundHoldersRaiseNoAlarm, TestCustodyGivesAVerdictThoughTheRecordCameLate, TestNewKeepersThatReachNoHolderReportNoLoss, TestASilentHolderAmongManyNewRelaysIsNoLoss, TestARelayThatAnswersOnlyRecordNodesHidesNoLoss, TestWhatCannotBeReceivedIsSoonNotCalledSafe, TestARestrictedDeliveryOnClosedPortsIsNotSaidToBeReceivable
 - State: mended: a verdict says what was checked and when. What no query can know is a stated limit
 - Cost: each audit takes one more handshake; each record node makes 15 calls for each delivery every two minutes; one silent relay makes a loss `unknown`, and so do relays of da7122e for the operator
 

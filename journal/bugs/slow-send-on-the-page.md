@@ -1,7 +1,7 @@
 # A slow send was slow to stop, and a resumed one misnamed its work
 - Rows: P12
-- Scripts: slow-send-stops-late
-- Tests: TestAHolderThatAResumeHasFoundIsNoProgressUntilItAnswers, TestASlowSendGoesOnAtAnotherSpeed, TestStopOutranksANewLimitThatIsUnderWay, TestAResumedSendDoesNotShowAllAsUploadedAtOnce
+- Scripts: none
+- Tests: TestASendThatWasStoppedGoesOn, TestAHolderThatAResumeHasFoundIsNoProgressUntilItAnswers, TestASlowSendGoesOnAtAnotherSpeed, TestStopOutranksANewLimitThatIsUnderWay, TestAResumedSendDoesNotShowAllAsUploadedAtOnce
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # After the relays restarted, a small send crawled
 - Rows: C5
-- Scripts: send-crawls-after-restarts
-- Tests: TestASmallPutToNearPeersOutlastsItsFirstFlows
+- Scripts: none
+- Tests: TestASendRegainsItsSpeedAfterEveryRelayHasRestarted, TestASmallPutToNearPeersOutlastsItsFirstFlows
 - State: mended
 - Cost: none
 

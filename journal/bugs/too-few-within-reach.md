@@ -1,7 +1,7 @@
 # A send behind a firewall uploaded everything, and then waited with a false reason
 - Rows: C3
-- Scripts: ten-reachable-relays-not-enough
-- Tests: TestNothingIsPutWhileTooFewVolunteersAreWithinReach
+- Scripts: none
+- Tests: TestASendThatReachesTooFewVolunteersSaysSoBeforeItUploads, TestNothingIsPutWhileTooFewVolunteersAreWithinReach
 - State: mended
 - Cost: the first piece waits until the quickest third or so of the holders have shaken hands
 

@@ -1,7 +1,7 @@
 # A twin deleted partial lots, and a healed lot failed its audit
 - Rows: leads
-- Scripts: twin-deletes-partial-lots, drain-not-saved, resting-original-gives-way-to-its-copy
-- Tests: TestALotThatIsHealedDuringAnAuditPassesIt
+- Scripts: twin-deletes-partial-lots, drain-not-saved
+- Tests: TestARestingRelayDoesNotGiveWayToACopyOfItself, TestALotThatIsHealedDuringAnAuditPassesIt
 - State: mended
 - Cost: a relay removes left-over files only once it is listed
 

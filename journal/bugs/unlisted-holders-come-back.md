@@ -1,7 +1,7 @@
 # A send took back the holders that it had just replaced
 - Rows: A16
-- Scripts: unlisted-holders-come-back
-- Tests: TestHoldersThatDifferentRecordNodesMissDoNotTakeEachOthersPlace
+- Scripts: none
+- Tests: TestASendAvoidsRelaysThatARecordNodeHasDropped, TestHoldersThatDifferentRecordNodesMissDoNotTakeEachOthersPlace
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # After a withdrawal the data was deleted too early
 - Rows: A13
-- Scripts: lost-key-steps-delete-the-data
-- Tests: TestAWithdrawalDeletesNothingThatATeamAwaits, TestALongKeepRunsFromTheWithdrawal, TestTheWaitForAWithdrawnRecipientBeginsWhenNobodyElseIsAwaited, TestTheWaitForWithdrawnRecipients
+- Scripts: none
+- Tests: TestALostKeyCanBeRevokedBeforeTheNewOneIsAdded, TestAWithdrawalDeletesNothingThatATeamAwaits, TestALongKeepRunsFromTheWithdrawal, TestTheWaitForAWithdrawnRecipientBeginsWhenNobodyElseIsAwaited, TestTheWaitForWithdrawnRecipients
 - State: mended
 - Cost: A delivery with a revoked, withdrawn recipient who never signed is kept three days, also with a shorter `--keep`.
 

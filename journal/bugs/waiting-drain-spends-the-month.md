@@ -1,7 +1,7 @@
 # A waiting drain used up the relay's monthly limit
 - Rows: new
-- Scripts: waiting-drain-spends-the-month
-- Tests: TestTheOperatorsCallsCostNoneOfTheMonth
+- Scripts: none
+- Tests: TestTheLastOfAMonthlyLimit, TestTheOperatorsCallsCostNoneOfTheMonth
 - State: mended
 - Cost: one more lock for each read and write of a relay's sockets
 

@@ -1,7 +1,7 @@
 # An unattended watch stopped receiving
 - Rows: C8, D1
-- Scripts: watch-pause-outlasts-overtime, hung-share-silences-watch, unread-output-stops-watch, watch-leaks-connections, cancelled-delivery-blocks-the-next
-- Tests: TestOnceWaitsForRecordNodesThatRestart, TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds, TestAWatchKeepsPartialDataOnlyWhileItsDeliveryMayReturn
+- Scripts: hung-share-silences-watch, unread-output-stops-watch, watch-leaks-connections, cancelled-delivery-blocks-the-next
+- Tests: TestAWatchKeepsTheDataBetweenItsTries, TestOnceWaitsForRecordNodesThatRestart, TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds, TestAWatchKeepsPartialDataOnlyWhileItsDeliveryMayReturn
 - State: mended
 - Cost: a record node that is slower than the quorum learns of a transfer's last statement from its peers
 

@@ -1,7 +1,7 @@
 # A receive waited for ever for a lost delivery, or gave up on a sound one
 - Rows: C1, B2, A11
-- Scripts: lost-receive-waits-for-ever, ruined-receive-waits-rerun-fails, last-holder-rests
-- Tests: TestAWaitForAnUnheardRelayEndsWithTheOvertime, TestOneNodeNeitherInventsNorHidesAnAbsence, TestWhoIsAway, TestAReceiveWaitsForHoldersThatRest, TestAReceiveWaitsForHoldersThatOldStoresNeverKnew
+- Scripts: none
+- Tests: TestAReceiveOfLostDataWaitsForNoRelayThatHasLeftForGood, TestAReceiveOfLostDataWaitsThreeDaysForARelayThatMayReturn, TestAReceiveKeepsTheDataWhileTheLastHolderRests, TestAWaitForAnUnheardRelayEndsWithTheOvertime, TestOneNodeNeitherInventsNorHidesAnAbsence, TestWhoIsAway, TestAReceiveWaitsForHoldersThatRest, TestAReceiveWaitsForHoldersThatOldStoresNeverKnew
 - State: mended
 - Cost: programs of da7122e can't read the new list of absent relays, so their receive waits where it would have exited 4; a receive that waits holds the expiry off for up to three days
 

@@ -1,7 +1,7 @@
 # A withdrawn key joined again
 - Rows: A21
-- Scripts: withdrawn-key-joins-again, restored-relay-undoes-its-withdrawal
-- Tests: TestAWithdrawnKeyCannotUseAnotherInvite
+- Scripts: none
+- Tests: TestAWithdrawalEndsAllThatItNames, TestAWithdrawnKeyCannotUseAnotherInvite
 - State: mended
 - Cost: A withdrawn user or relay needs a new key.
 

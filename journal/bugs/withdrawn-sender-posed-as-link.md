@@ -1,6 +1,6 @@
 # A withdrawn sender fetched as a link that it had made
 - Rows: A21
-- Scripts: withdrawn-sender-poses-as-link
+- Scripts: none
 - Tests: TestAWithdrawnSendersKeyOpensNothing, TestADownloadByALinkOutlastsItsSendersWithdrawal
 - State: mended
 - Cost: A link's owner asks the record nodes about its sender at the start and at each look. If that sender is withdrawn, it is served only by relays of its own version.
