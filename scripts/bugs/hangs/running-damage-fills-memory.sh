@@ -1,5 +1,5 @@
 #!/bin/bash
-# damaged-db-hangs-or-crashes, in a record node that is running. One bit flips in the last page of record.db, in its count of further pages
+# A page is damaged in a record node that is running. One bit flips in the last page of record.db, in its count of further pages
 # (WAY=cycle: a branch names itself as a child). The next use of that page fills the machine's memory, deaf to SIGTERM, with no word of damage (O10). Right: the node exits 5 and says that
 # it is damaged. CONTROL=1 flips a bit in the page's own number instead. Needs python3 and jq.
 set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d) && cd "$W" || exit 2; P=

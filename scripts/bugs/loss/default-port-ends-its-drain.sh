@@ -1,5 +1,5 @@
 #!/bin/bash
-# True timers. As unreachable-port-ends-its-drain, but the relay has the default kind of --addr, with no host. The third open port holds nothing, and its drain rightly waits for another.
+# True timers. A relay has the default kind of --addr, with no host, which needs a real process. The third open port holds nothing, and its drain rightly waits for another.
 # Its machine restarts, and for 10 s nobody can call it, as before a router forwards the port again. It falls back to outbound-only, and takes that for proof that its port is not needed:
 # the drain ends for good. The loss of two holders, which is k-1, then prevents delivery (BR2, O3; custody.md: with fewer than k open ports "a drain does not end").
 # Right: it goes on waiting. CONTROL=1 blocks nothing. Needs jq and nft.
