@@ -1,7 +1,7 @@
 # A few members could use up what all share
 - Rows: K9, X13
-- Scripts: recipient-spends-a-relays-month
-- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers
+- Scripts: none
+- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers, TestOneRecipientCanSpendARelaysMonthButNoMore
 - State: partly: a recipient can spend a relay's month
 - Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB
 
@@ -22,7 +22,7 @@ At first they then asked all nodes at once, and split the vote: 7 of 60 seats we
 
 ## Open
 
-**A relay's month.** Fifteen downloads of one package had a capped relay rest, and the script shows it. Its limit holds, and it hands its lots on first. No fix was built. A ration for each key would pass the script and close nothing: the limit counts bytes received, which anyone can send and no relay can refuse. It would also give a last holder a reason to turn a recipient away.
+**A relay's month.** Fifteen downloads of one package had a capped relay rest, and TestOneRecipientCanSpendARelaysMonthButNoMore shows it. Its limit holds, and it hands its lots on first. No fix was built. A ration for each key would pass the script and close nothing: the limit counts bytes received, which anyone can send and no relay can refuse. It would also give a last holder a reason to turn a recipient away.
 A cap on each key's downloads would refuse an honest recipient who tries again, and a sender can name more keys. Bytes that a stranger sends to the port have cost the volunteer before any rule sees them.
 
 **More space than was admitted.** A relay sees only its own share, and an honest upload puts that much on each relay that it picks. The test pins the factor. The excess is now [charged to the sender's quota](../cheating-senders.md). Trimming takes such copies back when their room is wanted.

@@ -1,7 +1,7 @@
 # Exit codes, classes of errors and JSON fields were not as documented
 - Rows: D6
-- Scripts: json-paths-lose-bytes, proof-of-other-network-is-no-proof
-- Tests: TestAWaitForADeliveryThatHasEndedExitsWith3, TestTheErrorOfAWatchIsOfOneClass, and its scripts, TestAGuestMayAskForTheCustodyOfAReleasedDelivery
+- Scripts: none
+- Tests: TestAWaitForADeliveryThatHasEndedExitsWith3, TestTheErrorOfAWatchIsOfOneClass, TestAGuestMayAskForTheCustodyOfAReleasedDelivery, TestWhatCommandsSayOfLocalFiles
 - State: mended
 - Cost: a script that took exit code 1 of `status --wait` for an end must take 3
 

@@ -1,7 +1,7 @@
 # Backups and restores left things out, or marked the wrong folder
 - Rows: A24, D8
-- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-marks-the-default-store, restore-keeps-damaged-settings, failed-init-leaves-half-a-node, restore-gives-up-a-moved-store
-- Tests: TestARestoreReplacesOnlyDamagedSettingsAndKeepsThem, TestAnInitThatCannotMarkItsStoreCanBeRepeated, TestRestoredSettingsMarkNoStoreWhereItOnceWas, TestWhatAChangeOfKeysLeavesValid, TestNoSettingOfARelayIsLostInSilence
+- Scripts: backup-omits-unreadable-folder, monthly-limit-after-restore, restore-marks-the-mount-point, restore-marks-the-default-store, failed-init-leaves-half-a-node, restore-gives-up-a-moved-store
+- Tests: TestARestoreReplacesOnlyDamagedSettingsAndKeepsThem, TestAnInitThatCannotMarkItsStoreCanBeRepeated, TestRestoredSettingsMarkNoStoreWhereItOnceWas, TestWhatAChangeOfKeysLeavesValid, TestNoSettingOfARelayIsLostInSilence, TestMishapsWithARelaysFolderLoseNothing
 - State: mended
 - Cost: a lost store takes a second `restore` if it was outside its node's folder or on a disk of its own, or if the settings were lost beside the key
 

@@ -1,7 +1,7 @@
 # The network on one machine killed a stranger, did not restart, and outlived the demo
 - Rows: B16, D10
-- Scripts: dev-down-kills-a-stranger, dev-up-fails-after-withdrawal, dev-up-waits-for-a-resting-relay, demo-hangup-leaves-nodes
-- Tests: its scripts
+- Scripts: dev-down-kills-a-stranger, dev-up-waits-for-a-resting-relay, demo-hangup-leaves-nodes
+- Tests: its scripts, TestDevUpResumesANetworkWithAWithdrawnRelay
 - State: mended; outside Linux `dev down` still takes the lock's word
 - Cost: none
 

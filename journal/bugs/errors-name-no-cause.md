@@ -1,7 +1,7 @@
 # Errors and doctor named no cause, or a false one
 - Rows: D9
-- Scripts: folder-on-a-share-without-locks, tls-inspection, slow-dns, relay-out-of-inodes
-- Tests: TestEachStepOnTheWayToANodeIsNamedWhenItFails, TestARouterThatIgnoresNATPMPIsSilent
+- Scripts: slow-dns, relay-out-of-inodes
+- Tests: TestEachStepOnTheWayToANodeIsNamedWhenItFails, TestARouterThatIgnoresNATPMPIsSilent, TestAFilterThatInspectsTLSIsNamed, TestWithoutFileLocksACommandWorksOrNamesTheLockAndItsFolder
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # A protected guest could not join, and a pasted link was refused
 - Rows: D7
-- Scripts: protected-guest-cannot-join, link-pasted-from-mail
-- Tests: its scripts
+- Scripts: none
+- Tests: TestAGuestWhoseKeyIsProtectedCanJoin, TestALinkWorksWithWhatMailAndChatPutAroundIt
 - State: mended
 - Cost: none
 

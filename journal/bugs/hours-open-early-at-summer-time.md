@@ -1,7 +1,7 @@
 # Hours that begin in the skipped hour opened an hour early
 - Rows: new
-- Scripts: hours-open-early-at-summer-time
-- Tests: its scripts
+- Scripts: none
+- Tests: TestHoursThatBeginInTheSkippedHourOpenAsSummerTimeBegins
 - State: mended
 - Cost: none
 

@@ -1,7 +1,7 @@
 # Under `--limit 32kbit` a receive took itself for stalled
 - Rows: none (a lead)
-- Scripts: low-limit-receive-gives-up
-- Tests: TestAVeryLowLimitIsNotTakenForAStall
+- Scripts: none
+- Tests: TestAVeryLowLimitIsNotTakenForAStall, TestAReceiveAtThirtyTwoKilobitsEnds
 - State: mended
 - Cost: under a limit below 26 kB/s, holders that only trickle are noticed later: after 65 s at 32 kbit/s
 

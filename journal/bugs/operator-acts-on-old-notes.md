@@ -1,7 +1,7 @@
 # A withdrawal went by the folder's notes
 - Rows: A22, B17, C9
-- Scripts: allowed-again-cannot-withdraw
-- Tests: its scripts, TestAWithdrawalEndsAllThatItNames, TestAWithdrawalEndsNothingThatItDoesNotName, TestEachWithdrawnPlaceCountsAsProgress, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`, TestEveryCopyOfTheOperatorsFolderKnowsEveryMember, TestAnInviteKeyDoesOnlyWhatItStillMay, TestWhatAChangeOfKeysLeavesValid, TestAnOperatorCanActOnWhatTheCommandsSay
+- Scripts: none
+- Tests: TestAWithdrawalEndsAllThatItNames, TestAWithdrawalEndsNothingThatItDoesNotName, TestEachWithdrawnPlaceCountsAsProgress, TestAnIssuerLearnsOfJustTheInvitesThatItNames, TestLimitsAndAge with `-full -years 0.1`, TestEveryCopyOfTheOperatorsFolderKnowsEveryMember, TestAnInviteKeyDoesOnlyWhatItStillMay, TestWhatAChangeOfKeysLeavesValid, TestAnOperatorCanActOnWhatTheCommandsSay, TestAnInviteKeyThatIsAllowedAgainCanWithdrawItsEarlierMembers
 - State: mended
 - Cost: in a folder that was restored, moved or made by an earlier release, `withdraw` and `invites` read all members; `withdraw` and `invites` make a quorum call for each 256 invites or seats, and read all members above 8,192, or `invites` above 1,024; offline, `invites` waits up to 11 s and `invite` 3 s; in the original folder both make one more quorum call; a record node keeps one or two more rows for each member, which it adds once after the upgrade; record nodes upgrade first
 

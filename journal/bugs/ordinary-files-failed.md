@@ -1,7 +1,7 @@
 # A leased file, a large file on 32 bits, or a snapshot failed a transfer
 - Rows: D4
-- Scripts: leased-file-unreadable, large-file-on-32-bits, snapshot-during-a-receive
-- Tests: TestA32BitBuildReadsItToo, TestAHashListHasItsCheckerIgnoreWhatASendSkips
+- Scripts: large-file-on-32-bits, snapshot-during-a-receive
+- Tests: TestA32BitBuildReadsItToo, TestAHashListHasItsCheckerIgnoreWhatASendSkips, TestASendWaitsForAFileServerToGiveUpItsLease
 - State: mended
 - Cost: on Btrfs no space is reserved ahead, so a disk that others fill shows only at a write
 

@@ -1,7 +1,7 @@
 # A new delivery on the page met an earlier one
 - Rows: P5, P6
-- Scripts: page-hint-cancels-what-stays, upgraded-page-resume-cancels-upload, upgraded-page-form-cancels-upload, page-new-delivery-cancels-stopped-upload
-- Tests: TestASecondFormLosesNothingOfItsOwnOrOfTheFirst, TestARefusedSendOffersTheNextStep, TestAnEditChangesOnlyWhatTheUserHasChanged
+- Scripts: page-hint-cancels-what-stays, upgraded-page-resume-cancels-upload, upgraded-page-form-cancels-upload
+- Tests: TestASecondFormLosesNothingOfItsOwnOrOfTheFirst, TestARefusedSendOffersTheNextStep, TestAnEditChangesOnlyWhatTheUserHasChanged, TestANewDeliveryFromTheSameFolderCancelsNoStoppedUpload
 - State: mended; the rules below have since given way to [simpler ones](../page-edit.md)
 - Cost: a new delivery that goes on with a stopped upload of a touched source compares it first, and not while it uploads
 

@@ -1,7 +1,7 @@
 # A part was fetched again, or left hidden data behind
 - Rows: D2
-- Scripts: only-resumes-from-zero, partial-stays-after-only, killed-part-leaves-its-hidden-folder, part-killed-beside-files-leaves-its-folder, kill-at-the-seal-keeps-a-whole-part
-- Tests: TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles, TestTheHiddenFolderIsNamedBeforeItIsMade, TestAMarkIsNeverEmptyUnderItsName
+- Scripts: killed-part-leaves-its-hidden-folder, part-killed-beside-files-leaves-its-folder, kill-at-the-seal-keeps-a-whole-part
+- Tests: TestAKeptPartIsCheckedThoughItsPiecesHoldOtherFiles, TestTheHiddenFolderIsNamedBeforeItIsMade, TestAMarkIsNeverEmptyUnderItsName, TestPartsOfAPackageResumeMergeAndLeaveNothingHidden
 - State: mended
 - Cost: with `--only`, 64 bytes of notes and two more hashes for each piece that also holds unwanted files
 

@@ -1,7 +1,7 @@
 # Queries gave up though a quorum was running
 - Rows: K2, X9
-- Scripts: query-gives-up-beside-a-quorum, full-node-cuts-off-a-slow-one
-- Tests: TestARoundDoesNotWaitForAFrozenNodeOnceAnotherIsBack, TestALongListingGoesOnWhileItsRecordsCome, TestANodeThatCannotWriteCutsOffNoSlowOne, TestWorkThatIsShortOfCPUBeginsOnlyAsEarlierWorkEnds, BenchmarkACrowdAtStarvedRecordNodes
+- Scripts: full-node-cuts-off-a-slow-one
+- Tests: TestARoundDoesNotWaitForAFrozenNodeOnceAnotherIsBack, TestALongListingGoesOnWhileItsRecordsCome, TestANodeThatCannotWriteCutsOffNoSlowOne, TestWorkThatIsShortOfCPUBeginsOnlyAsEarlierWorkEnds, BenchmarkACrowdAtStarvedRecordNodes, TestAQueryDoesNotWaitForAFrozenRecordNodeOnceAQuorumIsBack
 - State: mended: record nodes that are short of CPU answer as many as they can, and tell the rest that they are busy
 - Cost: a call a second to a node that is down, while a round waits for a silent one
 

@@ -1,7 +1,7 @@
 # A restarted relay served a revoked recipient
 - Rows: A20
-- Scripts: three-nodes-tell-no-revocation
-- Tests: TestRelaysRefuseARevokedRecipientAfterARestart, TestRelaysRefuseRevokedAndWithdrawnRecipients, TestLessThanAQuorumOnlyBarsMoreKeys, TestLessThanAQuorumIsAskedAboutEveryBatchOfReaders, TestABusyRelayLearnsOfARevocationFromThreeRecordNodes
+- Scripts: none
+- Tests: TestRelaysRefuseARevokedRecipientAfterARestart, TestRelaysRefuseRevokedAndWithdrawnRecipients, TestLessThanAQuorumOnlyBarsMoreKeys, TestLessThanAQuorumIsAskedAboutEveryBatchOfReaders, TestABusyRelayLearnsOfARevocationFromThreeRecordNodes, TestRelaysThatWereOffLearnOfARevocationWithoutAQuorum
 - State: mended
 - Cost: A relay keeps one more small file, `readers.cbor`.
 

@@ -1,7 +1,7 @@
 # A secret key that was given as a file was echoed
 - Rows: none
-- Scripts: secret-key-echoed
-- Tests: its scripts
+- Scripts: none
+- Tests: TestWhatCommandsSayOfLocalFiles
 - State: mended
 - Cost: none
 

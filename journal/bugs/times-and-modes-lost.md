@@ -1,7 +1,7 @@
 # Times or permissions did not arrive
 - Rows: D3
-- Scripts: times-lost-on-fuse, overwrite-keeps-old-modes
-- Tests: TestOverwriteGivesEqualFilesTheirModesAndTimes
+- Scripts: times-lost-on-fuse
+- Tests: TestOverwriteGivesEqualFilesTheirModesAndTimes, TestOverwriteBringsTheModesAndTimesOfUnchangedFiles
 - State: mended
 - Cost: none
 

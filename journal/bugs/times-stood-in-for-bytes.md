@@ -1,7 +1,7 @@
 # A recipient signed for bytes that another program had changed
 - Rows: A4, A5, K7 (a forgotten write on a share), D4 (read-only files)
-- Scripts: small-file-tagger, coarse-times-tagger, share-tagger-while-syncing, open-writer-signed-for, merge-signs-changed-file, two-receives-sign-a-mixture, read-only-files-not-mended, parallel-parts-collide
-- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAPackageMayBeMovedOnAsSoonAsItHasItsName, TestFilesThatAreTouchedAtEveryReadStillArrive
+- Scripts: small-file-tagger, coarse-times-tagger, share-tagger-while-syncing, open-writer-signed-for, merge-signs-changed-file, two-receives-sign-a-mixture
+- Tests: TestAWriteDuringBatonsOwnToASmallFileIsNoticed, TestAFileThatChangesOnceItIsReadBackIsNotCommitted, TestAMergeIsNotCommittedIfAFileChangesAmongItsMoves, TestASecondMergeWaitsUntilTheFirstIsClosed, TestAPartJoinsAnotherThatTookTheNameAtTheLastMoment, TestAReadBackFindsThePiecesWhoseWantedBytesChanged, TestAWriteThatAShareLosesWithNoErrorIsMended, TestAPackageMayBeMovedOnAsSoonAsItHasItsName, TestFilesThatAreTouchedAtEveryReadStillArrive, TestAnIndexersAttributeDoesNotFailAReceiveOfReadOnlyFiles, TestPartsOfAPackageResumeMergeAndLeaveNothingHidden
 - State: mended
 - Cost: at first one or two more reads of all that was written, as below; [most of that is gone](../guards-and-read-behind.md)
 

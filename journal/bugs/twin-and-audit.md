@@ -1,7 +1,7 @@
 # A twin deleted partial lots, and a healed lot failed its audit
 - Rows: leads
-- Scripts: twin-deletes-partial-lots, drain-not-saved
-- Tests: TestARestingRelayDoesNotGiveWayToACopyOfItself, TestALotThatIsHealedDuringAnAuditPassesIt
+- Scripts: drain-not-saved
+- Tests: TestARestingRelayDoesNotGiveWayToACopyOfItself, TestALotThatIsHealedDuringAnAuditPassesIt, TestMishapsWithARelaysFolderLoseNothing
 - State: mended
 - Cost: a relay removes left-over files only once it is listed
 

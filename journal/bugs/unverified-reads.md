@@ -1,7 +1,7 @@
 # A proof's sample and a hash list were made of unverified bytes
 - Rows: B9, D2 (moved away)
-- Scripts: hash-list-of-other-bytes, signed-then-moved-fetched-again
-- Tests: TestAReceiveReplacesNoFileThatItWasNotAskedTo, TestAGuardGivesOnlyVerifiedBytes, TestAHashListReplacesNoFileThatWasMadeMeanwhile, TestWhatARecipientKeepsBesideThePackage
+- Scripts: hash-list-of-other-bytes
+- Tests: TestAReceiveReplacesNoFileThatItWasNotAskedTo, TestAGuardGivesOnlyVerifiedBytes, TestAHashListReplacesNoFileThatWasMadeMeanwhile, TestWhatARecipientKeepsBesideThePackage, TestAWatchDoesNotFetchAgainWhatIsMovedOnBeforeItsHashListIsWritten
 - State: mended
 - Cost: `send --mhl` reads a source whose times don't show every write once more, before the send
 
