@@ -3,7 +3,6 @@ package quorum
 import (
 	"context"
 	"errors"
-	"sync"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
@@ -15,6 +14,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/system/wait"
 )
 
 // Admit asks the record nodes to admit offer, in one round trip. An error of
@@ -138,7 +138,7 @@ type teacher func(context.Context, network.Peer) (bool, error)
 
 // teacher reads the record at most once, and only if it is needed.
 func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
-	read := sync.OnceValues(func() ([]record.Entry, error) {
+	read := wait.OnceValues(func() ([]record.Entry, error) {
 		v := c.askViews(ctx, question{checked: record.NewSet(c.net, id), nonce: newNonce(), brief: true})
 		defer v.stop()
 		reading, err := v.take(ctx, v.checked, nil)
