@@ -160,6 +160,7 @@ These are gone, but their lessons shaped the present one.
 ## Testing and measuring
 
 - [baseline](baseline.md): the figures of the first working build, commit 1233a49.
+- [earlier-figures](earlier-figures.md): the runs of earlier commits and for earlier goals, with their methods.
 - [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.
 - [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
 - [fake-time](fake-time.md): the real roles on a network in memory, what an hour of it costs, and CI in three parts.

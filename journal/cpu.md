@@ -214,7 +214,7 @@ what the path holds, so I take half of it to wait behind flows that are new or s
 
 The handoff of 2 GiB took 7% longer than at 3108eda, and the fetch 1.18 times the peer's. This time each run also printed the disk's
 counters, and they said more than the profile. Variants ran in turns from throwaway builds, on a machine whose disk and cores change by a
-quarter within minutes. So only figures of one row or sentence compare. [The result](../docs/performance.md#with-no-limit-on-the-link) is of 120ec3d.
+quarter within minutes. So only figures of one row or sentence compare. [The result](earlier-figures.md#with-no-limit-on-the-link) is of 120ec3d.
 
 ### The handoff is the disk's
 

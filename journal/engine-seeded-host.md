@@ -153,7 +153,7 @@ Splices, limits and proxies that cut are not modelled in a divided world, so `fu
 
 ## The full size
 
-Two seeds have run to their end; [the figures](../docs/performance.md#the-full-size-modelled) are in the manual. Each is 270 million steps and 2.2 TB from the relays. One took 30 minutes on three cores and
+Two seeds have run to their end; see [their figures](earlier-figures.md#the-full-size-modelled). Each is 270 million steps and 2.2 TB from the relays. One took 30 minutes on three cores and
 21 GB, the other 20 minutes on eight that were shared. Nothing was stuck. The size showed what `small` can't:
 
 | Seen | Cause, as far as it was found |

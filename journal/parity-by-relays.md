@@ -54,7 +54,7 @@ another change, fewer flows to near holders: 89%. It is still so under `--limit`
 
 ## What is missed
 
-[Performance](../docs/performance.md#stretch-at-peak-load) has the figures. Sends of five minutes miss 1.03, and on 2 Mbit/s also 1.02 in bytes. The same
+[Another page](earlier-figures.md#stretch-at-peak-load) has the figures. Sends of five minutes miss 1.03, and on 2 Mbit/s also 1.02 in bytes. The same
 senders alone among the relays of `small`, mean seconds of eight seeds, where 1.03 allows 9.1:
 
 | Link | Stretch | Start | Idle link | Own parity | Other bytes | After the last byte |
