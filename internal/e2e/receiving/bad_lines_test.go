@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/connect/transport"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
@@ -54,7 +53,7 @@ func TestAFilterThatInspectsTLSIsNamed(t *testing.T) {
 		for _, nodes := range [][]*cluster.Node{c.Relays(), c.Records()} {
 			c.Kill(nodes...)
 			for _, node := range nodes {
-				port := ct.Must(transport.Sockets.Listen(node.Host.NewProgram().Context(c.Context()), node.Addr))(c)
+				port := c.TakePort(node)
 				go func() { _ = filter.Serve(tls.NewListener(port, config)) }()
 			}
 			met.Store(false)

@@ -1,10 +1,12 @@
 package console
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"time"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -100,4 +102,10 @@ func (c Console) ListenAt(node *cluster.Node, addr string) {
 	settings := ct.Must(nodedir.Inspect(node.Dir))(c)
 	node.Addr, settings.Listen = addr, addr
 	ct.Check(c, settings.Save())
+}
+
+// TakePort listens at the address of a node that is down, as another program on its host would.
+func (c Console) TakePort(node *cluster.Node) net.Listener {
+	c.Helper()
+	return ct.Must(transport.Sockets.Listen(node.Host.NewProgram().Context(c.Context()), node.Addr))(c)
 }
