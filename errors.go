@@ -32,7 +32,7 @@ var (
 	// ErrLocked means that the call needs [Client.Unlock] first.
 	ErrLocked = home.ErrProtected
 	// ErrSymlinks means that symbolic links lead out of the package; see [SendOptions].
-	ErrSymlinks = source.ErrLinksOut
+	ErrSymlinks = source.ErrSymlinksOut
 	// ErrCancelled means that the delivery which a send was to resume has been cancelled.
 	ErrCancelled = sender.ErrCancelled
 	// ErrDiffers means that the error is a [*DiffersError].

@@ -83,7 +83,7 @@ func (o SendOptions) Check() error {
 	case o.Copies < 0 || o.Copies > statement.MaxCopies:
 		return public(fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies))
 	}
-	return public(cmp.Or(o.checkReplaces(), source.Links(o.Symlinks).Check(), o.To.internal().LinkTerms().Check(o.To.Links), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
+	return public(cmp.Or(o.checkReplaces(), source.SymlinkPolicy(o.Symlinks).Check(), o.To.internal().LinkTerms().Check(o.To.Links), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
 }
 
 // place names the files, for a message.
@@ -95,7 +95,7 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 		return options, err
 	}
 	options = sender.Options{
-		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: source.Links(o.Symlinks), Again: o.Again, ChangesOnly: o.ChangesOnly, Log: o.Log,
+		Path: o.Name, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Symlinks: source.SymlinkPolicy(o.Symlinks), Again: o.Again, ChangesOnly: o.ChangesOnly, Log: o.Log,
 		Copies: cmp.Or(o.Copies, DefaultCopies), Holders: roster.Filter(o.Holders), Expires: o.Expires, Keep: *cmp.Or(o.Keep, new(DefaultKeep)), KeepByDefault: o.Keep == nil,
 	}
 	if o.Portable {
@@ -134,7 +134,7 @@ func checkPortable(found *source.Source) error {
 	files := found.Listing()
 	files.Unportable(func(i int, why string) { problems.Add(files.Path(i), why) })
 	for i, entry := range files.Entries {
-		if entry.Kind == listing.Link {
+		if entry.Kind == listing.Symlink {
 			problems.Add(files.Path(i), "Windows makes symbolic links only in Developer Mode or for an administrator")
 		}
 	}

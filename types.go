@@ -18,7 +18,7 @@ func (k EntryKind) String() string { return listing.Kind(k).String() }
 const (
 	File    = EntryKind(listing.File)
 	Folder  = EntryKind(listing.Folder)
-	Symlink = EntryKind(listing.Link)
+	Symlink = EntryKind(listing.Symlink)
 )
 
 // Symlinks says what becomes of a symbolic link that leads out of the package.
@@ -26,9 +26,9 @@ type Symlinks string
 
 // The choices for such links.
 const (
-	RefuseSymlinks = Symlinks(source.RefuseLinks) // the send fails with [ErrSymlinks]
-	FollowSymlinks = Symlinks(source.FollowLinks) // what it leads to travels under its name
-	KeepSymlinks   = Symlinks(source.KeepLinks)
+	RefuseSymlinks = Symlinks(source.RefuseSymlinks) // the send fails with [ErrSymlinks]
+	FollowSymlinks = Symlinks(source.FollowSymlinks) // what it leads to travels under its name
+	KeepSymlinks   = Symlinks(source.KeepSymlinks)
 )
 
 // A State is where a delivery stands.

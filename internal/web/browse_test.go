@@ -9,7 +9,7 @@ import (
 
 func TestATypedPathMeansWhatItMeansToTheSystem(t *testing.T) {
 	top := treetest.Write(t, t.TempDir(), treetest.Files{
-		"raid/job": treetest.Folder, "raid/Reel/final": "", "desk/job": treetest.Link("../raid/job"), "desk/Reel/draft": "",
+		"raid/job": treetest.Folder, "raid/Reel/final": "", "desk/job": treetest.Symlink("../raid/job"), "desk/Reel/draft": "",
 	})
 	t.Setenv("HOME", filepath.Join(top, "desk"))
 	for _, typed := range []string{top + "/desk/job/../Reel", "~/job/../Reel"} {

@@ -18,7 +18,7 @@ func TestAPackageIsListedByFolderOrBySearch(t *testing.T) {
 		{Name: "a.wav", Kind: listing.File, Size: 10, Parent: 2},
 		{Name: "empty", Kind: listing.Folder, Parent: 2},
 		{Name: "\xff.WAV", Kind: listing.File, Size: 100, Parent: 2},
-		{Name: "z", Kind: listing.Link, Target: "a.wav"},
+		{Name: "z", Kind: listing.Symlink, Target: "a.wav"},
 	}}
 	if err := list.Validate(); err != nil {
 		t.Fatal(err)

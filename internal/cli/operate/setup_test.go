@@ -12,7 +12,7 @@ import (
 
 func TestNoRelayIsSetUpWhereADiskMayBeMissing(t *testing.T) {
 	top := treetest.Write(t, t.TempDir(), treetest.Files{
-		"empty/lost+found": treetest.Folder, "unmounted/old": treetest.Folder, "link": treetest.Link("gone"), "via": treetest.Link("unmounted"),
+		"empty/lost+found": treetest.Folder, "unmounted/old": treetest.Folder, "link": treetest.Symlink("gone"), "via": treetest.Symlink("unmounted"),
 		"marked/" + nodedir.MarkerFile: "", "keyless/store/lots": treetest.Folder,
 	})
 	resolved, err := filepath.EvalSymlinks(top)

@@ -8,14 +8,14 @@ import (
 
 // play runs a governor for two minutes on a link with a bottomless queue, which the
 // household fills at a rate of its own. It returns repair's mean rate and the queue's p99.
-func play(declared, link, household float64) (rate float64, queue time.Duration) {
+func play(declared, line, household float64) (rate float64, queue time.Duration) {
 	const steps, late = 1200, 2
 	g, queues := newGovernor(declared), slices.Repeat([]time.Duration{0}, late)
 	var backlog, moved, sum float64
 	for range steps {
 		moved = g.step(busyPace, rates{repair: moved}, queues[len(queues)-late], late*busyPace)
-		backlog = max(0, backlog+(moved+household-link)*busyPace.Seconds())
-		queues, sum = append(queues, time.Duration(backlog/link*float64(time.Second))), sum+moved
+		backlog = max(0, backlog+(moved+household-line)*busyPace.Seconds())
+		queues, sum = append(queues, time.Duration(backlog/line*float64(time.Second))), sum+moved
 	}
 	settled := queues[steps/10:]
 	slices.Sort(settled)
@@ -23,27 +23,27 @@ func play(declared, link, household float64) (rate float64, queue time.Duration)
 }
 
 func TestRepairTakesWhatIsSpareAndKeepsTheQueueShort(t *testing.T) {
-	const link = 1e7
+	const line = 1e7
 	for name, c := range map[string]struct{ declared, household, least float64 }{
-		"an idle link":            {link, 0, 0.79 * link},
-		"a call beside it":        {link, 0.5 * link, 0.4 * link},
-		"a link that is far less": {3 * link, 0, 0.8 * link},
+		"an idle link":            {line, 0, 0.79 * line},
+		"a call beside it":        {line, 0.5 * line, 0.4 * line},
+		"a link that is far less": {3 * line, 0, 0.8 * line},
 	} {
-		if rate, queue := play(c.declared, link, c.household); rate < c.least || queue > 50*time.Millisecond {
-			t.Errorf("%s: %.2f of the link, and a queue of %s", name, rate/link, queue)
+		if rate, queue := play(c.declared, line, c.household); rate < c.least || queue > 50*time.Millisecond {
+			t.Errorf("%s: %.2f of the link, and a queue of %s", name, rate/line, queue)
 		}
 	}
 }
 
 func TestRepairIsNeverStarved(t *testing.T) {
-	const link = 1e7
-	g := newGovernor(link)
+	const line = 1e7
+	g := newGovernor(line)
 	rate := g.rate
 	for range 1000 {
 		rate = g.step(busyPace, rates{repair: rate}, time.Second, busyPace)
 	}
-	if busy := g.step(busyPace, rates{rate, link / 2}, time.Second, busyPace); rate < link/leastPart || rate > link/8 || busy < link/4 {
-		t.Errorf("behind a full queue it gets %.2f of the link, and %.2f if deliveries fill that", rate/link, busy/link)
+	if busy := g.step(busyPace, rates{rate, line / 2}, time.Second, busyPace); rate < line/leastPart || rate > line/8 || busy < line/4 {
+		t.Errorf("behind a full queue it gets %.2f of the link, and %.2f if deliveries fill that", rate/line, busy/line)
 	}
 }
 

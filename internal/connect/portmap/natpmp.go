@@ -17,7 +17,7 @@ func (natPMP) forward(_ context.Context, r route, outside uint16, lease time.Dur
 	if lease == 0 {
 		outside = 0
 	}
-	client := natpmp.NewClientWithLocalAndTimeout(r.gateway.AsSlice(), r.inside.Addr().AsSlice(), patience)
+	client := natpmp.NewClientWithLocalAndTimeout(r.gateway.AsSlice(), r.inside.Addr().AsSlice(), timeout)
 	result, err := client.AddPortMappingWithDuration("tcp", int(r.inside.Port()), int(outside), lease)
 	if err != nil && strings.HasPrefix(err.Error(), "Timed out") { // the library has no other sign of silence
 		return 0, errNoAnswer

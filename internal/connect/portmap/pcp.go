@@ -45,7 +45,7 @@ func (p pcp) forward(ctx context.Context, r route, outside uint16, lease time.Du
 		Protocol: tcpProtocol, Inside: r.inside.Port(), Outside: outside, Address: netip.IPv4Unspecified().As16(),
 	}
 	for try := 0; try < pcpTries && ctx.Err() == nil; try++ {
-		_ = conn.SetDeadline(time.Now().Add(patience / pcpTries))
+		_ = conn.SetDeadline(time.Now().Add(timeout / pcpTries))
 		if err := binary.Write(conn, binary.BigEndian, request); err != nil {
 			return 0, err
 		}

@@ -20,8 +20,8 @@ import (
 const (
 	// lease is how long a mapping outlasts a relay that was killed.
 	lease = 10 * time.Minute
-	// patience is for one protocol's answer, on the local network.
-	patience = 2 * time.Second
+	// timeout is for one protocol's answer, on the local network.
+	timeout = 2 * time.Second
 )
 
 // ErrNoTranslation means that there is no router to ask.

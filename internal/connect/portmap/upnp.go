@@ -29,7 +29,7 @@ var errPermanentOnly = errors.New("it opens ports only for good, so forward this
 
 // lanClient uses no proxy, follows no redirect, and keeps no connection.
 var lanClient = http.Client{
-	Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 2 * patience,
+	Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 2 * timeout,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
@@ -97,7 +97,7 @@ func discover(ctx context.Context, r route) (found []forwarder) {
 		return nil
 	}
 	defer client.Close()
-	search, cancel := context.WithTimeout(ctx, patience)
+	search, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answers, _ := ssdp.RawSearch(search, client, ssdp.UPNPRootDevice, sends) //nolint:bodyclose // they are datagrams
 	atGateway := func(u *url.URL) bool {

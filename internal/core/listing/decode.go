@@ -66,7 +66,7 @@ type reader struct {
 }
 
 func (r *reader) entry() Entry {
-	e := Entry{Kind: Kind(r.number(int(Link)))}
+	e := Entry{Kind: Kind(r.number(int(Symlink)))}
 	parent := int64(r.last.Parent) + r.signed()
 	e.Parent = int32(parent)
 	shared := r.number(len(r.last.Name))
@@ -80,7 +80,7 @@ func (r *reader) entry() Entry {
 		r.lastFile = e
 	case Folder:
 		e.Mode = uint16(r.number(0o777))
-	case Link:
+	case Symlink:
 		e.Target = string(r.text())
 	}
 	r.last = e

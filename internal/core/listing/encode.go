@@ -66,7 +66,7 @@ func appendEntry(out []byte, e, last, lastFile Entry) []byte {
 		out = binary.AppendVarint(out, e.ModTime-lastFile.ModTime)
 	case Folder:
 		out = binary.AppendUvarint(out, uint64(e.Mode))
-	case Link:
+	case Symlink:
 		out = appendText(out, e.Target)
 	}
 	return out

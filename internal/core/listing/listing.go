@@ -31,7 +31,7 @@ type Kind uint8
 const (
 	File Kind = iota + 1
 	Folder
-	Link
+	Symlink
 )
 
 func (k Kind) String() string {
@@ -40,7 +40,7 @@ func (k Kind) String() string {
 		return "file"
 	case Folder:
 		return "folder"
-	case Link:
+	case Symlink:
 		return "link"
 	}
 	return "special file"

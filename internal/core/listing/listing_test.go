@@ -56,7 +56,7 @@ func TestVectors(t *testing.T) {
 		{Kind: listing.Folder, Mode: 0o700, Name: "r"},
 		{Kind: listing.File, Mode: 0o644, Name: "f1", Parent: 1, Size: 5, ModTime: 1000},
 		{Kind: listing.File, Mode: 0o644, Name: "f2", Parent: 1, Size: 3, ModTime: 999},
-		{Kind: listing.Link, Name: "\xff", Target: "r"},
+		{Kind: listing.Symlink, Name: "\xff", Target: "r"},
 	}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
@@ -100,7 +100,7 @@ func build(paths ...string) *listing.Listing {
 	for _, path := range paths {
 		e := listing.Entry{Kind: listing.File, Size: 10}
 		if name, target, ok := strings.Cut(path, ">"); ok {
-			path, e = name, listing.Entry{Kind: listing.Link, Target: target}
+			path, e = name, listing.Entry{Kind: listing.Symlink, Target: target}
 		} else if strings.HasSuffix(path, "/") {
 			folders[path] = int32(len(l.Entries))
 			path, e = path[:len(path)-1], listing.Entry{Kind: listing.Folder}

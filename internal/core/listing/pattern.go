@@ -137,11 +137,11 @@ func (p Pattern) Covers(path string) bool {
 }
 
 // Below returns the patterns that pick inside a folder what p picks there. If it is a link, ** does not stand for it, as in a shell.
-func (p Pattern) Below(folder string, isLink bool) (rests []Pattern) {
+func (p Pattern) Below(folder string, isSymlink bool) (rests []Pattern) {
 	for i, last := range p.steps[:len(p.steps)-1] {
 		if last.glob != anyFolders && patternOf(p.steps[:i+1]).Matches(folder) {
 			rests = append(rests, patternOf(p.steps[i+1:]))
-		} else if last.glob == anyFolders && !isLink && patternOf(append(p.steps[:i+1:i+1], step{glob: "*"})).Matches(folder) {
+		} else if last.glob == anyFolders && !isSymlink && patternOf(append(p.steps[:i+1:i+1], step{glob: "*"})).Matches(folder) {
 			rests = append(rests, patternOf(p.steps[i:]))
 		}
 	}

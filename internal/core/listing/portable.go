@@ -130,7 +130,7 @@ func IsASCII(name string) bool {
 // Leaves reports whether entry i is a link that may lead out of the package.
 func (l *Listing) Leaves(i int) bool {
 	e := l.Entries[i]
-	return e.Kind == Link && Climbs(e.Target, l.Depth(i))
+	return e.Kind == Symlink && Climbs(e.Target, l.Depth(i))
 }
 
 // Depth returns how many folders lie between the top and entry i.

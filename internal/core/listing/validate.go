@@ -18,7 +18,7 @@ func (l *Listing) Validate() error {
 	if n := len(l.Entries); n == 0 || n > MaxEntries {
 		return fmt.Errorf("it has %d entries; a package has 1 to %d", n, MaxEntries)
 	}
-	if top := l.Entries[0]; top.Name != "" || top.Parent != 0 || top.Kind == Link {
+	if top := l.Entries[0]; top.Name != "" || top.Parent != 0 || top.Kind == Symlink {
 		return errors.New("it does not start with the file or folder that was sent")
 	}
 	var (
@@ -65,17 +65,17 @@ func checkName(name string) error {
 
 func (e Entry) checkFields() error {
 	switch {
-	case e.Kind < File || e.Kind > Link:
+	case e.Kind < File || e.Kind > Symlink:
 		return fmt.Errorf("unknown kind %d", e.Kind)
 	case e.Mode > 0o777:
 		return fmt.Errorf("mode %o has special bits", e.Mode)
 	case e.Size < 0 || e.Size > MaxContentBytes:
 		return fmt.Errorf("impossible size %d", e.Size)
 	case e.Kind != File && (e.Size != 0 || e.ModTime != 0),
-		e.Kind != Link && e.Target != "",
-		e.Kind == Link && e.Mode != 0:
+		e.Kind != Symlink && e.Target != "",
+		e.Kind == Symlink && e.Mode != 0:
 		return fmt.Errorf("has a field that no %s has", e.Kind)
-	case e.Kind == Link && (e.Target == "" || len(e.Target) > MaxPathBytes || strings.Contains(e.Target, "\x00")):
+	case e.Kind == Symlink && (e.Target == "" || len(e.Target) > MaxPathBytes || strings.Contains(e.Target, "\x00")):
 		return errors.New("impossible link target")
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 const (
 	// After patientPieces of new bytes in a row, only one piece's length in sparseEvery is searched at every offset.
 	// That still finds any longer run, and misses at most its first few pieces.
-	patientPieces, sparseEvery = 256, 4
+	fullSearchPieces, sparseEvery = 256, 4
 	// mostTries bounds the pieces that are summed in vain within one piece's length.
 	mostTries = 16
 	// leastFilterWords fit a core's cache, and so spare look-ups at no cost.
@@ -109,7 +109,7 @@ func (s *Search) See(data []byte, start int64, last bool) (found []Match) {
 	for s.at < end && (last || end-s.at >= int64(s.Overlap())) {
 		rest := data[s.at-start:]
 		skipped, piece, ok := 0, s.next, s.begins(rest, s.next)
-		if !ok && (s.missed < patientPieces || s.missed%sparseEvery == 0) {
+		if !ok && (s.missed < fullSearchPieces || s.missed%sparseEvery == 0) {
 			skipped, piece, ok = s.roll(rest)
 		}
 		if !ok {

@@ -9,9 +9,9 @@ const mostQueued = 2 * time.Minute
 // should refuse that lot, so that the keeper picks another relay. link is in
 // bytes a second. Picks know nothing of live load; this is what keeps a lot from
 // waiting for hours behind a slow link while fast ones are idle.
-func Busy(queued, link int64) bool {
-	if link <= 0 {
-		link = assumedUplink
+func Busy(queued, bandwidth int64) bool {
+	if bandwidth <= 0 {
+		bandwidth = assumedUplink
 	}
-	return queued > min(link, mostUplink)*int64(mostQueued/time.Second)
+	return queued > min(bandwidth, mostUplink)*int64(mostQueued/time.Second)
 }

@@ -41,7 +41,7 @@ func (s scene) answer(t testing.TB) (*record.Answer, *record.Record) {
 		if i == 3 {
 			set = s.after(s.Progress(s.bob, 1, 5))
 		}
-		set = recordtest.Stamped(set, node, noon)
+		set = recordtest.Timestamped(set, node, noon)
 		if err := reading.AddView(node.ID(), s.Sign(node, record.View{Delivery: s.ID, Nonce: nonce, Digest: set.Digest()}), set.Entries()); err != nil {
 			t.Fatal(err)
 		}

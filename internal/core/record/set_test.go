@@ -225,7 +225,7 @@ func TestTrustSparesSignaturesAndNothingElse(t *testing.T) {
 func FuzzEntry(f *testing.F) {
 	s := newScene(5, statement.Offer{})
 	set := s.after()
-	for _, m := range append(s.everyKind(), s.Stamp(0, s.handoff[2], noon)) {
+	for _, m := range append(s.everyKind(), s.Timestamp(0, s.handoff[2], noon)) {
 		f.Add(string(m.Kind), m.Body)
 	}
 	f.Fuzz(func(t *testing.T, kind string, body []byte) {

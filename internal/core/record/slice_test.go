@@ -62,7 +62,7 @@ func TestATeamsNameShowsNoEarlierOrLaterHouse(t *testing.T) {
 func TestAStampChangesTheVersionsOfThoseWhoSeeIt(t *testing.T) {
 	s := newScene(5, statement.Offer{})
 	older := s.after(s.Name(s.carol), s.Complete(s.bob))
-	stamped := recordtest.Stamped(older, s.Nodes[0], time.Now())
+	stamped := recordtest.Timestamped(older, s.Nodes[0], time.Now())
 	commonBefore, before := older.SliceVersions(record.NewSet(s.Net, s.ID), false)
 	common, changed := stamped.SliceVersions(older, false)
 	if version, has := changed[s.bob.ID()]; !has || version == before[s.bob.ID()] || len(changed) != 1 || common == commonBefore {

@@ -21,7 +21,7 @@ var noon = time.Date(2027, 1, 2, 12, 0, 0, 0, time.UTC)
 // stamps has the first nodes stamp m, each so long after noon.
 func (s scene) stamps(m signed.Message, after ...time.Duration) (stamps []signed.Message) {
 	for i, wait := range after {
-		stamps = append(stamps, s.Stamp(i, m, noon.Add(wait)))
+		stamps = append(stamps, s.Timestamp(i, m, noon.Add(wait)))
 	}
 	return stamps
 }
@@ -41,7 +41,7 @@ func TestAReceiptIsDatedBetweenHonestStamps(t *testing.T) {
 					if at = at.Add(time.Duration(again) * time.Hour); node < liars {
 						at = noon.AddDate(rng.IntN(50)-25, 0, 0)
 					}
-					stamps = append(stamps, s.Stamp(node, receipt, at))
+					stamps = append(stamps, s.Timestamp(node, receipt, at))
 				}
 			}
 			rng.Shuffle(len(stamps), func(i, j int) { stamps[i], stamps[j] = stamps[j], stamps[i] })
@@ -77,7 +77,7 @@ func TestTimesComeFromStamps(t *testing.T) {
 			t.Errorf("the %s is at %s, want %s", what, times[0], times[1])
 		}
 	}
-	if recordtest.Stamped(set, s.Nodes[4], noon.AddDate(-1, 0, 0)) != set {
+	if recordtest.Timestamped(set, s.Nodes[4], noon.AddDate(-1, 0, 0)) != set {
 		t.Error("a node stamps what has its date already")
 	}
 	entries, _ := set.Brief()

@@ -38,9 +38,9 @@ type contact struct {
 
 	remnants []custody.Remnant // as of its last probe
 
-	filling  delivery.LotSet
-	ordering int  // orders that it has not answered yet
-	mending  bool // a keeper is waiting for it
+	filling   delivery.LotSet
+	ordering  int  // orders that it has not answered yet
+	repairing bool // a keeper is waiting for it
 
 	strikes       int
 	struckAt      time.Time // of the first of them
@@ -69,11 +69,11 @@ func (c *contact) distrusted() bool { return !c.distrustUntil.IsZero() }
 
 func (c *contact) unproved() delivery.LotSet { return c.dropped.Intersect(c.lots) }
 
-// standing is all about a contact that bears on each of its lots.
-type standing struct{ down, away, draining, distrusted bool }
+// contactStatus is all about a contact that bears on each of its lots.
+type contactStatus struct{ down, away, draining, distrusted bool }
 
-func (c *contact) standing() standing {
-	return standing{c.isDown(), c.isAway(), c.draining, c.distrusted()}
+func (c *contact) contactStatus() contactStatus {
+	return contactStatus{c.isDown(), c.isAway(), c.draining, c.distrusted()}
 }
 
 // contact returns the contact for id, new if need be, or nil for a relay that
@@ -215,7 +215,7 @@ func (d *Duty) missed(c *contact, withdrawn delivery.LotSet) delivery.LotSet {
 func (d *Duty) setFilling(c *contact, lots delivery.LotSet) {
 	old := c.filling
 	c.filling = lots.Without(c.lots)
-	c.mending = c.mending && c.filling.Len() > 0
+	c.repairing = c.repairing && c.filling.Len() > 0
 	d.touchChanges(c, old, c.filling)
 }
 

@@ -42,7 +42,7 @@ type Duty struct {
 	contacts map[identity.ID]*contact
 	down     map[identity.ID]*contact
 	queue    probeQueue
-	link     link
+	ownLine  ownLine
 
 	stripes     []*stripe // nil until a lot of it is heard of
 	dirty       []*stripe
@@ -232,12 +232,12 @@ func (d *Duty) Short(now time.Time) bool {
 // Holders returns the relays to name in a lookup: those that hold one of lots, and
 // those that are fetching one. No lots means all. It leaves out relays that fail
 // their probes or audits.
-func (d *Duty) Holders(lots delivery.LotSet) (holders, menders []identity.ID) {
-	return d.named(lots, func(c *contact) delivery.LotSet { return c.lots }), d.Menders(lots)
+func (d *Duty) Holders(lots delivery.LotSet) (holders, repairers []identity.ID) {
+	return d.named(lots, func(c *contact) delivery.LotSet { return c.lots }), d.Repairers(lots)
 }
 
-// Menders returns the second result of [Duty.Holders].
-func (d *Duty) Menders(lots delivery.LotSet) []identity.ID {
+// Repairers returns the second result of [Duty.Holders].
+func (d *Duty) Repairers(lots delivery.LotSet) []identity.ID {
 	return d.named(lots, func(c *contact) delivery.LotSet { return c.filling })
 }
 

@@ -20,7 +20,7 @@ func TestEachGapIsOrderedOnce(t *testing.T) {
 			for first := 0; first < 8; first += 2 {
 				w.add(2)
 				w.kill(w.relays[first : first+2]...)
-				w.mended(20 * time.Minute)
+				w.repaired(20 * time.Minute)
 			}
 			w.exact()
 		}
@@ -36,7 +36,7 @@ func TestGapsWithoutATargetAreOrderedOnceWhenRelaysJoin(t *testing.T) {
 	}
 	w.add(2)
 	w.appoint()
-	w.mended(w.policy.Grace + time.Minute)
+	w.repaired(w.policy.Grace + time.Minute)
 	w.exact()
 }
 
@@ -72,14 +72,14 @@ func TestARelayCountsOnlyForItsCurrentStart(t *testing.T) {
 			t.Fatal("a record from an earlier start was taken")
 		}
 	}
-	w.mended(2 * time.Minute)
+	w.repaired(2 * time.Minute)
 	w.exact()
 }
 
 func TestLostLotsAreRebuiltUnlessTheStripeIsGone(t *testing.T) {
 	w := newWorld(t, 100, stripes(1), 3).handOff()
 	w.kill(w.holdersOf(5)...)
-	w.mended(10 * time.Minute)
+	w.repaired(10 * time.Minute)
 	if w.exact(); w.rebuilt != 1 {
 		t.Fatalf("%d rebuilds for one lost lot", w.rebuilt)
 	}
@@ -97,7 +97,7 @@ func TestLostLotsAreRebuiltUnlessTheStripeIsGone(t *testing.T) {
 	}
 	returning.lots[0] = true
 	w.announce(returning)
-	w.mended(10 * time.Minute)
+	w.repaired(10 * time.Minute)
 }
 
 func TestRebuildsThatKeepFailingAreGivenUp(t *testing.T) {
@@ -129,7 +129,7 @@ func TestIdleKeepersAndMendersOnlyCostTime(t *testing.T) {
 			break
 		}
 	}
-	w.mended(3 * time.Hour)
+	w.repaired(3 * time.Hour)
 }
 
 func TestAnEmptyRelayThatDropsOrdersIsPassedOver(t *testing.T) {
@@ -137,7 +137,7 @@ func TestAnEmptyRelayThatDropsOrdersIsPassedOver(t *testing.T) {
 	w.add(1)
 	w.relays[8].drops = true
 	w.kill(w.relays[0])
-	w.mended(20 * time.Minute)
+	w.repaired(20 * time.Minute)
 }
 
 func TestRepairGoesOnWithAFrozenRoster(t *testing.T) {
@@ -146,7 +146,7 @@ func TestRepairGoesOnWithAFrozenRoster(t *testing.T) {
 	first := w.keepers()
 	for i := 0; i < len(first); i += 2 {
 		w.kill(first[i : i+2]...)
-		w.mended(20 * time.Minute)
+		w.repaired(20 * time.Minute)
 	}
 	if w.run(time.Hour); w.keepers()[0].duty.Fellows()[0].ID != w.keepers()[1].ID {
 		t.Fatal("a keeper still ranks a dead one")
@@ -162,7 +162,7 @@ func TestAuditsFindLostLots(t *testing.T) {
 			r.lots[lot] = lot%3 != 0
 		}
 		// The holder has over 100 lots, and a routine audit tries 8 in 10 minutes.
-		w.mended(w.policy.Audit + 5*time.Minute)
+		w.repaired(w.policy.Audit + 5*time.Minute)
 	}
 }
 
@@ -173,7 +173,7 @@ func TestDodgingAuditsDoesNotHelp(t *testing.T) {
 	for lot := range r.lots {
 		r.lots[lot] = false
 	}
-	w.mended(w.policy.Audit + 5*time.Minute)
+	w.repaired(w.policy.Audit + 5*time.Minute)
 }
 
 func TestAHealedLotCountsOnceItIsProved(t *testing.T) {
@@ -184,7 +184,7 @@ func TestAHealedLotCountsOnceItIsProved(t *testing.T) {
 	if lots := w.backlog().Lots; lots != 1 && w.ordered == 0 {
 		t.Fatal("the damage was not found")
 	}
-	w.mended(time.Hour)
+	w.repaired(time.Hour)
 	if w.run(time.Minute); w.ordered != 1 {
 		t.Fatalf("%d copies were ordered", w.ordered)
 	}
@@ -199,7 +199,7 @@ func TestADrainingRelayIsASourceButNoCopy(t *testing.T) {
 		r.Draining = true
 	}
 	w.kill()
-	w.mended(2 * time.Minute)
+	w.repaired(2 * time.Minute)
 	if w.exact(); w.rebuilt > 0 {
 		t.Fatal("a lot that draining relays held was rebuilt")
 	}
@@ -316,7 +316,7 @@ func TestKeepersThatAllRestartLeaveNothingToTheSender(t *testing.T) {
 		delete(r.lots, 0)
 	}
 	w.appoint()
-	w.mended(time.Minute)
+	w.repaired(time.Minute)
 	w.exact()
 }
 

@@ -55,7 +55,7 @@ func (d *Duty) period(c *contact) time.Duration {
 	switch {
 	case c.isDown():
 		return downFactor * d.cfg.Policy.Period(len(d.contacts), false)
-	case c.mending || !c.proofDue.IsZero():
+	case c.repairing || !c.proofDue.IsZero():
 		return min(period, d.cfg.Policy.Turn)
 	case d.fresh:
 		// Probes find a dead holder a little sooner than the roster does. For a few bytes, the audits are enough.

@@ -21,7 +21,7 @@ func TestAHolderWhoseAuditsTimeOutCountsForOnePeriod(t *testing.T) {
 	for lot := range r.lots {
 		r.lots[lot] = false
 	}
-	w.mended(w.policy.Audit + w.policy.Grace + w.policy.Turn)
+	w.repaired(w.policy.Audit + w.policy.Grace + w.policy.Turn)
 }
 
 func TestASpellOfSlowAuditsOrdersNothing(t *testing.T) {
@@ -45,7 +45,7 @@ func TestAnOrderThatTimesOutIsNotGivenTwice(t *testing.T) {
 		}
 		lost := len(w.relays[1].lots)
 		w.relays[1].dead = true
-		if w.mended(time.Hour); !drops && w.ordered != lost {
+		if w.repaired(time.Hour); !drops && w.ordered != lost {
 			t.Errorf("%d copies were ordered for %d that were lost", w.ordered, lost)
 		}
 	}

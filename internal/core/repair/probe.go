@@ -71,7 +71,7 @@ func (d *Duty) Check(id identity.ID, lots delivery.LotSet, now time.Time) (Probe
 	if lots.Len() > 0 && !c.isDown() && lots.Without(c.lots).Without(c.filling).Len() == 0 {
 		return Probe{}, false
 	}
-	c.mending = true
+	c.repairing = true
 	return d.probe(c, now), true
 }
 
@@ -111,7 +111,7 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	if c == nil {
 		return false
 	}
-	before, overtaken := c.standing(), c.news != p.news
+	before, overtaken := c.contactStatus(), c.news != p.news
 	d.noteDropped(c, p, a)
 	if taken = !overtaken || a.Record.Boot == c.boot && a.Record.Seq >= c.seq; taken {
 		if a.Record.Boot == (roster.Boot{}) { // it holds nothing, so no earlier record may come back
@@ -188,7 +188,7 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 	if c == nil {
 		return
 	}
-	before := c.standing()
+	before := c.contactStatus()
 	if !c.listed || now.Sub(c.secondedAt) > d.cfg.Policy.Young {
 		c.secondedAt = time.Time{}
 	}
@@ -203,14 +203,14 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 	if !c.isDown() && (c.strikes == downWeight || f == Silent && (!c.listed || overdue)) {
 		d.reassess(now) // so that a copy which has just arrived ends its lot's shortage first
 		c.downAt = now
-		d.link.fell(c)
+		d.ownLine.fell(c)
 	}
 	d.settle(c, before, now)
 }
 
 // settle draws the consequences of a probe, and plans the next one.
-func (d *Duty) settle(c *contact, before standing, now time.Time) {
-	if c.standing() != before {
+func (d *Duty) settle(c *contact, before contactStatus, now time.Time) {
+	if c.contactStatus() != before {
 		d.touchAll(c)
 	}
 	if c.isDown() != before.down {

@@ -23,7 +23,7 @@ func TestCopiesComeBeforeRebuilds(t *testing.T) {
 		if w.ordered == 0 || w.rebuilt > c.atOnce {
 			t.Errorf("with %d lots gone, %d of the first %d orders are rebuilds", c.gone, w.rebuilt, w.ordered)
 		}
-		w.mended(w.policy.Distrust)
+		w.repaired(w.policy.Distrust)
 	}
 }
 
@@ -38,7 +38,7 @@ func TestOnlyWhatCannotWaitIsUrgent(t *testing.T) {
 		if w.run(w.copyTime); w.ordered != c.ordered || w.urgent != c.urgent {
 			t.Errorf("%+v: %d of %d orders are urgent", c, w.urgent, w.ordered)
 		}
-		w.mended(w.policy.Distrust)
+		w.repaired(w.policy.Distrust)
 	}
 }
 
@@ -56,14 +56,14 @@ func TestOutsideAWaveAStripeIsLeftWithoutAThirdOfItsParityAtMost(t *testing.T) {
 		if w.run(w.copyTime); w.rebuilt != atOnce {
 			t.Errorf("with %d lots gone, %d rebuilds were ordered", gone, w.rebuilt)
 		}
-		w.mended(w.policy.Distrust)
+		w.repaired(w.policy.Distrust)
 	}
 }
 
 // Each mender takes half as long again as a keeper waits for it.
 func TestALateCopyIsNotOrderedByEveryKeeper(t *testing.T) {
 	w := newWorld(t, 2000, stripes(1), 1).handOff()
-	w.copyTime = 3 * w.policy.Patience(w.g) / 2
+	w.copyTime = 3 * w.policy.FetchTimeout(w.g) / 2
 	w.kill(w.holdersOf(0)[1:]...)
 	for len(w.holdersOf(0)) == 1 {
 		w.run(tick)
@@ -93,5 +93,5 @@ func TestKeepersAskLessWhileAllRelaysRefuse(t *testing.T) {
 	for _, r := range w.relays {
 		r.refuses = false
 	}
-	w.mended(w.policy.Distrust)
+	w.repaired(w.policy.Distrust)
 }

@@ -66,5 +66,5 @@ func TestAccusedRelaysStillTakeTheCopiesThatNoOtherCan(t *testing.T) {
 		t.Fatalf("%d relays stand accused", len(accused))
 	}
 	w.kill(slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return slices.Contains(accused, r.ID) })...)
-	w.mended(w.policy.Distrust / 2)
+	w.repaired(w.policy.Distrust / 2)
 }

@@ -28,17 +28,17 @@ func (d *Duty) takesWord(now time.Time) bool {
 	if d.silent() == nil {
 		return false
 	}
-	if now.Sub(d.link.stillPartedAt) > d.cfg.Policy.Distrust {
-		d.link.partedAt = now
+	if now.Sub(d.ownLine.stillPartedAt) > d.cfg.Policy.Distrust {
+		d.ownLine.partedAt = now
 	}
-	d.link.stillPartedAt = now
-	return now.Sub(d.link.partedAt) < d.cfg.Policy.Distrust
+	d.ownLine.stillPartedAt = now
+	return now.Sub(d.ownLine.partedAt) < d.cfg.Policy.Distrust
 }
 
 // NeedsSeconding reports whether the keeper should copy all that its fellows know before it
 // orders anything. Holders that it can't reach have never announced to it.
 func (d *Duty) NeedsSeconding(now time.Time) bool {
-	return now.Sub(d.link.secondedAt) > d.cfg.Policy.Probe && d.takesWord(now)
+	return now.Sub(d.ownLine.secondedAt) > d.cfg.Policy.Probe && d.takesWord(now)
 }
 
 // Seconded takes the holders that each fellow named in answer to a lookup of all lots. A keeper
@@ -55,7 +55,7 @@ func (d *Duty) Seconded(answers [][]identity.ID, now time.Time) {
 		}
 	}
 	for _, c := range d.silent() {
-		if d.link.secondedAt = now; 2*naming[c.relay.ID] > len(answers) {
+		if d.ownLine.secondedAt = now; 2*naming[c.relay.ID] > len(answers) {
 			c.secondedAt = now
 			d.touchAll(c)
 		}

@@ -20,7 +20,7 @@ func TestAKeeperThatReachesHalfOfTheRelaysOrdersNothingForAPeriod(t *testing.T) 
 			t.Fatalf("seed %d: %d copies were ordered at first, and %d in all", seed, early, w.ordered)
 		}
 		w.kill(w.holdersOf(0)...)
-		w.mended(time.Hour)
+		w.repaired(time.Hour)
 	}
 }
 
@@ -32,7 +32,7 @@ func TestOneKeepersWordKeepsNoSilentHoldersCounted(t *testing.T) {
 	for i, r := range w.relays {
 		r.dead = i%5 < 2 && !slices.Contains(keepers, r)
 	}
-	w.mended(time.Hour)
+	w.repaired(time.Hour)
 }
 
 func TestAllFellowsWordKeepsSilentHoldersCountedForOnePeriod(t *testing.T) {
@@ -44,5 +44,5 @@ func TestAllFellowsWordKeepsSilentHoldersCountedForOnePeriod(t *testing.T) {
 	for i, r := range w.relays {
 		r.dead = i%5 < 2 && !slices.Contains(keepers, r)
 	}
-	w.mended(w.policy.Distrust + 90*time.Minute) // one keeper alone needs an hour
+	w.repaired(w.policy.Distrust + 90*time.Minute) // one keeper alone needs an hour
 }

@@ -113,9 +113,9 @@ func (d *Duty) fail(l *shortage, o *order, now time.Time) {
 // Each keeper waits one period more than the one before it, whose own order needs that time.
 // Otherwise a lot that was late once would be ordered by all eight.
 func (d *Duty) trust(l *shortage) time.Duration {
-	patience := d.cfg.Policy.Patience(d.cfg.Geometry)
+	timeout := d.cfg.Policy.FetchTimeout(d.cfg.Geometry)
 	if !d.Keeping() {
-		return patience
+		return timeout
 	}
-	return patience * time.Duration(1+d.ahead(l))
+	return timeout * time.Duration(1+d.ahead(l))
 }

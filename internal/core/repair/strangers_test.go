@@ -22,7 +22,7 @@ func (w *world) allLots() delivery.LotSet {
 
 // delay is the most that any claim may cost a lot: one period, and the turns around it.
 func (w *world) delay() time.Duration {
-	return w.policy.Patience(w.g) + w.policy.Grace + 2*w.policy.Turn
+	return w.policy.FetchTimeout(w.g) + w.policy.Grace + 2*w.policy.Turn
 }
 
 // flicker has r withdraw a lot or announce it again.
@@ -246,7 +246,7 @@ func TestAWideOutageLosesNothingThatCouldBeCopied(t *testing.T) {
 			for _, r := range first[:away] {
 				w.announce(r)
 			}
-			w.mended(time.Hour)
+			w.repaired(time.Hour)
 			if w.run(10 * time.Minute); w.backlog() != (wire.Backlog{}) {
 				t.Fatalf("the backlog is %+v", w.backlog())
 			}

@@ -28,7 +28,7 @@ type Gap struct {
 	Sure       int  // those of them that are no strays
 	Endangered bool // see [placement.Count.Endangered]
 	Leaving    bool // a draining holder explains it
-	Patient    bool // it may wait out the grace for a holder that is away
+	MayWait    bool // it may wait out the grace for a holder that is away
 }
 
 // isRoutine reports whether the gap is for a plain copy of a lot that can lose a holder.
@@ -102,7 +102,7 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 		if expected[column].Unreached {
 			gap.Homeless = max(gap.Homeless, 1)
 		}
-		gap.Patient = !gap.Endangered && held.Copies == copies-1 && v.states[column][placement.Away]
+		gap.MayWait = !gap.Endangered && held.Copies == copies-1 && v.states[column][placement.Away]
 		if gap.Missing > 0 && (held.Sources > 0 || a.Lost == 0) {
 			a.Gaps = append(a.Gaps, gap)
 		}

@@ -37,7 +37,7 @@ func TestALoneLeaverGoesAheadOfAWave(t *testing.T) {
 	for _, r := range w.relays {
 		r.swamped = false
 	}
-	if w.mended(time.Hour); len(whole) == 0 {
+	if w.repaired(time.Hour); len(whole) == 0 {
 		t.Error("the leaver had no whole lot")
 	}
 }

@@ -237,8 +237,8 @@ func (w *world) keep(k *relay) {
 	}
 	for _, fellow := range k.duty.Fellows() {
 		if f := w.byID[fellow.ID]; !f.idle && k.reaches(f) && f.duty != nil {
-			holders, menders := f.duty.Holders(due)
-			for _, id := range append(holders, menders...) {
+			holders, repairers := f.duty.Holders(due)
+			for _, id := range append(holders, repairers...) {
 				if p, ok := k.duty.Check(id, due, w.now); ok {
 					w.probe(k, p)
 				}
@@ -267,23 +267,23 @@ func (w *world) second(k *relay) {
 
 func (w *world) carryOut(o Order, k *relay) (accepted delivery.LotSet) {
 	target := w.byID[o.Target.ID]
-	for _, mend := range o.Lots {
-		if !k.reaches(target) || target.refuses && mend.Endangered {
+	for _, repairOrder := range o.Lots {
+		if !k.reaches(target) || target.refuses && repairOrder.Endangered {
 			continue
 		}
-		if target.refuses || target.swamped && mend.InWave {
+		if target.refuses || target.swamped && repairOrder.InWave {
 			w.refused++
 			continue
 		}
-		if len(mend.Peers) == 0 {
-			if w.rebuilt++; len(mend.Stripe) < w.g.Data {
-				w.t.Errorf("a rebuild of lot %d names %d inputs", mend.Lot, len(mend.Stripe))
+		if len(repairOrder.Peers) == 0 {
+			if w.rebuilt++; len(repairOrder.Stripe) < w.g.Data {
+				w.t.Errorf("a rebuild of lot %d names %d inputs", repairOrder.Lot, len(repairOrder.Stripe))
 			}
 		}
-		if w.ordered++; mend.Endangered {
+		if w.ordered++; repairOrder.Endangered {
 			w.urgent++
 		}
-		target.filling[mend.Lot], accepted = w.now.Add(w.copyTime), accepted.Union(delivery.Lots(mend.Lot))
+		target.filling[repairOrder.Lot], accepted = w.now.Add(w.copyTime), accepted.Union(delivery.Lots(repairOrder.Lot))
 	}
 	return accepted
 }
@@ -332,8 +332,8 @@ func (w *world) counts() (least, total int) {
 	return slices.Min(have), total
 }
 
-// mended runs until every lot has its copies, and fails after limit.
-func (w *world) mended(limit time.Duration) time.Duration {
+// repaired runs until every lot has its copies, and fails after limit.
+func (w *world) repaired(limit time.Duration) time.Duration {
 	w.t.Helper()
 	start := w.now
 	for least, _ := w.counts(); least < copies; least, _ = w.counts() {

@@ -62,7 +62,7 @@ func TestARecordNodeShowsAndBuildsOnOnlyWhatIsOnTheDevice(t *testing.T) {
 			ct.Eventually(t, patience, func() error { return ct.Want("whether four commits have failed", d.Failures() >= 4, true) })
 			switch then {
 			case "is mended":
-				d.Mend()
+				d.StopFailing()
 				ct.Check(t, cancel.Wait().Err())
 			case "restarts":
 				cancel.Kill()
@@ -124,7 +124,7 @@ func TestAJoinThatIsRerunAfterAFailedSyncKeepsItsKey(t *testing.T) {
 	if run := user.Run(t.Context(), "join", invite); run.Code == 0 {
 		t.Fatal("the join went through")
 	}
-	d.Mend()
+	d.StopFailing()
 	ct.Check(t, user.Run(t.Context(), "join", invite).Err())
 	before := user.Run(t.Context(), "id").Stdout
 	d.PowerCut()

@@ -28,7 +28,7 @@ func TestAFailedWriteInAContainerIsNotSignedFor(t *testing.T) {
 				defer ct.Eventually(t, time.Minute, func() error { return baddisk.Run("umount", out) })
 				d.Fail(baddisk.Holding(frameText + "342" + frameText))
 				ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out), 5, "input/output error")
-				d.Mend()
+				d.StopFailing()
 				receiveAtLast(t, bob, id, out)
 			}()
 			d.PowerCut()

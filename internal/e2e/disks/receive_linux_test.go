@@ -81,7 +81,7 @@ func TestAReceiveThatIsRerunAfterAFailedSyncSignsOnlyForWhatIsOnTheDevice(t *tes
 			}
 			ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out), 5, "input/output error")
 			_ = baddisk.Run("sync", "-f", out) // all that is pending fails too
-			d.Mend()
+			d.StopFailing()
 			mine := filepath.Join(out, "the-reel", "notes")
 			if name == "with a user's file" {
 				ct.Check(t, os.WriteFile(mine, nil, 0o600))
@@ -108,7 +108,7 @@ func TestASendThatIsRerunAfterItsJournalFailedGoesOn(t *testing.T) {
 	})
 	path, want := ct.Package(t, 0, 20<<20, 6)
 	ct.Fails(t, alice.Run(t.Context(), "send", path, "--to", "bob"), 5, "hashes", "input/output error")
-	d.Mend()
+	d.StopFailing()
 	id := send(t, c, path)
 	ct.Check(t, ct.Want("the deliveries", len(ct.Must(alice.Sent(t.Context()))(t)), 1))
 	ct.Receive(t, c.User("bob"), id, want)
@@ -126,7 +126,7 @@ func copyBadly(t *testing.T, d *baddisk.Disk, path string) string {
 	for _, file := range ct.Must(filepath.Glob(filepath.Join(copied, "*")))(t) {
 		_ = baddisk.Run("sync", file) // the system reports each failure only once
 	}
-	d.Mend()
+	d.StopFailing()
 	return copied
 }
 

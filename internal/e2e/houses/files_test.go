@@ -18,7 +18,7 @@ func TestAnOutsiderTiesAProofToFiles(t *testing.T) {
 	ct.InFakeTime(t, func(t *testing.T) {
 		c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob"}})
 		ctx, alice, bob, outsider := t.Context(), c.User("alice"), c.User("bob"), c.Operator()
-		source := treetest.Write(t, filepath.Join(t.TempDir(), "reel"), treetest.Files{"notes/a.txt": "first", "empty": "", "left-out.tmp": "x", "latest": treetest.Link("film")})
+		source := treetest.Write(t, filepath.Join(t.TempDir(), "reel"), treetest.Files{"notes/a.txt": "first", "empty": "", "left-out.tmp": "x", "latest": treetest.Symlink("film")})
 		ct.Check(t, sample.File(filepath.Join(source, "film"), 7<<20, 1))
 		id := run(t, alice, "send", source, "--to", "bob", "--keep", "0", "--title", "A secret title", "--note", "A private note", "--exclude", "*.tmp").Delivery
 		ct.Check(t, os.RemoveAll(source))

@@ -11,7 +11,7 @@ import (
 
 func TestThePageAsksAboutLinksAndSendsNothingTwice(t *testing.T) {
 	u := newUpload(t)
-	u.source = filepath.Join(treetest.Write(t, t.TempDir(), treetest.Files{"clip": "media", "reel/clip": treetest.Link("../clip")}), "reel")
+	u.source = filepath.Join(treetest.Write(t, t.TempDir(), treetest.Files{"clip": "media", "reel/clip": treetest.Symlink("../clip")}), "reel")
 	send := func(again bool) {
 		u.click("New delivery")
 		u.fill("File or folder to send", u.source)

@@ -27,7 +27,7 @@ func (s scene) deliver(path string, flags ...string) (sent, got cluster.Transfer
 func TestNamesKeepTheirBytes(t *testing.T) {
 	s := newScene(t)
 	sent, _ := s.deliver(s.folder(treetest.Files{
-		"e\u0301.dpx": "decomposed", "\u00e9.dpx": "composed", "\xfe": "one", "\xff": "two", "link": treetest.Link("a\xed\xa6"),
+		"e\u0301.dpx": "decomposed", "\u00e9.dpx": "composed", "\xfe": "one", "\xff": "two", "link": treetest.Symlink("a\xed\xa6"),
 	}))
 	paths := map[string]bool{}
 	for _, entry := range ct.Must(cluster.Lines[struct{ Type, Path string }](s.bob.JSON(t.Context(), "show", sent.Delivery)))(t) {
@@ -77,7 +77,7 @@ func TestEmptyThingsArriveAndAreSignedFor(t *testing.T) {
 
 func TestLinksAreNeverFollowedNorFIFOsOpened(t *testing.T) {
 	s := newScene(t)
-	files := treetest.Files{"dangling": treetest.Link("nowhere"), "self": treetest.Link("self"), "here": treetest.Link("."), "out": treetest.Link("../marker")}
+	files := treetest.Files{"dangling": treetest.Symlink("nowhere"), "self": treetest.Symlink("self"), "here": treetest.Symlink("."), "out": treetest.Symlink("../marker")}
 	reel := s.folder(files)
 	ct.Check(t, os.WriteFile(filepath.Join(reel, "..", "marker"), []byte("not to be sent"), 0o644))
 	ct.Check(t, syscall.Mkfifo(filepath.Join(reel, "pipe"), 0o644))
@@ -118,7 +118,7 @@ func TestOnlyOverwriteReplacesWhatIsInTheWay(t *testing.T) {
 	reel := s.folder(treetest.Files{"same": strings.Repeat("s", 3<<20), "z-changed": strings.Repeat("new", 1<<20), "sub/frame": "frame"})
 	out := treetest.Write(t, t.TempDir(), treetest.Files{
 		"reel/same": strings.Repeat("s", 3<<20), "reel/z-changed": strings.Repeat("old", 1<<20), "reel/unrelated": "mine",
-		"reel/sub": treetest.Link("../sibling"), "sibling": treetest.Folder,
+		"reel/sub": treetest.Symlink("../sibling"), "sibling": treetest.Folder,
 	})
 	at := ct.Must(os.Stat(filepath.Join(reel, "z-changed")))(t).ModTime()
 	ct.Check(t, os.Chtimes(filepath.Join(out, "reel", "z-changed"), at, at))

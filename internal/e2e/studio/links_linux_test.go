@@ -10,7 +10,7 @@ import (
 
 func TestLinksOutOfThePackageNeedAChoice(t *testing.T) {
 	s := newScene(t)
-	links := treetest.Files{"clip.mov": treetest.Link("../media/clip.mov"), "day1": treetest.Link("../media/day1"), "first": treetest.Link("day1/a")}
+	links := treetest.Files{"clip.mov": treetest.Symlink("../media/clip.mov"), "day1": treetest.Symlink("../media/day1"), "first": treetest.Symlink("day1/a")}
 	reel := s.folder(links)
 	treetest.Write(t, filepath.Dir(reel), treetest.Files{"media/clip.mov": "clip", "media/day1/a": "frame"})
 	ct.Fails(t, s.try(s.alice, "send", reel, "--to", "bob"), 5, "clip.mov", "day1", "--follow-links", "--keep-links")

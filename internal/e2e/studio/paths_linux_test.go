@@ -17,7 +17,7 @@ import (
 
 func TestSeveralPathsGoAsOneFolder(t *testing.T) {
 	s := newScene(t)
-	mix := filepath.Join(s.folder(treetest.Files{"mix/a.wav": "left", "mix/scratch": "no", "mix/first": treetest.Link("a.wav")}), "mix")
+	mix := filepath.Join(s.folder(treetest.Files{"mix/a.wav": "left", "mix/scratch": "no", "mix/first": treetest.Symlink("a.wav")}), "mix")
 	master, notes := s.file("master.mov", "picture"), s.file("Notes", "n")
 	flags := line(notes, mix, "--name", "Reel 1", "--exclude", filepath.Base(mix)+"/scratch")
 
@@ -33,7 +33,7 @@ func TestSeveralPathsGoAsOneFolder(t *testing.T) {
 	for _, name := range line("a/b", "..", "") {
 		ct.Fails(t, s.try(s.alice, "send", master, "--name", name, "--to", "bob"), 2)
 	}
-	astray := s.folder(treetest.Files{"beside": treetest.Link("../master.mov")})
+	astray := s.folder(treetest.Files{"beside": treetest.Symlink("../master.mov")})
 	ct.Fails(t, s.try(s.alice, "send", master, astray, "--name", "x", "--to", "bob"), 5, filepath.Join(astray, "beside"), "--follow-links")
 	s.wantNothingSent()
 
@@ -41,7 +41,7 @@ func TestSeveralPathsGoAsOneFolder(t *testing.T) {
 	ct.Check(t, ct.Want("a repeated send's delivery", s.send(master, flags...).Delivery, sent.Delivery))
 	s.run(s.bob, line("receive", sent.Delivery, "--out", out))
 	treetest.Expect(t, filepath.Join(out, "Reel 1"), treetest.Files{
-		"master.mov": "picture", "Notes": "n", "mix": treetest.Folder, "mix/a.wav": "left", "mix/first": treetest.Link("a.wav"),
+		"master.mov": "picture", "Notes": "n", "mix": treetest.Folder, "mix/a.wav": "left", "mix/first": treetest.Symlink("a.wav"),
 	})
 }
 

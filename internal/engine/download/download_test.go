@@ -145,7 +145,7 @@ func onePiece(t *testing.T) (r *rig, holders []*relay) {
 func TestASecondHolderSendsOnlyTheRest(t *testing.T) {
 	for frozen := range 3 {
 		r, holders := onePiece(t)
-		r.setLink(8*mbit, 0)
+		r.setLine(8*mbit, 0)
 		r.After(time.Second, holders[frozen].Freeze)
 		r.fetch(time.Minute, 1).butForRaces().mustSucceed(t, 2*time.Second, 0.01)
 	}
@@ -153,7 +153,7 @@ func TestASecondHolderSendsOnlyTheRest(t *testing.T) {
 
 func TestNobodyIsBlamedForBytesOfTwoHolders(t *testing.T) {
 	r, holders := onePiece(t)
-	r.setLink(8*mbit, 0)
+	r.setLine(8*mbit, 0)
 	holders[0].garble, r.holders[1] = always, holders[:2]
 	r.After(time.Second, holders[0].Freeze)
 	r.fetch(time.Minute, 1).butForRaces().mustSucceed(t, 4*time.Second, 1.01)
@@ -222,7 +222,7 @@ func TestAResumedRunFetchesWhatIsMissingOrRotten(t *testing.T) {
 // A kill loses what has arrived and is not written.
 func TestLittleWaitsForASlowDisk(t *testing.T) {
 	r := newRig(t, shape(1<<20, 16, 2, 6, 6), 8, near)
-	r.setLink(1000*mbit, 0)
+	r.setLine(1000*mbit, 0)
 	r.writeTime = time.Minute
 	r.After(50*time.Second, func() {
 		if r.user.DataIn > 56<<20 {
@@ -237,7 +237,7 @@ func TestLittleWaitsForASlowDisk(t *testing.T) {
 
 func TestAFarSlowLinkIsNotFlooded(t *testing.T) {
 	r := newRig(t, shape(128<<10, 16, 2, 12, 12), 30, 200*time.Millisecond)
-	r.setLink(10*mbit*1500/1448, 0)
+	r.setLine(10*mbit*1500/1448, 0)
 	r.fetch(time.Hour).mustSucceed(t, 22*time.Second, 0.01)
 	if r.user.PeakConns > 100 { // what a small NAT may allow
 		t.Errorf("%d connections at once", r.user.PeakConns)
@@ -246,7 +246,7 @@ func TestAFarSlowLinkIsNotFlooded(t *testing.T) {
 
 func TestAFullOwnLinkCausesNoWaste(t *testing.T) {
 	r := newRig(t, shape(256<<10, 16, 2, 12, 6), 12, near)
-	r.setLink(8*mbit*1500/1448, 0)
+	r.setLine(8*mbit*1500/1448, 0)
 	r.After(20*time.Second, func() { r.user.Scale(0.25) })
 	r.fetch(time.Hour).mustSucceed(t, 145*time.Second, 0.01)
 }
@@ -254,20 +254,20 @@ func TestAFullOwnLinkCausesNoWaste(t *testing.T) {
 // A link that takes seconds for a piece keeps what it gets, and shows progress all the while.
 func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
 	long.Only(t)
-	links := map[string]world.Link{
+	lines := map[string]world.Link{
 		"1 Mbit/s":       {Up: mbit, Down: mbit, Queue: 250 * time.Millisecond},
 		"2 Mbit/s":       {Up: 2 * mbit, Down: 2 * mbit, Queue: 250 * time.Millisecond},
 		"3 Mbit/s":       {Up: 3 * mbit, Down: 3 * mbit, Queue: time.Second},
 		"--limit 50kB/s": {Up: 100 * mbit, Down: 100 * mbit, Limit: 50e3},
 	}
-	for name, link := range links {
+	for name, line := range lines {
 		for _, g := range []geometry.Geometry{planned(t, 20e6), shape(1<<20, 64, 6, 1, 1)} {
 			t.Run(fmt.Sprint(name, " ", g.PieceBytes), func(t *testing.T) {
 				r := newRig(t, g, 200, 150*time.Millisecond)
-				r.user.SetLink(link)
-				rate := world.PayloadRate(link.Down)
-				if link.Limit > 0 {
-					rate = link.Limit
+				r.user.SetLink(line)
+				rate := world.PayloadRate(line.Down)
+				if line.Limit > 0 {
+					rate = line.Limit
 				}
 				r.fetch(time.Hour).butForRaces().mustSucceed(t, world.TimeFor(g.ContentBytes, 0.9*rate), 0)
 				if beyond := float64(r.user.StreamIn)/float64(g.ContentBytes) - 1; beyond > 0.05 || r.longest > tuning.LongWait || r.user.PeakConns > 100 {
@@ -288,14 +288,14 @@ func TestOneNearHolderDoesNotHoldBackTheFarOnes(t *testing.T) {
 func TestStripesFollowEachOtherWithNoGap(t *testing.T) {
 	long.Only(t)
 	r := newRig(t, shape(4<<20, 16, 2, 100, 4), 60, 100*time.Millisecond)
-	r.setLink(1000*mbit, 0)
+	r.setLine(1000*mbit, 0)
 	r.fetch(time.Hour).butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.05), 0)
 }
 
 func TestAFewFilesOfAHugePackageNeedLittleMemory(t *testing.T) {
 	long.Only(t)
 	r := newRig(t, planned(t, 6e12), 2000, near)
-	r.setLink(1000*mbit, 0)
+	r.setLine(1000*mbit, 0)
 	var only []int
 	for index := 1; index < r.g.Pieces(); index += 9001 {
 		only = append(only, index)

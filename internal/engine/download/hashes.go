@@ -149,7 +149,7 @@ func (m *Machine) learn(l *lot, hashes []digest.Hash) {
 		m.offerAll(l)
 	}
 	m.answer(l)
-	m.release(l)
+	m.useArrivals(l)
 }
 
 func (m *Machine) answer(l *lot) {

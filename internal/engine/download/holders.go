@@ -174,10 +174,10 @@ func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.
 
 // noteDenial tells the keepers, once, of a holder that still refuses after the time that they give a silent one. It may pass all their audits.
 func (m *Machine) noteDenial(r *relay) {
-	const leastDenials, leastPatience = 4, 3 * time.Second // however fast the timers
+	const leastDenials, minTimeout = 4, 3 * time.Second // however fast the timers
 	if r.denials++; r.denials == 1 {
 		r.denying = m.now
-	} else if !r.reported && r.denials >= leastDenials && m.now.Sub(r.denying) >= max(m.config.Timers.Grace, leastPatience) {
+	} else if !r.reported && r.denials >= leastDenials && m.now.Sub(r.denying) >= max(m.config.Timers.Grace, minTimeout) {
 		r.reported = true
 		m.out.Add(Complain{Holder: r.peer.ID})
 	}

@@ -35,7 +35,7 @@ func heapBytes() int64 {
 func TestAHugePackageTakesLittleMemory(t *testing.T) {
 	long.Only(t)
 	r := newRig(t, planned(t, 6e12), 2000, near)
-	r.setLink(4000*mbit, 0)
+	r.setLine(4000*mbit, 0)
 	r.wanted = download.Between(r.g.ListingPieces(), r.g.Pieces())
 	w := &stopwatch{Machine: r.newMachine(true)}
 	r.user.Start(w, r.do)

@@ -13,7 +13,7 @@ func TestTheLastPieceComesThoughRacesHaveUsedUpTheirBudget(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := newRigIn(t, world.New(seed, world.Regions(time.Millisecond)), planned(t, 20e6), 3)
-			r.setLink(float64(100+r.Rand.IntN(900))*mbit, 0)
+			r.setLine(float64(100+r.Rand.IntN(900))*mbit, 0)
 			for _, m := range r.relays {
 				m.SetLink(world.Link{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
 				m.mute = true
@@ -34,7 +34,7 @@ func TestTheLastPieceLeavesTheNearestHolderIfThatTrickles(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := newRigIn(t, world.New(seed, trips), planned(t, 20e6), 3)
-			r.setLink(1000*mbit, 0)
+			r.setLine(1000*mbit, 0)
 			for _, m := range r.relays {
 				m.SetLink(world.Link{Region: 2, Up: 1000 * mbit, Down: 1000 * mbit})
 			}

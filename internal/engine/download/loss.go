@@ -36,7 +36,7 @@ const (
 // So is any relay that was not heard, if a copy is missing: it may have moved there.
 func (m *Machine) outlook(l *lot, row int) outlook {
 	open := slices.DeleteFunc(slices.Clone(l.holders), func(h *holding) bool { return h.gone || h.wrong.Has(row) })
-	patience := max(m.config.Timers.Grace+m.config.Timers.Turn, tuning.LongWait*3/2)
+	timeout := max(m.config.Timers.Grace+m.config.Timers.Turn, tuning.LongWait*3/2)
 	switch {
 	case l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row):
 		return hopeful
@@ -44,7 +44,7 @@ func (m *Machine) outlook(l *lot, row int) outlook {
 		return hopeful
 	case len(open) == 0:
 		return hopeless
-	case len(open) == 1 && len(l.holders) > leastRefuters && !open[0].refusing.IsZero() && open[0].refused.Sub(open[0].refusing) >= patience:
+	case len(open) == 1 && len(l.holders) > leastRefuters && !open[0].refusing.IsZero() && open[0].refused.Sub(open[0].refusing) >= timeout:
 		return evaded
 	}
 	return hopeful
@@ -67,7 +67,7 @@ func (m *Machine) judge(whole bool) {
 			m.noteStuck(l)
 		}
 		for row := range l.blocked.All() {
-			if !m.stalled() && (m.works(l, row) && !l.stuck.Has(row) || m.canMend(l, row)) {
+			if !m.stalled() && (m.works(l, row) && !l.stuck.Has(row) || m.canRebuild(l, row)) {
 				l.blocked.Remove(row) // it only waits its turn
 				continue
 			}
@@ -92,19 +92,19 @@ func (m *Machine) judge(whole bool) {
 	if whole && s.waitedSince.IsZero() {
 		s.waitedSince = m.now
 	}
-	switch patience := m.config.Timers.Abandon; {
+	switch timeout := m.config.Timers.Abandon; {
 	case s.lost >= lossRounds && loss != nil && !m.retrying():
 		m.finish(loss)
-	case whole && m.now.Sub(s.waitedSince) >= patience:
-		m.finish(fault.WithHint(fault.Later.Errorf("gave up after %s: %s", patience.Round(time.Second), waiting),
+	case whole && m.now.Sub(s.waitedSince) >= timeout:
+		m.finish(fault.WithHint(fault.Later.Errorf("gave up after %s: %s", timeout.Round(time.Second), waiting),
 			"what has arrived is kept: run the same command to go on from here, or ask the sender to send it again"))
 	default:
 		m.out.Add(Report{Waiting: waiting})
 	}
 }
 
-// canMend reports whether a piece's row has enough inputs of which none has failed before.
-func (m *Machine) canMend(l *lot, row int) bool {
+// canRebuild reports whether a piece's row has enough inputs of which none has failed before.
+func (m *Machine) canRebuild(l *lot, row int) bool {
 	inputs, _ := m.choose(l.stripe, row, nil)
 	return inputs != nil && !slices.Contains(inputs, l.column) && m.supplyOf(l.stripe.lots[inputs[len(inputs)-1]], row, nil) != doubtful
 }

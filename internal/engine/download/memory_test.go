@@ -11,14 +11,14 @@ import (
 // What holders have sent and the disk does not have yet is fetched again after a kill.
 func TestAKillAtAnyMomentLosesLittle(t *testing.T) {
 	for _, roundTrip := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond, 50 * time.Millisecond} {
-		for name, link := range map[string]world.Link{
+		for name, line := range map[string]world.Link{
 			"limit":    {Up: 10e9, Down: 10e9, Limit: 200e6},
 			"no limit": {Up: 1600 * mbit, Down: 1600 * mbit},
 		} {
 			t.Run(fmt.Sprint(roundTrip, " ", name), func(t *testing.T) {
 				t.Parallel()
 				r := newRig(t, planned(t, 1<<30), 8, roundTrip)
-				r.user.SetLink(link)
+				r.user.SetLink(line)
 				for _, m := range r.relays {
 					m.SetLink(world.Link{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
 				}
@@ -42,7 +42,7 @@ func TestAKillAtAnyMomentLosesLittle(t *testing.T) {
 }
 
 func TestManySlowHoldersEachGetAPiece(t *testing.T) {
-	h := haul{"", 1e9, linkOf(1000), continents, 200, []float64{5, 10, 20}, nil}
+	h := haul{"", 1e9, lineOf(1000), continents, 200, []float64{5, 10, 20}, nil}
 	r, end := h.run(t, 1)
 	if t.Logf("it took %s and %d bytes", end.took, r.user.PeakMemory); end.took > 20*time.Second || r.user.PeakMemory > 200e6 {
 		t.Error("that is over 20 s or 200 MB")

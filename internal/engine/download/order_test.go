@@ -14,14 +14,14 @@ import (
 type haul struct {
 	name    string
 	bytes   int64
-	link    world.Link
+	line    world.Link
 	trips   [3]time.Duration
 	relays  int
 	uplinks []float64 // Mbit/s, by turns
 	change  func(*rig)
 }
 
-func linkOf(mbits float64) world.Link { return world.Link{Up: mbits * mbit, Down: mbits * mbit} }
+func lineOf(mbits float64) world.Link { return world.Link{Up: mbits * mbit, Down: mbits * mbit} }
 
 func lossy(cubic bool) world.Link {
 	return world.Link{Up: 200 * mbit, Down: 200 * mbit, Loss: 0.02, Cubic: cubic}
@@ -38,17 +38,17 @@ var (
 )
 
 var hauls = []haul{
-	{"few-fast", 1 << 30, linkOf(1000), continents, 12, []float64{10000}, nil},
-	{"few-fast-long", 20e9, linkOf(1000), continents, 12, []float64{10000}, nil},
-	{"volunteers-1000", 20e9, linkOf(1000), continents, 200, volunteers, nil},
-	{"volunteers-100", 4e9, linkOf(100), continents, 200, volunteers, nil},
-	{"volunteers-20", 200e6, linkOf(20), continents, 200, volunteers, nil},
-	{"slow-holders", 8e9, linkOf(1000), continents, 200, []float64{3, 5, 10, 10, 20}, nil},
-	{"slow-disk", 8e9, linkOf(1000), continents, 200, volunteers, func(r *rig) { r.writeTime = 250 * time.Millisecond }},
+	{"few-fast", 1 << 30, lineOf(1000), continents, 12, []float64{10000}, nil},
+	{"few-fast-long", 20e9, lineOf(1000), continents, 12, []float64{10000}, nil},
+	{"volunteers-1000", 20e9, lineOf(1000), continents, 200, volunteers, nil},
+	{"volunteers-100", 4e9, lineOf(100), continents, 200, volunteers, nil},
+	{"volunteers-20", 200e6, lineOf(20), continents, 200, volunteers, nil},
+	{"slow-holders", 8e9, lineOf(1000), continents, 200, []float64{3, 5, 10, 10, 20}, nil},
+	{"slow-disk", 8e9, lineOf(1000), continents, 200, volunteers, func(r *rig) { r.writeTime = 250 * time.Millisecond }},
 	{"lossy-cubic", 2e9, lossy(true), allAt(200), 60, []float64{300}, nil},
 	{"lossy-bbr", 2e9, lossy(false), allAt(200), 60, []float64{300}, nil},
-	{"10G-80ms", 30e9, linkOf(10000), allAt(80), 64, []float64{10000}, nil},
-	{"10G-250ms", 30e9, linkOf(10000), allAt(250), 64, []float64{10000}, nil},
+	{"10G-80ms", 30e9, lineOf(10000), allAt(80), 64, []float64{10000}, nil},
+	{"10G-250ms", 30e9, lineOf(10000), allAt(250), 64, []float64{10000}, nil},
 }
 
 func (h haul) run(tb testing.TB, seed uint64) (*rig, ending) {
@@ -57,11 +57,11 @@ func (h haul) run(tb testing.TB, seed uint64) (*rig, ending) {
 		g.StripeRows = delivery.MaxRows
 	}
 	r := newRigIn(tb, world.New(seed, world.Regions(h.trips[:]...)), g, h.relays)
-	r.user.SetLink(h.link)
+	r.user.SetLink(h.line)
 	for i, m := range r.relays {
-		link := linkOf(h.uplinks[i%len(h.uplinks)])
-		link.Region, link.Cubic = 1+i%3, h.link.Cubic
-		m.SetLink(link)
+		line := lineOf(h.uplinks[i%len(h.uplinks)])
+		line.Region, line.Cubic = 1+i%3, h.line.Cubic
+		m.SetLink(line)
 	}
 	if h.change != nil {
 		h.change(r)
@@ -110,9 +110,9 @@ func BenchmarkHaul(b *testing.B) {
 				r, end := h.run(b, seed)
 				mean, most := r.waitingMiB()
 				for unit, value := range map[string]float64{
-					"stretch":     end.took.Seconds() / world.TimeFor(h.bytes, world.PayloadRate(h.link.Down)).Seconds(),
+					"stretch":     end.took.Seconds() / world.TimeFor(h.bytes, world.PayloadRate(h.line.Down)).Seconds(),
 					"MiB-waiting": mean, "most-waiting": most, "MiB-memory": float64(r.user.PeakMemory) / (1 << 20),
-					"tail-s":      (end.took - r.writtenAt[len(r.writtenAt)-200]).Seconds() - world.TimeFor(200*int64(r.g.PieceBytes), world.PayloadRate(h.link.Down)).Seconds(),
+					"tail-s":      (end.took - r.writtenAt[len(r.writtenAt)-200]).Seconds() - world.TimeFor(200*int64(r.g.PieceBytes), world.PayloadRate(h.line.Down)).Seconds(),
 					"piece-reads": r.reads(1), "band-reads": r.reads(4), "dials": float64(r.user.Dials),
 				} {
 					sums[unit] += value
@@ -130,7 +130,7 @@ func TestADownloadMayBeginAtAnyStripe(t *testing.T) {
 	for first := range 5 {
 		r := newRig(t, shape(1<<20, 8, 2, 200, 40), 30, near)
 		r.first = first
-		r.setLink(1000*mbit, 0)
+		r.setLine(1000*mbit, 0)
 		r.holders[3] = nil // one of the leading pieces must be rebuilt
 		r.fetch(time.Minute).butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(1000*mbit)/1.1), 0.02)
 		var places [5]int // the sum of each stripe's places in the order of writes
@@ -145,7 +145,7 @@ func TestADownloadMayBeginAtAnyStripe(t *testing.T) {
 }
 
 func TestBandsComeInOrderAndEachFromOneHolder(t *testing.T) {
-	r, end := haul{"", 1e9, linkOf(40), continents, 100, volunteers, nil}.run(t, 3)
+	r, end := haul{"", 1e9, lineOf(40), continents, 100, volunteers, nil}.run(t, 3)
 	end.butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(40*mbit)/1.02), 0)
 	_, most := r.waitingMiB()
 	if t.Logf("%.0f MiB waited; reads: %.2f by pieces, %.2f by bands", most, r.reads(1), r.reads(4)); most > 250 || r.reads(1) > 1.2 || r.reads(4) > 2.1 {

@@ -101,7 +101,7 @@ func (r *rig) addRelay() *relay {
 	return r.relays[len(r.relays)-1]
 }
 
-func (r *rig) setLink(bits float64, queue time.Duration) {
+func (r *rig) setLine(bits float64, queue time.Duration) {
 	r.user.SetLink(world.Link{Up: bits, Down: bits, Queue: queue})
 }
 

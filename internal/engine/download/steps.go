@@ -92,7 +92,7 @@ func (m *Machine) dropEarly(keep Pieces) bool {
 func (m *Machine) collected() {
 	m.keyed, m.stirred = true, true
 	for l := range m.openLots() {
-		m.release(l)
+		m.useArrivals(l)
 	}
 	if m.checking {
 		m.out.Add(Check{})

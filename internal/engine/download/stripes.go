@@ -23,7 +23,7 @@ type stripe struct {
 	index    int
 	lots     []*lot // by column
 	needed   int
-	mends    [delivery.MaxRows]*mend
+	rebuilds [delivery.MaxRows]*rowRebuild
 	troubled bool // some pulls are stuck, or some rows are being rebuilt
 }
 

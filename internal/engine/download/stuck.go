@@ -18,7 +18,7 @@ func (m *Machine) review(s *stripe) {
 		rows = rows.Union(l.stuck.Intersect(l.need))
 	}
 	s.troubled = rows.Len() > 0
-	for row, running := range s.mends {
+	for row, running := range s.rebuilds {
 		if running != nil {
 			s.troubled = true
 			m.tend(s, row)
@@ -28,7 +28,7 @@ func (m *Machine) review(s *stripe) {
 		if m.stalled() {
 			m.block(s, row, m.missing(s, row))
 		}
-		if s.mends[row] == nil && !m.startMend(s, row, nil) {
+		if s.rebuilds[row] == nil && !m.startRebuild(s, row, nil) {
 			return
 		}
 	}

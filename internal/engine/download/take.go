@@ -36,8 +36,8 @@ func (m *Machine) moved(n sched.Moved) {
 	}
 }
 
-// release uses the arrivals that no longer have to wait.
-func (m *Machine) release(l *lot) {
+// useArrivals uses the arrivals that no longer have to wait.
+func (m *Machine) useArrivals(l *lot) {
 	waiting := l.waiting
 	l.waiting = nil
 	for _, a := range waiting {

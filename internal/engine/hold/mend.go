@@ -199,7 +199,7 @@ func (m *Machine) watchMend(f *fill) {
 	} else if len(d.order.Peers) == 0 {
 		patience /= 4 // the keeper has just found every holder silent
 	}
-	doubted := len(d.order.Stripe) > 0 && m.now.Sub(d.began) > m.policy.Patience(f.shelf.admitted.Geometry)/2
+	doubted := len(d.order.Stripe) > 0 && m.now.Sub(d.began) > m.policy.FetchTimeout(f.shelf.admitted.Geometry)/2
 	switch {
 	case d.rebuild != nil:
 		if m.now.Sub(d.surveyed) > m.surveyInterval() {

@@ -28,7 +28,7 @@ func TestAPackageNamedLikePartialDataIsRefused(t *testing.T) {
 }
 
 func TestNoLinkInPartialDataIsFollowed(t *testing.T) {
-	treetest.NotOnWindows(t, treetest.NeedsLinks)
+	treetest.NotOnWindows(t, treetest.NeedsSymlinks)
 	p := pack(t, files{"film/a": "sent", "film/r/a": "sent"})
 	area := areaOf(t, p)
 	for name, c := range map[string]struct {
@@ -40,7 +40,7 @@ func TestNoLinkInPartialDataIsFollowed(t *testing.T) {
 		"tree/film": {"../../mine", true}, "tree/film/r": {"../../../mine", true}, "tree/film/a": {"../../../mine/a", true},
 	} {
 		mine := files{"a": "my own", "film/a": "my own"}
-		out := treetest.Write(t, t.TempDir(), files{area + "/ready": "", area + "/" + name: treetest.Link(c.target)})
+		out := treetest.Write(t, t.TempDir(), files{area + "/ready": "", area + "/" + name: treetest.Symlink(c.target)})
 		before := treetest.Read(t, treetest.Write(t, filepath.Join(out, "mine"), mine))
 		if _, err := p.receive(t.Context(), out, Options{}, disk{}); !c.mended {
 			refused(t, err, "baton did not make")

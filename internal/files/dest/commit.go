@@ -183,7 +183,7 @@ func (d *Dest) commitExisting(ctx context.Context, check Check) error {
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, staged bool) error {
 	defer t.Release()
-	if instead := d.wantsSyncAll(); instead || d.hasLinksToSync() {
+	if instead := d.wantsSyncAll(); instead || d.hasSymlinksToSync() {
 		if err := d.volume.syncAll(d.area.since); err != nil || instead && d.volume.syncAllReports(d.area.dirPath) {
 			return tree.Failure("sync", d.final.tree.Path(0), err)
 		}
@@ -213,10 +213,10 @@ func (d *Dest) wantsSyncAll() bool {
 		(d.pins.missed.Load() || entries > fewEntries && d.volume.unwrittenBytes()-cachedBytes < entries*entrySyncBytes)
 }
 
-// hasLinksToSync is for a local disk. No call syncs one link, and without a journal its folder's does not.
-func (d *Dest) hasLinksToSync() bool {
+// hasSymlinksToSync is for a local disk. No call syncs one link, and without a journal its folder's does not.
+func (d *Dest) hasSymlinksToSync() bool {
 	for i := range d.listing.Entries {
-		if d.listing.Entries[i].Kind == listing.Link && d.only.Has(i) {
+		if d.listing.Entries[i].Kind == listing.Symlink && d.only.Has(i) {
 			return d.volume.isLocal(d.area.dirPath)
 		}
 	}

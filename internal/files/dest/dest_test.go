@@ -25,7 +25,7 @@ func TestPackagesArriveIdentical(t *testing.T) {
 			"film/Con.Reel": "8", "film/take.": "9", `film/a\b:c`: "a", "film/day 1 /-rf": "b", "film/a\r\n\x1b\u202e": "c",
 		},
 		"links": {
-			"film/a": treetest.Link("a\xed\xa6"), "film/b": treetest.Link("b"), "film/c": treetest.Link("."), "film/d": treetest.Link("../x"),
+			"film/a": treetest.Symlink("a\xed\xa6"), "film/b": treetest.Symlink("b"), "film/c": treetest.Symlink("."), "film/d": treetest.Symlink("../x"),
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,10 +75,10 @@ func TestASecondReceiveNamesTheFirst(t *testing.T) {
 }
 
 func TestThingsInTheWay(t *testing.T) {
-	treetest.NotOnWindows(t, treetest.NeedsLinks)
+	treetest.NotOnWindows(t, treetest.NeedsSymlinks)
 	p := pack(t, files{"film/same": "1111", "film/other": "2222", "film/reel/a": "3333"})
 	out := treetest.Write(t, t.TempDir(), files{
-		"film/same": "1111", "film/other": "XXXX", "film/unrelated": "u", "film/reel": treetest.Link("../sibling"), "sibling/a": "keep",
+		"film/same": "1111", "film/other": "XXXX", "film/unrelated": "u", "film/reel": treetest.Symlink("../sibling"), "sibling/a": "keep",
 	})
 	before := treetest.Read(t, out)
 	same, err := os.Stat(filepath.Join(out, "film/same"))
@@ -96,17 +96,17 @@ func TestThingsInTheWay(t *testing.T) {
 }
 
 func TestOnlyOverwriteChangesWhatIsThere(t *testing.T) {
-	treetest.NotOnWindows(t, treetest.NeedsLinks)
-	p := pack(t, files{"film/a": "1111", "film/b": "2222", "film/l": treetest.Link("a")})
+	treetest.NotOnWindows(t, treetest.NeedsSymlinks)
+	p := pack(t, files{"film/a": "1111", "film/b": "2222", "film/l": treetest.Symlink("a")})
 	for want, there := range map[string]files{
-		"film/b: has other content":            {"film/a": "1111", "film/b": "22x2", "film/l": treetest.Link("a")},
+		"film/b: has other content":            {"film/a": "1111", "film/b": "22x2", "film/l": treetest.Symlink("a")},
 		"film/a: has other content":            {"film/a": "1x11"},
 		"film/a: has another size":             {"film/a": "1"},
 		"film/a: is a folder":                  {"film/a": treetest.Folder},
-		"film/a: is a link":                    {"film/a": treetest.Link("../victim"), "victim": "1111"},
-		"film/l: is a link to something":       {"film/l": treetest.Link("b")},
+		"film/a: is a link":                    {"film/a": treetest.Symlink("../victim"), "victim": "1111"},
+		"film/l: is a link to something":       {"film/l": treetest.Symlink("b")},
 		"film: is a file":                      {"film": "x"},
-		"film: is a link":                      {"film": treetest.Link("real"), "real/a": "1111"},
+		"film: is a link":                      {"film": treetest.Symlink("real"), "real/a": "1111"},
 		"files that are not in the package, s": {"film/known_hosts": "x"},
 	} {
 		out := treetest.Write(t, t.TempDir(), there)

@@ -68,14 +68,14 @@ func TestWhatFATCannotHoldIsRefusedBeforeAnyContent(t *testing.T) {
 			files{"film/take.": "1", "film/a:b.exr": "2", `film/a\b.exr`: "3", "film/day 1 /a": "4", "film/day 2 /é": "5"},
 			[]string{"take.: would be stored under another", "a:b.exr: can't be created", `a\\b.exr: can't`, "day 1 : would be", "day 2 : would be"},
 		},
-		{files{"film/a": treetest.Link("b"), "film/b": treetest.Link("c")}, []string{"film/a: links can't", "film/b: links can't"}},
+		{files{"film/a": treetest.Symlink("b"), "film/b": treetest.Symlink("c")}, []string{"film/a: links can't", "film/b: links can't"}},
 	} {
 		out := t.TempDir()
 		_, err := open(t.Context(), out, pack(t, c.content).listing, Options{}, &fat{})
 		refused(t, err, c.want...)
 		expect(t, out, nil)
 	}
-	p, out := pack(t, files{"film/A": "1", "film/a": "2", "film/l": treetest.Link("a")}), t.TempDir()
+	p, out := pack(t, files{"film/A": "1", "film/a": "2", "film/l": treetest.Symlink("a")}), t.TempDir()
 	only, err := p.listing.Select([]string{"a"})
 	must(t, err)
 	p.mustReceive(t, out, Options{Only: only}, &fat{})
@@ -205,9 +205,9 @@ func (v twoKinds) symlink(in *os.Root, target, name string, toFolder bool) error
 }
 
 func TestALinksKindComesFromTheListing(t *testing.T) {
-	treetest.NotOnWindows(t, treetest.NeedsLinks)
+	treetest.NotOnWindows(t, treetest.NeedsSymlinks)
 	content := files{"film/reel/day 1/a.dpx": "1", "film/reel.txt": "2", "film/reel-b/c": "3"}
-	links := []struct {
+	symlinks := []struct {
 		name, target string
 		toFolder     bool
 	}{
@@ -216,16 +216,16 @@ func TestALinksKindComesFromTheListing(t *testing.T) {
 		{"file", "up/a.dpx", false}, {"text", "../reel.txt", false}, {"past-a-file", "../reel.txt/..", false},
 		{"nowhere", "../reel/day 2", false}, {"loop", "loop", false}, {"outside", "../..", false}, {"absolute", "/", false},
 	}
-	for _, link := range links {
-		content["film/links/"+link.name] = treetest.Link(link.target)
+	for _, symlink := range symlinks {
+		content["film/links/"+symlink.name] = treetest.Symlink(symlink.target)
 	}
 	p, v := pack(t, content), twoKinds{toFolder: new(sync.Map)}
 	only, err := p.listing.Select([]string{"links"}) // so that the disk could not tell
 	must(t, err)
 	p.mustReceive(t, t.TempDir(), Options{Only: only}, v)
-	for _, link := range links {
-		if got, _ := v.toFolder.Load(link.name); got != link.toFolder {
-			t.Errorf("%s -> %s was made for a folder: %v", link.name, link.target, got)
+	for _, symlink := range symlinks {
+		if got, _ := v.toFolder.Load(symlink.name); got != symlink.toFolder {
+			t.Errorf("%s -> %s was made for a folder: %v", symlink.name, symlink.target, got)
 		}
 	}
 }

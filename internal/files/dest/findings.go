@@ -24,7 +24,7 @@ const (
 	otherTarget
 	isFile
 	isEmptyFolder
-	isLink
+	isSymlink
 	isSpecial
 	isFullFolder // never replaced
 )
@@ -60,7 +60,7 @@ func (f finding) describe(e *listing.Entry) string {
 		return "is a link to something other than " + printable.Text(e.Target)
 	}
 	what := map[finding]string{
-		isFile: "a file", isEmptyFolder: "a folder", isLink: "a link", isSpecial: "a special file",
+		isFile: "a file", isEmptyFolder: "a folder", isSymlink: "a link", isSpecial: "a special file",
 		isFullFolder: "a folder with things in it, which is never replaced,",
 	}[f]
 	return fmt.Sprintf("is %s where the package has a %s", what, e.Kind)
@@ -154,12 +154,12 @@ func (s *shape) judge(t *tree.Tree, i int, info fs.FileInfo) (finding, error) {
 		}
 		return isEmptyFolder, nil
 	case kind != e.Kind:
-		return map[listing.Kind]finding{0: isSpecial, listing.File: isFile, listing.Link: isLink}[kind], nil
+		return map[listing.Kind]finding{0: isSpecial, listing.File: isFile, listing.Symlink: isSymlink}[kind], nil
 	case kind == listing.File && info.Size() != e.Size:
 		return otherSize, nil
-	case kind == listing.Link:
+	case kind == listing.Symlink:
 		// On Windows a link works only with backslashes, and only if it is of its target's kind.
-		if target, err := t.StoredTarget(i); err != nil || target != filepath.FromSlash(e.Target) || isFileLink(info) && s.leadsToFolder(i) {
+		if target, err := t.StoredTarget(i); err != nil || target != filepath.FromSlash(e.Target) || isFileSymlink(info) && s.leadsToFolder(i) {
 			return otherTarget, err
 		}
 	}

@@ -60,7 +60,7 @@ func (s *stage) reviewLeaf(i int) (fresh bool, _ error) {
 	case inPlace && found == absent: // an empty file tells a rerun that this one was not moved to its place
 		return false, s.create(i)
 	case !isFile && found != alike:
-		return true, s.makeLink(i)
+		return true, s.makeSymlink(i)
 	case !isFile || inPlace:
 		return false, nil
 	default:
@@ -211,7 +211,7 @@ func (s *stage) dress(folder *os.Root, name string, e *listing.Entry) (fs.FileIn
 	return folder.Lstat(name)
 }
 
-func (s *stage) makeLink(i int) error {
+func (s *stage) makeSymlink(i int) error {
 	return s.at(i, func(folder *os.Root, name string) error {
 		if err := folder.RemoveAll(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

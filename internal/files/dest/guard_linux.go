@@ -61,8 +61,8 @@ func newSentry(a *area, s *shape) *sentry {
 
 func pathOf(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
 
-// link gives f another name, and opens that.
-func (w *sentry) link(f *os.File, name string) (*os.File, error) {
+// hardLink gives f another name, and opens that.
+func (w *sentry) hardLink(f *os.File, name string) (*os.File, error) {
 	folder := int(w.names.Fd())
 	if err := unix.Linkat(unix.AT_FDCWD, pathOf(f), folder, name, unix.AT_SYMLINK_FOLLOW); err != nil {
 		return nil, err
@@ -78,12 +78,12 @@ func (w *sentry) unlink(name string) error { return unix.Unlinkat(int(w.names.Fd
 
 func (w *sentry) start(f *os.File) (*guard, error) {
 	hiddenName, frontName := rand.Text(), rand.Text()
-	hidden, err := w.link(f, hiddenName)
+	hidden, err := w.hardLink(f, hiddenName)
 	if err != nil {
 		return nil, err
 	}
 	// An NFS server opens a file by its number, and Linux then takes the newest name in its cache. That must not be the deleted one.
-	front, linkErr := w.link(f, frontName)
+	front, linkErr := w.hardLink(f, frontName)
 	g, unlinkErr := &guard{file: hidden, front: front, frontName: frontName}, w.unlink(hiddenName)
 	w.mu.Lock()
 	// Another program that would hide in the same way must make a link, which changes an attribute.

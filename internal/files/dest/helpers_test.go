@@ -47,7 +47,7 @@ func pack(t *testing.T, content files) *parcel {
 
 func packDir(t *testing.T, dir string) *parcel {
 	t.Helper()
-	s, err := source.Scan(t.Context(), filepath.Join(dir, "film"), source.Options{Links: source.KeepLinks})
+	s, err := source.Scan(t.Context(), filepath.Join(dir, "film"), source.Options{Symlinks: source.KeepSymlinks})
 	must(t, err)
 	defer s.Close()
 	l, err := listing.Decode(s.Listing().Encode())

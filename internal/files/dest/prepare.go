@@ -30,7 +30,7 @@ func (s *stage) prepare(ctx context.Context, resumed bool) error {
 	if err != nil {
 		return err
 	}
-	if err := s.tryLinks(); err != nil {
+	if err := s.trySymlinks(); err != nil {
 		return err
 	}
 	if err := s.tryLargest(); err != nil {
@@ -141,8 +141,8 @@ func (s *shape) most(measure func(*listing.Entry) int64) (entry int, ok bool) {
 	return entry, best > 0
 }
 
-// tryLinks makes and removes one link as long as the longest.
-func (s *stage) tryLinks() error {
+// trySymlinks makes and removes one link as long as the longest.
+func (s *stage) trySymlinks() error {
 	longest, ok := s.most(func(e *listing.Entry) int64 { return int64(len(e.Target)) })
 	if !ok {
 		return nil
@@ -154,7 +154,7 @@ func (s *stage) tryLinks() error {
 	refusal := s.volume.symlink(s.area.own, s.listing.Entries[longest].Target, probe, false)
 	var problems tree.Problems
 	for i := range s.listing.Entries {
-		if s.listing.Entries[i].Kind != listing.Link || !s.only.Has(i) {
+		if s.listing.Entries[i].Kind != listing.Symlink || !s.only.Has(i) {
 			continue
 		}
 		if refusal != nil {

@@ -166,7 +166,7 @@ func (d *Dest) moveWithPrint(ctx context.Context, i int, found finding) error {
 }
 
 // A virus scanner may hold a large file for minutes. After hours of downloading, that wait is cheap.
-const heldPatience, heldPause = 10 * time.Minute, 250 * time.Millisecond
+const heldTimeout, heldPause = 10 * time.Minute, 250 * time.Millisecond
 
 // moveOnceFree waits for other programs, since Windows moves no file that is open, nor a folder above one.
 func (d *Dest) moveOnceFree(ctx context.Context, i int, found finding) error {
@@ -176,7 +176,7 @@ func (d *Dest) moveOnceFree(ctx context.Context, i int, found finding) error {
 		defer d.wait("")
 	}
 	for ; d.volume.mayBeHeld(err); err = d.move(i, found) {
-		if time.Since(began) > heldPatience {
+		if time.Since(began) > heldTimeout {
 			return fault.WithHint(tree.Failure("create", path, err),
 				"close any program that has these files open, check that you may change that folder, and run the same command again")
 		}

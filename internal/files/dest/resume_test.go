@@ -16,14 +16,14 @@ import (
 )
 
 var sample = files{
-	"film/a": "aaaaaa", "film/b": "", "film/l": treetest.Link("a"), "film/r/é": "ccccc", "film/r/zeros": "\x00\x00\x00\x00\x00", "film/s/d": "dd",
+	"film/a": "aaaaaa", "film/b": "", "film/l": treetest.Symlink("a"), "film/r/é": "ccccc", "film/r/zeros": "\x00\x00\x00\x00\x00", "film/s/d": "dd",
 }
 
 // scenes are a package and what its destination holds at the start.
 var scenes = map[string]struct{ content, there files }{
 	"file":    {files{"film": "0123456789"}, nil},
 	"folder":  {sample, nil},
-	"merge":   {sample, files{"film/a": "AAAAAA", "film/b": treetest.Folder, "film/r": treetest.Link("s"), "film/s/mine": "m"}},
+	"merge":   {sample, files{"film/a": "AAAAAA", "film/b": treetest.Folder, "film/r": treetest.Symlink("s"), "film/s/mine": "m"}},
 	"replace": {files{"film/a": "aaaa", "film/b": "bbbb"}, files{"film/a": "aaaa", "film/b": "BBBB"}},
 }
 

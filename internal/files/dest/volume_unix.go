@@ -32,8 +32,8 @@ func (disk) symlink(folder *os.Root, target, name string, _ bool) error {
 	return folder.Symlink(target, name)
 }
 
-// isFileLink is false here, where any link may lead to a folder.
-func isFileLink(fs.FileInfo) bool { return false }
+// isFileSymlink is false here, where any link may lead to a folder.
+func isFileSymlink(fs.FileInfo) bool { return false }
 
 func (disk) mayBeHeld(error) bool { return false }
 

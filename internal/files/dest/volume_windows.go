@@ -38,8 +38,8 @@ func (disk) symlink(folder *os.Root, target, name string, toFolder bool) error {
 	return windows.CreateSymbolicLink(from, to, windows.SYMBOLIC_LINK_FLAG_DIRECTORY|allowUnprivileged)
 }
 
-// isFileLink reports whether a link is of the kind that can't lead to a folder.
-func isFileLink(info fs.FileInfo) bool {
+// isFileSymlink reports whether a link is of the kind that can't lead to a folder.
+func isFileSymlink(info fs.FileInfo) bool {
 	data, _ := info.Sys().(*syscall.Win32FileAttributeData)
 	return data.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY == 0
 }

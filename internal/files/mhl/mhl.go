@@ -80,13 +80,13 @@ func (l List) ignored() (patterns []string) {
 
 var globEscapes = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, " ", "[ ]")
 
-// links returns a pattern for each symbolic link, which a checker would take for a new file. The ASC's tool matches absolute
+// symlinks returns a pattern for each symbolic link, which a checker would take for a new file. The ASC's tool matches absolute
 // paths, so a pattern begins at the package's name. There are none if that name recurs, since they could then hide a file.
-func (l List) links() (patterns []string) {
+func (l List) symlinks() (patterns []string) {
 	for i, entry := range l.Listing.Entries {
 		if i > 0 && entry.Kind != listing.File && entry.Name == l.Listing.Name {
 			return nil
-		} else if entry.Kind != listing.Link {
+		} else if entry.Kind != listing.Symlink {
 			continue
 		}
 		if path := l.Listing.Name + "/" + l.path(i); fitsXML(path) {
@@ -152,7 +152,7 @@ func (l List) write(to io.Writer, sums Hashes, now time.Time) error {
 	host, _ := os.Hostname() // the field may be empty
 	err := errors.Join(
 		encoder.Encode(creator{Date: date(now), Host: host, Tool: tool{l.Version, "baton"}, Comment: l.Comment}),
-		encoder.Encode(process{Process: "transfer", Ignore: append(l.ignored(), l.links()...)}))
+		encoder.Encode(process{Process: "transfer", Ignore: append(l.ignored(), l.symlinks()...)}))
 	hashes, started := xml.StartElement{Name: xml.Name{Local: "hashes"}}, false
 	for i, entry := range l.Listing.Entries {
 		if err != nil || !l.has(i) {

@@ -45,14 +45,14 @@ func TestAHashListHasItsCheckerIgnoreNothingThatWasSent(t *testing.T) {
 
 func TestAHashListHasItsCheckerIgnoreLinksUnlessThatCouldHideAFile(t *testing.T) {
 	linked := List{Listing: &listing.Listing{Name: "film", Entries: []listing.Entry{
-		{Kind: listing.Folder}, {Kind: listing.Folder, Name: "take [1]"}, {Kind: listing.Link, Name: "last*", Parent: 1, Target: "a"},
+		{Kind: listing.Folder}, {Kind: listing.Folder, Name: "take [1]"}, {Kind: listing.Symlink, Name: "last*", Parent: 1, Target: "a"},
 	}}}
 	dir := t.TempDir()
 	treetest.Must(t, linked.Store(filepath.Join(dir, "list.mhl"), make(Hashes, 3)))
 	if text := treetest.Read(t, dir)["list.mhl"]; !strings.Contains(text, `<pattern>**/film/take[ ]\[1]/last\*</pattern>`) {
 		t.Error(text)
 	}
-	if linked.Listing.Entries[1].Name = "film"; linked.links() != nil {
-		t.Error(linked.links())
+	if linked.Listing.Entries[1].Name = "film"; linked.symlinks() != nil {
+		t.Error(linked.symlinks())
 	}
 }

@@ -69,12 +69,12 @@ func ignoresCase(path string) bool {
 
 // checkExclusions refuses a pattern that does not leave out what the user may have meant. It needs the texts of those
 // that have matched, and the real paths of the links that the walk has met.
-func (s *Source) checkExclusions(matched map[string]bool, links []string, warn func(string)) error {
+func (s *Source) checkExclusions(matched map[string]bool, symlinks []string, warn func(string)) error {
 	w := s.walker
 	for _, e := range w.exclude {
 		hasSlash := strings.Contains(e.text, "/")
 		if hasSlash {
-			if err := s.checkOtherReadings(e, links); err != nil {
+			if err := s.checkOtherReadings(e, symlinks); err != nil {
 				return err
 			}
 		}

@@ -40,8 +40,8 @@ func outcome(t *testing.T, path string, opts source.Options) string {
 
 func TestAPatternIsReadFromThePackagesTopOrRefused(t *testing.T) {
 	dir := film(t, treetest.Files{
-		"Prive\u0301/fees": "p", "a.tmp": "t", "latest": treetest.Link("now"), "now": treetest.Link("v3"), "reel/b.tmp": "u", "reel/cut": "c", "v3/dcp.key": "k",
-		"../mix.wav": "m", "../alias": treetest.Link("film/v3"),
+		"Prive\u0301/fees": "p", "a.tmp": "t", "latest": treetest.Symlink("now"), "now": treetest.Symlink("v3"), "reel/b.tmp": "u", "reel/cut": "c", "v3/dcp.key": "k",
+		"../mix.wav": "m", "../alias": treetest.Symlink("film/v3"),
 	})
 	named := []string{"film/a.tmp", "film/reel/cut", "film/v3", "mix.wav"}
 	for _, c := range []struct {
@@ -100,8 +100,8 @@ func TestAPatternIsReadFromThePackagesTopOrRefused(t *testing.T) {
 }
 
 func TestAFollowedLinkDoesNotBringBackAnExcludedFile(t *testing.T) {
-	dir := film(t, treetest.Files{"cut": "c", "media": treetest.Link("../raid"), "selects/one": treetest.Link("../../raid/take"), "../raid/take": "x"})
-	opts := source.Options{Links: source.FollowLinks, Exclude: []string{"media/take"}}
+	dir := film(t, treetest.Files{"cut": "c", "media": treetest.Symlink("../raid"), "selects/one": treetest.Symlink("../../raid/take"), "../raid/take": "x"})
+	opts := source.Options{Symlinks: source.FollowSymlinks, Exclude: []string{"media/take"}}
 	if got := outcome(t, dir, opts); !strings.Contains(got, `write "film/selects/one"`) {
 		t.Error(got)
 	}
@@ -112,7 +112,7 @@ func TestAFollowedLinkDoesNotBringBackAnExcludedFile(t *testing.T) {
 }
 
 func TestAnExcludedFolderIsNeverOpened(t *testing.T) {
-	dir := film(t, treetest.Files{"cut": "c", "reel/c/a.tmp": "x", "mounts/nas/c/a.tmp": "x", "stock": treetest.Link("mounts/nas/c")})
+	dir := film(t, treetest.Files{"cut": "c", "reel/c/a.tmp": "x", "mounts/nas/c/a.tmp": "x", "stock": treetest.Symlink("mounts/nas/c")})
 	t.Chdir(dir)
 	events, err := unix.InotifyInit1(unix.IN_NONBLOCK)
 	must(t, err)
@@ -120,8 +120,8 @@ func TestAnExcludedFolderIsNeverOpened(t *testing.T) {
 	_, err = unix.InotifyAddWatch(events, "mounts/nas", unix.IN_ALL_EVENTS)
 	must(t, err)
 	for _, folder := range []string{"nas", "mounts/nas", "film/mounts/nas/", "./mounts"} {
-		for _, links := range []source.Links{source.RefuseLinks, source.FollowLinks} {
-			if got := outcome(t, dir, source.Options{Links: links, Exclude: []string{folder, "**/c/*.tmp", "*/*/*.tmp"}}); got != "c" {
+		for _, symlinks := range []source.SymlinkPolicy{source.RefuseSymlinks, source.FollowSymlinks} {
+			if got := outcome(t, dir, source.Options{Symlinks: symlinks, Exclude: []string{folder, "**/c/*.tmp", "*/*/*.tmp"}}); got != "c" {
 				t.Errorf("without %s it gives %s", folder, got)
 			}
 		}
@@ -155,7 +155,7 @@ func (s *watchedShare) refuse() syscall.Errno {
 }
 
 func TestAShareThatIsNotSentIsAskedNothing(t *testing.T) {
-	dir := film(t, treetest.Files{"cut": "c", "a.tmp": "x", "reel/c/a.tmp": "x", "mounts/nas": treetest.Folder, "../nas": treetest.Folder, "stock": treetest.Link("../nas/c")})
+	dir := film(t, treetest.Files{"cut": "c", "a.tmp": "x", "reel/c/a.tmp": "x", "mounts/nas": treetest.Folder, "../nas": treetest.Folder, "stock": treetest.Symlink("../nas/c")})
 	t.Chdir(filepath.Dir(dir))
 	shares := map[string]*watchedShare{"film/mounts/nas": {}, "nas": {}}
 	for path, share := range shares {
@@ -168,8 +168,8 @@ func TestAShareThatIsNotSentIsAskedNothing(t *testing.T) {
 		share.asked.Store(0)
 	}
 	for _, folder := range []string{"nas", "mounts", "mounts/nas", "film/mounts/nas/", "**/mounts/n*"} {
-		for links, link := range map[source.Links]string{source.KeepLinks: "*.tmp", source.FollowLinks: "stock"} {
-			s, err := source.Scan(t.Context(), "film", source.Options{Links: links, Exclude: []string{folder, link, "./*.tmp", "**/c/*.tmp", "**/*/*.tmp"}})
+		for symlinks, symlink := range map[source.SymlinkPolicy]string{source.KeepSymlinks: "*.tmp", source.FollowSymlinks: "stock"} {
+			s, err := source.Scan(t.Context(), "film", source.Options{Symlinks: symlinks, Exclude: []string{folder, symlink, "./*.tmp", "**/c/*.tmp", "**/*/*.tmp"}})
 			must(t, err)
 			if same, err := s.Unchanged(t.Context()); !same {
 				t.Errorf("without %s it has changed: %v", folder, err)

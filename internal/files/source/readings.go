@@ -27,11 +27,11 @@ type reading struct{ exact, anyCase listing.Pattern }
 
 // A way leads from one full path to the real path of what is there.
 type way struct {
-	from, to string
-	isLink   bool // and the walk has not gone through it
+	from, to  string
+	isSymlink bool // and the walk has not gone through it
 }
 
-func (s *Source) checkOtherReadings(e exclusion, links []string) error {
+func (s *Source) checkOtherReadings(e exclusion, symlinks []string) error {
 	w, all := s.walker, readings{}
 	top := cmp.Or(w.top, filepath.Join(outside, w.name))
 	all.add(top, e.inner)
@@ -44,10 +44,10 @@ func (s *Source) checkOtherReadings(e exclusion, links []string) error {
 		all.add(here, asPath)
 		if resolved, err := disk.RealPath(here); err == nil {
 			all.add(resolved, asPath)
-			links = append(w.linksFrom(resolved), links...)
+			symlinks = append(w.symlinksFrom(resolved), symlinks...)
 		}
 	}
-	all.spread(s.ways(links))
+	all.spread(s.ways(symlinks))
 	for i := range s.listing.Entries {
 		if i == 0 && w.gathered() {
 			continue
@@ -95,7 +95,7 @@ func (s *Source) pathsTo(i int) []string {
 }
 
 // ways returns those to the parts, and through the links.
-func (s *Source) ways(links []string) (ways []way) {
+func (s *Source) ways(symlinks []string) (ways []way) {
 	for i, e := range s.listing.Entries {
 		if s.tree.Grafted(i) != "" && e.Kind == listing.Folder {
 			paths := s.pathsTo(i)
@@ -108,24 +108,24 @@ func (s *Source) ways(links []string) (ways []way) {
 		ways = append(ways, way{from: filepath.Join(outside, w.name), to: w.top})
 	}
 	targets := map[string]string{}
-	for _, link := range links {
-		if target, err := os.Readlink(link); err == nil && filepath.IsAbs(target) {
-			targets[link] = filepath.Clean(target)
+	for _, symlink := range symlinks {
+		if target, err := os.Readlink(symlink); err == nil && filepath.IsAbs(target) {
+			targets[symlink] = filepath.Clean(target)
 		} else if err == nil {
-			targets[link] = filepath.Join(filepath.Dir(link), target)
+			targets[symlink] = filepath.Join(filepath.Dir(symlink), target)
 		}
 	}
-	for link, target := range targets {
-		ways = append(ways, way{link, resolve(target, targets), true})
+	for symlink, target := range targets {
+		ways = append(ways, way{symlink, resolve(target, targets), true})
 	}
 	return ways
 }
 
 // resolve replaces the known links on a path by their targets. It does not touch the path, which may lie on a share that does not answer.
 func resolve(path string, targets map[string]string) string {
-	const maxLinks = 40
-	for folder, n := path, 0; n < maxLinks && folder != filepath.Dir(folder); {
-		if target, isLink := targets[folder]; isLink {
+	const maxSymlinks = 40
+	for folder, n := path, 0; n < maxSymlinks && folder != filepath.Dir(folder); {
+		if target, isSymlink := targets[folder]; isSymlink {
 			path = target + path[len(folder):]
 			folder, n = path, n+1
 		} else {
@@ -135,8 +135,8 @@ func resolve(path string, targets map[string]string) string {
 	return path
 }
 
-// linksFrom returns the links in a real folder, and in those that lie between it and a part.
-func (w walker) linksFrom(start string) (links []string) {
+// symlinksFrom returns the links in a real folder, and in those that lie between it and a part.
+func (w walker) symlinksFrom(start string) (symlinks []string) {
 	folders := map[string]bool{start: true}
 	for _, p := range w.parts {
 		for _, path := range []string{p.given, p.path} {
@@ -149,11 +149,11 @@ func (w walker) linksFrom(start string) (links []string) {
 		entries, _ := os.ReadDir(folder) // no wildcard leads through a folder that can't be read
 		for _, e := range entries {
 			if e.Type() == os.ModeSymlink {
-				links = append(links, filepath.Join(folder, e.Name()))
+				symlinks = append(symlinks, filepath.Join(folder, e.Name()))
 			}
 		}
 	}
-	return links
+	return symlinks
 }
 
 // add reports whether p is new in the folder.
@@ -171,7 +171,7 @@ func (all readings) spread(ways []way) {
 		grown = false
 		for _, w := range ways {
 			for rest, r := range all.above(w.from) {
-				for _, p := range r.exact.Below(rest, w.isLink) {
+				for _, p := range r.exact.Below(rest, w.isSymlink) {
 					grown = all.add(w.to, p) || grown
 				}
 			}

@@ -20,7 +20,7 @@ type Options struct {
 	Parts       []string // if any, they go as one folder, and the path is its name
 	Title, Note string
 	Exclude     []string // see [listing.Pattern]
-	Links       Links
+	Symlinks    SymlinkPolicy
 	// Earlier is the listing of the delivery that this scan is for, if that has been begun. Junk that it has is taken, since
 	// earlier releases skipped less, and a file that is in the package always counts.
 	Earlier *listing.Listing
@@ -66,8 +66,8 @@ func Scan(ctx context.Context, path string, opts Options) (_ *Source, err error)
 	if err := problems.Err(heading); err != nil {
 		return nil, fault.WithHint(err, "fix these, or leave them out with --exclude")
 	}
-	if opts.Links == RefuseLinks {
-		if err := s.refuseLinks(); err != nil {
+	if opts.Symlinks == RefuseSymlinks {
+		if err := s.refuseSymlinks(); err != nil {
 			return nil, err
 		}
 	}
@@ -111,7 +111,7 @@ func newWalker(path string, opts Options) (w walker, err error) {
 	if w.advance = opts.Advance; w.advance == nil {
 		w.advance = func() {}
 	}
-	if w.links, w.earlier = opts.Links, opts.Earlier; opts.Home != "" {
+	if w.symlinks, w.earlier = opts.Symlinks, opts.Earlier; opts.Home != "" {
 		if w.home, err = os.Stat(opts.Home); err != nil {
 			return w, fault.Local.Wrap(err)
 		}
@@ -140,7 +140,7 @@ func findParts(path string, parts []string) (w walker, err error) {
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
 	var skipped skipTally
-	var links []string
+	var symlinks []string
 	matched := map[string]bool{}
 	v := visitor{
 		entry: func(e listing.Entry, followed string) error {
@@ -158,8 +158,8 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 			problems.AddError(path, err)
 			return nil
 		},
-		skip: skipped.add,
-		link: func(path string) { links = append(links, path) },
+		skip:    skipped.add,
+		symlink: func(path string) { symlinks = append(symlinks, path) },
 		exclude: func(by exclusions) {
 			for _, e := range by {
 				matched[e.text] = true
@@ -172,7 +172,7 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		}
 	}
 	if !opts.Rescan {
-		if err := s.checkExclusions(matched, links, opts.Warn); err != nil {
+		if err := s.checkExclusions(matched, symlinks, opts.Warn); err != nil {
 			return err
 		}
 	}
@@ -189,7 +189,7 @@ func (s *Source) examine(i int) (err error) {
 	e := &s.listing.Entries[i]
 	var info fs.FileInfo
 	switch e.Kind {
-	case listing.Link:
+	case listing.Symlink:
 		e.Target, err = s.tree.Readlink(i)
 		return err
 	case listing.Folder:

@@ -47,7 +47,7 @@ func TestTimesTellNothingWhileAFileHasAWriter(t *testing.T) {
 	must(t, err)
 	during, _ := scan(t, path)
 	must(t, file.Close())
-	if after, _ := scan(t, path); during.TimesTell() || after.TimesTell() && after.Stamp() == during.Stamp() {
+	if after, _ := scan(t, path); during.TimesTell() || after.TimesTell() && after.Fingerprint() == during.Fingerprint() {
 		t.Error("a scan beside a writer is trusted")
 	}
 }

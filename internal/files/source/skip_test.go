@@ -19,13 +19,13 @@ func TestWhatIsNeverSentStaysOutHoweverItIsReached(t *testing.T) {
 	const partial = ".baton-0123456789abcdef.partial"
 	dir := film(t, treetest.Files{
 		"a": "1", "Thumbs.db": "x", "$RECYCLE.BIN/old": "x", partial + "/plain": "x", "cut [2]/fees [net].xls": "x", "cut [2]/b.xls": "x",
-		"settings": treetest.Link("../config"), "key": treetest.Link("../config/baton/key"), "fee": treetest.Link("../config/fees/may"),
+		"settings": treetest.Symlink("../config"), "key": treetest.Symlink("../config/baton/key"), "fee": treetest.Symlink("../config/fees/may"),
 		"../config/baton/key": "x", "../config/look": "2", "../config/fees/may": "x",
 	})
 	at := func(name string) string { return filepath.Join(dir, name) }
 	must(t, os.Symlink("config", at("../alias")))
 	options := source.Options{
-		Links: source.FollowLinks, Home: at("../alias/baton"),
+		Symlinks: source.FollowSymlinks, Home: at("../alias/baton"),
 		Exclude: []string{"fees [net].xls", "**/cut [2]/b.*", "fee", "fees", "*.tmp"},
 	}
 	named := []string{at("a"), at("Thumbs.db"), at("$RECYCLE.BIN"), at(partial), at("cut [2]"), at("key"), at("settings"), at("../config/baton")}
@@ -95,8 +95,8 @@ func TestAResourceForkIsSentLikeAnyFile(t *testing.T) {
 	if same, _ := s.Unchanged(t.Context()); same {
 		t.Error("a new fork is no change")
 	}
-	for _, links := range []source.Links{source.RefuseLinks, source.FollowLinks} {
-		if got := outcome(t, "fonts", source.Options{Links: links, Parts: []string{dir + "/._font", dir + "/font"}}); got != fork {
+	for _, symlinks := range []source.SymlinkPolicy{source.RefuseSymlinks, source.FollowSymlinks} {
+		if got := outcome(t, "fonts", source.Options{Symlinks: symlinks, Parts: []string{dir + "/._font", dir + "/font"}}); got != fork {
 			t.Errorf("named among several paths, it gives %.200q", got)
 		}
 	}

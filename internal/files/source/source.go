@@ -52,13 +52,13 @@ func (s *Source) sameFile(i int, info fs.FileInfo) bool {
 	return info.Mode().IsRegular() && info.Size() == e.Size && modTime(info) == e.ModTime
 }
 
-// Stamp hashes each file's size, modification time, change time and inode as
+// Fingerprint hashes each file's size, modification time, change time and inode as
 // they were during the scan, and the [mounting] of their drives. It is zero unless [Source.TimesTell].
-func (s *Source) Stamp() digest.Hash {
+func (s *Source) Fingerprint() digest.Hash {
 	if !s.TimesTell() {
 		return digest.Hash{}
 	}
-	stamp := s.mounting
+	sum := s.mounting
 	const chunkBytes = 64 << 10
 	chunk := make([]byte, 0, chunkBytes)
 	for i, m := range s.fingerprints {
@@ -67,10 +67,10 @@ func (s *Source) Stamp() digest.Hash {
 			chunk = binary.BigEndian.AppendUint64(chunk, n)
 		}
 		if len(chunk) == chunkBytes || i == len(s.fingerprints)-1 {
-			stamp, chunk = digest.Sum("source stamp", stamp[:], chunk), chunk[:0]
+			sum, chunk = digest.Sum("source stamp", sum[:], chunk), chunk[:0]
 		}
 	}
-	return stamp
+	return sum
 }
 
 // Unchanged looks at every entry again and reports whether none was added,
@@ -130,7 +130,7 @@ func (s *Source) compareEntry(i int) error {
 		} else if err == nil && s.evidence[i] == byGuard && !s.guards.holds(s.tree, i, info) {
 			return errChanged
 		}
-	case listing.Link:
+	case listing.Symlink:
 		var target string
 		if target, err = s.tree.Readlink(i); err == nil && target != e.Target {
 			return errChanged

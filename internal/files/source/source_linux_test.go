@@ -15,8 +15,8 @@ import (
 
 func TestLinksAreNotFollowedAndFIFOsNotOpened(t *testing.T) {
 	dir := film(t, treetest.Files{
-		"../marker": "secret", "a": "x", "out": treetest.Link("../marker"),
-		"dangling": treetest.Link("nowhere"), "self": treetest.Link("self"), "here": treetest.Link("."),
+		"../marker": "secret", "a": "x", "out": treetest.Symlink("../marker"),
+		"dangling": treetest.Symlink("nowhere"), "self": treetest.Symlink("self"), "here": treetest.Symlink("."),
 	})
 	must(t, syscall.Mkfifo(filepath.Join(dir, "pipe"), 0o600))
 	for _, path := range []string{dir, filepath.Join(dir, "pipe")} {
@@ -93,7 +93,7 @@ func TestChangesAreNoticed(t *testing.T) {
 			rewrite(p, "frAme")
 		}, false},
 	} {
-		dir := film(t, treetest.Files{"reel/a": "", "reel/al": treetest.Link("a")})
+		dir := film(t, treetest.Files{"reel/a": "", "reel/al": treetest.Symlink("a")})
 		path := filepath.Join(dir, "reel/a")
 		rewrite(path, "frame")
 		s, _ := scan(t, dir)
@@ -107,7 +107,7 @@ func TestChangesAreNoticed(t *testing.T) {
 		}
 		if name == "replace" || name == "time put back" {
 			again, _ := scan(t, dir)
-			if now, err := contents(s); again.Stamp() == s.Stamp() || now == "frame" || err != nil {
+			if now, err := contents(s); again.Fingerprint() == s.Fingerprint() || now == "frame" || err != nil {
 				t.Errorf("%s: the stamp is the same, or a new read gives %q, %v", name, now, err)
 			}
 		}

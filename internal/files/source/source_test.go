@@ -24,7 +24,7 @@ func film(t *testing.T, files treetest.Files) string {
 
 func scan(t *testing.T, path string, exclude ...string) (s *source.Source, warnings string) {
 	t.Helper()
-	s, err := source.Scan(t.Context(), path, source.Options{Exclude: exclude, Links: source.KeepLinks, Warn: func(w string) { warnings += w + "\n" }})
+	s, err := source.Scan(t.Context(), path, source.Options{Exclude: exclude, Symlinks: source.KeepSymlinks, Warn: func(w string) { warnings += w + "\n" }})
 	must(t, err)
 	t.Cleanup(func() { must(t, s.Close()) })
 	return s, warnings
@@ -56,8 +56,8 @@ func TestEveryRangeReadsRight(t *testing.T) {
 }
 
 func TestTheNameIsTheLastElementGiven(t *testing.T) {
-	treetest.NotOnWindows(t, treetest.NeedsLinks)
-	dir := film(t, treetest.Files{"reel/a": "x", "latest": treetest.Link("reel")})
+	treetest.NotOnWindows(t, treetest.NeedsSymlinks)
+	dir := film(t, treetest.Files{"reel/a": "x", "latest": treetest.Symlink("reel")})
 	t.Chdir(filepath.Join(dir, "reel"))
 	for path, want := range map[string]string{".": "reel", "..": "film", "a": "a", "../reel/": "reel", "../latest": "latest"} {
 		s, _ := scan(t, path)
@@ -86,7 +86,7 @@ func TestSkippedFilesAreNoChange(t *testing.T) {
 		t.Errorf("Unchanged is false, %v", err)
 	}
 	again, _ := scan(t, dir, "cache")
-	if got, _ := contents(s); got != "xy" || !bytes.Equal(s.Listing().Encode(), again.Listing().Encode()) || s.Stamp() != again.Stamp() {
+	if got, _ := contents(s); got != "xy" || !bytes.Equal(s.Listing().Encode(), again.Listing().Encode()) || s.Fingerprint() != again.Fingerprint() {
 		t.Errorf("the contents are %q, or a second scan differs", got)
 	}
 }

@@ -25,7 +25,7 @@ type walker struct {
 	top, name string // top is "" if the parts are gathered
 	parts     []part
 	exclude   exclusions
-	links     Links
+	symlinks  SymlinkPolicy
 	earlier   *listing.Listing // see [Options.Earlier]
 	home      fs.FileInfo      // or nil
 	advance   func()
@@ -39,7 +39,7 @@ type visitor struct {
 	skip    func(path string, why reason)
 	// exclude gets the patterns that match an entry, and link each symbolic link, also if that is left out.
 	exclude func(by exclusions)
-	link    func(path string)
+	symlink func(path string)
 }
 
 // A spot is a folder that a walk has come to.
@@ -109,8 +109,8 @@ func (k *walk) descend(ctx context.Context, in spot) error {
 // visit does not touch an entry that is excluded, since that may be a share which does not answer.
 func (k *walk) visit(ctx context.Context, in spot, parent int32, name string, mode fs.FileMode) error {
 	path, inner := filepath.Join(in.folder, name), in.innerPath(name)
-	if mode == fs.ModeSymlink && k.link != nil {
-		k.link(path)
+	if mode == fs.ModeSymlink && k.symlink != nil {
+		k.symlink(path)
 	}
 	if k.excludes(inner, path) {
 		return nil
@@ -169,7 +169,7 @@ func (k *walk) skipped(inner, path string, why reason) bool {
 // resolve is [spot.follow] for any entry, and also returns why that is never sent.
 func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string, _ fs.FileMode, why reason, err error) {
 	why = w.skips(filepath.Join(in.folder, name), mode)
-	if mode == fs.ModeSymlink && w.links == FollowLinks && (why == "" || why == isJunk && w.hadEarlier(in.innerPath(name))) {
+	if mode == fs.ModeSymlink && w.symlinks == FollowSymlinks && (why == "" || why == isJunk && w.hadEarlier(in.innerPath(name))) {
 		if followed, mode, err = in.follow(name); followed != "" {
 			why = cmp.Or(w.skipsTarget(followed, mode), why)
 		}

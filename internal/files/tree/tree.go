@@ -301,7 +301,7 @@ func KindOf(mode fs.FileMode) listing.Kind {
 	case fs.ModeDir:
 		return listing.Folder
 	case fs.ModeSymlink:
-		return listing.Link
+		return listing.Symlink
 	}
 	return 0
 }

@@ -20,7 +20,7 @@ const (
 // A Window keeps a user's audits to as many at a time as the link carries, so that none is late for the
 // others' sake. It grows while answers are quick or the link is idle. It is safe for concurrent use.
 type Window struct {
-	link meter
+	line meter
 	free chan struct{}
 
 	mu    sync.Mutex
@@ -32,11 +32,11 @@ type Window struct {
 type meter interface{ Received() int64 }
 
 // NewWindow returns one for the calls over link.
-func NewWindow(link meter) *Window { return NewWindowOf(link, transport.MaxFlows()) }
+func NewWindow(line meter) *Window { return NewWindowOf(line, transport.MaxFlows()) }
 
 // NewWindowOf is [NewWindow] for at most so many calls at a time.
-func NewWindowOf(link meter, most int) *Window {
-	w := &Window{link: link, free: make(chan struct{}, most)}
+func NewWindowOf(line meter, most int) *Window {
+	w := &Window{line: line, free: make(chan struct{}, most)}
 	w.grow(leastWindow)
 	return w
 }
@@ -53,7 +53,7 @@ func (w *Window) Age() time.Duration {
 
 // Do waits for a place, and makes calls in turn that may each stand still for patience. Each reports whether it
 // got an answer, and Do whether all did. They are timed apart, or their round trips would add up to look like a full link.
-func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, asks ...func(context.Context) bool) bool {
+func (w *Window) Do(ctx context.Context, timeout, roundTrip time.Duration, asks ...func(context.Context) bool) bool {
 	w.Age()
 	select {
 	case <-w.free:
@@ -63,9 +63,9 @@ func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, asks
 	var slowest time.Duration
 	for _, ask := range asks {
 		began := time.Now()
-		answered, crowded := w.try(ctx, patience, roundTrip, ask)
+		answered, crowded := w.try(ctx, timeout, roundTrip, ask)
 		if !answered && crowded && ctx.Err() == nil { // its packets may have been lost among the others'
-			answered, _ = w.try(ctx, patience, roundTrip, ask)
+			answered, _ = w.try(ctx, timeout, roundTrip, ask)
 		}
 		if !answered {
 			w.free <- struct{}{}
@@ -73,7 +73,7 @@ func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, asks
 		}
 		slowest = max(slowest, time.Since(began))
 	}
-	if slowest < patience/2 {
+	if slowest < timeout/2 {
 		w.grow(1)
 	} else if w.shrink() {
 		return true
@@ -83,20 +83,20 @@ func (w *Window) Do(ctx context.Context, patience, roundTrip time.Duration, asks
 }
 
 // try also reports whether the link was still busy in the second half of the patience.
-func (w *Window) try(ctx context.Context, patience, roundTrip time.Duration, ask func(context.Context) bool) (answered, crowded bool) {
-	ctx, cancel := transport.WhileMoving(ctx, patience)
+func (w *Window) try(ctx context.Context, timeout, roundTrip time.Duration, ask func(context.Context) bool) (answered, crowded bool) {
+	ctx, cancel := transport.WhileMoving(ctx, timeout)
 	defer cancel()
-	received := w.link.Received()
+	received := w.line.Received()
 	idle := time.AfterFunc(idleTime+3*roundTrip, func() {
-		if w.link.Received()-received < idleBytes {
+		if w.line.Received()-received < idleBytes {
 			w.grow(3)
 		}
 	})
 	defer idle.Stop()
 	halfway := make(chan int64, 1)
-	half := time.AfterFunc(patience/2, func() { halfway <- w.link.Received() })
+	half := time.AfterFunc(timeout/2, func() { halfway <- w.line.Received() })
 	answered = ask(ctx)
-	return answered, !half.Stop() && w.link.Received()-<-halfway > busyBytes
+	return answered, !half.Stop() && w.line.Received()-<-halfway > busyBytes
 }
 
 func (w *Window) grow(places int) {

@@ -52,14 +52,14 @@ func requestFrom(ip string) wire.PunchRequest {
 	return wire.PunchRequest{Ticket: goodTicket, IP: netip.MustParseAddr(ip).As16(), Steady: true}
 }
 
-// ring gets a permit and uses it so many times. It returns how many punches came of that.
-func (r *dryRelay) ring(t *testing.T, request wire.PunchRequest, middle string, times int) int {
+// callback gets a permit and uses it so many times. It returns how many punches came of that.
+func (r *dryRelay) callback(t *testing.T, request wire.PunchRequest, middle string, times int) int {
 	before := len(r.holes)
 	given, _ := r.Serve(t.Context(), identity.ID{}, request)
-	ring := wire.Ring{Caller: identity.ID(given.Permit)}
+	callback := wire.Ring{Caller: identity.ID(given.Permit)}
 	for range times {
-		if grant, ok := r.Granted(ring); ok {
-			_ = r.Answer(t.Context(), middle, ring, grant)
+		if grant, ok := r.Granted(callback); ok {
+			_ = r.Answer(t.Context(), middle, callback, grant)
 		}
 	}
 	return len(r.holes) - before
@@ -67,18 +67,18 @@ func (r *dryRelay) ring(t *testing.T, request wire.PunchRequest, middle string, 
 
 func TestARelayPunchesOnlyForATicketAndTowardAPublicAddress(t *testing.T) {
 	r, good := newDryRelay(), requestFrom("11.0.0.2")
-	if r.ring(t, good, "middle", 1) != 1 || r.holes[0] != (transport.Hole{Middle: "middle", IP: netip.MustParseAddr("11.0.0.2")}) {
+	if r.callback(t, good, "middle", 1) != 1 || r.holes[0] != (transport.Hole{Middle: "middle", IP: netip.MustParseAddr("11.0.0.2")}) {
 		t.Fatalf("a good request brings the punches %v", r.holes)
 	}
-	if r.ring(t, wire.PunchRequest{IP: good.IP, Steady: true}, "middle", 1) != 0 {
+	if r.callback(t, wire.PunchRequest{IP: good.IP, Steady: true}, "middle", 1) != 0 {
 		t.Error("it punches without a ticket")
 	}
 	for _, ip := range []string{"127.0.0.1", "192.168.1.1", "::ffff:10.0.0.1", "100.64.0.1", "169.254.0.1", "224.0.0.1", "0.0.0.0", "::", "fd00::1"} {
-		if r.ring(t, requestFrom(ip), "middle", 1) != 0 {
+		if r.callback(t, requestFrom(ip), "middle", 1) != 0 {
 			t.Errorf("a relay of a public network punches toward %s", ip)
 		}
 	}
-	if r.config.Network.Private = true; r.ring(t, requestFrom("192.168.1.1"), "middle", 1) != 1 {
+	if r.config.Network.Private = true; r.callback(t, requestFrom("192.168.1.1"), "middle", 1) != 1 {
 		t.Error("a relay of a private network does not punch toward a private address")
 	}
 }
@@ -86,12 +86,12 @@ func TestARelayPunchesOnlyForATicketAndTowardAPublicAddress(t *testing.T) {
 func TestAPermitEndsWithTheRightToFetch(t *testing.T) {
 	r := newDryRelay()
 	given, _ := r.Serve(t.Context(), identity.ID{}, requestFrom("11.0.0.2"))
-	ring := wire.Ring{Caller: identity.ID(given.Permit)}
-	grant, granted := r.Granted(ring)
+	callback := wire.Ring{Caller: identity.ID(given.Permit)}
+	grant, granted := r.Granted(callback)
 	r.config.Admit = func(context.Context, identity.ID, wire.PunchRequest) (share.Account, error) {
 		return share.Account{}, wire.Forbidden.Refuse("revoked")
 	}
-	if err := r.Answer(t.Context(), "middle", ring, grant); !granted || !wire.Forbidden.Has(err) || len(r.holes) > 0 {
+	if err := r.Answer(t.Context(), "middle", callback, grant); !granted || !wire.Forbidden.Has(err) || len(r.holes) > 0 {
 		t.Errorf("after a revocation it punches %v: %v", r.holes, err)
 	}
 }
@@ -99,23 +99,23 @@ func TestAPermitEndsWithTheRightToFetch(t *testing.T) {
 func TestPunchesComeAtABoundedRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, request := newDryRelay(), requestFrom("11.0.0.2")
-		burst := r.ring(t, request, "liar", 1000)
+		burst := r.callback(t, request, "liar", 1000)
 		time.Sleep(time.Second)
-		if later := r.ring(t, request, "liar", 1000); burst != 2*addressRate || later != addressRate {
+		if later := r.callback(t, request, "liar", 1000); burst != 2*addressRate || later != addressRate {
 			t.Errorf("one address gets %d punches at once, and %d a second later", burst, later)
 		}
-		if r.ring(t, request, "honest", 1) != 1 {
+		if r.callback(t, request, "honest", 1) != 1 {
 			t.Error("one middle relay has used up the punches through another")
 		}
 		spread := 0
 		for i := range 200 {
 			request.IP[15] = byte(i + 3)
-			spread += r.ring(t, request, "third", 10)
+			spread += r.callback(t, request, "third", 10)
 		}
 		if spread != 2*senderRate {
 			t.Errorf("one sender's recipients get %d punches at once", spread)
 		}
-		if request.Delivery[0]++; r.ring(t, request, "third", 1) != 1 {
+		if request.Delivery[0]++; r.callback(t, request, "third", 1) != 1 {
 			t.Error("one sender has used up the punches of another")
 		}
 	})
@@ -138,7 +138,7 @@ func TestARelaySaysWhetherPunchingWorks(t *testing.T) {
 			r.outcome = step.outcome
 			for range step.times {
 				time.Sleep(time.Second)
-				r.ring(t, requestFrom("11.0.0.2"), "middle", 1)
+				r.callback(t, requestFrom("11.0.0.2"), "middle", 1)
 			}
 			if got := r.Status(); got != step.want {
 				t.Errorf("after %d times %v it says %+v, want %+v", step.times, step.outcome, got, step.want)
@@ -146,7 +146,7 @@ func TestARelaySaysWhetherPunchingWorks(t *testing.T) {
 		}
 		for outside, want := range map[transport.Outside]wire.PunchState{{}: wire.PunchUnknown, {IP: r.outside.IP}: wire.PunchImpossible} {
 			r.SetOutside(outside)
-			if punches := r.ring(t, requestFrom("11.0.0.2"), "middle", 1); r.Status().State != want || punches > 0 {
+			if punches := r.callback(t, requestFrom("11.0.0.2"), "middle", 1); r.Status().State != want || punches > 0 {
 				t.Errorf("seen as %+v, it says %s and punches %d times", outside, r.Status().State, punches)
 			}
 		}
@@ -203,12 +203,12 @@ func newHiddenRelay(t *testing.T) *hiddenRelay {
 	for range 3 {
 		middleKey, middle := newBoard()
 		var addr atomic.Pointer[string]
-		middle.Ring = func(_ identity.ID, ring wire.Ring, _ netip.Prefix) bool {
+		middle.Ring = func(_ identity.ID, callback wire.Ring, _ netip.Prefix) bool {
 			go func() {
-				if grant, ok := r.answerer.Load().Granted(ring); ok {
-					_ = r.answerer.Load().Answer(ctx, *addr.Load(), ring, grant)
-				} else if ring.Caller == middleKey.ID() {
-					_ = board.Answer(ctx, *addr.Load(), ring)
+				if grant, ok := r.answerer.Load().Granted(callback); ok {
+					_ = r.answerer.Load().Answer(ctx, *addr.Load(), callback, grant)
+				} else if callback.Caller == middleKey.ID() {
+					_ = board.Answer(ctx, *addr.Load(), callback)
 				}
 			}()
 			return true

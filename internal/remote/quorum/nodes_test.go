@@ -114,7 +114,7 @@ func (n *nodes) routes(i int) http.Handler {
 		if err != nil {
 			return wire.WriteReply{}, err
 		}
-		own.set = recordtest.Stamped(set, key, own.clock)
+		own.set = recordtest.Timestamped(set, key, own.clock)
 		stored := n.Sign(key, record.Stored{Delivery: n.ID, Digest: record.Digest(r.Entries)})
 		return wire.WriteReply{Stored: stored, Late: own.late, Stamps: own.set.Stamps(r.Date)}, nil
 	})

@@ -29,7 +29,7 @@ func TestNoLaterReadShowsALaterTime(t *testing.T) {
 			for i := range n.all {
 				n.change(i, func(own *node) {
 					if own.clock = noon.Add(time.Duration(rng.IntN(16)) * 250 * time.Millisecond); rng.IntN(3) > 0 {
-						own.set = recordtest.Stamped(own.set, n.Nodes[i], own.clock)
+						own.set = recordtest.Timestamped(own.set, n.Nodes[i], own.clock)
 					}
 				})
 			}

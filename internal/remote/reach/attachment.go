@@ -55,7 +55,7 @@ func (a *attachment) run(ctx context.Context) error {
 			request = wire.AttachRequest{Hold: a.follower.Pace().CheckIn}
 		}
 		poll, done := context.WithTimeout(ctx, request.Hold+pollSlack)
-		rings, err := transport.Do(poll, client, a.middle.Peer(), wire.Attach, request)
+		callbacks, err := transport.Do(poll, client, a.middle.Peer(), wire.Attach, request)
 		done()
 		if err != nil && !attached || ctx.Err() != nil {
 			return cmp.Or(context.Cause(ctx), err)
@@ -64,8 +64,8 @@ func (a *attachment) run(ctx context.Context) error {
 			client.Close()
 		}
 		startTrials()
-		for _, ring := range rings {
-			if payer, answer := a.answerTo(ring); a.charge(payer, 1) {
+		for _, callback := range callbacks {
+			if payer, answer := a.answerTo(callback); a.charge(payer, 1) {
 				tasks.Go(func() { answer(ctx); a.charge(payer, -1) })
 			}
 		}
@@ -103,16 +103,16 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 func (s *Service) trialPause() time.Duration { return max(s.node.Network.Timers.Grace, pollSlack) }
 
 // answerTo returns what a ring asks for, and who pays. Callers that have no permit and are not on the roster share one account.
-func (a *attachment) answerTo(ring wire.Ring) (payer share.Account, answer func(context.Context)) {
-	if grant, punches := a.punches.Granted(ring); punches {
+func (a *attachment) answerTo(callback wire.Ring) (payer share.Account, answer func(context.Context)) {
+	if grant, punches := a.punches.Granted(callback); punches {
 		return grant.Payer, func(ctx context.Context) {
-			if err := a.punches.Answer(ctx, a.middle.Reach().Main, ring, grant); err != nil {
+			if err := a.punches.Answer(ctx, a.middle.Reach().Main, callback, grant); err != nil {
 				a.log.Debug("a punch failed", "middle", a.middle.ID.Short(), "err", err)
 			}
 		}
 	}
-	caller, _ := a.follower.Roster().Get(ring.Caller)
-	return share.Volunteer(caller.Volunteer), func(ctx context.Context) { a.callBack(ctx, ring) }
+	caller, _ := a.follower.Roster().Get(callback.Caller)
+	return share.Volunteer(caller.Volunteer), func(ctx context.Context) { a.callBack(ctx, callback) }
 }
 
 func (a *attachment) charge(caller share.Account, cost int64) bool {
@@ -127,13 +127,13 @@ func (a *attachment) charge(caller share.Account, cost int64) bool {
 
 // callBack calls only the middle relay and relays on the roster, at the addresses
 // that the record nodes have checked.
-func (a *attachment) callBack(ctx context.Context, ring wire.Ring) {
+func (a *attachment) callBack(ctx context.Context, callback wire.Ring) {
 	caller := a.middle
-	if ring.Caller != caller.ID {
-		a.follower.Knows(ctx, ring.Caller)
-		caller, _ = a.follower.Roster().Get(ring.Caller)
+	if callback.Caller != caller.ID {
+		a.follower.Knows(ctx, callback.Caller)
+		caller, _ = a.follower.Roster().Get(callback.Caller)
 	}
 	if addr := caller.Reach().Main; addr != "" {
-		_ = a.Board.Answer(ctx, addr, ring) // the caller tries another way
+		_ = a.Board.Answer(ctx, addr, callback) // the caller tries another way
 	}
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// maxAttached is a quarter of a relay's connections. The mean is three.
 	maxAttached = 256
-	// maxRings wait for one attached relay's next poll.
-	maxRings = 128
+	// maxCallbacks wait for one attached relay's next poll.
+	maxCallbacks = 128
 	// pollSlack is how late a poll, or its reply, may be.
 	pollSlack = 5 * time.Second
 )
@@ -40,13 +40,13 @@ type middle struct {
 
 // An attachedRelay keeps a poll open here.
 type attachedRelay struct {
-	invite  network.Issued
-	account share.Account
-	proven  time.Time   // when its invite was last known to be good
-	until   time.Time   // when it is gone, unless it polls again
-	rung    wait.Signal // of its latest poll
-	rings   []wire.Ring
-	callers *share.Pool // of those
+	invite    network.Issued
+	account   share.Account
+	proven    time.Time   // when its invite was last known to be good
+	until     time.Time   // when it is gone, unless it polls again
+	wake      wait.Signal // of its latest poll
+	callbacks []wire.Ring
+	callers   *share.Pool // of those
 }
 
 func newMiddle(net *network.Network, relays func() *roster.Roster, confirm func(context.Context, network.Issued) error) *middle {
@@ -106,27 +106,27 @@ func (m *middle) serve(ctx context.Context, from identity.ID, request wire.Attac
 	} else if err := m.attach(ctx, from, *request.Member); err != nil {
 		return nil, err
 	}
-	hold, rung := min(request.Hold, roster.MaxCheckIn), wait.NewSignal()
-	g := m.poll(from, hold, rung)
+	hold, wake := min(request.Hold, roster.MaxCheckIn), wait.NewSignal()
+	g := m.poll(from, hold, wake)
 	if g == nil {
 		return nil, wire.Unknown.Refuse("the caller is not attached here")
 	}
 	select {
-	case <-rung:
+	case <-wake:
 	case <-time.After(hold):
 	case <-ctx.Done():
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if g.rung != rung { // a later poll has taken over
+	if g.wake != wake { // a later poll has taken over
 		return nil, nil
 	}
 	if g.until = time.Now().Add(pollSlack); ctx.Err() != nil {
 		g.until = time.Time{}
 	}
-	rings := g.rings
-	g.rings, g.callers = nil, share.NewPool(maxRings)
-	return slices.Clip(rings), nil
+	callbacks := g.callbacks
+	g.callbacks, g.callers = nil, share.NewPool(maxCallbacks)
+	return slices.Clip(callbacks), nil
 }
 
 // admit takes no other relay's place: an invite that is valid now is of one relay.
@@ -144,7 +144,7 @@ func (m *middle) admit(invite network.Issued, good network.Good) error {
 	}
 	m.volunteers.Add(account, 1)
 	now := time.Now()
-	m.attached[invite.Member] = &attachedRelay{invite: invite, account: account, proven: now, until: now.Add(pollSlack), callers: share.NewPool(maxRings)}
+	m.attached[invite.Member] = &attachedRelay{invite: invite, account: account, proven: now, until: now.Add(pollSlack), callers: share.NewPool(maxCallbacks)}
 	return nil
 }
 
@@ -159,22 +159,22 @@ func (m *middle) detach(id identity.ID) {
 func (g *attachedRelay) present() bool { return g != nil && time.Now().Before(g.until) }
 
 // poll has rung signalled at the next ring for id, and returns nil if id is not attached.
-func (m *middle) poll(id identity.ID, hold time.Duration, rung wait.Signal) *attachedRelay {
+func (m *middle) poll(id identity.ID, hold time.Duration, wake wait.Signal) *attachedRelay {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g := m.attached[id]
 	if g == nil {
 		return nil
 	}
-	g.rung.Raise()
-	if g.rung, g.until = rung, time.Now().Add(hold+pollSlack); len(g.rings) > 0 {
-		rung.Raise()
+	g.wake.Raise()
+	if g.wake, g.until = wake, time.Now().Add(hold+pollSlack); len(g.callbacks) > 0 {
+		wake.Raise()
 	}
 	return g
 }
 
-// ring is a [transport.Board]'s Ring.
-func (m *middle) ring(target identity.ID, ring wire.Ring, from netip.Prefix) bool {
+// requestCallback is a [transport.Board]'s Ring.
+func (m *middle) requestCallback(target identity.ID, callback wire.Ring, from netip.Prefix) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g, caller := m.attached[target], share.Address(from)
@@ -182,8 +182,8 @@ func (m *middle) ring(target identity.ID, ring wire.Ring, from netip.Prefix) boo
 		return false
 	}
 	g.callers.Add(caller, 1)
-	g.rings = append(g.rings, ring)
-	g.rung.Raise()
+	g.callbacks = append(g.callbacks, callback)
+	g.wake.Raise()
 	return true
 }
 

@@ -99,11 +99,11 @@ func (s *Service) pick() (roster.Relay, bool) {
 
 func (s *Service) attach(ctx context.Context, middle roster.Relay) *attachment {
 	// Without an end to each, middle relays that collude would stay while honest ones leave.
-	term := max(s.node.Network.Timers.Scrub/4, leastTerm)
+	tenure := max(s.node.Network.Timers.Scrub/4, minTenure)
 	ctx, stop := context.WithCancel(ctx)
 	a := &attachment{
 		Service: s, middle: middle, stop: stop, answers: share.NewPool(maxAnswers), among: len(s.follower.Roster().Relays()),
-		began: time.Now(), retire: time.Now().Add(term/2 + time.Duration(s.rng.Int64N(int64(term)))),
+		began: time.Now(), retire: time.Now().Add(tenure/2 + time.Duration(s.rng.Int64N(int64(tenure)))),
 	}
 	s.attachments = append(s.attachments, a)
 	s.tasks.Go(func() {
@@ -117,8 +117,8 @@ func (s *Service) attach(ctx context.Context, middle roster.Relay) *attachment {
 	return a
 }
 
-// leastTerm is long beside a transfer in a test, at any time scale.
-const leastTerm = 20 * time.Minute
+// minTenure is long beside a transfer in a test, at any time scale.
+const minTenure = 20 * time.Minute
 
 // detach ends an attachment once every roster has had time to leave it out.
 func (s *Service) detach(a *attachment) {

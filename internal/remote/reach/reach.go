@@ -57,7 +57,7 @@ func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower
 		middles: middles{resting: map[identity.ID]time.Time{}, rng: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
 	}
 	s.self = roster.Relay{ID: node.Key.ID(), Region: node.Relay.Member.Terms().Region, Uplink: node.Relay.DeclaredUplink()}
-	s.router, s.Board.Ring = newRouter(s), s.middle.ring
+	s.router, s.Board.Ring = newRouter(s), s.middle.requestCallback
 	s.punches = newPunches(client, punch.Config{Network: node.Network, Admit: mayPunch, Punch: s.Board.AnswerPunch, Listens: !node.Relay.OutboundOnly})
 	return s
 }

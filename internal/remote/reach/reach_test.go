@@ -45,27 +45,27 @@ func TestAWithdrawnRelayLosesItsPlace(t *testing.T) {
 func TestAMiddleRelayRingsOnlyWhileARelayIsAttached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, relay := trustingMiddle(), identity.ID{1}
-		rings := func(id identity.ID) bool { return m.ring(id, wire.Ring{}, address(1)) }
-		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{}); !wire.Unknown.Has(err) || rings(relay) {
+		callbacks := func(id identity.ID) bool { return m.requestCallback(id, wire.Ring{}, address(1)) }
+		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{}); !wire.Unknown.Has(err) || callbacks(relay) {
 			t.Fatalf("a caller with no invite is attached: %v", err)
 		}
-		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{Member: new(network.Membership)}); !wire.Forbidden.Has(err) || rings(relay) {
+		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{Member: new(network.Membership)}); !wire.Forbidden.Has(err) || callbacks(relay) {
 			t.Fatalf("a caller with a false invite is attached: %v", err)
 		}
 		if err := admit(m, relay, ""); err != nil {
 			t.Fatal(err)
 		}
-		time.AfterFunc(time.Second, func() { rings(relay) })
+		time.AfterFunc(time.Second, func() { callbacks(relay) })
 		began := time.Now()
 		if got, _ := m.serve(t.Context(), relay, wire.AttachRequest{Hold: time.Hour}); len(got) != 1 || time.Since(began) != time.Second {
 			t.Fatalf("a held poll brought %d rings after %s", len(got), time.Since(began))
 		}
-		if time.Sleep(pollSlack); rings(relay) {
+		if time.Sleep(pollSlack); callbacks(relay) {
 			t.Fatal("a relay that has stopped polling is rung")
 		}
 		hungUp, hangUp := context.WithTimeout(t.Context(), time.Second)
 		defer hangUp()
-		if _, _ = m.serve(hungUp, relay, wire.AttachRequest{Hold: time.Hour}); rings(relay) {
+		if _, _ = m.serve(hungUp, relay, wire.AttachRequest{Hold: time.Hour}); callbacks(relay) {
 			t.Fatal("a relay that has hung up is rung")
 		}
 	})
@@ -80,10 +80,10 @@ func TestNoCallerAndNoVolunteerTakesAllOfAMiddleRelay(t *testing.T) {
 	if err := admit(m, relay, "modest"); err != nil || m.countAttached() > maxAttached {
 		t.Fatalf("with %d attached: %v", m.countAttached(), err)
 	}
-	for range 2 * maxRings {
-		m.ring(relay, wire.Ring{}, address(1))
+	for range 2 * maxCallbacks {
+		m.requestCallback(relay, wire.Ring{}, address(1))
 	}
-	if !m.ring(relay, wire.Ring{}, address(2)) || len(m.attached[relay].rings) > maxRings {
-		t.Fatalf("%d rings wait, and another caller's is refused", len(m.attached[relay].rings))
+	if !m.requestCallback(relay, wire.Ring{}, address(2)) || len(m.attached[relay].callbacks) > maxCallbacks {
+		t.Fatalf("%d rings wait, and another caller's is refused", len(m.attached[relay].callbacks))
 	}
 }

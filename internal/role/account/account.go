@@ -131,7 +131,7 @@ func (a *Account) Editor() sender.Editor {
 func (a *Account) Receiving(id delivery.ID) recipient.Options {
 	options := recipient.Options{Home: a.Home, Client: a.Client, Progress: a.Progress, Delivery: id, Records: a.Records}
 	options.Record, options.RoundTrip = a.ahead.takeRecord(id)
-	options.Glimpse, a.ahead.glimpse = a.ahead.glimpse, nil
+	options.SingleNodeRead, a.ahead.glimpse = a.ahead.glimpse, nil
 	options.Roster = a.ahead.takeRoster()
 	return options
 }

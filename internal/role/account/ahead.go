@@ -20,7 +20,7 @@ type ahead struct {
 	roundTrip time.Duration
 	roster    func(context.Context) (follow.Survey, error)
 	stop      func()
-	glimpse   *recipient.Glimpse // only within [Account.FindEarly]
+	glimpse   *recipient.SingleNodeRead // only within [Account.FindEarly]
 }
 
 // AskRoster starts to fetch the roster, for the next [Account.Receiving].

@@ -27,7 +27,7 @@ func (a *Account) FindEarly(ctx context.Context, text string, receive func(conte
 		early, cancel := context.WithCancel(ctx)
 		defer cancel()
 		confirmed, stands := make(chan struct{}), make(chan bool, 1)
-		ahead := &recipient.Glimpse{Glimpse: glimpse, Confirmed: confirmed}
+		ahead := &recipient.SingleNodeRead{Glimpse: glimpse, Confirmed: confirmed}
 		go func() {
 			<-done
 			same := err == nil && a.confirms(found, glimpse)

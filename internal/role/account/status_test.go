@@ -36,7 +36,7 @@ func newStory(expires time.Duration) *story {
 func (s *story) stamped(m signed.Message, at time.Time) {
 	s.said = append(s.said, m)
 	for node := range s.Nodes {
-		s.said = append(s.said, s.Stamp(node, m, at))
+		s.said = append(s.said, s.Timestamp(node, m, at))
 	}
 }
 

@@ -43,14 +43,14 @@ func (d *differences) suspect(p *knownPackage, found findings) (shared download.
 
 // compare notes the files whose bytes are not those of a piece. With mending, bytes
 // that the disk has lost differ, and are no error.
-func (d *differences) compare(ctx context.Context, p *knownPackage, index int, sealed []byte, mending bool) error {
+func (d *differences) compare(ctx context.Context, p *knownPackage, index int, sealed []byte, repairing bool) error {
 	plain, off, err := p.open(ctx, index, sealed)
 	if err != nil {
 		return err
 	}
 	p.sums.note(index, plain)
 	stored := slices.Clone(plain) // ReadAt leaves the bytes of unwanted files as they are
-	if err = p.files.ReadAt(stored, off); err != nil && (!mending || !disk.Lost(err)) {
+	if err = p.files.ReadAt(stored, off); err != nil && (!repairing || !disk.Lost(err)) {
 		return err
 	}
 	d.mu.Lock()
@@ -86,7 +86,7 @@ func (r *reception) compare(ctx context.Context) (plan download.Plan, err error)
 	p := r.pkg
 	_, total := p.bytes(p.wanted())
 	m := newMeter(r.geometry, r.Progress, "checking what is there", total)
-	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, mending: r.Consent.ReplacesAny()}
+	v := &verifier{transfer: r.transfer, marks: r.marks, has: p.whole, read: m.see, passed: m.pass, repairing: r.Consent.ReplacesAny()}
 	found, err := v.run(ctx)
 	if err != nil {
 		return plan, err

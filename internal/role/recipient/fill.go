@@ -82,8 +82,8 @@ func (r *reception) readBack(ctx context.Context, files *dest.View, ranges []des
 	return r.pkg.sums.readBack(ctx, files, ranges, r.hasRead)
 }
 
-// mend plans to fetch some ranges again, which another program has changed.
-func (f *filling) mend(ranges []listing.Range) download.Plan {
+// planRepair plans to fetch some ranges again, which another program has changed.
+func (f *filling) planRepair(ranges []listing.Range) download.Plan {
 	f.Progress.Rename("mending the files that changed")
 	return download.Plan{Fetch: setOf(slices.Values(piecesOf(f.geometry, ranges)))}
 }
@@ -100,7 +100,7 @@ func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 	if done(); err != nil {
 		return plan, err
 	}
-	v := &verifier{transfer: f.transfer, marks: f.marks, has: f.kept, read: f.meter.see, passed: f.meter.pass, mending: true, ledger: f.ledger}
+	v := &verifier{transfer: f.transfer, marks: f.marks, has: f.kept, read: f.meter.see, passed: f.meter.pass, repairing: true, ledger: f.ledger}
 	found, err := v.run(ctx)
 	if err != nil {
 		return plan, err

@@ -104,9 +104,9 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	if reach == download.Everyone || time.Since(f.askedAt) > keeperTimeout {
 		f.refreshRoster()
 	}
-	glimpse, h := f.session.Glimpse, f.session.Home
-	if reach == download.Signers && glimpse != nil {
-		if known := hinted(glimpse.Hints, follow.Cached(h.Network, h.RosterFile())); len(known.Holders) > 0 {
+	read, h := f.session.SingleNodeRead, f.session.Home
+	if reach == download.Signers && read != nil {
+		if known := hinted(read.Hints, follow.Cached(h.Network, h.RosterFile())); len(known.Holders) > 0 {
 			post(known)
 		}
 	}
@@ -116,8 +116,8 @@ func (f *finder) search(ctx context.Context, reach download.Reach, post func(mac
 	}
 	f.searched.Store(relays)
 	hints := f.session.Records.Hints(f.session.Delivery)
-	if glimpse != nil {
-		hints = glimpse.Hints
+	if read != nil {
+		hints = read.Hints
 	}
 	if reach == download.Signers && hints != nil {
 		if post(hinted(hints, relays)); f.lookup.Delivery.Geometry.Stripes() == 1 {

@@ -44,7 +44,7 @@ type holding struct {
 func (h *holding) renew(ctx context.Context) (err error) {
 	if h.record, err = h.Records.Read(ctx, h.Delivery); err != nil {
 		return err
-	} else if h.me, err = h.standing(h.record); err != nil || h.me.Revoked || h.released() {
+	} else if h.me, err = h.ownEntry(h.record); err != nil || h.me.Revoked || h.released() {
 		return err
 	} else if time.Since(h.began) < firstLook && !h.keptBriefly() && !h.releaseNear(ctx) {
 		return nil
@@ -58,21 +58,21 @@ func (h *holding) renew(ctx context.Context) (err error) {
 
 // agreed returns the record as a quorum has it. The session must be confirmed.
 func (s *session) agreed() *record.Record {
-	if s.Glimpse != nil {
-		return s.Glimpse.Whole
+	if s.SingleNodeRead != nil {
+		return s.SingleNodeRead.Whole
 	}
 	return s.record
 }
 
 // releaseNear reports whether the data may be released within a patience, unless progress is signed. The session must be confirmed.
 func (s *session) releaseNear(ctx context.Context) bool {
-	r, patience := s.agreed(), record.Patience(s.Home.Network)
+	r, timeout := s.agreed(), record.Patience(s.Home.Network)
 	awaited := s.me.Pending() && s.me.Team == ""
-	if !awaited && r.Keep < patience { // another's receipt may be the last
+	if !awaited && r.Keep < timeout { // another's receipt may be the last
 		return true
 	}
 	near := func(end time.Time) bool {
-		return end.IsZero() || r.Admitted.Format == statement.Format1 || end.Sub(s.clock.Now(ctx)) < patience
+		return end.IsZero() || r.Admitted.Format == statement.Format1 || end.Sub(s.clock.Now(ctx)) < timeout
 	}
 	return r.Expires != 0 && near(r.ExpiresAt) || r.State == record.Delivered && near(r.KeptUntil)
 }

@@ -19,7 +19,7 @@ var errNotAtHand = errors.New("that piece is no part of this version")
 func (s *session) beside(rec *record.Record, lotRoots []digest.Hash, ticket identity.Signature) *session {
 	other := &session{Options: s.Options, tasks: s.tasks, named: s.named, relays: s.relays, clock: s.clock, record: rec, geometry: rec.Admitted.Geometry, lotRoots: lotRoots}
 	if other.me.Ticket, other.finder = ticket, s.finder; rec.ID != s.Delivery {
-		other.Delivery, other.Glimpse, other.Roster = rec.ID, nil, nil
+		other.Delivery, other.SingleNodeRead, other.Roster = rec.ID, nil, nil
 		other.finder = s.finder.copyFor(other)
 		other.finder.aim(rec, ticket)
 	}

@@ -20,7 +20,7 @@ func inSession[T any](ctx context.Context, opts Options, work func(*session) (T,
 		if s.close(); !again {
 			return result, err
 		}
-		opts.Record, opts.Glimpse = nil, nil
+		opts.Record, opts.SingleNodeRead = nil, nil
 	}
 }
 

@@ -244,7 +244,7 @@ func (r *reception) checkAgain(changed *dest.Changed) download.Plan {
 		return download.Plan{Check: true}
 	}
 	r.Progress.Warn(changed.Error() + "\nthose parts are fetched again")
-	return r.filling.mend(changed.Ranges)
+	return r.filling.planRepair(changed.Ranges)
 }
 
 func (r *reception) hasRead(bytes int64) {

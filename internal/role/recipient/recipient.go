@@ -33,19 +33,19 @@ type Options struct {
 	Roster    func(context.Context) (follow.Survey, error) // waits for a fetch that is under way
 
 	// The rest is for [Receive].
-	Out     string       // the folder that gets the package
-	Consent dest.Consent // to what is in the way
-	Only    []string     // patterns of the wanted entries
-	Glimpse *Glimpse     // if not nil, the record and the holders to begin with
-	Entries []int        // more wanted entries, by index in the listing; with neither, all are wanted
+	Out            string          // the folder that gets the package
+	Consent        dest.Consent    // to what is in the way
+	Only           []string        // patterns of the wanted entries
+	SingleNodeRead *SingleNodeRead // if not nil, the record and the holders to begin with
+	Entries        []int           // more wanted entries, by index in the listing; with neither, all are wanted
 	// Vet, if not nil, may refuse the wanted entries before anything is written or collected.
 	Vet func(*listing.Listing, listing.Selection) error
 
 	unasked bool // the user has asked for a part only, so trouble with the other files is no failure
 }
 
-// A Glimpse is enough to fetch the listing and the first contents. All else waits until it is confirmed.
-type Glimpse struct {
+// A SingleNodeRead is enough to fetch the listing and the first contents. All else waits until it is confirmed.
+type SingleNodeRead struct {
 	quorum.Glimpse
 	Confirmed <-chan struct{}
 	Whole     *record.Record // the quorum's, once it is confirmed. One node's may lack times and terms

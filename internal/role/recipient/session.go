@@ -56,8 +56,8 @@ func plainSession(opts Options) *session {
 func newSession(ctx context.Context, opts Options) *session {
 	s := plainSession(opts)
 	s.tasks = newTasks(ctx)
-	if opts.Glimpse != nil {
-		s.Record = opts.Glimpse.Record
+	if opts.SingleNodeRead != nil {
+		s.Record = opts.SingleNodeRead.Record
 	}
 	s.finder = newFinder(s)
 	opts.Progress.Name(opts.Delivery.String())
@@ -109,10 +109,10 @@ func (s *session) read(ctx context.Context) (*record.Record, error) {
 
 // confirmed waits until a quorum has borne out the session's record.
 func (s *session) confirmed(ctx context.Context) error {
-	if s.Glimpse == nil {
+	if s.SingleNodeRead == nil {
 		return nil
 	}
-	return wait.Until(ctx, s.Glimpse.Confirmed)
+	return wait.Until(ctx, s.SingleNodeRead.Confirmed)
 }
 
 // load waits until the delivery is handed off to this recipient.
@@ -122,7 +122,7 @@ func (s *session) load(ctx context.Context) error {
 			return err
 		}
 		s.geometry = s.record.Whole()
-		me, err := s.standing(s.record)
+		me, err := s.ownEntry(s.record)
 		if err != nil {
 			return err
 		}
@@ -130,9 +130,9 @@ func (s *session) load(ctx context.Context) error {
 	})
 }
 
-// standing returns this user's entry in rec, or why there is nothing to receive.
+// ownEntry returns this user's entry in rec, or why there is nothing to receive.
 // One who has signed may go on after the delivery's end, to check what they got.
-func (s *session) standing(rec *record.Record) (record.Recipient, error) {
+func (s *session) ownEntry(rec *record.Record) (record.Recipient, error) {
 	me, named := s.line(rec)
 	switch {
 	case named && me.State == record.Complete:

@@ -168,7 +168,7 @@ func (s *session) whyEnded(ctx context.Context, cause error) error {
 	if barred := s.barred(rec, err); err != nil || barred != nil {
 		return barred
 	}
-	if _, err := s.standing(rec); err != nil {
+	if _, err := s.ownEntry(rec); err != nil {
 		return err
 	} else if errors.Is(cause, errReleased) {
 		return ended(rec)

@@ -47,8 +47,8 @@ type Changes struct {
 
 func (s *session) warnIfReplaced() {
 	rec := s.record
-	if s.Glimpse != nil && s.Glimpse.Whole != nil {
-		rec = s.Glimpse.Whole
+	if s.SingleNodeRead != nil && s.SingleNodeRead.Whole != nil {
+		rec = s.SingleNodeRead.Whole
 	}
 	if rec.Replaced() {
 		s.Progress.Warn(fmt.Sprintf("the sender has replaced delivery %s by a later version, %s", s.Delivery.Short(), rec.ReplacedBy.Short()))

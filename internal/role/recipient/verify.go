@@ -15,12 +15,12 @@ import (
 // all there needs only its root. Any other needs its piece hashes from a holder.
 type verifier struct {
 	*transfer
-	marks   marks
-	has     func(index int) bool // the pieces of the contents to check
-	read    func(index int)      // is told of each as it is read back
-	passed  func(index int)      // and when it has passed
-	mending bool                 // a piece that the disk has lost is wrong, and no error
-	ledger  *ledger              // has the witnesses, if some of the pieces are not whole
+	marks     marks
+	has       func(index int) bool // the pieces of the contents to check
+	read      func(index int)      // is told of each as it is read back
+	passed    func(index int)      // and when it has passed
+	repairing bool                 // a piece that the disk has lost is wrong, and no error
+	ledger    *ledger              // has the witnesses, if some of the pieces are not whole
 
 	mu sync.Mutex
 	findings
@@ -94,7 +94,7 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 		switch piece, err := v.resealOne(ctx, index, sealed, hasRead); {
 		case err == nil:
 			pieces[index-from] = piece
-		case v.mending && isMissing(err):
+		case v.repairing && isMissing(err):
 			pieces[index-from].made = true
 		default:
 			return err

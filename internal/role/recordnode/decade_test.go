@@ -75,7 +75,7 @@ func (p *past) finished(i int) (func(*txn) error, error) {
 	receipt := d.Complete(to)
 	statements = append(statements, certificate, d.Collect(to), receipt)
 	for node := range p.Net.Quorum() {
-		statements = append(statements, d.Stamp(node, certificate, time.Now()), d.Stamp(node, receipt, time.Now()),
+		statements = append(statements, d.Timestamp(node, certificate, time.Now()), d.Timestamp(node, receipt, time.Now()),
 			d.Sign(p.Nodes[node], statement.ReleaseVote{Delivery: d.ID, Reason: statement.Delivered, Seen: d.Seq + 1}))
 	}
 	set, err := record.Restore(p.Net, d.ID, d.Entries(statements...))

@@ -76,7 +76,7 @@ func TestNodesCloseOnlyIfFourCanHandOver(t *testing.T) {
 		draft.Records, draft.Faulty = draft.Records[:3], 0
 		n.stop(3, 4)
 		for _, node := range n.nodes[:3] {
-			check(t, node.dir.Approve(n.Net, n.Link(draft).Epoch))
+			check(t, node.dir.Approve(n.Net, n.EpochCertificate(draft).Epoch))
 		}
 		time.Sleep(10 * time.Second)
 		for i := range 3 {

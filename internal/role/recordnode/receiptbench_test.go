@@ -36,7 +36,7 @@ func newCrowd(t testing.TB, size int) *crowd {
 		}
 		if i < size/2 {
 			receipt := c.d.Complete(m)
-			statements = append(statements, receipt, c.d.Stamp(2, receipt, time.Now()), c.d.Stamp(3, receipt, time.Now()), c.d.Stamp(4, receipt, time.Now()))
+			statements = append(statements, receipt, c.d.Timestamp(2, receipt, time.Now()), c.d.Timestamp(3, receipt, time.Now()), c.d.Timestamp(4, receipt, time.Now()))
 		}
 	}
 	set := must(record.Restore(s.Net, c.d.ID, c.d.Entries(statements...)))(t)

@@ -42,7 +42,7 @@ func newStage(t testing.TB) *stage {
 	s.inviter = network.Inviter{Key: s.guild.ID(), Serial: network.Serial{9}, Name: "guild", Roles: []network.Role{network.Relay, network.User}, Count: 20}
 	draft := s.Net.Draft()
 	draft.Inviters = []network.Inviter{s.inviter}
-	check(t, s.Net.Follow(s.Link(draft)))
+	check(t, s.Net.Follow(s.EpochCertificate(draft)))
 	s.Net = s.Net.Newest()
 	for _, key := range append(s.Nodes[:5:5], recordtest.Key("onlooker")) {
 		dir := &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: key, Network: s.Net}

@@ -44,7 +44,7 @@ func TestTimesOutlastEveryDiskAndALiar(t *testing.T) {
 				t.Fatalf("after node %d lost its disk the time went from %s to %s", i, first, at)
 			}
 		}
-		check(t, n.as(n.bob).Write(t.Context(), d.ID, d.Stamp(3, d.Complete(n.bob), began.AddDate(-1, 0, 0))))
+		check(t, n.as(n.bob).Write(t.Context(), d.ID, d.Timestamp(3, d.Complete(n.bob), began.AddDate(-1, 0, 0))))
 		if at := prove(); at.Before(began) || at.After(first) {
 			t.Fatalf("a liar moved a receipt of %s from %s to %s", began, first, at)
 		}

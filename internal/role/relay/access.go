@@ -23,22 +23,22 @@ type ticketKey struct {
 	recipient identity.ID
 }
 
-// shelf returns the lots of a delivery that has not ended.
-func (r *relay) shelf(id delivery.ID) (*lotstore.Shelf, *statement.Admitted, error) {
+// lotsOf returns the lots of a delivery that has not ended.
+func (r *relay) lotsOf(id delivery.ID) (*lotstore.DeliveryLots, *statement.Admitted, error) {
 	if err := r.releases.refusal(id); err != nil {
 		return nil, nil, err
 	}
-	shelf := r.store.Shelf(id)
-	if shelf == nil {
+	stored := r.store.LotsOf(id)
+	if stored == nil {
 		return nil, nil, lotstore.ErrAbsent
 	}
-	a, err := shelf.Admitted()
-	return shelf, a, err
+	a, err := stored.Admitted()
+	return stored, a, err
 }
 
 // admitted checks the grant of a delivery that has not ended.
 func (r *relay) admitted(grant statement.Grant) (*statement.Admitted, error) {
-	_, a, err := r.shelf(grant.ID())
+	_, a, err := r.lotsOf(grant.ID())
 	if err == nil || wire.Released.Has(err) {
 		return a, err
 	}
@@ -74,7 +74,7 @@ func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identit
 
 // mayPunch admits the users who may read a delivery of which this relay holds lots.
 func (r *relay) mayPunch(ctx context.Context, from identity.ID, request wire.PunchRequest) (none share.Account, _ error) {
-	_, a, err := r.shelf(request.Delivery)
+	_, a, err := r.lotsOf(request.Delivery)
 	if err != nil {
 		return none, r.refusal(err)
 	}

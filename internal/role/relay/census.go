@@ -32,12 +32,12 @@ func (r *relay) findStripe(ctx context.Context, a *statement.Admitted, stripe in
 
 // ask returns a peer's own word on what it holds. That is nothing if it is silent,
 // fails the audit, serves nothing, or could count for no lot.
-func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, patience time.Duration, audit ...int) placement.Holding {
+func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, timeout time.Duration, audit ...int) placement.Holding {
 	listed, ok := r.follower.Roster().Get(peer.ID)
 	if !ok || !listed.Counts() || peer.ID == r.node.Key.ID() {
 		return placement.Holding{}
 	}
-	call, cancel := context.WithTimeout(ctx, patience)
+	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	auditor := holder.Auditor{Client: r.peers, Network: r.net, Delivery: a}
 	answer, err := auditor.Ask(call, listed.Peer(), holder.NewNonce(), audit...)
@@ -45,7 +45,7 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 	if err != nil || len(answer.Failed) > 0 {
 		return placement.Holding{}
 	}
-	call, cancel = context.WithTimeout(ctx, patience)
+	call, cancel = context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if r.allows(a, r.node.Key.ID()) && auditor.Fetch(call, listed.Peer(), answer) != nil {
 		return placement.Holding{}
@@ -54,7 +54,7 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 }
 
 // isShort audits a lot's witnesses side by side, until the count is sure.
-func (r *relay) isShort(ctx context.Context, a *statement.Admitted, census repair.Census, witnesses []network.Peer, patience time.Duration) bool {
+func (r *relay) isShort(ctx context.Context, a *statement.Admitted, census repair.Census, witnesses []network.Peer, timeout time.Duration) bool {
 	if len(witnesses) < a.Copies {
 		return true
 	}
@@ -64,7 +64,7 @@ func (r *relay) isShort(ctx context.Context, a *statement.Admitted, census repai
 	defer cancel()
 	answers := make(chan placement.Holding, len(witnesses))
 	for _, peer := range witnesses {
-		asking.Go(func() { answers <- r.ask(ctx, a, peer, patience, census.Lot) })
+		asking.Go(func() { answers <- r.ask(ctx, a, peer, timeout, census.Lot) })
 	}
 	var proved []placement.Holding
 	for {

@@ -10,13 +10,13 @@ import (
 
 // giveWay keeps repair from filling the queues of the volunteer's link.
 func (r *relay) giveWay(ctx context.Context) error {
-	client := transport.NewClient(r.node.Key, &transport.Link{Toll: r.link.Toll}) // no limit may delay a probe
+	client := transport.NewClient(r.node.Key, &transport.Link{Toll: r.line.Toll}) // no limit may delay a probe
 	defer client.Close()
 	courtesy.Run(ctx, courtesy.Config{
 		Self: r.node.Key.ID(), Client: client, Roster: r.follower.Roster, Declared: r.node.Relay.Uplink,
 		Moved: func() (up, down courtesy.Bytes) {
 			r.host.Inspect(func() { up.Repair, down.Repair = r.machine.Repaired() })
-			up.All, down.All = r.link.Sent(), r.link.Received()
+			up.All, down.All = r.line.Sent(), r.line.Received()
 			return up, down
 		},
 		Allow: func(up, down float64) { r.host.Post(hold.Spare{Up: up, Down: down}) },

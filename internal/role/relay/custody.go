@@ -28,14 +28,14 @@ func (r *relay) serveCustody(ctx context.Context, from identity.ID, request wire
 }
 
 func (r *relay) custody(ctx context.Context, from identity.ID, request wire.CustodyRequest) (reply wire.CustodyReply, err error) {
-	shelf, a, err := r.shelf(request.Delivery)
+	stored, a, err := r.lotsOf(request.Delivery)
 	if err != nil {
 		return reply, err
 	}
 	payer, isUser, err := r.admitAsker(ctx, a, from, request)
 	if err == nil && isUser { // most users ask for no proof, so the disk is read for them
 		err = r.withPiece(ctx, payer, a, func(sealed []byte) (err error) {
-			reply.Unread, err = shelf.SpotCheck(ctx, r.net.Timers.Probe/2, sealed)
+			reply.Unread, err = stored.SpotCheck(ctx, r.net.Timers.Probe/2, sealed)
 			return err
 		})
 	}
@@ -44,20 +44,20 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	}
 	r.announcer.Probed(a.ID, from)
 	// Filling is read first, so that a lot which is signed meanwhile is in one of the two.
-	reply.Filling = indexes(shelf.Filling())
+	reply.Filling = indexes(stored.Filling())
 	var record custody.Record
 	for range 2 { // a lot that is healed between its proof and the record would fail the audit
-		if reply.Proofs, err = r.prove(ctx, payer, shelf, a, request.Spots); err != nil {
+		if reply.Proofs, err = r.prove(ctx, payer, stored, a, request.Spots); err != nil {
 			return reply, err
 		}
-		if record, err = shelf.Record(); err != nil {
+		if record, err = stored.Record(); err != nil {
 			return reply, err
 		}
 		if provesAll(record, request.Spots, reply.Proofs) {
 			break
 		}
 	}
-	reply.Remnants = shelf.Remnants()
+	reply.Remnants = stored.Remnants()
 	reply.Remnants = reply.Remnants[:min(len(reply.Remnants), wire.MaxRemnants)]
 	if record.Seq == 0 && reply.Filling.Len() == 0 && len(reply.Remnants) == 0 {
 		return reply, lotstore.ErrAbsent
@@ -65,7 +65,7 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 	if from == a.Sender {
 		reply.Placements = codec.List[custody.Placement](r.placements.all(a.ID))
 	}
-	read := shelf.ReadAge()
+	read := stored.ReadAge()
 	if reply.Overdue = r.isOverdue(read); read.Known {
 		reply.ReadAge = &read.Age
 	}
@@ -120,14 +120,14 @@ func (r *relay) sign(record custody.Record, nonce custody.Nonce) signed.Message 
 }
 
 // prove answers each spot from the disk.
-func (r *relay) prove(ctx context.Context, from share.Account, shelf *lotstore.Shelf, a *statement.Admitted, spots []custody.Spot) ([]custody.Proof, error) {
+func (r *relay) prove(ctx context.Context, from share.Account, stored *lotstore.DeliveryLots, a *statement.Admitted, spots []custody.Spot) ([]custody.Proof, error) {
 	if len(spots) > wire.MaxSpots || slices.ContainsFunc(spots, func(s custody.Spot) bool {
 		return !a.Geometry.HasPiece(s.Lot, s.Row) || s.Slice < 0 || s.Slice >= merkle.Slices(a.Geometry.SealedBytes())
 	}) {
 		return nil, wire.Malformed.Refuse("too many spots, or one outside the delivery")
 	}
 	proofs := make([]custody.Proof, len(spots))
-	return proofs, r.audit(ctx, from, shelf, a, spots, func(i int, head custody.Head, sealed []byte) (err error) {
+	return proofs, r.audit(ctx, from, stored, a, spots, func(i int, head custody.Head, sealed []byte) (err error) {
 		proofs[i].Head = head
 		proofs[i].Slice, _, err = merkle.ProveSlice(sealed, spots[i].Slice)
 		return err
@@ -136,7 +136,7 @@ func (r *relay) prove(ctx context.Context, from share.Account, shelf *lotstore.S
 
 // audit reads and checks each spot's piece, and shows it to prove. It leaves out a lot
 // that is absent or turns out to be damaged.
-func (r *relay) audit(ctx context.Context, from share.Account, shelf *lotstore.Shelf, a *statement.Admitted, spots []custody.Spot,
+func (r *relay) audit(ctx context.Context, from share.Account, stored *lotstore.DeliveryLots, a *statement.Admitted, spots []custody.Spot,
 	prove func(spot int, head custody.Head, sealed []byte) error,
 ) error {
 	if len(spots) == 0 {
@@ -144,7 +144,7 @@ func (r *relay) audit(ctx context.Context, from share.Account, shelf *lotstore.S
 	}
 	return r.withPiece(ctx, from, a, func(sealed []byte) error {
 		for i, spot := range spots {
-			lot := shelf.Lot(spot.Lot)
+			lot := stored.Lot(spot.Lot)
 			if lot == nil {
 				continue
 			}
@@ -178,10 +178,10 @@ func (r *relay) withPiece(ctx context.Context, from share.Account, a *statement.
 
 // announcement returns the relay's record on a delivery, for its keepers.
 func (r *relay) announcement(id delivery.ID) (statement.Grant, signed.Message, error) {
-	shelf, a, err := r.shelf(id)
+	stored, a, err := r.lotsOf(id)
 	var record custody.Record
 	if err == nil {
-		record, err = shelf.Record()
+		record, err = stored.Record()
 	}
 	switch {
 	case errors.Is(err, lotstore.ErrAbsent), wire.Released.Has(err), err == nil && record.Seq == 0:

@@ -32,7 +32,7 @@ func (r *relay) askAround(ctx context.Context, a *statement.Admitted, peer netwo
 	if at < 0 {
 		return placement.Holding{}
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.drain.patience())
+	ctx, cancel := context.WithTimeout(ctx, r.drain.timeout())
 	defer cancel()
 	answer, err := holder.Auditor{Client: r.peers, Network: r.net, Delivery: a}.AskThrough(ctx, keepers[at].Peer(), listed.Peer(), lot)
 	if err != nil || len(answer.Failed) > 0 {

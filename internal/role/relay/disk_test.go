@@ -162,9 +162,9 @@ func TestALotThatIsHealedDuringAnAuditPassesIt(t *testing.T) {
 	disk.gate.Lock()
 	var asking sync.WaitGroup
 	asking.Go(func() {
-		for healed := false; !healed; {
+		for repaired := false; !repaired; {
 			answer, err := p.ask(a, 0)
-			if healed = err != nil || answer.Lots.Has(0); err != nil || len(answer.Failed) > 0 {
+			if repaired = err != nil || answer.Lots.Has(0); err != nil || len(answer.Failed) > 0 {
 				t.Errorf("it fails the audit of %v: %v", answer.Failed, err)
 			}
 		}

@@ -114,7 +114,7 @@ func (r *relay) beginDrain() {
 	usage := r.store.Usage()
 	r.drain.left.Store(int64(usage.Signed + usage.Damaged + usage.Missing))
 	r.drain.begin()
-	r.reserveLimit(r.standing.Load().ForLimit)
+	r.reserveLimit(r.allowanceStatus.Load().ForLimit)
 }
 
 // mayHandOn reports whether the drain has lately advanced, and some relay answers that could take lots.
@@ -167,7 +167,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 		if d.left.Swap(int64(left)) > int64(left) {
 			d.advanced = time.Now()
 		}
-		r.reserveLimit(r.standing.Load().ForLimit && r.mayHandOn(ctx, policy))
+		r.reserveLimit(r.allowanceStatus.Load().ForLimit && r.mayHandOn(ctx, policy))
 		if d.portNeeded.Store(left == 0 && d.ordered.Load() && r.portIsNeeded(ctx)); left == 0 && !d.portNeeded.Load() {
 			if r.diskIsNew() {
 				return errShiftOver
@@ -185,8 +185,8 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 
 // sayDrained gives a relay that has only just started the time to check in.
 func (r *relay) sayDrained(ctx context.Context) {
-	const patience = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	r.follower.SayDrained()
 	for ctx.Err() == nil && r.follower.Reachability() != nil && !r.follower.Refused() {
@@ -230,7 +230,7 @@ func (r *relay) lotsLeft(ctx context.Context, policy repair.Policy) (left int) {
 
 // grantOf returns a delivery's grant from the store, or else from its keepers, or nil.
 func (r *relay) grantOf(ctx context.Context, id delivery.ID) *statement.Admitted {
-	if _, a, err := r.shelf(id); err == nil {
+	if _, a, err := r.lotsOf(id); err == nil {
 		return a
 	}
 	return r.askForGrant(ctx, id)
@@ -239,14 +239,14 @@ func (r *relay) grantOf(ctx context.Context, id delivery.ID) *statement.Admitted
 // stillNeeded returns how many of the stored lots of a delivery the drain waits for.
 // Damaged ones count too, as their sound rows may be the last.
 func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.Policy) (left int) {
-	shelf, a, err := r.shelf(id)
+	stored, a, err := r.lotsOf(id)
 	if wire.Released.Has(err) || errors.Is(err, lotstore.ErrAbsent) {
 		return 0
 	} else if err != nil {
-		return max(1, len(shelf.Signed())+len(shelf.Damaged()))
+		return max(1, len(stored.Signed())+len(stored.Damaged()))
 	}
-	left = len(shelf.Filling())                                                     // those that are being synced
-	mine := indexes(slices.Concat(shelf.Signed(), shelf.Damaged(), shelf.Signed())) // a lot may change between the two
+	left = len(stored.Filling())                                                       // those that are being synced
+	mine := indexes(slices.Concat(stored.Signed(), stored.Damaged(), stored.Signed())) // a lot may change between the two
 	return left + r.lackingCopies(ctx, a, mine, policy)
 }
 
@@ -308,14 +308,14 @@ func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine d
 
 // askAnyWay audits a holder directly, or else through a keeper if they all count it.
 func (r *relay) askAnyWay(ctx context.Context, a *statement.Admitted, other lookup.Holder, lot int) (h placement.Holding, detoured bool) {
-	if h = r.ask(ctx, a, other.Peer, r.drain.patience(), lot); h.Lots.Has(lot) || !other.Current || !other.Agreed {
+	if h = r.ask(ctx, a, other.Peer, r.drain.timeout(), lot); h.Lots.Has(lot) || !other.Current || !other.Agreed {
 		return h, false
 	}
 	return r.askAround(ctx, a, other.Peer, lot), true
 }
 
-// patience grows with the drain's age, since its audits may be sharing a slow link.
-func (d *drain) patience() time.Duration {
+// timeout grows with the drain's age, since its audits may be sharing a slow link.
+func (d *drain) timeout() time.Duration {
 	const share, most = 8, time.Minute
 	return min(askTimeout+time.Since(d.began)/share, most)
 }

@@ -26,8 +26,8 @@ func (r *relay) startMachine() {
 		Capacity: r.store.Capacity, Uplink: settings.Rate(), Downlink: settings.DownloadLimit,
 	}
 	for _, id := range r.store.Deliveries() {
-		shelf := r.store.Shelf(id)
-		for _, lot := range append(shelf.Signed(), shelf.Damaged()...) {
+		stored := r.store.LotsOf(id)
+		for _, lot := range append(stored.Signed(), stored.Damaged()...) {
 			config.Stored = append(config.Stored, hold.Stored{Lot: frame.Lot{Delivery: id, Index: lot.Index()}, Bytes: lot.Bytes(), State: stateOf(lot)})
 		}
 	}
@@ -67,21 +67,21 @@ func stateOf(lot *lotstore.Lot) hold.State {
 
 // lot returns a lot in any state, or nil.
 func (r *relay) lot(name frame.Lot) *lotstore.Lot {
-	if shelf := r.store.Shelf(name.Delivery); shelf != nil {
-		return shelf.Lot(name.Index)
+	if stored := r.store.LotsOf(name.Delivery); stored != nil {
+		return stored.Lot(name.Index)
 	}
 	return nil
 }
 
 // reserve sets space aside for a lot, unless the delivery has ended.
 func (r *relay) reserve(a *statement.Admitted, index int) (*lotstore.Lot, error) {
-	isNew := r.store.Shelf(a.ID) == nil
+	isNew := r.store.LotsOf(a.ID) == nil
 	lot, err := r.store.Reserve(a, index)
 	if err != nil {
 		return nil, err
 	}
 	if err := r.releases.refusal(a.ID); err != nil {
-		r.store.Release(a.ID) // the release came in between
+		r.store.Delete(a.ID) // the release came in between
 		return nil, err
 	}
 	if isNew {

@@ -181,7 +181,7 @@ func TestOnlyAValidReleaseDeletes(t *testing.T) {
 	slow.await(a, 0)
 	eventually(t, "the expired delivery is gone", func() bool { return a.status().Deliveries == 2 })
 	_, err := expired.ask(a)
-	for what, err := range map[string]error{"custody": err, "hold": expired.hold(a, 1), "put": expired.put(a, 0, 0), "get": expired.read(a, 0), "mend": expired.mend(a, a, wire.MendOrder{})} {
+	for what, err := range map[string]error{"custody": err, "hold": expired.hold(a, 1), "put": expired.put(a, 0, 0), "get": expired.read(a, 0), "mend": expired.orderRepair(a, a, wire.MendOrder{})} {
 		if refusal, ok := errors.AsType[*wire.Refusal](err); !ok || refusal.Release.Check(r.Network, expired.ID) != nil {
 			t.Errorf("%s after the release: %v", what, err)
 		}
@@ -292,13 +292,13 @@ func TestAMendCopiesOnlyWhatIsShort(t *testing.T) {
 	p := r.parcel(1, 1, 3, 8192, 2)
 	p.store(0, a, b)
 	order := wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(a, b)}, Endangered: true}
-	check(t, p.mend(a, c, order))
+	check(t, p.orderRepair(a, c, order))
 	eventually(t, "the mend has ended", func() bool { s := c.status(); return s.Mending == 0 && s.Filling == 0 })
 	if lots := c.status().Lots; lots != 0 {
 		t.Fatalf("a lot with enough holders was copied")
 	}
 	b.stop()
-	check(t, p.mend(a, c, order))
+	check(t, p.orderRepair(a, c, order))
 	p.await(c, 0)
 	check(t, p.read(c, 0))
 }
@@ -318,7 +318,7 @@ func TestALostLotIsRebuiltAndBadParityIsFinal(t *testing.T) {
 				order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(dead, a)})
 			}
 		}
-		check(t, p.mend(a, c, order))
+		check(t, p.orderRepair(a, c, order))
 		return order
 	}
 	for _, lost := range []int{2, 5} { // data and parity
@@ -331,7 +331,7 @@ func TestALostLotIsRebuiltAndBadParityIsFinal(t *testing.T) {
 	p.Pieces[4][1][9]++
 	order := rebuild(p, 2)
 	eventually(t, "the mend has ended", func() bool { return c.status().Mending == 0 })
-	refused(t, "a second rebuild", wire.Conflict, p.mend(a, c, order))
+	refused(t, "a second rebuild", wire.Conflict, p.orderRepair(a, c, order))
 	refused(t, "reading what was rebuilt", wire.Unknown, p.read(c, 2))
 }
 

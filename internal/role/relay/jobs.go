@@ -67,7 +67,7 @@ func (r *relay) do(ctx context.Context, job machine.Job) machine.Event {
 	case hold.Commit:
 		return r.commit(j)
 	case hold.Open:
-		_, a, err := r.shelf(j.Delivery)
+		_, a, err := r.lotsOf(j.Delivery)
 		return hold.Known{Delivery: j.Delivery, Admitted: a, Refusal: r.asRefusal(err)}
 	case hold.ReadHashes:
 		return hold.Reply{Conn: j.Conn, Frame: r.readHashes(j.Want)}
@@ -87,7 +87,7 @@ func (r *relay) do(ctx context.Context, job machine.Job) machine.Event {
 	case hold.Survey:
 		return r.surveyLot(ctx, j)
 	case hold.CheckRelease:
-		r.release(j.Delivery, j.Release)
+		r.deleteReleased(j.Delivery, j.Release)
 		return nil
 	}
 	return r.doAtOnce(job)
@@ -109,7 +109,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 		r.placed.Add(j.Delivery, time.Now())
 		r.placements.offer(j.Delivery, j.Placement, j.All)
 	case hold.Mended:
-		r.metrics.mends.WithLabelValues(string(j.Outcome)).Inc()
+		r.metrics.repairs.WithLabelValues(string(j.Outcome)).Inc()
 		if j.Outcome == hold.Rebuilt || j.Outcome == hold.Failed {
 			r.log.Info("a mend has ended", "delivery", j.Lot.Delivery.Short(), "lot", j.Lot.Index, "outcome", j.Outcome)
 		}
@@ -190,20 +190,20 @@ func (r *relay) readHashes(want frame.WantHashes) frame.Hashes {
 // attest answers a sender's roll call, which shows that it has placed every lot.
 func (r *relay) attest(ctx context.Context, roll frame.Roll) (frame.Receipt, error) {
 	receipt := frame.Receipt{Delivery: roll.Delivery, Proofs: make([][]byte, len(roll.Spots)), Draining: r.drain.active()}
-	shelf, a, err := r.shelf(roll.Delivery)
+	stored, a, err := r.lotsOf(roll.Delivery)
 	if err != nil {
 		return receipt, err
 	}
 	r.placed.Add(a.ID, time.Time{})
-	receipt.Draining = receipt.Draining || r.isOverdue(shelf.ReadAge())
-	err = r.audit(ctx, share.Sender(a.Sender), shelf, a, roll.Spots, func(i int, _ custody.Head, sealed []byte) (err error) {
+	receipt.Draining = receipt.Draining || r.isOverdue(stored.ReadAge())
+	err = r.audit(ctx, share.Sender(a.Sender), stored, a, roll.Spots, func(i int, _ custody.Head, sealed []byte) (err error) {
 		receipt.Proofs[i], _, err = merkle.ProveChunk(sealed, roll.Spots[i].Slice)
 		return err
 	})
 	if err != nil {
 		return receipt, err
 	}
-	record, err := shelf.Record()
+	record, err := stored.Record()
 	receipt.Record = r.sign(record, roll.Nonce)
 	return receipt, err
 }

@@ -29,8 +29,8 @@ func (r *relay) listingPiece(ctx context.Context, from identity.ID, request wire
 	} else if r.bars(look.Delivery, look.Link) {
 		return reply, hold.ErrBarred
 	}
-	shelf, a, unshelved := r.shelf(look.Delivery)
-	if unshelved != nil {
+	stored, a, notStored := r.lotsOf(look.Delivery)
+	if notStored != nil {
 		if a, err = r.keeper.Admitted(look.Delivery); err != nil {
 			return reply, err
 		}
@@ -39,8 +39,8 @@ func (r *relay) listingPiece(ctx context.Context, from identity.ID, request wire
 		return reply, wire.Forbidden.Refuse("a pass is only for the listing")
 	}
 	lot, row := a.Geometry.Locate(request.Index)
-	if unshelved == nil {
-		err = r.audit(ctx, share.Sender(a.Sender), shelf, a, []custody.Spot{{Lot: lot, Row: row}}, func(_ int, head custody.Head, sealed []byte) error {
+	if notStored == nil {
+		err = r.audit(ctx, share.Sender(a.Sender), stored, a, []custody.Spot{{Lot: lot, Row: row}}, func(_ int, head custody.Head, sealed []byte) error {
 			reply.Lead, reply.Hashes = slices.Clone(sealed[:geometry.NonceBytes+a.Geometry.Span(request.Index).Length]), head.Pieces
 			return nil
 		})

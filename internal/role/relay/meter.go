@@ -35,7 +35,7 @@ const (
 	// The wall clock has jumped, or the machine has slept, once it is this far from the steady one.
 	clockSlip = time.Minute
 	// Traffic waits this long for a write. It is then counted in memory until the disk answers.
-	savePatience = 3 * time.Second
+	saveTimeout = 3 * time.Second
 )
 
 var errSpent = errors.New("the relay has used up its monthly limit")
@@ -97,18 +97,18 @@ func openMeter(node *nodedir.Node) (*meter, error) {
 
 func (m *meter) path() string { return filepath.Join(m.node.Dir, TrafficFile) }
 
-// link returns a link whose traffic stops once the month's has reached ceiling.
-func (m *meter) link(ceiling int64) *transport.Link {
-	link := transport.NewLink(m.node.Relay.UploadLimit, m.node.Relay.DownloadLimit)
-	link.Refund = func(bytes int) { m.cost.Add(-allowance.Cost(bytes)) }
-	link.Toll = func(bytes int) error {
+// line returns a link whose traffic stops once the month's has reached ceiling.
+func (m *meter) line(ceiling int64) *transport.Link {
+	line := transport.NewLink(m.node.Relay.UploadLimit, m.node.Relay.DownloadLimit)
+	line.Refund = func(bytes int) { m.cost.Add(-allowance.Cost(bytes)) }
+	line.Toll = func(bytes int) error {
 		cost := allowance.Cost(bytes)
 		if total := m.cost.Add(cost); m.terms.MonthlyLimit > 0 && total > m.leased.Load() {
 			return m.lease(total, cost, ceiling)
 		}
 		return nil
 	}
-	return link
+	return line
 }
 
 // lease lets the traffic go on beyond total, of which the last cost is new.
@@ -187,8 +187,8 @@ func (m *meter) save(ahead int64) error {
 	go func() { written <- m.write(data) }()
 	select {
 	case m.unsaved = <-written:
-	case <-time.After(savePatience):
-		m.stalled, m.unsaved = written, fmt.Errorf("write down the traffic: the disk has not finished in %s", savePatience)
+	case <-time.After(saveTimeout):
+		m.stalled, m.unsaved = written, fmt.Errorf("write down the traffic: the disk has not finished in %s", saveTimeout)
 	}
 	return m.unsaved
 }
@@ -254,11 +254,11 @@ func (m *meter) read() (tally, time.Time) {
 // judge returns the standing of the relay while it holds some bytes.
 func (m *meter) judge(held int64) (allowance.Standing, time.Time) {
 	tally, now := m.read()
-	standing := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate())
+	allowanceStatus := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate())
 	if m.trouble() != nil && m.settle() != nil { // a restart would forget what it spends, so it only serves
-		standing.Intake = 0
+		allowanceStatus.Intake = 0
 	}
-	return standing, now
+	return allowanceStatus, now
 }
 
 // learnTime asks the record nodes for the time, unless it was told within a day.
@@ -270,7 +270,7 @@ func (m *meter) learnTime(ctx context.Context) error {
 	if known {
 		return nil
 	}
-	client := transport.NewClient(m.node.Key, m.link(m.askUpTo))
+	client := transport.NewClient(m.node.Key, m.line(m.askUpTo))
 	defer client.Close()
 	told, err := follow.AskTime(ctx, m.node.Network, client)
 	if err == nil {

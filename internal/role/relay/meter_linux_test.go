@@ -24,11 +24,11 @@ func TestARelayWithALimitGoesOnCountingOnAFullDisk(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	link := m.link(m.terms.Ceiling())
-	if err := link.Toll(1); err != nil || os.WriteFile(filepath.Join(node.Dir, "film"), make([]byte, diskBytes), 0o600) == nil {
+	line := m.line(m.terms.Ceiling())
+	if err := line.Toll(1); err != nil || os.WriteFile(filepath.Join(node.Dir, "film"), make([]byte, diskBytes), 0o600) == nil {
 		t.Fatal("the disk was not filled:", err)
 	}
-	if err := link.Toll(spent); err != nil {
+	if err := line.Toll(spent); err != nil {
 		t.Fatal(err)
 	}
 	if m, err = openMeter(node); err != nil || m.tally.Month() < spent {

@@ -12,7 +12,7 @@ var priorityNames = [...]string{wire.Handoff: "handoff", wire.Wave: "wave", wire
 
 type metrics struct {
 	scrubbedBytes, trimmedBytes, releases prometheus.Counter
-	mends, requests                       *prometheus.CounterVec
+	repairs, requests                     *prometheus.CounterVec
 }
 
 func options(name, help string) prometheus.Opts {
@@ -30,7 +30,7 @@ func newMetrics() metrics {
 		scrubbedBytes: counter("scrubbed_bytes_total", "Bytes reread and found sound."),
 		trimmedBytes:  counter("trimmed_bytes_total", "Bytes of surplus copies deleted."),
 		releases:      counter("releases_total", "Deliveries deleted on a release."),
-		mends:         vector("mends_total", "Mends that have ended.", "outcome"),
+		repairs:       vector("mends_total", "Mends that have ended.", "outcome"),
 		requests:      vector("requests_total", "Requests served.", "route"),
 	}
 }
@@ -94,7 +94,7 @@ func (r *relay) collectors() []prometheus.Collector {
 	}
 	m := r.metrics
 	return append(r.keeper.Collectors(),
-		machineCounts{r}, m.scrubbedBytes, m.trimmedBytes, m.releases, m.mends, m.requests,
+		machineCounts{r}, m.scrubbedBytes, m.trimmedBytes, m.releases, m.repairs, m.requests,
 		gauge("capacity_bytes", "Space that the operator gave.", func() int64 { return r.node.Relay.Capacity }),
 		gauge("used_bytes", "Space stored and reserved.", func() int64 { return r.store.Usage().Bytes }),
 		gauge("free_bytes", "Space on offer.", r.free),
@@ -105,8 +105,8 @@ func (r *relay) collectors() []prometheus.Collector {
 		gauge("mending_lots", "Mends queued or running.", func() int64 { return int64(r.counts().Mending) }),
 		total("lost_lots_total", "Signed lots found deleted or damaged.", func() int64 { return int64(r.store.Usage().Lost) }),
 		total("built_rows_total", "Rows whose parity was made here for their senders.", func() int64 { return r.counts().Built }),
-		total("sent_bytes_total", "Socket bytes sent.", r.link.Sent),
-		total("received_bytes_total", "Socket bytes received.", r.link.Received),
+		total("sent_bytes_total", "Socket bytes sent.", r.line.Sent),
+		total("received_bytes_total", "Socket bytes received.", r.line.Received),
 		gauge("month_bytes", "Traffic that counts against the monthly limit.", func() int64 { tally, _ := r.meter.read(); return tally.Month() }),
 		total("spliced_bytes_total", "Bytes passed on as a middle relay.", r.reach.Board.SplicedBytes),
 		flag("outbound_only", "1 while it is called through middle relays.", func() bool { return r.reach.Status().Kind == wire.OutboundOnly }),

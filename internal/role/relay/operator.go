@@ -50,8 +50,8 @@ func (r *relay) status() Status {
 	}
 	r.noteCarried()
 	r.addTraffic(&status)
-	if standing := r.standing.Load(); standing.State == allowance.Leaving {
-		status.Leaving = r.explain(*standing)
+	if allowanceStatus := r.allowanceStatus.Load(); allowanceStatus.State == allowance.Leaving {
+		status.Leaving = r.explain(*allowanceStatus)
 	}
 	status.Backlog, status.Reach = r.keeper.Backlog().Lots, r.reach.Status()
 	status.Trouble = r.folderTrouble()

@@ -41,7 +41,7 @@ func (o *orders) answer(answer hold.Answer) {
 	delete(o.waiting, answer.Order)
 }
 
-func (r *relay) serveMend(ctx context.Context, from identity.ID, request wire.MendRequest) (wire.MendReply, error) {
+func (r *relay) serveRepair(ctx context.Context, from identity.ID, request wire.MendRequest) (wire.MendReply, error) {
 	reply := wire.MendReply{Boot: r.boot}
 	if from != r.node.Key.ID() && !r.follower.Knows(ctx, from) {
 		return reply, r.refusal(wire.Forbidden.Refuse("only relays on the roster order mends"))

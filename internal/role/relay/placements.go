@@ -83,7 +83,7 @@ func (r *relay) placement(id delivery.ID) custody.Placement {
 }
 
 func (r *relay) keptPlacement(id delivery.ID) custody.Placement {
-	_, a, err := r.shelf(id)
+	_, a, err := r.lotsOf(id)
 	if err != nil || a.Format == statement.Format1 {
 		return custody.Placement{}
 	}
@@ -110,7 +110,7 @@ func (r *relay) keptPlacement(id delivery.ID) custody.Placement {
 
 // keepPlacement takes a placement for a delivery of which the relay has lots.
 func (r *relay) keepPlacement(id delivery.ID, p custody.Placement) error {
-	shelf, a, err := r.shelf(id)
+	stored, a, err := r.lotsOf(id)
 	old := r.keptPlacement(id)
 	if err != nil || p.IsZero() || p.Signature == old.Signature {
 		return nil //nolint:nilerr // with no lot there is nothing to place
@@ -118,7 +118,7 @@ func (r *relay) keepPlacement(id delivery.ID, p custody.Placement) error {
 	if err := p.Check(r.net.ID, a, r.node.Key.ID()); err != nil {
 		return err
 	}
-	if custody.Outdated(p.Lots, old.Lots, indexes(slices.Concat(shelf.Filling(), shelf.Signed()))) {
+	if custody.Outdated(p.Lots, old.Lots, indexes(slices.Concat(stored.Filling(), stored.Signed()))) {
 		return nil
 	}
 	r.placements.mu.Lock()

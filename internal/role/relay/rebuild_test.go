@@ -27,7 +27,7 @@ func TestARebuildStopsWhenAHolderReturns(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 1)
 			rest := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = 512 << 10 })
-			away, mender := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = story.holdersUplink }), r.add(nil)
+			away, repairer := r.add(nil, func(s *nodedir.RelaySettings) { s.UploadLimit = story.holdersUplink }), r.add(nil)
 			p := r.parcel(data, 1, rows, pieceBytes, story.copies)
 			p.store(0, away)
 			away.stop()
@@ -36,11 +36,11 @@ func TestARebuildStopsWhenAHolderReturns(t *testing.T) {
 				p.store(lot, rest)
 				order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(rest)})
 			}
-			check(t, p.mend(rest, mender, order))
-			eventually(t, "the rebuild has begun", func() bool { return mender.status().ReceivedBytes > data*pieceBytes })
+			check(t, p.orderRepair(rest, repairer, order))
+			eventually(t, "the rebuild has begun", func() bool { return repairer.status().ReceivedBytes > data*pieceBytes })
 			away.start()
-			eventually(t, "the mend has ended", func() bool { return mender.status().Mending == 0 })
-			if sent, lots := rest.status().SentBytes, mender.status().Lots; sent > data*rows*pieceBytes*3/4 || lots != story.lotsAfter {
+			eventually(t, "the mend has ended", func() bool { return repairer.status().Mending == 0 })
+			if sent, lots := rest.status().SentBytes, repairer.status().Lots; sent > data*rows*pieceBytes*3/4 || lots != story.lotsAfter {
 				t.Errorf("%d bytes of the stripe were read, and the mender has %d lots", sent, lots)
 			}
 		})

@@ -80,12 +80,12 @@ type Config struct {
 // A relay is one shift's work.
 type relay struct {
 	*shifts
-	node          *nodedir.Node
-	net           *network.Network
-	log           *slog.Logger
-	boot          roster.Boot
-	standing      atomic.Pointer[allowance.Standing]
-	carriedBefore wire.Carried // in earlier shifts
+	node            *nodedir.Node
+	net             *network.Network
+	log             *slog.Logger
+	boot            roster.Boot
+	allowanceStatus atomic.Pointer[allowance.Standing]
+	carriedBefore   wire.Carried // in earlier shifts
 
 	client    *transport.Client
 	peers     *transport.Client // for calls to other relays
@@ -138,12 +138,12 @@ func (r *relay) serve(ctx context.Context) error {
 	if r.node.Relay.OutboundOnly {
 		listener = localListener{listener}
 	}
-	server := transport.Server{Key: r.node.Key, Link: r.link, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Streams: r.host.Accept, Board: r.reach.Board, Log: r.log}
+	server := transport.Server{Key: r.node.Key, Link: r.line, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Streams: r.host.Accept, Board: r.reach.Board, Log: r.log}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
 		r.host.Run, r.follower.Run, r.reach.Run, r.announcer.Run, r.keeper.Run,
-		r.followReleases, r.watchDisk, r.tidy, r.trim, r.checkHeaders, r.scrub, r.heal, r.awaitDrain, r.savePlacements, r.keepTerms, r.followWidenings, r.giveWay,
+		r.followReleases, r.watchDisk, r.tidy, r.trim, r.checkHeaders, r.scrub, r.repairDamaged, r.awaitDrain, r.savePlacements, r.keepTerms, r.followWidenings, r.giveWay,
 	} {
 		group.Go(func() error {
 			if err := duty(ctx); ctx.Err() == nil {
@@ -168,8 +168,8 @@ func open(s *shifts) (*relay, error) {
 	}
 	rand.Read(r.boot[:])
 	r.barred.of = map[delivery.ID]barring{}
-	r.standing.Store(new(allowance.Standing))
-	r.client = transport.NewClient(node.Key, r.link)
+	r.allowanceStatus.Store(new(allowance.Standing))
+	r.client = transport.NewClient(node.Key, r.line)
 	r.client.KeepIdle(idleOutbound)
 	r.peers = r.client.Sparing()
 	r.records = quorum.New(r.net, node.Key, r.client)
@@ -182,8 +182,8 @@ func open(s *shifts) (*relay, error) {
 	r.follower = follow.New(follow.Config{Node: node, Client: r.client, Boot: r.boot, Started: s.started, Away: away, Log: r.log, Report: r.report, Notice: r.releases.notice})
 	r.reach = reach.New(node, r.client, r.follower, r.mayPunch, r.log)
 	r.net.Hold(follow.Holder(node.KeepEpoch, r.follower.Roster))
-	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.peers, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Placements: r.placements.all, Attended: r.isBeingUploaded, Release: r.release})
-	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.peers, Follower: r.follower, Log: r.log, Terms: r.keptTerms, Released: r.releases.known.Get, Release: r.release})
+	r.announcer = announce.New(announce.Config{Network: r.net, Client: r.peers, Follower: r.follower, Log: r.log, Record: r.announcement, Placement: r.placement, Placements: r.placements.all, Attended: r.isBeingUploaded, Release: r.deleteReleased})
+	r.keeper = keeper.New(keeper.Config{Node: node, Boot: r.boot, Client: r.peers, Follower: r.follower, Log: r.log, Terms: r.keptTerms, Released: r.releases.known.Get, Release: r.deleteReleased})
 	r.startMachine()
 	r.resumeDrain()
 	for _, id := range r.store.Deliveries() {
@@ -203,7 +203,7 @@ func (r *relay) routes() http.Handler {
 	transport.Handle(mux, wire.Custody, r.serveCustody)
 	transport.Handle(mux, wire.PassCustody, r.servePassCustody)
 	transport.Handle(mux, wire.ListingPiece, r.serveListing)
-	transport.Handle(mux, wire.Mend, r.serveMend)
+	transport.Handle(mux, wire.Mend, r.serveRepair)
 	transport.Handle(mux, wire.Widenings, r.serveWidenings)
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)
@@ -221,7 +221,7 @@ func (r *relay) isListed() bool {
 }
 
 // free returns the space that the relay offers.
-func (r *relay) free() int64 { return min(r.store.Free(), r.standing.Load().Intake) }
+func (r *relay) free() int64 { return min(r.store.Free(), r.allowanceStatus.Load().Intake) }
 
 func (r *relay) report() follow.Report {
 	report := follow.Report{Free: r.free(), Draining: r.drain.active()}

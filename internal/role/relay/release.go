@@ -90,9 +90,9 @@ func (rs *releases) take(held func() []delivery.ID, all bool) []delivery.ID {
 	return slices.Compact(ids)
 }
 
-// release deletes a delivery if the release is of the newest epoch. Nothing else deletes a
+// deleteReleased deletes a delivery if the release is of the newest epoch. Nothing else deletes a
 // sound lot that the relay signed for.
-func (r *relay) release(id delivery.ID, release statement.Release) {
+func (r *relay) deleteReleased(id delivery.ID, release statement.Release) {
 	if _, known := r.releases.known.Get(id); known || release.Check(r.net, id) != nil {
 		return
 	}
@@ -104,7 +104,7 @@ func (r *relay) release(id delivery.ID, release statement.Release) {
 	if len(codec.Encode(release)) <= maxReleaseBytes {
 		r.releases.known.Add(id, release)
 	}
-	r.store.Release(id)
+	r.store.Delete(id)
 	r.host.Post(hold.Released{Delivery: id})
 	r.announcer.Forget(id)
 	r.keeper.Forget(id)
@@ -116,7 +116,7 @@ func (r *relay) release(id delivery.ID, release statement.Release) {
 // refused acts on the release that a peer's refusal may carry.
 func (r *relay) refused(id delivery.ID, err error) {
 	if release, ok := lookup.ReleaseIn(err, r.net, id); ok {
-		r.release(id, release)
+		r.deleteReleased(id, release)
 	}
 }
 
@@ -149,7 +149,7 @@ func (r *relay) followReleases(ctx context.Context) error {
 func (r *relay) askReleases(ctx context.Context, ids []delivery.ID) {
 	released, unrecorded, err := r.records.Survey(ctx, ids)
 	for id, release := range released {
-		r.release(id, release)
+		r.deleteReleased(id, release)
 	}
 	if err != nil {
 		r.log.Debug("could not ask for releases", "err", err)
@@ -158,7 +158,7 @@ func (r *relay) askReleases(ctx context.Context, ids []delivery.ID) {
 	}
 	// A delivery that is not on record would never be released.
 	for _, id := range unrecorded {
-		if shelf, a, err := r.shelf(id); err == nil && len(shelf.Signed())+len(shelf.Filling()) > 0 {
+		if stored, a, err := r.lotsOf(id); err == nil && len(stored.Signed())+len(stored.Filling()) > 0 {
 			if err := r.records.Confirm(ctx, a.Grant); err != nil {
 				r.log.Debug("could not put a grant on record", "delivery", id.Short(), "err", err)
 			}

@@ -227,8 +227,8 @@ func (p *parcel) ask(n *node, audit ...int) (holder.Answer, error) {
 	return auditor.Ask(p.rig.t.Context(), n.Peer, holder.NewNonce(), audit...)
 }
 
-// mend orders as keeper would.
-func (p *parcel) mend(keeper, n *node, order wire.MendOrder) error {
+// orderRepair orders as keeper would.
+func (p *parcel) orderRepair(keeper, n *node, order wire.MendOrder) error {
 	request := wire.MendRequest{Grant: p.Grant, Lots: []wire.MendOrder{order}}
 	reply, err := transport.Do(p.rig.t.Context(), p.rig.client(keeper.Key), n.Peer, wire.Mend, request)
 	if err == nil && !reply.Accepted.Has(order.Lot) {

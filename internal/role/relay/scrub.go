@@ -93,8 +93,8 @@ func (r *relay) noteScrubTurn(turn int64) {
 // lotsByTurn also returns the bytes of all.
 func (r *relay) lotsByTurn() (lots [scrubTurns][]*lotstore.Lot, total int64) {
 	for _, id := range r.store.Deliveries() {
-		if shelf, _, err := r.shelf(id); err == nil {
-			for _, lot := range shelf.Signed() {
+		if stored, _, err := r.lotsOf(id); err == nil {
+			for _, lot := range stored.Signed() {
 				turn := r.turnOf(id, lot.Index())
 				lots[turn], total = append(lots[turn], lot), total+lot.Bytes()
 			}

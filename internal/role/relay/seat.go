@@ -25,7 +25,7 @@ func (s *shifts) takeSeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := transport.NewClient(node.Key, s.link)
+	client := transport.NewClient(node.Key, s.line)
 	defer client.Close()
 	records := quorum.New(node.Network, node.Key, client)
 	for node.Relay.SharedInvite != "" {

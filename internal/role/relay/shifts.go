@@ -31,7 +31,7 @@ var errShiftOver = errors.New("the shift is over")
 type shifts struct {
 	Config
 	meter   *meter
-	link    *transport.Link
+	line    *transport.Link
 	started time.Time
 	// left is why the last shift was given up. Having handed its lots on, the relay has less
 	// to pay for, and still stays away until left.Until.
@@ -66,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	defer keeping.Wait()
 	defer cancel()
 	keeping.Go(func() { m.keepTime(ctx) })
-	s := &shifts{Config: config, meter: m, link: m.link(m.terms.Ceiling()), started: time.Now()}
+	s := &shifts{Config: config, meter: m, line: m.line(m.terms.Ceiling()), started: time.Now()}
 	for err = s.takeSeat(ctx); err == nil && ctx.Err() == nil; {
 		// The first shift may end before it uses the network, and only show what the relay holds.
 		if err = s.work(ctx); err == nil && ctx.Err() == nil {
@@ -84,7 +84,7 @@ func (s *shifts) work(ctx context.Context) error {
 		return err
 	}
 	err = r.serve(ctx)
-	s.last, s.left = r.status(), *r.standing.Load()
+	s.last, s.left = r.status(), *r.allowanceStatus.Load()
 	_ = s.meter.settle() // a crash at rest must not lose what the shift carried; a failure shows in trouble
 	if errors.Is(err, errShiftOver) || errors.Is(err, ErrDrained) && !r.drain.ordered.Load() {
 		return nil
@@ -97,20 +97,20 @@ func (r *relay) judge() error {
 	if r.meter.visiting() && r.drain.ordered.Load() {
 		return nil
 	}
-	was := r.standing.Load()
-	standing, now := r.meter.judge(r.store.Usage().Bytes)
+	was := r.allowanceStatus.Load()
+	allowanceStatus, now := r.meter.judge(r.store.Usage().Bytes)
 	switch {
 	case was.State == allowance.Leaving && !was.Lasts(now):
 		return errShiftOver
-	case was.State == allowance.Leaving && standing.State != allowance.Resting:
+	case was.State == allowance.Leaving && allowanceStatus.State != allowance.Resting:
 		return nil
 	}
-	r.standing.Store(&standing)
-	switch standing.State {
+	r.allowanceStatus.Store(&allowanceStatus)
+	switch allowanceStatus.State {
 	case allowance.Resting:
 		return errShiftOver
 	case allowance.Leaving:
-		r.log.Info("handing its lots on", "why", r.explain(standing))
+		r.log.Info("handing its lots on", "why", r.explain(allowanceStatus))
 		r.beginDrain()
 		r.follower.CheckInNow()
 	}
@@ -124,27 +124,27 @@ func (r *relay) keepTerms(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *shifts) explain(standing allowance.Standing) string {
+func (s *shifts) explain(allowanceStatus allowance.Standing) string {
 	why := "its hours are " + s.meter.terms.Hours.String()
-	if standing.ForLimit {
+	if allowanceStatus.ForLimit {
 		why = "its monthly limit is nearly used up"
 	}
-	return fmt.Sprintf("%s; it looks again at %s", why, standing.Until.Local().Format("15:04 on 2 January"))
+	return fmt.Sprintf("%s; it looks again at %s", why, allowanceStatus.Until.Local().Format("15:04 on 2 January"))
 }
 
 // resting reports whether the relay must stay off the network, and why.
 func (s *shifts) resting() (allowance.Standing, bool) {
-	standing, now := s.meter.judge(s.last.Used)
-	if standing.State != allowance.Resting && s.left.State == allowance.Leaving && s.left.Lasts(now) {
+	allowanceStatus, now := s.meter.judge(s.last.Used)
+	if allowanceStatus.State != allowance.Resting && s.left.State == allowance.Leaving && s.left.Lasts(now) {
 		return s.left, true
 	}
-	return standing, standing.State == allowance.Resting
+	return allowanceStatus, allowanceStatus.State == allowance.Resting
 }
 
 // whyAway says why no shift can begin, or nothing if one can.
 func (s *shifts) whyAway() string {
-	if standing, resting := s.resting(); resting {
-		return s.explain(standing)
+	if allowanceStatus, resting := s.resting(); resting {
+		return s.explain(allowanceStatus)
 	} else if err := s.checkStore(); err != nil {
 		return err.Error()
 	}
@@ -219,7 +219,7 @@ func (s *shifts) folderTrouble() string {
 func (s *shifts) addTraffic(status *Status) {
 	tally, now := s.meter.read()
 	status.Hours = s.meter.terms.Hours.In(now.Local())
-	status.SentBytes, status.ReceivedBytes, status.UptimeSeconds = s.link.Sent(), s.link.Received(), int64(time.Since(s.started).Seconds())
+	status.SentBytes, status.ReceivedBytes, status.UptimeSeconds = s.line.Sent(), s.line.Received(), int64(time.Since(s.started).Seconds())
 	status.MonthBytes, status.MonthlyLimit, status.Carried = tally.Month(), s.meter.terms.MonthlyLimit, tally.Carried
 }
 

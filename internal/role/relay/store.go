@@ -85,7 +85,7 @@ func (r *relay) openStore() (err error) {
 
 // answersFor reports whether the relay has lots of a delivery, or misses some that may come back with their disk.
 func (r *relay) answersFor(id delivery.ID) bool {
-	return r.store.Shelf(id) != nil || r.store.Misses(id)
+	return r.store.LotsOf(id) != nil || r.store.Misses(id)
 }
 
 // GiveUpMissing has a stopped relay no longer answer for the signed lots that its store lacks.

@@ -68,11 +68,11 @@ func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lo
 
 // crowdedLots returns the relay's lots of a delivery for which the keepers know k other holders.
 func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot {
-	shelf, a, err := r.shelf(id)
+	stored, a, err := r.lotsOf(id)
 	if err != nil || placement.TermsOf(a).Unplaced || !r.allows(a, r.node.Key.ID()) { // others may know that it is allowed, and count on it
 		return nil
 	}
-	lots := shelf.Signed()
+	lots := stored.Signed()
 	if len(lots) == 0 {
 		return nil
 	}

@@ -52,10 +52,10 @@ func (r *relay) diskIsNew() bool {
 
 // tidy forgets the deliveries of which every lot was lost, once their keepers have had time to hear of it.
 func (r *relay) tidy(ctx context.Context) error {
-	patience := max(r.net.Timers.Reserve, time.Minute)
-	for wait.Sleep(ctx, patience/8) == nil {
+	timeout := max(r.net.Timers.Reserve, time.Minute)
+	for wait.Sleep(ctx, timeout/8) == nil {
 		r.noteCarried()
-		for _, id := range r.store.Tidy(time.Now().Add(-patience)) {
+		for _, id := range r.store.Tidy(time.Now().Add(-timeout)) {
 			r.announcer.Forget(id)
 		}
 	}

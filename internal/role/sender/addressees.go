@@ -162,8 +162,8 @@ func (a Addressees) among(others Addressees) (both Addressees) {
 	return both
 }
 
-// standingIn returns those whom known is for.
-func standingIn(known *record.Record) (all Addressees) {
+// addresseesOf returns those whom known is for.
+func addresseesOf(known *record.Record) (all Addressees) {
 	for _, line := range known.Recipients {
 		switch {
 		case line.Revoked:

@@ -128,7 +128,9 @@ func (s *send) editor() Editor {
 }
 
 // untouched reports whether the last scan is known to give the attempt's bytes.
-func (s *send) untouched() bool { return s.source.Stamp() == s.attempt.Stamp && s.source.TimesTell() }
+func (s *send) untouched() bool {
+	return s.source.Fingerprint() == s.attempt.Stamp && s.source.TimesTell()
+}
 
 // matchBytes returns errChanged unless the last scan, which has the attempt's files, also gives
 // its bytes. It calls compare only if some may be new.

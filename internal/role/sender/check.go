@@ -42,7 +42,7 @@ func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressee
 		} else if err := s.checkAttempt(ctx, known); err != nil {
 			return err
 		}
-		if to = standingIn(known).with(to.missing(known, false)); checkLive(known) != nil {
+		if to = addresseesOf(known).with(to.missing(known, false)); checkLive(known) != nil {
 			return nil
 		}
 		return s.warnOfEdits(ctx, known)

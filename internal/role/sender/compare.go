@@ -69,12 +69,12 @@ func (b *reading) close() {
 
 // placeBookmark marks all rows of earlier runs to be compared, unless a run with the same source has begun on that.
 func (r *run) placeBookmark(earlier *upload.Earlier) error {
-	a, stamp := r.attempt, r.source.Stamp()
-	if a.Bookmark != nil && a.Bookmark.Stamp == stamp && r.source.TimesTell() {
+	a, fingerprint := r.attempt, r.source.Fingerprint()
+	if a.Bookmark != nil && a.Bookmark.Stamp == fingerprint && r.source.TimesTell() {
 		return nil
 	}
 	// From now on the journal may have rows of two sources, so neither is trusted.
-	a.Stamp, a.Bookmark = digest.Hash{}, &bookmark{Stamp: stamp}
+	a.Stamp, a.Bookmark = digest.Hash{}, &bookmark{Stamp: fingerprint}
 	for stripe, rows := range earlier.Encoded {
 		if rows.Len() > 0 {
 			a.Bookmark.End = stripe + 1

@@ -145,9 +145,9 @@ func (e Editor) finish(ctx context.Context, id delivery.ID, edit signed.Message)
 
 // issuedByAnother reports whether a link of that name stands in known, which may be nil, and does not come from the user's key.
 func (e Editor) issuedByAnother(known *record.Record, name string) bool {
-	standing := slices.DeleteFunc(linksOf(known, name), func(line record.Recipient) bool { return line.Revoked })
+	active := slices.DeleteFunc(linksOf(known, name), func(line record.Recipient) bool { return line.Revoked })
 	own := func(line record.Recipient) bool { return cmp.Or(line.AddedBy, known.Sender) == e.Home.ID() }
-	return len(standing) > 0 && !slices.ContainsFunc(standing, own)
+	return len(active) > 0 && !slices.ContainsFunc(active, own)
 }
 
 func errAnothersLink(name string) error {

@@ -26,8 +26,8 @@ func (s *send) absentDrive() error {
 
 // isBareFolder reports whether a source looks like a mount point with no drive.
 func isBareFolder(l *listing.Listing) bool {
-	isLink := func(e listing.Entry) bool { return e.Kind == listing.Link }
-	return l.Entries[0].Kind == listing.Folder && l.ContentBytes() == 0 && !slices.ContainsFunc(l.Entries, isLink)
+	isSymlink := func(e listing.Entry) bool { return e.Kind == listing.Symlink }
+	return l.Entries[0].Kind == listing.Folder && l.ContentBytes() == 0 && !slices.ContainsFunc(l.Entries, isSymlink)
 }
 
 // checkDrives keeps a rerun from taking an absent drive for a new source. Again

@@ -114,8 +114,8 @@ func overtaken(id delivery.ID, how string) error {
 
 func tooLate(err error) error { return fault.WithHint(err, "send the package again") }
 
-// splitPatience lets a node restart, since one liar's vote and one node's absence look like a split.
-const splitPatience = 10 * time.Second
+// splitTimeout lets a node restart, since one liar's vote and one node's absence look like a split.
+const splitTimeout = 10 * time.Second
 
 // propose makes statements take effect. The record nodes refuse once they have voted to
 // release the data. It waits only briefly in a split vote, which lasts as long as a node is down.
@@ -129,7 +129,7 @@ func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed
 		if !errors.Is(err, quorum.ErrSplit) {
 			return err
 		}
-		if splitSince = cmp.Or(splitSince, time.Now()); time.Since(splitSince) > splitPatience {
+		if splitSince = cmp.Or(splitSince, time.Now()); time.Since(splitSince) > splitTimeout {
 			split = err
 			return nil
 		}
@@ -176,7 +176,7 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	for _, p := range out {
 		e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
 	}
-	if err := cmp.Or(e.checkTerm(ctx, known.Record, to), e.checkNewcomers(ctx, known.Record, to)); err != nil {
+	if err := cmp.Or(e.checkExpiry(ctx, known.Record, to), e.checkNewcomers(ctx, known.Record, to)); err != nil {
 		return nil, err
 	}
 	if err := e.warnOfWithdrawn(ctx, known.Record, to); err != nil {

@@ -39,7 +39,7 @@ func (s *send) firstScan(ctx context.Context) error {
 		return err
 	}
 	s.closeSource()
-	if s.useSource(found); s.attempt.Bookmark == before.Bookmark || s.attempt.Bookmark.Stamp != found.Stamp() {
+	if s.useSource(found); s.attempt.Bookmark == before.Bookmark || s.attempt.Bookmark.Stamp != found.Fingerprint() {
 		return nil
 	}
 	s.attempt.Stamp, s.attempt.Bookmark = before.Stamp, before.Bookmark // the new rows are of the same source as the last

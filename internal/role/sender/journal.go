@@ -52,8 +52,8 @@ type attempt struct {
 	Former []delivery.ID `cbor:",omitempty"`
 	Edited *terms        `cbor:",omitempty"`
 
-	dir      string // of its journal
-	released released
+	dir          string // of its journal
+	legacyFields legacyFields
 }
 
 func bytesOf(paths []string) (all [][]byte) {
@@ -72,7 +72,7 @@ func stringsOf(paths [][]byte) (all []string) {
 
 // note keeps the state of a source that is known to give the attempt's bytes.
 func (a *attempt) note(s *source.Source) {
-	a.Stamp, a.Bookmark, a.Mounts = s.Stamp(), nil, bytesOf(s.MountPoints())
+	a.Stamp, a.Bookmark, a.Mounts = s.Fingerprint(), nil, bytesOf(s.MountPoints())
 }
 
 // A journal is the resume state of one delivery: its attempt, the piece hashes of
@@ -161,7 +161,7 @@ func readAttempt(dir string) (*attempt, error) {
 		err = fmt.Errorf("format %d, where this program reads up to format %d", a.Version, journalVersion)
 	}
 	if a.dir = dir; err == nil && a.Version < journalVersion {
-		err = a.readReleased(data)
+		err = a.readLegacy(data)
 	}
 	if err != nil {
 		return nil, fault.WithHint(fault.Local.Errorf("%s: %w", attemptFile(dir), err),

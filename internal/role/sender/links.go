@@ -165,8 +165,8 @@ func (e Editor) Links(ctx context.Context, id delivery.ID) ([]Link, error) {
 	if err != nil || checkLive(known) != nil {
 		return nil, err
 	}
-	known, _ = e.withoutLapsed(ctx, known, standingIn(known).Links)
-	return e.freshLinks(ctx, known, slices.Compact(slices.Sorted(slices.Values(standingIn(known).Links)))), nil
+	known, _ = e.withoutLapsed(ctx, known, addresseesOf(known).Links)
+	return e.freshLinks(ctx, known, slices.Compact(slices.Sorted(slices.Values(addresseesOf(known).Links)))), nil
 }
 
 // freshLinks is [Editor.links] for a command that has not fetched the roster.

@@ -68,7 +68,7 @@ func (s *send) custodyOf(ctx context.Context, lender *record.Record, lots delive
 
 // tendLender has the borrowed lots' missing copies made, until a census finds them all. It returns errUnborrowed if
 // some are lost, or once patience is over, unless that is 0. count may end the wait by returning no report.
-func (s *send) tendLender(ctx context.Context, patience time.Duration, count func(*refill) (*census.Report, error)) (err error) {
+func (s *send) tendLender(ctx context.Context, timeout time.Duration, count func(*refill) (*census.Report, error)) (err error) {
 	f := &refill{send: s, placed: map[int][]placedCopy{}, named: map[identity.ID]delivery.LotSet{}}
 	for began := time.Now(); ; {
 		if f.lender, err = s.editor().own(ctx, s.attempt.lenderID()); err != nil {
@@ -82,7 +82,7 @@ func (s *send) tendLender(ctx context.Context, patience time.Duration, count fun
 		held, err := count(f)
 		if err != nil || held == nil || held.Verdict == placement.Safe {
 			return err
-		} else if held.Verdict == placement.Lost || patience > 0 && wait.Since(began) > patience {
+		} else if held.Verdict == placement.Lost || timeout > 0 && wait.Since(began) > timeout {
 			return errUnborrowed
 		}
 		s.Progress.Wait(fmt.Sprintf("%d parts of the earlier version lack a copy, which the relays make again", held.Health.Short))
@@ -102,8 +102,8 @@ func (r *run) awaitLender(ctx context.Context) error {
 		return nil
 	}
 	t := r.Home.Network.Timers
-	patience := max(2*(t.RelayDown+t.Grace+2*t.Turn), time.Duration(float64(r.attempt.bytes())/newTryRate*float64(time.Second)))
-	return r.tendLender(ctx, patience, func(f *refill) (*census.Report, error) {
+	timeout := max(2*(t.RelayDown+t.Grace+2*t.Turn), time.Duration(float64(r.attempt.bytes())/newTryRate*float64(time.Second)))
+	return r.tendLender(ctx, timeout, func(f *refill) (*census.Report, error) {
 		held, err := r.custodyOf(ctx, f.lender, f.lots)
 		return &held, err
 	})
@@ -182,7 +182,7 @@ func (e Editor) warnOfOtherVersions(ctx context.Context, known *record.Record, r
 		gone.To, gone.Links = append(gone.To, line.Signer()), append(gone.Links, line.Link)
 	}
 	for _, other := range others {
-		still := standingIn(other)
+		still := addresseesOf(other)
 		for _, line := range other.Recipients {
 			if !line.Revoked && line.Owner != (identity.ID{}) {
 				still.To = append(still.To, line.Owner)

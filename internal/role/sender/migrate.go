@@ -21,8 +21,8 @@ import (
 	"baton/internal/system/disk"
 )
 
-// released has the fields of an attempt that only those releases wrote.
-type released struct {
+// legacyFields has the fields of an attempt that only those releases wrote.
+type legacyFields struct {
 	RealKey key
 	Before  *attempt // the delivery that this one was to replace
 	Request *struct {
@@ -31,13 +31,13 @@ type released struct {
 	}
 }
 
-// readReleased fills in a from data, which such a release wrote, and from the list of former deliveries beside it.
-func (a *attempt) readReleased(data []byte) (err error) {
-	if a.released, err = codec.Decode[released](data); err != nil {
+// readLegacy fills in a from data, which such a release wrote, and from the list of former deliveries beside it.
+func (a *attempt) readLegacy(data []byte) (err error) {
+	if a.legacyFields, err = codec.Decode[legacyFields](data); err != nil {
 		return err
 	}
-	if a.released.Before != nil {
-		a.Former = append(a.Former, a.released.Before.id())
+	if a.legacyFields.Before != nil {
+		a.Former = append(a.Former, a.legacyFields.Before.id())
 	}
 	if data, err = disk.ReadFile(filepath.Join(a.dir, "former")); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -63,12 +63,12 @@ func (o *Options) hadJournal(a *attempt) bool {
 			names = append(names, digest.Sum(kind, what, to, digest.Number(offer.Copies), digest.Number(offer.Expires), digest.Number(offer.Keep)).String()[:32])
 		}
 	}
-	return slices.Contains(names, filepath.Base(a.dir)) || slices.Contains(names, a.released.RealKey)
+	return slices.Contains(names, filepath.Base(a.dir)) || slices.Contains(names, a.legacyFields.RealKey)
 }
 
 // migrate gives a the command's keys and paths, if it is the command's.
 func (s *send) migrate(a *attempt) error {
-	last, to := a.released.Request, s.addressees()
+	last, to := a.legacyFields.Request, s.addressees()
 	if !s.hadJournal(a) {
 		return nil
 	} else if last != nil {
@@ -93,7 +93,7 @@ func (s *send) migrate(a *attempt) error {
 // be that of anything in the source or of a folder above it.
 func (s *send) mayOverlap(a *attempt, places []string) bool {
 	then := s.Options
-	if last := a.released.Request; last != nil {
+	if last := a.legacyFields.Request; last != nil {
 		then.To, then.Teams, then.ToLinks = last.To.To, last.To.Teams, last.To.Links
 	}
 	if then.hadJournal(a) {
@@ -160,16 +160,16 @@ func (s *send) sharesFiles(d journalled) bool {
 
 // scanAsBefore has scans take what the release that began the present attempt took, or the source would seem to have changed.
 func (s *send) scanAsBefore() (err error) {
-	s.linksKept = s.attempt.terms().Format == statement.Format1 && s.Links == source.RefuseLinks
+	s.symlinksKept = s.attempt.terms().Format == statement.Format1 && s.Symlinks == source.RefuseSymlinks
 	_, s.begunWith, err = s.keptListing()
 	return err
 }
 
 // scanAsNow undoes that for a new attempt.
 func (s *send) scanAsNow(ctx context.Context) error {
-	if s.begunWith = nil; !s.source.KeptJunk() && !s.linksKept {
+	if s.begunWith = nil; !s.source.KeptJunk() && !s.symlinksKept {
 		return nil
 	}
-	s.linksKept = false
+	s.symlinksKept = false
 	return s.scan(ctx, nil)
 }

@@ -116,17 +116,17 @@ func TestWhatIsSentIsOneVersionOfASourceThatIsEditedUnseen(t *testing.T) {
 }
 
 func TestTheSecondReadCostsOnePassAndNoTimeOnAQuickDisk(t *testing.T) {
-	const rows, onTheLink, onTheDisk = 100, 4 * time.Second, time.Second
+	const rows, onTheLine, onTheDisk = 100, 4 * time.Second, time.Second
 	for _, earlier := range []int{0, 30, 90, 100} {
 		synctest.Test(t, func(t *testing.T) {
-			s, began, link := newShare(rows), time.Now(), time.NewTicker(onTheLink)
+			s, began, link := newShare(rows), time.Now(), time.NewTicker(onTheLine)
 			s.beforeRead = func() { time.Sleep(onTheDisk) }
 			if err := s.send(t.Context(), rowsFrom(earlier, rows), func() { <-link.C }); err != nil {
 				t.Fatal(err)
 			}
 			reads := 2*rows - earlier
-			floor := max(time.Duration(rows-earlier)*onTheLink, time.Duration(reads)*onTheDisk)
-			if took := time.Since(began); s.reads != reads || took > floor+onTheLink {
+			floor := max(time.Duration(rows-earlier)*onTheLine, time.Duration(reads)*onTheDisk)
+			if took := time.Since(began); s.reads != reads || took > floor+onTheLine {
 				t.Errorf("after %d rows, the rest took %d reads and %v; want %d and %v", earlier, s.reads, took, reads, floor)
 			}
 		})

@@ -70,14 +70,14 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 	}
 	expires, holders := "no --expires", "no --regions or --volunteers"
 	if first.Expires != 0 {
-		expires = "--expires " + termText(first.Expires)
+		expires = "--expires " + retentionText(first.Expires)
 	}
 	if !first.Holders.IsZero() {
 		holders = "only " + first.Holders.String()
 	}
 	lapse, lock := "no --link-expires", "no --link-passphrase"
 	if first.LinkTerms.Expires != 0 {
-		lapse = "--link-expires " + termText(first.LinkTerms.Expires)
+		lapse = "--link-expires " + retentionText(first.LinkTerms.Expires)
 	}
 	if first.LinkTerms.Locked {
 		lock = "--link-passphrase"
@@ -87,7 +87,7 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 		widen = "widen"
 	}
 	differs(o.Expires != first.Expires, expires, "expire")
-	differs(o.Keep != first.Keep, "--keep "+termText(first.Keep), "expire")
+	differs(o.Keep != first.Keep, "--keep "+retentionText(first.Keep), "expire")
 	differs(o.Holders.Key() != first.Holders.Key(), holders, widen)
 	differs(o.Copies != first.Copies, fmt.Sprint("--copies ", first.Copies), "")
 	differs(o.Title != first.Title, fmt.Sprintf("--title %q", first.Title), "")
@@ -104,18 +104,18 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 	return fault.WithHint(fault.Usage.Wrap(&DiffersError{id, first, flags}), hint+"to make a new delivery beside it, add --again")
 }
 
-// termText writes a term as the flags take it.
-func termText(term time.Duration) string {
+// retentionText writes a term as the flags take it.
+func retentionText(period time.Duration) string {
 	const day = 24 * time.Hour
-	if term > 0 && term%day == 0 {
-		return fmt.Sprintf("%dd", term/day)
+	if period > 0 && period%day == 0 {
+		return fmt.Sprintf("%dd", period/day)
 	}
-	return term.String()
+	return period.String()
 }
 
 // choice stands for the options that say what a send takes of its paths.
 func (o *Options) choice() digest.Hash {
-	return digest.Sum("send's choice", fmt.Appendf(nil, "%v %q", o.Links, slices.Compact(slices.Sorted(slices.Values(o.Exclude)))))
+	return digest.Sum("send's choice", fmt.Appendf(nil, "%v %q", o.Symlinks, slices.Compact(slices.Sorted(slices.Values(o.Exclude)))))
 }
 
 // choosesAs reports whether the command may take the same of its paths as a's did. Releases before b613c1b did not note that.

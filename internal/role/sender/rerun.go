@@ -194,7 +194,7 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 		return s.pass(known, "has other files, and may have been sent with another --exclude")
 	case then == nil:
 		return s.pass(known, "has other files, and was sent with another --exclude or choice for links")
-	case s.inOvertime(ctx, known):
+	case s.inLeaseExtension(ctx, known):
 		return s.pass(known, "has expired, and stays only for a download that may be under way")
 	case s.addressees().missing(known, false).empty() && !slices.ContainsFunc(known.Recipients, func(r record.Recipient) bool { return !r.Revoked }):
 		return s.pass(known, "has no recipient left")
@@ -212,8 +212,8 @@ func (s *send) isUnfitForAgain(known *record.Record) bool {
 	return a.HandedOff || known.Certificate != nil && known.ID != s.Resume && (!a.Again || checkLive(known) != nil)
 }
 
-// inOvertime reports whether known still awaits someone, and may be released at any time.
-func (s *send) inOvertime(ctx context.Context, known *record.Record) bool {
+// inLeaseExtension reports whether known still awaits someone, and may be released at any time.
+func (s *send) inLeaseExtension(ctx context.Context, known *record.Record) bool {
 	return !known.Arrived() && s.editor().pastExpiry(ctx, known)
 }
 
@@ -273,7 +273,7 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 			continue
 		}
 		text := fmt.Sprintf("the earlier delivery %s %s; %s", p.ID.Short(), p.why, strings.Join(next, ", and "))
-		if added := standingIn(p.Record).without(s.addressees()).without(s.Later); anew && !added.empty() {
+		if added := addresseesOf(p.Record).without(s.addressees()).without(s.Later); anew && !added.empty() {
 			text += "; the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
 		}
 		if s.Progress.Warn(text); cancels {

@@ -49,7 +49,7 @@ func (s *send) resumeFinished(ctx context.Context) (_ Result, finished bool, _ e
 		return Result{}, false, ErrCancelled
 	case s.mayBeCancelled(known.ID):
 		return Result{}, false, mayBeCancelled(known.ID)
-	case known.State == record.Expired || s.inOvertime(ctx, known):
+	case known.State == record.Expired || s.inLeaseExtension(ctx, known):
 		return Result{}, false, nil
 	case s.attempt == nil || s.attempt.id() != known.ID:
 		return Result{}, false, errResumesOther(known.ID, "is not one that this home has sent of these paths to these recipients")

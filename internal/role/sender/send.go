@@ -52,7 +52,7 @@ type Options struct {
 	Parts       []string // if any, they go as one folder, and Path is its name
 	Title, Note string
 	Exclude     []string
-	Links       source.Links
+	Symlinks    source.SymlinkPolicy
 	To          []identity.ID
 	Teams       []Team
 	ToLinks     []string  // see [Addressees]
@@ -90,8 +90,8 @@ type Options struct {
 	inherits bool        // the recipients are those of Replaces
 
 	// These are set by [send.scanAsBefore].
-	begunWith *listing.Listing
-	linksKept bool
+	begunWith    *listing.Listing
+	symlinksKept bool
 }
 
 // A Result names a delivery that was handed off.
@@ -257,7 +257,7 @@ func (o *Options) normalize() (err error) {
 		return fault.Usage.Errorf("the path to send is empty")
 	}
 	o.Holders = o.Holders.Sorted()
-	if err := cmp.Or(o.Links.Check(), o.Holders.Check(), o.LinkTerms.Check(o.ToLinks)); err != nil {
+	if err := cmp.Or(o.Symlinks.Check(), o.Holders.Check(), o.LinkTerms.Check(o.ToLinks)); err != nil {
 		return err
 	}
 	o.Log = cmp.Or(o.Log, slog.Default())
@@ -291,12 +291,12 @@ func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, 
 }
 
 func (o *Options) scanOptions(warn func(string)) source.Options {
-	links := o.Links
-	if o.linksKept {
-		links = source.KeepLinks
+	symlinks := o.Symlinks
+	if o.symlinksKept {
+		symlinks = source.KeepSymlinks
 	}
 	return source.Options{
-		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Links: links, Earlier: o.begunWith, Home: o.Home.Dir,
+		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Symlinks: symlinks, Earlier: o.begunWith, Home: o.Home.Dir,
 		Warn: warn, Rescan: warn == nil,
 		Advance: func() { o.Progress.Advance(0) },
 	}

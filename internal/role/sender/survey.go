@@ -47,13 +47,13 @@ func (r *run) survey(ctx context.Context, job upload.Survey) (machine.Event, err
 	if err := r.checkReleased(err); err != nil {
 		return nil, err
 	}
-	var menders []identity.ID
+	var repairers []identity.ID
 	for _, h := range holders.All() {
 		if !slices.Contains(job.Relays, h.ID) {
-			menders = append(menders, h.ID)
+			repairers = append(repairers, h.ID)
 		}
 	}
-	more, err := r.askEach(ctx, job.Roster, menders, job.AtOnce)
+	more, err := r.askEach(ctx, job.Roster, repairers, job.AtOnce)
 	return upload.Surveyed{Found: append(found, more...)}, err
 }
 

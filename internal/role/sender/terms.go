@@ -66,8 +66,8 @@ func (e Editor) pastExpiry(ctx context.Context, known *record.Record) bool {
 	return err == nil && now.After(known.ExpiresAt) // after an error ctx has ended, and with it the next step
 }
 
-// checkTerm refuses to name someone new in a delivery that may be released at any time. Format 1 has only the user's word for when that is.
-func (e Editor) checkTerm(ctx context.Context, known *record.Record, to Addressees) error {
+// checkExpiry refuses to name someone new in a delivery that may be released at any time. Format 1 has only the user's word for when that is.
+func (e Editor) checkExpiry(ctx context.Context, known *record.Record, to Addressees) error {
 	if known.Admitted.Format == statement.Format1 || to.missing(known, true).empty() || !e.pastExpiry(ctx, known) {
 		return nil
 	}

@@ -213,11 +213,11 @@ func (s *send) checkNamed(replaced *record.Record, revoked Addressees) error {
 // heirsOf returns those whom known is for. The owner of a link needs no new one, and keeps the
 // link's name as a team of one. A link that has lapsed is not carried over.
 func (s *send) heirsOf(ctx context.Context, known *record.Record) (heirs Addressees) {
-	known, lapsed := s.editor().withoutLapsed(ctx, known, standingIn(known).Links)
+	known, lapsed := s.editor().withoutLapsed(ctx, known, addresseesOf(known).Links)
 	for _, line := range lapsed {
 		s.Progress.Warn("the link for " + printable.Text(line.Link) + " has lapsed, so the new version is not for it until you run `baton add`")
 	}
-	heirs = standingIn(known)
+	heirs = addresseesOf(known)
 	heirs.Links = nil
 	for _, line := range known.Recipients {
 		switch {
@@ -322,7 +322,7 @@ func (s *send) markReplaced(ctx context.Context, result *Result) error {
 	if err != nil {
 		return err
 	}
-	result.Lineage, result.To = known.Lineage, standingIn(known)
+	result.Lineage, result.To = known.Lineage, addresseesOf(known)
 	earlier, err := e.own(ctx, s.Replaces)
 	if err != nil || earlier.ReplacedBy == known.ID || earlier.Replaced() && s.attempt.HandedOff {
 		return err

@@ -33,11 +33,11 @@ func (s *Store) adopt(name fileName, whole bool) {
 		s.litter = append(s.litter, name)
 		return
 	}
-	lot := &Lot{shelf: s.shelfFor(name.delivery), name: name, kind: name.kind}
+	lot := &Lot{parent: s.ensureDelivery(name.delivery), name: name, kind: name.kind}
 	if name.kind == signedFile {
-		lot.shelve(held)
+		lot.register(held)
 	} else {
-		lot.shelve(damaged)
+		lot.register(damaged)
 	}
 }
 

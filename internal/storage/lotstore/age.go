@@ -4,8 +4,8 @@ import "time"
 
 // NoteRead says that the scrub has read all of a signed lot, and found it sound. It began to at that time.
 func (l *Lot) NoteRead(began time.Time) {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
 	if l.state == held {
 		l.noteRead(began)
 	}
@@ -14,7 +14,7 @@ func (l *Lot) NoteRead(began time.Time) {
 // noteRead also puts the lot on the ledger. The lock is held.
 func (l *Lot) noteRead(at time.Time) {
 	l.checked = at
-	l.shelf.store.ledger.note(l.listedAs(), at)
+	l.parent.store.ledger.note(l.listedAs(), at)
 }
 
 // A ReadAge says how long ago the signed lot of a shelf that has waited longest was checked in full:
@@ -28,7 +28,7 @@ type ReadAge struct {
 }
 
 // ReadAge returns that of the shelf's signed lots.
-func (h *Shelf) ReadAge() ReadAge {
+func (h *DeliveryLots) ReadAge() ReadAge {
 	s := h.store
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -25,7 +25,7 @@ type ahead struct {
 
 	// When a row was last newly asked for, and of which delivery. The store's lock guards these.
 	latest    time.Time
-	latestFor *Shelf
+	latestFor *DeliveryLots
 }
 
 type rowOf struct {
@@ -69,7 +69,7 @@ func (a *ahead) noteRun(l *Lot, row int) bool {
 	if before, _ := a.rows.Peek(rowOf{l, row - 1}); before == asked {
 		follows = 1
 	}
-	h := l.shelf
+	h := l.parent
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
 	a.latest, a.latestFor = time.Now(), h

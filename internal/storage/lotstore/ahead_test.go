@@ -38,7 +38,7 @@ func TestARowIsFetchedOnceAndABandOnlyForThoseWhoTakeRuns(t *testing.T) {
 			var asked int64
 			for row := 0; row < rows; row, asked = row+int(c.step), asked+1 {
 				for _, offset := range []int{0, 2000} {
-					_, err := read(s.Shelf(d.ID).Lot(0), row, offset, 2000)
+					_, err := read(s.LotsOf(d.ID).Lot(0), row, offset, 2000)
 					check(t, err)
 				}
 			}

@@ -42,7 +42,7 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 	}
 	disk.Before(note)
 	check(t, errors.Join(upload(t, s, ended, 0), upload(t, s, kept, 0), upload(t, s, kept, 1)))
-	s.Release(ended.ID)
+	s.Delete(ended.ID)
 	check(t, upload(t, s, kept, 2))
 	s.Close()
 	check(t, note("the end", ""))
@@ -132,7 +132,7 @@ func TestFilesDamagedWhileStopped(t *testing.T) {
 		if err := intact(s, d, lot); !errors.Is(err, lotstore.ErrDamaged) {
 			t.Errorf("lot %d: %v", lot, err)
 		}
-		_, err := heal(d, s.Shelf(d.ID).Lot(lot), true)
+		_, err := repairInPlace(d, s.LotsOf(d.ID).Lot(lot), true)
 		check(t, err)
 	}
 	s = open(t, w, disk.PowerCut(nil), 1<<30)
@@ -203,7 +203,7 @@ func TestTheCapacityHoldsThroughAbortsDuplicatesReleasesAndKills(t *testing.T) {
 					signed.Add(1)
 				}
 				if action == 7 {
-					s.Release(d.ID)
+					s.Delete(d.ID)
 				}
 			})
 		}
@@ -221,13 +221,13 @@ func TestTheCapacityHoldsThroughAbortsDuplicatesReleasesAndKills(t *testing.T) {
 		}
 	}
 	for _, id := range s.Deliveries() {
-		for _, lot := range s.Shelf(id).Filling() {
+		for _, lot := range s.LotsOf(id).Filling() {
 			lot.Abandon()
 		}
 	}
 	eventually(t, "the use equals a recount", func() bool { now, _ := disk.Bytes(); return now == s.Usage().Bytes })
 	for _, d := range all {
-		s.Release(d.ID)
+		s.Delete(d.ID)
 	}
 	s.Close()
 	names, err := disk.List()

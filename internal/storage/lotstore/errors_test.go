@@ -32,12 +32,12 @@ func TestALotThatCannotBeReadDoesNotCountWhateverTheError(t *testing.T) {
 				s, d := open(t, w, disk, 1<<30), w.NewDelivery(lotkit.Shape(2, 1, 3, 4096), 1)
 				check(t, upload(t, s, d, 0))
 				disk.Before(failing(op, cause))
-				lot := s.Shelf(d.ID).Lot(0)
+				lot := s.LotsOf(d.ID).Lot(0)
 				if _, err := lot.Verify(1, buffer.New(d.Geometry.SealedBytes())); !errors.Is(err, lotstore.ErrDamaged) || signedLots(t, s, d).Len() > 0 {
 					t.Fatalf("the lot still counts after: %v", err)
 				}
 				disk.Before(nil)
-				if _, err := heal(d, lot, false); err != nil || !signedLots(t, s, d).Has(0) {
+				if _, err := repairInPlace(d, lot, false); err != nil || !signedLots(t, s, d).Has(0) {
 					t.Fatalf("the lot does not count once it can be read again: %v", err)
 				}
 			})
@@ -51,7 +51,7 @@ func TestAShortageOfDescriptorsIsNotTakenForALoss(t *testing.T) {
 	check(t, upload(t, open(t, w, disk, 1<<30), d, 0))
 	s := open(t, w, disk, 1<<30)
 	disk.Before(failing(lotkit.Open, syscall.EMFILE))
-	if record, err := s.Shelf(d.ID).Record(); err == nil && !record.Lots.Has(0) {
+	if record, err := s.LotsOf(d.ID).Record(); err == nil && !record.Lots.Has(0) {
 		t.Error("the record leaves the lot out")
 	}
 	disk.Before(nil)
@@ -121,7 +121,7 @@ func TestRoomThatALotFreesDoesNotHideAQuota(t *testing.T) {
 	if errors.Join(upload(t, s, d, 0), upload(t, s, d, 1)) != nil || upload(t, s, d, 2) == nil {
 		t.Fatal("not just two lots fit")
 	}
-	s.Release(d.ID)
+	s.Delete(d.ID)
 	eventually(t, "the files are gone", func() bool { return s.Usage().Bytes == 0 })
 	s.Probe()
 	if s.Free() > disk.bytes.Load() {

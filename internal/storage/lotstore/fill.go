@@ -56,8 +56,8 @@ func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error
 
 // note takes the outcome of a row's write.
 func (l *Lot) note(f *fill, row int, info pieceInfo, err error) error {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
 	switch {
 	case l.state != filling:
 		return ErrAbsent
@@ -85,7 +85,7 @@ func (l *Lot) write(f *fill, row int, page []byte) error {
 }
 
 func (l *Lot) create(f *fill) error {
-	s := l.shelf.store
+	s := l.parent.store
 	l.file.Lock()
 	defer l.file.Unlock()
 	if !l.is(filling) {
@@ -117,8 +117,8 @@ func (l *Lot) create(f *fill) error {
 
 // fail drops an unsigned lot that the disk would not take. The lock is held.
 func (l *Lot) fail(err error) {
-	s := l.shelf.store
-	s.Log.Warn("could not write a lot", "delivery", l.shelf.ID.Short(), "lot", l.Index(), "err", err)
+	s := l.parent.store
+	s.Log.Warn("could not write a lot", "delivery", l.parent.ID.Short(), "lot", l.Index(), "err", err)
 	if !errors.Is(err, fs.ErrNotExist) {
 		s.noteFailure(l, err)
 	}
@@ -127,8 +127,8 @@ func (l *Lot) fail(err error) {
 
 // unsigned returns the fill of a lot that has one. For a lot that is signed for there is no error either.
 func (l *Lot) unsigned() (*fill, error) {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
 	if l.state != filling && l.state != held {
 		return nil, ErrAbsent
 	}
@@ -145,7 +145,7 @@ func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery
 	if f == nil {
 		return wrong, err
 	}
-	s, a := l.shelf.store, l.Admitted()
+	s, a := l.parent.store, l.Admitted()
 	opened, err := a.OpenRoots(roots)
 	if err != nil {
 		return wrong, err
@@ -170,7 +170,7 @@ func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery
 
 // list puts a lot that is about to be signed for on the ledger, durably.
 func (l *Lot) list() error {
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	if l.state == filling {
 		l.noteRead(time.Now())
@@ -182,7 +182,7 @@ func (l *Lot) list() error {
 // sign makes a whole lot durable. The rename comes after the sync, so a file with the final name is whole.
 // The ledger comes last, so a power cut leaves no lot on it that the store lacks.
 func (l *Lot) sign(h *header, root digest.Hash) error {
-	s := l.shelf.store
+	s := l.parent.store
 	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())
 	if err == nil {
 		err = l.rename(signedFile)
@@ -203,7 +203,7 @@ func (l *Lot) sign(h *header, root digest.Hash) error {
 	}
 	s.mu.Unlock()
 	if err == nil {
-		s.Changed(l.shelf.ID, l.Index())
+		s.Changed(l.parent.ID, l.Index())
 	}
 	return err
 }

@@ -50,11 +50,11 @@ func TestALotFileOfANewerFormatIsKeptAndNotSignedFor(t *testing.T) {
 	disk.Edit(name, func([]byte) []byte { data[11] = 2; return data })
 	s := open(t, w, disk, 1<<30)
 	lots := signedLots(t, s, d)
-	s.Shelf(d.ID).Learn(d.Admitted)
-	if _, err := heal(d, s.Shelf(d.ID).Lot(1), true); err == nil {
+	s.LotsOf(d.ID).Learn(d.Admitted)
+	if _, err := repairInPlace(d, s.LotsOf(d.ID).Lot(1), true); err == nil {
 		t.Error("it was taken for damage, and overwritten")
 	}
-	s.Release(d.ID)
+	s.Delete(d.ID)
 	s.Close()
 	if _, err := disk.Size(strings.TrimSuffix(name, "lot") + "bad"); err != nil || lots.Len() != 0 {
 		t.Fatalf("it signs for %v, and the file: %v", lots, err)
@@ -72,7 +72,7 @@ func FuzzLotFile(f *testing.F) {
 		disk.Edit(name, func([]byte) []byte { return data })
 		s := open(t, w, disk, 1<<30)
 		for index := range signedLots(t, s, d).All() {
-			lot := s.Shelf(d.ID).Lot(index)
+			lot := s.LotsOf(d.ID).Lot(index)
 			if got, err := read(lot, 0, 0, d.Geometry.SealedBytes()); err == nil && !bytes.Equal(got, d.Pieces[index][0]) {
 				t.Fatalf("lot %d was served with wrong bytes", index)
 			}

@@ -35,8 +35,8 @@ func (s *Store) takeHints() {
 	for entry := range slices.Chunk(entries, hintBytes) {
 		roots[binary.BigEndian.Uint64(entry)] = digest.Hash(entry[8:])
 	}
-	for _, shelf := range s.shelves {
-		for _, lot := range shelf.lots {
+	for _, stored := range s.deliveries {
+		for _, lot := range stored.lots {
 			if len(roots) > 0 && lot.state == held {
 				lot.root = roots[lot.hintKey()]
 			}
@@ -77,8 +77,8 @@ func (s *Store) saveHints() error {
 		return nil
 	}
 	roots := map[*Lot]digest.Hash{}
-	for _, shelf := range s.shelves {
-		for _, lot := range shelf.lots {
+	for _, stored := range s.deliveries {
+		for _, lot := range stored.lots {
 			if lot.state == held && lot.root != (digest.Hash{}) {
 				roots[lot] = lot.root
 			}

@@ -17,7 +17,7 @@ func TestAStartSignsForManyLotsWithoutReadingThem(t *testing.T) {
 			first.Probe()
 		}
 	}
-	want, err := first.Shelf(d.ID).Record()
+	want, err := first.LotsOf(d.ID).Record()
 	check(t, err)
 	start := func(t *testing.T, disk *lotkit.Disk) (headersRead int64) {
 		var opened atomic.Int64
@@ -27,7 +27,7 @@ func TestAStartSignsForManyLotsWithoutReadingThem(t *testing.T) {
 			}
 			return nil
 		})
-		got, err := open(t, w, disk, 1<<30).Shelf(d.ID).Record()
+		got, err := open(t, w, disk, 1<<30).LotsOf(d.ID).Record()
 		if check(t, err); got.Seq == 0 || !got.Lots.Equal(want.Lots) || got.Roots != want.Roots {
 			t.Errorf("the record is %+v, and was %+v", got, want)
 		}
@@ -67,7 +67,7 @@ func TestAStartSignsForManyLotsWithoutReadingThem(t *testing.T) {
 		}
 	})
 	t.Run("an empty store has no list", func(t *testing.T) {
-		first.Release(d.ID)
+		first.Delete(d.ID)
 		first.Probe()
 		if names, _ := disk.List(); slices.Contains(names, "roots") {
 			t.Error("it is still there")

@@ -77,12 +77,12 @@ func read(lot *lotstore.Lot, row, offset, length int) (got []byte, err error) {
 
 // intact reports an error unless the store serves every piece of a lot.
 func intact(s *lotstore.Store, d *lotkit.Delivery, index int) error {
-	shelf := s.Shelf(d.ID)
-	if shelf == nil || shelf.Lot(index) == nil {
+	stored := s.LotsOf(d.ID)
+	if stored == nil || stored.Lot(index) == nil {
 		return fmt.Errorf("lot %d: %w", index, lotstore.ErrAbsent)
 	}
 	for row, want := range d.Pieces[index] {
-		if got, err := read(shelf.Lot(index), row, 0, len(want)); err != nil {
+		if got, err := read(stored.Lot(index), row, 0, len(want)); err != nil {
 			return fmt.Errorf("lot %d, row %d: %w", index, row, err)
 		} else if !bytes.Equal(got, want) {
 			return fmt.Errorf("lot %d, row %d: WRONG BYTES were served", index, row)
@@ -94,11 +94,11 @@ func intact(s *lotstore.Store, d *lotkit.Delivery, index int) error {
 // signedLots returns the lots in the record that the store would sign.
 func signedLots(t testing.TB, s *lotstore.Store, d *lotkit.Delivery) delivery.LotSet {
 	t.Helper()
-	shelf := s.Shelf(d.ID)
-	if shelf == nil {
+	stored := s.LotsOf(d.ID)
+	if stored == nil {
 		return delivery.LotSet{}
 	}
-	record, err := shelf.Record()
+	record, err := stored.Record()
 	check(t, err)
 	return record.Lots
 }
@@ -106,8 +106,8 @@ func signedLots(t testing.TB, s *lotstore.Store, d *lotkit.Delivery) delivery.Lo
 // signedNow returns the lots that the store counts as signed for, without a look at the disk.
 func signedNow(s *lotstore.Store, d *lotkit.Delivery) delivery.LotSet {
 	var lots []int
-	if shelf := s.Shelf(d.ID); shelf != nil {
-		for _, lot := range shelf.Signed() {
+	if stored := s.LotsOf(d.ID); stored != nil {
+		for _, lot := range stored.Signed() {
 			lots = append(lots, lot.Index())
 		}
 	}

@@ -50,7 +50,7 @@ func TestAnOldCopyOfTheStoreMissesTheLaterLots(t *testing.T) {
 	check(t, disk.Remove(fileOf(t, disk, d, 3)))
 	signedLots(t, s, d)
 	wantMissing(t, "with a file deleted as it runs", s, d, 3)
-	if surplus := s.Shelf(d.ID).Lot(0); !surplus.SetAside() || !surplus.DropSurplus() {
+	if surplus := s.LotsOf(d.ID).Lot(0); !surplus.SetAside() || !surplus.DropSurplus() {
 		t.Fatal("it keeps its surplus")
 	}
 	restart(disk)
@@ -62,7 +62,7 @@ func TestAnOldCopyOfTheStoreMissesTheLaterLots(t *testing.T) {
 	}
 	restart(lotkit.NewDisk())
 	wantMissing(t, "on a bare mount point", s, d, 1, 2)
-	s.Release(d.ID)
+	s.Delete(d.ID)
 	restart(lotkit.NewDisk())
 	wantMissing(t, "after the release", s, d)
 }
@@ -77,7 +77,7 @@ func TestTheLotsOfAStoreWithoutALedgerAreListed(t *testing.T) {
 			identity.Edit(lotstore.LedgerFile, func([]byte) []byte { return content })
 		}
 		s := openBeside(t, w, disk.Kill(), identity, 1<<30)
-		if age := s.Shelf(d.ID).ReadAge(); age.Known || !signedLots(t, s, d).Has(1) {
+		if age := s.LotsOf(d.ID).ReadAge(); age.Known || !signedLots(t, s, d).Has(1) {
 			t.Errorf("with %s for a ledger, the age is %+v, or the lot is not signed for", name, age)
 		}
 		wantMissing(t, name, openBeside(t, w, lotkit.NewDisk(), identity.PowerCut(nil), 1<<30), d, 1)
@@ -110,11 +110,11 @@ func TestPowerCutAtEveryOperationOnTheLedger(t *testing.T) {
 	identity.Before(note)
 	check(t, errors.Join(upload(t, s, ended, 0), upload(t, s, kept, 0), upload(t, s, kept, 1)))
 	for !compacted.Load() {
-		s.Shelf(kept.ID).Lot(0).NoteRead(time.Now())
+		s.LotsOf(kept.ID).Lot(0).NoteRead(time.Now())
 		s.Probe()
 	}
 	check(t, upload(t, s, kept, 2))
-	s.Release(ended.ID)
+	s.Delete(ended.ID)
 	s.Close()
 	check(t, note("the end", ""))
 	for i, c := range cuts {
@@ -178,7 +178,7 @@ func TestSigningsShareAppendsAndTheLedgerStaysSmall(t *testing.T) {
 	for range rounds {
 		d := w.NewDelivery(lotkit.Shape(1, 1, 1, 4096), 1)
 		check(t, errors.Join(upload(t, s, d, 0), upload(t, s, d, 1)))
-		s.Release(d.ID)
+		s.Delete(d.ID)
 		s.Probe()
 	}
 	if _, peak := identity.Bytes(); peak > 24*buffer.PageBytes {
@@ -193,7 +193,7 @@ func TestTheAgeOfAFullReadOutlastsARestartAndOnlyRunningTimeIsOverdue(t *testing
 		s := openBeside(t, w, disk, identity, 1<<30)
 		want := func(age, running time.Duration) {
 			t.Helper()
-			if got := s.Shelf(d.ID).ReadAge(); got != (lotstore.ReadAge{Age: age, Known: true, Running: running}) {
+			if got := s.LotsOf(d.ID).ReadAge(); got != (lotstore.ReadAge{Age: age, Known: true, Running: running}) {
 				t.Fatalf("it is %+v, want %s, of which %s running", got, age, running)
 			}
 		}
@@ -202,7 +202,7 @@ func TestTheAgeOfAFullReadOutlastsARestartAndOnlyRunningTimeIsOverdue(t *testing
 		check(t, upload(t, s, d, 1))
 		time.Sleep(2 * time.Hour)
 		want(3*time.Hour, 3*time.Hour)
-		s.Shelf(d.ID).Lot(0).NoteRead(time.Now())
+		s.LotsOf(d.ID).Lot(0).NoteRead(time.Now())
 		want(2*time.Hour, 2*time.Hour)
 		s.Close()
 		time.Sleep(100 * time.Hour)

@@ -22,8 +22,8 @@ const (
 
 // A Lot is one lot in a store.
 type Lot struct {
-	shelf *Shelf
-	name  fileName // never changes; kind has the file's present ending
+	parent *DeliveryLots
+	name   fileName // never changes; kind has the file's present ending
 
 	edits sync.RWMutex // shared to write a row; exclusive to commit
 	file  sync.RWMutex // shared for I/O; exclusive to create, rename or remove the file
@@ -48,7 +48,7 @@ func (l *Lot) Index() int { return l.name.lot }
 
 // Admitted returns the lot's delivery. It is not nil for a lot that was
 // reserved, or once [Shelf.Admitted] has succeeded.
-func (l *Lot) Admitted() *statement.Admitted { return l.shelf.known() }
+func (l *Lot) Admitted() *statement.Admitted { return l.parent.known() }
 
 // Bytes returns the size of the lot's file.
 func (l *Lot) Bytes() int64 { return l.name.bytes }
@@ -63,15 +63,15 @@ func (l *Lot) IsFilling() bool { return l.is(filling) }
 func (l *Lot) IsDamaged() bool { return l.is(damaged) }
 
 func (l *Lot) is(want state) bool {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
 	return l.state == want
 }
 
 // Abandon drops a lot that is filling. One that is or was signed for stays.
 func (l *Lot) Abandon() {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
 	if l.state == filling {
 		l.drop()
 	}
@@ -120,8 +120,8 @@ func (l *Lot) closeWriter() error {
 
 // rename gives the file another ending, durably.
 func (l *Lot) rename(kind fileKind) error {
-	fs := l.shelf.store.FS
-	return l.shelf.store.renames.syncAfter(fs, func() error {
+	fs := l.parent.store.FS
+	return l.parent.store.renames.syncAfter(fs, func() error {
 		l.file.Lock()
 		defer l.file.Unlock()
 		if l.kind == "" {
@@ -139,7 +139,7 @@ func (l *Lot) rename(kind fileKind) error {
 // The methods below need the store's lock.
 
 func (l *Lot) count(n int) {
-	usage := &l.shelf.store.usage
+	usage := &l.parent.store.usage
 	switch l.state {
 	case filling:
 		usage.Filling += n
@@ -152,7 +152,7 @@ func (l *Lot) count(n int) {
 }
 
 func (l *Lot) become(next state) {
-	s, was := l.shelf.store, l.state
+	s, was := l.parent.store, l.state
 	l.count(-1)
 	l.state, l.aside, l.bad = next, false, nil
 	l.count(1)
@@ -168,7 +168,7 @@ func (l *Lot) become(next state) {
 			s.unhinted++
 		}
 		s.version++
-		l.shelf.seq, l.shelf.changed = s.version, time.Now()
+		l.parent.seq, l.parent.changed = s.version, time.Now()
 	}
 	if next == held {
 		s.unmiss(l.listedAs())
@@ -178,17 +178,17 @@ func (l *Lot) become(next state) {
 		l.former = nil
 	}
 	if next == gone {
-		delete(l.shelf.lots, l.Index())
+		delete(l.parent.lots, l.Index())
 		delete(s.headers, l)
 	}
 }
 
-// shelve puts a new lot on its shelf, in the place of any other copy.
-func (l *Lot) shelve(as state) {
-	if l.former = l.shelf.lots[l.Index()]; l.former != nil {
+// register puts a new lot on its shelf, in the place of any other copy.
+func (l *Lot) register(as state) {
+	if l.former = l.parent.lots[l.Index()]; l.former != nil {
 		l.former.become(gone)
 	}
-	l.shelf.lots[l.Index()] = l
+	l.parent.lots[l.Index()] = l
 	l.become(as)
 }
 
@@ -196,16 +196,16 @@ func (l *Lot) shelve(as state) {
 func (l *Lot) drop() {
 	former := l.former
 	l.former = nil
-	if s := l.shelf.store; l.state == filling && former == nil && !s.missing[l.shelf.ID][l.Index()] {
+	if s := l.parent.store; l.state == filling && former == nil && !s.missing[l.parent.ID][l.Index()] {
 		s.ledger.strike(l.listedAs()) // it may have been listed a moment ago, and was never signed for
 	}
-	l.shelf.store.drop([]*Lot{l})
+	l.parent.store.drop([]*Lot{l})
 	if former != nil {
-		l.shelf.lots[l.Index()] = former
+		l.parent.lots[l.Index()] = former
 		former.become(damaged)
 	}
-	if s := l.shelf.store; len(l.shelf.lots) == 0 && l.shelf.seq == 0 && s.shelves[l.shelf.ID] == l.shelf {
-		delete(s.shelves, l.shelf.ID) // no keeper has heard of it
+	if s := l.parent.store; len(l.parent.lots) == 0 && l.parent.seq == 0 && s.deliveries[l.parent.ID] == l.parent {
+		delete(s.deliveries, l.parent.ID) // no keeper has heard of it
 	}
 }
 
@@ -250,9 +250,9 @@ func (l *Lot) hasUnknownVersion() bool {
 	l.file.RLock()
 	kind := l.kind
 	l.file.RUnlock()
-	l.shelf.store.mu.Lock()
+	l.parent.store.mu.Lock()
 	read := l.root != digest.Hash{}
-	l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Unlock()
 	if kind != damagedFile && (kind != signedFile || read) {
 		return false
 	}

@@ -14,8 +14,8 @@ import (
 // lacks: all of them in a store of an earlier release, and the last few after a power cut.
 func (s *Store) compareWithLedger() {
 	listed := s.ledger.listed()
-	for _, shelf := range s.shelves {
-		for _, lot := range shelf.lots {
+	for _, stored := range s.deliveries {
+		for _, lot := range stored.lots {
 			if lot.checked = listed[lot.listedAs()]; !s.ledger.had(lot.listedAs()) {
 				s.ledger.note(lot.listedAs(), lot.checked)
 			}
@@ -27,7 +27,7 @@ func (s *Store) compareWithLedger() {
 	}
 }
 
-func (l *Lot) listedAs() lotName { return lotName{l.shelf.ID, l.Index()} }
+func (l *Lot) listedAs() lotName { return lotName{l.parent.ID, l.Index()} }
 
 // Missing returns the missing lots of each delivery that has some.
 func (s *Store) Missing() map[delivery.ID]delivery.LotSet {
@@ -56,8 +56,8 @@ func (s *Store) MissingAreBack() bool {
 	return slices.ContainsFunc(files, func(file string) bool {
 		name, ok := parseName(file)
 		s.mu.Lock()
-		shelf := s.shelves[name.delivery]
-		missed := ok && name.kind != partialFile && s.missing[name.delivery][name.lot] && (shelf == nil || shelf.lots[name.lot] == nil)
+		stored := s.deliveries[name.delivery]
+		missed := ok && name.kind != partialFile && s.missing[name.delivery][name.lot] && (stored == nil || stored.lots[name.lot] == nil)
 		s.mu.Unlock()
 		if !missed {
 			return false

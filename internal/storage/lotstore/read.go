@@ -57,8 +57,8 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 // and for a lot that many want. A lot that is being written past the cache is never
 // read through it, as reading ahead could keep a row's old bytes.
 func (l *Lot) readMode(n, pieceBytes int) Mode {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
 	l.served += int64(n)
 	if l.warm && l.state == filling || l.state == held && (l.warm || n < max(ShortReadBytes, pieceBytes) || l.served > l.name.bytes*3/2) {
 		return Cached
@@ -67,7 +67,7 @@ func (l *Lot) readMode(n, pieceBytes int) Mode {
 }
 
 func (l *Lot) sums(row int) ([]byte, error) {
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	if f := l.fill; f != nil {
 		defer s.mu.Unlock()
@@ -86,7 +86,7 @@ func (l *Lot) sums(row int) ([]byte, error) {
 }
 
 func (l *Lot) readAt(pages []byte, offset int64) error {
-	defer l.shelf.store.watchRead()()
+	defer l.parent.store.watchRead()()
 	return l.withFile(Direct, func(f File) error {
 		_, err := f.ReadAt(pages, offset)
 		return err
@@ -99,7 +99,7 @@ func (l *Lot) withFile(mode Mode, use func(File) error) error {
 	if l.kind == "" {
 		return ErrAbsent
 	}
-	f, err := l.shelf.store.FS.Open(l.path(), mode)
+	f, err := l.parent.store.FS.Open(l.path(), mode)
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func (l *Lot) withFile(mode Mode, use func(File) error) error {
 
 // header returns the checked header of a lot that is signed or damaged.
 func (l *Lot) header() (*header, error) {
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	h, state := s.headers[l], l.state
 	s.mu.Unlock()
@@ -156,14 +156,14 @@ func (l *Lot) readHeader() (*header, error) {
 
 // adoptHeader checks that h is this lot's, as its sender signed it.
 func (l *Lot) adoptHeader(h *header) (err error) {
-	s, a := l.shelf.store, l.shelf.known()
+	s, a := l.parent.store, l.parent.known()
 	if a == nil {
 		if a, err = h.Grant.Open(s.Network); err != nil {
 			return fmt.Errorf("%w: %w", errForeign, err)
 		}
 	}
 	g := a.Geometry
-	if a.ID != l.shelf.ID || h.Lot != l.Index() || !g.HasPiece(h.Lot, 0) ||
+	if a.ID != l.parent.ID || h.Lot != l.Index() || !g.HasPiece(h.Lot, 0) ||
 		len(h.Sums) != g.LotRows(h.Lot)*sumBytes(g) || l.slot(g, 0) < buffer.PageBytes {
 		return fmt.Errorf("%w: the file is not the lot that its name says", ErrDamaged)
 	}
@@ -173,14 +173,14 @@ func (l *Lot) adoptHeader(h *header) (err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if l.shelf.admitted == nil {
-		l.shelf.admitted = a
+	if l.parent.admitted == nil {
+		l.parent.admitted = a
 	}
 	if root := roots.Roots[g.Column(h.Lot)]; l.root != root {
 		l.root = root
 		s.unhinted++
 		s.version++
-		l.shelf.seq = s.version
+		l.parent.seq = s.version
 	}
 	s.remember(l, h)
 	return nil
@@ -260,7 +260,7 @@ func (l *Lot) signedHeader(row int) (*header, error) {
 // look withdraws a signed lot whose file is gone or has the wrong size, and
 // learns the root of one that has none yet. It fails if it can't tell.
 func (l *Lot) look() error {
-	s := l.shelf.store
+	s := l.parent.store
 	l.file.RLock()
 	size, err := s.FS.Size(l.path())
 	l.file.RUnlock()
@@ -285,7 +285,7 @@ func (l *Lot) blame(err error) error {
 	if err == nil {
 		return nil
 	}
-	s := l.shelf.store
+	s := l.parent.store
 	if missing := s.FS.Present(); missing != nil {
 		return missing
 	}
@@ -306,6 +306,6 @@ func (l *Lot) blame(err error) error {
 func (l *Lot) missing() bool {
 	l.file.RLock()
 	defer l.file.RUnlock()
-	_, err := l.shelf.store.FS.Size(l.path())
-	return errors.Is(err, fs.ErrNotExist) && l.shelf.store.FS.Present() == nil
+	_, err := l.parent.store.FS.Size(l.path())
+	return errors.Is(err, fs.ErrNotExist) && l.parent.store.FS.Present() == nil
 }

@@ -19,7 +19,7 @@ func (l *Lot) serve(mode Mode, row int, pages []byte, offset int64) error {
 	if l.kind == "" {
 		return ErrAbsent
 	}
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	f := s.readers[reader{l, mode}]
 	s.mu.Unlock()
@@ -69,7 +69,7 @@ func (l *Lot) closeReaders() {
 
 // closeIdleReaders needs the file lock, exclusively.
 func (l *Lot) closeIdleReaders() {
-	s := l.shelf.store
+	s := l.parent.store
 	var files []File
 	s.mu.Lock()
 	for _, mode := range []Mode{Cached, Direct} {

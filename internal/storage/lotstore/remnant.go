@@ -9,7 +9,7 @@ import (
 )
 
 // Remnants returns the damaged lots. The shelf must know its delivery.
-func (h *Shelf) Remnants() (remnants []custody.Remnant) {
+func (h *DeliveryLots) Remnants() (remnants []custody.Remnant) {
 	g, lots := h.known().Geometry, h.Damaged()
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
@@ -29,7 +29,7 @@ func (h *Shelf) Remnants() (remnants []custody.Remnant) {
 // Survey finds out which rows of a damaged lot are bad, unless that is known. sealed is
 // a page-aligned buffer of the piece's length. The shelf must know its delivery.
 func (l *Lot) Survey(sealed []byte) error {
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	known := l.bad != nil
 	s.mu.Unlock()
@@ -60,8 +60,8 @@ func (l *Lot) Survey(sealed []byte) error {
 }
 
 func (l *Lot) noteSound(row int) {
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
 	if l.bad != nil {
 		l.bad.Remove(row)
 	}

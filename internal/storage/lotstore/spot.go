@@ -27,7 +27,7 @@ type lotRow struct {
 // SpotCheck reads some rows of the signed lots, unless that was done within every. Damage withdraws a lot, and is no error.
 // On a slow disk it returns early with unread set, and the next call goes on with the same rows.
 // sealed is a page-aligned buffer of the piece's length. The shelf must know its delivery.
-func (h *Shelf) SpotCheck(ctx context.Context, every time.Duration, sealed []byte) (unread bool, err error) {
+func (h *DeliveryLots) SpotCheck(ctx context.Context, every time.Duration, sealed []byte) (unread bool, err error) {
 	check, began := &h.spotCheck, time.Now()
 	if err := check.turn.LockContext(ctx); err != nil {
 		return false, err

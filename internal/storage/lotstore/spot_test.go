@@ -37,7 +37,7 @@ func TestASpotCheckIsBoundedInBytesAndTimeAndServesSeveralAskers(t *testing.T) {
 				})
 				for call := 1; call <= c.calls+2; call++ {
 					began := time.Now()
-					unread, err := s.Shelf(d.ID).SpotCheck(t.Context(), time.Minute, buffer.New(d.Geometry.SealedBytes()))
+					unread, err := s.LotsOf(d.ID).SpotCheck(t.Context(), time.Minute, buffer.New(d.Geometry.SealedBytes()))
 					check(t, err)
 					// The header's reads may need one more call.
 					if took := time.Since(began); took > 2*time.Second || call != c.calls && unread != (call < c.calls) {

@@ -62,19 +62,19 @@ type Store struct {
 	ledger  *ledger
 	opened  time.Time
 
-	mu      sync.Mutex // guards the store, its shelves and their lots; never held over I/O
-	closed  bool
-	shelves map[delivery.ID]*Shelf
-	missing map[delivery.ID]map[int]bool
-	headers map[*Lot]*header // of signed lots that were read lately
-	readers map[reader]File
-	reading []*Lot     // those that have one, oldest first
-	litter  []fileName // files that still count as used, until their removal succeeds
-	usage   Usage
-	rows    int // of all lots that are filling
-	serial  uint64
-	version uint64
-	health  health
+	mu         sync.Mutex // guards the store, its shelves and their lots; never held over I/O
+	closed     bool
+	deliveries map[delivery.ID]*DeliveryLots
+	missing    map[delivery.ID]map[int]bool
+	headers    map[*Lot]*header // of signed lots that were read lately
+	readers    map[reader]File
+	reading    []*Lot     // those that have one, oldest first
+	litter     []fileName // files that still count as used, until their removal succeeds
+	usage      Usage
+	rows       int // of all lots that are filling
+	serial     uint64
+	version    uint64
+	health     health
 
 	hinted   bool   // there is a file of hints
 	unhinted int    // how many lots have come or gone since it was written
@@ -94,7 +94,7 @@ type Usage struct {
 func Open(config Config) (*Store, error) {
 	s := &Store{
 		Config: config, version: 1, opened: time.Now(), missing: map[delivery.ID]map[int]bool{}, ahead: ahead{rows: cache.New[rowOf, rowState](aheadRows)},
-		shelves: map[delivery.ID]*Shelf{}, headers: map[*Lot]*header{}, readers: map[reader]File{},
+		deliveries: map[delivery.ID]*DeliveryLots{}, headers: map[*Lot]*header{}, readers: map[reader]File{},
 	}
 	names, err := s.FS.List()
 	if err != nil {
@@ -109,7 +109,7 @@ func Open(config Config) (*Store, error) {
 		s.takeHints()
 	}
 	// A killed relay may have left a name that is not synced, and is about to sign for it.
-	if len(s.shelves) > 0 {
+	if len(s.deliveries) > 0 {
 		if err := s.FS.SyncAfter(func() error { return nil }); err != nil {
 			s.health.trouble = err
 		}
@@ -128,8 +128,8 @@ func (s *Store) Close() {
 	_ = s.ledger.save() // without it lots only seem to have been read longer ago
 	_ = s.saveHints()   // without them the next start is only slower
 	for _, id := range s.Deliveries() {
-		if shelf := s.Shelf(id); shelf != nil {
-			for _, lot := range shelf.Filling() {
+		if stored := s.LotsOf(id); stored != nil {
+			for _, lot := range stored.Filling() {
 				_ = lot.closeWriter() // the next start drops the file
 			}
 		}
@@ -154,21 +154,21 @@ func (s *Store) Usage() Usage {
 func (s *Store) Deliveries() []delivery.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.shelves))
+	return slices.Collect(maps.Keys(s.deliveries))
 }
 
-// Shelf returns the lots of a delivery, or nil.
-func (s *Store) Shelf(id delivery.ID) *Shelf {
+// LotsOf returns the lots of a delivery, or nil.
+func (s *Store) LotsOf(id delivery.ID) *DeliveryLots {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.shelves[id]
+	return s.deliveries[id]
 }
 
-func (s *Store) shelfFor(id delivery.ID) *Shelf {
-	if s.shelves[id] == nil {
-		s.shelves[id] = &Shelf{store: s, ID: id, lots: map[int]*Lot{}}
+func (s *Store) ensureDelivery(id delivery.ID) *DeliveryLots {
+	if s.deliveries[id] == nil {
+		s.deliveries[id] = &DeliveryLots{store: s, ID: id, lots: map[int]*Lot{}}
 	}
-	return s.shelves[id]
+	return s.deliveries[id]
 }
 
 // Reserve sets space aside for a lot, or returns the one that is filling or
@@ -177,11 +177,11 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var old *Lot
-	if shelf := s.shelves[a.ID]; shelf != nil {
-		if shelf.admitted == nil {
-			shelf.admitted = a
+	if stored := s.deliveries[a.ID]; stored != nil {
+		if stored.admitted == nil {
+			stored.admitted = a
 		}
-		a, old = shelf.admitted, shelf.lots[index]
+		a, old = stored.admitted, stored.lots[index]
 	}
 	if old != nil && old.state != damaged {
 		return old, nil
@@ -194,14 +194,14 @@ func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	if err := s.admit(a.ID, size, rows); err != nil {
 		return nil, err
 	}
-	shelf := s.shelfFor(a.ID)
-	shelf.admitted = a
+	stored := s.ensureDelivery(a.ID)
+	stored.admitted = a
 	s.serial++
 	s.usage.Bytes += size
 	s.health.claimed += size
 	s.rows += rows
-	lot := &Lot{shelf: shelf, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: &fill{rows: rows}}
-	lot.shelve(filling)
+	lot := &Lot{parent: stored, name: fileName{a.ID, index, size, s.serial, partialFile}, fill: &fill{rows: rows}}
+	lot.register(filling)
 	return lot, nil
 }
 
@@ -217,7 +217,7 @@ func (s *Store) admit(id delivery.ID, size int64, rows int) error {
 	if free := s.free(); size > free {
 		return fmt.Errorf("%w: a lot needs %d bytes and %d are free", ErrFull, size, free)
 	}
-	if s.shelves[id] == nil && len(s.shelves) >= share.MaxDeliveries {
+	if s.deliveries[id] == nil && len(s.deliveries) >= share.MaxDeliveries {
 		return fmt.Errorf("%w: a relay holds at most %d deliveries", ErrFull, share.MaxDeliveries)
 	}
 	if s.rows+rows > share.MaxFillingRows || s.usage.Filling >= share.MaxFillingLots {
@@ -226,21 +226,21 @@ func (s *Store) admit(id delivery.ID, size int64, rows int) error {
 	return nil
 }
 
-// Release deletes every lot of a delivery. The caller has checked its release.
+// Delete deletes every lot of a delivery. The caller has checked its release.
 // The space comes back as the files are removed, in the background.
-func (s *Store) Release(id delivery.ID) {
+func (s *Store) Delete(id delivery.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for lot := range s.missing[id] {
 		s.ledger.strike(lotName{id, lot})
 		s.unmiss(lotName{id, lot})
 	}
-	if shelf := s.shelves[id]; shelf != nil {
-		for _, lot := range shelf.lots {
+	if stored := s.deliveries[id]; stored != nil {
+		for _, lot := range stored.lots {
 			s.ledger.strike(lot.listedAs())
 		}
-		s.drop(slices.Collect(maps.Values(shelf.lots)))
-		delete(s.shelves, id)
+		s.drop(slices.Collect(maps.Values(stored.lots)))
+		delete(s.deliveries, id)
 	}
 }
 
@@ -248,9 +248,9 @@ func (s *Store) Release(id delivery.ID) {
 func (s *Store) Tidy(before time.Time) (emptied []delivery.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for id, shelf := range s.shelves {
-		if len(shelf.lots) == 0 && shelf.changed.Before(before) {
-			delete(s.shelves, id)
+	for id, stored := range s.deliveries {
+		if len(stored.lots) == 0 && stored.changed.Before(before) {
+			delete(s.deliveries, id)
 			emptied = append(emptied, id)
 		}
 	}

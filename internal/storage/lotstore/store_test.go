@@ -33,7 +33,7 @@ func TestRangesOnARealDiskAfterARestart(t *testing.T) {
 	for range 200 {
 		row, offset := rng.IntN(3), rng.IntN(size)
 		length := 1 + rng.IntN(size-offset)
-		got, err := read(s.Shelf(d.ID).Lot(1), row, offset, length)
+		got, err := read(s.LotsOf(d.ID).Lot(1), row, offset, length)
 		if err != nil || !bytes.Equal(got, d.Pieces[1][row][offset:][:length]) {
 			t.Fatalf("row %d, %d bytes at %d: wrong bytes, or %v", row, length, offset, err)
 		}
@@ -92,7 +92,7 @@ func TestOnlyUnsignedLotsAreAbandoned(t *testing.T) {
 	lot, err := s.Reserve(d.Admitted, 1)
 	check(t, errors.Join(err, put(t, d, lot, 0)))
 	lot.Abandon()
-	s.Shelf(d.ID).Lot(0).Abandon()
+	s.LotsOf(d.ID).Lot(0).Abandon()
 	s.Tidy(time.Now().Add(time.Hour))
 	eventually(t, "the space is back", func() bool { return s.Usage() == one })
 	check(t, intact(s, d, 0))
@@ -112,15 +112,15 @@ func TestDamageIsNeverServedAndCanBeHealed(t *testing.T) {
 	if lots := signedLots(t, s, d); !lots.Equal(delivery.Lots(1)) {
 		t.Fatalf("after a restart it signs for %v", lots)
 	}
-	lot := s.Shelf(d.ID).Lot(0)
+	lot := s.LotsOf(d.ID).Lot(0)
 	if got, err := read(lot, 0, 0, size); err != nil || !bytes.Equal(got, d.Pieces[0][0]) {
 		t.Fatalf("a sound row of the damaged lot: %v", err)
 	}
 	sealed := buffer.New(size)
-	if err := lot.Heal(sealed, lotstore.Source{Piece: func(int) error { return nil }}); !fault.Integrity.Has(err) {
+	if err := lot.RepairInPlace(sealed, lotstore.Source{Piece: func(int) error { return nil }}); !fault.Integrity.Has(err) {
 		t.Fatalf("healing with a false piece: %v", err)
 	}
-	fetched, err := heal(d, lot, true)
+	fetched, err := repairInPlace(d, lot, true)
 	check(t, err)
 	if len(fetched) != 1 || signedLots(t, s, d).Len() != 2 {
 		t.Fatalf("healing fetched rows %v, and the record has %v", fetched, signedLots(t, s, d))

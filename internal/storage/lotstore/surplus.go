@@ -11,22 +11,22 @@ func (l *Lot) TakeBack() { l.turnAside(false) }
 
 func (l *Lot) turnAside(aside bool) bool {
 	return l.ifHeld(!aside, func() {
-		l.shelf.store.version++
-		l.aside, l.shelf.seq, l.shelf.changed = aside, l.shelf.store.version, time.Now()
+		l.parent.store.version++
+		l.aside, l.parent.seq, l.parent.changed = aside, l.parent.store.version, time.Now()
 	})
 }
 
 // DropSurplus deletes a lot, if it has been set aside and nothing has happened to it since.
 func (l *Lot) DropSurplus() bool {
 	return l.ifHeld(true, func() {
-		l.shelf.store.ledger.strike(l.listedAs())
+		l.parent.store.ledger.strike(l.listedAs())
 		l.drop()
 	})
 }
 
 // ifHeld calls do with the store's lock if the lot is signed for, and aside or not as given.
 func (l *Lot) ifHeld(aside bool, do func()) bool {
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	applies := l.state == held && l.aside == aside
 	if applies {
@@ -34,7 +34,7 @@ func (l *Lot) ifHeld(aside bool, do func()) bool {
 	}
 	s.mu.Unlock()
 	if applies {
-		s.Changed(l.shelf.ID, l.Index())
+		s.Changed(l.parent.ID, l.Index())
 	}
 	return applies
 }

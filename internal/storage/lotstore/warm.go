@@ -19,11 +19,11 @@ const busyTime = 10 * time.Second
 func (l *Lot) KeepWarm() {
 	l.file.RLock()
 	defer l.file.RUnlock()
-	l.shelf.store.mu.Lock()
-	defer l.shelf.store.mu.Unlock()
-	if l.kind == "" && !l.warm && l.shelf.warmBytes+l.name.bytes <= maxWarmBytes {
+	l.parent.store.mu.Lock()
+	defer l.parent.store.mu.Unlock()
+	if l.kind == "" && !l.warm && l.parent.warmBytes+l.name.bytes <= maxWarmBytes {
 		l.warm = true
-		l.shelf.warmBytes += l.name.bytes
+		l.parent.warmBytes += l.name.bytes
 	}
 }
 
@@ -34,9 +34,9 @@ func (l *Lot) flushBand(f *fill, row int) {
 	end := min(first+geometry.BandRows, f.rows)
 	l.file.RLock()
 	defer l.file.RUnlock()
-	l.shelf.store.mu.Lock()
+	l.parent.store.mu.Lock()
 	lacking := delivery.FirstRows(end).Without(delivery.FirstRows(first)).Without(f.have)
-	l.shelf.store.mu.Unlock()
+	l.parent.store.mu.Unlock()
 	if g := l.Admitted().Geometry; l.warm && l.writer != nil && lacking.Len() == 0 {
 		l.writer.StartWriteback(l.slot(g, first), int64(end-first)*slotBytes(g))
 	}
@@ -46,10 +46,10 @@ func (l *Lot) flushBand(f *fill, row int) {
 // disk a seek for each piece, and another to read it back. So a lot is warm too while the disk is
 // being read for another delivery. The file lock is held, exclusively.
 func (l *Lot) writeMode() Mode {
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ahead.latestFor != l.shelf && time.Since(s.ahead.latest) < busyTime {
+	if s.ahead.latestFor != l.parent && time.Since(s.ahead.latest) < busyTime {
 		l.warm = true
 	}
 	if l.warm {

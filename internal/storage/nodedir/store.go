@@ -28,7 +28,7 @@ func (n *Node) markerPath() string { return filepath.Join(n.StoreDir, MarkerFile
 func (n *Node) marker() string { return fmt.Sprintf(markerForm, 1, n.Key.ID()) }
 
 func (n *Node) mark() error {
-	if err := cmp.Or(checkLink(n.StoreDir), checkLink(n.lotsPath())); err != nil {
+	if err := cmp.Or(checkSymlink(n.StoreDir), checkSymlink(n.lotsPath())); err != nil {
 		return err
 	}
 	if err := disk.MkdirAll(n.StoreDir, 0o700); err != nil {
@@ -52,8 +52,8 @@ func forget(path string) error {
 	return disk.SyncDir(filepath.Dir(path))
 }
 
-// checkLink fails if path is a link to nothing, as one into an unmounted disk is.
-func checkLink(path string) error {
+// checkSymlink fails if path is a link to nothing, as one into an unmounted disk is.
+func checkSymlink(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -95,7 +95,7 @@ func (n *Node) CheckStore() error {
 	case err != nil:
 		return fault.Local.Errorf("read the store's marker: %w", err)
 	case string(found) == n.marker():
-		return cmp.Or(checkLink(n.lotsPath()), n.checkDiskNotes())
+		return cmp.Or(checkSymlink(n.lotsPath()), n.checkDiskNotes())
 	case isMarker(string(found)):
 		return fault.WithHint(fault.Local.Errorf("%s is not this node's store: its marker says %.120q", n.StoreDir, found),
 			"mount the right disk, or move this folder aside and restore the node")

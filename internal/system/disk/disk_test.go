@@ -51,7 +51,7 @@ func TestALockThatCannotBeLookedAtIsNotFree(t *testing.T) {
 	if err := disk.CheckUnlocked(path); err != nil {
 		t.Errorf("a lock that was never taken gives %v", err)
 	}
-	treetest.NotOnWindows(t, treetest.NeedsLinks)
+	treetest.NotOnWindows(t, treetest.NeedsSymlinks)
 	if err := os.Symlink(path, path); err != nil {
 		t.Skip(err)
 	}

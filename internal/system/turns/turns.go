@@ -28,8 +28,8 @@ var ErrBusy = errors.New("too many callers are waiting for their turn")
 // millisecond while there is CPU to spare, and longer the more work is in progress. So work
 // that waits for a peer or a disk keeps nobody out, and no limit has to suit the machine.
 type Line struct {
-	most     int
-	patience time.Duration
+	most    int
+	timeout time.Duration
 
 	mu      sync.Mutex
 	width   int       // how many turns there may be at once
@@ -40,8 +40,8 @@ type Line struct {
 
 // NewLine returns a line in which nobody waits longer than patience. It has up to most
 // turns at once while they end on time, and one while they are late.
-func NewLine(most int, patience time.Duration) *Line {
-	return &Line{most: most, width: 1, patience: patience}
+func NewLine(most int, timeout time.Duration) *Line {
+	return &Line{most: most, width: 1, timeout: timeout}
 }
 
 // Wait returns when it is the caller's turn, which end may cut short. The names say who calls,
@@ -73,7 +73,7 @@ func (l *Line) enter(ctx context.Context, names []string) error {
 	place := l.waiting.join(names)
 	l.mu.Unlock()
 
-	ctx, cancel := context.WithTimeoutCause(ctx, l.patience, ErrBusy)
+	ctx, cancel := context.WithTimeoutCause(ctx, l.timeout, ErrBusy)
 	defer cancel()
 	select {
 	case <-place.called:

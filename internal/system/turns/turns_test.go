@@ -33,8 +33,8 @@ func TestAddressesTakeTurnsAndSoDoTheKeysAtEach(t *testing.T) {
 
 func TestAFloodIsToldBusyWhileAnotherCallerIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const flood, patience = 100, 10*leastTurn + leastTurn/2
-		line, began := NewLine(1, patience), time.Now()
+		const flood, timeout = 100, 10*leastTurn + leastTurn/2
+		line, began := NewLine(1, timeout), time.Now()
 		errs := make(chan error, flood)
 		for range flood {
 			go func() {
@@ -52,7 +52,7 @@ func TestAFloodIsToldBusyWhileAnotherCallerIsServed(t *testing.T) {
 				busy++
 			}
 		}
-		if busy != flood-10 || time.Since(began) != patience {
+		if busy != flood-10 || time.Since(began) != timeout {
 			t.Errorf("%d were told busy after %v", busy, time.Since(began))
 		}
 		if left := len(line.waiting.named); left != 0 {

@@ -21,7 +21,7 @@ import (
 
 const (
 	imageBytes = 320 << 20 // XFS needs 300
-	patience   = 2 * time.Minute
+	timeout    = 2 * time.Minute
 )
 
 // A Kind is a file system.
@@ -77,7 +77,7 @@ func New(t testing.TB, kind Kind) *Disk {
 		t.Skip("it needs to mount a FUSE file system:", err)
 	}
 	t.Cleanup(func() {
-		ct.Eventually(t, patience, func() error { return syscall.Unmount(filepath.Dir(d.served), 0) })
+		ct.Eventually(t, timeout, func() error { return syscall.Unmount(filepath.Dir(d.served), 0) })
 		unmountElsewhere(t, filepath.Dir(d.served))
 		server.Wait()
 	})
@@ -146,14 +146,14 @@ func (d *Disk) Failures() int {
 	return d.device.failures
 }
 
-// Mend lets every write succeed.
-func (d *Disk) Mend() { d.Fail(nil) }
+// StopFailing lets every write succeed.
+func (d *Disk) StopFailing() { d.Fail(nil) }
 
 // Unplug unmounts the disk in good order, and leaves Dir an empty folder.
 func (d *Disk) Unplug() {
 	d.t.Helper()
 	if d.mounted {
-		ct.Eventually(d.t, patience, func() error { return Run("umount", d.Dir) })
+		ct.Eventually(d.t, timeout, func() error { return Run("umount", d.Dir) })
 		d.mounted = false
 	}
 }
@@ -161,7 +161,7 @@ func (d *Disk) Unplug() {
 // Plug mounts the disk again, mended.
 func (d *Disk) Plug() {
 	d.t.Helper()
-	d.Mend()
+	d.StopFailing()
 	if d.kind.repair != nil {
 		_ = Run(append(slices.Clone(d.kind.repair), d.device.image.Name())...) // it exits with 1 after a repair
 	}

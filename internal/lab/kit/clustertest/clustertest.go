@@ -33,8 +33,8 @@ const (
 	nodesPerCore = 20
 	fewestNodes  = 8  // in a test's cluster
 	mostNodes    = 80 // in one package, of which several run at once
-	// patience bounds what should take a few seconds, on a machine under load.
-	patience = 2 * time.Minute
+	// timeout bounds what should take a few seconds, on a machine under load.
+	timeout = 2 * time.Minute
 )
 
 var (
@@ -178,7 +178,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 			t.Error(err)
 		}
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	c := Must(cluster.Start(ctx, options))(t)
 	keepPorts(t, c)
@@ -282,7 +282,7 @@ func Package(t testing.TB, files int, totalBytes int64, seed uint64) (string, sa
 // unless what arrives matches want.
 func Receive(t testing.TB, user *cluster.User, delivery string, want sample.Manifest, flags ...string) cluster.Transfer {
 	t.Helper()
-	flags = append([]string{"--timeout", patience.String()}, flags...)
+	flags = append([]string{"--timeout", timeout.String()}, flags...)
 	got := Must(user.Receive(t.Context(), delivery, t.TempDir(), flags...))(t)
 	Check(t, want.Check(got.Path))
 	return got

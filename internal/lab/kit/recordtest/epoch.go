@@ -7,13 +7,13 @@ import (
 	"baton/internal/core/signed"
 )
 
-// Link signs draft, and has the first of the epoch's nodes close for it.
-func (w *World) Link(draft network.Epoch) network.Link {
-	link := network.Link{Epoch: signed.Sign(w.Key, w.Net.ID, draft)}
+// EpochCertificate signs draft, and has the first of the epoch's nodes close for it.
+func (w *World) EpochCertificate(draft network.Epoch) network.Link {
+	certificate := network.Link{Epoch: signed.Sign(w.Key, w.Net.ID, draft)}
 	for _, node := range w.Nodes[:w.Net.Size().Closers(draft.Rival)] {
-		link.Closings = append(link.Closings, w.Sign(node, network.Closing{Next: link.Epoch.Hash()}))
+		certificate.Closings = append(certificate.Closings, w.Sign(node, network.Closing{Next: certificate.Epoch.Hash()}))
 	}
-	return link
+	return certificate
 }
 
 // ReplacedBy returns the next epoch, which has new nodes at addrs. w.Net knows it from then on.
@@ -24,7 +24,7 @@ func (w *World) ReplacedBy(addrs []string) *World {
 		next.Nodes = append(next.Nodes, Key(fmt.Sprint("record ", i, " of epoch ", draft.Number)))
 		draft.Records = append(draft.Records, network.Peer{ID: next.Nodes[i].ID(), Addr: addr})
 	}
-	if err := w.Net.Follow(w.Link(draft)); err != nil {
+	if err := w.Net.Follow(w.EpochCertificate(draft)); err != nil {
 		panic(err)
 	}
 	next.Net = w.Net.Newest()

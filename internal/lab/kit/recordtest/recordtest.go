@@ -192,8 +192,8 @@ func (w *World) Depute(member, deputy *Member, time int64, removed bool) signed.
 }
 
 // Claim signs a bid for a link in a round, or the final claim.
-func (d *Delivery) Claim(link, owner *Member, round int, final bool) signed.Message {
-	return d.Sign(link.Key, statement.LinkClaim{Delivery: d.ID, Round: round, Owner: owner.Public(), Final: final})
+func (d *Delivery) Claim(certificate, owner *Member, round int, final bool) signed.Message {
+	return d.Sign(certificate.Key, statement.LinkClaim{Delivery: d.ID, Round: round, Owner: owner.Public(), Final: final})
 }
 
 // Seal seals the delivery.
@@ -262,8 +262,8 @@ func (d *Delivery) Complete(r *Member) signed.Message {
 	return d.Sign(r.Key, statement.Complete{Delivery: d.ID, Root: d.Root})
 }
 
-// Stamp signs the stamp of the ith record node on m.
-func (d *Delivery) Stamp(i int, m signed.Message, at time.Time) signed.Message {
+// Timestamp signs the stamp of the ith record node on m.
+func (d *Delivery) Timestamp(i int, m signed.Message, at time.Time) signed.Message {
 	return d.Sign(d.Nodes[i], statement.Stamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli(), Epoch: d.Net.Epoch})
 }
 
@@ -290,8 +290,8 @@ func (d *Delivery) Set(statements ...signed.Message) *record.Set {
 	return set
 }
 
-// Stamped returns set as a node has it that is asked to date every statement.
-func Stamped(set *record.Set, node *identity.Key, now time.Time) *record.Set {
+// Timestamped returns set as a node has it that is asked to date every statement.
+func Timestamped(set *record.Set, node *identity.Key, now time.Time) *record.Set {
 	var all []digest.Hash
 	for _, e := range set.Entries() {
 		all = append(all, e.Statement.Hash())

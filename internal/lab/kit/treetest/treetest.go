@@ -20,10 +20,10 @@ type Files map[string]string
 // Folder stands for a folder in [Files].
 const Folder = "<folder>"
 
-const linkPrefix = "<link>"
+const symlinkPrefix = "<link>"
 
-// Link stands for a symbolic link in [Files].
-func Link(target string) string { return linkPrefix + target }
+// Symlink stands for a symbolic link in [Files].
+func Symlink(target string) string { return symlinkPrefix + target }
 
 // Must ends the test if err is not nil.
 func Must(tb testing.TB, err error) {
@@ -35,7 +35,7 @@ func Must(tb testing.TB, err error) {
 
 // Reasons for [NotOnWindows] that several tests have.
 const (
-	NeedsLinks       = "it needs symbolic links, which Wine 8 only pretends to make"
+	NeedsSymlinks    = "it needs symbolic links, which Wine 8 only pretends to make"
 	NeedsLongPaths   = "it needs longer paths than Wine takes"
 	NeedsWriters     = "it changes a file that Windows keeps locked"
 	NeedsChangeTimes = "it needs a change time, to see a write that restores the file's own time"
@@ -55,7 +55,7 @@ func Write(tb testing.TB, dir string, files Files) string {
 	for name, content := range files {
 		path := filepath.Join(dir, name)
 		Must(tb, os.MkdirAll(filepath.Dir(path), 0o750))
-		if target, ok := strings.CutPrefix(content, linkPrefix); ok {
+		if target, ok := strings.CutPrefix(content, symlinkPrefix); ok {
 			Must(tb, os.Symlink(target, path))
 		} else if content == Folder {
 			Must(tb, os.MkdirAll(path, 0o750))
@@ -79,7 +79,7 @@ func Read(tb testing.TB, dir string) Files {
 		case e.Type() == fs.ModeSymlink:
 			var target string
 			target, err = os.Readlink(path)
-			files[name] = Link(target)
+			files[name] = Symlink(target)
 		default:
 			var content []byte
 			content, err = os.ReadFile(path)

@@ -54,7 +54,7 @@ var cheats = map[string]func(*plot){
 	"setuid": func(p *plot) { p.listing.Entries[0].Mode = 0o4755 },
 }
 
-var linkOut = listing.Entry{Name: "out", Kind: listing.Link, Target: "../.."}
+var linkOut = listing.Entry{Name: "out", Kind: listing.Symlink, Target: "../.."}
 
 // Cheats returns the ways in which [Send] can cheat, in order.
 func Cheats() []string { return slices.Sorted(maps.Keys(cheats)) }

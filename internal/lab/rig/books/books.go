@@ -33,8 +33,8 @@ const (
 	senders    = 20
 	// callers make their calls back to back, so the nodes are never idle.
 	callers = 16
-	// patience turns a hang into a failure.
-	patience = 30 * time.Minute
+	// timeout turns a hang into a failure.
+	timeout = 30 * time.Minute
 )
 
 // A Config is the work to do.
@@ -72,7 +72,7 @@ type run struct {
 // Run passes each phase to done. It fails unless every delivery is certified,
 // kept, read back from a node that lost its disk, and released. It needs Linux.
 func Run(ctx context.Context, config Config, done func(Phase)) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience+config.Rest)
+	ctx, cancel := context.WithTimeout(ctx, timeout+config.Rest)
 	defer cancel()
 	reserved, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
 	if err != nil {

@@ -15,12 +15,12 @@ import (
 // withdraw takes a lot out of the relay's record. A damaged one keeps its file,
 // under a name that a later start won't sign for.
 func (l *Lot) withdraw(next state, cause error) {
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	was := l.state
 	if was == held {
 		s.usage.Lost++
-		s.Log.Warn("withdrew a lot", "delivery", l.shelf.ID.Short(), "lot", l.Index(), "err", cause)
+		s.Log.Warn("withdrew a lot", "delivery", l.parent.ID.Short(), "lot", l.Index(), "err", cause)
 	}
 	switch {
 	case was == filling:
@@ -38,7 +38,7 @@ func (l *Lot) withdraw(next state, cause error) {
 	if was == held && next == damaged {
 		_ = l.rename(damagedFile) // under its old name, the next scrub finds it again
 	}
-	s.Changed(l.shelf.ID, l.Index())
+	s.Changed(l.parent.ID, l.Index())
 }
 
 // A Source has what a damaged lot may lack. Nothing from it is trusted.
@@ -49,10 +49,10 @@ type Source struct {
 	Roots func() (signed.Message, error)
 }
 
-// Heal mends the length, rows and header of a damaged lot in place, and then signs
+// RepairInPlace mends the length, rows and header of a damaged lot in place, and then signs
 // for it again. sealed is a page-aligned buffer of the piece's length. The shelf
 // must know its delivery.
-func (l *Lot) Heal(sealed []byte, from Source) error {
+func (l *Lot) RepairInPlace(sealed []byte, from Source) error {
 	if err := l.uncache(); err != nil { // an earlier try may have failed to write
 		return l.blame(err)
 	}
@@ -66,34 +66,34 @@ func (l *Lot) Heal(sealed []byte, from Source) error {
 	if err := l.change(func(f File) error { return f.Truncate(l.name.bytes) }); err != nil {
 		return err
 	}
-	healed := &header{Grant: l.Admitted().Grant, Lot: h.Lot, Head: h.Head}
+	repaired := &header{Grant: l.Admitted().Grant, Lot: h.Lot, Head: h.Head}
 	for row := range h.Head.Pieces {
-		if err := l.healRow(h, row, sealed, from); err != nil {
+		if err := l.repairRow(h, row, sealed, from); err != nil {
 			return err
 		}
 		l.noteSound(row)
-		healed.Sums = appendSums(healed.Sums, sealed)
+		repaired.Sums = appendSums(repaired.Sums, sealed)
 	}
-	if err := l.healHeader(healed); err != nil {
+	if err := l.repairHeader(repaired); err != nil {
 		return err
 	}
 	if err := l.rename(signedFile); err != nil {
 		return err
 	}
-	s := l.shelf.store
+	s := l.parent.store
 	s.mu.Lock()
 	if l.state == damaged {
 		l.become(held)
 		l.noteRead(time.Now())
-		s.remember(l, healed)
+		s.remember(l, repaired)
 	}
 	s.mu.Unlock()
-	s.Changed(l.shelf.ID, l.Index())
+	s.Changed(l.parent.ID, l.Index())
 	return nil
 }
 
-// healRow leaves the row's true bytes on the disk, and in sealed.
-func (l *Lot) healRow(h *header, row int, sealed []byte, from Source) error {
+// repairRow leaves the row's true bytes on the disk, and in sealed.
+func (l *Lot) repairRow(h *header, row int, sealed []byte, from Source) error {
 	if l.checkRow(h, row, sealed) == nil {
 		return nil
 	}
@@ -111,8 +111,8 @@ func (l *Lot) healRow(h *header, row int, sealed []byte, from Source) error {
 	return l.checkRow(h, row, sealed)
 }
 
-// healHeader leaves a sound header as it is.
-func (l *Lot) healHeader(h *header) error {
+// repairHeader leaves a sound header as it is.
+func (l *Lot) repairHeader(h *header) error {
 	if stored, err := l.readHeader(); err == nil && l.adoptHeader(stored) == nil && bytes.Equal(stored.Sums, h.Sums) {
 		return nil
 	}

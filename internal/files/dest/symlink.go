@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/listing"
 )
 
-// maxLinkHops is how many links Windows follows in one path.
-const maxLinkHops = 63
+// maxSymlinkHops is how many links Windows follows in one path.
+const maxSymlinkHops = 63
 
 // leadsToFolder reports whether the link that is entry i ends at a folder of the package. Windows has
 // one kind of link for folders and one for files. The disk can't tell which is needed, since
@@ -19,8 +19,8 @@ func (s *shape) leadsToFolder(i int) bool {
 	at, way := i, []string(nil)
 	for hops := 0; ; {
 		switch e := &entries[at]; {
-		case e.Kind == listing.Link:
-			if hops++; hops > maxLinkHops || at == 0 || strings.HasPrefix(e.Target, "/") {
+		case e.Kind == listing.Symlink:
+			if hops++; hops > maxSymlinkHops || at == 0 || strings.HasPrefix(e.Target, "/") {
 				return false
 			}
 			at, way = int(e.Parent), append(strings.Split(e.Target, "/"), way...)

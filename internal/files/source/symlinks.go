@@ -14,25 +14,25 @@ import (
 	"baton/internal/files/tree"
 )
 
-// Links says what becomes of a link that leads out of the package, and so would
+// SymlinkPolicy says what becomes of a link that leads out of the package, and so would
 // lead nowhere on a recipient's disk. Other links always travel as links.
-type Links string
+type SymlinkPolicy string
 
 // The choices.
 const (
-	RefuseLinks Links = ""
-	FollowLinks Links = "follow" // what it leads to travels under its name
-	KeepLinks   Links = "keep"
+	RefuseSymlinks SymlinkPolicy = ""
+	FollowSymlinks SymlinkPolicy = "follow" // what it leads to travels under its name
+	KeepSymlinks   SymlinkPolicy = "keep"
 )
 
-// ErrLinksOut is in the error of a scan that refused such a link.
-var ErrLinksOut = errors.New("links lead out of the package")
+// ErrSymlinksOut is in the error of a scan that refused such a link.
+var ErrSymlinksOut = errors.New("links lead out of the package")
 
 var errLoop = errors.New("the link leads to a folder that holds it")
 
 // Check refuses a value that is none of the choices.
-func (l Links) Check() error {
-	if l != RefuseLinks && l != FollowLinks && l != KeepLinks {
+func (l SymlinkPolicy) Check() error {
+	if l != RefuseSymlinks && l != FollowSymlinks && l != KeepSymlinks {
 		return fault.Usage.Errorf("links are followed, kept or refused, not %.40q", string(l))
 	}
 	return nil
@@ -41,13 +41,13 @@ func (l Links) Check() error {
 // follow returns the real path and the type of what the link called name leads
 // to, or no path if it travels as a link.
 func (in spot) follow(name string) (resolved string, mode fs.FileMode, err error) {
-	link := filepath.Join(in.folder, name)
-	target, err := os.Readlink(link)
+	symlink := filepath.Join(in.folder, name)
+	target, err := os.Readlink(symlink)
 	if err != nil || !listing.Climbs(target, in.depth) {
 		return "", fs.ModeSymlink, err
 	}
 	var info fs.FileInfo
-	if resolved, err = filepath.EvalSymlinks(link); err == nil {
+	if resolved, err = filepath.EvalSymlinks(symlink); err == nil {
 		info, err = os.Stat(resolved)
 	}
 	switch {
@@ -59,17 +59,17 @@ func (in spot) follow(name string) (resolved string, mode fs.FileMode, err error
 	return resolved, info.Mode().Type(), nil
 }
 
-// refuseLinks returns an error that names each link out of the package, or nil.
-func (s *Source) refuseLinks() error {
-	var links tree.Problems
+// refuseSymlinks returns an error that names each link out of the package, or nil.
+func (s *Source) refuseSymlinks() error {
+	var symlinks tree.Problems
 	for i, e := range s.listing.Entries {
 		// The parts of a gathered folder are no neighbours on the sender's disk.
-		if s.listing.Leaves(i) || e.Kind == listing.Link && s.walker.gathered() && listing.Climbs(e.Target, s.listing.Depth(i)-1) {
-			links.Add(s.tree.Path(i), "to "+printable.Text(e.Target))
+		if s.listing.Leaves(i) || e.Kind == listing.Symlink && s.walker.gathered() && listing.Climbs(e.Target, s.listing.Depth(i)-1) {
+			symlinks.Add(s.tree.Path(i), "to "+printable.Text(e.Target))
 		}
 	}
-	if err := links.Err(", and a recipient would find nothing behind them"); err != nil {
-		return fault.WithHint(fault.Local.Errorf("%w%w", ErrLinksOut, err),
+	if err := symlinks.Err(", and a recipient would find nothing behind them"); err != nil {
+		return fault.WithHint(fault.Local.Errorf("%w%w", ErrSymlinksOut, err),
 			"--follow-links sends what they lead to, and --keep-links the links alone")
 	}
 	return nil

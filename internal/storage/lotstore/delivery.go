@@ -21,8 +21,8 @@ const censusInterval = time.Second
 // ErrNoGrant says that a shelf has lots, of which nothing can be told until [Shelf.Learn].
 var ErrNoGrant = errors.New("no lot of the delivery has a header that can be read")
 
-// A Shelf is the lots of one delivery.
-type Shelf struct {
+// A DeliveryLots is the lots of one delivery.
+type DeliveryLots struct {
 	ID    delivery.ID
 	store *Store
 
@@ -41,7 +41,7 @@ type Shelf struct {
 
 // Admitted returns the delivery's checked grant, which it may have to read from a lot.
 // It fails with [ErrAbsent] only if there is no lot, and with [ErrNoGrant] if no header can be made out.
-func (h *Shelf) Admitted() (*statement.Admitted, error) {
+func (h *DeliveryLots) Admitted() (*statement.Admitted, error) {
 	if a := h.known(); a != nil {
 		return a, nil
 	}
@@ -60,36 +60,36 @@ func (h *Shelf) Admitted() (*statement.Admitted, error) {
 }
 
 // Learn gives the shelf its checked grant, if no header has, and returns the one that it has.
-func (h *Shelf) Learn(a *statement.Admitted) *statement.Admitted {
+func (h *DeliveryLots) Learn(a *statement.Admitted) *statement.Admitted {
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
 	h.admitted = cmp.Or(h.admitted, a)
 	return h.admitted
 }
 
-func (h *Shelf) known() *statement.Admitted {
+func (h *DeliveryLots) known() *statement.Admitted {
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
 	return h.admitted
 }
 
 // Lot returns a lot that is filling, signed or damaged, or nil.
-func (h *Shelf) Lot(index int) *Lot {
+func (h *DeliveryLots) Lot(index int) *Lot {
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
 	return h.lots[index]
 }
 
 // Signed returns the lots that are signed for, by rising index.
-func (h *Shelf) Signed() []*Lot { return h.all(held) }
+func (h *DeliveryLots) Signed() []*Lot { return h.all(held) }
 
 // Damaged returns the lots that are withdrawn, and wait for [Lot.Heal].
-func (h *Shelf) Damaged() []*Lot { return h.all(damaged) }
+func (h *DeliveryLots) Damaged() []*Lot { return h.all(damaged) }
 
 // Filling returns the lots that are reserved and not yet signed for.
-func (h *Shelf) Filling() []*Lot { return h.all(filling) }
+func (h *DeliveryLots) Filling() []*Lot { return h.all(filling) }
 
-func (h *Shelf) all(states ...state) []*Lot {
+func (h *DeliveryLots) all(states ...state) []*Lot {
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
 	lots := slices.DeleteFunc(slices.Collect(maps.Values(h.lots)), func(l *Lot) bool { return !slices.Contains(states, l.state) })
@@ -100,7 +100,7 @@ func (h *Shelf) all(states ...state) []*Lot {
 // Record returns what the relay can sign for now, without Boot and Nonce. It
 // first looks for the lots' files, and withdraws those that are gone or cut
 // short. It fails while it can't tell, as when the disk is not mounted or its reads hang.
-func (h *Shelf) Record() (custody.Record, error) {
+func (h *DeliveryLots) Record() (custody.Record, error) {
 	if err := h.store.readsHang(); err != nil {
 		return custody.Record{}, err
 	}
@@ -121,7 +121,7 @@ func (h *Shelf) Record() (custody.Record, error) {
 	return custody.Record{Delivery: h.ID, Seq: seq, Lots: lots, Roots: subset}, nil
 }
 
-func (h *Shelf) takeCensus() error {
+func (h *DeliveryLots) takeCensus() error {
 	h.census.Lock()
 	defer h.census.Unlock()
 	if time.Since(h.censused) > censusInterval {

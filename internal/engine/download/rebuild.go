@@ -10,10 +10,10 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// A mend rebuilds the stuck pieces of a row. They stay pulled until its parity has come. The
+// A rowRebuild rebuilds the stuck pieces of a row. They stay pulled until its parity has come. The
 // rest of the row is read back from the disk as it gets there, so a rebuilt piece costs
 // one piece of traffic and no row stays in memory.
-type mend struct {
+type rowRebuild struct {
 	*rebuild.Row
 	stripe  *stripe
 	row     int
@@ -24,8 +24,8 @@ type mend struct {
 	slow    bool            // its jobs have taken so long that the holders may be quicker after all
 }
 
-// startMend reports false if it has no room.
-func (m *Machine) startMend(s *stripe, row int, unread []int) bool {
+// startRebuild reports false if it has no room.
+func (m *Machine) startRebuild(s *stripe, row int, unread []int) bool {
 	wanted := m.missing(s, row)
 	if len(wanted) == 0 {
 		return true
@@ -51,16 +51,16 @@ func (m *Machine) startMend(s *stripe, row int, unread []int) bool {
 	if r == nil {
 		return false
 	}
-	s.mends[row] = &mend{Row: r, stripe: s, row: row, fetched: map[int]arrival{}, unread: unread, stuckAt: m.now, idleAt: m.now}
-	m.mends[r] = s.mends[row]
+	s.rebuilds[row] = &rowRebuild{Row: r, stripe: s, row: row, fetched: map[int]arrival{}, unread: unread, stuckAt: m.now, idleAt: m.now}
+	m.rebuilds[r] = s.rebuilds[row]
 	m.sums += len(wanted)
-	m.feed(s.mends[row])
+	m.feed(s.rebuilds[row])
 	return true
 }
 
 // tend moves a row's mend on, if it has one. It starts again if an input has failed.
 func (m *Machine) tend(s *stripe, row int) {
-	r := s.mends[row]
+	r := s.rebuilds[row]
 	if r == nil {
 		return
 	}
@@ -68,7 +68,7 @@ func (m *Machine) tend(s *stripe, row int) {
 		r.stuckAt = m.now
 	}
 	if !slices.ContainsFunc(r.Recipe().Wanted, func(column int) bool { return m.isOfUse(r, s.lots[column]) }) {
-		m.endMend(r)
+		m.endRebuild(r)
 		return
 	}
 	failed, hopeless := false, false
@@ -84,8 +84,8 @@ func (m *Machine) tend(s *stripe, row int) {
 	}
 	if failed {
 		if others, _ := m.choose(s, row, r.unread); hopeless || others != nil {
-			m.endMend(r)
-			m.startMend(s, row, r.unread)
+			m.endRebuild(r)
+			m.startRebuild(s, row, r.unread)
 			return
 		}
 	}
@@ -95,13 +95,13 @@ func (m *Machine) tend(s *stripe, row int) {
 // isOfUse reports whether a mend should go on for the sake of l. Until it has fetched
 // something, it yields to a holder that has recovered for a while. A crowded one serves in bursts,
 // and the parity that is on its way would be thrown away at each.
-func (m *Machine) isOfUse(r *mend, l *lot) bool {
+func (m *Machine) isOfUse(r *rowRebuild, l *lot) bool {
 	return l.need.Has(r.row) && (len(r.fetched) > 0 || m.now.Sub(r.stuckAt) < tuning.Patience || l.hashes == nil || !m.works(l, r.row))
 }
 
 // feed gives a mend the inputs that are on the disk, and pulls those that won't be.
 // Doubtful ones come first and alone, since the others are wasted if they fail again.
-func (m *Machine) feed(r *mend) {
+func (m *Machine) feed(r *rowRebuild) {
 	var parts []rebuild.Part
 	var fresh, doubted []*lot
 	for _, column := range r.Lacking() {
@@ -134,7 +134,7 @@ func (m *Machine) feed(r *mend) {
 
 // raceHolders stops pulling a mend's pieces once it needs no more traffic. But each rebuilt piece takes
 // a read of its whole row, so the holders are asked again if that keeps the user's disk busy for long.
-func (m *Machine) raceHolders(r *mend, needsNoTraffic bool) {
+func (m *Machine) raceHolders(r *rowRebuild, needsNoTraffic bool) {
 	if !r.Busy() {
 		r.idleAt = m.now
 	}
@@ -162,7 +162,7 @@ func (m *Machine) localHash(l *lot, row int) (hash *digest.Hash, known bool) {
 }
 
 func (m *Machine) giveInput(a arrival) {
-	l, r := a.lot, a.lot.stripe.mends[a.row]
+	l, r := a.lot, a.lot.stripe.rebuilds[a.row]
 	l.inHand.Remove(a.row)
 	if r == nil || !slices.Contains(r.Lacking(), l.column) {
 		m.budget.Return(a.buffer, m.out)
@@ -173,7 +173,7 @@ func (m *Machine) giveInput(a arrival) {
 }
 
 func (m *Machine) folded(e rebuild.Folded) {
-	r, rebuilt := m.mends[e.Row], e.Row.Folded(e, m.out)
+	r, rebuilt := m.rebuilds[e.Row], e.Row.Folded(e, m.out)
 	if r == nil {
 		return
 	}
@@ -195,7 +195,7 @@ func (m *Machine) folded(e rebuild.Folded) {
 		}
 	}
 	clear(r.fetched)
-	m.endMend(r)
+	m.endRebuild(r)
 	for i, column := range r.Recipe().Wanted {
 		l := r.stripe.lots[column]
 		if m.discard(l, delivery.OneRow(r.row)); !l.need.Has(r.row) || l.inHand.Has(r.row) {
@@ -208,7 +208,7 @@ func (m *Machine) folded(e rebuild.Folded) {
 	}
 }
 
-func (m *Machine) endMend(r *mend) {
+func (m *Machine) endRebuild(r *rowRebuild) {
 	for _, column := range r.Lacking() {
 		if l := r.stripe.lots[column]; !l.need.Has(r.row) {
 			m.drop(l, r.row)
@@ -221,6 +221,6 @@ func (m *Machine) endMend(r *mend) {
 	r.Close(m.out)
 	m.pulse.void += int64(len(r.fetched) * m.g.SealedBytes())
 	m.sums -= len(r.Recipe().Wanted)
-	delete(m.mends, r.Row)
-	r.stripe.mends[r.row], r.stripe.troubled, m.stirred = nil, true, true
+	delete(m.rebuilds, r.Row)
+	r.stripe.rebuilds[r.row], r.stripe.troubled, m.stirred = nil, true, true
 }

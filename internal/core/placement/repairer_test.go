@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/roster"
 )
 
-// menders returns the relay that a keeper picks for each lot of 100 GB, of which none has a holder.
-func menders(t *testing.T, r *roster.Roster, rebuilds bool) (picked []roster.Relay) {
+// repairers returns the relay that a keeper picks for each lot of 100 GB, of which none has a holder.
+func repairers(t *testing.T, r *roster.Roster, rebuilds bool) (picked []roster.Relay) {
 	g := plan(t, 1e11)
 	counter, rng := placement.NewCounter(terms(g, 3), r), rand.New(rand.NewPCG(1, 2))
 	for lot := range g.Lots() {
@@ -30,7 +30,7 @@ func TestARebuildGoesToAFastLink(t *testing.T) {
 		}
 	})
 	counter := placement.NewCounter(terms(plan(t, 1e11), 3), r)
-	for lot, picked := range menders(t, r, true) {
+	for lot, picked := range repairers(t, r, true) {
 		for relay, place := range counter.Candidates(lot) {
 			if picked.Uplink == slow && relay.Uplink == fast && place < placement.Window/2 {
 				t.Fatalf("lot %d is rebuilt on a slow link, with a fast one at place %d", lot, place)
@@ -46,7 +46,7 @@ func TestABoastWinsFewOrders(t *testing.T) {
 			r.Capacity, r.Free, r.Uplink = boast, boast, 1e10
 		}
 	})
-	picked, won := menders(t, r, false), 0
+	picked, won := repairers(t, r, false), 0
 	for _, relay := range picked {
 		if relay.Capacity == boast {
 			won++
@@ -66,7 +66,7 @@ func TestAFullNetworkStillMendsAtTheTopOfAWindow(t *testing.T) {
 		}
 	})
 	counter := placement.NewCounter(terms(plan(t, 1e11), 3), r)
-	for lot, picked := range menders(t, r, false) {
+	for lot, picked := range repairers(t, r, false) {
 		for relay, place := range counter.Candidates(lot) {
 			if relay.ID == picked.ID && place >= placement.Window/2 {
 				t.Fatalf("lot %d goes to place %d", lot, place)

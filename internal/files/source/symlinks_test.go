@@ -14,16 +14,16 @@ import (
 	"baton/internal/lab/kit/treetest"
 )
 
-var follow = source.Options{Links: source.FollowLinks}
+var follow = source.Options{Symlinks: source.FollowSymlinks}
 
 func TestOnlyLinksThatWouldBreakAreFollowed(t *testing.T) {
 	dir := film(t, treetest.Files{
-		"a": "1", "in": treetest.Link("a"), "sub/up": treetest.Link("../a"), "sub/day": treetest.Link("../../media/day"),
-		"../media/a": "2", "../media/day/deep/f": "3", "../media/day/deep/in": treetest.Link("../deep/f"),
-		"../media/day/out": treetest.Link("../a"), // in the package this would lead to film/sub/a
+		"a": "1", "in": treetest.Symlink("a"), "sub/up": treetest.Symlink("../a"), "sub/day": treetest.Symlink("../../media/day"),
+		"../media/a": "2", "../media/day/deep/f": "3", "../media/day/deep/in": treetest.Symlink("../deep/f"),
+		"../media/day/out": treetest.Symlink("../a"), // in the package this would lead to film/sub/a
 	})
 	must(t, os.Symlink(filepath.Join(dir, "a"), filepath.Join(dir, "z")))
-	if _, err := source.Scan(t.Context(), dir, source.Options{}); !errors.Is(err, source.ErrLinksOut) {
+	if _, err := source.Scan(t.Context(), dir, source.Options{}); !errors.Is(err, source.ErrSymlinksOut) {
 		t.Fatalf("by default: %v", err)
 	}
 	s, err := source.Scan(t.Context(), dir, follow)
@@ -49,8 +49,8 @@ func TestOnlyLinksThatWouldBreakAreFollowed(t *testing.T) {
 
 func TestLinksThatCannotBeFollowedAreNamed(t *testing.T) {
 	dir := film(t, treetest.Files{
-		"gone": treetest.Link("../unplugged/a"), "around": treetest.Link(".."), "pipe": treetest.Link("../fifo"), "there": treetest.Link("../x"),
-		"../x/y": treetest.Link("../y"), "../y/x": treetest.Link("../x"),
+		"gone": treetest.Symlink("../unplugged/a"), "around": treetest.Symlink(".."), "pipe": treetest.Symlink("../fifo"), "there": treetest.Symlink("../x"),
+		"../x/y": treetest.Symlink("../y"), "../y/x": treetest.Symlink("../x"),
 	})
 	must(t, syscall.Mkfifo(filepath.Join(dir, "../fifo"), 0o600))
 	_, err := source.Scan(t.Context(), dir, follow)

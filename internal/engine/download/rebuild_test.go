@@ -66,7 +66,7 @@ func TestASlowHolderOvertakesParityOnASlowerDisk(t *testing.T) {
 
 func TestAHolderThatServesInBurstsDoesNotRestartTheParity(t *testing.T) {
 	r := newRig(t, planned(t, 33e6), 60, 250*time.Millisecond)
-	r.setLink(20*mbit, 0)
+	r.setLine(20*mbit, 0)
 	crowded := r.addRelay()
 	crowded.SetLink(world.Link{Region: 1, Up: 0.5 * mbit, Down: mbit})
 	r.holders[7], r.holders[9] = []*relay{crowded}, []*relay{crowded}
@@ -89,7 +89,7 @@ func TestTheListingIsRebuiltFromItsRow(t *testing.T) {
 func TestARebuiltPieceCostsOnePiece(t *testing.T) {
 	long.Only(t)
 	r := newRig(t, planned(t, 2e9), 100, near)
-	r.setLink(1000*mbit, 0)
+	r.setLine(1000*mbit, 0)
 	for column := range r.g.Parity {
 		r.holders[r.g.Lot(column%2, 1+3*column)] = nil
 	}

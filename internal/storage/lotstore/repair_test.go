@@ -16,10 +16,10 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// heal mends a lot from others who have its stripe's roots, and perhaps its rows.
-func heal(d *lotkit.Delivery, lot *lotstore.Lot, haveRows bool) (fetched []int, err error) {
+// repairInPlace mends a lot from others who have its stripe's roots, and perhaps its rows.
+func repairInPlace(d *lotkit.Delivery, lot *lotstore.Lot, haveRows bool) (fetched []int, err error) {
 	sealed := buffer.New(d.Geometry.SealedBytes())
-	err = lot.Heal(sealed, lotstore.Source{
+	err = lot.RepairInPlace(sealed, lotstore.Source{
 		Roots: func() (signed.Message, error) { return d.Roots(0), nil },
 		Piece: func(row int) error {
 			if !haveRows {
@@ -61,15 +61,15 @@ func (c lastCopy) start(t *testing.T, damage func([]byte) []byte) (*lotstore.Sto
 	disk := lotkit.NewDisk()
 	disk.Edit(c.name, func([]byte) []byte { return damage(slices.Clone(c.sound)) })
 	s := open(t, c.world, disk, 1<<30)
-	if signedLots(t, s, c.Delivery).Len() > 0 || s.Shelf(c.ID).Lot(0) == nil {
+	if signedLots(t, s, c.Delivery).Len() > 0 || s.LotsOf(c.ID).Lot(0) == nil {
 		t.Fatal("the lot is signed for, or dropped")
 	}
 	return s, disk
 }
 
-func (c lastCopy) mustHeal(t *testing.T, s *lotstore.Store, disk *lotkit.Disk, haveRows bool) {
+func (c lastCopy) mustRepair(t *testing.T, s *lotstore.Store, disk *lotkit.Disk, haveRows bool) {
 	t.Helper()
-	_, err := heal(c.Delivery, s.Shelf(c.ID).Lot(0), haveRows)
+	_, err := repairInPlace(c.Delivery, s.LotsOf(c.ID).Lot(0), haveRows)
 	check(t, err)
 	if !signedLots(t, s, c.Delivery).Has(0) || !bytes.Equal(contents(disk.PowerCut(nil), c.name), c.sound) {
 		t.Fatal("the healed lot is not signed for, or not as it was")
@@ -88,54 +88,54 @@ func TestAFlippedBitInAHeaderCostsNothing(t *testing.T) {
 		if err := intact(s, c.Delivery, 0); err != nil {
 			t.Fatalf("byte %d: %v", at, err)
 		}
-		c.mustHeal(t, s, disk, false)
+		c.mustRepair(t, s, disk, false)
 	}
 }
 
 func TestALostHeaderIsMadeAnewFromTheRows(t *testing.T) {
 	c := newLastCopy(t)
 	s, disk := c.start(t, func(data []byte) []byte { clear(data[:4096]); return data })
-	s.Shelf(c.ID).Learn(c.Admitted)
+	s.LotsOf(c.ID).Learn(c.Admitted)
 	disk.Before(func(op lotkit.Op, _ string) error { return map[bool]error{true: syscall.EROFS}[op.Changes()] })
-	if _, err := heal(c.Delivery, s.Shelf(c.ID).Lot(0), false); !errors.Is(err, syscall.EROFS) {
+	if _, err := repairInPlace(c.Delivery, s.LotsOf(c.ID).Lot(0), false); !errors.Is(err, syscall.EROFS) {
 		t.Fatalf("healing on a read-only disk: %v", err)
 	}
 	check(t, intact(s, c.Delivery, 0))
 	disk.Before(nil)
-	c.mustHeal(t, s, disk, false)
+	c.mustRepair(t, s, disk, false)
 }
 
 func TestAFileOfAnotherLengthServesTheRowsThatItHas(t *testing.T) {
 	c := newLastCopy(t)
 	s, disk := c.start(t, func(data []byte) []byte { return append(data, "more"...) })
 	check(t, intact(s, c.Delivery, 0))
-	c.mustHeal(t, s, disk, false)
+	c.mustRepair(t, s, disk, false)
 
 	s, disk = c.start(t, cutShort)
-	if _, err := heal(c.Delivery, s.Shelf(c.ID).Lot(0), false); err == nil {
+	if _, err := repairInPlace(c.Delivery, s.LotsOf(c.ID).Lot(0), false); err == nil {
 		t.Fatal("it was healed from nothing")
 	}
 	if err := intact(s, c.Delivery, 0); !errors.Is(err, lotstore.ErrDamaged) || !strings.Contains(err.Error(), "lot 0, row 2") {
 		t.Fatalf("only the last row should fail: %v", err)
 	}
-	c.mustHeal(t, s, disk, true)
+	c.mustRepair(t, s, disk, true)
 }
 
 func TestAHealThatFailsAtAnyOperationSignsForNothingUnsynced(t *testing.T) {
 	c := newLastCopy(t)
 	for nth := int64(1); ; nth++ {
 		s, disk := c.start(t, func(data []byte) []byte { clear(data[:4096]); return cutShort(data) })
-		s.Shelf(c.ID).Learn(c.Admitted)
+		s.LotsOf(c.ID).Learn(c.Admitted)
 		var seen atomic.Int64
 		disk.Before(func(op lotkit.Op, _ string) error {
 			return map[bool]error{true: syscall.EIO}[op.Changes() && seen.Add(1) == nth]
 		})
-		if _, err := heal(c.Delivery, s.Shelf(c.ID).Lot(0), true); (err == nil) != (seen.Load() < nth) {
+		if _, err := repairInPlace(c.Delivery, s.LotsOf(c.ID).Lot(0), true); (err == nil) != (seen.Load() < nth) {
 			t.Fatalf("operation %d of %d failed, and healing gave %v", nth, seen.Load(), err)
 		} else if err == nil {
 			return
 		}
-		c.mustHeal(t, s, disk, true)
+		c.mustRepair(t, s, disk, true)
 	}
 }
 
@@ -144,13 +144,13 @@ func TestADamagedLotStaysUntilAnotherIsSignedInItsPlace(t *testing.T) {
 	s, disk := c.start(t, cutShort)
 	servesFirstRow := func(when string, s *lotstore.Store) {
 		t.Helper()
-		if lot := s.Shelf(c.ID).Lot(0); lot == nil {
+		if lot := s.LotsOf(c.ID).Lot(0); lot == nil {
 			t.Fatalf("%s the lot is gone", when)
 		} else if got, err := read(lot, 0, 0, c.Geometry.SealedBytes()); !bytes.Equal(got, c.Pieces[0][0]) {
 			t.Fatalf("%s: %v", when, err)
 		}
 	}
-	s.Shelf(c.ID).Lot(0).Abandon()
+	s.LotsOf(c.ID).Lot(0).Abandon()
 	servesFirstRow("once it is given up", s)
 	fresh, err := s.Reserve(c.Admitted, 0)
 	check(t, errors.Join(err, put(t, c.Delivery, fresh, 2)))
@@ -170,5 +170,5 @@ func TestALotWhoseRenameWasLostIsSignedForAgain(t *testing.T) {
 	s := open(t, c.world, disk, 1<<30)
 	s.Probe()
 	check(t, intact(s, c.Delivery, 0))
-	c.mustHeal(t, s, disk, false)
+	c.mustRepair(t, s, disk, false)
 }

@@ -23,9 +23,9 @@ import (
 	"baton/internal/system/wait"
 )
 
-// heal mends the relay's damaged lots in place. Each try reads them, so those
+// repairDamaged mends the relay's damaged lots in place. Each try reads them, so those
 // that can't be mended are tried ever more rarely.
-func (r *relay) heal(ctx context.Context) error {
+func (r *relay) repairDamaged(ctx context.Context) error {
 	pauses := wait.Backoff{First: r.net.Timers.Probe, Longest: r.net.Timers.Audit}
 	for pause := pauses.Next(); wait.Sleep(ctx, leastSweep) == nil; {
 		var again <-chan time.Time
@@ -48,7 +48,7 @@ func (r *relay) heal(ctx context.Context) error {
 			}
 		}
 		for _, id := range r.store.Deliveries() {
-			r.healShelf(ctx, id, survey)
+			r.repairDelivery(ctx, id, survey)
 		}
 	}
 	return nil
@@ -57,11 +57,11 @@ func (r *relay) heal(ctx context.Context) error {
 // surveyDamage finds the bad rows of lots that are newly damaged. Until then no verdict can call them lost.
 func (r *relay) surveyDamage(ctx context.Context) {
 	for _, id := range r.store.Deliveries() {
-		shelf, a, err := r.shelf(id)
+		stored, a, err := r.lotsOf(id)
 		if err != nil {
 			continue
 		}
-		for _, lot := range shelf.Damaged() {
+		for _, lot := range stored.Damaged() {
 			if sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes()); err == nil {
 				_ = lot.Survey(sealed) // or the next round does
 				r.pool.Put(sealed)
@@ -70,14 +70,14 @@ func (r *relay) surveyDamage(ctx context.Context) {
 	}
 }
 
-// healShelf calls survey before each lot, since healing is slow and finds more damage.
-func (r *relay) healShelf(ctx context.Context, id delivery.ID, survey func()) {
-	shelf, a, err := r.shelf(id)
+// repairDelivery calls survey before each lot, since healing is slow and finds more damage.
+func (r *relay) repairDelivery(ctx context.Context, id delivery.ID, survey func()) {
+	stored, a, err := r.lotsOf(id)
 	if errors.Is(err, lotstore.ErrNoGrant) {
 		if a = r.askForGrant(ctx, id); a == nil {
 			return
 		}
-		a = shelf.Learn(a)
+		a = stored.Learn(a)
 		r.surveyDamage(ctx)
 	} else if err != nil {
 		return
@@ -88,12 +88,12 @@ func (r *relay) healShelf(ctx context.Context, id delivery.ID, survey func()) {
 		r.refused(id, err)
 		return found
 	})
-	for _, lot := range shelf.Damaged() {
+	for _, lot := range stored.Damaged() {
 		survey()
 		stripe := a.Geometry.Stripe(lot.Index())
-		err := r.healLot(ctx, lot, byColumn(a, stripe, r.findStripe(ctx, a, stripe)))
+		err := r.repairLot(ctx, lot, byColumn(a, stripe, r.findStripe(ctx, a, stripe)))
 		if fault.Later.Has(err) || errors.Is(err, lotstore.ErrDamaged) {
-			err = r.healLot(ctx, lot, byColumn(a, stripe, everyone()))
+			err = r.repairLot(ctx, lot, byColumn(a, stripe, everyone()))
 		}
 		if err != nil {
 			r.log.Debug("could not heal a lot", "delivery", id.Short(), "lot", lot.Index(), "err", err)
@@ -117,8 +117,8 @@ func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admi
 	return nil
 }
 
-// healLot takes rows from holders, which has those of the lot's stripe by column.
-func (r *relay) healLot(ctx context.Context, lot *lotstore.Lot, holders [][]network.Peer) error {
+// repairLot takes rows from holders, which has those of the lot's stripe by column.
+func (r *relay) repairLot(ctx context.Context, lot *lotstore.Lot, holders [][]network.Peer) error {
 	a := lot.Admitted()
 	stripe := a.Geometry.Stripe(lot.Index())
 	sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes())
@@ -126,12 +126,12 @@ func (r *relay) healLot(ctx context.Context, lot *lotstore.Lot, holders [][]netw
 		return err
 	}
 	defer r.pool.Put(sealed)
-	err = lot.Heal(sealed, lotstore.Source{
+	err = lot.RepairInPlace(sealed, lotstore.Source{
 		Piece: func(row int) error { return r.fetchRow(ctx, lot, row, holders, sealed) },
 		Roots: func() (signed.Message, error) { return r.askForRoots(ctx, a, stripe, holders) },
 	})
 	if err == nil {
-		r.metrics.mends.WithLabelValues("healed").Inc()
+		r.metrics.repairs.WithLabelValues("healed").Inc()
 	}
 	return err
 }

@@ -9,10 +9,10 @@ import (
 // leastSuspicious holders must fail together before a keeper doubts its own link.
 const leastSuspicious = 3
 
-// A link is what a keeper knows of its own connection. When that breaks, every
+// A ownLine is what a keeper knows of its own connection. When that breaks, every
 // holder looks dead. Relays can feign the same by falling silent together, so
 // each doubt holds repair back only once in a [Policy.Distrust].
-type link struct {
+type ownLine struct {
 	heardAt time.Time // when another relay last answered
 	fallen  int       // relays that have gone down with no answer from any since they first failed
 
@@ -21,7 +21,7 @@ type link struct {
 	partedAt, stillPartedAt time.Time
 }
 
-func (l *link) fell(c *contact) {
+func (l *ownLine) fell(c *contact) {
 	if c.listed && !l.heardAt.After(c.struckAt) {
 		l.fallen++
 	}
@@ -30,15 +30,15 @@ func (l *link) fell(c *contact) {
 // heard notes an answer from another relay. If most have gone down since the last
 // one, the keeper's link was probably at fault, so it asks them again before it acts.
 func (d *Duty) heard(now time.Time) {
-	if 2*d.link.fallen > len(d.contacts) {
+	if 2*d.ownLine.fallen > len(d.contacts) {
 		for _, c := range slices.SortedFunc(maps.Values(d.down), byID) {
 			d.hurry(c)
 		}
-		if d.mayHoldBack(&d.link.regainedAt, now) {
+		if d.mayHoldBack(&d.ownLine.regainedAt, now) {
 			d.Start(now)
 		}
 	}
-	d.link.heardAt, d.link.fallen = now, 0
+	d.ownLine.heardAt, d.ownLine.fallen = now, 0
 }
 
 // mayHoldBack reports whether last is long enough ago, and if so moves it to now.
@@ -50,13 +50,13 @@ func (d *Duty) mayHoldBack(last *time.Time, now time.Time) bool {
 	return true
 }
 
-// doubtsLink reports whether the keeper should order nothing, since the fault may be its own.
-func (d *Duty) doubtsLink(now time.Time) bool {
-	if d.mostFellSilent(now) && (d.mayHoldBack(&d.link.doubtedAt, now) || now.Sub(d.link.doubtedAt) < d.cfg.Policy.Young) {
+// doubtsOwnLine reports whether the keeper should order nothing, since the fault may be its own.
+func (d *Duty) doubtsOwnLine(now time.Time) bool {
+	if d.mostFellSilent(now) && (d.mayHoldBack(&d.ownLine.doubtedAt, now) || now.Sub(d.ownLine.doubtedAt) < d.cfg.Policy.Young) {
 		d.Start(now)
 		return true
 	}
-	if d.link.fallen > 0 { // a broken link looks like one dead holder at first
+	if d.ownLine.fallen > 0 { // a broken link looks like one dead holder at first
 		for _, fellow := range d.Fellows() {
 			if c := d.contact(fellow.ID, now); c.place >= 0 {
 				d.hurry(c)
@@ -64,7 +64,7 @@ func (d *Duty) doubtsLink(now time.Time) bool {
 		}
 		return true
 	}
-	return now.Sub(d.link.regainedAt) < d.cfg.Policy.Probe
+	return now.Sub(d.ownLine.regainedAt) < d.cfg.Policy.Probe
 }
 
 // mostFellSilent reports whether most relays have just stopped answering without
