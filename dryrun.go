@@ -95,12 +95,12 @@ func (c *Client) CheckSend(ctx context.Context, o SendOptions) error {
 	return err
 }
 
-// recordPatience lets a dry run end without the network.
-const recordPatience = 5 * time.Second
+// recordTimeout lets a dry run end without the network.
+const recordTimeout = 5 * time.Second
 
 // foresee is [sender.Foresee], but returns named if the record nodes don't answer.
 func foresee(ctx context.Context, user *account.Account, options sender.Options, files *source.Source, named sender.Addressees) (sender.Addressees, error) {
-	asking, cancel := user.Progress.Limit(ctx, recordPatience)
+	asking, cancel := user.Progress.Limit(ctx, recordTimeout)
 	defer cancel()
 	options.Home, options.Client, options.Progress = user.Home, user.Client, user.Progress
 	to, err := sender.Foresee(asking, options, files)

@@ -248,7 +248,7 @@ func (f funcHook) Tell(ctx context.Context, m notify.Message) error {
 		return err
 	}
 	if err = f(ctx, e); err != nil && !fault.Later.Has(err) {
-		return notify.Mendable(err)
+		return notify.Retryable(err)
 	}
 	return err
 }

@@ -31,8 +31,8 @@ func firstFew(names []string) string {
 // ReadLabels asks the relays for the missing [Client.Label] of each of statuses that is from a contact,
 // and that [Client.Judge] has found whole. It waits 3 s at most, and collects no key.
 func (c *Client) ReadLabels(ctx context.Context, statuses ...Status) {
-	const patience, atOnce = 3 * time.Second, 4
-	ctx, cancel := context.WithTimeout(progress.With(ctx, progress.New(func(string) {})), patience)
+	const timeout, atOnce = 3 * time.Second, 4
+	ctx, cancel := context.WithTimeout(progress.With(ctx, progress.New(func(string) {})), timeout)
 	defer cancel()
 	var reads errgroup.Group
 	reads.SetLimit(atOnce)

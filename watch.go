@@ -33,8 +33,8 @@ const DefaultEvery = 10 * time.Second
 
 const (
 	shortestEvery = 100 * time.Millisecond
-	// watchPatience is how long a stalled delivery keeps the others waiting.
-	watchPatience = 2 * time.Minute
+	// watchTimeout is how long a stalled delivery keeps the others waiting.
+	watchTimeout = 2 * time.Minute
 	// pastName is the file that has what had ended before a watch first looked.
 	pastName = "past.1"
 )
@@ -105,8 +105,8 @@ func (w *watcher) excuseHooks(ctx context.Context, hooks *progress.Tracker) {
 	}
 }
 
-// patience is how long a try may stall.
-func (w *watcher) patience() time.Duration { return cmp.Or(w.Timeout, watchPatience) }
+// timeout is how long a try may stall.
+func (w *watcher) timeout() time.Duration { return cmp.Or(w.Timeout, watchTimeout) }
 
 func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify.Hook) error {
 	if err := w.prepare(ctx, user); err != nil {
@@ -125,7 +125,7 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 		return err
 	}
 	defer outbox.Close()
-	folder, err := watch.OpenFolder(ctx, w.Out, w.patience(), user.Progress.Warn)
+	folder, err := watch.OpenFolder(ctx, w.Out, w.timeout(), user.Progress.Warn)
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (w *watcher) serve(ctx context.Context, outbox *notify.Outbox, run func(con
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	go w.excuseHooks(ctx, user.Progress)
-	config.Every, config.Patience, config.Once = w.Every, w.patience(), w.Once
+	config.Every, config.Timeout, config.Once = w.Every, w.timeout(), w.Once
 	config.Tell = func(e watch.Event) error { return w.tell(outbox, e) }
 	config.History = func(id deliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) }
 	err := run(ctx, config)
@@ -189,7 +189,7 @@ func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
 		return fault.Usage.Errorf("a watch needs a sender to trust, and a folder")
 	}
 	user.Progress.Phase("opening the folder", 0)
-	ctx, cancel := user.Progress.Limit(ctx, w.patience())
+	ctx, cancel := user.Progress.Limit(ctx, w.timeout())
 	defer cancel()
 	out := w.Out
 	made, err := tree.Abandonable(ctx, user.Progress, w.Out, func() (string, error) {
@@ -259,7 +259,7 @@ func (w *watcher) fetch(ctx context.Context, id deliveryID, dir string) (watch.F
 	}
 	tracker := progress.From(ctx)
 	tracker.Advance(0) // the time since the last try was no stall
-	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), w.patience())
+	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), w.timeout())
 	defer cancel()
 	return act(ctx, w.client.transfer(w.Limit), func(user *account.Account) (watch.Fetched, error) {
 		return tree.Abandonable(ctx, tracker, dir, func() (watch.Fetched, error) { return w.receive(ctx, user, id, dir) })

@@ -17,8 +17,8 @@ import (
 	"baton/internal/system/disk"
 )
 
-// queryPatience is that of baton's own queries.
-const queryPatience = 11 * time.Second
+// queryTimeout is that of baton's own queries.
+const queryTimeout = 11 * time.Second
 
 func init() {
 	root.AddCommand(&cobra.Command{
@@ -57,7 +57,7 @@ func makeCall(cmd *cobra.Command, client *baton.Client, call load.PackageCall) e
 		last = now
 	}}
 	if call.Verb != history.Send && call.Verb != history.Receive {
-		observer.Timeout = queryPatience
+		observer.Timeout = queryTimeout
 	}
 	ctx, stop := baton.Observe(cmd.Context(), observer)
 	defer stop()

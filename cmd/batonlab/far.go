@@ -16,7 +16,7 @@ import (
 
 func init() {
 	c, stage := rig.Far{Bytes: 500e6}, rig.Stage{}
-	link, uplink := units.Rate(200e6/8), units.Rate(0)
+	bandwidth, uplink := units.Rate(200e6/8), units.Rate(0)
 	cmd := &cobra.Command{
 		Use:   "far",
 		Short: "Time checked deliveries over long, lossy or broken links",
@@ -25,7 +25,7 @@ func init() {
 			"and nsenter. The last line is JSON.",
 		Args: cobra.NoArgs,
 		PreRunE: func(cmd *cobra.Command, _ []string) error {
-			c.Mbit, c.RelayMbit = float64(link)*8/1e6, float64(uplink)*8/1e6
+			c.Mbit, c.RelayMbit = float64(bandwidth)*8/1e6, float64(uplink)*8/1e6
 			if c.Sites && !cmd.Flags().Changed("rtt") {
 				c.Trip = 0
 			}
@@ -52,7 +52,7 @@ func init() {
 	flags.StringVar(&c.Source, "source", "", "a `FILE` to send, in place of --size bytes of new data")
 	flags.IntVar(&c.Copies, "copies", 0, "of each lot (default: the network's)")
 	flags.IntVar(&c.Cores, "cores", 0, "hold every user to the machine's first so many, with taskset")
-	flags.Var(&link, "link", "each user's rate, each way, with IP headers")
+	flags.Var(&bandwidth, "link", "each user's rate, each way, with IP headers")
 	flags.DurationVar(&c.Trip, "rtt", 200*time.Millisecond, "the round trip of each user's link; with --sites, none unless given")
 	flags.Float64Var(&c.LossPercent, "loss", 0, "the `PERCENT` of packets that each user's link loses, each way")
 	flags.IntVar(&c.MTU, "mtu", 1500, "the users' largest packet, in bytes")

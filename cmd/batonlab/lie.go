@@ -61,7 +61,7 @@ func lieSendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			id, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (delivery.ID, error) {
+			id, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (delivery.ID, error) {
 				return liar.Send(ctx, h, args[0], args[1], to, tracker)
 			})
 			if err != nil {

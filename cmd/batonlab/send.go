@@ -40,7 +40,7 @@ func init() {
 			if options.To, err = h.People([]string{to}); err != nil {
 				return err
 			}
-			sent, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (sender.Result, error) {
+			sent, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (sender.Result, error) {
 				user := account.New(h, transport.NewLink(int64(limit), int64(limit)), tracker)
 				defer user.Close()
 				return user.Send(ctx, options)

@@ -17,7 +17,7 @@ func init() { root.AddCommand(simCommand()) }
 
 func simCommand() *cobra.Command {
 	s := sim.Peak(2000)
-	linkScale, outages, out := 1.0, true, ""
+	bandwidthScale, outages, out := 1.0, true, ""
 	cmd := &cobra.Command{
 		Use:   "sim",
 		Short: "Simulate a large network in virtual time",
@@ -31,7 +31,7 @@ func simCommand() *cobra.Command {
 		},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for i := range s.Classes {
-				s.Classes[i].Link = int64(float64(s.Classes[i].Link) * linkScale)
+				s.Classes[i].Link = int64(float64(s.Classes[i].Link) * bandwidthScale)
 			}
 			if outages {
 				s.Outages = []sim.Outage{{At: s.Duration / 7 * 2, Share: 0.1}, {At: s.Duration / 7 * 3}}
@@ -43,7 +43,7 @@ func simCommand() *cobra.Command {
 	addLoadFlags(cmd, &s)
 	addHostileFlags(cmd, &s.Hostility)
 	f := cmd.Flags()
-	f.Float64Var(&linkScale, "link-scale", linkScale, "factor on the relays' links of 100 to 1,000 Mbit/s")
+	f.Float64Var(&bandwidthScale, "link-scale", bandwidthScale, "factor on the relays' links of 100 to 1,000 Mbit/s")
 	f.BoolVar(&outages, "outages", outages, "lose a tenth of the relays at once, and later the largest volunteer")
 	f.StringVar(&out, "out", "", outUsage)
 	cmd.AddCommand(simCollusionCommand(), simBlockadeCommand(), simAbsenceCommand(), simCompareCommand(), simOddsCommand())

@@ -35,7 +35,7 @@ package's key, so she can read all that you send.`,
 func partyText(p baton.Party) string { return person(p.Name, p.Member, p.ID) }
 
 func addDeputy(cmd *cobra.Command, args []string) error {
-	added, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (baton.Deputy, error) {
+	added, err := asUser(cmd, program.NoTimeout, func(ctx context.Context, client *baton.Client) (baton.Deputy, error) {
 		return client.AddDeputy(ctx, args[0])
 	})
 	if err != nil {
@@ -63,7 +63,7 @@ func listDeputies(cmd *cobra.Command, _ []string) error {
 }
 
 func removeDeputy(cmd *cobra.Command, args []string) error {
-	former, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (baton.FormerDeputy, error) {
+	former, err := asUser(cmd, program.NoTimeout, func(ctx context.Context, client *baton.Client) (baton.FormerDeputy, error) {
 		return client.RemoveDeputy(ctx, args[0])
 	})
 	if err != nil {

@@ -22,7 +22,7 @@ type plannedFile struct {
 
 // dryRun lists what a send would take, and who would get it.
 func dryRun(cmd *cobra.Command, options baton.SendOptions) error {
-	rehearsal, err := asUserOrGuest(cmd, options.Request, program.Patient, func(ctx context.Context, client *baton.Client) (baton.Rehearsal, error) {
+	rehearsal, err := asUserOrGuest(cmd, options.Request, program.NoTimeout, func(ctx context.Context, client *baton.Client) (baton.Rehearsal, error) {
 		return client.Rehearse(ctx, options)
 	})
 	if err != nil {

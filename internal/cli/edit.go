@@ -32,7 +32,7 @@ func editCommand(use, short string, change edit) *cobra.Command {
 	return &cobra.Command{
 		Use: use, Short: short, Args: cobra.ExactArgs(1), ValidArgsFunction: completeDelivery,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			done, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (edited, error) {
+			done, err := asUser(cmd, program.NoTimeout, func(ctx context.Context, client *baton.Client) (edited, error) {
 				done, err := change(ctx, client, args[0])
 				done.titled = withTitle(client, done.Status)
 				return done, err

@@ -27,11 +27,11 @@ INVITE is the invite itself, a file that holds it, or - for standard input.`,
 			if err != nil {
 				return err
 			}
-			client, err := program.Track(cmd, program.Patient, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
+			client, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
 				return baton.Join(ctx, home.DirFrom(ctx), token.String())
 			})
 			if errors.Is(err, baton.ErrLocked) {
-				client, err = asUser(cmd, program.Patient, func(ctx context.Context, guest *baton.Client) (*baton.Client, error) {
+				client, err = asUser(cmd, program.NoTimeout, func(ctx context.Context, guest *baton.Client) (*baton.Client, error) {
 					return guest, guest.Join(ctx, token.String())
 				})
 			}

@@ -81,7 +81,7 @@ func printLog(printer output.Printer, log baton.Log, me baton.ID) error {
 
 func logDetail(e baton.LogEntry, me baton.ID) string {
 	var parts []string
-	term := func(seconds float64) string { return units.Duration(seconds * float64(time.Second)).String() }
+	period := func(seconds float64) string { return units.Duration(seconds * float64(time.Second)).String() }
 	if e.Recipient == me {
 		parts = append(parts, "you")
 	} else if e.Recipient != (baton.ID{}) {
@@ -90,10 +90,10 @@ func logDetail(e baton.LogEntry, me baton.ID) string {
 	if e.ExpiresSeconds != nil && *e.ExpiresSeconds == 0 {
 		parts = append(parts, "expires never")
 	} else if e.ExpiresSeconds != nil {
-		parts = append(parts, "expires "+term(*e.ExpiresSeconds))
+		parts = append(parts, "expires "+period(*e.ExpiresSeconds))
 	}
 	if e.KeepSeconds != nil {
-		parts = append(parts, "keep "+term(*e.KeepSeconds))
+		parts = append(parts, "keep "+period(*e.KeepSeconds))
 	}
 	if !e.Holders.IsZero() {
 		parts = append(parts, printable.Text(e.Holders.String()))

@@ -42,7 +42,7 @@ sent or received it with a much earlier version of baton needs that once.`,
 			if files == "" {
 				proof, err = prove(cmd, args[0], withFiles)
 			} else {
-				proof, err = asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (*baton.Proof, error) {
+				proof, err = asUser(cmd, program.NoTimeout, func(ctx context.Context, client *baton.Client) (*baton.Proof, error) {
 					return client.ProveFiles(ctx, args[0], files)
 				})
 			}
@@ -121,7 +121,7 @@ type matched struct {
 }
 
 func verifyFiles(cmd *cobra.Command, proof *baton.Proof, path string) (*matched, error) {
-	return program.Track(cmd, program.Patient, func(ctx context.Context, _ *progress.Tracker) (*matched, error) {
+	return program.Track(cmd, program.NoTimeout, func(ctx context.Context, _ *progress.Tracker) (*matched, error) {
 		list, err := proof.CheckFiles(ctx, path)
 		if err != nil {
 			return nil, err

@@ -63,7 +63,7 @@ holds the link, such as the saved e-mail, or - for standard input.`,
 			if err != nil {
 				return err
 			}
-			got, err := asUserOrGuest(cmd, link, program.Patient, func(ctx context.Context, client *baton.Client) (baton.Receipt, error) {
+			got, err := asUserOrGuest(cmd, link, program.NoTimeout, func(ctx context.Context, client *baton.Client) (baton.Receipt, error) {
 				return client.Receive(ctx, cmp.Or(link, args[0]), options)
 			})
 			if err != nil {
@@ -113,7 +113,7 @@ func checkCommand() *cobra.Command {
 		PreRunE:           refuseEmpty("mhl"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			path := args[1]
-			id, err := asUser(cmd, program.Patient, func(ctx context.Context, client *baton.Client) (baton.DeliveryID, error) {
+			id, err := asUser(cmd, program.NoTimeout, func(ctx context.Context, client *baton.Client) (baton.DeliveryID, error) {
 				return client.Check(ctx, args[0], path, hashList)
 			})
 			if err != nil {

@@ -46,7 +46,7 @@ func sendCommand() *cobra.Command {
 	keep := baton.DefaultKeep
 	var who addressees
 	var where holderFlags
-	var verbose, followLinks, keepLinks, dry bool
+	var verbose, followSymlinks, keepSymlinks, dry bool
 	cmd := &cobra.Command{
 		Use:   "send PATH... --to WHO[,WHO]",
 		Short: "Upload a file or folder once, then go offline",
@@ -65,9 +65,9 @@ enough relays have signed for every part of it: you may then go offline.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Paths, options.To, options.Keep = args, who.parse(), given(cmd, keepFlag, &keep)
 			options.NeverExpires = cmd.Flags().Changed("expires") && options.Expires == 0
-			if followLinks {
+			if followSymlinks {
 				options.Symlinks = baton.FollowSymlinks
-			} else if keepLinks {
+			} else if keepSymlinks {
 				options.Symlinks = baton.KeepSymlinks
 			}
 			var err error
@@ -89,7 +89,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 			if verbose {
 				options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 			}
-			done, err := asUserOrGuest(cmd, options.Request, program.Patient, func(ctx context.Context, client *baton.Client) (handoff, error) {
+			done, err := asUserOrGuest(cmd, options.Request, program.NoTimeout, func(ctx context.Context, client *baton.Client) (handoff, error) {
 				sent, err := client.Send(ctx, options)
 				return handoff{sent}, err
 			})
@@ -117,8 +117,8 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, such as '*.tmp'; may be repeated")
 	flags.BoolVar(&options.Portable, "portable", false, "refuse symbolic links, and names that Windows or macOS can't hold")
-	flags.BoolVar(&followLinks, "follow-links", false, "send what links out of the package lead to")
-	flags.BoolVar(&keepLinks, "keep-links", false, "send links out of the package as links")
+	flags.BoolVar(&followSymlinks, "follow-links", false, "send what links out of the package lead to")
+	flags.BoolVar(&keepSymlinks, "keep-links", false, "send links out of the package as links")
 	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for these people, or you have revoked one of them")
 	cmd.MarkFlagsMutuallyExclusive("follow-links", "keep-links")
 	return cmd

@@ -28,16 +28,16 @@ func statusCommand() *cobra.Command {
 		ValidArgsFunction: completeDelivery,
 		PreRunE:           refuseEmpty("node"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			patience := program.Query
+			timeout := program.Query
 			if wait {
-				patience = program.Patient
+				timeout = program.NoTimeout
 			} else if at := slices.IndexFunc(hookFlagNames, cmd.Flags().Changed); at >= 0 {
 				return fault.Usage.Errorf("hooks such as --%s need --wait", hookFlagNames[at])
 			}
 			if err := hooks.read(cmd); err != nil {
 				return err
 			}
-			status, err := asUser(cmd, patience, func(ctx context.Context, client *baton.Client) (_ titled, err error) {
+			status, err := asUser(cmd, timeout, func(ctx context.Context, client *baton.Client) (_ titled, err error) {
 				var status baton.Status
 				if wait {
 					status, err = client.Wait(ctx, args[0], options)

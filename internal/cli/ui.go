@@ -12,7 +12,7 @@ import (
 	"baton/internal/web"
 )
 
-type pageLink struct {
+type pageURL struct {
 	URL string `json:"url"`
 }
 
@@ -41,19 +41,19 @@ It needs no invite: if you were given a link to a delivery, paste that into the 
 			if open {
 				lead = "baton opens in your browser. If it does not, paste this link there. Keep this window open until your transfers are done."
 			}
-			var door web.Door
-			defer door.Close()
-			return web.Run(cmd.Context(), web.Config{Home: dir, Client: client, Port: int(port), Link: func(url string) {
+			var redirector web.Redirector
+			defer redirector.Close()
+			return web.Run(cmd.Context(), web.Config{Home: dir, Client: client, Port: int(port), ShowLoginURL: func(url string) {
 				printer.Notef("%s", lead)
 				lead = "A browser has signed in. For another one, use this link:"
 				shown := url
 				if !printer.JSON || open {
 					var err error
-					if shown, err = door.Show(url); err != nil {
+					if shown, err = redirector.Show(url); err != nil {
 						printer.Warn("do not click the link, or another user of this computer could be first to use it: " + err.Error())
 					}
 				}
-				_ = printer.Result("link", pageLink{url}, shown) // a closed output must not end the transfers
+				_ = printer.Result("link", pageURL{url}, shown) // a closed output must not end the transfers
 				if open {
 					open = false // the later links are for other browsers
 					go func() {

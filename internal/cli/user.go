@@ -39,9 +39,9 @@ func unlock(cmd *cobra.Command, with func(secret string) error) (secret string, 
 }
 
 // openClient opens the user's home with its key. If link is one, a guest's will do.
-func openClient(cmd *cobra.Command, link string, patience time.Duration) (client *baton.Client, err error) {
+func openClient(cmd *cobra.Command, link string, timeout time.Duration) (client *baton.Client, err error) {
 	if link != "" {
-		client, err = program.Track(cmd, patience, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
+		client, err = program.Track(cmd, timeout, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
 			return baton.VisitContext(ctx, home.DirFrom(ctx), link)
 		})
 	} else {
@@ -54,13 +54,13 @@ func openClient(cmd *cobra.Command, link string, patience time.Duration) (client
 }
 
 // asUser runs work as the user, as [program.Track] does.
-func asUser[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *baton.Client) (T, error)) (T, error) {
-	return asUserOrGuest(cmd, "", patience, work)
+func asUser[T any](cmd *cobra.Command, timeout time.Duration, work func(context.Context, *baton.Client) (T, error)) (T, error) {
+	return asUserOrGuest(cmd, "", timeout, work)
 }
 
 // asUserOrGuest is [asUser] for one who may have only a link.
-func asUserOrGuest[T any](cmd *cobra.Command, link string, patience time.Duration, work func(context.Context, *baton.Client) (T, error)) (none T, _ error) {
-	client, err := openClient(cmd, link, patience)
+func asUserOrGuest[T any](cmd *cobra.Command, link string, timeout time.Duration, work func(context.Context, *baton.Client) (T, error)) (none T, _ error) {
+	client, err := openClient(cmd, link, timeout)
 	if err != nil {
 		return none, err
 	}
@@ -70,7 +70,7 @@ func asUserOrGuest[T any](cmd *cobra.Command, link string, patience time.Duratio
 		threads = sendThreads
 	}
 	fitRuntime(cmd, 1, threads)
-	return program.Track(cmd, patience, func(ctx context.Context, _ *progress.Tracker) (T, error) { return work(ctx, client) })
+	return program.Track(cmd, timeout, func(ctx context.Context, _ *progress.Tracker) (T, error) { return work(ctx, client) })
 }
 
 func addLimitFlag(cmd *cobra.Command, bytesPerSecond *int64) {

@@ -89,7 +89,7 @@ func watch(cmd *cobra.Command, options watchFlags) error {
 	printer.Out = events
 	// To the package 0 means the default, and to these flags it does not.
 	options.Every = max(options.Every, 1)
-	if options.Timeout = program.Patience(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {
+	if options.Timeout = program.Timeout(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {
 		options.Timeout = -1
 	}
 	sent := baton.WatchSentOptions{Hooks: options.Hooks, Overdue: options.overdue, Every: options.Every, Timeout: options.Timeout, Once: options.Once}

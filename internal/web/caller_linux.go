@@ -12,8 +12,8 @@ import (
 
 const socketTable = "/proc/net/tcp"
 
-// linksAreSafe reports whether a link is of no use to another user who reads it on a command line.
-func linksAreSafe() bool {
+// loginURLsAreSafe reports whether a link is of no use to another user who reads it on a command line.
+func loginURLsAreSafe() bool {
 	_, err := os.ReadFile(socketTable)
 	return err == nil
 }

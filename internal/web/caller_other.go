@@ -7,8 +7,8 @@ import (
 	"runtime"
 )
 
-// linksAreSafe holds only for Windows, which shows a command line to no other user.
-func linksAreSafe() bool { return runtime.GOOS == "windows" }
+// loginURLsAreSafe holds only for Windows, which shows a command line to no other user.
+func loginURLsAreSafe() bool { return runtime.GOOS == "windows" }
 
 // fromOwner can't tell here who has made a connection.
 func fromOwner(_, _ netip.AddrPort) bool { return true }

@@ -39,7 +39,7 @@ func serve(t *testing.T, h *baton.Client) *site {
 	s := &site{T: t, links: make(chan string, 8)}
 	ended := make(chan error)
 	go func() {
-		ended <- Run(t.Context(), Config{Client: h, Link: func(url string) { s.links <- url }})
+		ended <- Run(t.Context(), Config{Client: h, ShowLoginURL: func(url string) { s.links <- url }})
 	}()
 	t.Cleanup(func() {
 		if err := <-ended; err != nil {

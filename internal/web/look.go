@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// lookPatience is how long a download's folder may keep the rest of the page waiting.
-const lookPatience = 2 * time.Second
+// lookTimeout is how long a download's folder may keep the rest of the page waiting.
+const lookTimeout = 2 * time.Second
 
 // unanswered has the folders in which a look is overdue.
 var unanswered sync.Map
@@ -22,7 +22,7 @@ func lookInto[T any](folder string, look func() T) (found T, answered bool) {
 	select {
 	case found = <-answer:
 		return found, true
-	case <-time.After(lookPatience):
+	case <-time.After(lookTimeout):
 	}
 	unanswered.Store(folder, true)
 	go func() { <-answer; unanswered.Delete(folder) }()

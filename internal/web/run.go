@@ -102,7 +102,7 @@ func (ts *transfers) advance(t *transfer, now baton.Progress) {
 func (ts *transfers) watchFolder(ctx context.Context, t *transfer, folder string) {
 	for over := false; !over; {
 		answered := true
-		if over = wait.Sleep(ctx, lookPatience) != nil; !over {
+		if over = wait.Sleep(ctx, lookTimeout) != nil; !over {
 			_, answered = lookInto(folder, func() error {
 				_, err := os.Lstat(filepath.Join(folder, ".baton-"+rand.Text())) // no cache can answer for a new name
 				return err

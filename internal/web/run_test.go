@@ -116,7 +116,7 @@ func TestARunningRowLearnsItsTitleAndWhetherItsFolderAnswers(t *testing.T) {
 	atADesk(t, func(d *desk) {
 		d.receive(baton.DeliveryID{1})
 		soon := func() transferView {
-			time.Sleep(2 * lookPatience)
+			time.Sleep(2 * lookTimeout)
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			return d.list[0].transferView

@@ -29,9 +29,9 @@ type Config struct {
 	Client *baton.Client // not locked; Run closes it
 	Home   string        // without a Client: the empty folder in which a link makes a home
 	Port   int           // 0 is any free one
-	// Link gets a link that signs one browser in: first when the page is ready,
+	// ShowLoginURL gets a link that signs one browser in: first when the page is ready,
 	// and again each time that the last one was used.
-	Link func(url string)
+	ShowLoginURL func(url string)
 }
 
 // A server is one run of [Run].
@@ -59,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fault.WithHint(err, "choose another --port, or leave it out")
 	}
-	s := &server{seat: user, gate: newGate(listener.Addr().String(), config.Link), transfers: work, lists: newListCache()}
+	s := &server{seat: user, gate: newGate(listener.Addr().String(), config.ShowLoginURL), transfers: work, lists: newListCache()}
 	group, ctx := errgroup.WithContext(ctx)
 	site := &http.Server{
 		Handler: s.routes(), BaseContext: func(net.Listener) context.Context { return ctx },
@@ -151,8 +151,8 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(data) //nolint:gosec // it is a file of the program's own
 }
 
-// patience is how long a call goes on without progress.
-const patience = progress.QueryTime
+// timeout is how long a call goes on without progress.
+const timeout = progress.QueryTime
 
 // query runs work for as long as a command's query may take.
 func query[T any](ctx context.Context, work func(context.Context) (T, error)) (T, error) {
@@ -166,7 +166,7 @@ func query[T any](ctx context.Context, work func(context.Context) (T, error)) (T
 
 // observed runs work, and ends it once it stalls. warn may be nil.
 func observed[T any](ctx context.Context, warn func(string), work func(context.Context) (T, error)) (T, error) {
-	ctx, stop := baton.Observe(ctx, baton.Observer{Timeout: patience, Warning: warn})
+	ctx, stop := baton.Observe(ctx, baton.Observer{Timeout: timeout, Warning: warn})
 	defer stop()
 	result, err := work(ctx)
 	return result, asOutage(ctx, err)

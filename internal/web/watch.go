@@ -15,15 +15,15 @@ const (
 	idleWatch = 10 * time.Second
 )
 
-type board struct {
+type transferList struct {
 	Version   int            `json:"version"`
 	Transfers []transferView `json:"transfers"` // newest first
 }
 
-func (ts *transfers) board() (board, <-chan struct{}) {
+func (ts *transfers) snapshot() (transferList, <-chan struct{}) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	b := board{ts.version, make([]transferView, 0, len(ts.list))}
+	b := transferList{ts.version, make([]transferView, 0, len(ts.list))}
 	for _, t := range slices.Backward(ts.list) {
 		b.Transfers = append(b.Transfers, t.view())
 	}
@@ -31,9 +31,9 @@ func (ts *transfers) board() (board, <-chan struct{}) {
 }
 
 // watch returns the transfers, after a wait if the page has seen this version.
-func (s *server) watch(r *http.Request) (board, error) {
+func (s *server) watch(r *http.Request) (transferList, error) {
 	s.transfers.retitle(func(id baton.DeliveryID) string { return s.client().Label(id).Heading() })
-	b, changed := s.transfers.board()
+	b, changed := s.transfers.snapshot()
 	if r.URL.Query().Get("seen") != strconv.Itoa(b.Version) {
 		return b, nil
 	}
@@ -46,7 +46,7 @@ func (s *server) watch(r *http.Request) (board, error) {
 	case <-time.After(wait):
 	case <-r.Context().Done():
 	}
-	b, _ = s.transfers.board()
+	b, _ = s.transfers.snapshot()
 	return b, nil
 }
 

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// patience ends a command that is stuck, so that the demo fails rather than hangs.
-	patience = "45s"
+	// timeout ends a command that is stuck, so that the demo fails rather than hangs.
+	timeout = "45s"
 	// An interrupted command gets this long to stop what it started.
 	stopTime = 15 * time.Second
 )
@@ -42,7 +42,7 @@ func (s *stage) home(user string) string { return filepath.Join(s.dir, clusterDi
 // identity. Unless result is nil, it decodes the command's result into it.
 func (s *stage) baton(ctx context.Context, user string, result any, args ...string) error {
 	s.say("%s$ baton %s", user, strings.Join(args, " "))
-	cmd := exec.CommandContext(ctx, s.binary, append(args, "--json", "--timeout", patience)...)
+	cmd := exec.CommandContext(ctx, s.binary, append(args, "--json", "--timeout", timeout)...)
 	var stdout, stderr bytes.Buffer
 	cmd.Dir, cmd.Stdout, cmd.Stderr = s.dir, &stdout, &stderr
 	cmd.Env = append(os.Environ(), home.Variable+"="+s.home(user), "NO_PROXY=*")

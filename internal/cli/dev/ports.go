@@ -55,7 +55,7 @@ func reserve(ctx context.Context, n int, nodes []Node) (*portPool, error) {
 		}
 	}
 	if len(pool.free) < n {
-		pool.release()
+		pool.giveBack()
 		return nil, errors.New("too few loopback ports are free")
 	}
 	return pool, nil
@@ -83,7 +83,7 @@ func (p *portPool) take() (addr string) {
 	return addr
 }
 
-func (p *portPool) release() {
+func (p *portPool) giveBack() {
 	for _, guard := range p.guards {
 		_ = guard.Close()
 	}

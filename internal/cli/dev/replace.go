@@ -41,7 +41,7 @@ func Replace(ctx context.Context, dir, name string, rescue bool) (*Cluster, erro
 	if err != nil {
 		return nil, err
 	}
-	defer ports.release()
+	defer ports.giveBack()
 	r := replacement{Options: options, old: c.Nodes[at], present: c.WithRole(nodedir.Record), rescue: rescue}
 	if err := r.makeNode(ctx, ports.take()); err != nil {
 		return nil, err

@@ -118,7 +118,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		if ports, err = reserve(ctx, options.Records+options.Relays+len(options.Gateways), nil); err != nil {
 			return nil, err
 		}
-		defer ports.release()
+		defer ports.giveBack()
 		c, err = create(ctx, options, ports)
 	} else if err == nil {
 		err = c.checkStopped(options.Dir)
@@ -164,7 +164,7 @@ func Add(ctx context.Context, dir string, relays, outboundOnly int) (*Cluster, e
 	if err != nil {
 		return nil, err
 	}
-	defer ports.release()
+	defer ports.giveBack()
 	before := len(c.Nodes)
 	if err := c.createRelays(options, operator, ports); err != nil {
 		return nil, err

@@ -165,10 +165,10 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 
 // provenState waits until a record node that has just started can tell whether the others' calls arrive.
 func provenState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error) {
-	const patience, askEvery = time.Minute, time.Second / 4
+	const timeout, askEvery = time.Minute, time.Second / 4
 	for began := time.Now(); ; {
 		state, err := recordState(ctx, node)
-		if err != nil || !state.Unproven || time.Since(began) > patience || wait.Sleep(ctx, askEvery) != nil {
+		if err != nil || !state.Unproven || time.Since(began) > timeout || wait.Sleep(ctx, askEvery) != nil {
 			return state, err
 		}
 	}

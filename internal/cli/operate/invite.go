@@ -34,8 +34,8 @@ vouch that all who get the invite are different people.`,
 	cmd.Flags().Var((*units.Size)(&terms.Quota), "quota", "how much the user may have in the network at once (default: 16TB)")
 	cmd.Flags().StringVar(&terms.Volunteer, "relay", "", "invite a relay of this `volunteer`")
 	cmd.Flags().StringVar(&terms.Region, "region", "", "the relay's `region`")
-	term := units.Duration(authority.DefaultTerm)
-	cmd.Flags().Var(&term, "expires", "how long the invite may stay unused")
+	validity := units.Duration(authority.DefaultValidity)
+	cmd.Flags().Var(&validity, "expires", "how long the invite may stay unused")
 	group := cmd.Flags().String("volunteers", "", "invite --count volunteers of this `group`, with one relay each")
 	count := cmd.Flags().Int("count", 1, "how many may join with it")
 	cmd.MarkFlagsOneRequired("user", "relay", "volunteers")
@@ -75,10 +75,10 @@ vouch that all who get the invite are different people.`,
 		if inviter, ok := operator.Network.Inviter(operator.Key.ID()); ok && terms.Role == network.User && !cmd.Flags().Changed("quota") {
 			terms.Quota = min(terms.Quota, cmp.Or(inviter.Quota, terms.Quota))
 		}
-		if term <= 0 {
+		if validity <= 0 {
 			return fault.Usage.Errorf("--expires must be above zero")
 		}
-		terms.Expires = time.Now().Add(time.Duration(term)).Unix()
+		terms.Expires = time.Now().Add(time.Duration(validity)).Unix()
 		if err := operator.SkipTaken(cmd.Context()); err != nil {
 			return err
 		}

@@ -49,20 +49,20 @@ type inviterChange struct {
 	regions       []string
 	count         int
 	quota         units.Size
-	term          units.Duration
+	validity      units.Duration
 	given         func(flag string) bool
 }
 
 func (c *inviterChange) addFlags(flags *pflag.FlagSet) {
 	c.given = flags.Changed
-	c.quota, c.term = admission.DefaultQuota, units.Duration(365*24*time.Hour)
+	c.quota, c.validity = admission.DefaultQuota, units.Duration(365*24*time.Hour)
 	flags.StringVar(&c.add, "add-inviter", "", "let the key from `NAME=ID` invite, or change those of its limits that are given; what it signs is named NAME/...")
 	flags.StringArrayVar(&c.remove, "remove-inviter", nil, "end the invite key with this `name`; those who have joined stay")
 	flags.StringSliceVar(&c.roles, "roles", []string{string(network.Relay)}, "whom the added invite key may invite: user, relay or both")
 	flags.StringSliceVar(&c.regions, "regions", nil, "the regions in which it may put relays (default: none)")
 	flags.IntVar(&c.count, "count", 20, "how many members it may bring in, in all")
 	flags.Var(&c.quota, "quota", "the most that it may give one user")
-	flags.Var(&c.term, "expires", "how long it may invite")
+	flags.Var(&c.validity, "expires", "how long it may invite")
 }
 
 func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, error) {
@@ -79,10 +79,10 @@ func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, err
 	}
 	name, idText, _ := strings.Cut(c.add, "=")
 	key, err := identity.ParseID(idText)
-	if err != nil || c.quota <= 0 || c.term <= 0 {
+	if err != nil || c.quota <= 0 || c.validity <= 0 {
 		return nil, fault.Usage.Errorf("--add-inviter takes NAME=ID, with the id that `baton network inviter` printed, and limits above zero")
 	}
-	added := network.Inviter{Key: key, Name: name, Quota: int64(c.quota), Count: c.count, Regions: c.regions, Expires: time.Now().Add(time.Duration(c.term)).Unix()}
+	added := network.Inviter{Key: key, Name: name, Quota: int64(c.quota), Count: c.count, Regions: c.regions, Expires: time.Now().Add(time.Duration(c.validity)).Unix()}
 	for _, role := range c.roles {
 		added.Roles = append(added.Roles, network.Role(role))
 	}

@@ -99,7 +99,7 @@ func adoptNetwork(ctx context.Context, node *nodedir.Node, file string) error {
 		next, _ = given.OpenDraft(*draft) // it was checked with its file
 	}
 	incoming := network.Lists(next.Records, self)
-	if node.Network != nil && (node.Network.ID != given.ID || given.Follow(node.Network.Links(epoch.First)...) != nil) {
+	if node.Network != nil && (node.Network.ID != given.ID || given.Follow(node.Network.EpochCertificates(epoch.First)...) != nil) {
 		return fault.Usage.Errorf("this record node belongs to the network %s, and %s is of another", node.Network.ID.Short(), file)
 	}
 	if !incoming && file != node.NetworkPath() && !given.Ever(func(n *network.Network) bool { return n.IsRecordNode(self) }) {

@@ -101,7 +101,7 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	if s.Missing > 0 {
 		line("Missing", "%s; %s", missingText(s), missingHint)
 	}
-	line("Lots", "%d signed for, of %s; %d filling, %d mending, %d damaged, %d lost", s.Lots, units.Count(s.Deliveries, "delivery"), s.Filling, s.Mending, s.Damaged, s.Lost)
+	line("Lots", "%d signed for, of %s; %d filling, %d mending, %d damaged, %d lost", s.Lots, units.Count(s.Deliveries, "delivery"), s.Filling, s.Repairing, s.Damaged, s.Lost)
 	line("Keeper", "of %s, with %s short of copies", units.Count(s.Kept, "delivery"), units.Count(s.Backlog, "lot"))
 	line("Traffic", "%s sent, %s received since its start", units.Size(s.SentBytes), units.Size(s.ReceivedBytes))
 	if s.MonthlyLimit > 0 {
@@ -179,7 +179,7 @@ func relayDrainCommand(f *folder) *cobra.Command {
 			if cancel {
 				return cancelDrain(cmd, node)
 			}
-			last, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (relay.Status, error) {
+			last, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (relay.Status, error) {
 				return drain(ctx, node, tracker)
 			})
 			if err != nil {

@@ -124,7 +124,7 @@ func join(cmd *cobra.Command, node *nodedir.Node, token network.Token) error {
 	client := transport.NewClient(node.Key, new(transport.Link))
 	defer client.Close()
 	records := quorum.New(node.Network, node.Key, client)
-	_, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (struct{}, error) {
+	_, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (struct{}, error) {
 		tracker.Phase("joining the network", 0)
 		return progress.Await(ctx, tracker, func() (none struct{}, err error) {
 			_, err = records.Take(ctx, token)

@@ -39,7 +39,7 @@ Its deputies can still read and cancel its deliveries, unless you void them.`,
 		if err != nil {
 			return err
 		}
-		note, err := program.Track(cmd, program.Patient, func(ctx context.Context, tracker *progress.Tracker) (authority.Issued, error) {
+		note, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (authority.Issued, error) {
 			return progress.Await(ctx, tracker, func() (authority.Issued, error) { return withdraw(ctx, operator, args[0], *unused, *void) })
 		})
 		if err != nil {

@@ -30,7 +30,7 @@ func zoneOf(terms allowance.Terms) (zone *time.Location, err error) {
 	if terms.Hours.AllDay() {
 		return time.Local, nil
 	}
-	name := cmp.Or(strings.TrimPrefix(cmp.Or(os.Getenv("TZ"), terms.Zone), ":"), linkedZone(systemZoneFile))
+	name := cmp.Or(strings.TrimPrefix(cmp.Or(os.Getenv("TZ"), terms.Zone), ":"), symlinkedZone(systemZoneFile))
 	if zone, err = loadZone(name); err != nil {
 		return nil, fault.WithHint(fault.Usage.Errorf("the relay's hours need a time zone, and %.80q is none that baton knows: %w", name, err),
 			"set TZ to a name such as Asia/Tokyo")
@@ -38,16 +38,16 @@ func zoneOf(terms allowance.Terms) (zone *time.Location, err error) {
 	return zone, nil
 }
 
-// linkedZone returns the name of the zone that link leads to, or else its path. It is "" for what is no link.
-func linkedZone(link string) string {
-	target, err := os.Readlink(link)
+// symlinkedZone returns the name of the zone that link leads to, or else its path. It is "" for what is no link.
+func symlinkedZone(symlink string) string {
+	target, err := os.Readlink(symlink)
 	if err != nil {
 		return ""
 	}
 	if _, name, ok := strings.Cut(path.Clean(target), "zoneinfo/"); ok {
 		return name
 	}
-	return link
+	return symlink
 }
 
 // loadZone reads a name or a path, as TZ may be. "" is the machine's zone.

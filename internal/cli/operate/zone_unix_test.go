@@ -16,11 +16,11 @@ func TestTheMachinesZoneLoadsHoweverItsLinkIsSpelled(t *testing.T) {
 		"../usr/share/zoneinfo/Asia/Tokyo":     "Asia/Tokyo",
 		"/var/db/timezone/zoneinfo/Asia/Tokyo": "Asia/Tokyo",
 	} {
-		link := filepath.Join(t.TempDir(), "localtime")
-		if err := os.Symlink(target, link); err != nil {
+		symlink := filepath.Join(t.TempDir(), "localtime")
+		if err := os.Symlink(target, symlink); err != nil {
 			t.Fatal(err)
 		}
-		if zone, err := loadZone(linkedZone(link)); err != nil || zone.String() != want {
+		if zone, err := loadZone(symlinkedZone(symlink)); err != nil || zone.String() != want {
 			t.Errorf("a link to %s gives the zone %v and the error %v, want %s", target, zone, err, want)
 		}
 	}

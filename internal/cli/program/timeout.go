@@ -17,8 +17,8 @@ const timeoutFlag = "timeout"
 
 // How long a command goes on without progress, unless --timeout says otherwise.
 const (
-	// Patient is for work that waits out any passing trouble.
-	Patient time.Duration = 0
+	// NoTimeout is for work that waits out any passing trouble.
+	NoTimeout time.Duration = 0
 	// Query is for all of a query, and keeps it within the promised 15 s.
 	Query = progress.QueryTime
 )
@@ -28,8 +28,8 @@ func AddTimeoutFlag(root *cobra.Command) {
 	root.PersistentFlags().Var(new(units.Duration), timeoutFlag, "give up with exit code 75 after this long without progress")
 }
 
-// Patience returns what --timeout says, or else usual.
-func Patience(cmd *cobra.Command, usual time.Duration) time.Duration {
+// Timeout returns what --timeout says, or else usual.
+func Timeout(cmd *cobra.Command, usual time.Duration) time.Duration {
 	if flag := cmd.Flag(timeoutFlag); flag != nil && flag.Changed {
 		if timeout, ok := flag.Value.(*units.Duration); ok {
 			return time.Duration(*timeout)
@@ -40,10 +40,10 @@ func Patience(cmd *cobra.Command, usual time.Duration) time.Duration {
 
 // Track runs work while showing its progress. It ends work that makes none for
 // as long as --timeout says, or else for patience.
-func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.Context, *progress.Tracker) (T, error)) (T, error) {
+func Track[T any](cmd *cobra.Command, timeout time.Duration, work func(context.Context, *progress.Tracker) (T, error)) (T, error) {
 	tracker, stop := output.For(cmd).Watch()
 	defer stop()
-	ctx, cancel := limit(cmd, tracker, patience)
+	ctx, cancel := limit(cmd, tracker, timeout)
 	defer cancel()
 	result, err := work(progress.With(ctx, tracker), tracker)
 	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
@@ -55,9 +55,9 @@ func Track[T any](cmd *cobra.Command, patience time.Duration, work func(context.
 	return result, err
 }
 
-func limit(cmd *cobra.Command, tracker *progress.Tracker, patience time.Duration) (context.Context, context.CancelFunc) {
-	if flag := cmd.Flag(timeoutFlag); patience == Query && (flag == nil || !flag.Changed) {
+func limit(cmd *cobra.Command, tracker *progress.Tracker, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if flag := cmd.Flag(timeoutFlag); timeout == Query && (flag == nil || !flag.Changed) {
 		return tracker.Query(cmd.Context())
 	}
-	return tracker.Limit(cmd.Context(), Patience(cmd, patience))
+	return tracker.Limit(cmd.Context(), Timeout(cmd, timeout))
 }

@@ -24,7 +24,7 @@ import (
 // one [Client] and one [Server], and is safe for concurrent use.
 type Board struct {
 	// Ring passes a ring to a relay that is attached here, and reports whether there is one.
-	Ring func(target identity.ID, ring wire.Ring, from netip.Prefix) bool
+	Ring func(target identity.ID, ring wire.CallbackRequest, from netip.Prefix) bool
 
 	self      identity.ID
 	client    *Client
@@ -53,7 +53,7 @@ func (b *Board) SetReachable(reachable bool) { b.reachable.Store(reachable) }
 func (b *Board) SplicedBytes() int64 { return b.splices.bytes.Load() }
 
 // Answer opens a connection to the caller at addr, and has the server serve it.
-func (b *Board) Answer(ctx context.Context, addr string, ring wire.Ring) error {
+func (b *Board) Answer(ctx context.Context, addr string, ring wire.CallbackRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := b.client.tcp(ctx, addr)
@@ -77,8 +77,8 @@ func (b *Board) serve(ctx context.Context, conn net.Conn) error {
 }
 
 // await returns the connection that answers a ring, which it has sent on its way.
-func (b *Board) await(ctx context.Context, send func(wire.Ring) error) (answer *socket, err error) {
-	ring, answers := wire.Ring{Caller: b.self}, make(chan *socket, 1)
+func (b *Board) await(ctx context.Context, send func(wire.CallbackRequest) error) (answer *socket, err error) {
+	ring, answers := wire.CallbackRequest{Caller: b.self}, make(chan *socket, 1)
 	rand.Read(ring.Token[:])
 	b.mu.Lock()
 	b.waiting[ring.Token] = answers
@@ -109,7 +109,7 @@ var errNotAttached = errors.New("the relay is not attached there")
 
 // callBack asks the middle relay at addr to have target open a connection.
 func (b *Board) callBack(ctx context.Context, addr string, target identity.ID) (*socket, error) {
-	return b.await(ctx, func(ring wire.Ring) error {
+	return b.await(ctx, func(ring wire.CallbackRequest) error {
 		middle, err := b.client.leaveNote(ctx, addr, ringNote, note{Target: target, Caller: ring.Caller, Token: ring.Token})
 		if err != nil {
 			return err
@@ -177,7 +177,7 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 			return true
 		}
 	case ringNote:
-		if b.Ring(n.Target, wire.Ring{Caller: n.Caller, Token: n.Token}, from) {
+		if b.Ring(n.Target, wire.CallbackRequest{Caller: n.Caller, Token: n.Token}, from) {
 			_, _ = conn.socket.Write([]byte{1})
 		}
 	case mirrorNote:
@@ -187,7 +187,7 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 	case spliceNote:
 		ringing, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		attached, err := b.await(ringing, func(ring wire.Ring) error {
+		attached, err := b.await(ringing, func(ring wire.CallbackRequest) error {
 			if !b.Ring(n.Target, ring, from) {
 				return errNotAttached
 			}

@@ -26,7 +26,7 @@ type station struct {
 	board  *Board
 }
 
-func newStation(t *testing.T, ring func(identity.ID, wire.Ring, netip.Prefix) bool) station {
+func newStation(t *testing.T, ring func(identity.ID, wire.CallbackRequest, netip.Prefix) bool) station {
 	key := identity.NewKey()
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
@@ -47,7 +47,7 @@ func TestAnOutboundOnlyRelayIsSplicedOrCallsBack(t *testing.T) {
 	hidden, impostor, caller := newStation(t, nil), newStation(t, nil), newStation(t, nil)
 	var known sync.Map // the roster
 	through := func(attached station) station {
-		s := newStation(t, func(target identity.ID, ring wire.Ring, _ netip.Prefix) bool {
+		s := newStation(t, func(target identity.ID, ring wire.CallbackRequest, _ netip.Prefix) bool {
 			addr, _ := known.Load(ring.Caller)
 			return target == hidden.ID && attached.board.Answer(t.Context(), addr.(string), ring) == nil
 		})

@@ -39,7 +39,7 @@ const farthest = time.Second
 func (b *Board) introduce(ctx context.Context, caller *socket, n note) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	attached, err := b.await(ctx, func(ring wire.Ring) error {
+	attached, err := b.await(ctx, func(ring wire.CallbackRequest) error {
 		if ring.Caller = n.Caller; !b.Ring(n.Target, ring, prefixOf(caller.RemoteAddr())) {
 			return errNotAttached
 		}

@@ -137,7 +137,7 @@ func (c *Client) Punch(ctx context.Context, hole Hole, relay identity.ID, permit
 }
 
 // AnswerPunch is [Board.Answer] for the ring of a [Client.Punch]. With listen, it also takes a call from hole.IP meanwhile.
-func (b *Board) AnswerPunch(ctx context.Context, hole Hole, ring wire.Ring, listen bool) error {
+func (b *Board) AnswerPunch(ctx context.Context, hole Hole, ring wire.CallbackRequest, listen bool) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := b.client.punch(ctx, hole, answerNote, note{Token: ring.Token}, listen)

@@ -26,9 +26,9 @@ func (c *credit) hold(bytes int64, now time.Time, lease time.Duration) {
 	c.held, c.since = bytes, now
 }
 
-// rest ends a hold that lasts only while it is repeated within [Patience].
+// rest ends a hold that lasts only while it is repeated within [QueueTimeout].
 func (c *credit) rest(now time.Time, lease time.Duration) {
-	if end := c.since.Add(Patience); end.Before(now) {
+	if end := c.since.Add(QueueTimeout); end.Before(now) {
 		c.hold(0, end, lease)
 	}
 	c.hold(0, now, lease)

@@ -380,7 +380,7 @@ func (g *Gate) account(invite network.Serial) *account {
 func (g *Gate) reckon(now time.Time) {
 	for invite, a := range g.accounts {
 		a.uploads.hold(a.uploads.held, now, g.lease)
-		maps.DeleteFunc(a.line, func(_ delivery.ID, w waiter) bool { return now.Sub(w.last) > Patience })
+		maps.DeleteFunc(a.line, func(_ delivery.ID, w waiter) bool { return now.Sub(w.last) > QueueTimeout })
 		if a.live.deliveries == 0 && len(a.line) == 0 && a.uploads.debt+a.queued.debt == 0 && a.debt == 0 {
 			delete(g.accounts, invite)
 		}

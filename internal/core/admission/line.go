@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// Patience is how long a refused offer keeps its place without being
+	// QueueTimeout is how long a refused offer keeps its place without being
 	// repeated. Room is held for an offer once it has waited for as long.
-	Patience = time.Minute
+	QueueTimeout = time.Minute
 	// mostPlaces bounds one invite's part of the line. Its further offers wait behind all others.
 	mostPlaces = 64
 	// mostShares, in even shares of the limit, is what any invite may gather by having room held.
@@ -22,7 +22,7 @@ const (
 
 // Pause returns how long a sender rests before it repeats an offer that has been refused for so
 // long. That adds an eighth to its wait at most, and a long wait costs a small package few bytes.
-func Pause(waited time.Duration) time.Duration { return min(waited/8, Patience/3) }
+func Pause(waited time.Duration) time.Duration { return min(waited/8, QueueTimeout/3) }
 
 // A waiter is an offer's place in the line.
 type waiter struct {
@@ -43,7 +43,7 @@ func (w waiter) before(other waiter) bool {
 func (a *account) stand(o Offer, stored, allowed int64, now time.Time) waiter {
 	w, known := a.line[o.ID]
 	if !known {
-		w = waiter{id: o.ID, stored: stored, holders: o.Holders, first: now, turn: min(max(o.Time, now.Add(-Patience).UnixMilli()), now.Add(Patience).UnixMilli())}
+		w = waiter{id: o.ID, stored: stored, holders: o.Holders, first: now, turn: min(max(o.Time, now.Add(-QueueTimeout).UnixMilli()), now.Add(QueueTimeout).UnixMilli())}
 	}
 	if w.last, w.allowed = now, allowed; known || len(a.line) < mostPlaces {
 		a.line[o.ID] = w
@@ -67,7 +67,7 @@ func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, first wai
 			if w.before(me) {
 				ahead++
 			}
-			if w.last.Sub(w.first) >= Patience && a.earns(w, limit/int64(senders), most) && (payer == nil || w.before(first)) {
+			if w.last.Sub(w.first) >= QueueTimeout && a.earns(w, limit/int64(senders), most) && (payer == nil || w.before(first)) {
 				first, payer = w, a
 			}
 		}

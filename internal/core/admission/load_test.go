@@ -62,7 +62,7 @@ func (l load) run(seed uint64) float64 {
 		line = append(line, next(place))
 	}
 	work, span := 0.0, time.Duration(l.days)*day
-	for ; now.Sub(start) < span; now = now.Add(admission.Patience) {
+	for ; now.Sub(start) < span; now = now.Add(admission.QueueTimeout) {
 		for place, j := range line {
 			if gate.Decide(j.Offer, r, now) != nil {
 				continue

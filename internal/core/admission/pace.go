@@ -15,23 +15,23 @@ const uploadsPart = 4
 // quickSpace returns what may be promised before half of all links are behind full disks,
 // if each relay fills at the pace of its link. Where disks match links, that is all.
 func quickSpace(r *roster.Roster) int64 {
-	var sizes, links []int64
+	var sizes, uplinks []int64
 	relays := r.Relays()
 	for i := range relays {
 		if usable := placement.Usable(&relays[i]); usable > 0 {
-			sizes, links = append(sizes, usable), append(links, placement.Uplink(&relays[i]))
+			sizes, uplinks = append(sizes, usable), append(uplinks, placement.Uplink(&relays[i]))
 		}
 	}
-	sizes, links = believed(sizes), believed(links)
-	seconds := func(i int) float64 { return float64(sizes[i]) / float64(links[i]) }
+	sizes, uplinks = believed(sizes), believed(uplinks)
+	seconds := func(i int) float64 { return float64(sizes[i]) / float64(uplinks[i]) }
 	order, all := make([]int, len(sizes)), int64(0)
 	for i := range order {
-		order[i], all = i, all+links[i]
+		order[i], all = i, all+uplinks[i]
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(seconds(a), seconds(b)) })
 	bytes, open := int64(0), all
 	for _, i := range order {
-		if bytes, open = bytes+sizes[i], open-links[i]; 2*open < all {
+		if bytes, open = bytes+sizes[i], open-uplinks[i]; 2*open < all {
 			return percent(bytes+int64(float64(open)*seconds(i)), fillPercent)
 		}
 	}

@@ -28,15 +28,15 @@ func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
 	want(large, 0, false)
 	want(small, time.Second, true) // a sender that gave up at once blocks nobody
 	gate.Drop(small.ID, start.Add(time.Second))
-	want(large, admission.Patience, false)
-	want(small, admission.Patience, false)
-	want(small, 2*admission.Patience+time.Second, true) // nor does one that went away
-	gate.Drop(small.ID, start.Add(3*admission.Patience))
-	want(large, 3*admission.Patience, false)
-	want(large, 4*admission.Patience, false)
-	gate.Drop(old.ID, start.Add(4*admission.Patience))
-	want(small, 4*admission.Patience, false)
-	want(large, 4*admission.Patience, true)
+	want(large, admission.QueueTimeout, false)
+	want(small, admission.QueueTimeout, false)
+	want(small, 2*admission.QueueTimeout+time.Second, true) // nor does one that went away
+	gate.Drop(small.ID, start.Add(3*admission.QueueTimeout))
+	want(large, 3*admission.QueueTimeout, false)
+	want(large, 4*admission.QueueTimeout, false)
+	gate.Drop(old.ID, start.Add(4*admission.QueueTimeout))
+	want(small, 4*admission.QueueTimeout, false)
+	want(large, 4*admission.QueueTimeout, true)
 	if gate.Waiting() != 1 {
 		t.Errorf("%d offers wait, want 1", gate.Waiting())
 	}
@@ -47,7 +47,7 @@ func TestASenderThatPausesAsksSeldomAndKeepsItsPlace(t *testing.T) {
 	want, offers := asking(t, gateWith(old)), 0
 	for waited := time.Duration(0); waited < 15*time.Minute; offers++ {
 		want(large, waited, false)
-		earned := waited >= admission.Patience
+		earned := waited >= admission.QueueTimeout
 		if waited += 2*time.Second + admission.Pause(waited); earned {
 			want(small, waited, false)
 		}

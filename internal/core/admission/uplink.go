@@ -77,16 +77,16 @@ type uplinks struct {
 }
 
 func uplinksOf(r *roster.Roster) (sum uplinks) {
-	var links []int64
+	var uplinks []int64
 	var reachable []bool
 	for _, relay := range r.Relays() {
 		if placement.Usable(&relay) > 0 {
-			links, reachable = append(links, placement.Uplink(&relay)), append(reachable, relay.Reachable())
+			uplinks, reachable = append(uplinks, placement.Uplink(&relay)), append(reachable, relay.Reachable())
 		}
 	}
-	for i, link := range believed(links) {
-		if sum.all += float64(link); reachable[i] {
-			sum.reachable += float64(link)
+	for i, uplink := range believed(uplinks) {
+		if sum.all += float64(uplink); reachable[i] {
+			sum.reachable += float64(uplink)
 		}
 	}
 	return sum

@@ -68,8 +68,8 @@ func TestRecipientsArePromisedOnlyTheUplinkThatTheyCanReach(t *testing.T) {
 			t.Fatal(err)
 		}
 		gate.Expect(first.ID, recipients, start)
-		link := uplink * float64(reachable)
-		paid := time.Duration((1.34*content*recipients-8*3600*link)/(0.85*link)) * time.Second
+		uplink := uplink * float64(reachable)
+		paid := time.Duration((1.34*content*recipients-8*3600*uplink)/(0.85*uplink)) * time.Second
 		if early, late := gate.Decide(eves(2, content), r, start.Add(paid*95/100)), gate.Decide(eves(2, content), r, start.Add(paid*105/100)); early == nil || late != nil {
 			t.Errorf("%d reachable relays need %s; the next offer gets %v before that, and %v after", reachable, paid, early, late)
 		}

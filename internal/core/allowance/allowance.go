@@ -56,8 +56,8 @@ const (
 	Resting       // it is off the network, and keeps its lots
 )
 
-// A Standing is what follows from the terms at one moment.
-type Standing struct {
+// A Status is what follows from the terms at one moment.
+type Status struct {
 	State State
 	// ForLimit says that the state is for lack of traffic, and not for the hour.
 	ForLimit bool
@@ -68,11 +68,11 @@ type Standing struct {
 }
 
 // Lasts reports whether now is before s.Until. It is not if the clock has since been put back by days.
-func (s Standing) Lasts(now time.Time) bool { return now.Before(s.Until) && s.Until.Sub(now) < 2*day }
+func (s Status) Lasts(now time.Time) bool { return now.Before(s.Until) && s.Until.Sub(now) < 2*day }
 
 // Judge returns the standing of a relay that holds some bytes behind an uplink. now
 // is in the volunteer's time zone.
-func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64) Standing {
+func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64) Status {
 	byLimit, byHours := t.judgeLimit(l, now, held), t.judgeHours(now, held, uplink)
 	if byHours.State > byLimit.State {
 		return byHours
@@ -80,40 +80,40 @@ func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64) Standing {
 	return byLimit
 }
 
-func (t Terms) judgeLimit(l *Ledger, now time.Time, held int64) Standing {
+func (t Terms) judgeLimit(l *Ledger, now time.Time, held int64) Status {
 	const unlimited = 1 << 62
 	if t.MonthlyLimit == 0 {
-		return Standing{Intake: unlimited}
+		return Status{Intake: unlimited}
 	}
 	left, reserve := t.Ceiling()-l.Month(), held+held/4+t.MonthlyLimit/100
-	short := Standing{ForLimit: true, Until: now.Add(l.today().Add(day).Sub(l.Time))}
+	short := Status{ForLimit: true, Until: now.Add(l.today().Add(day).Sub(l.Time))}
 	switch {
 	case left <= 0:
 		short.State = Resting
 	case left <= reserve:
 		short.State = Leaving
 	case l.last(2) > 2*t.MonthlyLimit/int64(len(l.Days)): // at this pace it would not last the month
-		return Standing{}
+		return Status{}
 	default:
-		return Standing{Intake: (left - reserve) / costPerNewByte}
+		return Status{Intake: (left - reserve) / costPerNewByte}
 	}
 	return short
 }
 
-func (t Terms) judgeHours(now time.Time, held, uplink int64) Standing {
+func (t Terms) judgeHours(now time.Time, held, uplink int64) Status {
 	if t.Hours.AllDay() {
-		return Standing{}
+		return Status{}
 	}
 	opens, closes := t.Hours.next(now)
 	if now.Before(opens) {
-		return Standing{State: Resting, Until: opens}
+		return Status{State: Resting, Until: opens}
 	}
 	lead := min(notice+time.Duration(float64(held)/float64(uplink)*float64(time.Second)), t.Hours.length()/2)
 	if now.Before(closes.Add(-lead)) {
-		return Standing{}
+		return Status{}
 	}
 	opens, _ = t.Hours.next(closes)
-	return Standing{State: Leaving, Until: opens}
+	return Status{State: Leaving, Until: opens}
 }
 
 // Away returns the hours of the coming day in which the copies of a relay that holds

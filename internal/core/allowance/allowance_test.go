@@ -79,11 +79,11 @@ func TestNoMonthPassesTheLimit(t *testing.T) {
 			}
 			now = now.Add(step)
 			ledger.Pass(step)
-			standing, bytes := terms.Judge(ledger, now, held, 1e7), int64(0)
-			if standing.State == allowance.Resting && last == allowance.Working {
+			status, bytes := terms.Judge(ledger, now, held, 1e7), int64(0)
+			if status.State == allowance.Resting && last == allowance.Working {
 				t.Fatalf("seed %d: it rests with no time to leave", seed)
 			}
-			if last = standing.State; last != allowance.Resting {
+			if last = status.State; last != allowance.Resting {
 				bytes = min(rng.Int64N(held), terms.Ceiling()-ledger.Month())
 			}
 			ledger.Spend(bytes)

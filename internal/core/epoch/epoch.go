@@ -98,13 +98,13 @@ func (s Size) MayInheritRelease(e Ending) bool {
 // credible reports whether e rests on more than the liars' word.
 func (s Size) credible(e Ending) bool { return e.Shown || e.Pledged > s.Faulty }
 
-// Stamps returns how many stamps date a statement.
-func (s Size) Stamps() int { return 2*s.Faulty + 1 }
+// Timestamps returns how many stamps date a statement.
+func (s Size) Timestamps() int { return 2*s.Faulty + 1 }
 
 // Date returns the time that one epoch's stamps give, which lies between two honest ones.
-func (s Size) Date(stamps []int64) (at int64, dated bool) {
-	if len(stamps) < s.Stamps() {
+func (s Size) Date(timestamps []int64) (at int64, dated bool) {
+	if len(timestamps) < s.Timestamps() {
 		return 0, false
 	}
-	return slices.Sorted(slices.Values(stamps))[s.Faulty], true
+	return slices.Sorted(slices.Values(timestamps))[s.Faulty], true
 }

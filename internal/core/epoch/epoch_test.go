@@ -81,7 +81,7 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 	fewerClosed := func(s epoch.Size, rescue bool) epoch.Need { return epoch.Need{Least: s.Handover(rescue).Least - 1} }
 	mostSay := func(s epoch.Size, pledged, _ int) bool { return pledged > s.Faulty }
 	mostPledge := func(s epoch.Size, e epoch.Ending) bool { return mostSay(s, e.Pledged, e.Asked) }
-	unsounded := func(s epoch.Size, e epoch.Ending) bool { return s.MayHaveQuorum(e.Pledged, e.Asked) }
+	noPreVote := func(s epoch.Size, e epoch.Ending) bool { return s.MayHaveQuorum(e.Pledged, e.Asked) }
 	for name, c := range map[string]struct {
 		change
 		plant func(*rules)
@@ -93,7 +93,7 @@ func TestModelCatchesPlantedMistakes(t *testing.T) {
 		"a crash undoes a closing":         {replaceAll.with(ofFour), func(r *rules) { r.closingIsSafe = false }},
 		"open promises stay behind":        {replaceAll, func(r *rules) { r.handsOverOpen = false }},
 		"release votes bind only from f+1": {replaceAll, func(r *rules) { r.releases = mostPledge }},
-		"no vote is ever forgotten":        {replaceAll.with(oldDisk, patient), func(r *rules) { r.releases = unsounded }},
+		"no vote is ever forgotten":        {replaceAll.with(oldDisk, patient), func(r *rules) { r.releases = noPreVote }},
 		"claims bind only from f+1":        {replaceAll.with(claims), func(r *rules) { r.binds = mostSay }},
 		"a latecomer believes only f+1":    {replaceAll, func(r *rules) { r.releasesLate = mostPledge }},
 		"an inherited release is not late": {replaceAll.with(ofFour, lapses), func(r *rules) { r.lateIfBound = false }},
@@ -180,32 +180,32 @@ func TestAChangeWaitsForOneNodeMoreThanARescue(t *testing.T) {
 // epoch stamps 0 or 4, and any stamp may be missing.
 func TestStampsOfTwoEpochsGiveATrueTime(t *testing.T) {
 	var epochs [][]int64
-	var choose func(stamps []int64, node int)
-	choose = func(stamps []int64, node int) {
+	var choose func(timestamps []int64, node int)
+	choose = func(timestamps []int64, node int) {
 		if node == five.Nodes {
-			epochs = append(epochs, stamps)
+			epochs = append(epochs, timestamps)
 			return
 		}
 		times := []int64{1, 2, 3}
 		if node == 0 {
 			times = []int64{0, 4}
 		}
-		choose(stamps, node+1)
+		choose(timestamps, node+1)
 		for _, at := range times {
-			choose(append(slices.Clip(stamps), at), node+1)
+			choose(append(slices.Clip(timestamps), at), node+1)
 		}
 	}
 	choose(nil, 0)
 	falseIfCombined := false
-	for _, stamps := range epochs {
-		at, dated := five.Date(stamps)
+	for _, timestamps := range epochs {
+		at, dated := five.Date(timestamps)
 		if dated && (at < 1 || at > 3) {
-			t.Fatalf("%v gives %d", stamps, at)
+			t.Fatalf("%v gives %d", timestamps, at)
 		}
-		if earlier, was := five.Date(stamps[:max(len(stamps)-1, 0)]); was && at > earlier {
-			t.Fatalf("the last of %v moves the time from %d to %d", stamps, earlier, at)
+		if earlier, was := five.Date(timestamps[:max(len(timestamps)-1, 0)]); was && at > earlier {
+			t.Fatalf("the last of %v moves the time from %d to %d", timestamps, earlier, at)
 		}
-		combined, dated := five.Date(append(stamps, 0))
+		combined, dated := five.Date(append(timestamps, 0))
 		falseIfCombined = falseIfCombined || dated && combined < 1
 	}
 	if !falseIfCombined {

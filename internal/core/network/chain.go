@@ -18,7 +18,7 @@ var ErrUnknownEpoch = errors.New("it is of an epoch that is not known here yet")
 type place struct {
 	previous *Network
 	body     Epoch // zero in the first
-	link     Link
+	cert     EpochCertificate
 	next     atomic.Pointer[Network]
 
 	mu      sync.Mutex // held to add the next
@@ -90,26 +90,26 @@ func (n *Network) retiring() chan struct{} {
 	return n.retired
 }
 
-// Links returns the chain that leads from the epoch after to n.
-func (n *Network) Links(after epoch.Number) (links []Link) {
+// EpochCertificates returns the chain that leads from the epoch after to n.
+func (n *Network) EpochCertificates(after epoch.Number) (certs []EpochCertificate) {
 	for ; n.previous != nil && n.Epoch > after; n = n.previous {
-		links = append(links, n.link)
+		certs = append(certs, n.cert)
 	}
-	slices.Reverse(links)
-	return links
+	slices.Reverse(certs)
+	return certs
 }
 
 // Follow takes up, in order, those of links that are new and valid. They prove
 // themselves, so they may come from anyone. It is safe for concurrent use.
-func (n *Network) Follow(links ...Link) error {
-	for _, link := range links {
-		body, err := signed.Decode[Epoch](link.Epoch)
+func (n *Network) Follow(certs ...EpochCertificate) error {
+	for _, cert := range certs {
+		body, err := signed.Decode[Epoch](cert.Epoch)
 		if err != nil {
 			return err
 		}
 		before, err := n.At(body.Number - 1)
 		if err == nil {
-			err = before.add(link)
+			err = before.add(cert)
 		}
 		if err != nil {
 			return err
@@ -118,13 +118,13 @@ func (n *Network) Follow(links ...Link) error {
 	return nil
 }
 
-func (n *Network) add(link Link) error {
+func (n *Network) add(cert EpochCertificate) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if known := n.next.Load(); known != nil {
-		return known.checkSame(link)
+		return known.checkSame(cert)
 	}
-	next, err := n.then(link)
+	next, err := n.then(cert)
 	if h := n.First().holder.Load(); err == nil && h != nil {
 		err = (*h).Keep(next)
 	}
@@ -135,8 +135,8 @@ func (n *Network) add(link Link) error {
 	return err
 }
 
-func (n *Network) checkSame(link Link) error {
-	if link.Epoch.Hash() != n.Hash() {
+func (n *Network) checkSame(cert EpochCertificate) error {
+	if cert.Epoch.Hash() != n.Hash() {
 		return fault.Integrity.Errorf("the network has another epoch %d", n.Epoch)
 	}
 	return nil
@@ -144,15 +144,15 @@ func (n *Network) checkSame(link Link) error {
 
 // Along checks a whole chain, which must agree with all that n knows, and returns
 // its last epoch. That knows no later one, and n learns nothing.
-func (n *Network) Along(links []Link) (*Network, error) {
-	last := n.First().unlinked()
-	for _, link := range links {
-		if err := last.add(link); err != nil {
+func (n *Network) Along(certs []EpochCertificate) (*Network, error) {
+	last := n.First().withoutChain()
+	for _, cert := range certs {
+		if err := last.add(cert); err != nil {
 			return nil, err
 		}
 		last = last.Newest()
 		if known, _ := n.At(last.Epoch); known != nil {
-			if err := known.checkSame(link); err != nil {
+			if err := known.checkSame(cert); err != nil {
 				return nil, err
 			}
 		}

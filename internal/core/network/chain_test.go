@@ -10,9 +10,9 @@ import (
 	"baton/internal/core/signed"
 )
 
-// link has root sign draft, and the nodes with some keys close for it.
-func link(root byte, draft network.Epoch, closers ...byte) network.Link {
-	l := network.Link{Epoch: signed.Sign(key(root), key(0).ID(), draft)}
+// cert has root sign draft, and the nodes with some keys close for it.
+func cert(root byte, draft network.Epoch, closers ...byte) network.EpochCertificate {
+	l := network.EpochCertificate{Epoch: signed.Sign(key(root), key(0).ID(), draft)}
 	for _, closer := range closers {
 		l.Closings = append(l.Closings, signed.Sign(key(closer), key(0).ID(), network.Closing{Next: l.Epoch.Hash()}))
 	}
@@ -30,7 +30,7 @@ func changed(t *testing.T) *network.Network {
 	t.Helper()
 	n := sample()
 	draft := edited(n, func(e *network.Epoch) { e.Records[0].ID, e.Root, e.Spare = key(6).ID(), key(10).ID(), key(11).ID() })
-	if err := n.Follow(link(0, draft, 1, 2, 3)); err != nil {
+	if err := n.Follow(cert(0, draft, 1, 2, 3)); err != nil {
 		t.Fatal(err)
 	}
 	return n.Newest()
@@ -39,25 +39,25 @@ func changed(t *testing.T) *network.Network {
 func TestAnEpochNeedsTheRootKeyAndEnoughClosers(t *testing.T) {
 	n := changed(t)
 	same, rival := n.Draft(), edited(n, func(e *network.Epoch) { e.Rival = true })
-	mixed := link(10, same, 2, 3, 4)
-	mixed.Closings[2] = link(10, rival, 4).Closings[0]
-	for want, l := range map[string]network.Link{
-		"neither":          link(0, same, 2, 3, 4),
-		"3 are due":        link(10, same, 2, 3),
-		"4 are due":        link(10, rival, 2, 3, 4),
-		"twice":            link(10, same, 2, 3, 3),
-		"no record node":   link(10, same, 1, 2, 3),
+	mixed := cert(10, same, 2, 3, 4)
+	mixed.Closings[2] = cert(10, rival, 4).Closings[0]
+	for want, l := range map[string]network.EpochCertificate{
+		"neither":          cert(0, same, 2, 3, 4),
+		"3 are due":        cert(10, same, 2, 3),
+		"4 are due":        cert(10, rival, 2, 3, 4),
+		"twice":            cert(10, same, 2, 3, 3),
+		"no record node":   cert(10, same, 1, 2, 3),
 		"another epoch, o": mixed,
-		"follows another":  link(10, edited(n, func(e *network.Epoch) { e.Previous[0]++ }), 2, 3, 4),
-		"not known":        link(10, edited(n, func(e *network.Epoch) { e.Number++ }), 2, 3, 4),
-		"faulty":           link(10, edited(n, func(e *network.Epoch) { e.Faulty = 2 }), 2, 3, 4),
-		"has another":      link(0, sample().Draft(), 3, 4, 5),
+		"follows another":  cert(10, edited(n, func(e *network.Epoch) { e.Previous[0]++ }), 2, 3, 4),
+		"not known":        cert(10, edited(n, func(e *network.Epoch) { e.Number++ }), 2, 3, 4),
+		"faulty":           cert(10, edited(n, func(e *network.Epoch) { e.Faulty = 2 }), 2, 3, 4),
+		"has another":      cert(0, sample().Draft(), 3, 4, 5),
 	} {
 		if err := n.Follow(l); err == nil || !strings.Contains(err.Error(), want) || n.Newest() != n {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	if err := n.Follow(link(11, rival, 6, 2, 3, 4)); err != nil || n.First().Newest().Epoch != 2 {
+	if err := n.Follow(cert(11, rival, 6, 2, 3, 4)); err != nil || n.First().Newest().Epoch != 2 {
 		t.Fatalf("the spare's epoch: %v", err)
 	}
 	<-n.Retired()
@@ -65,7 +65,7 @@ func TestAnEpochNeedsTheRootKeyAndEnoughClosers(t *testing.T) {
 
 func TestFilesCarryTheChainAndInvitesNameIt(t *testing.T) {
 	n := changed(t)
-	draft := link(10, n.Draft()).Epoch
+	draft := cert(10, n.Draft()).Epoch
 	parsed, next, err := network.ParseWithDraft(n.MarshalWithDraft(&draft))
 	if err != nil || parsed.Hash() != n.Hash() || next.Hash() != draft.Hash() || !parsed.IsRecordNode(key(6).ID()) || !parsed.First().IsRecordNode(key(1).ID()) {
 		t.Fatalf("got %+v, %v", parsed, err)
@@ -87,15 +87,15 @@ func TestFilesCarryTheChainAndInvitesNameIt(t *testing.T) {
 }
 
 func TestAChainIsCheckedAgainstAnyFile(t *testing.T) {
-	links, fork := changed(t).Links(0), link(0, sample().Draft(), 3, 4, 5)
+	certs, fork := changed(t).EpochCertificates(0), cert(0, sample().Draft(), 3, 4, 5)
 	first := sample()
-	if last, err := first.Along(links); err != nil || last.Epoch != 1 || first.Newest() != first {
+	if last, err := first.Along(certs); err != nil || last.Epoch != 1 || first.Newest() != first {
 		t.Errorf("with the first file: %v", err)
 	}
 	if last, err := changed(t).Along(nil); err != nil || last.Newest().Epoch != 0 {
 		t.Errorf("with the last file: %v", err)
 	}
-	if _, err := changed(t).Along([]network.Link{fork}); err == nil {
+	if _, err := changed(t).Along([]network.EpochCertificate{fork}); err == nil {
 		t.Error("a fork passes")
 	}
 }
@@ -104,7 +104,7 @@ func TestAnInviterKeepsToItsLimits(t *testing.T) {
 	inviter := network.Inviter{Key: key(12).ID(), Serial: network.Serial{1}, Name: "guild", Roles: []network.Role{network.User}, Quota: 100, Count: 10, Expires: 1000}
 	other := network.Inviter{Key: key(13).ID(), Serial: network.Serial{2}, Name: "club", Roles: []network.Role{network.Relay}, Count: 10}
 	n := sample()
-	if err := n.Follow(link(0, edited(n, func(e *network.Epoch) { e.Inviters = []network.Inviter{inviter, other} }), 1, 2, 3)); err != nil {
+	if err := n.Follow(cert(0, edited(n, func(e *network.Epoch) { e.Inviters = []network.Inviter{inviter, other} }), 1, 2, 3)); err != nil {
 		t.Fatal(err)
 	}
 	user := network.Invite{Role: network.User, Quota: 100, Expires: 1000, Issuer: inviter.Key, Inviter: "guild", Serial: inviter.Serial, First: 7, Seats: 3}
@@ -161,7 +161,7 @@ func (fullDisk) Others() []network.Peer      { return nil }
 func TestAnEpochIsKeptBeforeItIsUsed(t *testing.T) {
 	n := sample()
 	n.Hold(fullDisk{})
-	if err := n.Follow(changed(t).Links(0)...); err == nil || n.Newest() != n {
+	if err := n.Follow(changed(t).EpochCertificates(0)...); err == nil || n.Newest() != n {
 		t.Errorf("got %v", err)
 	}
 }

@@ -15,9 +15,9 @@ import (
 
 // The limits of a chain.
 const (
-	MaxEpochs    = 1000
-	MaxLinkBytes = 32 << 10
-	maxInviters  = 64
+	MaxEpochs                = 1000
+	MaxEpochCertificateBytes = 32 << 10
+	maxInviters              = 64
 )
 
 // An Epoch is what the root key, or its spare, signs to change a network. It is
@@ -50,8 +50,8 @@ type Closing struct {
 // Kind implements [signed.Body].
 func (Closing) Kind() signed.Kind { return "closing" }
 
-// A Link is an epoch in effect: a signed [Epoch], and exactly the closings that it needs.
-type Link struct {
+// An EpochCertificate is an epoch in effect: a signed [Epoch], and exactly the closings that it needs.
+type EpochCertificate struct {
 	_        struct{} `cbor:",toarray"`
 	Epoch    signed.Message
 	Closings codec.List[signed.Message]
@@ -61,7 +61,7 @@ type Link struct {
 // which nobody has signed.
 func (n *Network) Hash() digest.Hash {
 	if n.previous != nil {
-		return n.link.Epoch.Hash()
+		return n.cert.Epoch.Hash()
 	}
 	parts := [][]byte{n.ID[:], digest.Number(n.Faulty)}
 	for _, peer := range n.Records {
@@ -77,7 +77,7 @@ func (n *Network) Root() identity.ID { return cmp.Or(n.body.Root, n.ID) }
 func (n *Network) Spare() identity.ID { return n.body.Spare }
 
 // CheckKnown reports whether this program knows all fields of the epoch, so that its [Network.Draft] would drop none.
-func (n *Network) CheckKnown() error { return signed.CheckKnown(n.link.Epoch) }
+func (n *Network) CheckKnown() error { return signed.CheckKnown(n.cert.Epoch) }
 
 // Draft returns a next epoch that changes nothing, for the root key to edit and sign.
 func (n *Network) Draft() Epoch {
@@ -111,12 +111,12 @@ func (n *Network) CheckDraft(draft Epoch) error {
 	switch {
 	case draft.Number > MaxEpochs:
 		return fault.Usage.Errorf("a network has at most %d epochs", MaxEpochs)
-	case len(codec.Encode(draft)) > MaxLinkBytes/2:
-		return fault.Usage.Errorf("it is larger than %d bytes", MaxLinkBytes/2)
+	case len(codec.Encode(draft)) > MaxEpochCertificateBytes/2:
+		return fault.Usage.Errorf("it is larger than %d bytes", MaxEpochCertificateBytes/2)
 	case draft.Root == identity.ID{}:
 		return fault.Usage.Errorf("it names no root key")
 	}
-	return errors.Join(checkInviters(draft), n.successor(draft, Link{}).Validate())
+	return errors.Join(checkInviters(draft), n.successor(draft, EpochCertificate{}).Validate())
 }
 
 // CheckClosing reports whether one of n's record nodes closed for draft in m.
@@ -129,34 +129,34 @@ func (n *Network) CheckClosing(m signed.Message, draft digest.Hash) error {
 }
 
 // then returns the epoch that link makes of n.
-func (n *Network) then(link Link) (*Network, error) {
-	draft, err := n.OpenDraft(link.Epoch)
+func (n *Network) then(cert EpochCertificate) (*Network, error) {
+	draft, err := n.OpenDraft(cert.Epoch)
 	if err != nil {
 		return nil, err
 	}
-	if due := n.Size().Closers(draft.Rival); len(link.Closings) != due {
-		return nil, fault.Integrity.Errorf("%d record nodes closed for epoch %d; %d are due", len(link.Closings), draft.Number, due)
+	if due := n.Size().Closers(draft.Rival); len(cert.Closings) != due {
+		return nil, fault.Integrity.Errorf("%d record nodes closed for epoch %d; %d are due", len(cert.Closings), draft.Number, due)
 	}
-	for i, m := range link.Closings {
-		if slices.ContainsFunc(link.Closings[:i], func(other signed.Message) bool { return other.Author == m.Author }) {
+	for i, m := range cert.Closings {
+		if slices.ContainsFunc(cert.Closings[:i], func(other signed.Message) bool { return other.Author == m.Author }) {
 			return nil, fault.Integrity.Errorf("%s closed twice for epoch %d", m.Author.ID().Short(), draft.Number)
 		}
-		if err := n.CheckClosing(m, link.Epoch.Hash()); err != nil {
+		if err := n.CheckClosing(m, cert.Epoch.Hash()); err != nil {
 			return nil, err
 		}
 	}
-	return n.successor(draft, link), nil
+	return n.successor(draft, cert), nil
 }
 
-func (n *Network) successor(body Epoch, link Link) *Network {
-	next := n.unlinked()
+func (n *Network) successor(body Epoch, cert EpochCertificate) *Network {
+	next := n.withoutChain()
 	next.Records, next.Faulty, next.Epoch = body.Records, body.Faulty, body.Number
-	next.previous, next.body, next.link = n, body, link
+	next.previous, next.body, next.cert = n, body, cert
 	return next
 }
 
-// unlinked returns a copy of n's exported fields.
-func (n *Network) unlinked() *Network {
+// withoutChain returns a copy of n's exported fields.
+func (n *Network) withoutChain() *Network {
 	return &Network{
 		ID: n.ID, Name: n.Name, Records: n.Records, Faulty: n.Faulty, Private: n.Private, IPv6Only: n.IPv6Only,
 		TimeScale: n.TimeScale, Timers: n.Timers, Epoch: n.Epoch,

@@ -19,14 +19,14 @@ const (
 	MaxRecords   = 32
 	MaxTimeScale = 3600
 	// MaxFileBytes bounds the file, and the invites and links of earlier releases, which carry all its epochs.
-	MaxFileBytes = 2 * MaxEpochs * MaxLinkBytes
+	MaxFileBytes = 2 * MaxEpochs * MaxEpochCertificateBytes
 )
 
 // A file is of the second format once it has a chain, which a program that reads
 // only the first would miss.
 const plainFormat, chainFormat = 1, 2
 
-// A file has the first epoch in plain, and each later one as its encoded [Link].
+// A file has the first epoch in plain, and each later one as its encoded [EpochCertificate].
 type file struct {
 	Format int `json:"format"`
 	*Network
@@ -57,13 +57,13 @@ func ParseWithDraft(data []byte) (*Network, *signed.Message, error) {
 	if parsed.Format != plainFormat && parsed.Format != chainFormat {
 		return nil, nil, fault.Usage.Errorf("a network file of format %d; this program reads formats %d and %d", parsed.Format, plainFormat, chainFormat)
 	}
-	links := make([]Link, len(parsed.Epochs))
+	certs := make([]EpochCertificate, len(parsed.Epochs))
 	for i, encoded := range parsed.Epochs {
-		if err := codec.DecodeInto(encoded, &links[i]); err != nil {
+		if err := codec.DecodeInto(encoded, &certs[i]); err != nil {
 			return nil, nil, fault.Usage.Errorf("epoch %d: %w", i+1, err)
 		}
 	}
-	n, err := parsed.assemble(links)
+	n, err := parsed.assemble(certs)
 	if err == nil && parsed.Gateways != nil {
 		err = n.parseGateways(parsed.Gateways)
 	}
@@ -92,11 +92,11 @@ func (n *Network) parseGateways(encoded []byte) error {
 }
 
 // assemble checks a first epoch and its chain, and returns the last.
-func (n *Network) assemble(links []Link) (*Network, error) {
+func (n *Network) assemble(certs []EpochCertificate) (*Network, error) {
 	if err := n.Validate(); err != nil {
 		return nil, err
 	}
-	if err := n.Follow(links...); err != nil {
+	if err := n.Follow(certs...); err != nil {
 		return nil, fault.Usage.Errorf("the chain of epochs: %s", err.Error())
 	}
 	return n.Newest(), nil
@@ -108,8 +108,8 @@ func (n *Network) Marshal() []byte { return n.MarshalWithDraft(nil) }
 // MarshalWithDraft adds a draft of the next epoch, unless that is nil.
 func (n *Network) MarshalWithDraft(draft *signed.Message) []byte {
 	f := file{Format: plainFormat, Network: n.First()}
-	for _, link := range n.Links(epoch.First) {
-		f.Format, f.Epochs = chainFormat, append(f.Epochs, codec.Encode(link))
+	for _, cert := range n.EpochCertificates(epoch.First) {
+		f.Format, f.Epochs = chainFormat, append(f.Epochs, codec.Encode(cert))
 	}
 	if draft != nil {
 		f.Draft = codec.Encode(draft)
@@ -127,7 +127,7 @@ func (n *Network) MarshalWithDraft(draft *signed.Message) []byte {
 // A chained is the file as an invite carries it.
 type chained struct {
 	*bare
-	Epochs codec.List[Link] `cbor:"epochs,omitempty"`
+	Epochs codec.List[EpochCertificate] `cbor:"epochs,omitempty"`
 }
 
 // bare is a [Network] without its methods.
@@ -135,7 +135,7 @@ type bare Network
 
 // MarshalCBOR encodes the first epoch, and the chain up to n.
 func (n *Network) MarshalCBOR() ([]byte, error) {
-	return codec.Encode(chained{(*bare)(n.First()), n.Links(epoch.First)}), nil
+	return codec.Encode(chained{(*bare)(n.First()), n.EpochCertificates(epoch.First)}), nil
 }
 
 // UnmarshalCBOR makes n the first epoch of a checked chain.

@@ -150,7 +150,7 @@ func (n *Network) keepGateways(list *signedGateways) error {
 
 // Learn takes up the epochs and the gateways that another copy of the network knows.
 func (n *Network) Learn(other *Network) error {
-	if err := n.Follow(other.Newest().Links(epoch.First)...); err != nil {
+	if err := n.Follow(other.Newest().EpochCertificates(epoch.First)...); err != nil {
 		return err
 	}
 	return n.TakeGateways(other.SignedGateways())

@@ -45,7 +45,7 @@ func TestInvitesDoNotGrow(t *testing.T) {
 	}
 	first := invite()
 	for range 30 {
-		if err := n.Follow(link(0, n.Newest().Draft(), 1, 2, 3)); err != nil {
+		if err := n.Follow(cert(0, n.Newest().Draft(), 1, 2, 3)); err != nil {
 			t.Fatal(err)
 		}
 		if later := invite(); len(later) > len(first) {

@@ -41,13 +41,13 @@ func (Stored) Kind() signed.Kind { return "stored" }
 // An Answer is the outcome of a read: the union of a quorum's sets, and the
 // signatures which show that nothing was left out and that a quorum now has it.
 type Answer struct {
-	Network  identity.ID                `cbor:"1,keyasint"`
-	Delivery delivery.ID                `cbor:"2,keyasint"`
-	Nonce    custody.Nonce              `cbor:"3,keyasint"`
-	Entries  codec.List[Entry]          `cbor:"4,keyasint"` // by hash
-	Views    codec.List[SignedView]     `cbor:"5,keyasint"`
-	Stored   codec.List[signed.Message] `cbor:"6,keyasint,omitempty"` // on the union, from nodes whose view lacks some of it
-	Chain    codec.List[network.Link]   `cbor:"7,keyasint,omitempty"` // to the epoch of the views
+	Network  identity.ID                          `cbor:"1,keyasint"`
+	Delivery delivery.ID                          `cbor:"2,keyasint"`
+	Nonce    custody.Nonce                        `cbor:"3,keyasint"`
+	Entries  codec.List[Entry]                    `cbor:"4,keyasint"` // by hash
+	Views    codec.List[SignedView]               `cbor:"5,keyasint"`
+	Stored   codec.List[signed.Message]           `cbor:"6,keyasint,omitempty"` // on the union, from nodes whose view lacks some of it
+	Chain    codec.List[network.EpochCertificate] `cbor:"7,keyasint,omitempty"` // to the epoch of the views
 }
 
 // A SignedView is a [View] and the entries that it covers.
@@ -96,10 +96,10 @@ func (a *Answer) Open(net *network.Network) (*Record, error) {
 		return nil, fault.Integrity.Wrap(err)
 	}
 	if !set.Dated() {
-		return nil, fault.Integrity.Errorf("a statement has the stamps of fewer than %d record nodes", net.Size().Stamps())
+		return nil, fault.Integrity.Errorf("a statement has the stamps of fewer than %d record nodes", net.Size().Timestamps())
 	}
 	synced, err := a.checkViews(net)
-	if err := cmp.Or(err, set.checkSlice(a.hearsay().slice)); err != nil {
+	if err := cmp.Or(err, set.checkSlice(a.unverifiedState().slice)); err != nil {
 		return nil, err
 	}
 	stored := Stored{Delivery: a.Delivery, Digest: set.Digest(), Epoch: net.Epoch}
@@ -114,16 +114,16 @@ func (a *Answer) Open(net *network.Network) (*Record, error) {
 	return a.record(set), nil
 }
 
-func (a *Answer) hearsay() hearsay {
+func (a *Answer) unverifiedState() unverifiedState {
 	views := make([]signed.Message, len(a.Views))
 	for i, v := range a.Views {
 		views[i] = v.View
 	}
-	return hear(views)
+	return unverifiedStateOf(views)
 }
 
 func (a *Answer) record(set *Set) *Record {
-	r := a.hearsay().record(set)
+	r := a.unverifiedState().record(set)
 	if r != nil {
 		r.answer, r.Signers, r.straddles = a, set.net, r.Release != nil && set.straddles(a.held())
 	}
@@ -151,7 +151,7 @@ func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
 		return nil, fault.Integrity.Errorf("the record's statements are out of order")
 	}
 	whole, viewers, covered := voterSet{}, voterSet{}, map[digest.Hash]bool{}
-	slice := a.hearsay().slice
+	slice := a.unverifiedState().slice
 	for _, v := range a.Views {
 		held := pick(hashes, v.Holds)
 		if !bytes.Equal(bitmap(hashes, held), v.Holds) || len(held) == 0 && len(hashes) > 0 {
@@ -167,7 +167,7 @@ func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
 		}
 	}
 	for i, hash := range hashes {
-		if !covered[hash] && !IsStamp(a.Entries[i]) { // the read itself may have asked for stamps
+		if !covered[hash] && !IsTimestamp(a.Entries[i]) { // the read itself may have asked for stamps
 			return nil, fault.Integrity.Errorf("the record holds a statement that no record node showed")
 		}
 	}

@@ -23,16 +23,16 @@ func (s *Set) Brief() ([]Entry, digest.Hash) {
 	}
 	dating := map[*item]bool{}
 	for _, it := range s.items() {
-		if name, ok := it.stampedAs(); ok {
-			for _, stamp := range s.earliestStamps(name) {
-				dating[stamp] = true
+		if name, ok := it.timestampedAs(); ok {
+			for _, timestamp := range s.earliestTimestamps(name) {
+				dating[timestamp] = true
 			}
 		}
 	}
 	var entries []Entry
 	var hashes []digest.Hash
 	for _, it := range s.items() {
-		if it.kind() != kindProgress && it.kind() != kindStamp || dating[it] || it == latest[it.author] || it == furthest[it.author] {
+		if it.kind() != kindProgress && it.kind() != kindTimestamp || dating[it] || it == latest[it.author] || it == furthest[it.author] {
 			entries, hashes = append(entries, it.Entry), append(hashes, it.hash)
 		}
 	}

@@ -20,14 +20,14 @@ func TestAKeyThatIsBothALinkAndAPersonCountsTwice(t *testing.T) {
 		key = &recordtest.Member{Key: recordtest.Key(fmt.Sprint("link ", i))}
 		links = append(links, s.NameAs(key, statement.Recipients{Link: fmt.Sprint(i)}))
 	}
-	b, err := record.Ballot{Set: s.Set()}.VoteAll(links, 0)
+	rs, err := record.ReplicaState{Set: s.Set()}.VoteAll(links, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := b.Vote(s.Name(key), 0); !errors.Is(err, record.ErrConflict) {
+	if _, err := rs.Vote(s.Name(key), 0); !errors.Is(err, record.ErrConflict) {
 		t.Errorf("one more signer: %v", err)
 	}
-	if _, err := b.Vote(s.NameAs(key, statement.Recipients{Link: "again"}), 0); err != nil {
+	if _, err := rs.Vote(s.NameAs(key, statement.Recipients{Link: "again"}), 0); err != nil {
 		t.Errorf("the same link again: %v", err)
 	}
 }

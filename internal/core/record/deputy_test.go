@@ -50,13 +50,13 @@ func TestADeputyLeavesTheSenderRoom(t *testing.T) {
 	s := newScene(5, statement.Offer{})
 	dora := s.User("dora", 0)
 	terms := func() signed.Message { return s.Terms(statement.Terms{}) }
-	b, votes := s.ballot(s.after(s.Appoint(dora)), 0), 0
+	rs, votes := s.replicaState(s.after(s.Appoint(dora)), 0), 0
 	for err := error(nil); !errors.Is(err, record.ErrConflict); votes++ {
-		if b, err = b.Vote(s.As(dora, terms), 0); votes > 256 {
+		if rs, err = rs.Vote(s.As(dora, terms), 0); votes > 256 {
 			t.Fatalf("a deputy's terms have no limit: %v", err)
 		}
 	}
-	if _, err := b.Vote(terms(), 0); err != nil {
+	if _, err := rs.Vote(terms(), 0); err != nil {
 		t.Errorf("after %d changes by a deputy, the sender's is refused: %v", votes, err)
 	}
 }

@@ -108,7 +108,7 @@ func (s *Set) straddles(views []map[digest.Hash]bool) bool {
 
 // Ending reports whether the node votes for no more promises: it has voted to
 // release, or has taken over from an epoch that may have released the delivery.
-func (b Ballot) Ending() bool { return b.Inherited || b.Set.releaseOf(b.Node) != nil }
+func (rs ReplicaState) Ending() bool { return rs.Inherited || rs.Set.releaseOf(rs.Node) != nil }
 
 // Seconded reports whether more nodes of one epoch, from since on, have voted to release than may lie.
 // That shows as well as a sounding that the release was due.
@@ -126,24 +126,24 @@ func (s *Set) Seconded(since statement.Epoch) bool {
 
 // Forges reports whether news would end the delivery by the votes of an epoch before
 // b.Epoch, though that epoch's nodes handed over no such ending. It takes their keys.
-func (b Ballot) Forges(news *Set) bool {
-	if b.Epoch <= epoch.First || news == b.Set || !b.awaitsNoRelease() {
+func (rs ReplicaState) Forges(news *Set) bool {
+	if rs.Epoch <= epoch.First || news == rs.Set || !rs.awaitsNoRelease() {
 		return false
 	}
-	release := b.Set.Merge(news).ending().release
-	return release != nil && release.Epoch() < b.Epoch
+	release := rs.Set.Merge(news).ending().release
+	return release != nil && release.Epoch() < rs.Epoch
 }
 
-func (b Ballot) awaitsNoRelease() bool { return !b.Inherited && b.Set.ending().release == nil }
+func (rs ReplicaState) awaitsNoRelease() bool { return !rs.Inherited && rs.Set.ending().release == nil }
 
 // Revives reports whether news has a vote to release by a node that has retired, which no epoch has handed over.
 // Two nodes that each took a few of those would show a reader a release.
-func (b Ballot) Revives(news *Set) bool {
-	present := b.Set.net.Newest()
-	if present.Epoch == epoch.First || !b.awaitsNoRelease() {
+func (rs ReplicaState) Revives(news *Set) bool {
+	present := rs.Set.net.Newest()
+	if present.Epoch == epoch.First || !rs.awaitsNoRelease() {
 		return false
 	}
-	for it := range news.outline.since(&b.Set.outline.table) {
+	for it := range news.outline.since(&rs.Set.outline.table) {
 		if (it.kind() == kindRelease || it.kind() == kindExpiry) && !present.IsRecordNode(it.author) {
 			return true
 		}

@@ -45,7 +45,7 @@ var (
 	kindComplete     = statement.Complete{}.Kind()
 	kindLinkClaim    = statement.LinkClaim{}.Kind()
 	kindRelease      = statement.ReleaseVote{}.Kind()
-	kindStamp        = statement.Stamp{}.Kind()
+	kindTimestamp    = statement.Timestamp{}.Kind()
 )
 
 // NeedsVotes reports whether a statement of this kind takes effect only with a

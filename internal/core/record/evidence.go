@@ -53,11 +53,11 @@ type Evidence struct {
 }
 
 // CheckAttachments reports whether m's attachments bear it out. b is what
-// [Ballot.Vote] returned for m. Its errors are [ErrShort], [ErrNoAttachment],
+// [ReplicaState.Vote] returned for m. Its errors are [ErrShort], [ErrNoAttachment],
 // or of class [fault.Integrity].
-func (b Ballot) CheckAttachments(m signed.Message, e Evidence) error {
+func (rs ReplicaState) CheckAttachments(m signed.Message, e Evidence) error {
 	it, err := parse(Entry{Statement: m})
-	if err != nil || b.Set.holds(it) { // a quorum has checked it
+	if err != nil || rs.Set.holds(it) { // a quorum has checked it
 		return err
 	}
 	for _, hash := range it.attachments() {
@@ -67,7 +67,7 @@ func (b Ballot) CheckAttachments(m signed.Message, e Evidence) error {
 			return fault.Integrity.Errorf("an attachment of %d bytes is too large for a %s statement", size, it.kind())
 		}
 	}
-	a := b.Set.admitted
+	a := rs.Set.admitted
 	switch body := it.body.(type) {
 	case statement.Recipients:
 		for _, r := range body.Named {
@@ -80,7 +80,7 @@ func (b Ballot) CheckAttachments(m signed.Message, e Evidence) error {
 	case statement.Seal:
 		_, err = OpenLotRoots(a, body.Root, e.Attachment(body.LotRoots))
 	case statement.Certificate:
-		err = b.checkCertificate(body, e)
+		err = rs.checkCertificate(body, e)
 	}
 	return err
 }
@@ -94,13 +94,13 @@ func OpenLotRoots(a *statement.Admitted, root digest.Hash, attachment []byte) ([
 	return roots[:a.Geometry.Lots()], nil
 }
 
-func (b Ballot) checkCertificate(certificate statement.Certificate, e Evidence) error {
-	for _, it := range b.known() {
+func (rs ReplicaState) checkCertificate(certificate statement.Certificate, e Evidence) error {
+	for _, it := range rs.known() {
 		seal, ok := it.body.(statement.Seal)
 		if !ok || seal.Root != certificate.Root || e.Attachment(seal.LotRoots) == nil {
 			continue
 		}
-		roots, err := OpenLotRoots(b.Set.admitted, seal.Root, e.Attachment(seal.LotRoots))
+		roots, err := OpenLotRoots(rs.Set.admitted, seal.Root, e.Attachment(seal.LotRoots))
 		if err != nil {
 			return err
 		}
@@ -108,16 +108,16 @@ func (b Ballot) checkCertificate(certificate statement.Certificate, e Evidence) 
 		if err != nil || roll.Nonce == (custody.Nonce{}) || len(roll.Receipts) > maxReceipts || len(roll.Placements) > len(roll.Receipts) {
 			return fault.Integrity.Errorf("the roll call is malformed, has no nonce, or has over %d receipts", maxReceipts)
 		}
-		return b.checkRollCall(roll, roots, e)
+		return rs.checkRollCall(roll, roots, e)
 	}
 	return ErrNoAttachment
 }
 
-func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evidence) error {
-	a := b.Set.admitted
+func (rs ReplicaState) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evidence) error {
+	a := rs.Set.admitted
 	placed := map[identity.ID]delivery.LotSet{}
 	for _, p := range roll.Placements {
-		if err := p.Check(b.Set.net.ID, a, p.Relay); err != nil {
+		if err := p.Check(rs.Set.net.ID, a, p.Relay); err != nil {
 			return err
 		}
 		placed[p.Relay] = p.Lots
@@ -127,7 +127,7 @@ func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evid
 	relays := map[identity.ID]bool{}
 	for _, receipt := range roll.Receipts {
 		relay := receipt.Record.Author.ID()
-		held, err := custody.Open(receipt.Record, b.Set.net.ID, a.ID, len(roots))
+		held, err := custody.Open(receipt.Record, rs.Set.net.ID, a.ID, len(roots))
 		if err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ func (b Ballot) checkRollCall(roll custody.RollCall, roots []digest.Hash, e Evid
 			unlisted = append(unlisted, relay)
 		}
 	}
-	counter := placement.NewCounter(b.Set.Record().Placement(), e.Roster)
+	counter := placement.NewCounter(rs.Set.Record().Placement(), e.Roster)
 	counter.Share = min(max(roll.Share, 0), a.Geometry.Width())
 	for lot, count := range counter.Count(holdings) {
 		if count.Copies < a.Copies {

@@ -171,7 +171,7 @@ func (f Filing) Allows(home identity.ID, now time.Time) error {
 	return nil
 }
 
-// VoteForClaim is [Ballot.VoteForClaim] for an upload link. With an error it returns f as it is.
+// VoteForClaim is [ReplicaState.VoteForClaim] for an upload link. With an error it returns f as it is.
 func (f Filing) VoteForClaim(net *network.Network, m signed.Message, caller identity.ID, now time.Time) (Filing, error) {
 	claim, _ := signed.Decode[statement.LinkClaim](m) // which is verified next
 	it, err := f.openClaim(net, Entry{Statement: m}, claim.Final)

@@ -14,7 +14,7 @@ func (s *Set) checkFormat(it *item) error {
 	switch b := it.body.(type) {
 	case statement.Terms, statement.Cancel:
 		allowed = old
-	case statement.Amendment, statement.Cancellation, statement.Stamp, statement.LinkClaim, statement.Loan, statement.Expiry, statement.Appointment:
+	case statement.Amendment, statement.Cancellation, statement.Timestamp, statement.LinkClaim, statement.Loan, statement.Expiry, statement.Appointment:
 		allowed = !old
 	case statement.Recipients:
 		allowed = old && b.Plain() || !old && len(b.Named) == 1
@@ -34,7 +34,7 @@ func (s *Set) checkFormat(it *item) error {
 // checkKey refuses an author for whom anyone can sign. Format 1 took such keys, and
 // to refuse them there would make the whole record unreadable.
 func (s *Set) checkKey(it *item) error {
-	if s.admitted.Format == statement.Format1 || it.kind() == kindStamp || it.kind() == kindRelease || it.kind() == kindExpiry {
+	if s.admitted.Format == statement.Format1 || it.kind() == kindTimestamp || it.kind() == kindRelease || it.kind() == kindExpiry {
 		return nil
 	}
 	return it.Statement.Author.Check()

@@ -28,13 +28,13 @@ func TestTheGraceRunsFromWhateverCompletedTheDelivery(t *testing.T) {
 		"a claim by one who signed":  {statements{s.Complete(s.bob), south}, s.Claim(link, s.bob, 1, true)},
 		"a claim that follows a bid": {statements{s.Complete(s.bob), south, s.Claim(link, s.bob, 1, false)}, s.Claim(link, s.bob, 1, true)},
 	} {
-		b := record.Ballot{Node: s.Nodes[0].ID(), Set: record.NewSet(s.Net, s.ID)}.Merge(s.after(c.early...), 0)
-		if _, due := b.Due(late); due {
+		rs := record.ReplicaState{Node: s.Nodes[0].ID(), Set: record.NewSet(s.Net, s.ID)}.Merge(s.after(c.early...), 0)
+		if _, due := rs.Due(late); due {
 			t.Fatalf("%s: the release is due without it", name)
 		}
-		b = b.Merge(s.after(append(c.early, c.last)...), late)
-		_, early := b.Due(late + grace - 1)
-		if _, due := b.Due(late + grace); early || !due {
+		rs = rs.Merge(s.after(append(c.early, c.last)...), late)
+		_, early := rs.Due(late + grace - 1)
+		if _, due := rs.Due(late + grace); early || !due {
 			t.Errorf("%s: due within the grace: %t; at its end: %t", name, early, due)
 		}
 	}

@@ -16,13 +16,13 @@ type Act struct {
 	Author identity.ID
 	Seq    int
 	// Time is the record nodes' if Stamped, and otherwise the author's. It is zero if the statement has neither.
-	Time    time.Time
-	Stamped bool
+	Time        time.Time
+	Timestamped bool
 }
 
 // Shown returns a's time as a status shows it.
 func (a Act) Shown() time.Time {
-	if a.Stamped {
+	if a.Timestamped {
 		return roundUp(a.Time)
 	}
 	return a.Time
@@ -38,20 +38,20 @@ func (r *Record) Acts() (acts []Act, _ error) {
 		return nil, err
 	}
 	for _, it := range set.items() {
-		if it.kind() == kindStamp || it.kind() == kindRelease || it.kind() == kindExpiry || it.isBid() || r.tooLate(it) {
+		if it.kind() == kindTimestamp || it.kind() == kindRelease || it.kind() == kindExpiry || it.isBid() || r.tooLate(it) {
 			continue
 		}
 		act := Act{Body: it.body, Hash: it.hash, Author: it.author, Seq: it.seq, Time: set.dateOf(it.hash)}
 		if it.kind() == kindLinkClaim {
-			act.Time = set.stampedBy(it.slot)
+			act.Time = set.timestampedBy(it.slot)
 		} else if it.kind() == kindComplete && !act.Time.IsZero() {
 			for _, line := range r.signers[it.author] {
 				act.Time = latest(act.Time, set.claimDate(&r.Recipients[line]))
 			}
 		}
-		if act.Stamped = !act.Time.IsZero(); it.kind() == kindOffer {
+		if act.Timestamped = !act.Time.IsZero(); it.kind() == kindOffer {
 			act.Time = Claimed(r.Admitted.Time)
-		} else if !act.Stamped {
+		} else if !act.Timestamped {
 			act.Time = Claimed(it.time)
 		}
 		acts = append(acts, act)

@@ -55,7 +55,7 @@ func stage(kind signed.Kind) int {
 		return 1
 	case kind == kindLinkClaim:
 		return 2
-	case kind == kindStamp:
+	case kind == kindTimestamp:
 		return 4
 	default:
 		return 3
@@ -79,7 +79,7 @@ var decoders = map[signed.Kind]func(signed.Message) (signed.Body, error){
 	kindComplete:     decodeAs[statement.Complete],
 	kindLinkClaim:    decodeAs[statement.LinkClaim],
 	kindRelease:      decodeAs[statement.ReleaseVote],
-	kindStamp:        decodeAs[statement.Stamp],
+	kindTimestamp:    decodeAs[statement.Timestamp],
 	kindLoan:         decodeAs[statement.Loan],
 	kindExpiry:       decodeAs[statement.Expiry],
 	kindVersion:      decodeAs[statement.Version],
@@ -174,9 +174,9 @@ func (it *item) describe() (part []byte, ok bool) {
 		it.delivery, it.rank, it.epoch = b.Delivery, ^int64(b.Seen), b.Epoch
 		return digest.Number(int(b.Epoch)), b.Reason == statement.Delivered || b.Reason == statement.Cancelled ||
 			b.Reason == statement.Expired || b.Reason == statement.Abandoned
-	case statement.Stamp:
+	case statement.Timestamp:
 		it.delivery, it.time, it.rank, it.epoch = b.Delivery, b.Time, ^b.Time, b.Epoch
-		return stamped{b.For, b.Epoch}.part(), b.Time > 0 && b.Time <= lastStamp
+		return timestamped{b.For, b.Epoch}.part(), b.Time > 0 && b.Time <= lastTimestamp
 	}
 	return only, true
 }

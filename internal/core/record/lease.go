@@ -10,39 +10,41 @@ import (
 	"baton/internal/core/network"
 )
 
-// leastPatience outlasts a few round trips and a piece, at any time scale.
-const leastPatience = 10 * time.Second
+// minLeaseDuration outlasts a few round trips and a piece, at any time scale.
+const minLeaseDuration = 10 * time.Second
 
-// Patience returns for how long after its last progress a download holds off the
+// LeaseDuration returns for how long after its last progress a download holds off the
 // release. A recipient shows progress several times in it.
-func Patience(net *network.Network) time.Duration { return max(3*net.Timers.Heartbeat, leastPatience) }
+func LeaseDuration(net *network.Network) time.Duration {
+	return max(3*net.Timers.Heartbeat, minLeaseDuration)
+}
 
-// overtime returns at, or the end of the lease if that is later. Renewals can't put it off for good.
-func (b Ballot) overtime(at time.Duration) time.Duration {
-	if b.Fetched == 0 {
+// extendedByLease returns at, or the end of the lease if that is later. Renewals can't put it off for good.
+func (rs ReplicaState) extendedByLease(at time.Duration) time.Duration {
+	if rs.Fetched == 0 {
 		return at
 	}
-	return min(max(at, after(b.Fetched, Patience(b.Set.net))), after(at, b.Set.lapse()))
+	return min(max(at, after(rs.Fetched, LeaseDuration(rs.Set.net))), after(at, rs.Set.lapse()))
 }
 
 // renewed returns b with the lease renewed at now, if signer has progress on record and is not revoked.
-func (b Ballot) renewed(signer identity.ID, now time.Duration) Ballot {
-	if b.Set.signsFor(signer, func(line Recipient) bool { return line.advanced && !line.Revoked }) {
-		b.Fetched = now
+func (rs ReplicaState) renewed(signer identity.ID, now time.Duration) ReplicaState {
+	if rs.Set.signsFor(signer, func(line Recipient) bool { return line.advanced && !line.Revoked }) {
+		rs.Fetched = now
 	}
-	return b
+	return rs
 }
 
 // Hear renews the lease for progress that its author has sent, and that the set does not keep because another
 // command with the same key gave a higher number. The entries must be checked. It reports whether there was any.
-func (b Ballot) Hear(author identity.ID, entries []Entry, now time.Duration) (_ Ballot, heard bool) {
+func (rs ReplicaState) Hear(author identity.ID, entries []Entry, now time.Duration) (_ ReplicaState, heard bool) {
 	for _, e := range entries {
 		if e.Statement.Kind != kindProgress || e.Statement.Author.ID() != author {
 			continue
 		}
-		if it, err := parse(e); err == nil && !b.Set.holds(it) && !b.Set.wants(it) {
-			return b.renewed(author, now), true
+		if it, err := parse(e); err == nil && !rs.Set.holds(it) && !rs.Set.wants(it) {
+			return rs.renewed(author, now), true
 		}
 	}
-	return b, false
+	return rs, false
 }

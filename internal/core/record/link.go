@@ -22,7 +22,7 @@ import (
 //
 // A final claim's quorum thus leaves a locked node in every later quorum.
 
-// ErrOutbid means that a node can't vote for a claim as things stand. [Ballot.Contest] says why.
+// ErrOutbid means that a node can't vote for a claim as things stand. [ReplicaState.Contest] says why.
 var ErrOutbid = errors.New("another claim to the link is ahead")
 
 // A Contest is what a node knows of the claims to a link that has no owner yet.
@@ -32,11 +32,11 @@ type Contest struct {
 }
 
 // Contest returns how the claims to link stand.
-func (b Ballot) Contest(link identity.ID) (c Contest) {
-	if lock := b.Set.lockOf(link); lock != nil {
+func (rs ReplicaState) Contest(link identity.ID) (c Contest) {
+	if lock := rs.Set.lockOf(link); lock != nil {
 		c.Lock = &lock.Entry
 	}
-	if bids := b.bidsFor(link); len(bids) > 0 {
+	if bids := rs.bidsFor(link); len(bids) > 0 {
 		c.Bid = &bids[0].Statement
 	}
 	return c
@@ -55,8 +55,8 @@ func (s *Set) lockOf(link identity.ID) *item {
 func (s *Set) owned(link identity.ID) bool { return len(s.frame().owners[link]) > 0 }
 
 // bidsFor returns the open bids for link. They are all of one round.
-func (b Ballot) bidsFor(link identity.ID) (bids []*item) {
-	for _, p := range b.Open {
+func (rs ReplicaState) bidsFor(link identity.ID) (bids []*item) {
+	for _, p := range rs.Open {
 		if p.Statement.Kind == kindLinkClaim && p.Statement.Author.ID() == link {
 			if it, err := parse(Entry{Statement: p.Statement}); err == nil {
 				bids = append(bids, it)
@@ -66,30 +66,30 @@ func (b Ballot) bidsFor(link identity.ID) (bids []*item) {
 	return bids
 }
 
-// VoteForClaim is [Ballot.Vote] for a claim to a link, which caller has brought.
+// VoteForClaim is [ReplicaState.Vote] for a claim to a link, which caller has brought.
 // Its errors are also [ErrOutbid].
-func (b Ballot) VoteForClaim(m signed.Message, caller identity.ID, now time.Duration) (Ballot, error) {
-	it, err := b.claimed(m)
+func (rs ReplicaState) VoteForClaim(m signed.Message, caller identity.ID, now time.Duration) (ReplicaState, error) {
+	it, err := rs.claimed(m)
 	if err != nil {
-		return b, err
+		return rs, err
 	}
-	r := b.Set.head()
-	switch link := b.Set.line(r.index[it.author]); {
+	r := rs.Set.head()
+	switch link := rs.Set.line(r.index[it.author]); {
 	case len(m.Body) > maxClaimBytes:
-		return b, fmt.Errorf("%w: the name and the invite in the claim are too long", ErrConflict)
+		return rs, fmt.Errorf("%w: the name and the invite in the claim are too long", ErrConflict)
 	case link.Revoked:
-		return b, errLinkRevoked
+		return rs, errLinkRevoked
 	case link.Owner == it.owner:
-		return b, nil
+		return rs, nil
 	case link.Owner != identity.ID{}:
-		return b, errLinkUsed
+		return rs, errLinkUsed
 	case r.Ended():
-		return b, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
+		return rs, fmt.Errorf("%w: the delivery is %s", ErrConflict, r.State)
 	}
-	if err := checkRound(it, b.Set.lockOf(it.author), b.bidsFor(it.author), caller); err != nil || !it.isBid() {
-		return b, err
+	if err := checkRound(it, rs.Set.lockOf(it.author), rs.bidsFor(it.author), caller); err != nil || !it.isBid() {
+		return rs, err
 	}
-	return b.withBid(it, now), nil
+	return rs.withBid(it, now), nil
 }
 
 // checkRound reports whether a node that has a lock, which may be nil, and some open bids may vote for the claim that caller has brought.
@@ -106,7 +106,7 @@ func checkRound(claim, lock *item, bids []*item, caller identity.ID) error {
 	return nil
 }
 
-func (b Ballot) claimed(m signed.Message) (*item, error) {
+func (rs ReplicaState) claimed(m signed.Message) (*item, error) {
 	if m.Kind != kindLinkClaim {
 		return nil, fault.Integrity.Errorf("a %.32q message is no claim to a link", m.Kind)
 	}
@@ -114,25 +114,25 @@ func (b Ballot) claimed(m signed.Message) (*item, error) {
 	if err != nil {
 		return nil, err
 	}
-	return it, b.Set.checkStatement(it)
+	return it, rs.Set.checkStatement(it)
 }
 
 // withBid returns b with bid open, if it is of the highest round. Two bids of that
 // round close it to all, and so stand for any number.
-func (b Ballot) withBid(bid *item, now time.Duration) Ballot {
-	open := b.bidsFor(bid.author)
+func (rs ReplicaState) withBid(bid *item, now time.Duration) ReplicaState {
+	open := rs.bidsFor(bid.author)
 	switch {
 	case len(open) > 0 && open[0].seq < bid.seq:
-		b = b.without(func(p Proposal) bool {
+		rs = rs.without(func(p Proposal) bool {
 			return p.Statement.Kind == kindLinkClaim && p.Statement.Author == bid.Statement.Author
 		})
 	case len(open) > 1, len(open) == 1 && (open[0].seq > bid.seq || open[0].hash == bid.hash):
-		return b
+		return rs
 	}
-	if p := (Proposal{Statement: bid.Statement, Since: now}); !b.Set.closes(p) {
-		b.Open = append(slices.Clip(b.Open), p)
+	if p := (Proposal{Statement: bid.Statement, Since: now}); !rs.Set.closes(p) {
+		rs.Open = append(slices.Clip(rs.Open), p)
 	}
-	return b
+	return rs
 }
 
 // closes reports whether s leaves no reason to remember p.

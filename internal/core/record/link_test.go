@@ -17,7 +17,7 @@ import (
 type linkRace struct {
 	scene
 	link   *recordtest.Member
-	nodes  []record.Ballot
+	nodes  []record.ReplicaState
 	claims []signed.Message
 	voters []map[int]bool // by claim
 	locks  map[int]*record.Set
@@ -63,10 +63,10 @@ func TestALinkNeverGetsTwoOwners(t *testing.T) {
 		r.claims = append(r.claims, s.Claim(r.link, r.owner(claim), claim/2%raceRounds+1, final(claim)))
 		r.locks[claim] = s.Set(naming, r.claims[claim])
 	}
-	start, owned := s.ballot(s.Set(naming), 0), 0
+	start, owned := s.replicaState(s.Set(naming), 0), 0
 	for seed := range uint64(250) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		r.nodes, r.voters = []record.Ballot{start, start, start, start}, nil
+		r.nodes, r.voters = []record.ReplicaState{start, start, start, start}, nil
 		for range r.claims {
 			r.voters = append(r.voters, map[int]bool{})
 		}
@@ -103,7 +103,7 @@ func TestOneReceiptServesATeam(t *testing.T) {
 		"only one who is revoked has": {[]signed.Message{s.Complete(s.bob), s.Revoke(s.bob)}, record.InCustody, false},
 	} {
 		set := s.Set(append(c.more, named...)...)
-		if _, due := s.ballot(set, 0).Due(time.Hour); set.Record().State != c.state || due != c.released {
+		if _, due := s.replicaState(set, 0).Due(time.Hour); set.Record().State != c.state || due != c.released {
 			t.Errorf("%s: it is %s, and its release due: %v", name, set.Record().State, due)
 		}
 	}

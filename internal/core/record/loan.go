@@ -28,9 +28,9 @@ func (r *Record) OnlyLent() bool { return r.Ended() && r.Release == nil && len(r
 func (s *Set) Lineage() Lineage { return s.frame().blank.Lineage }
 
 // Borrowers returns the patches to which the delivery is lent, or may be by an open proposal.
-func (b Ballot) Borrowers() []delivery.ID {
-	ids := slices.Clip(b.Set.Lineage().LentTo)
-	for _, p := range b.Open {
+func (rs ReplicaState) Borrowers() []delivery.ID {
+	ids := slices.Clip(rs.Set.Lineage().LentTo)
+	for _, p := range rs.Open {
 		if loan, err := signed.Decode[statement.Loan](p.Statement); err == nil {
 			ids = append(ids, loan.To)
 		}
@@ -39,44 +39,44 @@ func (b Ballot) Borrowers() []delivery.ID {
 }
 
 // lent reports whether a loan holds back the release. One that an earlier epoch gave stands.
-func (b Ballot) lent() bool {
-	return slices.ContainsFunc(b.Borrowers(), func(id delivery.ID) bool { return !slices.Contains(b.Repaid, id) }) && b.Set.head().Release == nil
+func (rs ReplicaState) lent() bool {
+	return slices.ContainsFunc(rs.Borrowers(), func(id delivery.ID) bool { return !slices.Contains(rs.Repaid, id) }) && rs.Set.head().Release == nil
 }
 
 // tooLateFor reports whether the delivery, whose head is r, has come too near its end for a vote on it.
-func (b Ballot) tooLateFor(it *item, r *Record) bool {
+func (rs ReplicaState) tooLateFor(it *item, r *Record) bool {
 	switch it.kind() {
 	case kindReplacement, kindAppointment: // neither promises data, and a later version may need both
 		return false
 	case kindCancellation: // it promises nothing, and may free the others to release
 		return r.Release != nil
 	case kindLoan: // what is kept for one patch can be kept for the next
-		return r.Release != nil || b.Ending()
+		return r.Release != nil || rs.Ending()
 	}
-	frees := it.kind() == kindRevoke && !b.Set.promises(it) // as a cancellation does
-	return r.Ended() || !frees && (b.Ending() || b.hasExpired(func(*item) bool { return true }))
+	frees := it.kind() == kindRevoke && !rs.Set.promises(it) // as a cancellation does
+	return r.Ended() || !frees && (rs.Ending() || rs.hasExpired(func(*item) bool { return true }))
 }
 
 // Expiring reports whether the node should sign its [statement.Expiry] at now.
-func (b Ballot) Expiring(now time.Duration) bool {
-	if len(b.Set.Lineage().LentTo) == 0 || !b.lent() || b.Set.head().Ended() || b.hasExpired(func(it *item) bool { return it.epoch == b.Epoch }) {
+func (rs ReplicaState) Expiring(now time.Duration) bool {
+	if len(rs.Set.Lineage().LentTo) == 0 || !rs.lent() || rs.Set.head().Ended() || rs.hasExpired(func(it *item) bool { return it.epoch == rs.Epoch }) {
 		return false
 	}
-	at, _ := b.Lapse(now).deadline()
+	at, _ := rs.Lapse(now).deadline()
 	return at <= now
 }
 
 // Expire returns b with that statement, signed by the node's key, if it is due.
-func (b Ballot) Expire(key *identity.Key, now time.Duration) Ballot {
-	if !b.Expiring(now) {
-		return b
+func (rs ReplicaState) Expire(key *identity.Key, now time.Duration) ReplicaState {
+	if !rs.Expiring(now) {
+		return rs
 	}
-	return b.Merge(b.Set.signedHere(signed.Sign(key, b.Set.net.ID, statement.Expiry{Delivery: b.Set.id, Epoch: b.Epoch})), now)
+	return rs.Merge(rs.Set.signedHere(signed.Sign(key, rs.Set.net.ID, statement.Expiry{Delivery: rs.Set.id, Epoch: rs.Epoch})), now)
 }
 
 // hasExpired reports whether the node has signed an expiry that fits.
-func (b Ballot) hasExpired(fits func(*item) bool) bool {
-	return slices.ContainsFunc(b.Set.frame().common, func(it *item) bool { return it.kind() == kindExpiry && it.author == b.Node && fits(it) })
+func (rs ReplicaState) hasExpired(fits func(*item) bool) bool {
+	return slices.ContainsFunc(rs.Set.frame().common, func(it *item) bool { return it.kind() == kindExpiry && it.author == rs.Node && fits(it) })
 }
 
 // lapsed reports whether a quorum of one epoch has signed its expiry.

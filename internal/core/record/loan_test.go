@@ -24,23 +24,23 @@ func (s scene) loan() signed.Message {
 func TestALentDeliveryExpiresAndIsReleasedOnlyWithItsBorrower(t *testing.T) {
 	s := newScene(5, statement.Offer{Expires: time.Hour})
 	set, late := s.after(s.loan()), 2*time.Hour
-	var b record.Ballot
+	var rs record.ReplicaState
 	for _, node := range s.Nodes[:s.Net.Quorum()] {
-		b = record.Ballot{Node: node.ID(), Set: set}
-		if set.Record().Ended() || b.Expiring(time.Minute) {
+		rs = record.ReplicaState{Node: node.ID(), Set: set}
+		if set.Record().Ended() || rs.Expiring(time.Minute) {
 			t.Fatal("it ends early")
 		}
-		b = b.Expire(node, late)
-		if _, err := b.Vote(s.Name(s.carol), late); !errors.Is(err, record.ErrConflict) {
+		rs = rs.Expire(node, late)
+		if _, err := rs.Vote(s.Name(s.carol), late); !errors.Is(err, record.ErrConflict) {
 			t.Fatalf("a node that has signed its expiry votes for a promise: %v", err)
 		}
-		set = b.Set
+		set = rs.Set
 	}
-	if _, due := b.Due(late); due || !set.Record().OnlyLent() || set.Record().State != record.Expired {
+	if _, due := rs.Due(late); due || !set.Record().OnlyLent() || set.Record().State != record.Expired {
 		t.Fatalf("while it is lent, it is %s and its release is due: %v", set.Record().State, due)
 	}
-	b.Repaid = []delivery.ID{borrower}
-	if vote, due := b.Due(late); !due || vote.Reason != statement.Expired {
+	rs.Repaid = []delivery.ID{borrower}
+	if vote, due := rs.Due(late); !due || vote.Reason != statement.Expired {
 		t.Errorf("once it is repaid, its release is due: %v, as %s", due, vote.Reason)
 	}
 }

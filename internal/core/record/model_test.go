@@ -62,7 +62,7 @@ const (
 )
 
 type disk struct {
-	record.Ballot
+	record.ReplicaState
 	clock time.Duration
 }
 
@@ -116,20 +116,20 @@ func (m *model) apply(d disk, name string, peer disk) (_ disk, signs uint8) {
 		if err != nil {
 			panic(err)
 		}
-		d.Ballot = d.Merge(set, d.clock)
+		d.ReplicaState = d.Merge(set, d.clock)
 	}
 	switch name {
 	case "vote":
-		if b, err := d.Vote(m.promise, d.clock); err == nil {
-			d.Ballot, signs = b, signedVote
+		if rs, err := d.Vote(m.promise, d.clock); err == nil {
+			d.ReplicaState, signs = rs, signedVote
 		}
 	case "store":
 		if merge(m.Entries(m.promise)); !d.Late(m.Entries(m.promise)) {
 			signs = signedStored
 		}
 	case "release":
-		if b, voted := d.Release(m.Nodes[0], d.clock); voted {
-			d.Ballot, signs = b, signedRelease
+		if rs, voted := d.Release(m.Nodes[0], d.clock); voted {
+			d.ReplicaState, signs = rs, signedRelease
 		}
 	case "wait":
 		if len(d.Open) > 0 { // time changes nothing else in these races
@@ -138,7 +138,7 @@ func (m *model) apply(d disk, name string, peer disk) (_ disk, signs uint8) {
 	case "catch up":
 		merge(slices.DeleteFunc(peer.Set.Entries(), func(e record.Entry) bool { return e.Statement.Author.ID() == peer.Node }))
 		for _, p := range peer.Open {
-			d.Ballot = d.Adopt([]signed.Message{p.Statement}, d.clock)
+			d.ReplicaState = d.Adopt([]signed.Message{p.Statement}, d.clock)
 		}
 	}
 	return d, signs
@@ -194,7 +194,7 @@ type outcome struct{ worlds, promised, released, inEffectAndReleased, promisedAn
 
 func explore(r race, liars int, lapses bool) (o outcome) {
 	m := &model{race: r, liars: liars, honest: len(r.Nodes) - liars, lapses: lapses, numbers: map[string]uint8{}, moves: map[move]modelNode{}}
-	m.number(disk{r.ballot(r.start, 0), r.Net.Timers.Abandon})
+	m.number(disk{r.replicaState(r.start, 0), r.Net.Timers.Abandon})
 	count := func(counter *int, if1, if2 bool) {
 		if if1 && if2 {
 			*counter++

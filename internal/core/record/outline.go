@@ -14,14 +14,14 @@ import (
 // statements, the final claims and the votes to release. Recipients' statements and stamps, which
 // are most of a large record, leave it as it is. So sets share it, and all that follows from it.
 type outline struct {
-	maker     maker
-	table                          // each item is a group
-	named     map[identity.ID]bool // who may sign as a recipient
-	links     map[identity.ID]bool // the keys of links
-	deputies  map[identity.ID]bool // all who were ever appointed
-	roots     map[digest.Hash]bool // of its seals
-	stampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
-	lent      bool                 // it has a loan
+	maker         maker
+	table                              // each item is a group
+	named         map[identity.ID]bool // who may sign as a recipient
+	links         map[identity.ID]bool // the keys of links
+	deputies      map[identity.ID]bool // all who were ever appointed
+	roots         map[digest.Hash]bool // of its seals
+	timestampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
+	lent          bool                 // it has a loan
 
 	folding sync.Once
 	folded  *frame
@@ -38,7 +38,7 @@ func (o *outline) draft(by maker) *outline {
 	if o.maker == by {
 		return o
 	}
-	return &outline{maker: by, table: o.table, lent: o.lent, named: cloned(o.named), links: cloned(o.links), deputies: cloned(o.deputies), roots: cloned(o.roots), stampable: cloned(o.stampable)}
+	return &outline{maker: by, table: o.table, lent: o.lent, named: cloned(o.named), links: cloned(o.links), deputies: cloned(o.deputies), roots: cloned(o.roots), timestampable: cloned(o.timestampable)}
 }
 
 func cloned[K comparable](set map[K]bool) map[K]bool {
@@ -50,8 +50,8 @@ func cloned[K comparable](set map[K]bool) map[K]bool {
 
 func (o *outline) add(it *item) {
 	o.put(o.maker, it.slot, it)
-	if it.takesStamps() {
-		o.stampable[it.hash] = true
+	if it.takesTimestamps() {
+		o.timestampable[it.hash] = true
 	}
 	switch b := it.body.(type) {
 	case statement.Appointment:
@@ -69,7 +69,7 @@ func (o *outline) add(it *item) {
 			}
 		}
 	case statement.LinkClaim:
-		o.named[it.owner], o.stampable[it.slot] = true, true
+		o.named[it.owner], o.timestampable[it.slot] = true, true
 	}
 }
 

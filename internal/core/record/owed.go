@@ -16,19 +16,19 @@ import (
 // A node needs no stamps on a statement that it has itself stamped by the second that s
 // shows. Any later quorum has f+1 honest nodes of this one, and so f+1 stamps that early.
 func (s *Set) Owed(node identity.ID, shown []Entry) []Entry {
-	timely := map[stamped]bool{}
+	timely := map[timestamped]bool{}
 	for _, e := range shown {
-		if stamp, ok := stampIn(e); ok && e.Statement.Author.ID() == node {
-			own, date := time.UnixMilli(stamp.Time), s.dateOf(stamp.For)
-			timely[stamped{stamp.For, stamp.Epoch}] = !own.After(date) || own.Before(roundUp(date))
+		if timestamp, ok := timestampIn(e); ok && e.Statement.Author.ID() == node {
+			own, date := time.UnixMilli(timestamp.Time), s.dateOf(timestamp.For)
+			timely[timestamped{timestamp.For, timestamp.Epoch}] = !own.After(date) || own.Before(roundUp(date))
 		}
 	}
 	entries, _ := s.Brief()
 	return slices.DeleteFunc(Lacking(shown, entries), func(e Entry) bool {
-		stamp, ok := stampIn(e)
+		timestamp, ok := timestampIn(e)
 		// Nodes take a former one's stamps only from each other, but for those that show a claim to need theirs.
-		former := ok && !s.net.Newest().IsRecordNode(e.Statement.Author.ID()) && !s.isUndatedClaim(stamp.For)
-		return former || ok && timely[stamped{stamp.For, stamp.Epoch}]
+		former := ok && !s.net.Newest().IsRecordNode(e.Statement.Author.ID()) && !s.isUndatedClaim(timestamp.For)
+		return former || ok && timely[timestamped{timestamp.For, timestamp.Epoch}]
 	})
 }
 
@@ -37,10 +37,10 @@ func (s *Set) isUndatedClaim(name digest.Hash) bool {
 	return it != nil && it.kind() == kindLinkClaim && s.dateOf(name).IsZero()
 }
 
-func stampIn(e Entry) (stamp statement.Stamp, ok bool) {
-	if !IsStamp(e) {
-		return stamp, false
+func timestampIn(e Entry) (timestamp statement.Timestamp, ok bool) {
+	if !IsTimestamp(e) {
+		return timestamp, false
 	}
-	stamp, err := signed.Decode[statement.Stamp](e.Statement)
-	return stamp, err == nil
+	timestamp, err := signed.Decode[statement.Timestamp](e.Statement)
+	return timestamp, err == nil
 }

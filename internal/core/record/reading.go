@@ -76,7 +76,7 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 		if len(entries) > 0 {
 			due = due.as(r.sliceOf(union), view)
 		}
-		if !r.former && union.Appointed(r.reader) && hear([]signed.Message{view}).slice == r.reader {
+		if !r.former && union.Appointed(r.reader) && unverifiedStateOf([]signed.Message{view}).slice == r.reader {
 			return ErrFormerDeputy
 		}
 		return CheckVote(union.net, view, node, due)
@@ -104,11 +104,11 @@ func (r *Reading) add(fresh []Entry, check func(*Set) error) error {
 	return nil
 }
 
-// AddStamps takes the stamps that a node gave for what is [Set.Undated], once it
+// AddTimestamps takes the stamps that a node gave for what is [Set.Undated], once it
 // had stored that. After a quorum's, nothing is undated.
-func (r *Reading) AddStamps(node identity.ID, stamps []Entry) error {
-	stamps = slices.DeleteFunc(slices.Clone(stamps), func(e Entry) bool { return !IsStamp(e) })
-	if err := r.add(stamps, func(*Set) error { return nil }); err != nil {
+func (r *Reading) AddTimestamps(node identity.ID, timestamps []Entry) error {
+	timestamps = slices.DeleteFunc(slices.Clone(timestamps), func(e Entry) bool { return !IsTimestamp(e) })
+	if err := r.add(timestamps, func(*Set) error { return nil }); err != nil {
 		return err
 	}
 	if len(r.union.Undated(node)) > 0 {
@@ -120,21 +120,21 @@ func (r *Reading) AddStamps(node identity.ID, stamps []Entry) error {
 // Union returns the merged sets.
 func (r *Reading) Union() *Set { return r.union }
 
-func (r *Reading) hearsay() hearsay {
+func (r *Reading) unverifiedState() unverifiedState {
 	views := make([]signed.Message, len(r.views))
 	for i, v := range r.views {
 		views[i] = v.view
 	}
-	return hear(views)
+	return unverifiedStateOf(views)
 }
 
 // Record returns what the union adds up to, or nil if it is empty.
-func (r *Reading) Record() *Record { return r.hearsay().record(r.union) }
+func (r *Reading) Record() *Record { return r.unverifiedState().record(r.union) }
 
 // Doubts reports whether the views leave the state of a slice's delivery open.
 // Views that are [View.Checked] never do.
 func (r *Reading) Doubts() bool {
-	h := r.hearsay()
+	h := r.unverifiedState()
 	return h.delivered > 0 && !h.sure(r.union.net) && h.checked < h.views && r.union.Record().Done()
 }
 
@@ -152,7 +152,7 @@ func (r *Reading) Straddles() bool {
 // may not know the reader yet, and so may have more than it showed.
 func (r *Reading) Blind() bool {
 	return r.union.Len() > 0 && slices.ContainsFunc(r.views, func(v heldView) bool {
-		return len(v.held) == 0 || r.union.Appointed(r.reader) && hear([]signed.Message{v.view}).slice == r.reader
+		return len(v.held) == 0 || r.union.Appointed(r.reader) && unverifiedStateOf([]signed.Message{v.view}).slice == r.reader
 	})
 }
 
@@ -175,7 +175,7 @@ func (r *Reading) AddStored(m signed.Message) { r.stored = append(r.stored, m) }
 // The caller has added a quorum of views, and seen to it that a quorum has the union.
 func (r *Reading) Answer() (*Answer, *Record) {
 	hashes := slices.SortedFunc(maps.Keys(r.verified), digest.Compare)
-	a := &Answer{Network: r.union.net.ID, Delivery: r.union.id, Nonce: r.nonce, Stored: r.stored, Chain: r.union.net.Links(epoch.First)}
+	a := &Answer{Network: r.union.net.ID, Delivery: r.union.id, Nonce: r.nonce, Stored: r.stored, Chain: r.union.net.EpochCertificates(epoch.First)}
 	for _, hash := range hashes {
 		a.Entries = append(a.Entries, r.verified[hash])
 	}

@@ -24,9 +24,9 @@ const leastLapse = time.Minute
 func (s *Set) lapse() time.Duration { return max(s.net.Timers.Abandon, leastLapse) }
 
 // ReleaseVote returns the node's own vote to release in b.Epoch, or nil.
-func (b Ballot) ReleaseVote() *signed.Message {
-	for _, it := range b.Set.frame().common {
-		if it.kind() == kindRelease && it.author == b.Node && it.epoch == b.Epoch {
+func (rs ReplicaState) ReleaseVote() *signed.Message {
+	for _, it := range rs.Set.frame().common {
+		if it.kind() == kindRelease && it.author == rs.Node && it.epoch == rs.Epoch {
 			return &it.Statement
 		}
 	}
@@ -45,11 +45,11 @@ func (s *Set) releaseOf(node identity.ID) (first *item) {
 
 // Late reports whether the node voted to release, or inherited such votes, before
 // it knew of a promise among entries. Its having stored them then proves nothing to their sender.
-func (b Ballot) Late(entries []Entry) bool {
-	own := b.Set.releaseOf(b.Node)
-	return b.Ending() && slices.ContainsFunc(entries, func(e Entry) bool {
+func (rs ReplicaState) Late(entries []Entry) bool {
+	own := rs.Set.releaseOf(rs.Node)
+	return rs.Ending() && slices.ContainsFunc(entries, func(e Entry) bool {
 		it, err := parse(e)
-		return err == nil && b.Set.promises(it) && (b.Inherited || it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(b.Overdue, it.hash))
+		return err == nil && rs.Set.promises(it) && (rs.Inherited || it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(rs.Overdue, it.hash))
 	})
 }
 
@@ -64,14 +64,14 @@ func (s *Set) promises(it *item) bool {
 
 // Due returns the vote that the node may sign at now to release the delivery.
 // It may only if the release is due however its open proposals end.
-func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
-	b = b.Lapse(now)
-	at, reason := b.deadline()
-	if at > now || b.lent() {
+func (rs ReplicaState) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
+	rs = rs.Lapse(now)
+	at, reason := rs.deadline()
+	if at > now || rs.lent() {
 		return vote, false
 	}
-	vote = statement.ReleaseVote{Delivery: b.Set.id, Reason: reason, Epoch: b.Epoch}
-	for _, it := range b.known() {
+	vote = statement.ReleaseVote{Delivery: rs.Set.id, Reason: reason, Epoch: rs.Epoch}
+	for _, it := range rs.known() {
 		if _, numbered := budgets[it.kind()]; numbered {
 			vote.Seen = max(vote.Seen, it.seq)
 		}
@@ -81,91 +81,91 @@ func (b Ballot) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 
 // Release returns b with the node's vote to release, signed by its key, if it
 // has voted before or may at now.
-func (b Ballot) Release(key *identity.Key, now time.Duration) (_ Ballot, voted bool) {
-	if b.ReleaseVote() != nil {
-		return b, true
+func (rs ReplicaState) Release(key *identity.Key, now time.Duration) (_ ReplicaState, voted bool) {
+	if rs.ReleaseVote() != nil {
+		return rs, true
 	}
-	vote, due := b.Due(now)
+	vote, due := rs.Due(now)
 	if !due {
-		return b, false
+		return rs, false
 	}
-	return b.Lapse(now).Merge(b.Set.signedHere(signed.Sign(key, b.Set.net.ID, vote)), now), true
+	return rs.Lapse(now).Merge(rs.Set.signedHere(signed.Sign(key, rs.Set.net.ID, vote)), now), true
 }
 
-// Wake returns the earliest time at which [Ballot.Due] may hold with no
+// Wake returns the earliest time at which [ReplicaState.Due] may hold with no
 // further news, or [Never].
-func (b Ballot) Wake() time.Duration {
-	at, _ := b.deadline()
-	for _, p := range b.Open {
-		at = min(at, b.lapsesAt(p))
+func (rs ReplicaState) Wake() time.Duration {
+	at, _ := rs.deadline()
+	for _, p := range rs.Open {
+		at = min(at, rs.lapsesAt(p))
 	}
 	return at
 }
 
 // Lapse returns b without the proposals that their sender has left open for as
-// long as ends an upload. [Ballot.Late] still guards a sender that returns.
-func (b Ballot) Lapse(now time.Duration) Ballot {
-	lapses := func(p Proposal) bool { return b.lapsesAt(p) <= now }
-	if !slices.ContainsFunc(b.Open, lapses) {
-		return b
+// long as ends an upload. [ReplicaState.Late] still guards a sender that returns.
+func (rs ReplicaState) Lapse(now time.Duration) ReplicaState {
+	lapses := func(p Proposal) bool { return rs.lapsesAt(p) <= now }
+	if !slices.ContainsFunc(rs.Open, lapses) {
+		return rs
 	}
 	lapsed := map[signed.Kind]int{}
-	maps.Copy(lapsed, b.Lapsed)
-	for _, p := range b.Open {
+	maps.Copy(lapsed, rs.Lapsed)
+	for _, p := range rs.Open {
 		if it, err := parse(Entry{Statement: p.Statement}); err == nil && lapses(p) {
 			lapsed[it.kind()] += it.cost()
 			if isEdit(it.kind()) {
-				b.Forsaken = append(slices.Clip(b.Forsaken), p)
+				rs.Forsaken = append(slices.Clip(rs.Forsaken), p)
 			}
 		}
 	}
-	b.Lapsed = lapsed
-	return b.without(lapses)
+	rs.Lapsed = lapsed
+	return rs.without(lapses)
 }
 
-func (b Ballot) lapsesAt(p Proposal) time.Duration {
+func (rs ReplicaState) lapsesAt(p Proposal) time.Duration {
 	// Forgetting a bid could give its link two owners, and a seal its delivery two roots. Neither holds back a release.
 	if p.Statement.Kind == kindLinkClaim || p.Statement.Kind == kindSeal {
 		return Never
 	}
-	return after(p.Since, b.Set.lapse())
+	return after(p.Since, rs.Set.lapse())
 }
 
-func (b Ballot) deadline() (time.Duration, statement.Reason) {
-	actual := b.Set.head()
+func (rs ReplicaState) deadline() (time.Duration, statement.Reason) {
+	actual := rs.Set.head()
 	if actual == nil {
 		return Never, ""
 	}
-	if actual.Release != nil && actual.Release.Epoch() < b.Epoch { // relays need it anew
+	if actual.Release != nil && actual.Release.Epoch() < rs.Epoch { // relays need it anew
 		return 0, statement.Reason(actual.State)
 	}
 	if actual.Cancelled {
 		return 0, actual.reason(statement.Cancelled)
 	}
-	open := b.proposals()
-	known := slices.Concat(b.Set.frame().common, open)
+	open := rs.proposals()
+	known := slices.Concat(rs.Set.frame().common, open)
 	if actual.Certificate == nil {
 		if slices.ContainsFunc(known, func(it *item) bool { return it.kind() == kindCertificate }) {
 			return Never, ""
 		}
-		if b.Unwanted {
+		if rs.Unwanted {
 			return 0, statement.Abandoned
 		}
-		return after(b.Heard, b.Set.net.Timers.Abandon), statement.Abandoned
+		return after(rs.Heard, rs.Set.net.Timers.Abandon), statement.Abandoned
 	}
 	slices.SortFunc(known, compareItems)
-	expiry := b.overtime(b.expiry(actual, known))
+	expiry := rs.extendedByLease(rs.expiry(actual, known))
 	if slices.ContainsFunc(open, func(it *item) bool { return it.kind() == kindRevoke }) { // who is awaited is not settled
 		return expiry, statement.Expired
 	}
-	hope := b.Set.draft()
+	hope := rs.Set.draft()
 	for _, it := range open {
 		hope.put(it)
 	}
-	keep, hoped := b.longestKeep(actual, known), hope.head()
-	expiry = min(expiry, b.overtime(b.excusedExpiry(hope, keep)))
+	keep, hoped := rs.longestKeep(actual, known), hope.head()
+	expiry = min(expiry, rs.extendedByLease(rs.excusedExpiry(hope, keep)))
 	if actual.allSigned() && hoped.allSigned() {
-		return min(expiry, b.overtime(max(after(b.Settled, keep), b.replacedBy()))), statement.Delivered
+		return min(expiry, rs.extendedByLease(max(after(rs.Settled, keep), rs.replacedBy()))), statement.Delivered
 	}
 	return expiry, statement.Expired
 }

@@ -30,10 +30,10 @@ type Set struct {
 	maker    maker
 	bytes    int
 
-	outline  *outline
-	own      table // recipients' statements and links' bids, by their authors
-	stamps   table // by what they date
-	receipts table // those of own again, by their hashes
+	outline    *outline
+	own        table // recipients' statements and links' bids, by their authors
+	timestamps table // by what they date
+	receipts   table // those of own again, by their hashes
 
 	items func() []*item // in the order of compareItems
 	tally atomic.Pointer[tally]
@@ -49,14 +49,14 @@ func NewSet(net *network.Network, id delivery.ID) *Set {
 func (s *Set) draft() *Set {
 	d := &Set{
 		net: s.net, id: s.id, admitted: s.admitted, maker: new(byte), bytes: s.bytes,
-		outline: s.outline, own: s.own, stamps: s.stamps, receipts: s.receipts,
+		outline: s.outline, own: s.own, timestamps: s.timestamps, receipts: s.receipts,
 	}
 	d.items = sync.OnceValue(func() []*item { return d.since(&Set{outline: &outline{}}) })
 	d.tally.Store(s.tally.Load())
 	return d
 }
 
-func (s *Set) tables() []*table { return []*table{&s.outline.table, &s.own, &s.stamps} }
+func (s *Set) tables() []*table { return []*table{&s.outline.table, &s.own, &s.timestamps} }
 
 // since returns the items that s has and older lacks, in the order of compareItems.
 func (s *Set) since(older *Set) (items []*item) {
@@ -73,8 +73,8 @@ func groupOf(author identity.ID) digest.Hash { return digest.Hash(author) }
 // home returns the table in which it belongs, and its group there.
 func (s *Set) home(it *item) (*table, digest.Hash) {
 	switch b := it.body.(type) {
-	case statement.Stamp:
-		return &s.stamps, b.For
+	case statement.Timestamp:
+		return &s.timestamps, b.For
 	case statement.Collected, statement.Progress, statement.Failed, statement.Complete:
 		return &s.own, groupOf(it.author)
 	}
@@ -200,7 +200,7 @@ func (s *Set) checkStatement(it *item) error {
 		}
 	case it.kind() == kindExpiry && !s.outline.lent:
 		return fmt.Errorf("%w: the loan", ErrContext)
-	case it.kind() == kindRelease || it.kind() == kindExpiry || it.kind() == kindStamp:
+	case it.kind() == kindRelease || it.kind() == kindExpiry || it.kind() == kindTimestamp:
 		if voters, err := s.admitted.Voters(s.net, it.epoch); err != nil {
 			return err
 		} else if !voters.IsRecordNode(it.author) {
@@ -210,7 +210,7 @@ func (s *Set) checkStatement(it *item) error {
 	case it.kind() == kindLinkClaim || !s.outline.named[it.author]:
 		return fmt.Errorf("%w: %s as a recipient", ErrContext, it.author.Short())
 	}
-	if stamp, ok := it.body.(statement.Stamp); ok && !s.outline.stampable[stamp.For] && s.receipts.group(stamp.For) == nil {
+	if timestamp, ok := it.body.(statement.Timestamp); ok && !s.outline.timestampable[timestamp.For] && s.receipts.group(timestamp.For) == nil {
 		return fmt.Errorf("%w: what a stamp dates", ErrContext)
 	}
 	if complete, ok := it.body.(statement.Complete); ok && !s.outline.roots[complete.Root] {
@@ -294,7 +294,7 @@ func (s *Set) ID() delivery.ID { return s.id }
 func (s *Set) Admitted() *statement.Admitted { return s.admitted }
 
 // Len returns the number of entries.
-func (s *Set) Len() int { return s.outline.size + s.own.size + s.stamps.size }
+func (s *Set) Len() int { return s.outline.size + s.own.size + s.timestamps.size }
 
 // Bytes is [Bytes] of the set's entries.
 func (s *Set) Bytes() int { return s.bytes }

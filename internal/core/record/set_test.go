@@ -113,8 +113,8 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 		"two in one naming":          entry(s.Sign(s.Sender.Key, statement.Recipients{Delivery: s.ID, Seq: 9, Named: make([]statement.Recipient, 2)})),
 		"two in one revocation":      entry(s.Sign(s.Sender.Key, statement.Revoke{Delivery: s.ID, Seq: 9, Revoked: make([]identity.ID, 2)})),
 		"terms of format 1":          entry(s.Sign(s.Sender.Key, statement.Terms{Delivery: s.ID, Seq: 9})),
-		"a user's stamp":             entry(s.Sign(s.Sender.Key, statement.Stamp{Delivery: s.ID, For: s.handoff[2].Hash(), Time: 1})),
-		"a stamp of another epoch":   entry(s.Sign(s.Nodes[0], statement.Stamp{Delivery: s.ID, For: s.handoff[2].Hash(), Time: 1, Epoch: 1})),
+		"a user's stamp":             entry(s.Sign(s.Sender.Key, statement.Timestamp{Delivery: s.ID, For: s.handoff[2].Hash(), Time: 1})),
+		"a stamp of another epoch":   entry(s.Sign(s.Nodes[0], statement.Timestamp{Delivery: s.ID, For: s.handoff[2].Hash(), Time: 1, Epoch: 1})),
 		"a release of another epoch": entry(s.Sign(s.Nodes[0], statement.ReleaseVote{Delivery: s.ID, Reason: statement.Expired, Epoch: 1})),
 		"a vote of another epoch": edited(s.Name(s.carol), func(e *record.Entry) {
 			e.Votes[0] = s.Sign(s.Nodes[0], statement.Vote{Delivery: s.ID, For: e.Statement.Hash(), Epoch: 1})
@@ -231,8 +231,8 @@ func FuzzEntry(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind string, body []byte) {
 		for _, author := range []*recordtest.Member{s.Sender, s.bob, {Key: s.Nodes[0]}} {
 			m := s.Sign(author.Key, rawBody{signed.Kind(kind), body})
-			ballot := record.Ballot{Node: s.Nodes[0].ID(), Set: set}
-			if voted, err := ballot.Vote(m, 0); err == nil {
+			replica := record.ReplicaState{Node: s.Nodes[0].ID(), Set: set}
+			if voted, err := replica.Vote(m, 0); err == nil {
 				_ = voted.CheckAttachments(m, s.evidence())
 				voted.Due(record.Never - 1)
 			}
@@ -240,7 +240,7 @@ func FuzzEntry(f *testing.F) {
 			if err != nil {
 				continue
 			}
-			ballot.Merge(added, 1).Due(record.Never - 1)
+			replica.Merge(added, 1).Due(record.Never - 1)
 			if restored, err := record.Restore(s.Net, s.ID, added.Entries()); err != nil || restored.Digest() != added.Digest() {
 				t.Fatalf("an accepted entry does not survive the store: %v", err)
 			}

@@ -41,7 +41,9 @@ func (s *Set) SeenBy(reader identity.ID) *Set {
 }
 
 // SeenAsRecipient returns reader's slice even if s appoints her, as is right for a former deputy.
-func (s *Set) SeenAsRecipient(reader identity.ID) *Set { return s.seenBy(reader, s.frame().sameTerm) }
+func (s *Set) SeenAsRecipient(reader identity.ID) *Set {
+	return s.seenBy(reader, s.frame().sameGeneration)
+}
 
 // seenBy shows reader those who have had its team's name, and for whom fellows holds.
 func (s *Set) seenBy(reader identity.ID, fellows fellowship) *Set {
@@ -49,18 +51,18 @@ func (s *Set) seenBy(reader identity.ID, fellows fellowship) *Set {
 		return NewSet(s.net, s.id)
 	}
 	slice := NewSet(s.net, s.id)
-	for _, it := range s.withStamps(s.withAppointments(slices.Concat(s.frame().common, s.sliceOf(reader, fellows)))) {
+	for _, it := range s.withTimestamps(s.withAppointments(slices.Concat(s.frame().common, s.sliceOf(reader, fellows)))) {
 		slice.put(it)
 	}
 	return slice
 }
 
-// withStamps returns items, followed by the stamps on them.
-func (s *Set) withStamps(items []*item) []*item {
+// withTimestamps returns items, followed by the stamps on them.
+func (s *Set) withTimestamps(items []*item) []*item {
 	all := slices.Clip(items)
 	for _, it := range items {
-		if dated, ok := it.stampedAs(); ok {
-			all = append(all, s.stamps.group(dated)...)
+		if dated, ok := it.timestampedAs(); ok {
+			all = append(all, s.timestamps.group(dated)...)
 		}
 	}
 	return all
@@ -68,14 +70,14 @@ func (s *Set) withStamps(items []*item) []*item {
 
 // parts are an outline's statements by whom they concern.
 type parts struct {
-	common  []*item
-	about   map[identity.ID][]*item // by the key that is named
-	members map[string][]identity.ID
-	belongs map[identity.ID][]string
-	terms   map[seat][]int // see [teamTerms]
-	termOf  map[*item]int
-	links   map[identity.ID][]identity.ID // by owner
-	owners  map[identity.ID][]identity.ID // by link
+	common       []*item
+	about        map[identity.ID][]*item // by the key that is named
+	members      map[string][]identity.ID
+	belongs      map[identity.ID][]string
+	generations  map[seat][]int // see [teamGenerations]
+	generationOf map[*item]int
+	links        map[identity.ID][]identity.ID // by owner
+	owners       map[identity.ID][]identity.ID // by link
 
 	appointments map[identity.ID][]*item // by deputy
 }
@@ -85,7 +87,7 @@ func partsOf(items []*item) parts {
 		about: map[identity.ID][]*item{}, members: map[string][]identity.ID{}, belongs: map[identity.ID][]string{},
 		links: map[identity.ID][]identity.ID{}, owners: map[identity.ID][]identity.ID{}, appointments: map[identity.ID][]*item{},
 	}
-	p.terms, p.termOf = teamTerms(items)
+	p.generations, p.generationOf = teamGenerations(items)
 	for _, it := range items {
 		var subject identity.ID
 		switch b := it.body.(type) {
@@ -119,7 +121,7 @@ func (p *parts) onlyTeam(key identity.ID) string {
 	if otherwise || len(p.belongs[key]) != 1 || len(p.links[key]) > 0 {
 		return ""
 	}
-	return fmt.Sprint(p.terms[seat{p.belongs[key][0], key}], p.belongs[key][0])
+	return fmt.Sprint(p.generations[seat{p.belongs[key][0], key}], p.belongs[key][0])
 }
 
 // sliceOf returns the statements of reader's slice that are not common, without stamps. Some may come twice.
@@ -186,8 +188,8 @@ func (s *Set) signersSince(older *Set) map[identity.ID]bool {
 	for it := range s.own.since(&older.own) {
 		signers[it.author] = true
 	}
-	for it := range s.stamps.since(&older.stamps) {
-		dated := it.body.(statement.Stamp).For
+	for it := range s.timestamps.since(&older.timestamps) {
+		dated := it.body.(statement.Timestamp).For
 		if receipts := s.receipts.group(dated); receipts != nil {
 			signers[receipts[0].author] = true
 		} else if claim := s.outline.get(dated, dated); claim != nil && claim.kind() == kindLinkClaim {
@@ -206,7 +208,7 @@ func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own
 	}
 	sum := func(items []*item) digest.Hash {
 		var hashes []digest.Hash
-		for _, it := range s.withStamps(items) {
+		for _, it := range s.withTimestamps(items) {
 			hashes = append(hashes, it.hash)
 		}
 		return digestOf(hashes)
@@ -216,7 +218,7 @@ func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own
 		team := s.frame().onlyTeam(reader)
 		version, known := teams[team]
 		if !known || team == "" {
-			version = sum(s.sliceOf(reader, s.frame().sameTerm))
+			version = sum(s.sliceOf(reader, s.frame().sameGeneration))
 		}
 		teams[team], own[reader] = version, version
 	}
@@ -258,21 +260,21 @@ func (r *Record) Done() bool {
 // checkSlice reports whether s has only what a view of slice may show. It allows all who
 // have had a team's name, as older proofs show them, and a node may that lacks a revocation.
 func (s *Set) checkSlice(slice identity.ID) error {
-	anyTerm := func(seat, *item) bool { return true }
-	if slice != (identity.ID{}) && (!s.hasSliceFor(slice) || s.seenBy(slice, anyTerm).Len() != s.Len()) {
+	anyGeneration := func(seat, *item) bool { return true }
+	if slice != (identity.ID{}) && (!s.hasSliceFor(slice) || s.seenBy(slice, anyGeneration).Len() != s.Len()) {
 		return fault.Integrity.Errorf("a recipient's part of the record has statements that are no part of it")
 	}
 	return nil
 }
 
-// A hearsay is what a quorum's views say of a state that their slice does not add up to.
-type hearsay struct {
+// An unverifiedState is what a quorum's views say of a state that their slice does not add up to.
+type unverifiedState struct {
 	slice                     identity.ID
 	views, checked            int
 	delivered, checkedAndSaid int
 }
 
-func hear(views []signed.Message) (h hearsay) {
+func unverifiedStateOf(views []signed.Message) (h unverifiedState) {
 	for _, m := range views {
 		v, _ := signed.Decode[View](m) // the caller has checked it
 		h.slice, h.views = v.Slice, h.views+1
@@ -292,12 +294,12 @@ func hear(views []signed.Message) (h hearsay) {
 // sure reports whether the delivery is delivered. A quorum holds each naming, so
 // that takes more nodes than may lie or have missed one, or more than may lie of
 // those that asked a quorum.
-func (h hearsay) sure(net *network.Network) bool {
+func (h unverifiedState) sure(net *network.Network) bool {
 	return h.delivered >= net.Size().Witnesses() || h.checkedAndSaid > net.Faulty
 }
 
 // record returns what s adds up to, with the state that h gives a slice.
-func (h hearsay) record(s *Set) *Record {
+func (h unverifiedState) record(s *Set) *Record {
 	r := s.Record()
 	if r == nil || h.slice == (identity.ID{}) {
 		return r

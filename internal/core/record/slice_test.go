@@ -62,9 +62,9 @@ func TestATeamsNameShowsNoEarlierOrLaterHouse(t *testing.T) {
 func TestAStampChangesTheVersionsOfThoseWhoSeeIt(t *testing.T) {
 	s := newScene(5, statement.Offer{})
 	older := s.after(s.Name(s.carol), s.Complete(s.bob))
-	stamped := recordtest.Timestamped(older, s.Nodes[0], time.Now())
+	timestamped := recordtest.Timestamped(older, s.Nodes[0], time.Now())
 	commonBefore, before := older.SliceVersions(record.NewSet(s.Net, s.ID), false)
-	common, changed := stamped.SliceVersions(older, false)
+	common, changed := timestamped.SliceVersions(older, false)
 	if version, has := changed[s.bob.ID()]; !has || version == before[s.bob.ID()] || len(changed) != 1 || common == commonBefore {
 		t.Errorf("the signer has a version: %t, and %d have one; the common one has changed: %t", has, len(changed), common != commonBefore)
 	}

@@ -43,22 +43,22 @@ func TestAWeakKeysReceiptStandsOnlyInFormat1(t *testing.T) {
 func TestSavedVotesStayWithinTheBudget(t *testing.T) {
 	s := newScene(5, statement.Offer{Format: statement.Format1})
 	const atOnce = 300
-	b, named := s.ballot(s.after(), 0), 1
+	rs, named := s.replicaState(s.after(), 0), 1
 	for round := range 10 {
 		var crowd []identity.ID
 		for i := range atOnce {
 			crowd = append(crowd, identity.ID(digest.Sum("crowd", digest.Number(round), digest.Number(i))))
 		}
-		next, err := b.Vote(s.naming(9+round, crowd...), 0)
+		next, err := rs.Vote(s.naming(9+round, crowd...), 0)
 		if errors.Is(err, record.ErrConflict) {
 			break
 		} else if err != nil {
 			t.Fatal(err)
 		}
-		b, named = next.Lapse(record.Never), named+atOnce
+		rs, named = next.Lapse(record.Never), named+atOnce
 	}
 	if named > statement.MaxRecipients || named+atOnce <= statement.MaxRecipients {
 		t.Errorf("the sender has votes for %d recipients; the limit is %d", named, statement.MaxRecipients)
 	}
-	vote(t, b, s.Revoke(s.bob), 0)
+	vote(t, rs, s.Revoke(s.bob), 0)
 }

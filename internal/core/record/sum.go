@@ -26,7 +26,7 @@ func sumOf(tables ...*table) digest.Hash {
 // It is [Set.Digest], unless that would take long.
 func (s *Set) Sum() digest.Hash {
 	if s.large() {
-		return sumOf(&s.outline.table, &s.own, &s.stamps)
+		return sumOf(&s.outline.table, &s.own, &s.timestamps)
 	}
 	return s.Digest()
 }
@@ -57,6 +57,6 @@ func (s *Set) PartSums() []digest.Hash {
 }
 
 func (s *Set) partSum(part int) digest.Hash {
-	outline, own, stamps := s.outline.leaf(part).digest(), s.own.leaf(part).digest(), s.stamps.leaf(part).digest()
-	return digest.Sum("part", outline[:], own[:], stamps[:])
+	outline, own, timestamps := s.outline.leaf(part).digest(), s.own.leaf(part).digest(), s.timestamps.leaf(part).digest()
+	return digest.Sum("part", outline[:], own[:], timestamps[:])
 }

@@ -16,11 +16,11 @@ type seat struct {
 // A fellowship reports whether the holder of a seat may see another naming for its team.
 type fellowship func(reader seat, naming *item) bool
 
-// teamTerms returns in which terms of its team each seat was taken, and that of each naming. A term ends once all its members
+// teamGenerations returns in which terms of its team each seat was taken, and that of each naming. A term ends once all its members
 // are revoked, since the name may then go to another house. items are in the order of compareItems.
-func teamTerms(items []*item) (map[seat][]int, map[*item]int) {
-	termOf := map[*item]int{}
-	terms, current, seated := map[seat][]int{}, map[string]int{}, map[string]map[identity.ID]bool{}
+func teamGenerations(items []*item) (map[seat][]int, map[*item]int) {
+	generationOf := map[*item]int{}
+	generations, current, seated := map[seat][]int{}, map[string]int{}, map[string]map[identity.ID]bool{}
 	teamOf := map[identity.ID]string{}
 	for _, it := range items {
 		switch b := it.body.(type) {
@@ -33,15 +33,15 @@ func teamTerms(items []*item) (map[seat][]int, map[*item]int) {
 			}
 			taken := seat{b.Team, b.Named[0].ID}
 			seated[b.Team][taken.member], teamOf[taken.member] = true, b.Team
-			terms[taken], termOf[it] = slices.Compact(append(terms[taken], current[b.Team])), current[b.Team]
+			generations[taken], generationOf[it] = slices.Compact(append(generations[taken], current[b.Team])), current[b.Team]
 		case statement.Revoke:
 			delete(seated[teamOf[b.Revoked[0]]], b.Revoked[0])
 		}
 	}
-	return terms, termOf
+	return generations, generationOf
 }
 
-// sameTerm is the [fellowship] of the reader's own terms. A fellow's seat in another would show without its teammates' receipts.
-func (p *parts) sameTerm(reader seat, naming *item) bool {
-	return slices.Contains(p.terms[reader], p.termOf[naming])
+// sameGeneration is the [fellowship] of the reader's own terms. A fellow's seat in another would show without its teammates' receipts.
+func (p *parts) sameGeneration(reader seat, naming *item) bool {
+	return slices.Contains(p.generations[reader], p.generationOf[naming])
 }

@@ -10,11 +10,11 @@ import (
 
 // Held returns for how long the node has known of the handoff, from which the
 // terms of format 1 count.
-func (b Ballot) Held(now time.Duration) time.Duration {
-	if !b.Set.Certified() {
+func (rs ReplicaState) Held(now time.Duration) time.Duration {
+	if !rs.Set.Certified() {
 		return 0
 	}
-	return now - b.Handoff
+	return now - rs.Handoff
 }
 
 // Certified reports whether s has a certificate.
@@ -24,9 +24,9 @@ func (s *Set) Certified() bool {
 
 // contenders returns the values that open proposals would give to a term, were
 // they in effect. known is in order.
-func (b Ballot) contenders(known []*item, term func(*item) *time.Duration) (values []time.Duration) {
+func (rs ReplicaState) contenders(known []*item, period func(*item) *time.Duration) (values []time.Duration) {
 	for _, it := range known {
-		if value := term(it); value != nil && b.Set.holds(it) {
+		if value := period(it); value != nil && rs.Set.holds(it) {
 			values = nil
 		} else if value != nil {
 			values = append(values, *value)
@@ -35,14 +35,14 @@ func (b Ballot) contenders(known []*item, term func(*item) *time.Duration) (valu
 	return values
 }
 
-func (b Ballot) longestKeep(actual *Record, known []*item) time.Duration {
-	return slices.Max(append(b.contenders(known, func(it *item) *time.Duration { return it.keep }), actual.Keep))
+func (rs ReplicaState) longestKeep(actual *Record, known []*item) time.Duration {
+	return slices.Max(append(rs.contenders(known, func(it *item) *time.Duration { return it.keep }), actual.Keep))
 }
 
 // expiry returns when the delivery expires however the open proposals end.
-func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
-	open := b.contenders(known, func(it *item) *time.Duration { return it.expires })
-	terms, start := append([]time.Duration{actual.Expires}, open...), b.Handoff
+func (rs ReplicaState) expiry(actual *Record, known []*item) time.Duration {
+	open := rs.contenders(known, func(it *item) *time.Duration { return it.expires })
+	terms, start := append([]time.Duration{actual.Expires}, open...), rs.Handoff
 	if slices.Contains(terms, 0) {
 		return Never
 	}
@@ -50,7 +50,7 @@ func (b Ballot) expiry(actual *Record, known []*item) time.Duration {
 		if len(open) > 0 { // its term has not begun
 			return Never
 		}
-		start = max(b.Handoff, b.Amended) + resolution
+		start = max(rs.Handoff, rs.Amended) + resolution
 	}
 	return after(start, slices.Max(terms))
 }

@@ -18,13 +18,13 @@ func (s scene) amend(seq int, expires, keep *time.Duration) signed.Message {
 func TestWhenAnAmendedDeliveryIsDue(t *testing.T) {
 	const hour = time.Hour
 	s := newScene(5, statement.Offer{Expires: 10 * hour, Keep: 2 * hour})
-	abandon, handedOff := s.Net.Timers.Abandon, s.ballot(s.after(), hour)
+	abandon, handedOff := s.Net.Timers.Abandon, s.replicaState(s.after(), hour)
 	delivered := handedOff.Merge(s.after(s.Complete(s.bob)), 3*hour)
 	longer, shorter, keep := s.amend(9, new(30*hour), nil), s.amend(9, new(hour), nil), s.amend(9, nil, new(7*hour))
 	checkDue(t, map[string]dueCase{
 		"from the handoff, rounded up": {handedOff, 11*hour + time.Second, statement.Expired},
 		"from the amendment":           {handedOff.Merge(s.after(shorter), 5*hour), 6*hour + time.Second, statement.Expired},
-		"amended during the upload":    {s.ballot(s.Set(shorter), 0).Merge(s.after(), 4*hour), 5*hour + time.Second, statement.Expired},
+		"amended during the upload":    {s.replicaState(s.Set(shorter), 0).Merge(s.after(), 4*hour), 5*hour + time.Second, statement.Expired},
 		"two under one number":         {handedOff.Merge(s.after(longer), 2*hour).Merge(s.after(keep), 4*hour), 32*hour + time.Second, statement.Expired},
 		"the other of the two":         {delivered.Merge(s.after(longer, keep), 4*hour), 10 * hour, statement.Delivered},
 		"an open term":                 {vote(t, handedOff, shorter, 2*hour), 2*hour + abandon, statement.Expired},
@@ -45,31 +45,31 @@ func TestARevokedRecipientsReceiptReleasesNothing(t *testing.T) {
 		s := newScene(5, statement.Offer{Format: format})
 		signedAnyway := []signed.Message{s.Revoke(s.bob), s.Collect(s.bob), s.Complete(s.bob)}
 		checkDue(t, map[string]dueCase{
-			"alone":                {s.ballot(s.after(signedAnyway...), 1), record.Never, ""},
-			"with another revoked": {s.ballot(s.after(append(signedAnyway, s.Name(s.carol), s.Revoke(s.carol))...), 1), record.Never, ""},
-			"with another signed":  {s.ballot(s.after(append(signedAnyway, s.Name(s.carol), s.Complete(s.carol))...), 1), 1, statement.Delivered},
-			"named again":          {s.ballot(s.after(append(signedAnyway, s.Name(s.bob))...), 1), 1, statement.Delivered},
+			"alone":                {s.replicaState(s.after(signedAnyway...), 1), record.Never, ""},
+			"with another revoked": {s.replicaState(s.after(append(signedAnyway, s.Name(s.carol), s.Revoke(s.carol))...), 1), record.Never, ""},
+			"with another signed":  {s.replicaState(s.after(append(signedAnyway, s.Name(s.carol), s.Complete(s.carol))...), 1), 1, statement.Delivered},
+			"named again":          {s.replicaState(s.after(append(signedAnyway, s.Name(s.bob))...), 1), 1, statement.Delivered},
 		})
 	}
 }
 
 func TestADownloadHoldsOffTheExpiryForABoundedTime(t *testing.T) {
-	const term = 24 * time.Hour
-	s := newScene(5, statement.Offer{Expires: term})
-	expiry, patience, last := term+time.Second, 3*s.Net.Timers.Heartbeat, term-time.Minute
-	handedOff := s.ballot(s.after(s.Name(s.carol)), 0)
+	const period = 24 * time.Hour
+	s := newScene(5, statement.Offer{Expires: period})
+	expiry, lease, last := period+time.Second, 3*s.Net.Timers.Heartbeat, period-time.Minute
+	handedOff := s.replicaState(s.after(s.Name(s.carol)), 0)
 	fetching := handedOff.Merge(s.after(s.Progress(s.bob, 1, 7)), last)
 	endless := fetching
-	for seq, now := 2, last; now < expiry+2*s.Net.Timers.Abandon; seq, now = seq+1, now+patience-1 {
+	for seq, now := 2, last; now < expiry+2*s.Net.Timers.Abandon; seq, now = seq+1, now+lease-1 {
 		endless = endless.Merge(s.after(s.Progress(s.bob, seq, 7)), now)
 	}
 	revoked := handedOff.Merge(s.after(s.Name(s.carol), s.Collect(s.carol), s.Revoke(s.bob)), 1)
 	checkDue(t, map[string]dueCase{
-		"one under way":        {fetching, last + patience, statement.Expired},
+		"one under way":        {fetching, last + lease, statement.Expired},
 		"one that has stalled": {handedOff.Merge(s.after(s.Progress(s.bob, 1, 7)), time.Hour), expiry, statement.Expired},
-		"one beside a failure": {fetching.Merge(s.after(s.failed(2)), last), last + patience, statement.Expired},
-		"one under a new term": {fetching.Merge(s.after(s.amend(9, new(time.Second), nil)), last), last + patience, statement.Expired},
-		"one that has ended":   {fetching.Merge(s.after(s.Complete(s.bob)), last), last + patience, statement.Expired},
+		"one beside a failure": {fetching.Merge(s.after(s.failed(2)), last), last + lease, statement.Expired},
+		"one under a new term": {fetching.Merge(s.after(s.amend(9, new(time.Second), nil)), last), last + lease, statement.Expired},
+		"one that has ended":   {fetching.Merge(s.after(s.Complete(s.bob)), last), last + lease, statement.Expired},
 		"one that never ends":  {endless, expiry + s.Net.Timers.Abandon, statement.Expired},
 		"one who is revoked":   {revoked.Merge(s.after(s.Progress(s.bob, 1, 7)), last), expiry, statement.Expired},
 	})
@@ -78,18 +78,18 @@ func TestADownloadHoldsOffTheExpiryForABoundedTime(t *testing.T) {
 func TestADownloadHoldsOffTheReleaseOfADeliveredOne(t *testing.T) {
 	const now, again = time.Hour, statement.ProgressSteps
 	s := newScene(5, statement.Offer{})
-	patience, team, link := record.Patience(s.Net), statement.Recipients{Team: "team"}, s.User("link", 0)
-	teamed := s.ballot(s.after(s.NameAs(s.bob, team), s.NameAs(s.carol, team), s.Progress(s.carol, 1, 7)), now).Merge(s.after(s.Complete(s.bob)), now)
+	lease, team, link := record.LeaseDuration(s.Net), statement.Recipients{Team: "team"}, s.User("link", 0)
+	teamed := s.replicaState(s.after(s.NameAs(s.bob, team), s.NameAs(s.carol, team), s.Progress(s.carol, 1, 7)), now).Merge(s.after(s.Complete(s.bob)), now)
 	south := s.NameAs(link, statement.Recipients{Link: "South"})
-	twice := s.ballot(s.after(s.Complete(s.bob), south, s.Progress(s.bob, 1, again)), now-1).Merge(s.after(south, s.Claim(link, s.bob, 1, true)), now)
+	twice := s.replicaState(s.after(s.Complete(s.bob), south, s.Progress(s.bob, 1, again)), now-1).Merge(s.after(south, s.Claim(link, s.bob, 1, true)), now)
 	checkDue(t, map[string]dueCase{
-		"a teammate's":                      {teamed, now + patience, statement.Delivered},
-		"a teammate's who is then revoked":  {teamed.Merge(s.after(s.Revoke(s.carol)), now).Merge(s.after(s.NameAs(s.carol, team), s.Revoke(s.carol), s.Progress(s.carol, 2, 8)), now+1), now + patience, statement.Delivered},
-		"a signer's, by a link":             {twice, now + patience, statement.Delivered},
-		"one that began before the receipt": {twice.Merge(s.after(s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: 2, Step: 7, Verified: s.Root})), 2*now), 2*now + patience, statement.Delivered},
-		"one that an earlier release ends":  {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now + patience, statement.Delivered},
-		"one learned with its receipt":      {s.ballot(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now + patience, statement.Delivered},
-		"a receipt with no progress":        {s.ballot(s.after(s.Complete(s.bob)), now), now, statement.Delivered},
+		"a teammate's":                      {teamed, now + lease, statement.Delivered},
+		"a teammate's who is then revoked":  {teamed.Merge(s.after(s.Revoke(s.carol)), now).Merge(s.after(s.NameAs(s.carol, team), s.Revoke(s.carol), s.Progress(s.carol, 2, 8)), now+1), now + lease, statement.Delivered},
+		"a signer's, by a link":             {twice, now + lease, statement.Delivered},
+		"one that began before the receipt": {twice.Merge(s.after(s.Sign(s.bob.Key, statement.Progress{Delivery: s.ID, Seq: 2, Step: 7, Verified: s.Root})), 2*now), 2*now + lease, statement.Delivered},
+		"one that an earlier release ends":  {twice.Merge(s.after(s.Progress(s.bob, 2, again-1)), now), now + lease, statement.Delivered},
+		"one learned with its receipt":      {s.replicaState(s.after(s.Progress(s.bob, 1, 7), s.Complete(s.bob)), now), now + lease, statement.Delivered},
+		"a receipt with no progress":        {s.replicaState(s.after(s.Complete(s.bob)), now), now, statement.Delivered},
 	})
 }
 
@@ -98,15 +98,15 @@ func TestTheWaitForWithdrawnRecipients(t *testing.T) {
 	s, kept := newScene(5, statement.Offer{}), newScene(5, statement.Offer{Keep: 5 * day})
 	abandon, bob, team := s.Net.Timers.Abandon, []identity.ID{s.bob.ID()}, statement.Recipients{Team: "team"}
 	carol, dana := s.Name(s.carol), s.User("dana", 0)
-	both := s.ballot(s.after(carol), 0).Excuse(bob, day)
+	both := s.replicaState(s.after(carol), 0).Excuse(bob, day)
 	last := both.Merge(s.after(carol, s.Complete(s.carol)), 9*day)
 	replaced := last.Merge(s.after(s.Revoke(s.bob)), 10*day)
-	teamed := s.ballot(s.after(s.NameAs(s.carol, team), s.NameAs(dana, team), s.Complete(dana), s.Revoke(dana)), 0)
+	teamed := s.replicaState(s.after(s.NameAs(s.carol, team), s.NameAs(dana, team), s.Complete(dana), s.Revoke(dana)), 0)
 	checkDue(t, map[string]dueCase{
 		"beside a good one":           {both, record.Never, ""},
 		"from the other's receipt":    {last, 9*day + abandon, statement.Expired},
 		"from the other's revoking":   {both.Merge(s.after(s.Revoke(s.carol)), 9*day), 9*day + abandon, statement.Expired},
-		"a longer grace":              {kept.ballot(kept.after(), 0).Excuse([]identity.ID{kept.bob.ID()}, day), 6 * day, statement.Expired},
+		"a longer grace":              {kept.replicaState(kept.after(), 0).Excuse([]identity.ID{kept.bob.ID()}, day), 6 * day, statement.Expired},
 		"once it is revoked":          {replaced, 10*day + abandon, statement.Delivered},
 		"once its new key has signed": {replaced.Merge(s.after(s.Name(dana), s.Complete(dana)), 11*day), 10*day + abandon, statement.Delivered},
 		"beside a team's good one":    {teamed.Excuse(bob, day), record.Never, ""},
@@ -189,24 +189,24 @@ func TestTheEndIsFinal(t *testing.T) {
 func TestOneDownloadEndsNoOthersLease(t *testing.T) {
 	const now = time.Hour
 	s := newScene(5, statement.Offer{})
-	patience := record.Patience(s.Net)
+	lease := record.LeaseDuration(s.Net)
 	step := func(seq, step int) signed.Message { return s.Progress(s.bob, seq, step) }
-	then := func(b record.Ballot, statements ...signed.Message) record.Ballot {
-		return b.Merge(s.after(statements...), now)
+	then := func(rs record.ReplicaState, statements ...signed.Message) record.ReplicaState {
+		return rs.Merge(s.after(statements...), now)
 	}
-	hear := func(b record.Ballot, from identity.ID, m signed.Message) record.Ballot {
-		b, _ = b.Hear(from, s.Entries(m), now)
-		return b
+	hear := func(rs record.ReplicaState, from identity.ID, m signed.Message) record.ReplicaState {
+		rs, _ = rs.Hear(from, s.Entries(m), now)
+		return rs
 	}
-	slow, signs := s.ballot(s.after(step(5, 7)), now-1), s.Complete(s.bob)
-	replaced, again := then(slow, step(6, 7)), s.ballot(s.after(signs, step(5, statement.ProgressSteps)), now-1)
+	slow, signs := s.replicaState(s.after(step(5, 7)), now-1), s.Complete(s.bob)
+	replaced, again := then(slow, step(6, 7)), s.replicaState(s.after(signs, step(5, statement.ProgressSteps)), now-1)
 	checkDue(t, map[string]dueCase{
-		"a receipt alone":           {then(slow, signs), now - 1 + patience, statement.Delivered},
-		"a step and a receipt":      {then(slow, step(6, 19), signs), now + patience, statement.Delivered},
-		"its step was replaced":     {then(replaced, signs), now + patience, statement.Delivered},
-		"it goes on":                {then(replaced, signs).Merge(s.after(step(7, 7)), 2*now), 2*now + patience, statement.Delivered},
-		"its number was too low":    {then(hear(slow, s.bob.ID(), step(4, 7)), signs), now + patience, statement.Delivered},
-		"too low, after a receipt":  {hear(again, s.bob.ID(), step(4, statement.ProgressSteps)), now + patience, statement.Delivered},
-		"an old step, from another": {then(hear(slow, s.carol.ID(), step(4, 7)), signs), now - 1 + patience, statement.Delivered},
+		"a receipt alone":           {then(slow, signs), now - 1 + lease, statement.Delivered},
+		"a step and a receipt":      {then(slow, step(6, 19), signs), now + lease, statement.Delivered},
+		"its step was replaced":     {then(replaced, signs), now + lease, statement.Delivered},
+		"it goes on":                {then(replaced, signs).Merge(s.after(step(7, 7)), 2*now), 2*now + lease, statement.Delivered},
+		"its number was too low":    {then(hear(slow, s.bob.ID(), step(4, 7)), signs), now + lease, statement.Delivered},
+		"too low, after a receipt":  {hear(again, s.bob.ID(), step(4, statement.ProgressSteps)), now + lease, statement.Delivered},
+		"an old step, from another": {then(hear(slow, s.carol.ID(), step(4, 7)), signs), now - 1 + lease, statement.Delivered},
 	})
 }

@@ -16,9 +16,9 @@ func isEdit(kind signed.Kind) bool {
 }
 
 // Unsettled returns the edits for which the node may have voted, and which it has not seen take effect.
-func (b Ballot) Unsettled() (edits []signed.Message) {
-	for _, p := range slices.Concat(b.Open, b.Forsaken) {
-		if isEdit(p.Statement.Kind) && !b.Set.closes(p) {
+func (rs ReplicaState) Unsettled() (edits []signed.Message) {
+	for _, p := range slices.Concat(rs.Open, rs.Forsaken) {
+		if isEdit(p.Statement.Kind) && !rs.Set.closes(p) {
 			edits = append(edits, p.Statement)
 		}
 	}
@@ -41,7 +41,7 @@ func (s *Set) Unsettled(proposals []signed.Message) Unsettled {
 		if !isEdit(m.Kind) || seen[m.Hash()] {
 			continue
 		}
-		if it, err := (Ballot{Set: s}).proposed(m); err == nil && !s.holds(it) {
+		if it, err := (ReplicaState{Set: s}).proposed(m); err == nil && !s.holds(it) {
 			u.open, seen[it.hash] = append(u.open, it), true
 		}
 	}
@@ -89,8 +89,8 @@ func (u Unsettled) MayCancel() bool {
 }
 
 // Cancelling reports whether the node may have voted for a cancellation that it has not seen take effect.
-func (b Ballot) Cancelling() bool {
-	return slices.ContainsFunc(b.Unsettled(), func(m signed.Message) bool { return m.Kind == kindCancellation })
+func (rs ReplicaState) Cancelling() bool {
+	return slices.ContainsFunc(rs.Unsettled(), func(m signed.Message) bool { return m.Kind == kindCancellation })
 }
 
 // MayName reports whether a key that is revoked, or was never named, may yet be named.

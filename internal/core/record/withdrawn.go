@@ -11,37 +11,37 @@ import (
 func (r Recipient) Served() bool { return r.served }
 
 // Excuse returns b, knowing at now which of its recipients are not served and have no good invite left.
-func (b Ballot) Excuse(withdrawn []identity.ID, now time.Duration) Ballot {
-	if slices.ContainsFunc(withdrawn, func(id identity.ID) bool { return !slices.Contains(b.Excused, id) }) {
-		b.ExcusedAt = now
+func (rs ReplicaState) Excuse(withdrawn []identity.ID, now time.Duration) ReplicaState {
+	if slices.ContainsFunc(withdrawn, func(id identity.ID) bool { return !slices.Contains(rs.Excused, id) }) {
+		rs.ExcusedAt = now
 	}
-	b.Excused = withdrawn
-	return b
+	rs.Excused = withdrawn
+	return rs
 }
 
 // excusedExpiry returns when the delivery ends because all whom it waits for are
 // withdrawn, or [Never]. The sender first has as long as a silent one to name
 // others, since a withdrawal often stands for a lost key. So too if all are revoked,
 // and the sender is withdrawn: nobody can then fetch it, or add to it, or cancel it.
-func (b Ballot) excusedExpiry(hoped *Set, keep time.Duration) time.Duration {
-	forNobody := b.Unwanted && b.Set.head().census.unrevoked == 0 && hoped.head().census.unrevoked == 0
-	if !forNobody && (!b.waitsOnlyForExcused(b.Set) || !b.waitsOnlyForExcused(hoped)) {
+func (rs ReplicaState) excusedExpiry(hoped *Set, keep time.Duration) time.Duration {
+	forNobody := rs.Unwanted && rs.Set.head().census.unrevoked == 0 && hoped.head().census.unrevoked == 0
+	if !forNobody && (!rs.waitsOnlyForExcused(rs.Set) || !rs.waitsOnlyForExcused(hoped)) {
 		return Never
 	}
-	return after(max(b.Settled, b.ExcusedAt, b.Handoff), max(keep, b.Set.net.Timers.Abandon))
+	return after(max(rs.Settled, rs.ExcusedAt, rs.Handoff), max(keep, rs.Set.net.Timers.Abandon))
 }
 
 // replacedBy returns until when the sender may still name others for the withdrawn
 // recipients whom it has revoked.
-func (b Ballot) replacedBy() time.Duration {
-	if len(b.Set.among(b.Excused, func(line Recipient) bool { return line.Revoked })) == 0 {
+func (rs ReplicaState) replacedBy() time.Duration {
+	if len(rs.Set.among(rs.Excused, func(line Recipient) bool { return line.Revoked })) == 0 {
 		return 0
 	}
-	return after(max(b.Revoked, b.ExcusedAt), b.Set.net.Timers.Abandon)
+	return after(max(rs.Revoked, rs.ExcusedAt), rs.Set.net.Timers.Abandon)
 }
 
-func (b Ballot) waitsOnlyForExcused(s *Set) bool {
-	excused := len(s.among(b.Excused, Recipient.Pending))
+func (rs ReplicaState) waitsOnlyForExcused(s *Set) bool {
+	excused := len(s.among(rs.Excused, Recipient.Pending))
 	return excused > 0 && excused == s.head().census.pending
 }
 

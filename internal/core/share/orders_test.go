@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	capacity, link = 900e9, 12.5e6
-	lotBytes       = 256 << 20
+	capacity, bandwidth = 900e9, 12.5e6
+	lotBytes            = 256 << 20
 )
 
 var start = time.Unix(1e9, 0)
 
-func mendBy(name string) *share.Mend {
-	return &share.Mend{By: share.Volunteer(name), Bytes: lotBytes, Fetch: lotBytes}
+func repairBy(name string) *share.Repair {
+	return &share.Repair{By: share.Volunteer(name), Bytes: lotBytes, Fetch: lotBytes}
 }
 
 // Each way to abuse orders says after how long a mend ends, and how.
@@ -33,7 +33,7 @@ var abuses = map[string]struct {
 func flood(o *share.Orders, now time.Time) {
 	for n := range hostile {
 		for taken := true; taken; {
-			m := mendBy(fmt.Sprint(n))
+			m := repairBy(fmt.Sprint(n))
 			m.Endangered = true
 			taken = o.Take(m, capacity/20, now)
 		}
@@ -44,14 +44,14 @@ func flood(o *share.Orders, now time.Time) {
 // wants a routine copy every ten minutes, once they have shown what they are.
 func TestAbusedOrdersLeaveAnHonestVolunteerItsMends(t *testing.T) {
 	for name, abuse := range abuses {
-		o, ends := share.NewOrders(capacity, link, time.Hour), map[*share.Mend]time.Time{}
-		var running []*share.Mend
+		o, ends := share.NewOrders(capacity, bandwidth, time.Hour), map[*share.Repair]time.Time{}
+		var running []*share.Repair
 		for second := range 7200 {
 			now := start.Add(time.Duration(second) * time.Second)
 			flood(o, now)
-			var honest *share.Mend
+			var honest *share.Repair
 			if second >= 1200 && second%600 == 0 {
-				if honest = mendBy("honest"); !o.Take(honest, capacity/20, now) {
+				if honest = repairBy("honest"); !o.Take(honest, capacity/20, now) {
 					t.Fatalf("%s: refused at second %d", name, second)
 				}
 			}
@@ -76,7 +76,7 @@ func TestAbusedOrdersLeaveAnHonestVolunteerItsMends(t *testing.T) {
 
 // run has one volunteer order lots, one at a time and in no time, until it is refused.
 func run(o *share.Orders, by string, outcome share.Outcome, now time.Time) (taken int) {
-	for m := mendBy(by); o.Take(m, capacity, now); m = mendBy(by) {
+	for m := repairBy(by); o.Take(m, capacity, now); m = repairBy(by) {
 		o.End(o.Start(now), outcome, now)
 		taken++
 	}
@@ -85,7 +85,7 @@ func run(o *share.Orders, by string, outcome share.Outcome, now time.Time) (take
 
 func TestTheBudgetPaysOnlyForLotsThatAreStored(t *testing.T) {
 	const budget = int(capacity) / 4 / lotBytes
-	o := share.NewOrders(capacity, link, time.Hour)
+	o := share.NewOrders(capacity, bandwidth, time.Hour)
 	if needless := run(o, "nag", share.Outcome{}, start); needless != 256 {
 		t.Errorf("%d needless orders were taken", needless)
 	}
@@ -111,13 +111,13 @@ func TestTheBudgetPaysOnlyForLotsThatAreStored(t *testing.T) {
 }
 
 func TestASlowLinkSendsRoutineOrdersElsewhere(t *testing.T) {
-	o := share.NewOrders(capacity, link, time.Hour)
-	for n := 0; o.Take(mendBy(fmt.Sprint(n)), capacity, start); n++ {
+	o := share.NewOrders(capacity, bandwidth, time.Hour)
+	for n := 0; o.Take(repairBy(fmt.Sprint(n)), capacity, start); n++ {
 	}
 	if queued := o.TimeFor(int64(o.Len()) * lotBytes); queued < 2*time.Minute || queued > 3*time.Minute {
 		t.Errorf("the queue is %s long", queued)
 	}
-	routine, endangered := mendBy("0"), mendBy("0")
+	routine, endangered := repairBy("0"), repairBy("0")
 	if endangered.Endangered = true; o.Take(routine, capacity, start) || !o.Take(endangered, capacity, start) {
 		t.Fatal("want only the endangered lot taken")
 	}
@@ -129,15 +129,15 @@ func TestASlowLinkSendsRoutineOrdersElsewhere(t *testing.T) {
 }
 
 func TestALastCopyWaitsForNoRebuildAndNoRoutineCopy(t *testing.T) {
-	o := share.NewOrders(capacity, 10*link, time.Hour)
-	for o.Take(mendBy("keeper"), capacity, start) {
+	o := share.NewOrders(capacity, 10*bandwidth, time.Hour)
+	for o.Take(repairBy("keeper"), capacity, start) {
 	}
 	for o.Start(start) != nil {
 	}
-	rebuild, last := mendBy("keeper"), mendBy("keeper")
+	rebuild, last := repairBy("keeper"), repairBy("keeper")
 	rebuild.TurnToRebuild(64)
 	last.Endangered = true
-	for _, m := range []*share.Mend{rebuild, last} {
+	for _, m := range []*share.Repair{rebuild, last} {
 		if !o.Take(m, capacity, start) || o.Start(start) != m {
 			t.Errorf("a mend of precedence %d waits behind %d others", m.Precedence(), o.Len())
 		}
@@ -149,9 +149,9 @@ func TestALastCopyWaitsForNoRebuildAndNoRoutineCopy(t *testing.T) {
 
 // Copies turn into rebuilds when their last holder leaves, however many the relay has already.
 func TestRebuildsTakeNoSlotFromLastCopies(t *testing.T) {
-	o := share.NewOrders(capacity, 10*link, time.Hour)
+	o := share.NewOrders(capacity, 10*bandwidth, time.Hour)
 	for range 40 {
-		m := mendBy("keeper")
+		m := repairBy("keeper")
 		if m.Endangered = true; !o.Take(m, capacity, start) || o.Start(start) != m {
 			t.Fatalf("a last copy waits behind %d rebuilds", o.Len()-1)
 		}

@@ -59,20 +59,20 @@ func TestRoomIsWhatFitsOneByOne(t *testing.T) {
 	}
 }
 
-// A shelf plays a relay's store.
-type shelf struct {
+// A fixture plays a relay's store.
+type fixture struct {
 	*share.Space
 	unsigned map[delivery.ID]int
 	rows     map[delivery.ID]int
 	evicted  int
 }
 
-func newShelf(capacity int64, crowd share.Crowd, holdings ...share.Holding) *shelf {
-	return &shelf{Space: share.NewSpace(capacity, capacity, crowd, holdings), unsigned: map[delivery.ID]int{}, rows: map[delivery.ID]int{}}
+func newFixture(capacity int64, crowd share.Crowd, holdings ...share.Holding) *fixture {
+	return &fixture{Space: share.NewSpace(capacity, capacity, crowd, holdings), unsigned: map[delivery.ID]int{}, rows: map[delivery.ID]int{}}
 }
 
 // fill reserves lots of one delivery until it has all, or one is refused.
-func (s *shelf) fill(id delivery.ID, o share.Offer) (got int, err error) {
+func (s *fixture) fill(id delivery.ID, o share.Offer) (got int, err error) {
 	s.rows[id] = o.Geometry.LotRows(0)
 	for ; s.unsigned[id] < o.Geometry.Lots(); got++ {
 		err := s.Reserve(id, o, 0, func(victim delivery.ID) int {
@@ -98,7 +98,7 @@ func planned(t *testing.T, from, copies int, bytes int64) share.Offer {
 
 func TestSquattersGiveWayUntilAllHaveTheSame(t *testing.T) {
 	for _, bytes := range []int64{1e11, 8e12} { // the first runs out of slots, the second of rows
-		s := newShelf(1<<50, share.Crowd{Volunteers: 3})
+		s := newFixture(1<<50, share.Crowd{Volunteers: 3})
 		everyone := func() {
 			for n := range hostile + 1 {
 				o := planned(t, n, 3, bytes)
@@ -119,7 +119,7 @@ func TestSquattersGiveWayUntilAllHaveTheSame(t *testing.T) {
 		if last := s.unsigned[delivery.ID{hostile}]; last < lots/(hostile+1)*9/10 {
 			t.Errorf("the last to come has %d of %d lots", last, lots)
 		}
-		if lots > share.MaxFillingLots-share.MaxMends || rows > share.MaxFillingRows*7/8 {
+		if lots > share.MaxFillingLots-share.MaxRepairs || rows > share.MaxFillingRows*7/8 {
 			t.Errorf("senders have %d lots and %d rows, which leaves repair too few", lots, rows)
 		}
 		if everyone(); s.evicted > settled+hostile {
@@ -131,7 +131,7 @@ func TestSquattersGiveWayUntilAllHaveTheSame(t *testing.T) {
 func TestSendersLeaveSpaceForRepair(t *testing.T) {
 	const capacity = 1e10
 	o := planned(t, 0, 3, 1e11)
-	got, err := newShelf(capacity, share.Crowd{Volunteers: 3}).fill(delivery.ID{}, o)
+	got, err := newFixture(capacity, share.Crowd{Volunteers: 3}).fill(delivery.ID{}, o)
 	if taken := int64(got) * o.Geometry.LotBytes(0); !errors.Is(err, share.ErrFull) || taken > capacity*0.95 || taken < capacity*0.94 {
 		t.Errorf("a sender took %d bytes, and then got %v", taken, err)
 	}
@@ -140,18 +140,18 @@ func TestSendersLeaveSpaceForRepair(t *testing.T) {
 func TestTinyDeliveriesOfSomeLeaveRoomForOthers(t *testing.T) {
 	var held []share.Holding
 	for n := range hostile {
-		for s := newShelf(1e12, share.Crowd{Volunteers: 5}, held...); ; {
+		for s := newFixture(1e12, share.Crowd{Volunteers: 5}, held...); ; {
 			id, o := delivery.ID{1, byte(len(held)), byte(len(held) >> 8)}, planned(t, n, 3, 10)
 			if err := s.Reserve(id, o, 0, func(delivery.ID) int { return 0 }); errors.Is(err, share.ErrFull) {
 				break
 			} else if err != nil { // the lots so far get signed for
-				s = newShelf(1e12, share.Crowd{Volunteers: 5}, held...)
+				s = newFixture(1e12, share.Crowd{Volunteers: 5}, held...)
 				continue
 			}
 			held = append(held, share.Holding{Delivery: id, Sender: o.Sender, Bytes: 8192, Lots: 1})
 		}
 	}
-	if got, err := newShelf(1e12, share.Crowd{Volunteers: 5}, held...).fill(delivery.ID{2}, planned(t, hostile, 3, 5e10)); err != nil || len(held) > share.MaxDeliveries*7/8 {
+	if got, err := newFixture(1e12, share.Crowd{Volunteers: 5}, held...).fill(delivery.ID{2}, planned(t, hostile, 3, 5e10)); err != nil || len(held) > share.MaxDeliveries*7/8 {
 		t.Errorf("beside %d tiny deliveries, another sender gets %d lots: %v", len(held), got, err)
 	}
 }
@@ -163,7 +163,7 @@ func TestAnInviteIsHeldToItsQuotaOverManyOffers(t *testing.T) {
 	o.Quota = quota
 	for n := range int(quota / 5e10) {
 		id, crowd := delivery.ID{byte(n), byte(n >> 8)}, share.Crowd{Volunteers: volunteers, MedianRoom: 1e12}
-		got, _ := (&shelf{share.NewSpace(1e12, 1e12-taken, crowd, signed), map[delivery.ID]int{}, map[delivery.ID]int{}, 0}).fill(id, o)
+		got, _ := (&fixture{share.NewSpace(1e12, 1e12-taken, crowd, signed), map[delivery.ID]int{}, map[delivery.ID]int{}, 0}).fill(id, o)
 		signed = append(signed, share.Holding{Delivery: id, Sender: o.Sender, Lots: got, Bytes: int64(got) * o.Geometry.LotBytes(0)})
 		taken += int64(got) * o.Geometry.LotBytes(0)
 	}
@@ -203,7 +203,7 @@ func TestReservationsAloneTakeLittleOfALargeNetwork(t *testing.T) {
 	const capacity, volunteers = 2e12, 2000
 	o := planned(t, 0, 16, 2e12)
 	o.Quota, o.Geometry.PieceBytes = 16e12, geometry.MaxPieceBytes
-	got, err := newShelf(capacity, share.Crowd{Volunteers: volunteers, MedianRoom: capacity / 10}).fill(delivery.ID{}, o)
+	got, err := newFixture(capacity, share.Crowd{Volunteers: volunteers, MedianRoom: capacity / 10}).fill(delivery.ID{}, o)
 	if taken := int64(got) * o.Geometry.LotBytes(0); !errors.Is(err, share.ErrBusy) || taken > capacity/50 || got < o.Geometry.Parity {
 		t.Errorf("a sender that has sent nothing holds %d lots, %d bytes, and then got %v", got, taken, err)
 	}

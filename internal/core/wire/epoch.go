@@ -17,13 +17,13 @@ import (
 // The calls by which a network goes from one epoch to the next.
 var (
 	// FirstEpoch asks for the network's file without its later epochs. Record nodes and relays answer anyone.
-	FirstEpoch = Call[None, []byte]{"/v2/network", 16, network.MaxLinkBytes}
+	FirstEpoch = Call[None, []byte]{"/v2/network", 16, network.MaxEpochCertificateBytes}
 	// Epochs asks for the first few epochs after one. Record nodes and relays answer anyone.
-	Epochs = Call[epoch.Number, Chain]{"/v2/epochs", 16, (MaxLinks + 1) * network.MaxLinkBytes}
+	Epochs = Call[epoch.Number, Chain]{"/v2/epochs", 16, (MaxEpochCertificates + 1) * network.MaxEpochCertificateBytes}
 	// RecordEpoch gives a record node up to one epoch, which may come from anyone, and asks which is its newest.
-	RecordEpoch = Call[Chain, epoch.Number]{"/v2/record/epoch", network.MaxLinkBytes + 1<<10, 16}
+	RecordEpoch = Call[Chain, epoch.Number]{"/v2/record/epoch", network.MaxEpochCertificateBytes + 1<<10, 16}
 	// RecordState asks what a record node is doing. It is for members.
-	RecordState = Call[None, NodeState]{"/v2/record/state", 16, 2 * network.MaxLinkBytes}
+	RecordState = Call[None, NodeState]{"/v2/record/state", 16, 2 * network.MaxEpochCertificateBytes}
 	// MergePledges asks what the next epoch must honour. To know that epoch is to have left the last.
 	MergePledges = Call[None, Pledges]{"/v2/merge/pledges", 16, 16 << 20}
 )
@@ -40,11 +40,13 @@ func (c Call[Request, Reply]) In(number epoch.Number) Call[Request, Reply] {
 	return c
 }
 
-// MaxLinks is the most epochs in one [Chain].
-const MaxLinks = 8
+// MaxEpochCertificates is the most epochs in one [Chain].
+const MaxEpochCertificates = 8
 
-// A Chain is the last page if it is shorter than [MaxLinks].
-type Chain struct{ Links codec.List[network.Link] }
+// A Chain is the last page if it is shorter than [MaxEpochCertificates].
+type Chain struct {
+	Certificates codec.List[network.EpochCertificate] `cbor:"Links"`
+}
 
 // A Stage is where a record node stands in the newest epoch that it knows.
 type Stage string
@@ -84,13 +86,13 @@ func (s NodeState) CanHandOver() bool { return s.Stage != "" && s.Trouble == "" 
 
 // Pledges are the votes that a node has given or inherited, of which it knows no outcome.
 type Pledges struct {
-	Taken     epoch.Number                   // the last epoch for which it has merged all that came before
-	Ending    codec.List[delivery.ID]        `cbor:",omitempty"`
-	Soundings codec.List[statement.Sounding] `cbor:",omitempty"` // of those
-	Claims    codec.List[Claim]              `cbor:",omitempty"`
-	Draws     codec.List[record.RankQuorum]  `cbor:",omitempty"`
-	Rescue    digest.Hash                    `cbor:",omitzero"`  // as in [NodeState]
-	Next      []byte                         `cbor:",omitempty"` // where they go on, unless this is the last page
+	Taken    epoch.Number                   // the last epoch for which it has merged all that came before
+	Ending   codec.List[delivery.ID]        `cbor:",omitempty"`
+	PreVotes codec.List[statement.PreVotes] `cbor:"Soundings,omitempty"` // of those
+	Claims   codec.List[Claim]              `cbor:",omitempty"`
+	Draws    codec.List[record.RankQuorum]  `cbor:",omitempty"`
+	Rescue   digest.Hash                    `cbor:",omitzero"`  // as in [NodeState]
+	Next     []byte                         `cbor:",omitempty"` // where they go on, unless this is the last page
 }
 
 // A Claim is a vote to spend an invite on one identity.

@@ -95,9 +95,9 @@ type LookupRequest struct {
 type LookupReply struct {
 	Records    codec.List[signed.Message]    // custody.Record, of holders that answer the keeper's probes
 	Placements codec.List[custody.Placement] `cbor:",omitempty"`
-	Menders    codec.List[identity.ID]       `cbor:",omitempty"` // relays that are fetching the lots
-	Uploaded   bool                          `cbor:",omitempty"` // no lot still waits for its first holders
-	Refusers   codec.List[identity.ID]       `cbor:",omitempty"` // holders about which the keeper has lately had a [Complaint]
+	Repairers  codec.List[identity.ID]       `cbor:"Menders,omitempty"` // relays that are fetching the lots
+	Uploaded   bool                          `cbor:",omitempty"`        // no lot still waits for its first holders
+	Refusers   codec.List[identity.ID]       `cbor:",omitempty"`        // holders about which the keeper has lately had a [Complaint]
 }
 
 // A Complaint names a holder that refuses downloads.

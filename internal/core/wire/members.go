@@ -31,8 +31,8 @@ const MaxSerials = 256
 // A MemberPart is one of 256 even parts of all members.
 type MemberPart uint8
 
-// StandingKey returns the key under which record nodes keep and merge what they know of an invite.
-func StandingKey(serial network.Serial) digest.Hash { return digest.Sum("invite", serial[:]) }
+// InviteStateKey returns the key under which record nodes keep and merge what they know of an invite.
+func InviteStateKey(serial network.Serial) digest.Hash { return digest.Sum("invite", serial[:]) }
 
 // Joined is what an issuer notes of a member's invite.
 type Joined struct {

@@ -12,7 +12,7 @@ import (
 
 // Attach makes the callee a middle relay of the caller, for as long as the caller
 // repeats it. The reply is held until somebody rings. [Unknown] asks for Member.
-var Attach = Call[AttachRequest, codec.List[Ring]]{"/v2/middle/attach", 4 << 10, 16 << 10}
+var Attach = Call[AttachRequest, codec.List[CallbackRequest]]{"/v2/middle/attach", 4 << 10, 16 << 10}
 
 // A Way is what a relay has arranged so that it can be called.
 type Way struct {
@@ -32,9 +32,9 @@ type AttachRequest struct {
 	Hold   time.Duration       `cbor:",omitempty"` // how long the reply may wait
 }
 
-// A Ring asks an outbound-only relay to open a connection to Caller, at its address on
+// A CallbackRequest asks an outbound-only relay to open a connection to Caller, at its address on
 // the roster. Token tells Caller which of its dials that is. Caller may also be a [Permit].
-type Ring struct {
+type CallbackRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Caller identity.ID
 	Token  [16]byte

@@ -22,7 +22,7 @@ type RelayStatus struct {
 	Damaged    int `json:"damaged"` // withdrawn and not healed yet, or missing
 	Missing    int `json:"missing"` // signed for, and not in the store
 	Lost       int `json:"lost"`    // found deleted or damaged since the start
-	Mending    int `json:"mending"`
+	Repairing  int `json:"mending"`
 
 	Kept    int `json:"kept"`    // deliveries of which it is a keeper
 	Backlog int `json:"backlog"` // their lots that are short

@@ -18,7 +18,7 @@ func (p Priority) Repairs() bool {
 }
 
 // Priority returns that of the order's pulls.
-func (o MendOrder) Priority() Priority {
+func (o RepairOrder) Priority() Priority {
 	switch {
 	case o.Endangered:
 		return Endangered
@@ -31,4 +31,4 @@ func (o MendOrder) Priority() Priority {
 
 // Yields reports whether the order leaves its place in a relay's queue to those outside a wave.
 // An endangered rebuild does not, since it would then keep them waiting for the link.
-func (o MendOrder) Yields() bool { return o.InWave && (!o.Endangered || len(o.Peers) > 0) }
+func (o RepairOrder) Yields() bool { return o.InWave && (!o.Endangered || len(o.Peers) > 0) }

@@ -8,7 +8,7 @@ import (
 // Punch asks an outbound-only relay for a permit to punch holes to it.
 var Punch = Call[PunchRequest, PunchReply]{"/v2/middle/punch", 1 << 10, 1 << 10}
 
-// A Permit stands in the place of a [Ring]'s Caller, and asks for a punch. It is
+// A Permit stands in the place of a [CallbackRequest]'s Caller, and asks for a punch. It is
 // not secret: it leads only to the address for which it was given.
 type Permit [32]byte
 

@@ -41,8 +41,8 @@ var (
 	RecordReleases = Call[ReleasesRequest, ReleasesReply]{"/v2/record/releases", 64 << 10, 8 << 20}
 	// RecordJoin asks for a vote to spend an invite on the caller.
 	RecordJoin = Call[record.Member, Votes]{"/v2/record/join", 8 << 10, 4 << 10}
-	// RecordStanding stores a member or a withdrawal.
-	RecordStanding = Call[record.Standing, None]{"/v2/record/standing", 32 << 10, 1 << 10}
+	// RecordInviteState stores a member or a withdrawal.
+	RecordInviteState = Call[record.InviteState, None]{"/v2/record/standing", 32 << 10, 1 << 10}
 	// RecordKey asks for a member's public keys.
 	RecordKey = Call[KeyRequest, KeyReply]{"/v2/record/key", 1 << 10, 4 << 10}
 	// RecordWithdrawn asks which of some users have no good invite left.
@@ -107,9 +107,9 @@ type WriteRequest struct {
 
 // A WriteReply is sent once the entries are synced.
 type WriteReply struct {
-	Stored signed.Message           // record.Stored
-	Late   bool                     `cbor:",omitempty"` // see [record.Ballot.Late]
-	Stamps codec.List[record.Entry] `cbor:",omitempty"`
+	Stored     signed.Message           // record.Stored
+	Late       bool                     `cbor:",omitempty"` // see [record.ReplicaState.Late]
+	Timestamps codec.List[record.Entry] `cbor:"Stamps,omitempty"`
 }
 
 // A ReadRequest asks for a fresh record.
@@ -144,8 +144,8 @@ type ViewReply struct {
 	View    signed.Message // record.View
 	Entries codec.List[record.Entry]
 	Named   codec.List[EntryName]      `cbor:",omitempty"` // its other entries, if the request allows that
-	Held    time.Duration              `cbor:",omitempty"` // of format 1: see [record.Ballot.Held]
-	Open    codec.List[signed.Message] `cbor:",omitempty"` // see [record.Ballot.Unsettled]
+	Held    time.Duration              `cbor:",omitempty"` // of format 1: see [record.ReplicaState.Held]
+	Open    codec.List[signed.Message] `cbor:",omitempty"` // see [record.ReplicaState.Unsettled]
 }
 
 // An AttachmentRequest names an attachment.

@@ -32,10 +32,10 @@ var (
 // first 12 bits of their keys. A shelf's sum covers its items' keys and digests,
 // and a rack's sum covers its shelves.
 const (
-	Racks        = 64
-	RackShelves  = 64
-	MaxIndexRows = 8192
-	MaxFetched   = 256
+	BucketGroups    = 64
+	BucketsPerGroup = 64
+	MaxIndexRows    = 8192
+	MaxFetched      = 256
 	// FetchedBytes is the size at which a node adds no more to a reply.
 	FetchedBytes = 4 << 20
 	// PageBytes is the size at which a node adds no more entries to an item. Only a
@@ -49,31 +49,31 @@ const (
 type ReleaseRequest struct {
 	Delivery delivery.ID
 	Vote     bool               `cbor:",omitempty"`
-	Sounding statement.Sounding `cbor:",omitempty"` // which a vote needs
+	PreVotes statement.PreVotes `cbor:"Sounding,omitempty"` // which a vote needs
 }
 
 // A SumsRequest has the caller's sums.
 type SumsRequest struct {
-	Racks    [Racks]digest.Hash
-	Starting bool `cbor:",omitempty"`
+	Groups   [BucketGroups]digest.Hash `cbor:"Racks"`
+	Starting bool                      `cbor:",omitempty"`
 }
 
 // A SumsReply has the racks that differ.
 type SumsReply struct {
-	Racks codec.List[Rack]        `cbor:",omitempty"`
-	Open  codec.List[digest.Hash] `cbor:",omitempty"` // for a starting caller: deliveries with open proposals
+	Groups codec.List[BucketGroup] `cbor:"Racks,omitempty"`
+	Open   codec.List[digest.Hash] `cbor:",omitempty"` // for a starting caller: deliveries with open proposals
 }
 
-// A Rack is the sums of a rack's shelves.
-type Rack struct {
+// A BucketGroup is the sums of a rack's shelves.
+type BucketGroup struct {
 	_       struct{} `cbor:",toarray"`
-	Rack    int
-	Shelves [RackShelves]digest.Hash
+	Group   int
+	Buckets [BucketsPerGroup]digest.Hash
 }
 
 // An IndexRequest asks for the items after a key on some shelves, in rising order.
 type IndexRequest struct {
-	Shelves []int
+	Buckets []int `cbor:"Shelves"`
 	After   digest.Hash
 }
 
@@ -104,10 +104,10 @@ type ItemsReply struct{ Items codec.List[*Item] }
 
 // An Item is a delivery, an invite or an upload link.
 type Item struct {
-	Entries  codec.List[record.Entry]   `cbor:",omitempty"`
-	Open     codec.List[signed.Message] `cbor:",omitempty"`
-	Standing []byte                     `cbor:",omitempty"` // an encoded record.Standing
-	Filing   []byte                     `cbor:",omitempty"` // an encoded record.Filing
+	Entries     codec.List[record.Entry]   `cbor:",omitempty"`
+	Open        codec.List[signed.Message] `cbor:",omitempty"`
+	InviteState []byte                     `cbor:"Standing,omitempty"` // an encoded record.Standing
+	Filing      []byte                     `cbor:",omitempty"`         // an encoded record.Filing
 	// Deputation is what record.OpenDeputation takes.
 	Deputation *signed.Message `cbor:",omitempty"`
 	// Attachments may be some of the delivery's.
@@ -121,7 +121,7 @@ func (i *Item) Bytes() int {
 	if i == nil {
 		return 0
 	}
-	size := record.Bytes(i.Entries) + len(i.Standing) + len(i.Filing) + len(codec.Encode(i.Open))
+	size := record.Bytes(i.Entries) + len(i.InviteState) + len(i.Filing) + len(codec.Encode(i.Open))
 	if i.Deputation != nil {
 		size += len(codec.Encode(i.Deputation))
 	}

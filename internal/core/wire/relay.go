@@ -19,8 +19,8 @@ var (
 	Custody = Call[CustodyRequest, CustodyReply]{"/v2/custody", 4 << 10, 1 << 20}
 	// PassCustody has a relay make that call for another, which can't reach the holder.
 	PassCustody = Call[PassRequest, CustodyReply]{"/v2/pass-custody", 4 << 10, 1 << 20}
-	// Mend is a keeper's request to become a holder of lots that are short.
-	Mend = Call[MendRequest, MendReply]{"/v2/mend", 1 << 20, 1 << 20}
+	// OrderRepair is a keeper's request to become a holder of lots that are short.
+	OrderRepair = Call[RepairRequest, RepairReply]{"/v2/mend", 1 << 20, 1 << 20}
 )
 
 // The limits of the lists below.
@@ -78,22 +78,22 @@ type CustodyReply struct {
 	Placements codec.List[custody.Placement] `cbor:",omitempty"`
 }
 
-// A MendRequest is answered once the lots are queued, not once they are held.
-type MendRequest struct {
+// A RepairRequest is answered once the lots are queued, not once they are held.
+type RepairRequest struct {
 	Grant statement.Grant
-	Lots  codec.List[MendOrder]
+	Lots  codec.List[RepairOrder]
 }
 
-// A MendReply says which lots the relay now holds or is filling.
-type MendReply struct {
+// A RepairReply says which lots the relay now holds or is filling.
+type RepairReply struct {
 	Boot     roster.Boot
 	Accepted delivery.LotSet
 	Refusal  *Refusal `cbor:",omitempty"` // why not the others
 }
 
-// A MendOrder asks for a copy of Lot from Peers or, with no peer left, for a
+// A RepairOrder asks for a copy of Lot from Peers or, with no peer left, for a
 // rebuild from the other lots in Stripe.
-type MendOrder struct {
+type RepairOrder struct {
 	LotOrder
 	Stripe     codec.List[LotOrder] `cbor:",omitempty"`
 	Endangered bool                 `cbor:",omitempty"`

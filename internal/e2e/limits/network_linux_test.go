@@ -115,7 +115,7 @@ func (n *network) votes(body signed.Body) (votes []signed.Message) {
 func (n *network) join(ctx context.Context, as *front.Actor, m *recordtest.Member, rank *record.RankQuorum) (err error) {
 	member := record.Member{Membership: m.Membership, Public: m.Public(), Votes: n.votes(record.Welcome{Serial: m.Serial, Member: m.ID(), Epoch: n.world.Net.Epoch})}
 	for _, node := range n.world.Net.Records {
-		_, failure := front.Ask(ctx, as, node, wire.RecordStanding, record.Standing{Serial: m.Serial, Member: &member, Rank: rank})
+		_, failure := front.Ask(ctx, as, node, wire.RecordInviteState, record.InviteState{Serial: m.Serial, Member: &member, Rank: rank})
 		err = cmp.Or(err, failure)
 	}
 	return err

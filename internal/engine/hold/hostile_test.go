@@ -73,8 +73,8 @@ func someFrames(b *babble.Babbler) (frames []frame.Frame) {
 	return frames
 }
 
-func someOrder(b *babble.Babbler, lot int) wire.MendOrder {
-	order := wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: b.Peers[1+b.Rand.IntN(3):]}}
+func someOrder(b *babble.Babbler, lot int) wire.RepairOrder {
+	order := wire.RepairOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: b.Peers[1+b.Rand.IntN(3):]}}
 	for other := range b.Geometry.Width() {
 		order.Stripe = append(order.Stripe, wire.LotOrder{Lot: other, Peers: b.Peers[1+b.Rand.IntN(2):]})
 	}
@@ -128,7 +128,7 @@ func TestAHolderCannotDisownTheInputsThatAMenderHasItself(t *testing.T) {
 		}
 		return false
 	}
-	n.order(p, wire.MendOrder{LotOrder: wire.LotOrder{Lot: 3}, Stripe: []wire.LotOrder{{Lot: 2, Peers: peers(liar)}}})
+	n.order(p, wire.RepairOrder{LotOrder: wire.LotOrder{Lot: 3}, Stripe: []wire.LotOrder{{Lot: 2, Peers: peers(liar)}}})
 	if r.run(time.Minute); !n.signed[p.lot(3)] {
 		t.Errorf("the mend ended as %v", n.outcomes)
 	}

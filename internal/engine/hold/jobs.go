@@ -199,7 +199,7 @@ type (
 		Number   uint64
 		From     identity.ID
 		Delivery *statement.Admitted
-		Lots     []wire.MendOrder
+		Lots     []wire.RepairOrder
 	}
 	// Fetch asks for one piece of a damaged lot, from its holders or else from its row.
 	// It ends in a [Hand].

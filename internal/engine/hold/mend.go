@@ -23,7 +23,7 @@ var errSending = wire.Busy.Refuse("the sender is still placing that stripe")
 // mends is the state of the orders that keepers have given.
 type mends struct {
 	orders   *share.Orders
-	of       map[*share.Mend]*fill
+	of       map[*share.Repair]*fill
 	stale    bool          // one may be able to start
 	final    []frame.Lot   // whose rebuild missed the signed root, oldest first
 	rebuilds []*rebuilding // the first one runs
@@ -36,13 +36,13 @@ func newMends(config Config) mends {
 		link = min(link, config.Downlink)
 	}
 	hour := time.Hour / time.Duration(max(config.Network.TimeScale, 1))
-	return mends{orders: share.NewOrders(config.Capacity, link, hour), of: map[*share.Mend]*fill{}, overtaking: newOvertaking(link)}
+	return mends{orders: share.NewOrders(config.Capacity, link, hour), of: map[*share.Repair]*fill{}, overtaking: newOvertaking(link)}
 }
 
 // A mend is an order whose lot is reserved. It takes nobody's word that the lot is short.
 type mend struct {
-	share.Mend
-	order     wire.MendOrder
+	share.Repair
+	order     wire.RepairOrder
 	stripe    [][]network.Peer // by column, as the order and the keepers say
 	began     time.Time        // when it was first found short
 	surveying bool
@@ -74,7 +74,7 @@ func (m *Machine) ordered(e Order) {
 	m.out.Add(answer)
 }
 
-func checkMends(a *statement.Admitted, orders []wire.MendOrder) *wire.Refusal {
+func checkMends(a *statement.Admitted, orders []wire.RepairOrder) *wire.Refusal {
 	if len(orders) > wire.MaxOrders {
 		return wire.Malformed.Refuse(fmt.Sprintf("a list is longer than %d", wire.MaxOrders))
 	}
@@ -89,7 +89,7 @@ func checkMends(a *statement.Admitted, orders []wire.MendOrder) *wire.Refusal {
 	return nil
 }
 
-func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by share.Account) *wire.Refusal {
+func (m *Machine) queueMend(a *statement.Admitted, order wire.RepairOrder, by share.Account) *wire.Refusal {
 	name, g := frame.Lot{Delivery: a.ID, Index: order.Lot}, a.Geometry
 	l := m.lot(name)
 	// The sound rows of a damaged lot may be the last ones, so it is healed in place.
@@ -102,7 +102,7 @@ func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by shar
 	if len(order.Peers) == 0 && slices.Contains(m.mends.final, name) {
 		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: the sender's parity does not match its signed roots", order.Lot))
 	}
-	d := &mend{Mend: share.Mend{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.Yields()}, order: order}
+	d := &mend{Repair: share.Repair{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.Yields()}, order: order}
 	if len(order.Peers) == 0 {
 		d.Fetch *= int64(g.Data)
 	}
@@ -110,13 +110,13 @@ func (m *Machine) queueMend(a *statement.Admitted, order wire.MendOrder, by shar
 	switch {
 	case refusal != nil && l == nil:
 		return refusal
-	case !m.mends.orders.Take(&d.Mend, free, m.now):
+	case !m.mends.orders.Take(&d.Repair, free, m.now):
 		return errBusy
 	case l == nil:
 		l = m.beginFill(a, order.Lot).lot
 		m.tell(name, nil, true)
 	}
-	l.fill.mend, m.mends.of[&d.Mend], m.mends.stale = d, l.fill, true
+	l.fill.mend, m.mends.of[&d.Repair], m.mends.stale = d, l.fill, true
 	return nil
 }
 
@@ -268,8 +268,8 @@ func (m *Machine) endMend(f *fill, outcome Outcome) {
 	} else if stored {
 		outcome = Copied
 	}
-	delete(m.mends.of, &d.Mend)
-	m.mends.orders.End(&d.Mend, share.Outcome{Stored: stored, Read: d.read}, m.now)
+	delete(m.mends.of, &d.Repair)
+	m.mends.orders.End(&d.Repair, share.Outcome{Stored: stored, Read: d.read}, m.now)
 	f.mend, m.mends.stale = nil, true
 	if d.Precedence() > share.Routine {
 		m.findForemost()

@@ -27,7 +27,7 @@ func newJam(t *testing.T) jam {
 	routine, mender := r.parcel(lots, 1, 64, 1<<20), r.relay(mbit(jamLink))
 	for lot := range lots {
 		a, b := r.relay(mbit(300), routine.lot(lot)), r.relay(mbit(300), routine.lot(lot))
-		mender.Tell(hold.Order{From: a.ID, Delivery: routine.Admitted, Lots: []wire.MendOrder{{LotOrder: wire.LotOrder{Lot: lot, Peers: peers(a, b)}}}})
+		mender.Tell(hold.Order{From: a.ID, Delivery: routine.Admitted, Lots: []wire.RepairOrder{{LotOrder: wire.LotOrder{Lot: lot, Peers: peers(a, b)}}}})
 	}
 	r.run(5 * time.Second)
 	return jam{r, mender, r.parcel(2, 1, 64, 1<<20)}
@@ -45,7 +45,7 @@ func TestWhatOvertakesRoutineRepairOnAFullLink(t *testing.T) {
 		for range holders {
 			from = append(from, j.relay(mbit(300), j.parcel.lot(0)))
 		}
-		j.mender.order(j.parcel, wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(from...)}, Endangered: endangered})
+		j.mender.order(j.parcel, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(from...)}, Endangered: endangered})
 		return from
 	}
 	for name, story := range map[string]struct {
@@ -86,7 +86,7 @@ func TestWhatOvertakesRoutineRepairOnAFullLink(t *testing.T) {
 
 func TestALastCopyFromASlowHolderLeavesTheLinkToOthers(t *testing.T) {
 	j := newJam(t)
-	j.mender.order(j.parcel, wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(j.relay(mbit(5), j.parcel.lot(0)))}, Endangered: true})
+	j.mender.order(j.parcel, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(j.relay(mbit(5), j.parcel.lot(0)))}, Endangered: true})
 	const span = 30 * time.Second
 	before := j.mender.DataIn
 	j.run(span)

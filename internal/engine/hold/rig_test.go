@@ -188,8 +188,8 @@ func (*relay) CheckTicket(_ *statement.Admitted, _ identity.ID, ticket identity.
 }
 
 // order has n mend a lot of p, as a keeper would.
-func (n *relay) order(p *parcel, order wire.MendOrder) {
-	n.Tell(hold.Order{From: n.rig.relays[0].ID, Delivery: p.Admitted, Lots: []wire.MendOrder{order}})
+func (n *relay) order(p *parcel, order wire.RepairOrder) {
+	n.Tell(hold.Order{From: n.rig.relays[0].ID, Delivery: p.Admitted, Lots: []wire.RepairOrder{order}})
 }
 
 func peers(relays ...*relay) (peers []network.Peer) {

@@ -57,7 +57,7 @@ func (c command) Tell(ctx context.Context, m Message) error {
 	}
 	// A service manager signals the command too, and it may end first. If ctx follows, that is no failure.
 	_ = wait.Sleep(ctx, signalLag)
-	return Mendable(err)
+	return Retryable(err)
 }
 
 // lacksMeans reports whether a command could not be started for now. It has then not failed, and later events wait.

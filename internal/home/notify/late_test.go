@@ -32,12 +32,12 @@ func TestAHookThatHangsIsReportedAndThenPassed(t *testing.T) {
 			}
 			log = nil
 		}
-		mended := make(chan struct{})
+		repaired := make(chan struct{})
 		o, err := openIn(t, t.TempDir(), progress.New(func(string) {}),
 			func(_ *Outbox, s Setback) { note(fmt.Sprint(s.Message.ID, " failed: ", s.Failed)) },
 			fake{"command", func(m Message) error {
 				if m.ID == "a" {
-					<-mended
+					<-repaired
 				}
 				note(m.ID + " taken")
 				return nil
@@ -52,7 +52,7 @@ func TestAHookThatHangsIsReportedAndThenPassed(t *testing.T) {
 		expectAfter(lateAfter, "a failed: false")
 		expectAfter(passAfter, "a failed: true", "b taken")
 		expectAfter(3 * repeatAfter)
-		close(mended)
+		close(repaired)
 		expectAfter(3*repeatAfter, "a taken")
 	})
 }
@@ -66,7 +66,7 @@ func TestEventsForAHookThatIsGoneAreToldOf(t *testing.T) {
 		}
 		return o
 	}
-	o := open(fake{"command", func(Message) error { return errMendable }})
+	o := open(fake{"command", func(Message) error { return errRetryable }})
 	o.Post(Message{ID: "a"})
 	if err := o.Drain(t.Context()); err != nil {
 		t.Fatal(err)

@@ -97,7 +97,7 @@ func (h mailer) Tell(ctx context.Context, m Message) error {
 	if isPassing(err) {
 		return fault.Later.Wrap(err)
 	}
-	return Mendable(err)
+	return Retryable(err)
 }
 
 // isPassing is false if the server refuses for good, or can't be trusted. Those need a person.

@@ -43,7 +43,7 @@ func TestWhatAMailServersAnswersLeadTo(t *testing.T) {
 		c.change(&h)
 		err = h.Tell(t.Context(), Message{ID: "d.a"})
 		mails := c.server.Take()
-		if !map[string]bool{sent: err == nil, retried: fault.Later.Has(err), passed: errors.Is(err, errMendable)}[c.want] || (len(mails) == 1) != (c.want == sent) {
+		if !map[string]bool{sent: err == nil, retried: fault.Later.Has(err), passed: errors.Is(err, errRetryable)}[c.want] || (len(mails) == 1) != (c.want == sent) {
 			t.Errorf("%s gives %d mails and %v, want it %s", name, len(mails), err, c.want)
 		}
 		for _, m := range mails {

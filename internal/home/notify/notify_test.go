@@ -100,7 +100,7 @@ func TestAFailedCommandIsRepeatedAndHoldsUpNoOtherEvent(t *testing.T) {
 		var told []string
 		o, err := openIn(t, t.TempDir(), progress.New(func(string) {}), nil, fake{"command", func(m Message) error {
 			if told = append(told, m.ID); m.ID == "a" && len(told) < 4 {
-				return errMendable
+				return errRetryable
 			}
 			return nil
 		}})

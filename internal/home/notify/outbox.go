@@ -33,12 +33,12 @@ const (
 	longestCall = 7 * 24 * time.Hour
 )
 
-// errMendable marks a failure that someone may put right. Its message stays
+// errRetryable marks a failure that someone may put right. Its message stays
 // for the next run, or a later hour of this one, and holds up no other.
-var errMendable = errors.New("it is tried again later")
+var errRetryable = errors.New("it is tried again later")
 
-// Mendable returns a hook's failure as one after which its message is repeated.
-func Mendable(err error) error { return fmt.Errorf("%w; %w", err, errMendable) }
+// Retryable returns a hook's failure as one after which its message is repeated.
+func Retryable(err error) error { return fmt.Errorf("%w; %w", err, errRetryable) }
 
 // A Message is one event.
 type Message struct {
@@ -59,7 +59,7 @@ type Message struct {
 type Hook interface {
 	// Kind names the hook's cursor, and the hook in warnings.
 	Kind() string
-	// Tell is called again after an error of class [fault.Later], and later after one that is [Mendable].
+	// Tell is called again after an error of class [fault.Later], and later after one that is [Retryable].
 	Tell(ctx context.Context, m Message) error
 }
 
@@ -272,7 +272,7 @@ func (o *Outbox) conclude(q *queue, t *telling, failure error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.failure = cmp.Or(o.failure, failure)
-	if t.letter.running, t.letter.failed = false, errors.Is(failure, errMendable); !t.letter.failed {
+	if t.letter.running, t.letter.failed = false, errors.Is(failure, errRetryable); !t.letter.failed {
 		q.finish(t.letter)
 		o.saveOrWarn()
 	}

@@ -45,7 +45,7 @@ func (s site) run(failOn string, want outcome, ids ...string) {
 	o, err := OpenAsHeir(s.t.Context(), s.log, filepath.Join(s.dir, "own"), "a test", "owner", progress.New(func(text string) { note(&got.warned, text) }), nil,
 		fake{"first", func(m Message) error {
 			if note(&got.first, m.ID); m.ID == failOn {
-				return errMendable
+				return errRetryable
 			}
 			return nil
 		}},

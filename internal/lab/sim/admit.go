@@ -83,11 +83,11 @@ func (w *world) weigh() {
 
 // askForRoom has the offers repeated as often as keeps their places, however long a tick is.
 func (w *world) askForRoom() {
-	if w.turn > 1 && !w.every(admission.Patience/2) {
+	if w.turn > 1 && !w.every(admission.QueueTimeout/2) {
 		return
 	}
 	now := w.now
-	for w.now = max(0, now-w.Tick+admission.Patience); w.now < now; w.now += admission.Patience {
+	for w.now = max(0, now-w.Tick+admission.QueueTimeout); w.now < now; w.now += admission.QueueTimeout {
 		w.block()
 		w.admit()
 	}

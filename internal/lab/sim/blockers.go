@@ -202,14 +202,14 @@ func (w *world) take(index relayIndex, offers []*job, took func(*job, *share.Hol
 func (w *world) pester(r *relay) {
 	const lotBytes = delivery.MaxRows << 20
 	for _, p := range r.pests {
-		r.orders.End(&p.Mend, share.Outcome{Stored: p.trickles}, w.clock())
+		r.orders.End(&p.Repair, share.Outcome{Stored: p.trickles}, w.clock())
 	}
 	r.pests = r.pests[:0]
 	for i := range w.staying {
 		trickles := w.tries(Trickle) && (!w.tries(Pester) || i%5 > 0)
 		for more := true; more; more = !trickles {
-			p := &pest{share.Mend{By: share.Volunteer(w.all[i].Volunteer), Bytes: lotBytes, Fetch: lotBytes, Endangered: true}, trickles}
-			if !r.orders.Take(&p.Mend, r.Free, w.clock()) {
+			p := &pest{share.Repair{By: share.Volunteer(w.all[i].Volunteer), Bytes: lotBytes, Fetch: lotBytes, Endangered: true}, trickles}
+			if !r.orders.Take(&p.Repair, r.Free, w.clock()) {
 				break
 			}
 			r.pests = append(r.pests, p)
@@ -236,6 +236,6 @@ func (w *world) trickle() {
 }
 
 type pest struct {
-	share.Mend
+	share.Repair
 	trickles bool
 }

@@ -77,7 +77,7 @@ func (d *job) recordBytes(lotsOf map[relayIndex][]int) int {
 		record := custody.Record{Seq: uint64(len(lots)), Lots: delivery.Lots(lots...)}
 		call.Receipts = append(call.Receipts, custody.Receipt{Addr: longAddr, Record: envelope(record)})
 	}
-	stamps := votes * sizeOf(statement.Stamp{Time: lateTime})
+	stamps := votes * sizeOf(statement.Timestamp{Time: lateTime})
 	naming := sizeOf(statement.Recipients{Time: lateTime, Named: make([]statement.Recipient, 1)}) + votes*sizeOf(statement.Vote{})
 	for holder := range lotsOf {
 		if placed := d.holdings[holder].placed; placed.Len() > 0 {

@@ -15,7 +15,7 @@ type shift struct {
 	zone     *time.Location
 	link     int64 // bytes a second
 	ledger   allowance.Ledger
-	standing allowance.Standing
+	standing allowance.Status
 }
 
 var zones = []*time.Location{time.FixedZone("west", -7*3600), time.FixedZone("middle", 3600), time.FixedZone("east", 9*3600)}

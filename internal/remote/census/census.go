@@ -97,11 +97,11 @@ func (c *Census) Take(ctx context.Context) {
 	if report.Verdict == placement.Safe {
 		return
 	}
-	patience := sweepTime
+	timeout := sweepTime
 	if c.Routine {
-		patience = routineSweepTime
+		timeout = routineSweepTime
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, relay := range c.Roster.Relays() {
 		c.ask(ctx, relay.Peer(), delivery.LotSet{})

@@ -79,11 +79,11 @@ func (c *Census) reliesOnKeepers() bool { return c.Routine && len(c.Roster.Relay
 // compareKeepers is [Census.askKeepers] that waits for a second keeper's word. It also reports whether
 // the time ran out before any had named a holder.
 func (c *Census) compareKeepers(ctx context.Context) (holders lookup.Holders, silent bool) {
-	patience := c.timeout
+	timeout := c.timeout
 	if c.reliesOnKeepers() {
-		patience = routineLookupTime
+		timeout = routineLookupTime
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	holders, checked, err := c.Finder.FindAgain(ctx, c.Roster, c.Checked)
 	if err == nil {

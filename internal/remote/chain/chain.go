@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// Patience is for how long a caller hears nothing from the record nodes before it seeks.
-	Patience    = 2 * time.Second
+	// Timeout is for how long a caller hears nothing from the record nodes before it seeks.
+	Timeout     = 2 * time.Second
 	seekTimeout = 10 * time.Second
 	// While the record nodes are down, seeks come ever more seldom and ask more relays.
 	firstGap, longestGap   = 250 * time.Millisecond, time.Minute
@@ -51,9 +51,9 @@ func Ask(ctx context.Context, client *transport.Client, net *network.Network, pe
 		known := net.Newest()
 		page, err := transport.Do(ctx, client, peer, wire.Epochs, known.Epoch)
 		if err == nil {
-			err = transport.Blame(peer, known.Follow(page.Links[:min(len(page.Links), wire.MaxLinks)]...))
+			err = transport.Blame(peer, known.Follow(page.Certificates[:min(len(page.Certificates), wire.MaxEpochCertificates)]...))
 		}
-		if err != nil || len(page.Links) < wire.MaxLinks || known.Newest() == known {
+		if err != nil || len(page.Certificates) < wire.MaxEpochCertificates || known.Newest() == known {
 			return err
 		}
 	}
@@ -65,8 +65,8 @@ func Tell(ctx context.Context, client *transport.Client, net *network.Network, n
 	if err != nil {
 		return err
 	}
-	for _, link := range net.Links(has) {
-		if _, err := transport.Do(ctx, client, node, wire.RecordEpoch, wire.Chain{Links: []network.Link{link}}); err != nil {
+	for _, cert := range net.EpochCertificates(has) {
+		if _, err := transport.Do(ctx, client, node, wire.RecordEpoch, wire.Chain{Certificates: []network.EpochCertificate{cert}}); err != nil {
 			return err
 		}
 	}
@@ -80,8 +80,8 @@ func Serve(mux *http.ServeMux, net *network.Network) {
 		return serveGateways(net, news)
 	})
 	transport.Handle(mux, wire.Epochs, func(_ context.Context, _ identity.ID, after epoch.Number) (wire.Chain, error) {
-		links := net.Newest().Links(after)
-		return wire.Chain{Links: links[:min(len(links), wire.MaxLinks)]}, nil
+		certs := net.Newest().EpochCertificates(after)
+		return wire.Chain{Certificates: certs[:min(len(certs), wire.MaxEpochCertificates)]}, nil
 	})
 }
 

@@ -76,7 +76,7 @@ func backlogMoved(told, now wire.Backlog) bool {
 func countMoved(told, now int) bool { return 8*max(now-told, told-now) > told }
 
 // checkInLoop repeats each check-in that is due until the node takes it.
-func (f *Follower) checkInLoop(ctx context.Context, l *link) {
+func (f *Follower) checkInLoop(ctx context.Context, l *connection) {
 	for l.due.Await(ctx) {
 		for failures := 0; ctx.Err() == nil; failures++ {
 			err := f.checkIn(ctx, l)
@@ -98,7 +98,7 @@ func (f *Follower) checkInLoop(ctx context.Context, l *link) {
 	}
 }
 
-func (f *Follower) checkIn(ctx context.Context, l *link) error {
+func (f *Follower) checkIn(ctx context.Context, l *connection) error {
 	call, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
 	reach, err := chain.Do(call, l.client, l.net, l.peer, wire.CheckIn, f.checkInRequest())
@@ -144,7 +144,7 @@ func (f *Follower) Reachability() error {
 	defer f.mu.Unlock()
 	var refusal, silence error
 	accepted := 0
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		switch {
 		case refused(l.checkInErr):
 			refusal = l.checkInErr
@@ -157,7 +157,7 @@ func (f *Follower) Reachability() error {
 		}
 	}
 	if accepted <= f.views.net.Faulty {
-		return fmt.Errorf("%d of %d record nodes list this relay: %w", accepted, len(f.links), cmp.Or(refusal, silence))
+		return fmt.Errorf("%d of %d record nodes list this relay: %w", accepted, len(f.connections), cmp.Or(refusal, silence))
 	}
 	if entry, _ := f.Roster().Get(f.config.Node.Key.ID()); entry.OutOfReach {
 		return fmt.Errorf("it answers only at %s, and its copies count only if it can be called over %s", entry.Addr, f.views.net.Family())
@@ -170,7 +170,7 @@ func (f *Follower) Refused() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	nodes := 0
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		if wire.Forbidden.Has(l.checkInErr) {
 			nodes++
 		}

@@ -24,12 +24,12 @@ func Holder(save func(*network.Network) error, relays func() *roster.Roster) net
 	}
 }
 
-// link gives the follower a line to each of its sources.
-func (f *Follower) link() {
-	f.links = nil
+// connect gives the follower a line to each of its sources.
+func (f *Follower) connect() {
+	f.connections = nil
 	for _, s := range f.views.sources {
 		client := transport.NewClient(f.config.Node.Key, f.config.Client.Link())
-		f.links = append(f.links, &link{nodeView: s, net: f.views.net, client: client, due: wait.NewSignal(), checkInErr: errNotYet})
+		f.connections = append(f.connections, &connection{nodeView: s, net: f.views.net, client: client, due: wait.NewSignal(), checkInErr: errNotYet})
 	}
 }
 
@@ -46,6 +46,6 @@ func (f *Follower) moveOn() {
 		}
 		s.changed, v.sources = nil, append(v.sources, s)
 	}
-	f.link()
+	f.connect()
 	f.remerge.Raise()
 }

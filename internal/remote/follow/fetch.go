@@ -107,14 +107,14 @@ func (v *views) survey(ctx context.Context, client *transport.Client, hurry bool
 	for i, s := range v.sources {
 		survey.Nodes[i] = Answer{Peer: s.peer, Err: transport.Blame(s.peer, errNoAnswer)}
 	}
-	var patience <-chan time.Time
+	var timeout <-chan time.Time
 	for waiting, failed := len(v.sources), 0; waiting > 0; waiting-- {
 		var o outcome
 		select {
 		case o = <-outcomes:
 		case <-v.net.Retired():
 			return v.conclude(survey)
-		case <-patience:
+		case <-timeout:
 			return v.conclude(survey)
 		}
 		if survey.Nodes[o.index] = v.sources[o.index].answer(o, time.Since(began)); o.err != nil {
@@ -123,8 +123,8 @@ func (v *views) survey(ctx context.Context, client *transport.Client, hurry bool
 		if hurry && (v.decided() || len(v.sources)-failed <= 2*v.net.Faulty) {
 			break
 		}
-		if hurry && patience == nil && v.enough() {
-			patience = time.After(linger)
+		if hurry && timeout == nil && v.enough() {
+			timeout = time.After(linger)
 		}
 	}
 	return v.conclude(survey)

@@ -57,8 +57,8 @@ type Notice struct {
 // A Follower keeps a relay on the roster, and the roster in the relay. It is
 // safe for concurrent use.
 type Follower struct {
-	config Config
-	links  []*link
+	config      Config
+	connections []*connection
 	ways
 	current atomic.Pointer[roster.Roster]
 	fresh   atomic.Bool
@@ -91,7 +91,7 @@ func New(config Config) *Follower {
 	}
 	f.views = loadViews(config.Node.Network, f.cacheFile())
 	f.current.Store(f.views.merged)
-	f.link()
+	f.connect()
 	return f
 }
 
@@ -139,7 +139,7 @@ func (f *Follower) Run(ctx context.Context) error {
 // follow is [Follower.Run] with one epoch's record nodes.
 func (f *Follower) follow(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		defer l.client.Close()
 		group.Go(func() { f.watchLoop(ctx, l) })
 		group.Go(func() { f.checkInLoop(ctx, l) })

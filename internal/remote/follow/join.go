@@ -34,7 +34,7 @@ func (f *Follower) unknown() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	nodes := 0
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		if wire.Unknown.Has(l.checkInErr) {
 			nodes++
 		}
@@ -49,7 +49,7 @@ func (f *Follower) noteJoin(err error) {
 		f.config.Log.Warn("the record nodes refuse this relay's invite", "err", err)
 	}
 	f.joinErr = err
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		if err == nil && wire.Unknown.Has(l.checkInErr) {
 			l.checkInErr = errNotYet
 		}

@@ -29,10 +29,10 @@ type nodeView struct {
 	// changed has the relays of the deltas since the last merge, or is nil if more
 	// has changed than that. counted is how that merge saw the node.
 	changed map[identity.ID]bool
-	counted standing
+	counted viewStatus
 }
 
-type standing struct{ fresh, settled bool }
+type viewStatus struct{ fresh, settled bool }
 
 // mostChanged bounds what a node can make a follower note between two merges.
 const mostChanged = 4096
@@ -82,7 +82,7 @@ func (v *views) enough() bool { return len(v.opinions()) > 2*v.net.Faulty }
 func (v *views) merge() {
 	changed, whole := map[identity.ID]bool{}, false
 	for _, s := range v.sources {
-		now := standing{s.fresh, s.settled}
+		now := viewStatus{s.fresh, s.settled}
 		whole = whole || s.changed == nil || s.counted != now
 		maps.Copy(changed, s.changed)
 		s.changed, s.counted = map[identity.ID]bool{}, now

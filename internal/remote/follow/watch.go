@@ -22,8 +22,8 @@ const (
 	leastRefreshGap = 250 * time.Millisecond
 )
 
-// A link is a relay's line to one record node. [Follower.mu] guards what changes.
-type link struct {
+// A connection is a relay's line to one record node. [Follower.mu] guards what changes.
+type connection struct {
 	*nodeView
 	net        *network.Network
 	client     *transport.Client // its own, so that a failure can drop this node's connections alone
@@ -35,7 +35,7 @@ type link struct {
 
 // watchLoop holds one poll open at a record node. After a failure it asks for an
 // answer at once, on a new connection, since this machine's address may have changed.
-func (f *Follower) watchLoop(ctx context.Context, l *link) {
+func (f *Follower) watchLoop(ctx context.Context, l *connection) {
 	var interval time.Duration
 	for failures := 0; ctx.Err() == nil; {
 		timeout := askTimeout / 4 << min(failures, 2)
@@ -62,7 +62,7 @@ func (f *Follower) watchLoop(ctx context.Context, l *link) {
 	}
 }
 
-func (f *Follower) noteWatch(l *link, err error) {
+func (f *Follower) noteWatch(l *connection, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if (wire.Busy.Has(err) || wire.Forbidden.Has(err)) && l.checkInErr == nil { // only callers that the node does not list are told so
@@ -75,7 +75,7 @@ func (f *Follower) noteWatch(l *link, err error) {
 }
 
 // poll makes one call, and acts on its reply.
-func (f *Follower) poll(ctx context.Context, l *link, wait bool, timeout time.Duration) (wire.WatchReply, error) {
+func (f *Follower) poll(ctx context.Context, l *connection, wait bool, timeout time.Duration) (wire.WatchReply, error) {
 	ctx, cancel := transport.WhileMoving(ctx, timeout)
 	defer cancel()
 	f.mu.Lock()
@@ -92,7 +92,7 @@ func (f *Follower) poll(ctx context.Context, l *link, wait bool, timeout time.Du
 	return reply, transport.Blame(l.peer, err)
 }
 
-func (f *Follower) take(l *link, from roster.Cursor, reply wire.WatchReply) (Notice, error) {
+func (f *Follower) take(l *connection, from roster.Cursor, reply wire.WatchReply) (Notice, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	self := f.config.Node.Key.ID()
@@ -140,7 +140,7 @@ func (f *Follower) knows(id identity.ID) (known bool, changed, refreshed <-chan 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	listings := 0
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		if _, listed := l.view[id]; listed && l.fresh {
 			listings++
 		}
@@ -155,7 +155,7 @@ func (f *Follower) refreshLoop(ctx context.Context) {
 		f.refreshed = make(chan struct{})
 		f.mu.Unlock()
 		var group sync.WaitGroup
-		for _, l := range f.links {
+		for _, l := range f.connections {
 			group.Go(func() { _, _ = f.poll(ctx, l, false, refreshTimeout) }) // watchLoop judges the node
 		}
 		group.Wait()

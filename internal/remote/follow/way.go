@@ -30,7 +30,7 @@ func (f *Follower) SetWay(way wire.Way) {
 }
 
 func (f *Follower) checkInEverywhere() {
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		l.due.Raise()
 	}
 }
@@ -61,7 +61,7 @@ func (f *Follower) Verdict() Verdict {
 	defer f.mu.Unlock()
 	var listings []roster.Reach
 	shut := 0
-	for _, l := range f.links {
+	for _, l := range f.connections {
 		if listings = append(listings, l.reach); l.reach.Main == "" && (l.checkInErr == nil || wire.Unreachable.Has(l.checkInErr)) {
 			shut++
 		}

@@ -41,7 +41,7 @@ type Config struct {
 	Network *network.Network
 	Admit   Admit
 	// Punch is [transport.Board.AnswerPunch].
-	Punch func(ctx context.Context, hole transport.Hole, callback wire.Ring, listen bool) error
+	Punch func(ctx context.Context, hole transport.Hole, callback wire.CallbackRequest, listen bool) error
 	// Listens says that the volunteer allows inbound connections.
 	Listens bool
 }
@@ -111,12 +111,12 @@ func (a *Answerer) Serve(ctx context.Context, from identity.ID, request wire.Pun
 }
 
 // Granted reports whether a ring asks for a punch, by a permit of this relay.
-func (a *Answerer) Granted(callback wire.Ring) (Grant, bool) {
+func (a *Answerer) Granted(callback wire.CallbackRequest) (Grant, bool) {
 	return a.permits.Get(wire.Permit(callback.Caller))
 }
 
 // Answer punches for a ring that came through a middle relay, if its caller may still fetch.
-func (a *Answerer) Answer(ctx context.Context, middle string, callback wire.Ring, grant Grant) error {
+func (a *Answerer) Answer(ctx context.Context, middle string, callback wire.CallbackRequest, grant Grant) error {
 	if _, err := a.config.Admit(ctx, grant.caller, grant.request); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ type dryRelay struct {
 
 func newDryRelay() *dryRelay {
 	r := new(dryRelay)
-	r.Answerer = NewAnswerer(Config{Network: new(network.Network), Admit: admitTicket, Punch: func(_ context.Context, hole transport.Hole, _ wire.Ring, _ bool) error {
+	r.Answerer = NewAnswerer(Config{Network: new(network.Network), Admit: admitTicket, Punch: func(_ context.Context, hole transport.Hole, _ wire.CallbackRequest, _ bool) error {
 		r.holes = append(r.holes, hole)
 		return r.outcome
 	}})
@@ -56,7 +56,7 @@ func requestFrom(ip string) wire.PunchRequest {
 func (r *dryRelay) callback(t *testing.T, request wire.PunchRequest, middle string, times int) int {
 	before := len(r.holes)
 	given, _ := r.Serve(t.Context(), identity.ID{}, request)
-	callback := wire.Ring{Caller: identity.ID(given.Permit)}
+	callback := wire.CallbackRequest{Caller: identity.ID(given.Permit)}
 	for range times {
 		if grant, ok := r.Granted(callback); ok {
 			_ = r.Answer(t.Context(), middle, callback, grant)
@@ -86,7 +86,7 @@ func TestARelayPunchesOnlyForATicketAndTowardAPublicAddress(t *testing.T) {
 func TestAPermitEndsWithTheRightToFetch(t *testing.T) {
 	r := newDryRelay()
 	given, _ := r.Serve(t.Context(), identity.ID{}, requestFrom("11.0.0.2"))
-	callback := wire.Ring{Caller: identity.ID(given.Permit)}
+	callback := wire.CallbackRequest{Caller: identity.ID(given.Permit)}
 	grant, granted := r.Granted(callback)
 	r.config.Admit = func(context.Context, identity.ID, wire.PunchRequest) (share.Account, error) {
 		return share.Account{}, wire.Forbidden.Refuse("revoked")
@@ -203,7 +203,7 @@ func newHiddenRelay(t *testing.T) *hiddenRelay {
 	for range 3 {
 		middleKey, middle := newBoard()
 		var addr atomic.Pointer[string]
-		middle.Ring = func(_ identity.ID, callback wire.Ring, _ netip.Prefix) bool {
+		middle.Ring = func(_ identity.ID, callback wire.CallbackRequest, _ netip.Prefix) bool {
 			go func() {
 				if grant, ok := r.answerer.Load().Granted(callback); ok {
 					_ = r.answerer.Load().Answer(ctx, *addr.Load(), callback, grant)

@@ -48,7 +48,7 @@ func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, er
 }
 
 // ResolveShowing is [Client.Resolve], which meanwhile offers seen the first answers, if it is not nil.
-func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- Glimpse) (*record.Record, error) {
+func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- SingleNodeRead) (*record.Record, error) {
 	c = c.now()
 	prefix = strings.ToLower(strings.TrimSpace(prefix))
 	if prefix == "" || len(prefix) > 2*digest.Size || strings.Trim(prefix, "0123456789abcdef") != "" {
@@ -59,7 +59,7 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 	defer l.stop()
 	for node := range l.calls {
 		if seen != nil {
-			go l.glimpse(ctx, node, nonce, seen)
+			go l.readSingleNode(ctx, node, nonce, seen)
 		}
 	}
 	ids, err := l.gather(ctx)

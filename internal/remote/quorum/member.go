@@ -22,11 +22,11 @@ func (c *Client) Join(ctx context.Context, membership network.Membership) error 
 	return err
 }
 
-func (c *Client) spend(ctx context.Context, membership network.Membership) (record.Standing, error) {
+func (c *Client) spend(ctx context.Context, membership network.Membership) (record.InviteState, error) {
 	member := record.Member{Membership: membership, Public: c.key.Public()}
 	welcome, err := member.Welcome(c.net)
 	if err != nil {
-		return record.Standing{}, err
+		return record.InviteState{}, err
 	}
 	err = gather(ctx, c, round[wire.Votes]{
 		what: "join", ask: calling(c, wire.RecordJoin, member),
@@ -42,14 +42,14 @@ func (c *Client) spend(ctx context.Context, membership network.Membership) (reco
 		},
 	})
 	if err != nil {
-		return record.Standing{}, err
+		return record.InviteState{}, err
 	}
-	standing := record.Standing{Serial: welcome.Serial, Member: &member}
-	return standing, c.putStanding(ctx, "join", standing)
+	inviteState := record.InviteState{Serial: welcome.Serial, Member: &member}
+	return inviteState, c.putInviteState(ctx, "join", inviteState)
 }
 
-func (c *Client) putStanding(ctx context.Context, what string, standing record.Standing) error {
-	return gather(ctx, c, round[wire.None]{what: what, ask: calling(c, wire.RecordStanding, standing)})
+func (c *Client) putInviteState(ctx context.Context, what string, inviteState record.InviteState) error {
+	return gather(ctx, c, round[wire.None]{what: what, ask: calling(c, wire.RecordInviteState, inviteState)})
 }
 
 // Withdraw ends a user's or a relay's invite for good. The client's key must be
@@ -60,11 +60,11 @@ func (c *Client) Withdraw(ctx context.Context, serial network.Serial) error {
 }
 
 func (c *Client) withdraw(ctx context.Context, serial network.Serial, withdrawal signed.Message) error {
-	standing := record.Standing{Serial: serial, Withdrawal: &withdrawal}
-	if _, err := standing.Check(c.net); err != nil {
+	inviteState := record.InviteState{Serial: serial, Withdrawal: &withdrawal}
+	if _, err := inviteState.Check(c.net); err != nil {
 		return err
 	}
-	return c.putStanding(ctx, "withdraw the invite", standing)
+	return c.putInviteState(ctx, "withdraw the invite", inviteState)
 }
 
 // A User is someone who can be sent to.

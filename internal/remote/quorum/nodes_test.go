@@ -36,7 +36,7 @@ type node struct {
 type nodes struct {
 	*recordtest.Delivery
 	all    []*node
-	link   *transport.Link
+	line   *transport.Link
 	client *quorum.Client // the sender's
 }
 
@@ -51,7 +51,7 @@ func check(t *testing.T, err error) {
 func start(t *testing.T) *nodes {
 	t.Parallel()
 	w := recordtest.NewWorld(5)
-	n := &nodes{Delivery: w.Offer(w.User("alice", 0), 1, statement.Offer{}), link: new(transport.Link)}
+	n := &nodes{Delivery: w.Offer(w.User("alice", 0), 1, statement.Offer{}), line: new(transport.Link)}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for i, key := range w.Nodes {
@@ -67,7 +67,7 @@ func start(t *testing.T) *nodes {
 
 // connect gives the sender a client that remembers nothing.
 func (n *nodes) connect(t *testing.T) {
-	client := transport.NewClient(n.Sender.Key, n.link)
+	client := transport.NewClient(n.Sender.Key, n.line)
 	t.Cleanup(client.Close)
 	n.client = quorum.New(n.Net, n.Sender.Key, client)
 }
@@ -116,7 +116,7 @@ func (n *nodes) routes(i int) http.Handler {
 		}
 		own.set = recordtest.Timestamped(set, key, own.clock)
 		stored := n.Sign(key, record.Stored{Delivery: n.ID, Digest: record.Digest(r.Entries)})
-		return wire.WriteReply{Stored: stored, Late: own.late, Stamps: own.set.Stamps(r.Date)}, nil
+		return wire.WriteReply{Stored: stored, Late: own.late, Timestamps: own.set.Timestamps(r.Date)}, nil
 	})
 	serve(mux, own, wire.RecordVote, func(r wire.VoteRequest) (reply wire.Votes, _ error) {
 		if own.ending {

@@ -155,12 +155,12 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	}
 	t := tally{net: c.net, delivery: r.delivery}
 	var answered []int
-	var patience <-chan time.Time
+	var timeout <-chan time.Time
 	looking, stopLooking := context.WithCancel(ctx)
 	defer stopLooking()
 	returns := make(chan struct{}, len(nodes))
 	var took time.Duration // until the last outcome
-	silence := time.After(chain.Patience)
+	silence := time.After(chain.Timeout)
 	seek := func() { // an honest node that answers would know of a later epoch
 		if t.good+len(t.refusals) <= c.net.Faulty {
 			c.seeker.StartAt(ctx, c.client, c.net, t.unreached) // a second connection would only add to the load of one that is slow
@@ -195,14 +195,14 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 			seek()
 		case <-c.net.Retired():
 			return chain.ErrMoved
-		case <-patience:
+		case <-timeout:
 			c.gaveUp.Add(1)
 			return t.failure(r.what)
 		case <-ctx.Done():
 			return fault.Later.Errorf("%s: %d of the %d record nodes needed had answered: %w", r.what, t.good, need, context.Cause(ctx))
 		}
-		if patience == nil && t.settling() {
-			patience = time.After(max(c.patience(t.hopeless()), took))
+		if timeout == nil && t.settling() {
+			timeout = time.After(max(c.timeout(t.hopeless()), took))
 		}
 	}
 	return t.failure(r.what)
@@ -215,10 +215,10 @@ func excused(ctx context.Context, check func() error) error {
 	return check()
 }
 
-// patience returns how long the silent nodes get once others have refused. While
+// timeout returns how long the silent nodes get once others have refused. While
 // they could still make a quorum it doubles with each failure, or one liar's
 // refusal would cut off a slow node every time.
-func (c *Client) patience(hopeless bool) time.Duration {
+func (c *Client) timeout(hopeless bool) time.Duration {
 	if hopeless {
 		return grace
 	}

@@ -58,10 +58,10 @@ func TestALargeRecordCrossesTheLinkAboutOnce(t *testing.T) {
 	size := float64(len(codec.Encode(n.all[0].set.Entries())))
 	read := func(what string, most float64) {
 		t.Helper()
-		before := n.link.Received()
+		before := n.line.Received()
 		r, err := n.client.Read(t.Context(), n.ID)
 		check(t, err)
-		if times := float64(n.link.Received()-before) / size; len(r.Recipients) != len(people) || times > most {
+		if times := float64(n.line.Received()-before) / size; len(r.Recipients) != len(people) || times > most {
 			t.Errorf("%s shows %d recipients, and took %.2f times the record's bytes", what, len(r.Recipients), times)
 		}
 	}

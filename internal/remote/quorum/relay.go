@@ -17,22 +17,22 @@ const maxLostBids = 3
 // volunteer's rank key, unless they did so for an earlier relay.
 func (c *Client) JoinAsRelay(ctx context.Context, membership network.Membership) error {
 	c = c.now()
-	standing, err := c.spend(ctx, membership)
+	inviteState, err := c.spend(ctx, membership)
 	if err != nil {
 		return err
 	}
-	bidder := record.NewBidder(c.net, standing.Member.Terms().Volunteer)
-	for lost := 0; standing.Rank == nil; standing.Rank = bidder.Decided() {
+	bidder := record.NewBidder(c.net, inviteState.Member.Terms().Volunteer)
+	for lost := 0; inviteState.Rank == nil; inviteState.Rank = bidder.Decided() {
 		if lost == maxLostBids {
 			return fault.Later.Errorf("%s", err.Error()) // a node that has not heard of the join yet refuses only for now
 		}
 		err = gather(ctx, c, round[record.RankAnswer]{
-			what: "draw the rank key", ask: calling(c, wire.RecordDraw, wire.DrawRequest{Serial: standing.Serial, Bid: bidder.Next()}),
+			what: "draw the rank key", ask: calling(c, wire.RecordDraw, wire.DrawRequest{Serial: inviteState.Serial, Bid: bidder.Next()}),
 			take: func(node network.Peer, answer record.RankAnswer) error { return bidder.Hear(node.ID, answer) },
 		})
 		if err != nil {
 			lost++
 		}
 	}
-	return c.putStanding(ctx, "join", standing)
+	return c.putInviteState(ctx, "join", inviteState)
 }

@@ -66,13 +66,13 @@ func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[de
 // until a quorum finds it due, so one that is cut off or misled can't split the vote.
 func (c *Client) Release(ctx context.Context, id delivery.ID) error {
 	c = c.now()
-	sounding, err := c.askToRelease(ctx, "sound out a release", wire.ReleaseRequest{Delivery: id}, func(m signed.Message, node identity.ID) error {
+	preVotes, err := c.askToRelease(ctx, "sound out a release", wire.ReleaseRequest{Delivery: id}, func(m signed.Message, node identity.ID) error {
 		return record.CheckVote(c.net, m, node, statement.Due{Delivery: id, Epoch: c.net.Epoch})
 	})
 	if err != nil {
 		return err
 	}
-	votes, err := c.askToRelease(ctx, "vote for a release", wire.ReleaseRequest{Delivery: id, Vote: true, Sounding: sounding}, func(m signed.Message, node identity.ID) error {
+	votes, err := c.askToRelease(ctx, "vote for a release", wire.ReleaseRequest{Delivery: id, Vote: true, PreVotes: preVotes}, func(m signed.Message, node identity.ID) error {
 		return record.CheckReleaseVote(c.net, m, node, id)
 	})
 	if err != nil {

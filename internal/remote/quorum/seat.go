@@ -35,7 +35,7 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 	member, err := c.takeSeat(ctx, token, allowed)
 	// An usher may lie. If it did not, whoever it let in has the seat by then.
 	for liars := 0; liars < c.net.Faulty && errors.Is(err, errNoSeat) && passedOver; liars++ {
-		if err := wait.Sleep(ctx, chain.Patience); err != nil {
+		if err := wait.Sleep(ctx, chain.Timeout); err != nil {
 			return member, fault.Later.Wrap(err)
 		}
 		passedOver = false
@@ -81,7 +81,7 @@ var errSpent = fmt.Errorf("%w", ErrRefused)
 func (c *Client) askUsher(ctx context.Context, member network.Membership, index, first int) (turn int, taken bool) {
 	nodes := c.net.Records
 	for turn = first; turn <= first+len(nodes)-c.net.Quorum(); turn++ {
-		quick, cancel := context.WithTimeout(ctx, chain.Patience)
+		quick, cancel := context.WithTimeout(ctx, chain.Timeout)
 		_, err := do(quick, c, nodes[(index+turn)%len(nodes)], wire.RecordJoin, record.Member{Membership: member, Public: c.key.Public()})
 		cancel()
 		if refusal, refused := errors.AsType[*wire.Refusal](err); refused && refusal.Spent {

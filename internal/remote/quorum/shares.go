@@ -49,17 +49,17 @@ func awaitQuorum(net *network.Network, calls map[identity.ID]*pending[wire.ViewR
 	for _, call := range calls {
 		go func() { <-call.done; ended <- call.err }()
 	}
-	var patience <-chan time.Time
+	var timeout <-chan time.Time
 	for heard, good := 0, 0; heard < len(calls) && good < net.Quorum(); heard++ {
 		if heard == net.Quorum() {
-			patience = time.After(max(grace, time.Since(began)))
+			timeout = time.After(max(grace, time.Since(began)))
 		}
 		select {
 		case err := <-ended:
 			if err == nil {
 				good++
 			}
-		case <-patience:
+		case <-timeout:
 			return
 		}
 	}

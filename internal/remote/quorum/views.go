@@ -122,7 +122,9 @@ func (v *views) spread(ctx context.Context, reading *record.Reading) error {
 			}
 			return wire.WriteReply{}, nil
 		},
-		take: func(node network.Peer, reply wire.WriteReply) error { return reading.AddStamps(node.ID, reply.Stamps) },
+		take: func(node network.Peer, reply wire.WriteReply) error {
+			return reading.AddTimestamps(node.ID, reply.Timestamps)
+		},
 	})
 }
 

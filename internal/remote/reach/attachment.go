@@ -103,7 +103,7 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 func (s *Service) trialPause() time.Duration { return max(s.node.Network.Timers.Grace, pollSlack) }
 
 // answerTo returns what a ring asks for, and who pays. Callers that have no permit and are not on the roster share one account.
-func (a *attachment) answerTo(callback wire.Ring) (payer share.Account, answer func(context.Context)) {
+func (a *attachment) answerTo(callback wire.CallbackRequest) (payer share.Account, answer func(context.Context)) {
 	if grant, punches := a.punches.Granted(callback); punches {
 		return grant.Payer, func(ctx context.Context) {
 			if err := a.punches.Answer(ctx, a.middle.Reach().Main, callback, grant); err != nil {
@@ -127,7 +127,7 @@ func (a *attachment) charge(caller share.Account, cost int64) bool {
 
 // callBack calls only the middle relay and relays on the roster, at the addresses
 // that the record nodes have checked.
-func (a *attachment) callBack(ctx context.Context, callback wire.Ring) {
+func (a *attachment) callBack(ctx context.Context, callback wire.CallbackRequest) {
 	caller := a.middle
 	if callback.Caller != caller.ID {
 		a.follower.Knows(ctx, callback.Caller)

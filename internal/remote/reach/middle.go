@@ -45,7 +45,7 @@ type attachedRelay struct {
 	proven    time.Time   // when its invite was last known to be good
 	until     time.Time   // when it is gone, unless it polls again
 	wake      wait.Signal // of its latest poll
-	callbacks []wire.Ring
+	callbacks []wire.CallbackRequest
 	callers   *share.Pool // of those
 }
 
@@ -100,7 +100,7 @@ func (m *middle) review(ctx context.Context, id identity.ID) {
 	}
 }
 
-func (m *middle) serve(ctx context.Context, from identity.ID, request wire.AttachRequest) (codec.List[wire.Ring], error) {
+func (m *middle) serve(ctx context.Context, from identity.ID, request wire.AttachRequest) (codec.List[wire.CallbackRequest], error) {
 	if request.Member == nil {
 		m.review(ctx, from)
 	} else if err := m.attach(ctx, from, *request.Member); err != nil {
@@ -174,7 +174,7 @@ func (m *middle) poll(id identity.ID, hold time.Duration, wake wait.Signal) *att
 }
 
 // requestCallback is a [transport.Board]'s Ring.
-func (m *middle) requestCallback(target identity.ID, callback wire.Ring, from netip.Prefix) bool {
+func (m *middle) requestCallback(target identity.ID, callback wire.CallbackRequest, from netip.Prefix) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	g, caller := m.attached[target], share.Address(from)

@@ -45,7 +45,7 @@ func TestAWithdrawnRelayLosesItsPlace(t *testing.T) {
 func TestAMiddleRelayRingsOnlyWhileARelayIsAttached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, relay := trustingMiddle(), identity.ID{1}
-		callbacks := func(id identity.ID) bool { return m.requestCallback(id, wire.Ring{}, address(1)) }
+		callbacks := func(id identity.ID) bool { return m.requestCallback(id, wire.CallbackRequest{}, address(1)) }
 		if _, err := m.serve(t.Context(), relay, wire.AttachRequest{}); !wire.Unknown.Has(err) || callbacks(relay) {
 			t.Fatalf("a caller with no invite is attached: %v", err)
 		}
@@ -81,9 +81,9 @@ func TestNoCallerAndNoVolunteerTakesAllOfAMiddleRelay(t *testing.T) {
 		t.Fatalf("with %d attached: %v", m.countAttached(), err)
 	}
 	for range 2 * maxCallbacks {
-		m.requestCallback(relay, wire.Ring{}, address(1))
+		m.requestCallback(relay, wire.CallbackRequest{}, address(1))
 	}
-	if !m.requestCallback(relay, wire.Ring{}, address(2)) || len(m.attached[relay].callbacks) > maxCallbacks {
+	if !m.requestCallback(relay, wire.CallbackRequest{}, address(2)) || len(m.attached[relay].callbacks) > maxCallbacks {
 		t.Fatalf("%d rings wait, and another caller's is refused", len(m.attached[relay].callbacks))
 	}
 }

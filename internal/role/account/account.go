@@ -64,7 +64,7 @@ func (a *Account) Find(ctx context.Context, text string) (delivery.ID, error) {
 	return found.ID, nil
 }
 
-func (a *Account) find(ctx context.Context, text string, seen chan<- quorum.Glimpse) (*record.Record, error) {
+func (a *Account) find(ctx context.Context, text string, seen chan<- quorum.SingleNodeRead) (*record.Record, error) {
 	if link, err := network.ParseDeliveryLink(text); err == nil {
 		text = link.Delivery.String()
 	}
@@ -131,7 +131,7 @@ func (a *Account) Editor() sender.Editor {
 func (a *Account) Receiving(id delivery.ID) recipient.Options {
 	options := recipient.Options{Home: a.Home, Client: a.Client, Progress: a.Progress, Delivery: id, Records: a.Records}
 	options.Record, options.RoundTrip = a.ahead.takeRecord(id)
-	options.SingleNodeRead, a.ahead.glimpse = a.ahead.glimpse, nil
+	options.SingleNodeRead, a.ahead.singleRead = a.ahead.singleRead, nil
 	options.Roster = a.ahead.takeRoster()
 	return options
 }

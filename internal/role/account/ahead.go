@@ -15,12 +15,12 @@ import (
 // ahead is what a command has fetched while it found its delivery. Each thing is
 // handed over once, so that nothing later is served a stale one.
 type ahead struct {
-	mu        sync.Mutex
-	record    *record.Record
-	roundTrip time.Duration
-	roster    func(context.Context) (follow.Survey, error)
-	stop      func()
-	glimpse   *recipient.SingleNodeRead // only within [Account.FindEarly]
+	mu         sync.Mutex
+	record     *record.Record
+	roundTrip  time.Duration
+	roster     func(context.Context) (follow.Survey, error)
+	stop       func()
+	singleRead *recipient.SingleNodeRead // only within [Account.FindEarly]
 }
 
 // AskRoster starts to fetch the roster, for the next [Account.Receiving].

@@ -16,21 +16,21 @@ import (
 func (a *Account) FindEarly(ctx context.Context, text string, receive func(context.Context, delivery.ID) error) error {
 	var found *record.Record
 	var err error
-	seen, done := make(chan quorum.Glimpse, 1), make(chan struct{})
+	seen, done := make(chan quorum.SingleNodeRead, 1), make(chan struct{})
 	go func() {
 		defer close(done)
 		found, err = a.find(ctx, text, seen)
 	}()
 	select {
 	case <-done:
-	case glimpse := <-seen:
+	case singleRead := <-seen:
 		early, cancel := context.WithCancel(ctx)
 		defer cancel()
 		confirmed, stands := make(chan struct{}), make(chan bool, 1)
-		ahead := &recipient.SingleNodeRead{Glimpse: glimpse, Confirmed: confirmed}
+		ahead := &recipient.SingleNodeRead{SingleNodeRead: singleRead, Confirmed: confirmed}
 		go func() {
 			<-done
-			same := err == nil && a.confirms(found, glimpse)
+			same := err == nil && a.confirms(found, singleRead)
 			if stands <- same; same {
 				ahead.Whole = found
 				close(confirmed)
@@ -38,9 +38,9 @@ func (a *Account) FindEarly(ctx context.Context, text string, receive func(conte
 				cancel()
 			}
 		}()
-		a.ahead.glimpse = ahead
-		ended := receive(early, glimpse.Record.ID)
-		if a.ahead.glimpse = nil; <-stands {
+		a.ahead.singleRead = ahead
+		ended := receive(early, singleRead.Record.ID)
+		if a.ahead.singleRead = nil; <-stands {
 			a.ahead.keep(nil, 0) // it is stale by now
 			return ended
 		}
@@ -53,7 +53,7 @@ func (a *Account) FindEarly(ctx context.Context, text string, receive func(conte
 }
 
 // confirms reports whether a glimpse had all that a receive takes from the record.
-func (a *Account) confirms(found *record.Record, glimpse quorum.Glimpse) bool {
+func (a *Account) confirms(found *record.Record, singleRead quorum.SingleNodeRead) bool {
 	type basis struct {
 		record record.Record
 		me     record.Recipient
@@ -62,5 +62,5 @@ func (a *Account) confirms(found *record.Record, glimpse quorum.Glimpse) bool {
 		me, _ := r.Recipient(a.Home.Key.ID())
 		return basis{record.Record{ID: r.ID, State: r.State, Seal: r.Seal, Certificate: r.Certificate, Expires: r.Expires, Release: r.Release, Lineage: record.Lineage{Version: r.Version}}, me}
 	}
-	return reflect.DeepEqual(of(found), of(glimpse.Record)) && reflect.DeepEqual(a.Records.Hints(found.ID), glimpse.Hints)
+	return reflect.DeepEqual(of(found), of(singleRead.Record)) && reflect.DeepEqual(a.Records.Hints(found.ID), singleRead.Hints)
 }

@@ -173,11 +173,11 @@ func (s *chronicle) date(act record.Act, noted time.Time) Action {
 	claim, isClaim := act.Body.(statement.LinkClaim)
 	if isClaim {
 		if at := s.collected[claim.OwnerID()]; !at.IsZero() && s.after[claim.OwnerID()].IsZero() {
-			act.Time, act.Stamped = at, false
+			act.Time, act.Timestamped = at, false
 		}
 	}
 	switch {
-	case act.Stamped:
+	case act.Timestamped:
 		a.Clock = NodesClock
 	case act.Time.IsZero() && !noted.IsZero():
 		act.Time, a.Clock = noted, LocalClock

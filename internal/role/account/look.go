@@ -16,9 +16,9 @@ import (
 	"baton/internal/system/progress"
 )
 
-// listingPatience is how long a rehearsal waits for relays that answer, but give no listing. The owner
+// listingTimeout is how long a rehearsal waits for relays that answer, but give no listing. The owner
 // of a link has more ways to it: parity, any relay of the roster, and relays that are not upgraded.
-const listingPatience = time.Minute
+const listingTimeout = time.Minute
 
 const looking = "looking at the link"
 
@@ -74,7 +74,7 @@ func (a *Account) Rehearse(ctx context.Context, link network.DeliveryLink, optio
 // listingForTrial returns no listing and no error if the receive is to go on with no trial. It waits for
 // as long as no relay answers, since the link would be spent on a machine that can't download.
 func (a *Account) listingForTrial(ctx context.Context, link network.DeliveryLink) (*listing.Listing, error) {
-	giveUp := time.Now().Add(listingPatience)
+	giveUp := time.Now().Add(listingTimeout)
 	goOn := func(why error) (*listing.Listing, error) {
 		a.Progress.Warn("the link is used with no trial of the folder's room and names: " + why.Error())
 		return nil, nil

@@ -171,11 +171,11 @@ func (a *Account) Now(ctx context.Context) time.Time { return a.clock.Now(ctx) }
 // markStalled sets Stalled and Lapsed as of now. A download that advances signs several times in a patience,
 // and dates that by the record nodes' time.
 func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
-	patience := record.Patience(a.Home.Network)
+	timeout := record.LeaseDuration(a.Home.Network)
 	now := sync.OnceValue(func() time.Time { return a.clock.Now(ctx) })
 	for _, s := range statuses {
 		s.eachPerson(func(r *Recipient) {
-			r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > patience
+			r.Stalled = r.State == record.Receiving && now().Sub(r.Time) > timeout
 			r.Lapsed = !r.Revoked && !r.LinkLapses.IsZero() && !now().Before(r.LinkLapses)
 		})
 	}

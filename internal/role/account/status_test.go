@@ -29,11 +29,11 @@ func newStory(expires time.Duration) *story {
 	s.bob, s.link, s.house = w.User("bob", 0), w.User("link", 0), w.User("house", 0)
 	fastClock := pastNoon(1000).UnixMilli() // a naming before the handoff restarts nothing, whatever its date
 	s.said = []signed.Message{s.NameAs(s.bob, statement.Recipients{Time: fastClock}), s.NameAs(s.link, statement.Recipients{Link: "North"}), s.Seal()}
-	s.stamped(s.Certify(s.RollCall(w.Relays(3))), noon)
+	s.timestamped(s.Certify(s.RollCall(w.Relays(3))), noon)
 	return s
 }
 
-func (s *story) stamped(m signed.Message, at time.Time) {
+func (s *story) timestamped(m signed.Message, at time.Time) {
 	s.said = append(s.said, m)
 	for node := range s.Nodes {
 		s.said = append(s.said, s.Timestamp(node, m, at))
@@ -60,7 +60,7 @@ func wantTime(t *testing.T, what string, got, want time.Time) {
 
 func TestAnEditRestartsTheKeep(t *testing.T) {
 	s := newStory(0)
-	s.stamped(s.Complete(s.bob), pastNoon(1))
+	s.timestamped(s.Complete(s.bob), pastNoon(1))
 	s.revoke(s.link, pastNoon(5))
 	wantTime(t, "the start after a revocation", s.status().KeepFrom, pastNoon(5))
 	wantTime(t, "the end after a revocation", s.status().KeptUntil, pastNoon(6))
@@ -72,7 +72,7 @@ func TestAnEditRestartsTheKeep(t *testing.T) {
 	wantTime(t, "the end after a naming", s.status().KeptUntil, pastNoon(10))
 
 	s = newStory(330 * time.Minute)
-	s.stamped(s.Complete(s.bob), pastNoon(1))
+	s.timestamped(s.Complete(s.bob), pastNoon(1))
 	s.revoke(s.link, pastNoon(5))
 	wantTime(t, "the end with an earlier expiry", s.status().KeptUntil, noon.Add(330*time.Minute))
 }
@@ -80,7 +80,7 @@ func TestAnEditRestartsTheKeep(t *testing.T) {
 func TestARevokedSignerIsDatedByTheRevocation(t *testing.T) {
 	s := newStory(0)
 	s.use(s.link)
-	s.stamped(s.Complete(s.house), pastNoon(1))
+	s.timestamped(s.Complete(s.house), pastNoon(1))
 	s.revoke(s.link, pastNoon(3))
 	line := s.status().Recipients[1]
 	wantTime(t, "its standing", line.Since(), pastNoon(3))
@@ -97,7 +97,7 @@ func TestARevokedLinkDoesNotSignWithItsSuccessor(t *testing.T) {
 	reissued := s.User("reissued", 0)
 	s.said = append(s.said, s.NameAs(reissued, statement.Recipients{Link: "North"}))
 	s.use(reissued)
-	s.stamped(s.Complete(s.house), pastNoon(2))
+	s.timestamped(s.Complete(s.house), pastNoon(2))
 	for _, when := range []string{"while the new link is good", "once that is revoked too"} {
 		links := s.status().Recipients[1:]
 		if got := []record.RecipientState{links[0].State, links[1].State}; !slices.Equal(got, []record.RecipientState{record.Revoked, record.Complete}) {

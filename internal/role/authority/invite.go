@@ -19,8 +19,8 @@ import (
 	"baton/internal/remote/quorum"
 )
 
-// DefaultTerm is how long an invite may stay unused, unless its terms say otherwise.
-const DefaultTerm = 30 * 24 * time.Hour
+// DefaultValidity is how long an invite may stay unused, unless its terms say otherwise.
+const DefaultValidity = 30 * 24 * time.Hour
 
 // InitInviter makes, in dir, a key that an epoch of n can allow to invite.
 func InitInviter(dir string, n *network.Network) (identity.ID, error) {
@@ -52,7 +52,7 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 	} else if terms.First+terms.Seats > network.MaxSeats {
 		err = fault.Usage.Errorf("a group has at most %d volunteers; give another name", network.MaxSeats)
 	}
-	terms.Expires = cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix())
+	terms.Expires = cmp.Or(terms.Expires, time.Now().Add(DefaultValidity).Unix())
 	longest := terms.Volunteer
 	if terms.Apart {
 		longest = network.SeatName(longest, terms.First+terms.Seats-1)
@@ -162,7 +162,7 @@ func delegate(inviter network.Inviter, terms *network.Invite, name string) (stri
 		terms.Volunteer = name
 	}
 	if inviter.Expires != 0 {
-		terms.Expires = min(cmp.Or(terms.Expires, time.Now().Add(DefaultTerm).Unix()), inviter.Expires)
+		terms.Expires = min(cmp.Or(terms.Expires, time.Now().Add(DefaultValidity).Unix()), inviter.Expires)
 	}
 	var why string
 	switch {

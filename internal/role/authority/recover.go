@@ -53,7 +53,7 @@ func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 		return 0, err
 	}
 	a.whole = true
-	return a.mendNotes(true)
+	return a.repairNotes(true)
 }
 
 // Consult is [Authority.RecoverNotes] for the members with some labels, and the invites that pick then returns.
@@ -73,7 +73,7 @@ func (a *Authority) Consult(ctx context.Context, labels []wire.Label, pick func(
 			return err
 		}
 		if len(unread) == 0 { // also of what a newer epoch has added
-			_, err := a.mendNotes(false)
+			_, err := a.repairNotes(false)
 			return err
 		}
 		var readings []reading
@@ -111,7 +111,7 @@ func (a *Authority) noteLabelled(ctx context.Context, labels []wire.Label) error
 	if err := a.readRoll(ctx, readings); err != nil {
 		return err
 	}
-	_, err := a.mendNotes(true)
+	_, err := a.repairNotes(true)
 	return err
 }
 
@@ -208,8 +208,8 @@ func (a *Authority) readRoll(ctx context.Context, readings []reading) error {
 	return err
 }
 
-// mendNotes stores what the roll changes in the notes that were asked for, and with add the notes that are missing.
-func (a *Authority) mendNotes(add bool) (changed int, _ error) {
+// repairNotes stores what the roll changes in the notes that were asked for, and with add the notes that are missing.
+func (a *Authority) repairNotes(add bool) (changed int, _ error) {
 	notes, err := a.Invites()
 	if err != nil {
 		return 0, err

@@ -206,7 +206,7 @@ func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
 	if lots := d.Due(now); lots.Len() > 0 && d.NeedsSeconding(now) {
 		return func(ctx context.Context) { k.copyFellows(ctx, d) }
 	} else if lots.Len() > 0 {
-		return func(ctx context.Context) { k.mend(ctx, d, lots) }
+		return func(ctx context.Context) { k.repairLots(ctx, d, lots) }
 	}
 	return nil
 }

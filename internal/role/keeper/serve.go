@@ -211,7 +211,7 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 	if d == nil || !d.Ready(time.Now()) {
 		return reply, wire.Unavailable.Refuse("this keeper is still gathering the holders")
 	}
-	holders, menders := d.Holders(request.Lots)
+	holders, repairers := d.Holders(request.Lots)
 	for _, id := range holders {
 		reply.Records = append(reply.Records, d.records[id])
 		if p, placed := d.placements[id]; placed && request.Placements {
@@ -219,7 +219,7 @@ func (k *Keeper) lookup(ctx context.Context, from identity.ID, request wire.Look
 		}
 	}
 	if request.Lots.Len() > 0 {
-		reply.Menders = menders
+		reply.Repairers = repairers
 	}
 	reply.Uploaded, reply.Refusers = d.Uploaded(), d.Refusers()
 	k.metrics.lookups.Inc()

@@ -20,7 +20,7 @@ var holdCalls = semaphore.NewWeighted(8)
 // It fetches nothing and collects no key. Whatever is wrong is left for the receive to say.
 func Hold(ctx context.Context, opts Options) {
 	h := &holding{session: plainSession(opts), began: time.Now()}
-	renewal := record.Patience(h.Home.Network) / 3
+	renewal := record.LeaseDuration(h.Home.Network) / 3
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil && holdCalls.Acquire(ctx, 1) == nil; {
 		switch err := h.renew(ctx); {
 		case fault.Later.Has(err):
@@ -66,7 +66,7 @@ func (s *session) agreed() *record.Record {
 
 // releaseNear reports whether the data may be released within a patience, unless progress is signed. The session must be confirmed.
 func (s *session) releaseNear(ctx context.Context) bool {
-	r, timeout := s.agreed(), record.Patience(s.Home.Network)
+	r, timeout := s.agreed(), record.LeaseDuration(s.Home.Network)
 	awaited := s.me.Pending() && s.me.Team == ""
 	if !awaited && r.Keep < timeout { // another's receipt may be the last
 		return true
@@ -91,7 +91,7 @@ func (s *session) signHold(ctx context.Context, ago time.Duration) error {
 }
 
 // keptBriefly reports whether another receive with the user's key could bring on the release within a patience, by signing.
-func (s *session) keptBriefly() bool { return s.agreed().Keep < record.Patience(s.Home.Network) }
+func (s *session) keptBriefly() bool { return s.agreed().Keep < record.LeaseDuration(s.Home.Network) }
 
 // holdAtOnce does not wait for the first advance if the release may come before that.
 // If only the user's own receipt can bring that on, it first lets a tiny package arrive, which then needs no lease.

@@ -35,7 +35,7 @@ func newLookout(ctx context.Context, t *transfer, post func(machine.Event)) *loo
 func (l *lookout) start() {
 	l.spawn(func(ctx context.Context) {
 		began, before := time.Now(), l.transfer.Progress.Snapshot()
-		tried, longest := began, min(longestLook, record.Patience(l.transfer.Home.Network)/6)
+		tried, longest := began, min(longestLook, record.LeaseDuration(l.transfer.Home.Network)/6)
 		for nap := firstLook / 5; wait.Sleep(ctx, nap) == nil; {
 			now, pause := l.transfer.Progress.Snapshot(), max(min(tried.Sub(began)/2, longest), firstLook)
 			left := longestLook

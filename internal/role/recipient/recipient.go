@@ -46,7 +46,7 @@ type Options struct {
 
 // A SingleNodeRead is enough to fetch the listing and the first contents. All else waits until it is confirmed.
 type SingleNodeRead struct {
-	quorum.Glimpse
+	quorum.SingleNodeRead
 	Confirmed <-chan struct{}
 	Whole     *record.Record // the quorum's, once it is confirmed. One node's may lack times and terms
 }

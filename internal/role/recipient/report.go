@@ -41,7 +41,7 @@ func (r *reception) report(ctx context.Context) {
 	var signedBytes int64
 	var signedFor, seen motion
 	movedAt := time.Now()
-	began, renewal := time.Now(), record.Patience(r.Home.Network)/3
+	began, renewal := time.Now(), record.LeaseDuration(r.Home.Network)/3
 	pause := func() time.Duration { return max(min(time.Since(began)/100, renewal/10), reportEvery) }
 	for last := r.me.Step; wait.Sleep(ctx, pause()) == nil; {
 		now, t, bytes := r.motion(), r.tally.Load(), int64(0)

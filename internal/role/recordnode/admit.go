@@ -30,14 +30,14 @@ func (n *node) admit(ctx context.Context, from identity.ID, request wire.AdmitRe
 	if request.Offer.Author.ID() != from {
 		return wire.Votes{}, wire.Forbidden.Refuse("only its sender may make an offer")
 	}
-	b, err := n.store.ballot(id)
+	rs, err := n.store.replicaState(id)
 	switch {
 	case err != nil:
 	case request.Yield:
 		n.live.yield(id)
 		return wire.Votes{}, nil
-	case b.Set.Len() > 0:
-		err = n.heartbeat(ctx, b.Set.Record(), invite)
+	case rs.Set.Len() > 0:
+		err = n.heartbeat(ctx, rs.Set.Record(), invite)
 	case offer.Format == statement.Format1:
 		err = wire.Forbidden.Refuse("new offers of format 1 are no longer admitted; send again, which makes one of format 2")
 	default:
@@ -75,9 +75,9 @@ func (n *node) heartbeat(ctx context.Context, r *record.Record, invite network.I
 	}
 	n.live.reconsider(r.ID, n.registry.Roster())
 	return n.store.update(ctx, func(t *txn) error {
-		return t.edit(r.ID, func(b record.Ballot) (record.Ballot, error) {
-			b.Heard = t.now
-			return b, nil
+		return t.edit(r.ID, func(rs record.ReplicaState) (record.ReplicaState, error) {
+			rs.Heard = t.now
+			return rs, nil
 		})
 	})
 }
@@ -99,12 +99,12 @@ func (n *node) consider(offer admission.Offer) error {
 
 // checkProposals reports whether the sender's invite allows what it puts to the
 // vote. b has the proposals open, and they are borne out by the attachments.
-func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
-	offer := toAdmit(b.Set.ID(), b.Set.Admitted().Offer)
-	if n.store.isWithdrawn(offer.Invite) && !deputyCancels(b.Set, request) {
+func (n *node) checkProposals(rs record.ReplicaState, request wire.VoteRequest) error {
+	offer := toAdmit(rs.Set.ID(), rs.Set.Admitted().Offer)
+	if n.store.isWithdrawn(offer.Invite) && !deputyCancels(rs.Set, request) {
 		return errWithdrawn
 	}
-	if err := cmp.Or(n.checkNames(request.Proposals), n.checkLoans(b, request.Proposals)); err != nil {
+	if err := cmp.Or(n.checkNames(request.Proposals), n.checkLoans(rs, request.Proposals)); err != nil {
 		return err
 	}
 	onRecord, err := n.recordBytes(offer.Invite)
@@ -124,7 +124,7 @@ func (n *node) checkProposals(b record.Ballot, request wire.VoteRequest) error {
 	if err := admission.CheckRecordToAdd(onRecord); err != nil && !takesBack {
 		return refusalOf(err)
 	}
-	if proposes(statement.Certificate{}) && b.Set.Record().Release == nil {
+	if proposes(statement.Certificate{}) && rs.Set.Record().Release == nil {
 		return refusalOf(n.live.finish(offer, n.registry.Roster()))
 	}
 	return nil
@@ -184,11 +184,11 @@ func (l *liveTable) finish(offer admission.Offer, relays *roster.Roster) error {
 }
 
 // judged returns b, unwanted if its grant came late and has not fitted since.
-func (l *liveTable) judged(b record.Ballot) record.Ballot {
+func (l *liveTable) judged(rs record.ReplicaState) record.ReplicaState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	b.Unwanted = b.Unwanted || l.rows[b.Set.ID()] != nil && !l.gate.Admitted(b.Set.ID())
-	return b
+	rs.Unwanted = rs.Unwanted || l.rows[rs.Set.ID()] != nil && !l.gate.Admitted(rs.Set.ID())
+	return rs
 }
 
 func (l *liveTable) yield(id delivery.ID) {

@@ -38,14 +38,14 @@ func newBudget(all, each int64) *budget {
 
 // take waits for p's bytes until ctx ends.
 func (b *budget) take(ctx context.Context, p *portion) (release func(), err error) {
-	for overdue, patience := false, time.After(evictAfter); ; {
+	for overdue, timeout := false, time.After(evictAfter); ; {
 		freed, taken := b.try(p, overdue)
 		if taken {
-			return func() { b.release(p) }, nil
+			return func() { b.giveBack(p) }, nil
 		}
 		select {
 		case <-freed:
-		case <-patience:
+		case <-timeout:
 			overdue = true
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -87,7 +87,7 @@ func sizeOf(portions []*portion) (bytes int64) {
 	return bytes
 }
 
-func (b *budget) release(p *portion) {
+func (b *budget) giveBack(p *portion) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.drop(p)

@@ -76,15 +76,15 @@ func storedBytes(tx *bolt.Tx, set *record.Set) int64 {
 
 // liveBytes returns what a live delivery takes in the store, with what its
 // recipients may yet sign.
-func liveBytes(tx *bolt.Tx, b record.Ballot) int64 {
-	return storedBytes(tx, b.Set) + int64(len(codec.Encode(b.Notes))+len(b.Set.Parties())*admission.ReceiptBytes)
+func liveBytes(tx *bolt.Tx, rs record.ReplicaState) int64 {
+	return storedBytes(tx, rs.Set) + int64(len(codec.Encode(rs.Notes))+len(rs.Set.Parties())*admission.ReceiptBytes)
 }
 
 // end does what follows from a commit to a released delivery: it drops what nobody
 // needs any more, and charges the rest to the invite.
-func (t *txn) end(before, b record.Ballot, r *record.Record) {
+func (t *txn) end(before, rs record.ReplicaState, r *record.Record) {
 	if r.Certificate != nil && before.Set.Summary().Release != nil && !before.Set.Certified() {
-		t.untrim(b.Set, r)
+		t.untrim(rs.Set, r)
 	}
 	if r.Admitted.Format != statement.Format1 {
 		t.trim(r)
@@ -96,11 +96,11 @@ func (t *txn) end(before, b record.Ballot, r *record.Record) {
 			}
 		}
 	}
-	size := storedBytes(t.tx, b.Set) + int64(len(codec.Encode(b.Notes)))
+	size := storedBytes(t.tx, rs.Set) + int64(len(codec.Encode(rs.Notes)))
 	kept := func(size int64) int64 { return admission.Kept(size, r.Admitted.Geometry, r.Certificate != nil) }
 	charge := kept(size + setAside(r))
 	if before.Set.Summary().Release != nil {
-		charge -= kept(size - int64(b.Set.Bytes()-before.Set.Bytes()) + setAside(before.Set.Record()))
+		charge -= kept(size - int64(rs.Set.Bytes()-before.Set.Bytes()) + setAside(before.Set.Record()))
 	}
 	if invite := inviteOf(r.Admitted.Offer).Serial; charge != 0 {
 		t.put(metaBucket, keptKey(invite), binary.AppendVarint(nil, keptIn(t.tx, invite)+charge))
@@ -109,13 +109,13 @@ func (t *txn) end(before, b record.Ballot, r *record.Record) {
 
 // setAside returns the room that an ended delivery keeps for what its recipients may still sign, and no node refuses.
 func setAside(r *record.Record) (bytes int64) {
-	const collectedBytes, stampedReceiptBytes = 512, 3 << 10
+	const collectedBytes, timestampedReceiptBytes = 512, 3 << 10
 	for _, recipient := range mayFinish(r) {
 		if !recipient.Collected {
 			bytes += collectedBytes
 		}
 		if recipient.State != record.Complete {
-			bytes += stampedReceiptBytes
+			bytes += timestampedReceiptBytes
 		}
 	}
 	return bytes

@@ -57,13 +57,13 @@ func (c *clock) stop(stopped bool) {
 // deaf reports whether a download's progress or a sender's sign of life could not get on
 // record just now. Their silence then says nothing about them.
 func (n *node) deaf() bool {
-	t := n.term.Load()
+	t := n.tenure.Load()
 	return !t.isReady() || !t.open() || n.trouble() != nil || n.cutOff(t)
 }
 
 // cutOff reports whether the node and those that last answered it are no majority. If the
 // nodes fall into parts of which none is a quorum, every quorum has such a node, whose vote then waits.
-func (n *node) cutOff(t *term) bool {
+func (n *node) cutOff(t *tenure) bool {
 	n.silent.mu.Lock()
 	defer n.silent.mu.Unlock()
 	return len(slices.DeleteFunc(slices.Clone(t.net.Records), func(p network.Peer) bool { return n.silent.peers[p.ID] })) <= len(t.net.Records)/2

@@ -18,7 +18,7 @@ func TestTheClockStandsWhileNoProgressCouldGetOnRecord(t *testing.T) {
 				n.store.health.failure.Store(new(errors.New("the disk is gone")))
 			}
 		},
-		"it has closed": func(n *node, deaf bool) { n.term.Load().mute.Store(deaf) },
+		"it has closed": func(n *node, deaf bool) { n.tenure.Load().mute.Store(deaf) },
 		"it reaches no majority": func(n *node, deaf bool) {
 			n.silent.note(s.Nodes[3].ID(), true)
 			n.silent.note(s.Nodes[1].ID(), true)

@@ -74,22 +74,22 @@ func (c *caucus) count(holds func(wire.NodeState) bool) int {
 	return len(nodes)
 }
 
-// link returns the next epoch, once enough have closed for it.
-func (c *caucus) link() (link network.Link, whole bool) {
+// certificate returns the next epoch, once enough have closed for it.
+func (c *caucus) certificate() (cert network.EpochCertificate, whole bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	link.Epoch = c.draft.signed
+	cert.Epoch = c.draft.signed
 	due := c.net.Size().Closers(c.draft.Rival)
 	for _, node := range c.net.Records {
-		if closing, ok := c.closings[node.ID]; ok && len(link.Closings) < due {
-			link.Closings = append(link.Closings, closing)
+		if closing, ok := c.closings[node.ID]; ok && len(cert.Closings) < due {
+			cert.Closings = append(cert.Closings, closing)
 		}
 	}
-	return link, len(link.Closings) == due
+	return cert, len(cert.Closings) == due
 }
 
 // steward takes the node from its operator's approval to the next epoch. It returns when ctx ends.
-func (n *node) steward(ctx context.Context, t *term) {
+func (n *node) steward(ctx context.Context, t *tenure) {
 	for ctx.Err() == nil {
 		if d := t.draft.Load(); d != nil {
 			n.convene(ctx, t, d)
@@ -100,7 +100,7 @@ func (n *node) steward(ctx context.Context, t *term) {
 }
 
 // convene returns when ctx ends, or the operator has approved another draft.
-func (n *node) convene(ctx context.Context, t *term, d *draft) {
+func (n *node) convene(ctx context.Context, t *tenure, d *draft) {
 	n.log.Info("the operator has approved a draft", "epoch", d.Number, "draft", d.signed.Hash().String())
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
@@ -117,8 +117,8 @@ func (n *node) convene(ctx context.Context, t *term, d *draft) {
 	for read := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, stateEvery/2) {
 		c.hear(self, n.stateIn(t), nil)
 		var err error
-		if link, whole := c.link(); whole {
-			err = t.net.Follow(link)
+		if cert, whole := c.certificate(); whole {
+			err = t.net.Follow(cert)
 		} else if t.closed.Load() == nil && (t.mute.Load() || c.ripe()) {
 			err = n.close(ctx, t, d)
 		}
@@ -144,7 +144,7 @@ func (n *node) poll(ctx context.Context, c *caucus, peer network.Peer) {
 
 // close ends the node's votes in t for good. A node that lacks the record would then
 // count among the faulty, so it first waits for as long as a catch-up could be expected.
-func (n *node) close(ctx context.Context, t *term, d *draft) error {
+func (n *node) close(ctx context.Context, t *tenure, d *draft) error {
 	if n.store.surveyed() < indexed { // it could not yet hand over its pledges
 		return nil
 	}
@@ -187,7 +187,7 @@ func addresses(present, next []network.Peer) []network.Peer {
 // standBy is the term of a node that is not among the epoch's. One that a draft brings
 // in copies the record, so that the pause need not wait for that. Any other only tells
 // those who still call it where the network has gone.
-func (n *node) standBy(ctx context.Context, t *term) {
+func (n *node) standBy(ctx context.Context, t *tenure) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { n.retire(ctx, t) })

@@ -56,9 +56,9 @@ func (n *testNet) costs(what string, want map[string]int, work func()) {
 	}
 }
 
-// shareStamps does with one write to each node what their next merge would. Until then, a
+// shareTimestamps does with one write to each node what their next merge would. Until then, a
 // read costs a write if the nodes' stamps happen to fall in different seconds.
-func (n *testNet) shareStamps(d *recordtest.Delivery, nodes ...int) {
+func (n *testNet) shareTimestamps(d *recordtest.Delivery, nodes ...int) {
 	n.t.Helper()
 	var entries []record.Entry
 	for _, i := range nodes {
@@ -76,7 +76,7 @@ func TestFindingAndListingTakeFewCalls(t *testing.T) {
 		var d *recordtest.Delivery
 		for range 20 {
 			d = n.handOff(keep, n.bob)
-			n.shareStamps(d, 1, 2, 3, 4)
+			n.shareTimestamps(d, 1, 2, 3, 4)
 		}
 		bob := n.as(n.bob)
 		n.costs("finding a delivery and its holders", map[string]int{"list": 1}, func() {
@@ -117,7 +117,7 @@ func TestALiarCostsNoFurtherRound(t *testing.T) {
 		d := n.plant(keep, 0, 1, 2, 3, 4)
 		stale := must(call(n, n.alice.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID}))(t).Entries
 		n.writeTo(d, d.Entries(d.Complete(n.bob)), 0, 1, 2, 3, 4)
-		n.shareStamps(d, 0, 1, 2, 3, 4)
+		n.shareTimestamps(d, 0, 1, 2, 3, 4)
 		var story atomic.Pointer[[]record.Entry]
 		n.impersonate(0, func(mux *http.ServeMux) {
 			transport.Handle(mux, wire.RecordView, func(_ context.Context, _ identity.ID, r wire.ReadRequest) (wire.ViewReply, error) {
@@ -196,9 +196,9 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 		n.freeze(0)
-		n.shareStamps(n.handOff(keep, n.bob), 1, 2, 3, 4)
+		n.shareTimestamps(n.handOff(keep, n.bob), 1, 2, 3, 4)
 		d := n.handOff(keep, n.bob, n.carol)
-		n.shareStamps(d, 1, 2, 3, 4)
+		n.shareTimestamps(d, 1, 2, 3, 4)
 		bob := account.New(&home.Home{Dir: t.TempDir(), Key: n.bob.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
 		defer bob.Close()
 		inbox := func(what string, calls map[string]int, want record.RecipientState) {
@@ -228,7 +228,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 				}
 			})
 		}
-		n.shareStamps(d, 1, 2, 3, 4)
+		n.shareTimestamps(d, 1, 2, 3, 4)
 		check(t, second(alice.Sent(ctx))) // it may write back
 		check(t, n.as(n.carol).Write(ctx, d.ID, d.Progress(n.carol, 1, 1)))
 		sent("the sender's list with news", map[string]int{"list": 1, "views": 1}, record.Receiving)

@@ -114,9 +114,9 @@ func TestRowsThatRepeatSignedOnesAreRebuiltAfterAnEarlierVersion(t *testing.T) {
 		n := startNet(t, netOptions{})
 		n.joinEverywhere(n.bob)
 		d, relay := n.plant(keep, 0), n.relays[0]
-		eventually(t, "the node knows the relay", func() bool { return n.standingAt(0, relay.Serial).Member != nil })
+		eventually(t, "the node knows the relay", func() bool { return n.inviteStateAt(0, relay.Serial).Member != nil })
 		withdrawal := n.Sign(n.Key, record.Withdrawal{Serial: n.carol.Serial})
-		must(call(n, n.Key, 0, wire.RecordStanding, record.Standing{Serial: n.carol.Serial, Withdrawal: &withdrawal}))(t)
+		must(call(n, n.Key, 0, wire.RecordInviteState, record.InviteState{Serial: n.carol.Serial, Withdrawal: &withdrawal}))(t)
 		n.stop(0, 1, 2, 3, 4)
 		bob, label := n.bob.ID(), wire.Named(relay.Name)
 		lost := map[string][]byte{

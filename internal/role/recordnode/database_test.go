@@ -22,7 +22,7 @@ func TestDamageThatIsFoundLaterStopsTheStore(t *testing.T) {
 	w := recordtest.NewWorld(5)
 	d := w.Offer(w.User("alice", 0), 1, statement.Offer{})
 	for name, use := range map[string]func(*store) error{
-		"a read":  func(s *store) error { return second(s.ballot(d.ID)) },
+		"a read":  func(s *store) error { return second(s.replicaState(d.ID)) },
 		"a write": func(s *store) error { return s.update(t.Context(), merging(d.Set())) },
 	} {
 		path := filepath.Join(t.TempDir(), StoreFile)

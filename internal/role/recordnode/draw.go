@@ -16,11 +16,11 @@ var drawsBucket = []byte("draws")
 
 // draw answers only a relay whose invite is spent, and only for its own volunteer.
 func (n *node) draw(ctx context.Context, from identity.ID, request wire.DrawRequest) (record.RankAnswer, error) {
-	standing, err := n.joinedRelay(request.Serial, from)
+	inviteState, err := n.joinedRelay(request.Serial, from)
 	if err != nil {
 		return record.RankAnswer{}, err
 	}
-	volunteer := standing.Member.Terms().Volunteer
+	volunteer := inviteState.Member.Terms().Volunteer
 	drawn, err := request.Bid.Check(n.now(), volunteer)
 	if err != nil {
 		return record.RankAnswer{}, err

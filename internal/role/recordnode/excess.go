@@ -34,11 +34,11 @@ func (n *node) chargeExcess(ctx context.Context) {
 
 // countPlaced leaves the last count standing if no keeper answers.
 func (n *node) countPlaced(ctx context.Context, client *transport.Client, offer admission.Offer) {
-	b, err := n.store.ballot(offer.ID)
-	if err != nil || b.Set.Len() == 0 || placement.TermsOf(b.Set.Admitted()).Unplaced {
+	rs, err := n.store.replicaState(offer.ID)
+	if err != nil || rs.Set.Len() == 0 || placement.TermsOf(rs.Set.Admitted()).Unplaced {
 		return
 	}
-	finder := lookup.Finder{Client: client, Network: n.net, Delivery: b.Set.Admitted()}
+	finder := lookup.Finder{Client: client, Network: n.net, Delivery: rs.Set.Admitted()}
 	if copies, err := finder.CountPlaced(ctx, n.registry.Roster(), admission.FreeCopies(offer.Geometry, offer.Copies)); err == nil {
 		n.live.placed(offer, copies)
 	}

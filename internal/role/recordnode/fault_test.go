@@ -194,8 +194,8 @@ func TestGossipSpreadsEverything(t *testing.T) {
 			eventually(t, "the last node has the delivery", func() bool { return n.own(4, d.ID) != nil })
 		}
 		eventually(t, "two nodes have nothing to tell each other", func() bool {
-			sums := func(i int) []wire.Rack {
-				return must(call(n, n.Nodes[0], i, wire.MergeSums, wire.SumsRequest{}))(t).Racks
+			sums := func(i int) []wire.BucketGroup {
+				return must(call(n, n.Nodes[0], i, wire.MergeSums, wire.SumsRequest{}))(t).Groups
 			}
 			return slices.Equal(sums(0), sums(4))
 		})

@@ -79,7 +79,7 @@ func (t *txn) flush() error {
 		return nil
 	})
 	for i, id := range ids {
-		t.putBallot(id, all[i])
+		t.putReplicaState(id, all[i])
 	}
 	if len(ids) >= bulkRecords {
 		for _, name := range [][]byte{packsBucket, attachmentsBucket, releasesBucket, notesBucket, rootsBucket, versionsBucket, printsBucket, indexBucket} {
@@ -95,7 +95,7 @@ func (t *txn) flush() error {
 // touch has the commit write a live delivery's ballot again.
 func (t *txn) touch(id delivery.ID) {
 	if get(t.tx, liveBucket, id[:]) != nil {
-		t.err = cmp.Or(t.err, t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b, nil }))
+		t.err = cmp.Or(t.err, t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) { return rs, nil }))
 	}
 }
 
@@ -110,28 +110,28 @@ func (t *txn) lastRow(id delivery.ID) *liveRow {
 	return nil
 }
 
-func (t *txn) putBallot(id delivery.ID, o derived) {
-	before, b, last := t.before[id], t.after[id], t.lastRow(id)
+func (t *txn) putReplicaState(id delivery.ID, o derived) {
+	before, rs, last := t.before[id], t.after[id], t.lastRow(id)
 	if last != nil {
-		b.Excused = b.Set.Unserved(b.Excused)
+		rs.Excused = rs.Set.Unserved(rs.Excused)
 	} else {
-		b = t.noteWithdrawals(b, o.record())
-		b.Unwanted = b.Unwanted || t.retracted(b.Set.Admitted())
+		rs = t.noteWithdrawals(rs, o.record())
+		rs.Unwanted = rs.Unwanted || t.retracted(rs.Set.Admitted())
 	}
 	if o.Release != nil {
-		b.Sounding = nil
+		rs.PreVotes = nil
 	}
-	t.after[id] = b
-	t.put(notesBucket, id[:], codec.Encode(b.Notes))
-	if b.Set != before.Set {
-		t.putSet(b.Set, before.Set, o)
+	t.after[id] = rs
+	t.put(notesBucket, id[:], codec.Encode(rs.Notes))
+	if rs.Set != before.Set {
+		t.putSet(rs.Set, before.Set, o)
 	}
 	c := change{id: id}
 	if o.Release == nil {
 		if last != nil {
-			c.row = last.next(before, b)
+			c.row = last.next(before, rs)
 		} else {
-			c.row = newLiveRow(t.tx, b, t.withBorrowers(o.record()))
+			c.row = newLiveRow(t.tx, rs, t.withBorrowers(o.record()))
 		}
 		t.put(liveBucket, id[:], codec.Encode(c.row))
 	} else {
@@ -139,7 +139,7 @@ func (t *txn) putBallot(id delivery.ID, o derived) {
 			t.put(releasesBucket, id[:], codec.Encode(o.Release))
 			t.remove(liveBucket, id[:])
 		}
-		t.end(before, b, o.record())
+		t.end(before, rs, o.record())
 		c.served = served(o.record())
 	}
 	t.changes = append(t.changes, c)

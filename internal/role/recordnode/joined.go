@@ -21,7 +21,7 @@ func (n *node) joined(_ context.Context, from identity.ID, part wire.MemberPart)
 func (n *node) joinedBy(_ context.Context, from identity.ID, serials codec.List[network.Serial]) (codec.List[wire.Joined], error) {
 	keys := make([][]byte, len(serials))
 	for i, serial := range serials {
-		key := standingKey(serial)
+		key := inviteStateKey(serial)
 		keys[i] = key[:]
 	}
 	return n.listJoined(from, keys...)
@@ -34,13 +34,13 @@ func (n *node) listJoined(from identity.ID, prefixes ...[]byte) (codec.List[wire
 	}
 	return query(n.store, func(tx *bolt.Tx) (members codec.List[wire.Joined], _ error) {
 		for _, prefix := range prefixes {
-			for _, value := range scan(tx.Bucket(standingsBucket), prefix, nil) {
-				standing, err := codec.Decode[record.Standing](value)
+			for _, value := range scan(tx.Bucket(inviteStatesBucket), prefix, nil) {
+				inviteState, err := codec.Decode[record.InviteState](value)
 				if err != nil {
 					return nil, err
 				}
-				if standing.Member == nil || standing.Member.Membership.Signed().Issuer == from || from == n.now().Root() {
-					members = append(members, joinedOf(standing))
+				if inviteState.Member == nil || inviteState.Member.Membership.Signed().Issuer == from || from == n.now().Root() {
+					members = append(members, joinedOf(inviteState))
 				}
 			}
 		}
@@ -48,12 +48,12 @@ func (n *node) listJoined(from identity.ID, prefixes ...[]byte) (codec.List[wire
 	})
 }
 
-func joinedOf(standing record.Standing) wire.Joined {
-	j := wire.Joined{Serial: standing.Serial, Withdrawn: standing.Withdrawal != nil}
-	if standing.Member == nil {
+func joinedOf(inviteState record.InviteState) wire.Joined {
+	j := wire.Joined{Serial: inviteState.Serial, Withdrawn: inviteState.Withdrawal != nil}
+	if inviteState.Member == nil {
 		return j
 	}
-	membership := standing.Member.Membership
+	membership := inviteState.Member.Membership
 	invite := membership.Signed()
 	j.Role, j.Name = invite.Role, cmp.Or(membership.Name.Text, invite.Volunteer)
 	j.Region, j.Quota, j.Expires = invite.Region, invite.Quota, invite.Expires

@@ -68,15 +68,15 @@ func (n *node) checkTerms(membership network.Membership) error {
 	if n.keyring().MayInvite(membership.Signed()) {
 		return nil
 	}
-	standing, err := n.store.standing(membership.Terms().Serial)
-	if err == nil && standing.Member != nil && standing.Member.Membership.Invite.Hash() != membership.Invite.Hash() {
+	inviteState, err := n.store.inviteState(membership.Terms().Serial)
+	if err == nil && inviteState.Member != nil && inviteState.Member.Membership.Invite.Hash() != membership.Invite.Hash() {
 		return errOtherTerms
 	}
 	return err
 }
 
-func (s *store) standing(serial network.Serial) (record.Standing, error) {
-	return query(s, func(tx *bolt.Tx) (record.Standing, error) { return standingIn(tx, serial) })
+func (s *store) inviteState(serial network.Serial) (record.InviteState, error) {
+	return query(s, func(tx *bolt.Tx) (record.InviteState, error) { return inviteStateIn(tx, serial) })
 }
 
 // unconfirmed has the withdrawals that peers have shown, and that the node could not

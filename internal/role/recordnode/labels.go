@@ -16,7 +16,7 @@ import (
 var labelsBucket = []byte("labels")
 
 // labelRows returns the keys of a standing's rows.
-func labelRows(s record.Standing) (keys [][]byte) {
+func labelRows(s record.InviteState) (keys [][]byte) {
 	if s.Member == nil {
 		return nil
 	}
@@ -33,12 +33,12 @@ func labelRows(s record.Standing) (keys [][]byte) {
 // labelMembers labels those whom another program has stored.
 func (s *store) labelMembers(ctx context.Context) error {
 	var writes []func(*txn) error
-	err := s.eachRow(ctx, standingsBucket, func(tx *bolt.Tx, _, value []byte) error {
-		standing, err := record.DecodeStanding(value)
+	err := s.eachRow(ctx, inviteStatesBucket, func(tx *bolt.Tx, _, value []byte) error {
+		inviteState, err := record.DecodeInviteState(value)
 		if err != nil {
 			return damaged("a standing", err)
 		}
-		for _, key := range labelRows(standing) {
+		for _, key := range labelRows(inviteState) {
 			if get(tx, labelsBucket, key) == nil {
 				writes = append(writes, func(t *txn) error { t.put(labelsBucket, key, marked); return nil })
 			}

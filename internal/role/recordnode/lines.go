@@ -21,8 +21,8 @@ import (
 	"baton/internal/system/turns"
 )
 
-// turnPatience leaves a caller whose turn comes 3 s of its query's time, and tells the others before they give up.
-const turnPatience = 8 * time.Second
+// turnTimeout leaves a caller whose turn comes 3 s of its query's time, and tells the others before they give up.
+const turnTimeout = 8 * time.Second
 
 // lines keep a node that is short of CPU from working on all its callers at once, and so finishing none.
 // Handshakes have a line of their own, which moves only as fast as the node gets through its other work.
@@ -35,11 +35,11 @@ type lines struct {
 	sources map[identity.ID]netip.Prefix // from where each record node last called
 }
 
-func newLines(patience time.Duration, isPeer, isRelay func(identity.ID) bool, busy *prometheus.CounterVec) *lines {
+func newLines(timeout time.Duration, isPeer, isRelay func(identity.ID) bool, busy *prometheus.CounterVec) *lines {
 	cores := runtime.GOMAXPROCS(0)
 	return &lines{
 		isPeer: isPeer, isRelay: isRelay, busy: busy,
-		handshakes: turns.NewLine(cores, patience), calls: turns.NewLine(cores, patience), sources: map[identity.ID]netip.Prefix{},
+		handshakes: turns.NewLine(cores, timeout), calls: turns.NewLine(cores, timeout), sources: map[identity.ID]netip.Prefix{},
 	}
 }
 

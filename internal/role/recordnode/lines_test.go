@@ -22,12 +22,12 @@ import (
 
 func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
-		const patience, crowd = 10500 * time.Microsecond, 50
+		const timeout, crowd = 10500 * time.Microsecond, 50
 		own, peerKey, relayKey := identity.NewKey(), identity.NewKey(), identity.NewKey()
 		is := func(key *identity.Key) func(identity.ID) bool {
 			return func(id identity.ID) bool { return id == key.ID() }
 		}
-		l := newLines(patience, is(peerKey), is(relayKey), prometheus.NewCounterVec(prometheus.CounterOpts{Name: "busy"}, []string{"step"}))
+		l := newLines(timeout, is(peerKey), is(relayKey), prometheus.NewCounterVec(prometheus.CounterOpts{Name: "busy"}, []string{"step"}))
 		var crowded atomic.Bool
 		fillLines := func() { // just ahead of a caller
 			if !crowded.Load() {

@@ -42,27 +42,27 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 		}
 		entries = append(entries, *request.Lock)
 	}
-	b, verified, err := n.verify(id, entries)
-	cast := func(old record.Ballot, now time.Duration) (_ record.Ballot, err error) {
-		b, err = n.learn(old, verified, now).VoteForClaim(request.Claim, from, now)
-		return b, err
+	rs, verified, err := n.verify(id, entries)
+	cast := func(old record.ReplicaState, now time.Duration) (_ record.ReplicaState, err error) {
+		rs, err = n.learn(old, verified, now).VoteForClaim(request.Claim, from, now)
+		return rs, err
 	}
 	if err == nil {
-		_, err = cast(b, 0) // a trial, so that no refusal waits for the disk
+		_, err = cast(rs, 0) // a trial, so that no refusal waits for the disk
 	}
 	if err == nil {
-		err = cmp.Or(n.checkClaim(b.Set.Record(), link, claim.OwnerID()), n.checkLapse(ctx, b.Set, link))
+		err = cmp.Or(n.checkClaim(rs.Set.Record(), link, claim.OwnerID()), n.checkLapse(ctx, rs.Set, link))
 	}
 	if err == nil {
 		if err = n.store.update(ctx, func(t *txn) error {
-			return t.edit(id, func(old record.Ballot) (record.Ballot, error) { return cast(old, t.now) })
+			return t.edit(id, func(old record.ReplicaState) (record.ReplicaState, error) { return cast(old, t.now) })
 		}); err == nil {
 			return wire.LinkReply{Votes: n.votes(id, request.Claim)}, nil
 		}
 	}
 	switch {
 	case errors.Is(err, record.ErrOutbid):
-		return wire.LinkReply{Contest: b.Contest(link)}, nil
+		return wire.LinkReply{Contest: rs.Contest(link)}, nil
 	case errors.Is(err, record.ErrContext):
 		return wire.LinkReply{}, errNotYours
 	}
@@ -127,8 +127,8 @@ func (s *store) awaitsGuest(id identity.ID) bool {
 			if tx.Bucket(liveBucket).Get(key) == nil {
 				continue
 			}
-			if b, err := s.ballotIn(tx, delivery.ID(key)); err == nil {
-				if me, _ := b.Set.SeenBy(id).Record().Recipient(id); !me.Revoked {
+			if rs, err := s.replicaStateIn(tx, delivery.ID(key)); err == nil {
+				if me, _ := rs.Set.SeenBy(id).Record().Recipient(id); !me.Revoked {
 					return true, nil
 				}
 			}

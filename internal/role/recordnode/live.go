@@ -42,18 +42,18 @@ func toAdmit(id delivery.ID, offer statement.Offer) admission.Offer {
 	return admission.Offer{ID: id, Invite: invite.Serial, Quota: invite.Quota, Geometry: offer.Geometry, Copies: offer.Copies, Holders: offer.Holders, Time: offer.Time}
 }
 
-func newLiveRow(tx *bolt.Tx, b record.Ballot, r *record.Record) *liveRow {
+func newLiveRow(tx *bolt.Tx, rs record.ReplicaState, r *record.Record) *liveRow {
 	acts := func(deputy identity.ID) bool { return actsFor(tx, r.Sender, deputy) }
 	return &liveRow{
-		Offer: toAdmit(b.Set.ID(), b.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx), acts)),
-		RecordBytes: liveBytes(tx, b), Wake: b.Wake(), Open: len(b.Open) > 0, Unpledged: !b.Ending(), Expected: expected(r),
+		Offer: toAdmit(rs.Set.ID(), rs.Set.Admitted().Offer), HandedOff: r.Certificate != nil, Readers: new(r.Readers(withdrawals(tx), acts)),
+		RecordBytes: liveBytes(tx, rs), Wake: rs.Wake(), Open: len(rs.Open) > 0, Unpledged: !rs.Ending(), Expected: expected(r),
 	}
 }
 
 // next returns the row of b, which has the outline and the attachments of before.
-func (row liveRow) next(before, b record.Ballot) *liveRow {
-	row.RecordBytes += int64(b.Set.Bytes() - before.Set.Bytes() + len(codec.Encode(b.Notes)) - len(codec.Encode(before.Notes)))
-	row.Wake, row.Open, row.Unpledged = b.Wake(), len(b.Open) > 0, !b.Ending()
+func (row liveRow) next(before, rs record.ReplicaState) *liveRow {
+	row.RecordBytes += int64(rs.Set.Bytes() - before.Set.Bytes() + len(codec.Encode(rs.Notes)) - len(codec.Encode(before.Notes)))
+	row.Wake, row.Open, row.Unpledged = rs.Wake(), len(rs.Open) > 0, !rs.Ending()
 	return &row
 }
 
@@ -102,11 +102,11 @@ func newLiveTable(s *store) (*liveTable, error) {
 		for id, value := range scan(tx.Bucket(liveBucket), nil, nil) {
 			row, err := codec.Decode[*liveRow](value)
 			if err != nil || row.Readers == nil { // an earlier version's row, which says less
-				b, err := s.ballotIn(tx, delivery.ID(id))
-				if err != nil || b.Set.Len() == 0 {
+				rs, err := s.replicaStateIn(tx, delivery.ID(id))
+				if err != nil || rs.Set.Len() == 0 {
 					return nil, cmp.Or(err, fmt.Errorf("the store lacks the record of live delivery %x", id))
 				}
-				row = newLiveRow(tx, b, b.Set.Record())
+				row = newLiveRow(tx, rs, rs.Set.Record())
 			}
 			l.apply(change{id: delivery.ID(id), row: row}, nil)
 		}

@@ -18,19 +18,19 @@ import (
 
 // checkLoans lets a delivery that is handed off lend only to an upload of the same sender's.
 // So no loan outlasts all that its sender can cancel, and no two deliveries keep each other.
-func (n *node) checkLoans(b record.Ballot, proposals []signed.Message) error {
+func (n *node) checkLoans(rs record.ReplicaState, proposals []signed.Message) error {
 	for _, m := range proposals {
 		loan, err := signed.Decode[statement.Loan](m)
-		if err != nil || slices.Contains(b.Set.Lineage().LentTo, loan.To) {
+		if err != nil || slices.Contains(rs.Set.Lineage().LentTo, loan.To) {
 			continue
 		}
-		borrower, err := n.store.ballot(loan.To)
+		borrower, err := n.store.replicaState(loan.To)
 		if err != nil {
 			return err
 		} else if borrower.Set.Len() == 0 || borrower.Set.Lineage().Version == nil {
 			return wire.Unavailable.Refuse("the record node has not heard of the borrower yet")
 		}
-		lender, to := b.Set.Record(), borrower.Set.Record()
+		lender, to := rs.Set.Record(), borrower.Set.Record()
 		if lender.Certificate == nil || lender.Patch() != nil || to.Sender != lender.Sender || !to.Borrows() || to.Patch().Base != lender.ID {
 			return fmt.Errorf("%w: a loan is from a whole delivery that is handed off, to its sender's patch on it", record.ErrConflict)
 		}
@@ -39,30 +39,30 @@ func (n *node) checkLoans(b record.Ballot, proposals []signed.Message) error {
 }
 
 // withRepaid returns b, knowing which of its borrowers are released. They stay so for good.
-func (n *node) withRepaid(b record.Ballot, err error) (record.Ballot, error) {
-	if err != nil || len(b.Borrowers()) == 0 {
-		return b, err
+func (n *node) withRepaid(rs record.ReplicaState, err error) (record.ReplicaState, error) {
+	if err != nil || len(rs.Borrowers()) == 0 {
+		return rs, err
 	}
-	for _, id := range b.Borrowers() {
-		borrower, err := n.store.ballot(id)
+	for _, id := range rs.Borrowers() {
+		borrower, err := n.store.replicaState(id)
 		if err != nil {
-			return b, err
+			return rs, err
 		} else if borrower.Set.Summary().Release != nil {
-			b.Repaid = append(slices.Clip(b.Repaid), id)
+			rs.Repaid = append(slices.Clip(rs.Repaid), id)
 		}
 	}
-	return b, nil
+	return rs, nil
 }
 
 // expire signs that a lent delivery's time is up. Reads and merges bring the nodes' words together.
 func (n *node) expire(ctx context.Context, id delivery.ID) error {
-	term := n.term.Load()
+	tenure := n.tenure.Load()
 	return n.store.update(ctx, func(t *txn) error {
-		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-			if b.Epoch = term.net.Epoch; !term.open() || !term.isReady() {
-				return b, errClosed
+		return t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+			if rs.Epoch = tenure.net.Epoch; !tenure.open() || !tenure.isReady() {
+				return rs, errClosed
 			}
-			return n.live.judged(b).Expire(n.key, t.now), nil
+			return n.live.judged(rs).Expire(n.key, t.now), nil
 		})
 	})
 }
@@ -85,13 +85,13 @@ func (t *txn) withBorrowers(r *record.Record) *record.Record {
 	}
 	var patches []*record.Record
 	for _, id := range r.LentTo {
-		b, edited := t.after[id]
+		rs, edited := t.after[id]
 		var err error
 		if !edited {
-			b, err = t.store.ballotIn(t.tx, id)
+			rs, err = t.store.replicaStateIn(t.tx, id)
 		}
-		if t.err = cmp.Or(t.err, err); err == nil && b.Set.Len() > 0 {
-			patches = append(patches, b.Set.Record())
+		if t.err = cmp.Or(t.err, err); err == nil && rs.Set.Len() > 0 {
+			patches = append(patches, rs.Set.Record())
 		}
 	}
 	return r.WithBorrowers(patches)

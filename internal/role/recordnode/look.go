@@ -26,14 +26,14 @@ func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequ
 	if err != nil {
 		return reply, err
 	}
-	b, err := n.store.ballot(look.Delivery)
+	rs, err := n.store.replicaState(look.Delivery)
 	if err != nil {
 		return reply, err
 	}
-	if _, err := n.unused(b.Set.Record(), look); err != nil { // so a stranger can't set five nodes to work
+	if _, err := n.unused(rs.Set.Record(), look); err != nil { // so a stranger can't set five nodes to work
 		return reply, err
 	}
-	r, err := n.refresh(ctx, b.Set) // a claim or a revocation may be on a quorum without this node
+	r, err := n.refresh(ctx, rs.Set) // a claim or a revocation may be on a quorum without this node
 	if err != nil {
 		return reply, err
 	}
@@ -44,7 +44,7 @@ func (n *node) look(ctx context.Context, from identity.ID, request wire.LookRequ
 		return reply, wire.Busy.Refuse("the sender is still uploading")
 	}
 	reply.Pass = signed.Sign(n.key, n.net.ID, look)
-	reply.Entries, reply.From = b.Set.Cover(look.Link)
+	reply.Entries, reply.From = rs.Set.Cover(look.Link)
 	reply.Widenings = r.Widenings[:min(len(r.Widenings), wire.MaxLookWidenings)]
 	if at := r.LinkLapses(line); !at.IsZero() {
 		reply.Lapses = at.UnixMilli()

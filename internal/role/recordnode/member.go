@@ -86,8 +86,8 @@ func noPlace(invite network.Invite) error {
 
 // isSpent reports whether a member is known to be on record for an invite.
 func (s *store) isSpent(serial network.Serial) bool {
-	standing, err := s.standing(serial)
-	return err == nil && standing.Member != nil
+	inviteState, err := s.inviteState(serial)
+	return err == nil && inviteState.Member != nil
 }
 
 func (n *node) seats(_ context.Context, from identity.ID, request wire.SeatsRequest) (seats wire.Seats, _ error) {
@@ -105,16 +105,16 @@ func (n *node) seats(_ context.Context, from identity.ID, request wire.SeatsRequ
 	return seats, nil
 }
 
-func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.Standing) (wire.None, error) {
-	report, err := standing.Check(n.net)
+func (n *node) putInviteState(ctx context.Context, _ identity.ID, inviteState record.InviteState) (wire.None, error) {
+	report, err := inviteState.Check(n.net)
 	if err != nil {
 		return wire.None{}, err
 	}
 	news := report.Now(n.keyring())
-	if news.Withdrawal != standing.Withdrawal {
+	if news.Withdrawal != inviteState.Withdrawal {
 		return wire.None{}, wire.Forbidden.Refuse("that key has been replaced or withdrawn")
 	}
-	if err := n.checkRegion(standing); err != nil {
+	if err := n.checkRegion(inviteState); err != nil {
 		return wire.None{}, err
 	}
 	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(news) })
@@ -122,11 +122,11 @@ func (n *node) putStanding(ctx context.Context, _ identity.ID, standing record.S
 
 // checkRegion refuses a member whose region its key may not give, unless it has joined with that.
 // Its votes may be for another invite to the same seat.
-func (n *node) checkRegion(shown record.Standing) error {
+func (n *node) checkRegion(shown record.InviteState) error {
 	if shown.Member == nil || n.now().MayPlace(shown.Member.Membership.Signed()) {
 		return nil
 	}
-	own, err := n.store.standing(shown.Serial)
+	own, err := n.store.inviteState(shown.Serial)
 	if err == nil && (own.Member == nil || own.Member.Membership.Invite.Hash() != shown.Member.Membership.Invite.Hash()) {
 		return errRegion
 	}

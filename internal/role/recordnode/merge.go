@@ -34,7 +34,7 @@ var errNoProgress = errors.New("the reply answers nothing that was asked, or mor
 
 // follow merges from one peer until ctx ends, and reports each merge until the node has
 // caught up. A node of the epoch before is followed only until then.
-func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged chan<- merge) {
+func (n *node) follow(ctx context.Context, t *tenure, peer network.Peer, merged chan<- merge) {
 	gossip := max(n.net.Timers.Gossip, leastGossip)
 	warnings := rate.NewLimiter(rate.Every(warnEvery), 1)
 	pauses := wait.Backoff{First: firstCall, Longest: tick}
@@ -68,7 +68,7 @@ func (n *node) follow(ctx context.Context, t *term, peer network.Peer, merged ch
 }
 
 // tellIfBehind gives the epochs to a peer that has refused a merge as one does that lacks them.
-func (n *node) tellIfBehind(ctx context.Context, t *term, peer network.Peer, err error) {
+func (n *node) tellIfBehind(ctx context.Context, t *tenure, peer network.Peer, err error) {
 	if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Starting && t.net.IsRecordNode(peer.ID) {
 		ctx, cancel := transport.WhileMoving(ctx, sumsTimeout)
 		defer cancel()
@@ -77,7 +77,7 @@ func (n *node) tellIfBehind(ctx context.Context, t *term, peer network.Peer, err
 }
 
 // mergeAll asks for the pledges first: one that is settled meanwhile is then among the items.
-func (n *node) mergeAll(ctx context.Context, t *term, peer network.Peer) (merge, error) {
+func (n *node) mergeAll(ctx context.Context, t *tenure, peer network.Peer) (merge, error) {
 	m := merge{from: peer.ID}
 	if n.mustTakeOver(t) {
 		pledges, err := n.pledgesOf(ctx, t.net, peer)
@@ -93,18 +93,18 @@ func (n *node) mergeAll(ctx context.Context, t *term, peer network.Peer) (merge,
 func (n *node) mergeFrom(ctx context.Context, net *network.Network, peer network.Peer, starting bool) error {
 	quick, cancel := transport.WhileMoving(ctx, sumsTimeout)
 	defer cancel()
-	reply, err := chain.Do(quick, n.client, net, peer, wire.MergeSums, wire.SumsRequest{Racks: n.store.rackSums(), Starting: starting})
+	reply, err := chain.Do(quick, n.client, net, peer, wire.MergeSums, wire.SumsRequest{Groups: n.store.bucketGroupSums(), Starting: starting})
 	if err != nil {
 		return err
 	}
 	var request wire.IndexRequest
-	for _, theirs := range reply.Racks {
-		if theirs.Rack < 0 || theirs.Rack >= wire.Racks {
+	for _, theirs := range reply.Groups {
+		if theirs.Group < 0 || theirs.Group >= wire.BucketGroups {
 			return errNoProgress
 		}
-		for i, sum := range n.store.rack(theirs.Rack).Shelves {
-			if sum != theirs.Shelves[i] {
-				request.Shelves = append(request.Shelves, theirs.Rack*wire.RackShelves+i)
+		for i, sum := range n.store.bucketGroup(theirs.Group).Buckets {
+			if sum != theirs.Buckets[i] {
+				request.Buckets = append(request.Buckets, theirs.Group*wire.BucketsPerGroup+i)
 			}
 		}
 	}
@@ -112,15 +112,15 @@ func (n *node) mergeFrom(ctx context.Context, net *network.Network, peer network
 	if err := n.mergeItems(ctx, net, peer, reply.Open, starting); err != nil {
 		return err
 	}
-	if err := n.mergeShelves(ctx, net, peer, request); err != nil {
+	if err := n.mergeHashBuckets(ctx, net, peer, request); err != nil {
 		return err
 	}
 	return n.mergeAttachments(ctx, peer)
 }
 
-func (n *node) mergeShelves(ctx context.Context, net *network.Network, peer network.Peer, request wire.IndexRequest) error {
+func (n *node) mergeHashBuckets(ctx context.Context, net *network.Network, peer network.Peer, request wire.IndexRequest) error {
 	var putOff []wire.IndexRow
-	for len(request.Shelves) > 0 {
+	for len(request.Buckets) > 0 {
 		page, err := transport.Do(ctx, n.client, peer, wire.MergeIndex, request)
 		if err != nil {
 			return err

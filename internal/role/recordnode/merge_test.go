@@ -141,8 +141,8 @@ func TestALongListCrossesTheLinkOnlyWhereItHasChanged(t *testing.T) {
 		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 		p := n.withPast(600)
 		n.start(0, 1, 2, 3)
-		link := &transport.Link{}
-		client := transport.NewClient(n.alice.Key, link)
+		line := &transport.Link{}
+		client := transport.NewClient(n.alice.Key, line)
 		defer client.Close()
 		alice := quorum.New(n.Net, n.alice.Key, client)
 		last := must(alice.Catalog(ctx))(t)
@@ -150,14 +150,14 @@ func TestALongListCrossesTheLinkOnlyWhereItHasChanged(t *testing.T) {
 		check(t, n.as(n.bob).Write(ctx, changed.ID, changed.Progress(n.bob, 1, 1)))
 		last.IDs[0][31]++ // one that the nodes don't have, in the place of one that they have
 
-		before := link.Received()
+		before := line.Received()
 		since := must(alice.CatalogSince(ctx, quorum.ParseCatalog(last.Bytes())))(t)
-		brief := link.Received() - before
+		brief := line.Received() - before
 		whole := must(alice.Catalog(ctx))(t)
 		if !reflect.DeepEqual(since, whole) || len(whole.Versions) != 600 || whole.Versions[changed.ID] == last.Versions[changed.ID] {
 			t.Errorf("the lists of %d and %d deliveries differ, or miss the news", len(since.IDs), len(whole.IDs))
 		}
-		if all := link.Received() - before - brief; brief > all/8 {
+		if all := line.Received() - before - brief; brief > all/8 {
 			t.Errorf("it took %d bytes, and the whole list %d", brief, all)
 		}
 	})

@@ -57,11 +57,11 @@ func (n *node) mergeLarge(ctx context.Context, net *network.Network, peer networ
 	for _, key := range keys {
 		request := wire.ItemsRequest{Keys: []digest.Hash{key}}
 		if id := delivery.ID(key); n.live.has(id) {
-			b, err := n.store.ballot(id)
+			rs, err := n.store.replicaState(id)
 			if err != nil {
 				return nil, err
 			}
-			request.Have = b.Set.PartSums()
+			request.Have = rs.Set.PartSums()
 		}
 		if request.Have == nil {
 			others = append(others, key)
@@ -136,8 +136,8 @@ func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, ad
 	switch {
 	case item == nil:
 		return nil, bad(errors.New("the peer lists it and lacks it"))
-	case item.Standing != nil:
-		return n.checkStanding(peer, key, item.Standing)
+	case item.InviteState != nil:
+		return n.checkInviteState(peer, key, item.InviteState)
 	case item.Filing != nil:
 		return n.checkFiling(key, item.Filing)
 	case item.Deputation != nil:
@@ -148,15 +148,15 @@ func (n *node) checkItem(peer network.Peer, key digest.Hash, item *wire.Item, ad
 	return n.checkDelivery(delivery.ID(key), item, vouched, since)
 }
 
-func (n *node) checkStanding(peer network.Peer, key digest.Hash, encoded []byte) (func(*txn) error, error) {
-	standing, err := record.DecodeStanding(encoded)
+func (n *node) checkInviteState(peer network.Peer, key digest.Hash, encoded []byte) (func(*txn) error, error) {
+	inviteState, err := record.DecodeInviteState(encoded)
 	if err != nil {
 		n.noteUnreadable(key)
 		return nil, nil
-	} else if standingKey(standing.Serial) != key {
+	} else if inviteStateKey(inviteState.Serial) != key {
 		return nil, bad(errNoProgress)
 	}
-	report, err := standing.Check(n.net)
+	report, err := inviteState.Check(n.net)
 	if err != nil {
 		return nil, bad(err)
 	}
@@ -164,7 +164,7 @@ func (n *node) checkStanding(peer network.Peer, key digest.Hash, encoded []byte)
 	if write == nil {
 		return nil, err
 	}
-	return n.hearsay.noting(standing.Serial, write), err
+	return n.unverified.noting(inviteState.Serial, write), err
 }
 
 // checkDelivery takes no release of an epoch before since.
@@ -173,22 +173,22 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 	if vouched { // before the look at the store, which waits for any commit
 		verified, _ = record.Restore(n.net, id, item.Entries) // nil if some are unreadable
 	}
-	b, err := n.store.ballot(id)
+	rs, err := n.store.replicaState(id)
 	if err != nil {
 		return nil, err
 	}
 	skipped := 0
 	if verified == nil {
-		verified, skipped, err = b.Set.AddReadable(item.Entries...)
+		verified, skipped, err = rs.Set.AddReadable(item.Entries...)
 	} else {
-		verified = b.Set.Merge(verified)
+		verified = rs.Set.Merge(verified)
 	}
 	if skipped > 0 || verified != nil && verified.Len() == 0 {
 		n.noteUnreadable(digest.Hash(id))
 	}
 	if err != nil {
 		return nil, bad(err)
-	} else if b.Set.Merge(verified) == b.Set && len(item.Open) == 0 || n.checkForged(b, verified) != nil {
+	} else if rs.Set.Merge(verified) == rs.Set && len(item.Open) == 0 || n.checkForged(rs, verified) != nil {
 		return nil, nil
 	}
 	attachments := map[digest.Hash][]byte{}
@@ -196,31 +196,31 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 		attachments[statement.AttachmentHash(data)] = data
 	}
 	return func(t *txn) error {
-		return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-			if (record.Ballot{Epoch: since, Set: b.Set, Notes: b.Notes}).Forges(verified) {
-				return b, errLoneRelease
-			} else if err := n.checkForged(b, verified); err != nil {
-				return b, err
+		return t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+			if (record.ReplicaState{Epoch: since, Set: rs.Set, Notes: rs.Notes}).Forges(verified) {
+				return rs, errLoneRelease
+			} else if err := n.checkForged(rs, verified); err != nil {
+				return rs, err
 			}
-			for _, hash := range verified.Attachments(b.Set) {
+			for _, hash := range verified.Attachments(rs.Set) {
 				if data, ok := attachments[hash]; ok {
 					t.attach(id, hash, data)
 				}
 			}
-			return t.adopt(n.learn(b, verified, t.now), item), nil
+			return t.adopt(n.learn(rs, verified, t.now), item), nil
 		})
 	}, nil
 }
 
 // adopt returns b with the open proposals of a peer's item.
-func (t *txn) adopt(b record.Ballot, item *wire.Item) record.Ballot {
+func (t *txn) adopt(rs record.ReplicaState, item *wire.Item) record.ReplicaState {
 	if len(item.Open) > 0 {
-		b = b.Adopt(item.Open, t.now)
-		for _, p := range b.Open { // those who voted for them may be leaving
-			t.want(b.Set.ID(), record.Attachments(p.Statement))
+		rs = rs.Adopt(item.Open, t.now)
+		for _, p := range rs.Open { // those who voted for them may be leaving
+			t.want(rs.Set.ID(), record.Attachments(p.Statement))
 		}
 	}
-	return b
+	return rs
 }
 
 func (n *node) noteUnreadable(key digest.Hash) {

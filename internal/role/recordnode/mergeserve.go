@@ -13,9 +13,9 @@ func (n *node) serveSums(_ context.Context, from identity.ID, request wire.SumsR
 	if request.Starting { // before the sums, so that a proposal which closes now is in one or the other
 		reply.Open = n.live.open()
 	}
-	for i, sum := range n.store.rackSums() {
-		if sum != request.Racks[i] {
-			reply.Racks = append(reply.Racks, n.store.rack(i))
+	for i, sum := range n.store.bucketGroupSums() {
+		if sum != request.Groups[i] {
+			reply.Groups = append(reply.Groups, n.store.bucketGroup(i))
 		}
 	}
 	return reply, nil
@@ -23,7 +23,7 @@ func (n *node) serveSums(_ context.Context, from identity.ID, request wire.SumsR
 
 // takeEpoch is for a node that is too far behind to know its peers.
 func (n *node) takeEpoch(_ context.Context, _ identity.ID, told wire.Chain) (epoch.Number, error) {
-	err := n.net.Follow(told.Links...)
+	err := n.net.Follow(told.Certificates...)
 	return n.now().Epoch, err
 }
 

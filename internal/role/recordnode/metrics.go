@@ -48,7 +48,7 @@ func newMetrics(n *node) *metrics {
 		gauge("waiting_offers", "Offers that wait for room.", func(f figures) float64 { return float64(f.waiting) }),
 		gauge("quorum", "Record nodes that make a quorum.", func(figures) float64 { return float64(n.now().Quorum()) }),
 		gauge("ready", "1 while the node has caught up, can vote and write, and is reached by enough others to make a majority.", func(figures) float64 {
-			if n.stage(n.term.Load()) == wire.Serving && n.trouble() == nil && n.reached() {
+			if n.stage(n.tenure.Load()) == wire.Serving && n.trouble() == nil && n.reached() {
 				return 1
 			}
 			return 0
@@ -67,12 +67,12 @@ func (m *metrics) noteCall(name string, err error) {
 
 // reached reports whether the node is called, or its term has only just begun.
 func (n *node) reached() bool {
-	t := n.term.Load()
+	t := n.tenure.Load()
 	return t.began.After(n.lately()) || n.called(t)
 }
 
 // called reports whether the node and those that merge from it are a majority.
-func (n *node) called(t *term) bool {
+func (n *node) called(t *tenure) bool {
 	return 1+n.callers.since(n.lately(), t.net.Records) > len(t.net.Records)/2
 }
 

@@ -58,7 +58,7 @@ type node struct {
 	dir        *nodedir.Node
 	version    string
 	net        *network.Network // as it was at the start; see now
-	term       atomic.Pointer[term]
+	tenure     atomic.Pointer[tenure]
 	seeker     chain.Seeker
 	renewals   chan delivery.ID
 	key        *identity.Key
@@ -72,7 +72,7 @@ type node struct {
 	fetching   fetching
 	silent     silence
 	callers    callers
-	hearsay    hearsay
+	unverified unverifiedMembers
 	unreadable *rate.Limiter // of warnings
 	badItems   atomic.Int64  // that peers have shown
 	keyErased  atomic.Bool
@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	dir.Network.Hold(chain.Holder{Save: dir.KeepEpoch, Relays: n.successors})
-	n.beginTerm(ctx)
+	n.beginTenure(ctx)
 	n.quorum = quorum.New(n.net, n.key, n.client)
 	var err error
 	if n.store, err = openStore(filepath.Join(dir.StoreDir, StoreFile), n.net, n.key.ID(), dir.CheckStore); err != nil {
@@ -140,7 +140,7 @@ func (n *node) start(ctx context.Context, config Config) (err error) {
 // successors returns the nodes of the draft that the operator has approved. They may
 // have taken over while this one was down, and be all that is left to ask.
 func (n *node) successors() []network.Peer {
-	t := n.term.Load()
+	t := n.tenure.Load()
 	if t == nil { // a search has come before the first term
 		return nil
 	}
@@ -160,8 +160,8 @@ func (n *node) run(ctx context.Context, config Config) error {
 	n.registry.Mount(mux)
 	chain.Serve(mux, n.net)
 	conns := transport.MaxConns(maxConns, otherFiles)
-	isPeer := func(id identity.ID) bool { return n.term.Load().admits(id) }
-	lines := newLines(turnPatience, isPeer, n.registry.Lists, n.metrics.busy)
+	isPeer := func(id identity.ID) bool { return n.tenure.Load().admits(id) }
+	lines := newLines(turnTimeout, isPeer, n.registry.Lists, n.metrics.busy)
 	server := transport.Server{
 		Key: n.key, Link: n.client.Link(), Turn: lines.greet, Handler: lines.inTurn(n.inEpoch(n.limited(mux))),
 		MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log,
@@ -175,8 +175,8 @@ func (n *node) run(ctx context.Context, config Config) error {
 	group.Go(func() error { n.confirmTerms(ctx); return nil })
 	group.Go(func() error { n.keepSound(ctx); return nil })
 	group.Go(func() error {
-		defer context.AfterFunc(ctx, func() { n.term.Load().end() })()
-		n.serveTerms(ctx, func() {
+		defer context.AfterFunc(ctx, func() { n.tenure.Load().end() })()
+		n.serveTenures(ctx, func() {
 			if config.Ready != nil {
 				config.Ready()
 			}

@@ -64,7 +64,7 @@ func TestDeliveryFromOfferToProof(t *testing.T) {
 			}
 		}
 		n.kept(d, 0, 1, 2, 3, 4) // for the lease that bob's progress has taken
-		time.Sleep(record.Patience(n.Net))
+		time.Sleep(record.LeaseDuration(n.Net))
 		n.awaitRelease(d, record.Delivered)
 		wantError(t, "a sign of life", second(n.as(n.alice).Admit(ctx, d.Offer)), quorum.ErrReleased)
 		wantError(t, "a late recipient", n.propose(d, d.Name(n.User("dave", 0))), quorum.ErrRefused)

@@ -30,7 +30,7 @@ func TestAStatementWithOptionalFieldsIsReadOnceItHasItsVotes(t *testing.T) {
 			t.Error("the naming has no effect")
 		}
 
-		link := network.Link{Epoch: n.ofLaterVersion(n.Key, n.EpochCertificate(n.Net.Draft()).Epoch)}
+		link := network.EpochCertificate{Epoch: n.ofLaterVersion(n.Key, n.EpochCertificate(n.Net.Draft()).Epoch)}
 		for _, node := range n.Nodes[:3] {
 			link.Closings = append(link.Closings, n.Sign(node, network.Closing{Next: link.Epoch.Hash()}))
 		}

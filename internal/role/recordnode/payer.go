@@ -35,11 +35,11 @@ func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (w
 			if tx.Bucket(liveBucket).Get(id) == nil {
 				continue
 			}
-			b, err := n.store.ballotIn(tx, delivery.ID(id))
+			rs, err := n.store.replicaStateIn(tx, delivery.ID(id))
 			if err != nil {
 				return wire.Payer{}, err
 			}
-			if r := b.Set.Record(); hasGoodLink(r, key, withdrawals(tx)) {
+			if r := rs.Set.Record(); hasGoodLink(r, key, withdrawals(tx)) {
 				return wire.Payer{Member: r.Sender}, nil
 			}
 		}

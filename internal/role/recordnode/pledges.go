@@ -73,11 +73,11 @@ func (n *node) morePledges(_ context.Context, _ identity.ID, from []byte) (wire.
 		if len(from) == 0 {
 			from = []byte{0}
 			for _, id := range mayBeEnding(tx, nil) {
-				if b, err := n.store.ballotIn(tx, id); err != nil {
+				if rs, err := n.store.replicaStateIn(tx, id); err != nil {
 					return p, err
-				} else if b.Ending() {
-					if p.Ending = append(p.Ending, id); b.Sounding != nil {
-						p.Soundings = append(p.Soundings, b.Sounding)
+				} else if rs.Ending() {
+					if p.Ending = append(p.Ending, id); rs.PreVotes != nil {
+						p.PreVotes = append(p.PreVotes, rs.PreVotes)
 					}
 				}
 			}

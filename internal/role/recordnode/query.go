@@ -40,25 +40,25 @@ func get(tx *bolt.Tx, name, key []byte) []byte {
 	return nil
 }
 
-// ballot returns what the node has of a delivery, which may be nothing.
-func (s *store) ballot(id delivery.ID) (record.Ballot, error) {
-	if b, ok := s.recall(id); ok {
-		return b, nil
+// replicaState returns what the node has of a delivery, which may be nothing.
+func (s *store) replicaState(id delivery.ID) (record.ReplicaState, error) {
+	if rs, ok := s.recall(id); ok {
+		return rs, nil
 	}
-	return query(s, func(tx *bolt.Tx) (record.Ballot, error) {
-		b, err := s.ballotIn(tx, id)
+	return query(s, func(tx *bolt.Tx) (record.ReplicaState, error) {
+		rs, err := s.replicaStateIn(tx, id)
 		if err == nil {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.remember(b)
+			s.remember(rs)
 		}
-		return b, err
+		return rs, err
 	})
 }
 
-func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err error) {
-	if b, ok := s.recall(id); ok {
-		return b, nil
+func (s *store) replicaStateIn(tx *bolt.Tx, id delivery.ID) (rs record.ReplicaState, err error) {
+	if rs, ok := s.recall(id); ok {
+		return rs, nil
 	}
 	defer func() {
 		if err != nil {
@@ -67,22 +67,22 @@ func (s *store) ballotIn(tx *bolt.Tx, id delivery.ID) (b record.Ballot, err erro
 	}()
 	entries, err := entriesIn(tx, id)
 	if err != nil {
-		return b, err
+		return rs, err
 	}
-	b.Node = s.self
-	if b.Set, err = record.Restore(s.net, id, entries); err != nil {
-		return b, err
+	rs.Node = s.self
+	if rs.Set, err = record.Restore(s.net, id, entries); err != nil {
+		return rs, err
 	}
 	indexed := tx.Bucket(indexBucket).Get(id[:])
-	if len(entries) == 0 && (indexed == nil || tx.Bucket(standingsBucket).Get(id[:]) != nil || get(tx, filingsBucket, id[:]) != nil || get(tx, deputationsBucket, id[:]) != nil) { // a caller may name any item's key
-		return b, nil
+	if len(entries) == 0 && (indexed == nil || tx.Bucket(inviteStatesBucket).Get(id[:]) != nil || get(tx, filingsBucket, id[:]) != nil || get(tx, deputationsBucket, id[:]) != nil) { // a caller may name any item's key
+		return rs, nil
 	}
 	names := func(sum digest.Hash) bool { return bytes.Equal(sum[:], indexed) }
-	if !names(b.Set.Sum()) && !names(b.Set.Digest()) { // earlier releases stored the second
-		return b, errors.New("its statements don't give their digest")
+	if !names(rs.Set.Sum()) && !names(rs.Set.Digest()) { // earlier releases stored the second
+		return rs, errors.New("its statements don't give their digest")
 	}
-	b.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))
-	return b, err
+	rs.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))
+	return rs, err
 }
 
 // attachment returns nil if the node lacks it.
@@ -124,34 +124,34 @@ func (s *store) releases(ids []delivery.ID) (wire.ReleasesReply, error) {
 	})
 }
 
-func standingIn(tx *bolt.Tx, serial network.Serial) (record.Standing, error) {
-	key := standingKey(serial)
-	value := tx.Bucket(standingsBucket).Get(key[:])
+func inviteStateIn(tx *bolt.Tx, serial network.Serial) (record.InviteState, error) {
+	key := inviteStateKey(serial)
+	value := tx.Bucket(inviteStatesBucket).Get(key[:])
 	if value == nil {
-		return record.Standing{Serial: serial}, nil
+		return record.InviteState{Serial: serial}, nil
 	}
-	standing, err := record.DecodeStanding(value)
+	inviteState, err := record.DecodeInviteState(value)
 	if err != nil {
-		return standing, damaged("a standing", err)
+		return inviteState, damaged("a standing", err)
 	}
-	return standing, nil
+	return inviteState, nil
 }
 
 // member returns a user's keys if any of its invites is good.
 func (s *store) member(id identity.ID) (wire.KeyReply, error) {
 	return query(s, func(tx *bolt.Tx) (reply wire.KeyReply, _ error) {
 		for serial := range scan(tx.Bucket(membersBucket), id[:], nil) {
-			standing, err := standingIn(tx, network.Serial(serial))
+			inviteState, err := inviteStateIn(tx, network.Serial(serial))
 			if err != nil {
 				return reply, err
 			}
-			if standing.Member.Terms().Role != network.User {
+			if inviteState.Member.Terms().Role != network.User {
 				continue
 			}
-			if standing.Withdrawal == nil {
-				reply = wire.KeyReply{Public: &standing.Member.Public}
-				if standing.Member.Membership.Name.Text != "" {
-					reply.Member = &standing.Member.Membership
+			if inviteState.Withdrawal == nil {
+				reply = wire.KeyReply{Public: &inviteState.Member.Public}
+				if inviteState.Member.Membership.Name.Text != "" {
+					reply.Member = &inviteState.Member.Membership
 				}
 				return reply, nil
 			}
@@ -181,27 +181,27 @@ func (s *store) knows(id identity.ID) (bool, error) {
 	})
 }
 
-func (s *store) rackSums() [wire.Racks]digest.Hash {
+func (s *store) bucketGroupSums() [wire.BucketGroups]digest.Hash {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.racks
+	return s.bucketGroups
 }
 
-func (s *store) rack(i int) wire.Rack {
+func (s *store) bucketGroup(i int) wire.BucketGroup {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return wire.Rack{Rack: i, Shelves: [wire.RackShelves]digest.Hash(s.sums[i*wire.RackShelves:])}
+	return wire.BucketGroup{Group: i, Buckets: [wire.BucketsPerGroup]digest.Hash(s.sums[i*wire.BucketsPerGroup:])}
 }
 
 func (s *store) indexPage(request wire.IndexRequest) (wire.IndexReply, error) {
 	return query(s, func(tx *bolt.Tx) (page wire.IndexReply, _ error) {
-		for _, shelf := range request.Shelves {
-			from := shelfStart(shelf)
+		for _, hashBucket := range request.Buckets {
+			from := hashBucketStart(hashBucket)
 			if after := join(request.After[:], marked); bytes.Compare(after, from) > 0 {
 				from = after
 			}
 			for key, value := range scan(tx.Bucket(indexBucket), nil, from) {
-				if shelfOf(key) != shelf {
+				if hashBucketOf(key) != hashBucket {
 					break
 				}
 				page.Rows = append(page.Rows, wire.IndexRow{Key: digest.Hash(key), Digest: digest.Hash(value)})
@@ -230,8 +230,8 @@ func (s *store) differing(rows []wire.IndexRow) ([]wire.IndexRow, error) {
 // leaves the cache to the deliveries that users ask for.
 func (s *store) item(key digest.Hash, request wire.ItemsRequest) (*wire.Item, error) {
 	return query(s, func(tx *bolt.Tx) (*wire.Item, error) {
-		if standing := tx.Bucket(standingsBucket).Get(key[:]); standing != nil {
-			return &wire.Item{Standing: bytes.Clone(standing)}, nil
+		if inviteState := tx.Bucket(inviteStatesBucket).Get(key[:]); inviteState != nil {
+			return &wire.Item{InviteState: bytes.Clone(inviteState)}, nil
 		} else if filing := get(tx, filingsBucket, key[:]); filing != nil {
 			return &wire.Item{Filing: bytes.Clone(filing)}, nil
 		} else if d, err := deputationIn(tx, key); err != nil {
@@ -239,15 +239,15 @@ func (s *store) item(key digest.Hash, request wire.ItemsRequest) (*wire.Item, er
 		} else if d != nil {
 			return &wire.Item{Deputation: &d.Signed}, nil
 		}
-		b, err := s.ballotIn(tx, delivery.ID(key))
-		if err != nil || b.Set.Len() == 0 {
+		rs, err := s.replicaStateIn(tx, delivery.ID(key))
+		if err != nil || rs.Set.Len() == 0 {
 			return nil, err
 		}
 		item := new(wire.Item)
-		if item.Entries, item.Next = b.Set.Page(request.Have, request.From, wire.PageBytes); item.Next != nil {
+		if item.Entries, item.Next = rs.Set.Page(request.Have, request.From, wire.PageBytes); item.Next != nil {
 			return item, nil
 		}
-		for _, p := range b.Open {
+		for _, p := range rs.Open {
 			item.Open = append(item.Open, p.Statement)
 		}
 		size := 0

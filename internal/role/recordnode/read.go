@@ -21,11 +21,11 @@ func (n *node) read(ctx context.Context, from identity.ID, request wire.ReadRequ
 	if !known && !n.now().IsRecordNode(from) { // a stranger can't set five nodes to work
 		return record.Answer{}, errNotYours
 	}
-	b, err := n.store.ballot(request.Delivery)
+	rs, err := n.store.replicaState(request.Delivery)
 	if err != nil {
 		return record.Answer{}, err
 	}
-	answer, err := n.quorum.Answer(ctx, b.Set, from, request.Nonce)
+	answer, err := n.quorum.Answer(ctx, rs.Set, from, request.Nonce)
 	if err != nil {
 		return record.Answer{}, wire.Unavailable.Refuse(err.Error())
 	}
@@ -39,11 +39,11 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	if request.Collected != nil {
 		return n.collect(ctx, from, request)
 	}
-	b, err := n.store.ballot(request.Delivery)
+	rs, err := n.store.replicaState(request.Delivery)
 	if err != nil {
 		return wire.Attachment{}, err
 	}
-	own, _, err := n.store.seenBy(b.Set, from)
+	own, _, err := n.store.seenBy(rs.Set, from)
 	if err != nil {
 		return wire.Attachment{}, err
 	} else if own.Len() == 0 {

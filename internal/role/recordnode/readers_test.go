@@ -17,7 +17,7 @@ func TestANodeThatMissedAWithdrawalHandsOutNoKey(t *testing.T) {
 		eventually(t, "the last node gives the key", func() bool { return second(call(n, n.bob.Key, 4, wire.RecordAttachment, request)) == nil })
 		withdrawal := n.Sign(n.Key, record.Withdrawal{Serial: n.bob.Serial})
 		for i := range 4 {
-			must(call(n, n.Key, i, wire.RecordStanding, record.Standing{Serial: n.bob.Serial, Withdrawal: &withdrawal}))(t)
+			must(call(n, n.Key, i, wire.RecordInviteState, record.InviteState{Serial: n.bob.Serial, Withdrawal: &withdrawal}))(t)
 		}
 		if second(call(n, n.bob.Key, 4, wire.RecordAttachment, request)) == nil {
 			t.Error("it still gives the key")

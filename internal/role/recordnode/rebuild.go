@@ -50,12 +50,12 @@ func (t *txn) rebuild(item []byte) error {
 // unsoundRows returns those of an item's that the store lacks, or has otherwise.
 func (s *store) unsoundRows(tx *bolt.Tx, item []byte) (unsound []derivedRow, _ error) {
 	var rows []derivedRow
-	if value := tx.Bucket(standingsBucket).Get(item); value != nil {
-		standing, err := record.DecodeStanding(value)
+	if value := tx.Bucket(inviteStatesBucket).Get(item); value != nil {
+		inviteState, err := record.DecodeInviteState(value)
 		if err != nil {
 			return nil, damaged("a standing", err)
 		}
-		rows = rowsOfStanding(standing)
+		rows = rowsOfInviteState(inviteState)
 	} else if filing, err := filingIn(tx, delivery.ID(item)); err != nil {
 		return nil, err
 	} else if filing != nil {
@@ -65,11 +65,11 @@ func (s *store) unsoundRows(tx *bolt.Tx, item []byte) (unsound []derivedRow, _ e
 	} else if d != nil {
 		rows = append(rows, rowOfDeputation(*d))
 	} else {
-		b, err := s.ballotIn(tx, delivery.ID(item))
+		rs, err := s.replicaStateIn(tx, delivery.ID(item))
 		if err != nil {
 			return nil, err
 		}
-		rows = rowsOfSet(b.Set)
+		rows = rowsOfSet(rs.Set)
 	}
 	for _, row := range rows {
 		if stored := get(tx, row.bucket, row.key); stored == nil || row.sound != nil && !row.sound(stored) {
@@ -83,7 +83,7 @@ func exactRow(bucket, key, value []byte) derivedRow {
 	return derivedRow{bucket, key, value, func(stored []byte) bool { return bytes.Equal(stored, value) }}
 }
 
-func rowsOfStanding(s record.Standing) (rows []derivedRow) {
+func rowsOfInviteState(s record.InviteState) (rows []derivedRow) {
 	if s.Member != nil {
 		member := s.Member.ID()
 		rows = append(rows, exactRow(claimsBucket, s.Serial[:], member[:]), derivedRow{membersBucket, join(member[:], s.Serial[:]), marked, nil})

@@ -29,7 +29,7 @@ const (
 
 var (
 	errNotDue     = wire.Busy.Refuse("the release is not due here")
-	errNotSounded = wire.Forbidden.Refuse("a vote to release needs a quorum's word that it is due")
+	errNoPreVotes = wire.Forbidden.Refuse("a vote to release needs a quorum's word that it is due")
 )
 
 // A timer is when the node next looks at a delivery's release.
@@ -124,69 +124,69 @@ func (n *node) place() (own, nodes int) {
 }
 
 func (n *node) release(ctx context.Context, id delivery.ID) error {
-	b, err := n.withRepaid(n.store.ballot(id))
-	if b.Epoch = n.now().Epoch; err != nil || b.Set.Summary().Release.Check(n.net, id) == nil {
+	rs, err := n.withRepaid(n.store.replicaState(id))
+	if rs.Epoch = n.now().Epoch; err != nil || rs.Set.Summary().Release.Check(n.net, id) == nil {
 		return err
 	}
 	now := n.store.clock.now()
-	if _, due := n.live.judged(b).Due(now); due {
+	if _, due := n.live.judged(rs).Due(now); due {
 		return n.quorum.Release(ctx, id)
-	} else if n.live.judged(b).Expiring(now) {
+	} else if n.live.judged(rs).Expiring(now) {
 		return n.expire(ctx, id)
 	}
-	if len(b.Lapse(now).Open) == len(b.Open) {
+	if len(rs.Lapse(now).Open) == len(rs.Open) {
 		return nil
 	}
 	return n.store.update(ctx, func(t *txn) error {
-		return t.edit(id, func(b record.Ballot) (record.Ballot, error) { return b.Lapse(t.now), nil })
+		return t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) { return rs.Lapse(t.now), nil })
 	})
 }
 
 // voteRelease decides within the commit, so no vote for a promise can slip in
 // between the decision and the node's signature.
 func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.ReleaseRequest) (wire.Votes, error) {
-	id, term := request.Delivery, n.term.Load()
-	b, err := n.withRepaid(n.store.ballot(id))
+	id, tenure := request.Delivery, n.tenure.Load()
+	rs, err := n.withRepaid(n.store.replicaState(id))
 	if err != nil {
 		return wire.Votes{}, err
 	}
-	if b.Epoch = term.net.Epoch; b.ReleaseVote() == nil {
-		if _, due := n.live.judged(b).Due(n.store.clock.now()); !due {
+	if rs.Epoch = tenure.net.Epoch; rs.ReleaseVote() == nil {
+		if _, due := n.live.judged(rs).Due(n.store.clock.now()); !due {
 			return wire.Votes{}, errNotDue
 		}
 	}
-	due := statement.Due{Delivery: id, Epoch: term.net.Epoch}
+	due := statement.Due{Delivery: id, Epoch: tenure.net.Epoch}
 	if !request.Vote {
 		return wire.Votes{Votes: []signed.Message{signed.Sign(n.key, n.net.ID, due)}}, nil
 	}
-	if b.ReleaseVote() == nil {
-		sounding, err := request.Sounding.Check(n.net)
-		if err != nil || sounding.Says() != due {
-			if sounding = nil; !b.Set.Seconded(due.Epoch) {
-				return wire.Votes{}, errNotSounded
+	if rs.ReleaseVote() == nil {
+		preVotes, err := request.PreVotes.Check(n.net)
+		if err != nil || preVotes.Says() != due {
+			if preVotes = nil; !rs.Set.Seconded(due.Epoch) {
+				return wire.Votes{}, errNoPreVotes
 			}
 		}
-		repaid := b.Repaid
+		repaid := rs.Repaid
 		err = n.store.update(ctx, func(t *txn) error {
-			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-				if b.Epoch, b.Repaid = term.net.Epoch, repaid; !term.open() || !term.isReady() { // the vote would spread by merges
-					return b, errClosed
+			return t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+				if rs.Epoch, rs.Repaid = tenure.net.Epoch, repaid; !tenure.open() || !tenure.isReady() { // the vote would spread by merges
+					return rs, errClosed
 				}
-				if b, ok := n.live.judged(b).Release(n.key, t.now); ok {
-					b.Sounding = sounding
-					return b, nil
+				if rs, ok := n.live.judged(rs).Release(n.key, t.now); ok {
+					rs.PreVotes = preVotes
+					return rs, nil
 				}
-				return b, errNotDue
+				return rs, errNotDue
 			})
 		})
 		if err == nil {
-			b, err = n.store.ballot(id)
+			rs, err = n.store.replicaState(id)
 		}
-		if b.Epoch = term.net.Epoch; err != nil {
+		if rs.Epoch = tenure.net.Epoch; err != nil {
 			return wire.Votes{}, err
 		}
 	}
-	return wire.Votes{Votes: []signed.Message{*b.ReleaseVote()}}, nil
+	return wire.Votes{Votes: []signed.Message{*rs.ReleaseVote()}}, nil
 }
 
 // widenings is for members: they say no more than the offer, which relays show each other.
@@ -194,9 +194,9 @@ func (n *node) widenings(_ context.Context, from identity.ID, id delivery.ID) (c
 	if err := n.checkInvited(from); err != nil {
 		return nil, err
 	}
-	b, err := n.store.ballot(id)
-	if err != nil || b.Set.Len() == 0 {
+	rs, err := n.store.replicaState(id)
+	if err != nil || rs.Set.Len() == 0 {
 		return nil, err
 	}
-	return b.Set.Record().Widenings, nil
+	return rs.Set.Record().Widenings, nil
 }

@@ -72,8 +72,8 @@ func (n *node) remind(ctx context.Context, keeper network.Peer, ids []delivery.I
 
 // liveGrant returns a delivery's grant, or none if it has been released meanwhile.
 func (n *node) liveGrant(id delivery.ID) []statement.Grant {
-	if b, err := n.store.ballot(id); err == nil && b.Set.Len() > 0 && b.Set.Record().Release == nil {
-		return []statement.Grant{b.Set.Admitted().Grant}
+	if rs, err := n.store.replicaState(id); err == nil && rs.Set.Len() > 0 && rs.Set.Record().Release == nil {
+		return []statement.Grant{rs.Set.Admitted().Grant}
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ var (
 )
 
 // uses are the deliveries that were offered by one upload link.
-type uses map[delivery.ID]record.Ballot
+type uses map[delivery.ID]record.ReplicaState
 
 func (s *store) uses(request delivery.ID) (uses, error) {
 	return query(s, func(tx *bolt.Tx) (uses, error) { return s.usesIn(tx, request) })
@@ -39,7 +39,7 @@ func (s *store) uses(request delivery.ID) (uses, error) {
 func (s *store) usesIn(tx *bolt.Tx, request delivery.ID) (_ uses, err error) {
 	all := uses{}
 	for id := range scan(tx.Bucket(usesBucket), request[:], nil) {
-		if all[delivery.ID(id)], err = s.ballotIn(tx, delivery.ID(id)); err != nil {
+		if all[delivery.ID(id)], err = s.replicaStateIn(tx, delivery.ID(id)); err != nil {
 			return nil, err
 		}
 	}
@@ -52,9 +52,9 @@ func (t *txn) usesOf(request delivery.ID) (uses, error) {
 	if err != nil {
 		return nil, err
 	}
-	for id, b := range t.after {
-		if asked := b.Set.Admitted().Requested(); asked != nil && asked.ID == request {
-			all[id] = b
+	for id, rs := range t.after {
+		if asked := rs.Set.Admitted().Requested(); asked != nil && asked.ID == request {
+			all[id] = rs
 		}
 	}
 	return all, nil
@@ -72,12 +72,12 @@ func isCertificate(m signed.Message) bool { return m.Kind == statement.Certifica
 
 func (u uses) filed(f record.Filing) wire.Filed {
 	filed := wire.Filed{Filing: f}
-	for id, b := range u {
-		if r := b.Set.Record(); r.Certificate != nil {
+	for id, rs := range u {
+		if r := rs.Set.Record(); r.Certificate != nil {
 			filed.Spent = id
 		} else if r.State == record.Uploading {
 			filed.Uploads = append(filed.Uploads, id)
-			filed.Closing = filed.Closing || slices.ContainsFunc(b.Open, func(p record.Proposal) bool { return isCertificate(p.Statement) })
+			filed.Closing = filed.Closing || slices.ContainsFunc(rs.Open, func(p record.Proposal) bool { return isCertificate(p.Statement) })
 		}
 	}
 	return filed
@@ -106,8 +106,8 @@ func checkOwner(tx *bolt.Tx, request delivery.ID, sender identity.ID, at time.Ti
 	return errNoOwnerYet
 }
 
-// overtime returns the time by which an upload that is under way is judged: one that began in time has that much longer.
-func (s *store) overtime() time.Time { return time.Now().Add(-s.net.Timers.Abandon) }
+// uploadCutoff returns the time by which an upload that is under way is judged: one that began in time has that much longer.
+func (s *store) uploadCutoff() time.Time { return time.Now().Add(-s.net.Timers.Abandon) }
 
 // checkNewUse refuses a new offer that its upload link, if it has one, does not allow now.
 func (s *store) checkNewUse(id delivery.ID, offer statement.Offer, sender identity.ID) error {
@@ -133,7 +133,7 @@ func (s *store) checkNewUse(id delivery.ID, offer statement.Offer, sender identi
 func (s *store) checkUpload(a *statement.Admitted) (err error) {
 	if asked := a.Requested(); asked != nil {
 		_, err = query(s, func(tx *bolt.Tx) (none struct{}, _ error) {
-			return none, checkOwner(tx, asked.ID, a.Sender, s.overtime())
+			return none, checkOwner(tx, asked.ID, a.Sender, s.uploadCutoff())
 		})
 	}
 	return err
@@ -147,7 +147,7 @@ func (t *txn) checkHandoff(set *record.Set, proposals []signed.Message) error {
 		return nil
 	}
 	all, err := t.usesOf(asked.ID)
-	if err := cmp.Or(err, checkOwner(t.tx, asked.ID, set.Admitted().Sender, t.store.overtime()), all.checkAlone(set.ID())); err != nil {
+	if err := cmp.Or(err, checkOwner(t.tx, asked.ID, set.Admitted().Sender, t.store.uploadCutoff()), all.checkAlone(set.ID())); err != nil {
 		return err
 	}
 	r := set.Record()
@@ -182,7 +182,7 @@ func (s *store) openRequests(owner identity.ID) (open []*statement.Requested) {
 				return none, err
 			}
 			spent := uses.filed(f).Spent
-			if get(tx, liveBucket, spent[:]) != nil || spent == (delivery.ID{}) && f.Allows(owner, s.overtime()) == nil {
+			if get(tx, liveBucket, spent[:]) != nil || spent == (delivery.ID{}) && f.Allows(owner, s.uploadCutoff()) == nil {
 				open = append(open, f.Terms())
 			}
 		}

@@ -21,7 +21,7 @@ import (
 
 // retire erases the key of a node that has been removed, once a quorum of the newest epoch has taken
 // over and so needs nothing more from it. The node keeps the key in memory until it is switched off.
-func (n *node) retire(ctx context.Context, t *term) {
+func (n *node) retire(ctx context.Context, t *tenure) {
 	if !t.net.Ever(func(in *network.Network) bool { return in.IsRecordNode(n.key.ID()) }) {
 		return
 	}
@@ -49,7 +49,7 @@ var (
 
 // checkForged refuses a release of an epoch that the node has taken over from, and that has not announced it.
 // A commit checks again, since its votes may come apart.
-func (n *node) checkForged(own record.Ballot, verified *record.Set) error {
+func (n *node) checkForged(own record.ReplicaState, verified *record.Set) error {
 	if own.Epoch = n.store.taken(); own.Forges(verified) {
 		return errForged
 	}

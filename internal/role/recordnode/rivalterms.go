@@ -19,13 +19,13 @@ import (
 // others for it. A node that lacks the member may hear those from a liar first, and no merge
 // replaces them. So it asks all its peers about each such member once, and follows their majority.
 
-// hearsay has the members that the node has from merges, and has not asked about. The zero value is ready.
-type hearsay struct {
+// unverifiedMembers has the members that the node has from merges, and has not asked about. The zero value is ready.
+type unverifiedMembers struct {
 	mu      sync.Mutex
 	serials map[network.Serial]bool
 }
 
-func (h *hearsay) add(serials ...network.Serial) {
+func (h *unverifiedMembers) add(serials ...network.Serial) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.serials == nil {
@@ -36,7 +36,7 @@ func (h *hearsay) add(serials ...network.Serial) {
 	}
 }
 
-func (h *hearsay) take() []network.Serial {
+func (h *unverifiedMembers) take() []network.Serial {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	serials := slices.Collect(maps.Keys(h.serials))
@@ -45,9 +45,9 @@ func (h *hearsay) take() []network.Serial {
 }
 
 // noting returns write, which also notes a member that is new to the store.
-func (h *hearsay) noting(serial network.Serial, write func(*txn) error) func(*txn) error {
+func (h *unverifiedMembers) noting(serial network.Serial, write func(*txn) error) func(*txn) error {
 	return func(t *txn) error {
-		if old, err := standingIn(t.tx, serial); err == nil && old.Member == nil {
+		if old, err := inviteStateIn(t.tx, serial); err == nil && old.Member == nil {
 			h.add(serial)
 		}
 		return write(t)
@@ -60,25 +60,25 @@ func (n *node) confirmTerms(ctx context.Context) {
 		if !n.isReady() { // it can't yet tell which keys are good
 			continue
 		}
-		for batch := range slices.Chunk(slices.DeleteFunc(n.hearsay.take(), n.hasSureTerms), wire.MaxFetched) {
-			n.hearsay.add(n.followMajority(ctx, batch)...)
+		for batch := range slices.Chunk(slices.DeleteFunc(n.unverified.take(), n.hasSureTerms), wire.MaxFetched) {
+			n.unverified.add(n.followMajority(ctx, batch)...)
 		}
 	}
 }
 
 // hasSureTerms reports whether an invite has no member, or one whose terms are by a key that is good.
 func (n *node) hasSureTerms(serial network.Serial) bool {
-	own, err := n.store.standing(serial)
+	own, err := n.store.inviteState(serial)
 	return err == nil && (own.Member == nil || n.keyring().MayInvite(own.Member.Membership.Signed()))
 }
 
 // followMajority returns those of serials on which too few peers have answered.
 func (n *node) followMajority(ctx context.Context, serials []network.Serial) (unsure []network.Serial) {
 	net := n.now()
-	shown := make([][]record.Standing, len(serials))
+	shown := make([][]record.InviteState, len(serials))
 	for _, peer := range n.others(net.Records) {
-		for i, standing := range n.standingsAt(ctx, peer, serials) {
-			shown[i] = append(shown[i], standing)
+		for i, inviteState := range n.inviteStatesAt(ctx, peer, serials) {
+			shown[i] = append(shown[i], inviteState)
 		}
 	}
 	for i, serial := range serials {
@@ -91,42 +91,42 @@ func (n *node) followMajority(ctx context.Context, serials []network.Serial) (un
 	return unsure
 }
 
-// standingsAt returns a peer's standings of the first serials, as far as it answers. They are not verified.
-func (n *node) standingsAt(ctx context.Context, peer network.Peer, serials []network.Serial) (standings []record.Standing) {
+// inviteStatesAt returns a peer's standings of the first serials, as far as it answers. They are not verified.
+func (n *node) inviteStatesAt(ctx context.Context, peer network.Peer, serials []network.Serial) (inviteStates []record.InviteState) {
 	var request wire.ItemsRequest
 	for _, serial := range serials {
-		request.Keys = append(request.Keys, standingKey(serial))
+		request.Keys = append(request.Keys, inviteStateKey(serial))
 	}
 	ctx, cancel := transport.WhileMoving(ctx, sumsTimeout)
 	defer cancel()
 	reply, _ := transport.Do(ctx, n.client, peer, wire.MergeItems, request) // the rest is asked for again
 	for _, item := range reply.Items[:min(len(reply.Items), len(serials))] {
-		var standing record.Standing
+		var inviteState record.InviteState
 		if item != nil {
-			standing, _ = record.DecodeStanding(item.Standing) // else it shows no member
+			inviteState, _ = record.DecodeInviteState(item.InviteState) // else it shows no member
 		}
-		standings = append(standings, standing)
+		inviteStates = append(inviteStates, inviteState)
 	}
-	return standings
+	return inviteStates
 }
 
 // takeMajority replaces the node's member with the one that more than half of all nodes show.
 // Those are more than the liars and one other node that they have misled.
-func (n *node) takeMajority(ctx context.Context, serial network.Serial, shown []record.Standing) error {
-	own, err := n.store.standing(serial)
+func (n *node) takeMajority(ctx context.Context, serial network.Serial, shown []record.InviteState) error {
+	own, err := n.store.inviteState(serial)
 	if err != nil {
 		return err
 	}
 	showing := map[digest.Hash]int{}
-	for _, standing := range shown {
-		if standing.Serial != serial || standing.Member == nil || standing.Member.ID() != own.Member.ID() {
+	for _, inviteState := range shown {
+		if inviteState.Serial != serial || inviteState.Member == nil || inviteState.Member.ID() != own.Member.ID() {
 			continue
 		}
-		invite := standing.Member.Membership.Invite.Hash()
+		invite := inviteState.Member.Membership.Invite.Hash()
 		if invite == own.Member.Membership.Invite.Hash() {
 			continue
 		}
-		report, err := standing.Check(n.net)
+		report, err := inviteState.Check(n.net)
 		if err != nil {
 			continue
 		}
@@ -139,11 +139,11 @@ func (n *node) takeMajority(ctx context.Context, serial network.Serial, shown []
 
 // reseat gives an invite the member of news, whatever terms it has now.
 func (t *txn) reseat(news record.News) error {
-	old, err := standingIn(t.tx, news.Serial)
+	old, err := inviteStateIn(t.tx, news.Serial)
 	if err != nil {
 		return err
 	}
-	key := standingKey(news.Serial)
-	t.put(standingsBucket, key[:], codec.Encode(record.Standing{Serial: news.Serial, Withdrawal: old.Withdrawal}))
+	key := inviteStateKey(news.Serial)
+	t.put(inviteStatesBucket, key[:], codec.Encode(record.InviteState{Serial: news.Serial, Withdrawal: old.Withdrawal}))
 	return t.stand(news)
 }

@@ -167,29 +167,29 @@ func (s *store) signedIn(tx *bolt.Tx, key []byte) (messages []signed.Message, _ 
 	} else if d != nil {
 		return []signed.Message{d.Signed}, nil
 	}
-	value := tx.Bucket(standingsBucket).Get(key)
+	value := tx.Bucket(inviteStatesBucket).Get(key)
 	if value == nil {
-		b, err := s.ballotIn(tx, delivery.ID(key))
+		rs, err := s.replicaStateIn(tx, delivery.ID(key))
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range b.Set.Entries() {
+		for _, e := range rs.Set.Entries() {
 			messages = append(append(messages, e.Statement), e.Votes...)
 		}
 		return messages, nil
 	}
-	standing, err := record.DecodeStanding(value)
+	inviteState, err := record.DecodeInviteState(value)
 	if err != nil {
 		return nil, damaged("a standing", err)
 	}
-	if m := standing.Member; m != nil {
+	if m := inviteState.Member; m != nil {
 		messages = append([]signed.Message{m.Membership.Invite, m.Membership.Claim}, m.Votes...)
 	}
-	if standing.Withdrawal != nil {
-		messages = append(messages, *standing.Withdrawal)
+	if inviteState.Withdrawal != nil {
+		messages = append(messages, *inviteState.Withdrawal)
 	}
-	if standing.Rank != nil {
-		messages = append(messages, standing.Rank.Votes...)
+	if inviteState.Rank != nil {
+		messages = append(messages, inviteState.Rank.Votes...)
 	}
 	return messages, nil
 }

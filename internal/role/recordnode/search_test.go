@@ -94,7 +94,7 @@ func TestSearchOfMergesAtTheLimits(t *testing.T) {
 			moves[move](s)
 		}
 		s.sign()
-		s.t.Logf("the record has %d entries", s.ballot(s.nodes[0]).Set.Len())
+		s.t.Logf("the record has %d entries", s.replicaState(s.nodes[0]).Set.Len())
 	})
 }
 
@@ -114,10 +114,10 @@ func (s *stage) begin(t *rapid.T) *story {
 	return st
 }
 
-func (s *story) ballot(n *node) record.Ballot {
-	b, err := n.store.ballot(s.d.ID)
+func (s *story) replicaState(n *node) record.ReplicaState {
+	rs, err := n.store.replicaState(s.d.ID)
 	need(s.t, "read the record", err)
-	return b
+	return rs
 }
 
 func (s *story) merge(to *node, from int, starting bool) {
@@ -133,12 +133,12 @@ type fact struct {
 
 func (s *story) facts(n *node) map[digest.Hash]fact {
 	all := map[digest.Hash]fact{}
-	if set := s.ballot(n).Set; set.Len() > 0 {
+	if set := s.replicaState(n).Set; set.Len() > 0 {
 		all[digest.Hash(s.d.ID)] = fact{statements: set.Digest()}
 	}
-	keys := append(s.deputationKeys(), standingKey(s.inviter.Serial))
+	keys := append(s.deputationKeys(), inviteStateKey(s.inviter.Serial))
 	for seat := range fewSeats {
-		keys = append(keys, standingKey(s.inviter.Serial.Seat(seat)))
+		keys = append(keys, inviteStateKey(s.inviter.Serial.Seat(seat)))
 	}
 	reply, err := n.serveItems(context.Background(), n.key.ID(), wire.ItemsRequest{Keys: keys})
 	need(s.t, "read the standings", err)
@@ -150,14 +150,14 @@ func (s *story) facts(n *node) map[digest.Hash]fact {
 			all[keys[i]] = fact{statements: item.Deputation.Hash()}
 			continue
 		}
-		standing, err := codec.Decode[record.Standing](item.Standing)
+		inviteState, err := codec.Decode[record.InviteState](item.InviteState)
 		need(s.t, "decode a standing", err)
-		f := fact{withdrawn: standing.Withdrawal != nil}
-		if m := standing.Member; m != nil {
+		f := fact{withdrawn: inviteState.Withdrawal != nil}
+		if m := inviteState.Member; m != nil {
 			f.invite, f.name = m.Membership.Invite.Hash(), m.Membership.Name.Text
 		}
-		if standing.Rank != nil {
-			f.rank = fmt.Sprint(standing.Rank.For.Volunteer, standing.Rank.For.Key)
+		if inviteState.Rank != nil {
+			f.rank = fmt.Sprint(inviteState.Rank.For.Volunteer, inviteState.Rank.For.Key)
 		}
 		all[keys[i]] = f
 	}
@@ -215,7 +215,7 @@ func (s *story) judge() {
 
 // sameButDoubted allows for the withdrawals of an invite key that is withdrawn itself, which take a second node's word.
 func (s *story) sameButDoubted(what string, got, want map[digest.Hash]fact) {
-	if want[standingKey(s.inviter.Serial)].withdrawn {
+	if want[inviteStateKey(s.inviter.Serial)].withdrawn {
 		for key, f := range want {
 			if f.withdrawn && !got[key].withdrawn {
 				f.withdrawn = false
@@ -234,7 +234,7 @@ func (s *story) converge(order []int) {
 		for i, to := range order {
 			s.merge(s.nodes[to], order[(i+len(order)-1)%len(order)], false)
 		}
-		if !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.store.rackSums() != s.nodes[0].store.rackSums() }) {
+		if !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.store.bucketGroupSums() != s.nodes[0].store.bucketGroupSums() }) {
 			return
 		}
 	}
@@ -243,14 +243,14 @@ func (s *story) converge(order []int) {
 
 // checkDerived compares the rows that a node keeps up step by step with those that its record gives afresh.
 func (s *story) checkDerived(n *node) {
-	b := s.ballot(n)
-	fresh, err := record.Restore(s.Net, s.d.ID, b.Set.Entries())
+	rs := s.replicaState(n)
+	fresh, err := record.Restore(s.Net, s.d.ID, rs.Set.Entries())
 	need(s.t, "restore the record", err)
-	b.Set = fresh
+	rs.Set = fresh
 	r := fresh.Record()
 	want := versionsOf(fresh, record.NewSet(s.Net, s.d.ID), r.State)
 	_, err = query(n.store, func(tx *bolt.Tx) (none struct{}, _ error) {
-		if live := get(tx, liveBucket, s.d.ID[:]); r.Release == nil && !bytes.Equal(live, codec.Encode(newLiveRow(tx, b, r))) {
+		if live := get(tx, liveBucket, s.d.ID[:]); r.Release == nil && !bytes.Equal(live, codec.Encode(newLiveRow(tx, rs, r))) {
 			return none, errors.New("the live row")
 		}
 		for _, deputy := range fresh.Deputies() {
@@ -276,7 +276,7 @@ func (s *story) checkDerived(n *node) {
 
 // checkViews has parties read the record, through the wire's limits.
 func (s *story) checkViews(n *node) {
-	set := s.ballot(n).Set
+	set := s.replicaState(n).Set
 	parties := set.Parties()
 	for _, reader := range parties[max(0, len(parties)-2*fewKeys):] {
 		view, _, err := n.show(context.Background(), reader, wire.ReadRequest{Delivery: s.d.ID})

@@ -281,7 +281,7 @@ func (s *story) sign() {
 	const kinds = statement.ProgressSteps + 4
 	signers, first, last := slices.Concat(s.named, s.links), 0, kinds-1
 	if s.large {
-		r := s.ballot(s.nodes[0]).Set
+		r := s.replicaState(s.nodes[0]).Set
 		signers = slices.DeleteFunc(signers, func(m *recordtest.Member) bool { return !r.Readable(m.ID()) })
 	} else {
 		first = rapid.SampledFrom([]int{0, 0, 1, 2, 3, 4, kinds - 1}).Draw(s.t, "kind")
@@ -309,48 +309,48 @@ func (s *story) join() {
 	index := rapid.IntRange(0, fewSeats-1).Draw(s.t, "seat")
 	m := people()[index+rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(s.t, "rival")]
 	member := record.Member{Membership: s.seat(index, m), Public: m.Public()}
-	standing := record.Standing{Serial: s.inviter.Serial.Seat(index), Member: &member}
+	inviteState := record.InviteState{Serial: s.inviter.Serial.Seat(index), Member: &member}
 	if s.welcomes[index][m.ID()] == nil {
 		var votes []signed.Message
 		for _, n := range s.some("asked") {
 			reply, _ := within(wire.RecordJoin, n.join, m.ID(), member)
 			votes = append(votes, reply.Votes...)
 		}
-		s.welcomes[index][m.ID()] = s.quorumOf(votes, record.Welcome{Serial: standing.Serial, Member: m.ID(), Epoch: s.Net.Epoch})
+		s.welcomes[index][m.ID()] = s.quorumOf(votes, record.Welcome{Serial: inviteState.Serial, Member: m.ID(), Epoch: s.Net.Epoch})
 	}
 	member.Votes = s.welcomes[index][m.ID()]
-	standing.Rank = rapid.SampledFrom(append([]*record.RankQuorum{nil}, s.ranks...)).Draw(s.t, "rank key")
-	s.show(standing, s.some("told"))
+	inviteState.Rank = rapid.SampledFrom(append([]*record.RankQuorum{nil}, s.ranks...)).Draw(s.t, "rank key")
+	s.show(inviteState, s.some("told"))
 	if member.Terms().Role == network.Relay && rapid.Bool().Draw(s.t, "draws") {
-		s.drawRank(standing)
+		s.drawRank(inviteState)
 	}
 }
 
-func (s *story) show(standing record.Standing, nodes []*node) {
+func (s *story) show(inviteState record.InviteState, nodes []*node) {
 	for _, n := range nodes {
-		within(wire.RecordStanding, n.putStanding, s.guild.ID(), standing)
+		within(wire.RecordInviteState, n.putInviteState, s.guild.ID(), inviteState)
 	}
 }
 
-func (s *story) drawRank(standing record.Standing) {
-	bidder := record.NewBidder(s.Net, standing.Member.Terms().Volunteer)
+func (s *story) drawRank(inviteState record.InviteState) {
+	bidder := record.NewBidder(s.Net, inviteState.Member.Terms().Volunteer)
 	for range 3 {
-		request := wire.DrawRequest{Serial: standing.Serial, Bid: bidder.Next()}
+		request := wire.DrawRequest{Serial: inviteState.Serial, Bid: bidder.Next()}
 		for _, n := range s.nodes {
-			if answer, ok := within(wire.RecordDraw, n.draw, standing.Member.ID(), request); ok {
+			if answer, ok := within(wire.RecordDraw, n.draw, inviteState.Member.ID(), request); ok {
 				_ = bidder.Hear(n.key.ID(), answer)
 			}
 		}
 	}
-	if standing.Rank = bidder.Decided(); standing.Rank != nil {
-		s.ranks = append(s.ranks, standing.Rank)
-		s.show(standing, s.some("told"))
+	if inviteState.Rank = bidder.Decided(); inviteState.Rank != nil {
+		s.ranks = append(s.ranks, inviteState.Rank)
+		s.show(inviteState, s.some("told"))
 	}
 }
 
 func (s *story) unseat() {
 	index := rapid.IntRange(0, fewSeats-1).Draw(s.t, "seat")
-	s.show(record.Standing{Serial: s.inviter.Serial.Seat(index), Withdrawal: new(s.Sign(s.guild, record.Unseating{Index: index}))}, s.some("told"))
+	s.show(record.InviteState{Serial: s.inviter.Serial.Seat(index), Withdrawal: new(s.Sign(s.guild, record.Unseating{Index: index}))}, s.some("told"))
 }
 
 // withdrawGuild is the operator's remedy: it withdraws the invite key, and all its seats.
@@ -361,7 +361,7 @@ func (s *story) withdrawGuild() {
 	}
 	told := s.some("told")
 	for _, serial := range serials {
-		s.show(record.Standing{Serial: serial, Withdrawal: new(s.Sign(s.Key, record.Withdrawal{Serial: serial}))}, told)
+		s.show(record.InviteState{Serial: serial, Withdrawal: new(s.Sign(s.Key, record.Withdrawal{Serial: serial}))}, told)
 	}
 }
 

@@ -62,8 +62,8 @@ func (s *stage) mergeCalls(at *atomic.Pointer[node]) *http.ServeMux {
 	transport.Handle(mux, wire.MergeItems, func(ctx context.Context, from identity.ID, request wire.ItemsRequest) (wire.ItemsReply, error) {
 		reply, err := at.Load().serveItems(ctx, from, request)
 		for i, item := range reply.Items {
-			if key := s.spoiled.Load(); key != nil && *key == request.Keys[i] && item.Standing != nil {
-				item.Standing[len(item.Standing)-1] ^= 1
+			if key := s.spoiled.Load(); key != nil && *key == request.Keys[i] && item.InviteState != nil {
+				item.InviteState[len(item.InviteState)-1] ^= 1
 			} else if key != nil && *key == request.Keys[i] && item.Deputation != nil {
 				item.Deputation.Signature[0] ^= 1
 			} else if key != nil && *key == request.Keys[i] {
@@ -116,7 +116,7 @@ func (s *stage) start(t tester, i int) *node {
 			n.live.apply(c, nil)
 		}
 	}
-	close(n.beginTerm(ctx).ready)
+	close(n.beginTenure(ctx).ready)
 	ended := make(chan error)
 	go func() { ended <- n.store.run(ctx) }()
 	t.Cleanup(func() {

@@ -55,7 +55,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordWidenings, whenReady(n, n.widenings))
 	handle(n, mux, wire.RecordRelayInvite, whenReady(n, n.relayInvite))
 	handle(n, mux, wire.RecordDraw, whenReady(n, n.draw))
-	handle(n, mux, wire.RecordStanding, whenReady(n, n.putStanding))
+	handle(n, mux, wire.RecordInviteState, whenReady(n, n.putInviteState))
 	handle(n, mux, wire.RecordKey, whenReady(n, n.publicKey))
 	handle(n, mux, wire.RecordWithdrawn, unlessWithdrawn(n, n.withdrawn))
 	handle(n, mux, wire.RecordRelease, forPeers(n, whenReady(n, n.voteRelease)))

@@ -28,7 +28,7 @@ import (
 
 const (
 	storeFormat = 1
-	shelves     = wire.Racks * wire.RackShelves
+	hashBuckets = wire.BucketGroups * wire.BucketsPerGroup
 	// maxBatch is the most writes in one commit, and as many may wait for the next.
 	maxBatch = 1024
 	// cachedEntries bounds the records in memory. An entry takes about a kilobyte.
@@ -37,25 +37,25 @@ const (
 
 // The buckets. docs/formats.md lists their keys and values.
 var (
-	metaBucket        = []byte("meta")
-	entriesBucket     = []byte("entries")
-	notesBucket       = []byte("notes")
-	liveBucket        = []byte("live")
-	releasesBucket    = []byte("releases")
-	rootsBucket       = []byte("roots")
-	partiesBucket     = []byte("parties")
-	attachmentsBucket = []byte("attachments")
-	wantedBucket      = []byte("wanted")
-	standingsBucket   = []byte("standings")
-	membersBucket     = []byte("members")
-	claimsBucket      = []byte("claims")
-	withdrawnBucket   = []byte("withdrawn")
-	indexBucket       = []byte("index")
-	sumsBucket        = []byte("sums")
+	metaBucket         = []byte("meta")
+	entriesBucket      = []byte("entries")
+	notesBucket        = []byte("notes")
+	liveBucket         = []byte("live")
+	releasesBucket     = []byte("releases")
+	rootsBucket        = []byte("roots")
+	partiesBucket      = []byte("parties")
+	attachmentsBucket  = []byte("attachments")
+	wantedBucket       = []byte("wanted")
+	inviteStatesBucket = []byte("standings")
+	membersBucket      = []byte("members")
+	claimsBucket       = []byte("claims")
+	withdrawnBucket    = []byte("withdrawn")
+	indexBucket        = []byte("index")
+	sumsBucket         = []byte("sums")
 
 	buckets = [][]byte{
 		metaBucket, entriesBucket, notesBucket, liveBucket, releasesBucket, rootsBucket, partiesBucket, attachmentsBucket,
-		wantedBucket, standingsBucket, membersBucket, claimsBucket, withdrawnBucket, indexBucket, sumsBucket,
+		wantedBucket, inviteStatesBucket, membersBucket, claimsBucket, withdrawnBucket, indexBucket, sumsBucket,
 	}
 	headKey = []byte("head")
 )
@@ -94,12 +94,12 @@ type store struct {
 	syncing sync.RWMutex // held for writing from a commit's start until memory agrees with it
 	broken  error        // why db is unusable, after a failed commit
 
-	mu        sync.Mutex
-	cache     map[delivery.ID]record.Ballot
-	cached    int // entries
-	sums      [shelves]digest.Hash
-	racks     [wire.Racks]digest.Hash
-	withdrawn map[network.Serial]bool
+	mu           sync.Mutex
+	cache        map[delivery.ID]record.ReplicaState
+	cached       int // entries
+	sums         [hashBuckets]digest.Hash
+	bucketGroups [wire.BucketGroups]digest.Hash
+	withdrawn    map[network.Serial]bool
 }
 
 type write struct {
@@ -114,7 +114,7 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 	}
 	s := &store{
 		db: db, net: net, clock: newClock(0), self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), path: path,
-		cache: map[delivery.ID]record.Ballot{}, withdrawn: map[network.Serial]bool{},
+		cache: map[delivery.ID]record.ReplicaState{}, withdrawn: map[network.Serial]bool{},
 	}
 	s.damaged, s.fail = context.WithCancelCause(context.Background())
 	err = guard(func() error {
@@ -185,7 +185,7 @@ func (s *store) load(tx *bolt.Tx) error {
 	s.clock = newClock(h.Clock)
 	s.takenEpoch.Store(takenIn(tx))
 	for key, sum := range scan(tx.Bucket(sumsBucket), nil, nil) {
-		s.setSum(shelfOf(key), digest.Hash(sum))
+		s.setSum(hashBucketOf(key), digest.Hash(sum))
 	}
 	for key := range scan(tx.Bucket(withdrawnBucket), nil, nil) {
 		s.withdrawn[network.Serial(key)] = true
@@ -300,8 +300,8 @@ func (s *store) publish(t *txn) {
 			s.remember(t.after[c.id])
 		}
 	}
-	for shelf, sum := range t.sums {
-		s.setSum(shelf, sum)
+	for hashBucket, sum := range t.sums {
+		s.setSum(hashBucket, sum)
 	}
 	maps.Copy(s.withdrawn, t.withdrawn)
 	s.unconfirmed.forget(t.withdrawn)
@@ -312,36 +312,36 @@ func (s *store) publish(t *txn) {
 }
 
 // setSum needs s.mu.
-func (s *store) setSum(shelf int, sum digest.Hash) {
-	rack := s.racks[shelf/wire.RackShelves][:]
-	subtle.XORBytes(rack, rack, s.sums[shelf][:])
-	subtle.XORBytes(rack, rack, sum[:])
-	s.sums[shelf] = sum
+func (s *store) setSum(hashBucket int, sum digest.Hash) {
+	bucketGroup := s.bucketGroups[hashBucket/wire.BucketsPerGroup][:]
+	subtle.XORBytes(bucketGroup, bucketGroup, s.sums[hashBucket][:])
+	subtle.XORBytes(bucketGroup, bucketGroup, sum[:])
+	s.sums[hashBucket] = sum
 }
 
 // remember needs s.mu. It makes room by dropping records at random.
-func (s *store) remember(b record.Ballot) {
-	if old, ok := s.cache[b.Set.ID()]; ok {
+func (s *store) remember(rs record.ReplicaState) {
+	if old, ok := s.cache[rs.Set.ID()]; ok {
 		s.cached -= old.Set.Len()
-		delete(s.cache, b.Set.ID())
+		delete(s.cache, rs.Set.ID())
 	}
 	for id, victim := range s.cache {
-		if s.cached+b.Set.Len() <= cachedEntries {
+		if s.cached+rs.Set.Len() <= cachedEntries {
 			break
 		}
 		s.cached -= victim.Set.Len()
 		delete(s.cache, id)
 	}
-	if b.Set.Len() > 0 {
-		s.cache[b.Set.ID()], s.cached = b, s.cached+b.Set.Len()
+	if rs.Set.Len() > 0 {
+		s.cache[rs.Set.ID()], s.cached = rs, s.cached+rs.Set.Len()
 	}
 }
 
-func (s *store) recall(id delivery.ID) (record.Ballot, bool) {
+func (s *store) recall(id delivery.ID) (record.ReplicaState, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b, ok := s.cache[id]
-	return b, ok
+	rs, ok := s.cache[id]
+	return rs, ok
 }
 
 func (s *store) isWithdrawn(serial network.Serial) bool {

@@ -33,7 +33,7 @@ func runStore(t testing.TB, w *recordtest.World, path string, committed func([]c
 
 func merging(set *record.Set) func(*txn) error {
 	return func(t *txn) error {
-		return t.edit(set.ID(), func(b record.Ballot) (record.Ballot, error) { return b.Merge(set, t.now), nil })
+		return t.edit(set.ID(), func(rs record.ReplicaState) (record.ReplicaState, error) { return rs.Merge(set, t.now), nil })
 	}
 }
 
@@ -96,14 +96,14 @@ func TestPowerCutInEveryCommit(t *testing.T) {
 	writes := []func(*txn) error{
 		func(t *txn) error { t.claim(bob.Serial, bob.ID()); return nil },
 		func(t *txn) error {
-			return t.stand(record.News{Standing: record.Standing{Serial: bob.Serial, Withdrawal: &withdrawal}})
+			return t.stand(record.News{InviteState: record.InviteState{Serial: bob.Serial, Withdrawal: &withdrawal}})
 		},
 		merging(d.Set()),
 		func(t *txn) error {
 			for _, data := range d.Attachments {
 				t.attach(d.ID, statement.AttachmentHash(data), data)
 			}
-			return t.edit(d.ID, func(b record.Ballot) (record.Ballot, error) { return b.Vote(statements[0], t.now) })
+			return t.edit(d.ID, func(rs record.ReplicaState) (record.ReplicaState, error) { return rs.Vote(statements[0], t.now) })
 		},
 	}
 	for i := range statements {
@@ -129,7 +129,7 @@ func TestPowerCutInEveryCommit(t *testing.T) {
 			}
 		}
 	}
-	if b := must(s.ballot(d.ID))(t); b.Set.Record().Release == nil {
+	if rs := must(s.replicaState(d.ID))(t); rs.Set.Record().Release == nil {
 		t.Fatal("the writes don't add up to a release")
 	}
 }

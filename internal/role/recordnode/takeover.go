@@ -73,12 +73,12 @@ func (s *store) copiedFor(number epoch.Number) bool {
 }
 
 // mustTakeOver reports whether the node has yet to merge what came before t.
-func (n *node) mustTakeOver(t *term) bool {
+func (n *node) mustTakeOver(t *tenure) bool {
 	return t.net.Previous() != nil && t.net.IsRecordNode(n.key.ID()) && n.store.taken() < t.net.Epoch
 }
 
 // peers returns those from whom a member merges.
-func (n *node) peers(t *term) []network.Peer {
+func (n *node) peers(t *tenure) []network.Peer {
 	if n.mustTakeOver(t) {
 		return n.others(t.net.Records, t.net.Previous().Records)
 	}
@@ -87,23 +87,23 @@ func (n *node) peers(t *term) []network.Peer {
 
 // A start is what a node has merged so far in a term.
 type start struct {
-	need     epoch.Need // of its peers
-	peers    map[identity.ID]bool
-	pledges  map[identity.ID]wire.Pledges
-	patience <-chan time.Time // set once it has the least of something
-	hasty    bool
+	need    epoch.Need // of its peers
+	peers   map[identity.ID]bool
+	pledges map[identity.ID]wire.Pledges
+	timeout <-chan time.Time // set once it has the least of something
+	hasty   bool
 }
 
 func (s *start) enough(need epoch.Need, have int) bool {
-	if have >= need.Least && s.patience == nil {
-		s.patience = time.After(lastPeersWait)
+	if have >= need.Least && s.timeout == nil {
+		s.timeout = time.After(lastPeersWait)
 	}
 	return have >= need.Wanted || s.hasty && have >= need.Least
 }
 
 // catchUp waits until the node has taken over from the epoch before, and has merged from
 // enough peers that an honest one had each write that is done. It reports false if ctx ended first.
-func (n *node) catchUp(ctx context.Context, t *term, seasoned bool, merged <-chan merge) bool {
+func (n *node) catchUp(ctx context.Context, t *tenure, seasoned bool, merged <-chan merge) bool {
 	s := &start{need: t.net.Size().CatchUp(), peers: map[identity.ID]bool{}, pledges: map[identity.ID]wire.Pledges{}}
 	if seasoned {
 		s.need.Wanted = s.need.Least
@@ -123,7 +123,7 @@ func (n *node) catchUp(ctx context.Context, t *term, seasoned bool, merged <-cha
 			if m.pledges != nil {
 				s.pledges[m.from] = *m.pledges
 			}
-		case <-s.patience:
+		case <-s.timeout:
 			s.hasty = true
 		case <-warnings:
 			n.log.Warn("waiting for other record nodes to catch up from", "have", len(s.peers), "need", s.need.Least, "taken_over", !n.mustTakeOver(t), "err", err)
@@ -146,7 +146,7 @@ func (n *node) catchUp(ctx context.Context, t *term, seasoned bool, merged <-cha
 	return true
 }
 
-func (n *node) takeOverIfAble(ctx context.Context, t *term, s *start) (err error) {
+func (n *node) takeOverIfAble(ctx context.Context, t *tenure, s *start) (err error) {
 	if !n.mustTakeOver(t) {
 		return nil
 	}
@@ -157,7 +157,7 @@ func (n *node) takeOverIfAble(ctx context.Context, t *term, s *start) (err error
 	closers := takenBy(before, s.pledges)
 	rescuers := counted(closers, func(p wire.Pledges) []digest.Hash { return []digest.Hash{p.Rescue} })[t.net.Hash()]
 	need := before.Size().Handover(before.Size().IsRescue(rescuers))
-	if slices.ContainsFunc(closers, func(p wire.Pledges) bool { return len(p.Soundings) > 0 }) {
+	if slices.ContainsFunc(closers, func(p wire.Pledges) bool { return len(p.PreVotes) > 0 }) {
 		need.Wanted = len(before.Records) // the last one may show that a vote had no quorum
 	}
 	if s.enough(need, len(closers)) {
@@ -194,28 +194,28 @@ func counted[T comparable](pledges []wire.Pledges, votes func(wire.Pledges) []T)
 	return counts
 }
 
-// soundingsIn returns the latest true one among pledges for each delivery.
-func soundingsIn(net *network.Network, pledges []wire.Pledges) map[delivery.ID]statement.Sounding {
-	latest := map[delivery.ID]statement.Sounding{}
+// preVotesIn returns the latest true one among pledges for each delivery.
+func preVotesIn(net *network.Network, pledges []wire.Pledges) map[delivery.ID]statement.PreVotes {
+	latest := map[delivery.ID]statement.PreVotes{}
 	for _, p := range pledges {
-		for _, shown := range p.Soundings {
+		for _, shown := range p.PreVotes {
 			due := shown.Says()
 			if known := latest[due.Delivery]; known != nil && known.Says().Epoch >= due.Epoch {
 				continue
 			}
-			sounding, err := shown.Check(net)
+			preVotes, err := shown.Check(net)
 			if err != nil {
 				break // the peer lies
 			}
-			latest[due.Delivery] = sounding
+			latest[due.Delivery] = preVotes
 		}
 	}
 	return latest
 }
 
 // takeOver binds the node to the votes that may have had a quorum.
-func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, spends func(pledged, asked int) bool, releases func(epoch.Ending) bool) error {
-	ending, soundings := counted(pledges, func(p wire.Pledges) []delivery.ID { return p.Ending }), soundingsIn(t.net, pledges)
+func (n *node) takeOver(ctx context.Context, t *tenure, pledges []wire.Pledges, spends func(pledged, asked int) bool, releases func(epoch.Ending) bool) error {
+	ending, preVotesByID := counted(pledges, func(p wire.Pledges) []delivery.ID { return p.Ending }), preVotesIn(t.net, pledges)
 	claims := counted(pledges, func(p wire.Pledges) []wire.Claim { return p.Claims })
 	maps.DeleteFunc(claims, func(_ wire.Claim, pledged int) bool { return !spends(pledged, len(pledges)) })
 	before := t.net.Previous()
@@ -235,17 +235,17 @@ func (n *node) takeOver(ctx context.Context, t *term, pledges []wire.Pledges, sp
 	}
 	return n.store.update(ctx, func(x *txn) (err error) {
 		for _, id := range mayBeEnding(x.tx, ending) {
-			err = cmp.Or(err, x.edit(id, func(b record.Ballot) (record.Ballot, error) {
-				sounding := soundings[id]
-				b.Inherited = ending[id] > 0 && releases(epoch.Ending{
+			err = cmp.Or(err, x.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+				preVotes := preVotesByID[id]
+				rs.Inherited = ending[id] > 0 && releases(epoch.Ending{
 					Pledged: ending[id], Asked: len(pledges),
-					Shown: sounding != nil || b.Set.Seconded(epoch.First),
-					Fresh: sounding != nil && sounding.Says().Epoch >= before.Epoch || b.Set.Seconded(before.Epoch),
+					Shown: preVotes != nil || rs.Set.Seconded(epoch.First),
+					Fresh: preVotes != nil && preVotes.Says().Epoch >= before.Epoch || rs.Set.Seconded(before.Epoch),
 				})
-				if b.Inherited && sounding != nil {
-					b.Sounding = sounding
+				if rs.Inherited && preVotes != nil {
+					rs.PreVotes = preVotes
 				}
-				return b, nil
+				return rs, nil
 			}))
 		}
 		if err == nil {

@@ -28,7 +28,7 @@ type txn struct {
 	now   time.Duration
 	err   error // the first failed put, which fails the whole commit
 
-	before, after map[delivery.ID]record.Ballot
+	before, after map[delivery.ID]record.ReplicaState
 	recount       map[delivery.ID]bool // those whose attachments or parties' standings change
 	sums          map[int]digest.Hash
 	withdrawn     map[network.Serial]bool
@@ -47,7 +47,7 @@ type change struct {
 
 func newTxn(s *store) *txn {
 	return &txn{
-		store: s, now: s.clock.now(), before: map[delivery.ID]record.Ballot{}, after: map[delivery.ID]record.Ballot{},
+		store: s, now: s.clock.now(), before: map[delivery.ID]record.ReplicaState{}, after: map[delivery.ID]record.ReplicaState{},
 		recount: map[delivery.ID]bool{}, sums: map[int]digest.Hash{}, withdrawn: map[network.Serial]bool{}, surveyed: s.surveyed(), checks: tally{},
 	}
 }
@@ -75,18 +75,18 @@ func (t *txn) remove(name, key []byte) {
 }
 
 // edit replaces a delivery's ballot with what apply makes of it, unless that fails.
-func (t *txn) edit(id delivery.ID, apply func(record.Ballot) (record.Ballot, error)) error {
-	b, edited := t.after[id]
+func (t *txn) edit(id delivery.ID, apply func(record.ReplicaState) (record.ReplicaState, error)) error {
+	rs, edited := t.after[id]
 	if !edited {
 		var err error
-		if b, err = t.store.ballotIn(t.tx, id); err != nil {
+		if rs, err = t.store.replicaStateIn(t.tx, id); err != nil {
 			return err
 		}
-		t.before[id] = b
+		t.before[id] = rs
 	}
-	b, err := apply(b)
-	if err == nil && b.Set.Len() > 0 {
-		t.after[id] = b
+	rs, err := apply(rs)
+	if err == nil && rs.Set.Len() > 0 {
+		t.after[id] = rs
 	}
 	return err
 }
@@ -103,8 +103,8 @@ func (t *txn) attach(id delivery.ID, hash digest.Hash, data []byte) {
 
 // index sets the digest of an item, and the sum of its shelf.
 func (t *txn) index(key, content digest.Hash) {
-	shelf := shelfOf(key[:])
-	sumKey := shelfStart(shelf)
+	hashBucket := hashBucketOf(key[:])
+	sumKey := hashBucketStart(hashBucket)
 	var sum digest.Hash
 	copy(sum[:], t.tx.Bucket(sumsBucket).Get(sumKey))
 	for _, version := range [][]byte{t.tx.Bucket(indexBucket).Get(key[:]), content[:]} {
@@ -115,22 +115,22 @@ func (t *txn) index(key, content digest.Hash) {
 	}
 	t.put(indexBucket, key[:], content[:])
 	t.put(sumsBucket, sumKey, sum[:])
-	t.sums[shelf] = sum
+	t.sums[hashBucket] = sum
 }
 
-func shelfOf(key []byte) int { return int(binary.BigEndian.Uint16(key)) * shelves >> 16 }
+func hashBucketOf(key []byte) int { return int(binary.BigEndian.Uint16(key)) * hashBuckets >> 16 }
 
-// shelfStart returns the first two bytes of the lowest key on a shelf.
-func shelfStart(shelf int) []byte {
-	return binary.BigEndian.AppendUint16(nil, uint16(shelf<<16/shelves))
+// hashBucketStart returns the first two bytes of the lowest key on a shelf.
+func hashBucketStart(hashBucket int) []byte {
+	return binary.BigEndian.AppendUint16(nil, uint16(hashBucket<<16/hashBuckets))
 }
 
-func standingKey(serial network.Serial) digest.Hash { return wire.StandingKey(serial) }
+func inviteStateKey(serial network.Serial) digest.Hash { return wire.InviteStateKey(serial) }
 
 // stand merges news of an invite.
 func (t *txn) stand(news record.News) error {
-	key := standingKey(news.Serial)
-	old, err := standingIn(t.tx, news.Serial)
+	key := inviteStateKey(news.Serial)
+	old, err := inviteStateIn(t.tx, news.Serial)
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (t *txn) stand(news record.News) error {
 		former := old.Member.ID()
 		t.remove(membersBucket, join(former[:], s.Serial[:]))
 	}
-	t.put(standingsBucket, key[:], codec.Encode(s))
+	t.put(inviteStatesBucket, key[:], codec.Encode(s))
 	t.index(key, s.Digest())
 	if s.Member != nil {
 		member := s.Member.ID()

@@ -88,11 +88,11 @@ func (j *judge) pass(ctx context.Context, ids []delivery.ID) {
 
 // sample notes a new verdict, unless the delivery has ended or the node does.
 func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Window) {
-	b, err := j.store.ballot(id)
-	if err != nil || b.Set.Len() == 0 || ctx.Err() != nil {
+	rs, err := j.store.replicaState(id)
+	if err != nil || rs.Set.Len() == 0 || ctx.Err() != nil {
 		return
 	}
-	rec := b.Set.Record()
+	rec := rs.Set.Record()
 	j.mu.Lock()
 	claims := j.findings[id].claims
 	j.mu.Unlock()

@@ -76,15 +76,15 @@ func (s *store) renewVersions(ctx context.Context) error {
 
 // renewVersions goes by the stored set. An edit in the same commit is written afterwards.
 func (t *txn) renewVersions(id delivery.ID) error {
-	b, err := t.store.ballotIn(t.tx, id)
-	if err != nil || b.Set.Len() == 0 {
+	rs, err := t.store.replicaStateIn(t.tx, id)
+	if err != nil || rs.Set.Len() == 0 {
 		return err
 	}
-	summary := b.Set.Summary()
+	summary := rs.Set.Summary()
 	t.remove(versionsBucket, id[:])
-	t.putVersions(id, versionsOf(b.Set, record.NewSet(t.store.net, id), summary.State))
+	t.putVersions(id, versionsOf(rs.Set, record.NewSet(t.store.net, id), summary.State))
 	if summary.Release != nil {
-		t.putSummaries(b.Set)
+		t.putSummaries(rs.Set)
 	}
 	return nil
 }

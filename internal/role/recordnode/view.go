@@ -51,26 +51,26 @@ func (n *node) keepShare(view *wire.ViewReply) {
 // show gives a stranger what it gives for a delivery that does not exist, and a
 // recipient its slice.
 func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRequest) (reply wire.ViewReply, _ *record.Set, _ error) {
-	b, err := n.store.ballot(request.Delivery)
+	rs, err := n.store.replicaState(request.Delivery)
 	if err != nil {
 		return reply, nil, err
 	}
-	set, slice, err := n.store.seenBy(b.Set, reader)
+	set, slice, err := n.store.seenBy(rs.Set, reader)
 	if err != nil {
 		return reply, nil, err
 	} else if transport.IsNameless(ctx) && set.HasDeputiesOrVersions() {
 		return reply, nil, wire.Unavailable.Refuse("this delivery has a deputy or another version, which takes a newer baton: upgrade yours, and run the same command again")
 	}
 	if set.Len() > 0 && set.Admitted().Format == statement.Format1 {
-		reply.Held = b.Held(n.store.clock.now())
+		reply.Held = rs.Held(n.store.clock.now())
 	}
 	if request.Open && set.Len() > 0 && (set.Admitted().Sender == reader || set.Appointed(reader)) {
-		reply.Open = b.Unsettled()
+		reply.Open = rs.Unsettled()
 	}
 	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: slice, Epoch: n.now().Epoch}
 	if view.Slice != (identity.ID{}) {
 		view.Checked = request.Check
-		if view.Delivered, err = n.delivered(ctx, b.Set, set, request.Check); err != nil {
+		if view.Delivered, err = n.delivered(ctx, rs.Set, set, request.Check); err != nil {
 			return reply, nil, err
 		}
 	}

@@ -81,12 +81,12 @@ func (n *node) checkClaim(r *record.Record, link, owner identity.ID) error {
 }
 
 // noteWithdrawals returns b, knowing whose invites are withdrawn.
-func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
+func (t *txn) noteWithdrawals(rs record.ReplicaState, r *record.Record) record.ReplicaState {
 	if first, _ := t.tx.Bucket(withdrawnBucket).Cursor().First(); first == nil {
-		return b
+		return rs
 	}
 	invite := inviteOf(r.Admitted.Offer).Serial
-	b.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
+	rs.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
 	var excused []identity.ID
 	withdrawn := withdrawals(t.tx)
 	for _, recipient := range r.Recipients {
@@ -94,7 +94,7 @@ func (t *txn) noteWithdrawals(b record.Ballot, r *record.Record) record.Ballot {
 			excused = append(excused, recipient.ID)
 		}
 	}
-	return b.Excuse(excused, t.now)
+	return rs.Excuse(excused, t.now)
 }
 
 // review has the commit look again at the live deliveries of an invite's user.
@@ -165,8 +165,8 @@ func (s *store) onlySenders(party identity.ID, users []identity.ID) bool {
 			if tx.Bucket(liveBucket).Get(id) == nil {
 				continue
 			}
-			if b, err := s.ballotIn(tx, delivery.ID(id)); err == nil {
-				senders = append(senders, b.Set.Admitted().Sender)
+			if rs, err := s.replicaStateIn(tx, delivery.ID(id)); err == nil {
+				senders = append(senders, rs.Set.Admitted().Sender)
 			}
 		}
 		return senders, nil

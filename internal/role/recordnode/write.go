@@ -28,35 +28,35 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if err := n.checkSigned(from, id, request.Entries); err != nil {
 		return wire.WriteReply{}, err
 	}
-	b, verified, err := n.verify(id, request.Entries)
+	rs, verified, err := n.verify(id, request.Entries)
 	if err == nil {
-		err = cmp.Or(n.checkCancel(from, b.Set, verified), n.checkAuthors(from, b.Set, verified), n.checkGrant(from, b.Set, verified),
-			n.checkLateNews(from, b.Set, verified))
+		err = cmp.Or(n.checkCancel(from, rs.Set, verified), n.checkAuthors(from, rs.Set, verified), n.checkGrant(from, rs.Set, verified),
+			n.checkLateNews(from, rs.Set, verified))
 	}
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
-	if _, heard := b.Hear(from, request.Entries, 0); heard || b.Set.Merge(verified) != b.Set || len(b.Set.UndatedAmong(request.Date, n.key.ID())) > 0 {
+	if _, heard := rs.Hear(from, request.Entries, 0); heard || rs.Set.Merge(verified) != rs.Set || len(rs.Set.UndatedAmong(request.Date, n.key.ID())) > 0 {
 		err = n.store.update(ctx, func(t *txn) error {
-			return t.edit(id, func(b record.Ballot) (record.Ballot, error) {
-				b, _ = n.learn(b, verified, t.now, request.Date...).Hear(from, request.Entries, t.now)
-				return b, nil
+			return t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+				rs, _ = n.learn(rs, verified, t.now, request.Date...).Hear(from, request.Entries, t.now)
+				return rs, nil
 			})
 		})
 		if err == nil {
-			b, err = n.store.ballot(id)
+			rs, err = n.store.replicaState(id)
 		}
 	}
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
-	reply := wire.WriteReply{Stored: n.signStored(request), Late: b.Late(request.Entries)}
+	reply := wire.WriteReply{Stored: n.signStored(request), Late: rs.Late(request.Entries)}
 	if len(request.Date) > 0 {
-		seen, _, err := n.store.seenBy(b.Set, from)
+		seen, _, err := n.store.seenBy(rs.Set, from)
 		if err != nil {
 			return wire.WriteReply{}, err
 		}
-		reply.Stamps = seen.Stamps(request.Date)
+		reply.Timestamps = seen.Timestamps(request.Date)
 	}
 	return reply, nil
 }
@@ -68,8 +68,8 @@ func (n *node) signStored(request wire.WriteRequest) signed.Message {
 // checkSigned keeps one who may not see all of a record from learning, by which
 // forgeries are refused and how, who is named in it and who has signed.
 func (n *node) checkSigned(from identity.ID, id delivery.ID, entries []record.Entry) error {
-	b, err := n.store.ballot(id)
-	if err != nil || b.Set.Readable(from) && b.Set.SliceOf(from) == (identity.ID{}) && !b.Set.Appointed(from) {
+	rs, err := n.store.replicaState(id)
+	if err != nil || rs.Set.Readable(from) && rs.Set.SliceOf(from) == (identity.ID{}) && !rs.Set.Appointed(from) {
 		return err
 	}
 	return record.CheckSigned(n.net, entries)
@@ -77,25 +77,25 @@ func (n *node) checkSigned(from identity.ID, id delivery.ID, entries []record.En
 
 // verify returns the node's ballot, and its set with entries added. Signatures
 // are checked here, on the caller's goroutine, and not during a commit.
-func (n *node) verify(id delivery.ID, entries []record.Entry) (record.Ballot, *record.Set, error) {
-	b, err := n.store.ballot(id)
+func (n *node) verify(id delivery.ID, entries []record.Entry) (record.ReplicaState, *record.Set, error) {
+	rs, err := n.store.replicaState(id)
 	if err != nil {
-		return b, nil, err
+		return rs, nil, err
 	}
-	verified, err := b.Set.Add(b.Set.WithoutSecondReceipts(entries)...)
+	verified, err := rs.Set.Add(rs.Set.WithoutSecondReceipts(entries)...)
 	if err != nil {
-		return b, nil, err
-	} else if err := n.checkForged(b, verified); err != nil {
-		return b, nil, err
-	} else if b.Set.Backdates(verified) || b.Revives(verified) { // if it is true, a peer has it, and the next merge brings it
-		return b, nil, wire.Unavailable.Refuse("what a former record node has signed is taken only from the present ones")
+		return rs, nil, err
+	} else if err := n.checkForged(rs, verified); err != nil {
+		return rs, nil, err
+	} else if rs.Set.Backdates(verified) || rs.Revives(verified) { // if it is true, a peer has it, and the next merge brings it
+		return rs, nil, wire.Unavailable.Refuse("what a former record node has signed is taken only from the present ones")
 	}
-	return b, verified, nil
+	return rs, verified, nil
 }
 
 // learn returns b with the entries of verified, and the node's stamps on them and on those that are asked.
-func (n *node) learn(b record.Ballot, verified *record.Set, now time.Duration, asked ...digest.Hash) record.Ballot {
-	return b.Merge(b.Set.Learn(verified, asked, n.key, time.Now()), now)
+func (n *node) learn(rs record.ReplicaState, verified *record.Set, now time.Duration, asked ...digest.Hash) record.ReplicaState {
+	return rs.Merge(rs.Set.Learn(verified, asked, n.key, time.Now()), now)
 }
 
 // gather votes first, so that only a sound request of the sender's sets the other nodes to work.
@@ -123,36 +123,36 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 	if err := n.checkSigned(from, id, request.Entries); err != nil {
 		return wire.Votes{}, err
 	}
-	b, verified, err := n.verify(id, request.Entries)
+	rs, verified, err := n.verify(id, request.Entries)
 	if err != nil {
 		return wire.Votes{}, err
 	}
 	if a := verified.Admitted(); a == nil || a.Sender != from && !bringsOwn(verified, from, request) && !n.now().IsRecordNode(from) {
 		return wire.Votes{}, errNotYours
 	}
-	cast := func(b record.Ballot, now time.Duration) (_ record.Ballot, err error) {
-		if b, err = n.learn(b, verified, now).VoteAll(request.Proposals, now); errors.Is(err, record.ErrConflict) && b.Set.Record().Release != nil {
-			return b, released(b.Set.Record())
-		} else if errors.Is(err, record.ErrConflict) && (b.Ending() || b.Cancelling()) {
-			return b, &wire.Refusal{Code: wire.Conflict, Reason: err.Error(), Ending: true}
+	cast := func(rs record.ReplicaState, now time.Duration) (_ record.ReplicaState, err error) {
+		if rs, err = n.learn(rs, verified, now).VoteAll(request.Proposals, now); errors.Is(err, record.ErrConflict) && rs.Set.Record().Release != nil {
+			return rs, released(rs.Set.Record())
+		} else if errors.Is(err, record.ErrConflict) && (rs.Ending() || rs.Cancelling()) {
+			return rs, &wire.Refusal{Code: wire.Conflict, Reason: err.Error(), Ending: true}
 		}
-		return b, err
+		return rs, err
 	}
-	if b, err = cast(b, 0); err != nil { // a trial, which also gives a certificate its seal
+	if rs, err = cast(rs, 0); err != nil { // a trial, which also gives a certificate its seal
 		return wire.Votes{}, err
 	}
-	attachments, err := n.checkAttachments(b, request)
+	attachments, err := n.checkAttachments(rs, request)
 	if err == nil {
-		err = n.checkProposals(b, request)
+		err = n.checkProposals(rs, request)
 	}
 	if err != nil || request.Trial {
 		return wire.Votes{}, err
 	}
 	err = n.store.update(ctx, func(t *txn) error {
-		if err := cmp.Or(t.checkDeputies(b.Set, from, request.Proposals), t.checkHandoff(b.Set, request.Proposals)); err != nil {
+		if err := cmp.Or(t.checkDeputies(rs.Set, from, request.Proposals), t.checkHandoff(rs.Set, request.Proposals)); err != nil {
 			return err
 		}
-		if err := t.edit(id, func(b record.Ballot) (record.Ballot, error) { return cast(b, t.now) }); err != nil {
+		if err := t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) { return cast(rs, t.now) }); err != nil {
 			return err
 		}
 		for hash, data := range attachments {
@@ -167,7 +167,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 }
 
 // checkAttachments returns those of the request's attachments that its proposals name.
-func (n *node) checkAttachments(b record.Ballot, request wire.VoteRequest) (named map[digest.Hash][]byte, err error) {
+func (n *node) checkAttachments(rs record.ReplicaState, request wire.VoteRequest) (named map[digest.Hash][]byte, err error) {
 	given := map[digest.Hash][]byte{}
 	for _, data := range request.Attachments {
 		given[statement.AttachmentHash(data)] = data
@@ -191,7 +191,7 @@ func (n *node) checkAttachments(b record.Ballot, request wire.VoteRequest) (name
 	}
 	named = map[digest.Hash][]byte{}
 	for _, m := range request.Proposals {
-		if err := b.CheckAttachments(m, evidence); err != nil {
+		if err := rs.CheckAttachments(m, evidence); err != nil {
 			return nil, cmp.Or(readErr, err)
 		}
 		for _, hash := range record.Attachments(m) {

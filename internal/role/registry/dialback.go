@@ -112,14 +112,14 @@ func (s *Service) targets(ctx context.Context, asked string, mapped uint16, sour
 
 // checkAlone refuses a new start of a relay while the listed one still answers at another
 // address, so that the roster does not flip between two copies of one folder.
-func (s *Service) checkAlone(ctx context.Context, entry roster.Relay, patience time.Duration) error {
+func (s *Service) checkAlone(ctx context.Context, entry roster.Relay, timeout time.Duration) error {
 	s.mu.Lock()
 	old, listed := s.ledger.View()[entry.ID]
 	s.mu.Unlock()
 	if !listed || old.Boot == entry.Boot || old.Addr == entry.Addr {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer s.dialer.Close()
 	if boot, err := transport.Do(ctx, s.dialer, old.Peer(), wire.DialBack, wire.None{}); err == nil && boot == old.Boot {

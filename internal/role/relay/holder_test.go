@@ -108,7 +108,7 @@ func TestOnlyTheRightCallersAreServed(t *testing.T) {
 	_, err = asStranger.have(a, 0)
 	refused(t, "haves", wire.Forbidden, err)
 	refused(t, "a roll call by a relay", wire.Forbidden, a.exchange(r.client(b.Key), is[frame.Receipt], encode(frame.Roll{Delivery: p.ID})))
-	_, err = transport.Do(ctx, p.client, a.Peer, wire.Mend, wire.MendRequest{Grant: p.Grant})
+	_, err = transport.Do(ctx, p.client, a.Peer, wire.OrderRepair, wire.RepairRequest{Grant: p.Grant})
 	refused(t, "mend", wire.Forbidden, err)
 	_, err = transport.Do(ctx, r.client(b.Key), a.Peer, wire.Drain, wire.None{})
 	refused(t, "drain", wire.Forbidden, err)
@@ -181,7 +181,7 @@ func TestOnlyAValidReleaseDeletes(t *testing.T) {
 	slow.await(a, 0)
 	eventually(t, "the expired delivery is gone", func() bool { return a.status().Deliveries == 2 })
 	_, err := expired.ask(a)
-	for what, err := range map[string]error{"custody": err, "hold": expired.hold(a, 1), "put": expired.put(a, 0, 0), "get": expired.read(a, 0), "mend": expired.orderRepair(a, a, wire.MendOrder{})} {
+	for what, err := range map[string]error{"custody": err, "hold": expired.hold(a, 1), "put": expired.put(a, 0, 0), "get": expired.read(a, 0), "mend": expired.orderRepair(a, a, wire.RepairOrder{})} {
 		if refusal, ok := errors.AsType[*wire.Refusal](err); !ok || refusal.Release.Check(r.Network, expired.ID) != nil {
 			t.Errorf("%s after the release: %v", what, err)
 		}
@@ -291,9 +291,9 @@ func TestAMendCopiesOnlyWhatIsShort(t *testing.T) {
 	a, b, c := r.add(nil), r.add(nil), r.add(nil)
 	p := r.parcel(1, 1, 3, 8192, 2)
 	p.store(0, a, b)
-	order := wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(a, b)}, Endangered: true}
+	order := wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(a, b)}, Endangered: true}
 	check(t, p.orderRepair(a, c, order))
-	eventually(t, "the mend has ended", func() bool { s := c.status(); return s.Mending == 0 && s.Filling == 0 })
+	eventually(t, "the mend has ended", func() bool { s := c.status(); return s.Repairing == 0 && s.Filling == 0 })
 	if lots := c.status().Lots; lots != 0 {
 		t.Fatalf("a lot with enough holders was copied")
 	}
@@ -308,8 +308,8 @@ func TestALostLotIsRebuiltAndBadParityIsFinal(t *testing.T) {
 	r := newRig(t, 1)
 	a, dead, c := r.add(nil), r.add(nil), r.add(nil)
 	dead.stop()
-	rebuild := func(p *parcel, lost int) wire.MendOrder {
-		order := wire.MendOrder{LotOrder: wire.LotOrder{Lot: lost}}
+	rebuild := func(p *parcel, lost int) wire.RepairOrder {
+		order := wire.RepairOrder{LotOrder: wire.LotOrder{Lot: lost}}
 		for lot := range p.Geometry.Width() {
 			if lot == 0 {
 				order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(dead)})
@@ -330,7 +330,7 @@ func TestALostLotIsRebuiltAndBadParityIsFinal(t *testing.T) {
 	p := r.parcel(4, 2, 3, 8192, 1)
 	p.Pieces[4][1][9]++
 	order := rebuild(p, 2)
-	eventually(t, "the mend has ended", func() bool { return c.status().Mending == 0 })
+	eventually(t, "the mend has ended", func() bool { return c.status().Repairing == 0 })
 	refused(t, "a second rebuild", wire.Conflict, p.orderRepair(a, c, order))
 	refused(t, "reading what was rebuilt", wire.Unknown, p.read(c, 2))
 }

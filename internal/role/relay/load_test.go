@@ -82,9 +82,9 @@ func TestMessagesThatNeverArriveKeepNoOthersOut(t *testing.T) {
 	var silent sync.WaitGroup
 	for range 48 {
 		body, feed := io.Pipe()
-		req, err := transport.NewRequest(t.Context(), http.MethodPost, a.Peer, wire.Mend.Path, body)
+		req, err := transport.NewRequest(t.Context(), http.MethodPost, a.Peer, wire.OrderRepair.Path, body)
 		check(t, err)
-		req.ContentLength = wire.Mend.MaxRequestBytes
+		req.ContentLength = wire.OrderRepair.MaxRequestBytes
 		client := r.client(r.NewKey())
 		silent.Go(func() {
 			defer feed.Close()
@@ -95,8 +95,8 @@ func TestMessagesThatNeverArriveKeepNoOthersOut(t *testing.T) {
 		check(t, err)
 	}
 	p.store(0, a)
-	large := wire.MendRequest{Grant: p.Grant, Lots: slices.Repeat([]wire.MendOrder{{LotOrder: wire.LotOrder{Peers: peers(a, a, a)}}}, 1000)}
-	reply, err := transport.Do(t.Context(), r.client(a.Key), a.Peer, wire.Mend, large)
+	large := wire.RepairRequest{Grant: p.Grant, Lots: slices.Repeat([]wire.RepairOrder{{LotOrder: wire.LotOrder{Peers: peers(a, a, a)}}}, 1000)}
+	reply, err := transport.Do(t.Context(), r.client(a.Key), a.Peer, wire.OrderRepair, large)
 	if err != nil || !reply.Accepted.Has(0) {
 		t.Errorf("a large message: %v", err)
 	}

@@ -252,7 +252,7 @@ func (m *meter) read() (tally, time.Time) {
 }
 
 // judge returns the standing of the relay while it holds some bytes.
-func (m *meter) judge(held int64) (allowance.Standing, time.Time) {
+func (m *meter) judge(held int64) (allowance.Status, time.Time) {
 	tally, now := m.read()
 	allowanceStatus := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate())
 	if m.trouble() != nil && m.settle() != nil { // a restart would forget what it spends, so it only serves

@@ -41,8 +41,8 @@ func (o *orders) answer(answer hold.Answer) {
 	delete(o.waiting, answer.Order)
 }
 
-func (r *relay) serveRepair(ctx context.Context, from identity.ID, request wire.MendRequest) (wire.MendReply, error) {
-	reply := wire.MendReply{Boot: r.boot}
+func (r *relay) serveRepair(ctx context.Context, from identity.ID, request wire.RepairRequest) (wire.RepairReply, error) {
+	reply := wire.RepairReply{Boot: r.boot}
 	if from != r.node.Key.ID() && !r.follower.Knows(ctx, from) {
 		return reply, r.refusal(wire.Forbidden.Refuse("only relays on the roster order mends"))
 	}

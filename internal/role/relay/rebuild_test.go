@@ -31,7 +31,7 @@ func TestARebuildStopsWhenAHolderReturns(t *testing.T) {
 			p := r.parcel(data, 1, rows, pieceBytes, story.copies)
 			p.store(0, away)
 			away.stop()
-			order := wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(away)}}
+			order := wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(away)}}
 			for lot := 1; lot <= data; lot++ {
 				p.store(lot, rest)
 				order.Stripe = append(order.Stripe, wire.LotOrder{Lot: lot, Peers: peers(rest)})
@@ -39,7 +39,7 @@ func TestARebuildStopsWhenAHolderReturns(t *testing.T) {
 			check(t, p.orderRepair(rest, repairer, order))
 			eventually(t, "the rebuild has begun", func() bool { return repairer.status().ReceivedBytes > data*pieceBytes })
 			away.start()
-			eventually(t, "the mend has ended", func() bool { return repairer.status().Mending == 0 })
+			eventually(t, "the mend has ended", func() bool { return repairer.status().Repairing == 0 })
 			if sent, lots := rest.status().SentBytes, repairer.status().Lots; sent > data*rows*pieceBytes*3/4 || lots != story.lotsAfter {
 				t.Errorf("%d bytes of the stripe were read, and the mender has %d lots", sent, lots)
 			}

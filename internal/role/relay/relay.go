@@ -84,7 +84,7 @@ type relay struct {
 	net             *network.Network
 	log             *slog.Logger
 	boot            roster.Boot
-	allowanceStatus atomic.Pointer[allowance.Standing]
+	allowanceStatus atomic.Pointer[allowance.Status]
 	carriedBefore   wire.Carried // in earlier shifts
 
 	client    *transport.Client
@@ -168,7 +168,7 @@ func open(s *shifts) (*relay, error) {
 	}
 	rand.Read(r.boot[:])
 	r.barred.of = map[delivery.ID]barring{}
-	r.allowanceStatus.Store(new(allowance.Standing))
+	r.allowanceStatus.Store(new(allowance.Status))
 	r.client = transport.NewClient(node.Key, r.line)
 	r.client.KeepIdle(idleOutbound)
 	r.peers = r.client.Sparing()
@@ -203,7 +203,7 @@ func (r *relay) routes() http.Handler {
 	transport.Handle(mux, wire.Custody, r.serveCustody)
 	transport.Handle(mux, wire.PassCustody, r.servePassCustody)
 	transport.Handle(mux, wire.ListingPiece, r.serveListing)
-	transport.Handle(mux, wire.Mend, r.serveRepair)
+	transport.Handle(mux, wire.OrderRepair, r.serveRepair)
 	transport.Handle(mux, wire.Widenings, r.serveWidenings)
 	transport.Handle(mux, wire.Status, r.serveStatus)
 	transport.Handle(mux, wire.Drain, r.serveDrain)

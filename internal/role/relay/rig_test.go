@@ -228,9 +228,9 @@ func (p *parcel) ask(n *node, audit ...int) (holder.Answer, error) {
 }
 
 // orderRepair orders as keeper would.
-func (p *parcel) orderRepair(keeper, n *node, order wire.MendOrder) error {
-	request := wire.MendRequest{Grant: p.Grant, Lots: []wire.MendOrder{order}}
-	reply, err := transport.Do(p.rig.t.Context(), p.rig.client(keeper.Key), n.Peer, wire.Mend, request)
+func (p *parcel) orderRepair(keeper, n *node, order wire.RepairOrder) error {
+	request := wire.RepairRequest{Grant: p.Grant, Lots: []wire.RepairOrder{order}}
+	reply, err := transport.Do(p.rig.t.Context(), p.rig.client(keeper.Key), n.Peer, wire.OrderRepair, request)
 	if err == nil && !reply.Accepted.Has(order.Lot) {
 		return reply.Refusal
 	}

@@ -44,7 +44,7 @@ func TestOneSendersTinyDeliveriesLeaveRoomForOthers(t *testing.T) {
 	r.parcel(1, 1, 1, 4096, 1).store(0, a)
 	short := r.parcel(1, 1, 1, 4096, 2)
 	short.store(0, b)
-	check(t, short.orderRepair(b, a, wire.MendOrder{LotOrder: wire.LotOrder{Peers: peers(b)}}))
+	check(t, short.orderRepair(b, a, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(b)}}))
 	short.await(a, 0)
 }
 

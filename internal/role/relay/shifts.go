@@ -35,7 +35,7 @@ type shifts struct {
 	started time.Time
 	// left is why the last shift was given up. Having handed its lots on, the relay has less
 	// to pay for, and still stays away until left.Until.
-	left allowance.Standing
+	left allowance.Status
 	last Status // at the end of that shift
 	// mount is where the lots' disk was mounted in the latest shift.
 	mount string
@@ -124,7 +124,7 @@ func (r *relay) keepTerms(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *shifts) explain(allowanceStatus allowance.Standing) string {
+func (s *shifts) explain(allowanceStatus allowance.Status) string {
 	why := "its hours are " + s.meter.terms.Hours.String()
 	if allowanceStatus.ForLimit {
 		why = "its monthly limit is nearly used up"
@@ -133,7 +133,7 @@ func (s *shifts) explain(allowanceStatus allowance.Standing) string {
 }
 
 // resting reports whether the relay must stay off the network, and why.
-func (s *shifts) resting() (allowance.Standing, bool) {
+func (s *shifts) resting() (allowance.Status, bool) {
 	allowanceStatus, now := s.meter.judge(s.last.Used)
 	if allowanceStatus.State != allowance.Resting && s.left.State == allowance.Leaving && s.left.Lasts(now) {
 		return s.left, true

@@ -68,8 +68,8 @@ func (r Report) row(to account.Recipient, kind string) []string {
 	}
 	return []string{
 		r.Delivery.String(), cell(r.Title), r.Root, strconv.FormatInt(r.Bytes, 10),
-		r.From.String(), cell(r.FromName), stamp(r.HandedOff), string(r.Standing),
-		to.ID.String(), cell(to.Name), string(to.Standing), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), stamp(signed),
+		r.From.String(), cell(r.FromName), formatTime(r.HandedOff), string(r.Standing),
+		to.ID.String(), cell(to.Name), string(to.Standing), strconv.Itoa(to.Percent), strconv.FormatBool(to.Collected), formatTime(signed),
 		cell(r.FromMember), cell(to.Member), kind, number(r.Version), replacedBy, number(to.HasVersion), deputyCell(to.AddedBy), deputyCell(to.RevokedBy),
 	}
 }
@@ -106,7 +106,7 @@ var formula = regexp.MustCompile(`(^|;)([\pZ"]*[-=+@＝＋－＠])`)
 
 func cell(text string) string { return formula.ReplaceAllString(printable.Text(text), "$1'$2") }
 
-func stamp(at time.Time) string {
+func formatTime(at time.Time) string {
 	if at.IsZero() {
 		return ""
 	}

@@ -19,13 +19,13 @@ import (
 // can end a system call there. So each use has a limit, and at most one is ever left behind.
 type Folder struct {
 	lock
-	patience time.Duration // 0 or less is for ever
-	turn     chan struct{}
+	timeout time.Duration // 0 or less is for ever
+	turn    chan struct{}
 }
 
 // OpenFolder locks dir against other watches. The caller closes it.
-func OpenFolder(ctx context.Context, dir string, patience time.Duration, warn func(string)) (*Folder, error) {
-	f := &Folder{lock{dir: dir, warn: warn}, patience, make(chan struct{}, 1)}
+func OpenFolder(ctx context.Context, dir string, timeout time.Duration, warn func(string)) (*Folder, error) {
+	f := &Folder{lock{dir: dir, warn: warn}, timeout, make(chan struct{}, 1)}
 	_, err := f.use(ctx, func() (string, error) { return "", f.hold() })
 	return f, err
 }
@@ -39,9 +39,9 @@ func (f *Folder) Close() {
 
 // use returns the path that work gives.
 func (f *Folder) use(ctx context.Context, work func() (string, error)) (string, error) {
-	if f.patience > 0 {
+	if f.timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, f.patience, fault.Later.Errorf("the files at %s do not answer", printable.Text(f.dir)))
+		ctx, cancel = context.WithTimeoutCause(ctx, f.timeout, fault.Later.Errorf("the files at %s do not answer", printable.Text(f.dir)))
 		defer cancel()
 	}
 	select {

@@ -30,7 +30,7 @@ func RunSent(ctx context.Context, config Config) (err error) {
 	if w.before, err = readPast[account.History](w.PastFile); err != nil {
 		return err
 	} else if w.Once {
-		return w.patiently(ctx, w.look)
+		return w.withRetries(ctx, w.look)
 	}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = w.Every {
 		w.note(ctx, w.look(ctx))

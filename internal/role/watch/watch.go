@@ -53,7 +53,7 @@ type Config struct {
 	Began    time.Time     // when an earlier run first watched it, if one has
 	PastFile string        // keeps what had ended before the first look
 	Every    time.Duration // between looks at the record nodes
-	Patience time.Duration // of Once with an outage; 0 or less is for ever
+	Timeout  time.Duration // of Once with an outage; 0 or less is for ever
 	Once     bool          // try what is there now, and return
 	Overdue  time.Duration // for [RunSent]: how long a recipient may take to sign; 0 is for ever
 
@@ -184,7 +184,7 @@ func (w *watch) nextTry() <-chan time.Time {
 }
 
 func (w *watch) once(ctx context.Context) error {
-	failures := []error{w.patiently(ctx, w.look)}
+	failures := []error{w.withRetries(ctx, w.look)}
 	due := w.due()
 	for i, e := range due {
 		w.line(ctx, due[i+1:])
@@ -214,12 +214,12 @@ func (w *watch) endIfGone(ctx context.Context, e *entry) bool {
 	return w.end(ctx, e) == nil
 }
 
-// patiently looks, and waits out passing trouble for as long as a try would.
-func (w *watch) patiently(ctx context.Context, look func(context.Context) error) error {
+// withRetries looks, and waits out passing trouble for as long as a try would.
+func (w *watch) withRetries(ctx context.Context, look func(context.Context) error) error {
 	var since time.Time
 	for {
 		err := look(ctx)
-		if since = cmp.Or(since, time.Now()); !fault.Later.Has(err) || w.Patience > 0 && time.Since(since) >= w.Patience {
+		if since = cmp.Or(since, time.Now()); !fault.Later.Has(err) || w.Timeout > 0 && time.Since(since) >= w.Timeout {
 			return err
 		}
 		if err := wait.Sleep(ctx, min(w.Every, time.Second)); err != nil {
@@ -301,7 +301,7 @@ func (w *watch) conclude(ctx context.Context, done outcome) {
 	done.failures++
 	pause := min(min(w.Every, longestPause)<<min(done.failures, 20), longestPause)
 	if done.stalled = fault.Later.Has(done.err); done.stalled { // it is held meanwhile, and tried often before that ends
-		pause = min(pause, record.Patience(w.Account.Home.Network)/3)
+		pause = min(pause, record.LeaseDuration(w.Account.Home.Network)/3)
 	}
 	done.notUntil = time.Now().Add(pause)
 	if w.told(done.status, Failed) && !w.Once {

@@ -29,7 +29,7 @@ func TestADeliveryThatWaitsForItsHoldersIsTriedBeforeItsHoldEnds(t *testing.T) {
 		if w.queue.Set(t.Context()); !held {
 			t.Error("it is not held in its pause")
 		}
-		if <-w.nextTry(); len(w.due()) != 1 || time.Since(began) > record.Patience(network)/2 {
+		if <-w.nextTry(); len(w.due()) != 1 || time.Since(began) > record.LeaseDuration(network)/2 {
 			t.Errorf("after %s, %d are due", time.Since(began), len(w.due()))
 		}
 	})

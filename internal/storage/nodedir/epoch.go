@@ -50,7 +50,7 @@ func (n *Node) read(path string) *signed.Message {
 		return nil
 	}
 	given, draft, err := network.ParseWithDraft(data)
-	if err != nil || n.Network.Follow(given.Links(epoch.First)...) != nil || given.Hash() != n.Network.Newest().Hash() {
+	if err != nil || n.Network.Follow(given.EpochCertificates(epoch.First)...) != nil || given.Hash() != n.Network.Newest().Hash() {
 		return nil
 	}
 	return draft

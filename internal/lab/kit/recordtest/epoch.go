@@ -8,8 +8,8 @@ import (
 )
 
 // EpochCertificate signs draft, and has the first of the epoch's nodes close for it.
-func (w *World) EpochCertificate(draft network.Epoch) network.Link {
-	certificate := network.Link{Epoch: signed.Sign(w.Key, w.Net.ID, draft)}
+func (w *World) EpochCertificate(draft network.Epoch) network.EpochCertificate {
+	certificate := network.EpochCertificate{Epoch: signed.Sign(w.Key, w.Net.ID, draft)}
 	for _, node := range w.Nodes[:w.Net.Size().Closers(draft.Rival)] {
 		certificate.Closings = append(certificate.Closings, w.Sign(node, network.Closing{Next: certificate.Epoch.Hash()}))
 	}

@@ -264,7 +264,7 @@ func (d *Delivery) Complete(r *Member) signed.Message {
 
 // Timestamp signs the stamp of the ith record node on m.
 func (d *Delivery) Timestamp(i int, m signed.Message, at time.Time) signed.Message {
-	return d.Sign(d.Nodes[i], statement.Stamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli(), Epoch: d.Net.Epoch})
+	return d.Sign(d.Nodes[i], statement.Timestamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli(), Epoch: d.Net.Epoch})
 }
 
 // Entries puts statements in effect, with the votes of the first nodes where needed.

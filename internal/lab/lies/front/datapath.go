@@ -29,7 +29,7 @@ type Reservation struct {
 
 // Reserve returns the lots that relay took. The error says why it left others.
 func (a *Actor) Reserve(ctx context.Context, relay network.Peer, r Reservation) (delivery.LotSet, error) {
-	return inBatches(r.Lots, func(lots []int) (reply wire.MendReply, _ error) {
+	return inBatches(r.Lots, func(lots []int) (reply wire.RepairReply, _ error) {
 		reserve := frame.Reserve{Delivery: r.Grant.ID(), Grant: &r.Grant}
 		reserve.Placement = custody.Place(a.Key, a.Network.ID, reserve.Delivery, relay.ID, delivery.Lots(r.Lots...))
 		open := map[frame.Lot]bool{}
@@ -61,7 +61,7 @@ func (a *Actor) Reserve(ctx context.Context, relay network.Peer, r Reservation) 
 }
 
 // MaxOrderBytes is the size of the largest order that a relay reads.
-var MaxOrderBytes = wire.Mend.MaxRequestBytes
+var MaxOrderBytes = wire.OrderRepair.MaxRequestBytes
 
 // An Order is a relay's request that another become a holder of lots.
 type Order struct {
@@ -73,17 +73,17 @@ type Order struct {
 
 // Order returns the lots that relay took on. The error says why it left others.
 func (a *Actor) Order(ctx context.Context, relay network.Peer, o Order) (delivery.LotSet, error) {
-	return inBatches(o.Lots, func(lots []int) (wire.MendReply, error) {
-		request := wire.MendRequest{Grant: o.Grant}
+	return inBatches(o.Lots, func(lots []int) (wire.RepairReply, error) {
+		request := wire.RepairRequest{Grant: o.Grant}
 		for _, lot := range lots {
-			request.Lots = append(request.Lots, wire.MendOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: o.Sources}, Endangered: o.Endangered})
+			request.Lots = append(request.Lots, wire.RepairOrder{LotOrder: wire.LotOrder{Lot: lot, Peers: o.Sources}, Endangered: o.Endangered})
 		}
-		return Ask(ctx, a, relay, wire.Mend, request)
+		return Ask(ctx, a, relay, wire.OrderRepair, request)
 	})
 }
 
 // inBatches asks for all lots, whatever the relay refuses, and asks once for none.
-func inBatches(lots []int, ask func([]int) (wire.MendReply, error)) (taken delivery.LotSet, refusal error) {
+func inBatches(lots []int, ask func([]int) (wire.RepairReply, error)) (taken delivery.LotSet, refusal error) {
 	batches := slices.Collect(slices.Chunk(lots, wire.MaxOrders))
 	if len(batches) == 0 {
 		batches = [][]int{nil}

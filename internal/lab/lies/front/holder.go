@@ -81,11 +81,11 @@ func (f *Front) ReportLotsSigned() {
 // OnOrder has take answer every order to mend, and keeps it from the node. It
 // returns the lots that it says it will fetch.
 func (f *Front) OnOrder(take func(from identity.ID, grant statement.Grant, lots delivery.LotSet) delivery.LotSet) {
-	Handle(f, wire.Mend, func(_ context.Context, from identity.ID, request wire.MendRequest) (wire.MendReply, error) {
+	Handle(f, wire.OrderRepair, func(_ context.Context, from identity.ID, request wire.RepairRequest) (wire.RepairReply, error) {
 		var lots []int
 		for _, order := range request.Lots {
 			lots = append(lots, order.Lot)
 		}
-		return wire.MendReply{Accepted: take(from, request.Grant, delivery.Lots(lots...))}, nil
+		return wire.RepairReply{Accepted: take(from, request.Grant, delivery.Lots(lots...))}, nil
 	})
 }

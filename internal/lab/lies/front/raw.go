@@ -31,7 +31,7 @@ var Nowhere = Inlet{path: "/nowhere"}
 
 // RelayInlets returns a relay's inlets.
 func RelayInlets() []Inlet {
-	inlets := posts(wire.Custody.Path, wire.Mend.Path, wire.Announce.Path, wire.Publish.Path, wire.Lookup.Path, wire.Grant.Path)
+	inlets := posts(wire.Custody.Path, wire.OrderRepair.Path, wire.Announce.Path, wire.Publish.Path, wire.Lookup.Path, wire.Grant.Path)
 	for _, kind := range frame.Samples() {
 		inlets = append(inlets, Inlet{kind: kind})
 	}

@@ -64,7 +64,7 @@ func mislead(l *liar) {
 			record.Seq, record.Lots = record.Seq+1000, record.Lots.Union(request.Lots)
 			forged := m
 			forged.Body = codec.Encode(record)
-			reply.Records, reply.Menders = append(reply.Records, forged, m), append(reply.Menders, m.Author.ID())
+			reply.Records, reply.Repairers = append(reply.Records, forged, m), append(reply.Repairers, m.Author.ID())
 		}
 		return reply, nil
 	})

@@ -128,7 +128,7 @@ func epochsOf(n *network.Network) (epochs []history.Epoch) {
 	for _, peer := range n.Records {
 		e.Nodes = append(e.Nodes, peer.ID.String())
 	}
-	for _, link := range n.Links(n.Epoch - 1) {
+	for _, link := range n.EpochCertificates(n.Epoch - 1) {
 		for _, closing := range link.Closings {
 			e.Closers = append(e.Closers, closing.Author.ID().String())
 		}

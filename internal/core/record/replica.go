@@ -18,20 +18,20 @@ import (
 // ErrConflict means that a node will never vote for a statement.
 var ErrConflict = errors.New("the record node can't vote for it")
 
-// A Ballot is all that one record node knows of a delivery: the shared set, and
+// A ReplicaState is all that one record node knows of a delivery: the shared set, and
 // its own notes. Methods that change it return a copy.
 //
 // Every time in it is a reading of the node's own clock, which never runs back.
-type Ballot struct {
+type ReplicaState struct {
 	Node  identity.ID
 	Epoch statement.Epoch // in which the node votes to release
 	Set   *Set
-	// Repaid are those of [Ballot.Borrowers] that the node knows to be released. Any other holds back the release.
+	// Repaid are those of [ReplicaState.Borrowers] that the node knows to be released. Any other holds back the release.
 	Repaid []delivery.ID
 	Notes
 }
 
-// Notes are the part of a [Ballot] that is the node's own.
+// Notes are the part of a [ReplicaState] that is the node's own.
 type Notes struct {
 	Open    []Proposal    `cbor:",omitempty"`
 	Heard   time.Duration // the sender's last sign of life
@@ -47,8 +47,8 @@ type Notes struct {
 	// Forsaken are the edits among them, which a later edit must still outrank.
 	Forsaken []Proposal `cbor:",omitempty"`
 
-	// Sounding is the latest for which the node has voted to release, or that it has inherited.
-	Sounding statement.Sounding `cbor:",omitempty"`
+	// PreVotes is the latest for which the node has voted to release, or that it has inherited.
+	PreVotes statement.PreVotes `cbor:"Sounding,omitempty"`
 
 	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
@@ -65,117 +65,117 @@ type Proposal struct {
 }
 
 // Merge returns b with the entries of set, learned at now.
-func (b Ballot) Merge(set *Set, now time.Duration) Ballot {
-	old := b.Set
-	if b.Set = old.Merge(set); b.Set == old {
-		return b
+func (rs ReplicaState) Merge(set *Set, now time.Duration) ReplicaState {
+	old := rs.Set
+	if rs.Set = old.Merge(set); rs.Set == old {
+		return rs
 	}
 	certified := old.Certified()
-	voted := old.releaseOf(b.Node) != nil
-	for _, it := range b.Set.since(old) {
-		if voted && b.Set.promises(it) {
-			b.Overdue = append(slices.Clip(b.Overdue), it.hash)
+	voted := old.releaseOf(rs.Node) != nil
+	for _, it := range rs.Set.since(old) {
+		if voted && rs.Set.promises(it) {
+			rs.Overdue = append(slices.Clip(rs.Overdue), it.hash)
 		}
 		if isProposed(it.kind()) {
-			b.Heard = now
+			rs.Heard = now
 		}
 		switch it.kind() {
 		case kindCertificate:
 			if !certified {
-				b.Handoff, b.Settled = now, now
+				rs.Handoff, rs.Settled = now, now
 			}
 		case kindRecipients, kindSeal:
-			b.Settled = now
+			rs.Settled = now
 		case kindRevoke:
-			b.Settled, b.Revoked = now, now
+			rs.Settled, rs.Revoked = now, now
 		case kindAmendment:
 			if it.expires != nil {
-				b.Amended = now
+				rs.Amended = now
 			}
 		case kindProgress:
-			b = b.renewed(it.author, now)
+			rs = rs.renewed(it.author, now)
 		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for one more
 			if old.rival(it) == nil && !it.isBid() {
-				b.Settled = now
+				rs.Settled = now
 			}
 			if it.kind() == kindLinkClaim { // its owner's progress may have come first
-				b = b.renewed(it.owner, now)
+				rs = rs.renewed(it.owner, now)
 			}
 		}
 	}
-	return b.without(b.Set.closes)
+	return rs.without(rs.Set.closes)
 }
 
-func (b Ballot) without(drop func(Proposal) bool) Ballot {
-	b.Open = slices.DeleteFunc(slices.Clone(b.Open), drop)
-	return b
+func (rs ReplicaState) without(drop func(Proposal) bool) ReplicaState {
+	rs.Open = slices.DeleteFunc(slices.Clone(rs.Open), drop)
+	return rs
 }
 
 // Vote returns the ballot that the node must sync before it signs a vote for
 // the sender's statement m. The caller then checks the attachments with
-// [Ballot.CheckAttachments]. Its errors are [ErrConflict] and those of [Set.Add].
-func (b Ballot) Vote(m signed.Message, now time.Duration) (Ballot, error) {
-	return b.VoteAll([]signed.Message{m}, now)
+// [ReplicaState.CheckAttachments]. Its errors are [ErrConflict] and those of [Set.Add].
+func (rs ReplicaState) Vote(m signed.Message, now time.Duration) (ReplicaState, error) {
+	return rs.VoteAll([]signed.Message{m}, now)
 }
 
-// VoteAll is [Ballot.Vote] for each of proposals in turn.
-func (b Ballot) VoteAll(proposals []signed.Message, now time.Duration) (Ballot, error) {
-	r, known := b.Set.head(), b.known()
-	cancelling, spent := b.Cancelling(), spendingOf(known)
+// VoteAll is [ReplicaState.Vote] for each of proposals in turn.
+func (rs ReplicaState) VoteAll(proposals []signed.Message, now time.Duration) (ReplicaState, error) {
+	r, known := rs.Set.head(), rs.known()
+	cancelling, spent := rs.Cancelling(), spendingOf(known)
 	var open []Proposal
 	opened := map[digest.Hash]bool{}
 	for _, m := range proposals {
-		it, err := b.proposed(m)
+		it, err := rs.proposed(m)
 		if err != nil {
-			return b, err
-		} else if b.Set.holds(it) || opened[it.hash] {
+			return rs, err
+		} else if rs.Set.holds(it) || opened[it.hash] {
 			continue
 		}
-		if b.tooLateFor(it, r) {
-			return b, fmt.Errorf("%w: the delivery is ending", ErrConflict)
+		if rs.tooLateFor(it, r) {
+			return rs, fmt.Errorf("%w: the delivery is ending", ErrConflict)
 		}
-		if cancelling && it.kind() != kindRevoke && it.kind() != kindLoan && b.Set.promises(it) {
-			return b, fmt.Errorf("%w: a cancellation may yet take effect", ErrConflict)
+		if cancelling && it.kind() != kindRevoke && it.kind() != kindLoan && rs.Set.promises(it) {
+			return rs, fmt.Errorf("%w: a cancellation may yet take effect", ErrConflict)
 		}
-		if err := cmp.Or(checkRoot(it, known), checkVersion(it, known), b.Set.checkHouse(it), b.Set.checkBudget(spent, it, b.Lapsed[it.kind()])); err != nil {
-			return b, err
+		if err := cmp.Or(checkRoot(it, known), checkVersion(it, known), rs.Set.checkHouse(it), rs.Set.checkBudget(spent, it, rs.Lapsed[it.kind()])); err != nil {
+			return rs, err
 		}
 		spent.add(it)
 		open, known, opened[it.hash] = append(open, Proposal{Statement: m, Since: now}), append(known, it), true
 	}
 	if len(open) > 0 {
-		b = b.without(func(p Proposal) bool { return opened[p.Statement.Hash()] })
-		b.Open, b.Heard = append(b.Open, open...), now
+		rs = rs.without(func(p Proposal) bool { return opened[p.Statement.Hash()] })
+		rs.Open, rs.Heard = append(rs.Open, open...), now
 	}
-	return b, nil
+	return rs, nil
 }
 
 // Adopt returns b with those of a peer's open proposals that the sender signed.
 // A starting node adopts them all, in case it voted for one and forgot.
-func (b Ballot) Adopt(proposals []signed.Message, now time.Duration) Ballot {
-	spent := spendingOf(b.known())
-	b.Open = slices.Clone(b.Open)
+func (rs ReplicaState) Adopt(proposals []signed.Message, now time.Duration) ReplicaState {
+	spent := spendingOf(rs.known())
+	rs.Open = slices.Clone(rs.Open)
 	for _, m := range proposals {
 		if _, err := parseForVote(m); err != nil {
 			continue // of a later version, for which this one never voted
 		}
-		if bid, err := b.claimed(m); err == nil {
-			b = b.withBid(bid, now)
+		if bid, err := rs.claimed(m); err == nil {
+			rs = rs.withBid(bid, now)
 			continue
 		}
-		it, err := b.proposed(m)
+		it, err := rs.proposed(m)
 		if err != nil {
 			break // the peer is breaking the rules
 		}
-		if !spent.counted[it.hash] && b.Set.checkBudget(spent, it, 0) == nil {
+		if !spent.counted[it.hash] && rs.Set.checkBudget(spent, it, 0) == nil {
 			spent.add(it)
-			b.Open = append(b.Open, Proposal{Statement: m, Since: now})
+			rs.Open = append(rs.Open, Proposal{Statement: m, Since: now})
 		}
 	}
-	return b
+	return rs
 }
 
-func (b Ballot) proposed(m signed.Message) (*item, error) {
+func (rs ReplicaState) proposed(m signed.Message) (*item, error) {
 	if _, votable := budgets[m.Kind]; !votable {
 		return nil, fault.Integrity.Errorf("a %.32q message is not put to the vote", m.Kind)
 	}
@@ -183,7 +183,7 @@ func (b Ballot) proposed(m signed.Message) (*item, error) {
 	if err != nil {
 		return nil, err
 	}
-	return it, b.Set.checkStatement(it)
+	return it, rs.Set.checkStatement(it)
 }
 
 // parseForVote refuses the optional fields that a reader would skip, since a node votes only for what it understands.
@@ -195,13 +195,13 @@ func parseForVote(m signed.Message) (*item, error) {
 }
 
 // known returns the outline's statements, and then the open ones.
-func (b Ballot) known() []*item {
-	return append(slices.SortedFunc(b.Set.outline.all(), compareItems), b.proposals()...)
+func (rs ReplicaState) known() []*item {
+	return append(slices.SortedFunc(rs.Set.outline.all(), compareItems), rs.proposals()...)
 }
 
 // proposals returns the sender's statements that are open.
-func (b Ballot) proposals() (items []*item) {
-	for _, p := range b.Open {
+func (rs ReplicaState) proposals() (items []*item) {
+	for _, p := range rs.Open {
 		if p.Statement.Kind == kindLinkClaim {
 			continue
 		}

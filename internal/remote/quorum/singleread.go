@@ -9,15 +9,15 @@ import (
 	"baton/internal/core/wire"
 )
 
-// A Glimpse is one node's word on a delivery that has been handed off. Its statements
+// A SingleNodeRead is one node's word on a delivery that has been handed off. Its statements
 // are checked, but later ones may be missing, and its hints may be false.
-type Glimpse struct {
+type SingleNodeRead struct {
 	Record *record.Record
 	Hints  []wire.Hint
 }
 
-// glimpse offers to seen what a node's list shows, unless seen is full.
-func (l *lists) glimpse(ctx context.Context, node identity.ID, nonce custody.Nonce, seen chan<- Glimpse) {
+// readSingleNode offers to seen what a node's list shows, unless seen is full.
+func (l *lists) readSingleNode(ctx context.Context, node identity.ID, nonce custody.Nonce, seen chan<- SingleNodeRead) {
 	reply, err := l.calls[node].wait(ctx)
 	if err != nil || len(reply.ids) != 1 || reply.shown == nil || len(reply.shown.Named) > 0 || len(reply.hints) == 0 || len(seen) > 0 {
 		return
@@ -29,7 +29,7 @@ func (l *lists) glimpse(ctx context.Context, node identity.ID, nonce custody.Non
 	}
 	if r := reading.Union().Record(); r != nil && r.Seal != nil && r.Certificate != nil && startsWith(r, l.prefix) {
 		select {
-		case seen <- Glimpse{r, reply.hints}:
+		case seen <- SingleNodeRead{r, reply.hints}:
 		default:
 		}
 	}

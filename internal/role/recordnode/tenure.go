@@ -26,8 +26,8 @@ var (
 	errMoved      = wire.Moved.Refuse("the network has a later epoch")
 )
 
-// A term is the node's part in one epoch.
-type term struct {
+// A tenure is the node's part in one epoch.
+type tenure struct {
 	net   *network.Network
 	began time.Time
 	over  context.Context //nolint:containedctx // it ends the calls that are held open
@@ -49,7 +49,7 @@ type draft struct {
 // now returns the newest epoch that the node knows.
 func (n *node) now() *network.Network { return n.net.Newest() }
 
-func (t *term) isReady() bool {
+func (t *tenure) isReady() bool {
 	select {
 	case <-t.ready:
 		return true
@@ -58,15 +58,15 @@ func (t *term) isReady() bool {
 	}
 }
 
-func (n *node) isReady() bool { return n.term.Load().isReady() }
+func (n *node) isReady() bool { return n.tenure.Load().isReady() }
 
 // open reports whether the node still votes and acknowledges in t.
-func (t *term) open() bool { return !t.mute.Load() && t.net.Newest() == t.net }
+func (t *tenure) open() bool { return !t.mute.Load() && t.net.Newest() == t.net }
 
-// beginTerm makes the newest epoch the node's. It ends with ctx.
-func (n *node) beginTerm(ctx context.Context) *term {
+// beginTenure makes the newest epoch the node's. It ends with ctx.
+func (n *node) beginTenure(ctx context.Context) *tenure {
 	closedFor := n.dir.ClosedFor() // first, since its file may bring epochs
-	t := &term{net: n.now(), began: time.Now(), ready: make(chan struct{})}
+	t := &tenure{net: n.now(), began: time.Now(), ready: make(chan struct{})}
 	t.over, t.end = chain.Until(ctx, t.net)
 	if t.adopt(closedFor) {
 		t.mute.Store(true)
@@ -74,12 +74,12 @@ func (n *node) beginTerm(ctx context.Context) *term {
 	} else {
 		t.adopt(n.dir.Approved())
 	}
-	n.term.Store(t)
+	n.tenure.Store(t)
 	return t
 }
 
 // adopt reports whether m is a draft that is fit to follow t, and so is t's now.
-func (t *term) adopt(m *signed.Message) bool {
+func (t *tenure) adopt(m *signed.Message) bool {
 	if m == nil {
 		return false
 	}
@@ -90,10 +90,10 @@ func (t *term) adopt(m *signed.Message) bool {
 	return err == nil
 }
 
-// serveTerms runs one term after another until ctx ends. ready is called in the first that catches up.
-func (n *node) serveTerms(ctx context.Context, ready func()) {
+// serveTenures runs one term after another until ctx ends. ready is called in the first that catches up.
+func (n *node) serveTenures(ctx context.Context, ready func()) {
 	ready = sync.OnceFunc(ready)
-	for t, seasoned := n.term.Load(), false; ; t = n.beginTerm(ctx) {
+	for t, seasoned := n.tenure.Load(), false; ; t = n.beginTenure(ctx) {
 		n.log.Info("in an epoch", "epoch", t.net.Epoch, "stage", n.stage(t))
 		if t.net.IsRecordNode(n.key.ID()) {
 			n.serveAsMember(t.over, t, seasoned, ready)
@@ -110,7 +110,7 @@ func (n *node) serveTerms(ctx context.Context, ready func()) {
 }
 
 // serveAsMember returns when ctx ends. A seasoned node has been up to date since before the epoch.
-func (n *node) serveAsMember(ctx context.Context, t *term, seasoned bool, ready func()) {
+func (n *node) serveAsMember(ctx context.Context, t *tenure, seasoned bool, ready func()) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { n.steward(ctx, t) })
@@ -130,7 +130,7 @@ func (n *node) serveAsMember(ctx context.Context, t *term, seasoned bool, ready 
 	n.releaseLoop(ctx)
 }
 
-func (n *node) stage(t *term) wire.Stage {
+func (n *node) stage(t *tenure) wire.Stage {
 	member, d := t.net.IsRecordNode(n.key.ID()), t.draft.Load()
 	switch {
 	case member && !t.open():
@@ -148,7 +148,7 @@ func (n *node) stage(t *term) wire.Stage {
 }
 
 func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.NodeState, error) {
-	t := n.term.Load()
+	t := n.tenure.Load()
 	if err := n.Insider(from); err != nil && !t.admits(from) {
 		return wire.NodeState{}, err
 	}
@@ -159,7 +159,7 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 }
 
 // stateIn returns what the node tells every asker of itself.
-func (n *node) stateIn(t *term) wire.NodeState {
+func (n *node) stateIn(t *tenure) wire.NodeState {
 	state := wire.NodeState{
 		Version: n.version, Epoch: t.net.Epoch, Stage: n.stage(t), Closing: t.closed.Load(), Trouble: n.troubleText(),
 		Lacking: n.store.taken() < t.net.Epoch, Rescue: n.dir.Rescue(), KeyErased: n.keyErased.Load(),
@@ -171,7 +171,7 @@ func (n *node) stateIn(t *term) wire.NodeState {
 }
 
 // admits reports whether id may merge from the node: a draft's nodes only by its operator's word.
-func (t *term) admits(id identity.ID) bool {
+func (t *tenure) admits(id identity.ID) bool {
 	d := t.draft.Load()
 	return t.net.Newest().IsRecordNode(id) || d != nil && t.net.Newest() == t.net && network.Lists(d.Records, id)
 }
@@ -181,7 +181,7 @@ func (t *term) admits(id identity.ID) bool {
 // is in the state that the next epoch merges.
 func whenReady[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
 	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
-		t := n.term.Load()
+		t := n.tenure.Load()
 		if !t.open() {
 			return none, errClosed
 		}
@@ -202,7 +202,7 @@ func whenReady[Request, Reply any](n *node, serve handler[Request, Reply]) handl
 
 func forPeers[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
 	return func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
-		if !n.term.Load().admits(from) {
+		if !n.tenure.Load().admits(from) {
 			return none, wire.Forbidden.Refuse("the call is for record nodes only")
 		}
 		return serve(ctx, from, request)
@@ -212,7 +212,7 @@ func forPeers[Request, Reply any](n *node, serve handler[Request, Reply]) handle
 // inEpoch refuses the calls that name another epoch than the node's.
 func (n *node) inEpoch(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		t := n.term.Load()
+		t := n.tenure.Load()
 		named, err := strconv.Atoi(r.URL.Query().Get(wire.EpochParameter))
 		switch {
 		case err != nil: // any epoch will do

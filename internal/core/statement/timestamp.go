@@ -6,9 +6,9 @@ import (
 	"baton/internal/core/signed"
 )
 
-// A Stamp is a record node's word that it first stored a statement at Time, by
+// A Timestamp is a record node's word that it first stored a statement at Time, by
 // its own clock. Stamps date a record, and decide no state or release.
-type Stamp struct {
+type Timestamp struct {
 	Delivery delivery.ID `cbor:"1,keyasint"`
 	For      digest.Hash `cbor:"2,keyasint"`
 	Time     int64       `cbor:"3,keyasint"`
@@ -16,4 +16,4 @@ type Stamp struct {
 }
 
 // Kind implements [signed.Body].
-func (Stamp) Kind() signed.Kind { return "stamp" }
+func (Timestamp) Kind() signed.Kind { return "stamp" }

@@ -14,15 +14,15 @@ import (
 // maxInviteBytes bounds the invite and the name in a standing. No call ever carried more.
 const maxInviteBytes = 32 << 10
 
-// A Standing is all that record nodes share about one invite.
-type Standing struct {
+// An InviteState is all that record nodes share about one invite.
+type InviteState struct {
 	Serial     network.Serial  `cbor:"1,keyasint,omitzero"`
 	Member     *Member         `cbor:"2,keyasint,omitzero"` // nil until someone has joined with it
 	Withdrawal *signed.Message `cbor:"3,keyasint,omitzero"` // nil while it is good
 	Rank       *RankQuorum     `cbor:"4,keyasint,omitzero"` // fixes the rank key of a relay's volunteer
 }
 
-type standing1 struct {
+type inviteState1 struct {
 	_          struct{} `cbor:",toarray"`
 	Serial     network.Serial
 	Member     *Member
@@ -30,17 +30,17 @@ type standing1 struct {
 }
 
 // UnmarshalCBOR decodes a standing of either format.
-func (s *Standing) UnmarshalCBOR(data []byte) error {
-	type standing2 Standing
-	return codec.DecodeEither(data, (*standing2)(s), func(old standing1) standing2 {
-		return standing2{Serial: old.Serial, Member: old.Member, Withdrawal: old.Withdrawal}
+func (s *InviteState) UnmarshalCBOR(data []byte) error {
+	type inviteState2 InviteState
+	return codec.DecodeEither(data, (*inviteState2)(s), func(old inviteState1) inviteState2 {
+		return inviteState2{Serial: old.Serial, Member: old.Member, Withdrawal: old.Withdrawal}
 	})
 }
 
-// DecodeStanding reads a standing as a record node stores it. An earlier version could
+// DecodeInviteState reads a standing as a record node stores it. An earlier version could
 // pair a member with another volunteer's rank key, which is left out.
-func DecodeStanding(data []byte) (Standing, error) {
-	s, err := codec.Decode[Standing](data)
+func DecodeInviteState(data []byte) (InviteState, error) {
+	s, err := codec.Decode[InviteState](data)
 	if s.Rank != nil && s.Member != nil && s.Rank.For.Volunteer != s.Member.Terms().Volunteer {
 		s.Rank = nil
 	}
@@ -49,10 +49,10 @@ func DecodeStanding(data []byte) (Standing, error) {
 
 // A Report is a standing that was valid once: each key in it could sign that in some
 // epoch. A key that has been replaced or withdrawn can still make new ones.
-type Report struct{ standing Standing }
+type Report struct{ inviteState InviteState }
 
 // Check verifies the signatures in s.
-func (s Standing) Check(net *network.Network) (Report, error) {
+func (s InviteState) Check(net *network.Network) (Report, error) {
 	if s.Member == nil && s.Withdrawal == nil {
 		return Report{}, fault.Integrity.Errorf("nothing is said about the invite")
 	}
@@ -65,7 +65,7 @@ func (s Standing) Check(net *network.Network) (Report, error) {
 	return Report{s}, nil
 }
 
-func (s Standing) checkRank(net *network.Network) error {
+func (s InviteState) checkRank(net *network.Network) error {
 	if s.Rank == nil {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (s Standing) checkRank(net *network.Network) error {
 	return s.Rank.check(net, s.Member.Terms().Volunteer)
 }
 
-func (s Standing) checkMember(net *network.Network) error {
+func (s InviteState) checkMember(net *network.Network) error {
 	if s.Member == nil {
 		return nil
 	}
@@ -101,7 +101,7 @@ type Authority interface {
 
 // News is as much of a [Report] as is valid now.
 type News struct {
-	Standing
+	InviteState
 	// mayReplace says that the member's invite is by a key that may still give it.
 	mayReplace bool
 }
@@ -109,7 +109,7 @@ type News struct {
 // Now returns r without a withdrawal that its key may no longer sign. The member
 // stays, since a quorum has voted for it.
 func (r Report) Now(a Authority) News {
-	news := News{Standing: r.standing}
+	news := News{InviteState: r.inviteState}
 	if news.Withdrawal != nil && !a.MayWithdraw(*news.Withdrawal, news.Serial) {
 		news.Withdrawal = nil
 	}
@@ -119,23 +119,23 @@ func (r Report) Now(a Authority) News {
 
 // Withdrawal returns r's withdrawal alone, if it has one.
 func (r Report) Withdrawal() (Report, bool) {
-	return Report{Standing{Serial: r.standing.Serial, Withdrawal: r.standing.Withdrawal}}, r.standing.Withdrawal != nil
+	return Report{InviteState{Serial: r.inviteState.Serial, Withdrawal: r.inviteState.Withdrawal}}, r.inviteState.Withdrawal != nil
 }
 
 // With returns s and news merged. The votes for a member don't cover its invite's terms,
 // so a former key could sign others for it. Those replace nothing while the invite is good.
-func (s Standing) With(news News) Standing {
+func (s InviteState) With(news News) InviteState {
 	rival := s.Member != nil && news.Member != nil && s.Member.terms() != news.Member.terms()
 	if rival && !news.mayReplace && s.Withdrawal == nil && news.Withdrawal == nil {
 		return s
 	}
-	return s.Merge(news.Standing)
+	return s.Merge(news.InviteState)
 }
 
 // Merge returns all that two valid standings of one invite say, in whatever order they
 // come. Of two invites for one seat, that with the lower hash counts, with its own rank key.
-func (s Standing) Merge(other Standing) Standing {
-	merged := Standing{Serial: other.Serial, Withdrawal: cmp.Or(s.Withdrawal, other.Withdrawal)}
+func (s InviteState) Merge(other InviteState) InviteState {
+	merged := InviteState{Serial: other.Serial, Withdrawal: cmp.Or(s.Withdrawal, other.Withdrawal)}
 	if s.Member == nil || other.Member != nil && bytes.Compare(other.Member.order(), s.Member.order()) < 0 {
 		s, other = other, s
 	}
@@ -164,7 +164,7 @@ func (m Member) order() []byte {
 // Digest is equal for two standings of one invite if neither adds to the other. Only an
 // invite key is expected to sign a seat twice, so the root key's members keep the digests
 // that every store has.
-func (s Standing) Digest() digest.Hash {
+func (s InviteState) Digest() digest.Hash {
 	var has [2]byte
 	if s.Member != nil {
 		has[0] = 1

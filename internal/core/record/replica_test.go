@@ -17,8 +17,8 @@ import (
 	"baton/internal/core/statement"
 )
 
-func (s scene) ballot(set *record.Set, now time.Duration) record.Ballot {
-	return record.Ballot{Node: s.Nodes[0].ID(), Set: record.NewSet(s.Net, s.ID)}.Merge(set, now)
+func (s scene) replicaState(set *record.Set, now time.Duration) record.ReplicaState {
+	return record.ReplicaState{Node: s.Nodes[0].ID(), Set: record.NewSet(s.Net, s.ID)}.Merge(set, now)
 }
 
 func (s scene) evidence() record.Evidence {
@@ -33,20 +33,20 @@ func (s scene) evidence() record.Evidence {
 	return record.Evidence{Attachment: s.Attachment, Roster: r, Relay: r.Get}
 }
 
-func vote(t *testing.T, b record.Ballot, m signed.Message, now time.Duration) record.Ballot {
+func vote(t *testing.T, rs record.ReplicaState, m signed.Message, now time.Duration) record.ReplicaState {
 	t.Helper()
-	b, err := b.Vote(m, now)
+	rs, err := rs.Vote(m, now)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return b
+	return rs
 }
 
 func TestWhenAReleaseIsDue(t *testing.T) {
 	const hour = time.Hour
 	s := newScene(5, statement.Offer{Format: statement.Format1, Expires: 10 * hour, Keep: 2 * hour})
 	abandon, complete := s.Net.Timers.Abandon, s.Complete(s.bob)
-	uploading, handedOff := s.ballot(s.Set(s.handoff[:2]...), hour), s.ballot(s.after(), hour)
+	uploading, handedOff := s.replicaState(s.Set(s.handoff[:2]...), hour), s.replicaState(s.after(), hour)
 	delivered := handedOff.Merge(s.after(complete), 3*hour)
 	add, forever := s.Name(s.carol), s.Terms(statement.Terms{Keep: 2 * hour})
 	checkDue(t, map[string]dueCase{
@@ -71,18 +71,18 @@ func TestWhenAReleaseIsDue(t *testing.T) {
 }
 
 type dueCase struct {
-	ballot record.Ballot
-	at     time.Duration
-	reason statement.Reason
+	replicaState record.ReplicaState
+	at           time.Duration
+	reason       statement.Reason
 }
 
 func checkDue(t *testing.T, cases map[string]dueCase) {
 	t.Helper()
 	for name, c := range cases {
-		if _, early := c.ballot.Due(c.at - 1); early || c.ballot.Wake() > c.at {
-			t.Errorf("%s: due before %v, or not looked at until %v", name, c.at, c.ballot.Wake())
+		if _, early := c.replicaState.Due(c.at - 1); early || c.replicaState.Wake() > c.at {
+			t.Errorf("%s: due before %v, or not looked at until %v", name, c.at, c.replicaState.Wake())
 		}
-		if got, due := c.ballot.Due(c.at); c.at != record.Never && (!due || got.Reason != c.reason) {
+		if got, due := c.replicaState.Due(c.at); c.at != record.Never && (!due || got.Reason != c.reason) {
 			t.Errorf("%s: at %v got %v %q, want %q", name, c.at, due, got.Reason, c.reason)
 		}
 	}
@@ -90,42 +90,42 @@ func checkDue(t *testing.T, cases map[string]dueCase) {
 
 func TestVotesThatANodeNeverGives(t *testing.T) {
 	s := newScene(5, statement.Offer{})
-	released, _ := s.ballot(s.after(s.Complete(s.bob)), 0).Release(s.Nodes[0], 0)
+	released, _ := s.replicaState(s.after(s.Complete(s.bob)), 0).Release(s.Nodes[0], 0)
 	otherSeal := s.Sign(s.Sender.Key, statement.Seal{Delivery: s.ID, Seq: 9, Root: digest.Hash{1}})
 	old := newScene(5, statement.Offer{Format: statement.Format1})
 	crowd := statement.Recipients{Delivery: old.ID, Seq: 9, Named: make([]statement.Recipient, statement.MaxRecipients)}
 	for i := range crowd.Named {
 		crowd.Named[i].ID = identity.ID(digest.Sum("crowd", digest.Number(i)))
 	}
-	spent := s.ballot(s.Set(s.handoff[1]), 0)
+	spent := s.replicaState(s.Set(s.handoff[1]), 0)
 	for range 64 {
 		spent = vote(t, spent, s.Sign(s.Sender.Key, statement.Certificate{Delivery: s.ID, Seq: 9, Time: int64(len(spent.Open)), Root: s.Root}), 0)
 	}
 	for name, c := range map[string]struct {
-		ballot record.Ballot
-		m      signed.Message
+		replicaState record.ReplicaState
+		m            signed.Message
 	}{
 		"a recipient after its release vote":  {released, s.Name(s.carol)},
 		"revoking a signer after that vote":   {released, s.Revoke(s.bob)},
 		"terms after its release vote":        {released, s.Terms(statement.Terms{})},
-		"a certificate after a cancellation":  {s.ballot(s.Set(s.handoff[1], s.Cancel()), 0), s.handoff[2]},
-		"a second root":                       {s.ballot(s.after(), 0), otherSeal},
-		"a second root beside an open seal":   {vote(t, s.ballot(s.Set(), 0), s.handoff[1], 0), otherSeal},
-		"a second root beside an adopted one": {s.ballot(s.Set(), 0).Adopt(s.handoff[1:2], 0), otherSeal},
-		"a second root long after a seal":     {vote(t, s.ballot(s.Set(), 0), s.handoff[1], 0).Lapse(1000 * time.Hour), otherSeal},
-		"recipient 1,001":                     {old.ballot(old.after(), 0), s.Sign(s.Sender.Key, crowd)},
-		"a revocation after the release":      {s.ballot(s.after(s.releaseVotes(4)...), 0), s.Revoke(s.bob)},
-		"a cancellation after the release":    {s.ballot(s.after(s.releaseVotes(4)...), 0), s.Cancel()},
-		"a revocation after a cancellation":   {s.ballot(s.after(s.Cancel()), 0), s.Revoke(s.bob)},
+		"a certificate after a cancellation":  {s.replicaState(s.Set(s.handoff[1], s.Cancel()), 0), s.handoff[2]},
+		"a second root":                       {s.replicaState(s.after(), 0), otherSeal},
+		"a second root beside an open seal":   {vote(t, s.replicaState(s.Set(), 0), s.handoff[1], 0), otherSeal},
+		"a second root beside an adopted one": {s.replicaState(s.Set(), 0).Adopt(s.handoff[1:2], 0), otherSeal},
+		"a second root long after a seal":     {vote(t, s.replicaState(s.Set(), 0), s.handoff[1], 0).Lapse(1000 * time.Hour), otherSeal},
+		"recipient 1,001":                     {old.replicaState(old.after(), 0), s.Sign(s.Sender.Key, crowd)},
+		"a revocation after the release":      {s.replicaState(s.after(s.releaseVotes(4)...), 0), s.Revoke(s.bob)},
+		"a cancellation after the release":    {s.replicaState(s.after(s.releaseVotes(4)...), 0), s.Cancel()},
+		"a revocation after a cancellation":   {s.replicaState(s.after(s.Cancel()), 0), s.Revoke(s.bob)},
 		"certificate 65":                      {spent, s.handoff[2]},
 	} {
-		if _, err := c.ballot.Vote(c.m, 0); !errors.Is(err, record.ErrConflict) {
+		if _, err := c.replicaState.Vote(c.m, 0); !errors.Is(err, record.ErrConflict) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 	vote(t, released, s.handoff[2], 0)
 	vote(t, released, s.Revoke(s.carol), 0)
-	vote(t, s.ballot(s.after(), 0), s.Seal(), 0)
+	vote(t, s.replicaState(s.after(), 0), s.Seal(), 0)
 	if released.Late(s.Entries(s.handoff...)) || !released.Late(s.Entries(s.Name(s.carol))) {
 		t.Error("Late is wrong about what came after the release vote")
 	}
@@ -133,7 +133,7 @@ func TestVotesThatANodeNeverGives(t *testing.T) {
 
 func TestAttachmentsMustBearAStatementOut(t *testing.T) {
 	s := newScene(5, statement.Offer{})
-	b := s.ballot(s.Set(s.handoff[1]), 0)
+	rs := s.replicaState(s.Set(s.handoff[1]), 0)
 	certify := func(edit func(*custody.RollCall)) signed.Message {
 		roll := s.RollCall(s.relays)
 		edit(&roll)
@@ -146,7 +146,7 @@ func TestAttachmentsMustBearAStatementOut(t *testing.T) {
 			roll.Receipts[0].Record = s.Sign(s.relays[0].Key, held)
 		})
 	}
-	checked := func(m signed.Message, e record.Evidence) error { return vote(t, b, m, 0).CheckAttachments(m, e) }
+	checked := func(m signed.Message, e record.Evidence) error { return vote(t, rs, m, 0).CheckAttachments(m, e) }
 	for _, m := range []signed.Message{s.handoff[0], s.Seal(), s.handoff[2]} {
 		if err := checked(m, s.evidence()); err != nil {
 			t.Errorf("a true %s: %v", m.Kind, err)

@@ -26,17 +26,17 @@ func DueIn(m signed.Message) Due {
 	return due
 }
 
-// A Sounding is a quorum's word that a release is [Due]. No honest node is first to vote to release without one, and no liar
+// A PreVotes is a quorum's word that a release is [Due]. No honest node is first to vote to release without one, and no liar
 // can make one up. So it shows the next epoch that a vote may have been given.
-type Sounding []signed.Message
+type PreVotes []signed.Message
 
 // UnmarshalCBOR decodes s within the bounds of a [codec.List].
-func (s *Sounding) UnmarshalCBOR(data []byte) error {
+func (s *PreVotes) UnmarshalCBOR(data []byte) error {
 	return (*codec.List[signed.Message])(s).UnmarshalCBOR(data)
 }
 
 // Says returns what s claims.
-func (s Sounding) Says() Due {
+func (s PreVotes) Says() Due {
 	if len(s) == 0 {
 		return Due{}
 	}
@@ -44,7 +44,7 @@ func (s Sounding) Says() Due {
 }
 
 // Check returns no more of s than shows that a quorum of its epoch has signed what it claims.
-func (s Sounding) Check(net *network.Network) (Sounding, error) {
+func (s PreVotes) Check(net *network.Network) (PreVotes, error) {
 	due := s.Says()
 	voters, err := net.At(due.Epoch)
 	if err != nil {

@@ -15,45 +15,45 @@ const (
 	// resolution is what the times of handoffs and receipts are rounded up to, so
 	// that a stamp which is seen late seldom changes them.
 	resolution = time.Second
-	// lastStamp is in the year 9000, which every format for dates can show.
-	lastStamp = 221_845_392_000_000
+	// lastTimestamp is in the year 9000, which every format for dates can show.
+	lastTimestamp = 221_845_392_000_000
 )
 
-// takesStamps reports whether the record nodes date it, in format 2.
-func (it *item) takesStamps() bool {
+// takesTimestamps reports whether the record nodes date it, in format 2.
+func (it *item) takesTimestamps() bool {
 	return it.kind() == kindCertificate || it.kind() == kindComplete || it.kind() == kindAmendment && it.expires != nil
 }
 
-// stampedAs returns the name by which a stamp on it goes, if it can have any. That of a
+// timestampedAs returns the name by which a stamp on it goes, if it can have any. That of a
 // final claim is its slot, since a claim of a higher round may take its place.
-func (it *item) stampedAs() (name digest.Hash, ok bool) {
+func (it *item) timestampedAs() (name digest.Hash, ok bool) {
 	if it.kind() == kindLinkClaim {
 		return it.slot, !it.isBid()
 	}
-	return it.hash, it.takesStamps()
+	return it.hash, it.takesTimestamps()
 }
 
-// IsStamp reports whether e only dates another entry.
-func IsStamp(e Entry) bool { return e.Statement.Kind == kindStamp }
+// IsTimestamp reports whether e only dates another entry.
+func IsTimestamp(e Entry) bool { return e.Statement.Kind == kindTimestamp }
 
-// stamped is a statement and an epoch. Only stamps that agree in both combine.
-type stamped struct {
+// timestamped is a statement and an epoch. Only stamps that agree in both combine.
+type timestamped struct {
 	statement digest.Hash
 	epoch     statement.Epoch
 }
 
 // part returns which of a node's slots such a stamp takes.
-func (on stamped) part() []byte {
+func (on timestamped) part() []byte {
 	if on.epoch == epoch.First {
 		return on.statement[:]
 	}
 	return append(on.statement[:], digest.Number(int(on.epoch))...)
 }
 
-// stampsOn returns each epoch's stamps on a statement, earliest first.
-func (s *Set) stampsOn(statement digest.Hash) map[epoch.Number][]*item {
+// timestampsOn returns each epoch's stamps on a statement, earliest first.
+func (s *Set) timestampsOn(statement digest.Hash) map[epoch.Number][]*item {
 	byEpoch := map[epoch.Number][]*item{}
-	for _, it := range s.stamps.group(statement) {
+	for _, it := range s.timestamps.group(statement) {
 		byEpoch[it.epoch] = append(byEpoch[it.epoch], it)
 	}
 	return byEpoch
@@ -61,9 +61,9 @@ func (s *Set) stampsOn(statement digest.Hash) map[epoch.Number][]*item {
 
 // dateOf returns when a statement was on record, by the epoch that had it first. It is zero with too few stamps.
 func (s *Set) dateOf(statement digest.Hash) (date time.Time) {
-	for in, stamps := range s.stampsOn(statement) {
-		times := make([]int64, len(stamps))
-		for i, it := range stamps {
+	for in, timestamps := range s.timestampsOn(statement) {
+		times := make([]int64, len(timestamps))
+		for i, it := range timestamps {
 			times[i] = it.time
 		}
 		if at, dated := s.size(in).Date(times); dated && (date.IsZero() || at < date.UnixMilli()) {
@@ -73,15 +73,15 @@ func (s *Set) dateOf(statement digest.Hash) (date time.Time) {
 	return date
 }
 
-// earliestStamps returns each epoch's earliest stamps on a statement, as many as date it.
-func (s *Set) earliestStamps(statement digest.Hash) (stamps []*item) {
+// earliestTimestamps returns each epoch's earliest stamps on a statement, as many as date it.
+func (s *Set) earliestTimestamps(statement digest.Hash) (timestamps []*item) {
 	given := map[epoch.Number]int{}
-	for _, it := range s.stamps.group(statement) {
-		if given[it.epoch]++; given[it.epoch] <= s.size(it.epoch).Stamps() {
-			stamps = append(stamps, it)
+	for _, it := range s.timestamps.group(statement) {
+		if given[it.epoch]++; given[it.epoch] <= s.size(it.epoch).Timestamps() {
+			timestamps = append(timestamps, it)
 		}
 	}
-	return stamps
+	return timestamps
 }
 
 // Backdates reports whether news has a stamp of a node that has retired, and would show an
@@ -91,14 +91,14 @@ func (s *Set) Backdates(news *Set) bool {
 	if present.Epoch == epoch.First {
 		return false
 	}
-	for it := range news.stamps.since(&s.stamps) {
+	for it := range news.timestamps.since(&s.timestamps) {
 		if present.IsRecordNode(it.author) {
 			continue
 		}
-		stamp, _ := it.body.(statement.Stamp)
-		at := s.dateOf(stamp.For)
+		timestamp, _ := it.body.(statement.Timestamp)
+		at := s.dateOf(timestamp.For)
 		earlier := func(than time.Time) bool { return roundUp(than).Before(roundUp(at)) }
-		if !at.IsZero() && (earlier(news.dateOf(stamp.For)) || earlier(time.UnixMilli(it.time))) {
+		if !at.IsZero() && (earlier(news.dateOf(timestamp.For)) || earlier(time.UnixMilli(it.time))) {
 			return true
 		}
 	}
@@ -108,7 +108,7 @@ func (s *Set) Backdates(news *Set) bool {
 // Undated returns the statements that need more stamps, and have none that node
 // gave in the newest epoch. The zero id is no node.
 func (s *Set) Undated(node identity.ID) []digest.Hash {
-	return s.UndatedAmong(stampedIn(slices.Concat(s.frame().common, slices.SortedFunc(s.receipts.all(), compareItems))), node)
+	return s.UndatedAmong(timestampedIn(slices.Concat(s.frame().common, slices.SortedFunc(s.receipts.all(), compareItems))), node)
 }
 
 // UndatedAmong is [Set.Undated] for some statements, which s may lack.
@@ -119,17 +119,17 @@ func (s *Set) UndatedAmong(statements []digest.Hash, node identity.ID) (undated 
 	now, seen := s.net.Newest().Epoch, map[digest.Hash]bool{}
 	for _, hash := range statements {
 		it := s.outline.get(hash, hash)
-		takes := it != nil && (it.takesStamps() || it.kind() == kindLinkClaim && !s.stampedBy(hash).IsZero()) || s.receipts.group(hash) != nil
-		if takes && !seen[hash] && s.dateOf(hash).IsZero() && s.stamps.get(hash, slotOf(kindStamp, node, stamped{hash, now}.part())) == nil {
+		takes := it != nil && (it.takesTimestamps() || it.kind() == kindLinkClaim && !s.timestampedBy(hash).IsZero()) || s.receipts.group(hash) != nil
+		if takes && !seen[hash] && s.dateOf(hash).IsZero() && s.timestamps.get(hash, slotOf(kindTimestamp, node, timestamped{hash, now}.part())) == nil {
 			undated, seen[hash] = append(undated, hash), true
 		}
 	}
 	return undated
 }
 
-func stampedIn(items []*item) (hashes []digest.Hash) {
+func timestampedIn(items []*item) (hashes []digest.Hash) {
 	for _, it := range items {
-		if it.takesStamps() {
+		if it.takesTimestamps() {
 			hashes = append(hashes, it.hash)
 		}
 	}
@@ -145,7 +145,7 @@ func (s *Set) ToDate() []digest.Hash {
 	hashes := s.Undated(identity.ID{})
 	for link, owners := range s.frame().owners {
 		for _, owner := range owners {
-			if slot := slotOf(kindLinkClaim, link, owner[:]); len(s.stamps.group(slot)) > 0 && s.dateOf(slot).IsZero() {
+			if slot := slotOf(kindLinkClaim, link, owner[:]); len(s.timestamps.group(slot)) > 0 && s.dateOf(slot).IsZero() {
 				hashes = append(hashes, slot)
 			}
 		}
@@ -153,10 +153,10 @@ func (s *Set) ToDate() []digest.Hash {
 	return hashes
 }
 
-// Stamps returns each epoch's earliest stamps on statements, as many as date each.
-func (s *Set) Stamps(statements []digest.Hash) (entries []Entry) {
+// Timestamps returns each epoch's earliest stamps on statements, as many as date each.
+func (s *Set) Timestamps(statements []digest.Hash) (entries []Entry) {
 	for _, hash := range slices.Compact(slices.SortedFunc(slices.Values(statements), digest.Compare)) {
-		for _, it := range s.earliestStamps(hash) {
+		for _, it := range s.earliestTimestamps(hash) {
 			entries = append(entries, it.Entry)
 		}
 	}
@@ -169,11 +169,11 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 	merged := s.Merge(news)
 	fresh := merged.since(s)
 	var due []digest.Hash
-	for _, hash := range merged.UndatedAmong(append(stampedIn(fresh), asked...), key.ID()) {
+	for _, hash := range merged.UndatedAmong(append(timestampedIn(fresh), asked...), key.ID()) {
 		if signedAt := s.signedSince(hash, key.ID()); signedAt.IsZero() {
 			due = append(due, hash)
 		} else {
-			merged = merged.stamp([]digest.Hash{hash}, key, signedAt)
+			merged = merged.timestamp([]digest.Hash{hash}, key, signedAt)
 		}
 	}
 	due = append(due, merged.claimsBehind(due)...)
@@ -182,7 +182,7 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 			due = append(due, it.slot)
 		}
 	}
-	return merged.stamp(due, key, now)
+	return merged.timestamp(due, key, now)
 }
 
 // claimsBehind returns the undated claims to links whose owners signed the receipts among statements.
@@ -208,8 +208,8 @@ func (s *Set) signedSince(claim digest.Hash, node identity.ID) time.Time {
 		return time.Time{}
 	}
 	receipt := s.receiptOf(it.owner)
-	byNode := func(stamp *item) bool { return stamp.author == node }
-	if receipt == nil || !slices.ContainsFunc(s.stamps.group(receipt.hash), byNode) || slices.ContainsFunc(s.stamps.group(claim), byNode) {
+	byNode := func(timestamp *item) bool { return timestamp.author == node }
+	if receipt == nil || !slices.ContainsFunc(s.timestamps.group(receipt.hash), byNode) || slices.ContainsFunc(s.timestamps.group(claim), byNode) {
 		return time.Time{}
 	}
 	return s.dateOf(receipt.hash)
@@ -219,17 +219,17 @@ func (s *Set) receiptOf(signer identity.ID) *item {
 	return s.own.get(groupOf(signer), slotOf(kindComplete, signer, digest.Number(0)))
 }
 
-func (s *Set) stamp(statements []digest.Hash, key *identity.Key, now time.Time) *Set {
+func (s *Set) timestamp(statements []digest.Hash, key *identity.Key, now time.Time) *Set {
 	net := s.net.Newest()
 	if len(statements) == 0 || !net.IsRecordNode(key.ID()) || net.Epoch < s.admitted.Epoch {
 		return s
 	}
-	var stamps []signed.Message
+	var timestamps []signed.Message
 	for _, hash := range statements {
-		stamp := statement.Stamp{Delivery: s.id, For: hash, Time: min(max(now.UnixMilli(), 1), lastStamp), Epoch: net.Epoch}
-		stamps = append(stamps, signed.Sign(key, net.ID, stamp))
+		timestamp := statement.Timestamp{Delivery: s.id, For: hash, Time: min(max(now.UnixMilli(), 1), lastTimestamp), Epoch: net.Epoch}
+		timestamps = append(timestamps, signed.Sign(key, net.ID, timestamp))
 	}
-	return s.Merge(s.signedHere(stamps...))
+	return s.Merge(s.signedHere(timestamps...))
 }
 
 // signedHere returns a set to merge, of statements that the node itself has just signed.
@@ -301,15 +301,15 @@ func (s *Set) claimDate(link *Recipient) time.Time {
 	if link.Link == "" {
 		return time.Time{}
 	}
-	return s.stampedBy(slotOf(kindLinkClaim, link.ID, link.Owner[:]))
+	return s.timestampedBy(slotOf(kindLinkClaim, link.ID, link.Owner[:]))
 }
 
-// stampedBy returns by when an honest node has stamped a claim, or zero. With f+1 stamps that may be
+// timestampedBy returns by when an honest node has stamped a claim, or zero. With f+1 stamps that may be
 // a liar's time, so the other nodes then add theirs if a reader asks.
-func (s *Set) stampedBy(claim digest.Hash) (first time.Time) {
-	for in, stamps := range s.stampsOn(claim) {
-		if faulty := s.size(in).Faulty; len(stamps) > faulty && (first.IsZero() || stamps[faulty].time < first.UnixMilli()) {
-			first = time.UnixMilli(stamps[faulty].time).UTC()
+func (s *Set) timestampedBy(claim digest.Hash) (first time.Time) {
+	for in, timestamps := range s.timestampsOn(claim) {
+		if faulty := s.size(in).Faulty; len(timestamps) > faulty && (first.IsZero() || timestamps[faulty].time < first.UnixMilli()) {
+			first = time.UnixMilli(timestamps[faulty].time).UTC()
 		}
 	}
 	return first
@@ -318,17 +318,17 @@ func (s *Set) stampedBy(claim digest.Hash) (first time.Time) {
 func roundUp(at time.Time) time.Time { return at.Add(resolution - 1).Truncate(resolution) }
 
 // later returns the end of a term, or zero if it has no start or no length.
-func later(start time.Time, term time.Duration) time.Time {
-	if start.IsZero() || term == 0 {
+func later(start time.Time, period time.Duration) time.Time {
+	if start.IsZero() || period == 0 {
 		return time.Time{}
 	}
-	return start.Add(term)
+	return start.Add(period)
 }
 
 // Claimed reads the time that an author put in its statement. That may be any
 // number, so one that no date can show counts as none.
 func Claimed(unixMilli int64) time.Time {
-	if unixMilli <= 0 || unixMilli > lastStamp {
+	if unixMilli <= 0 || unixMilli > lastTimestamp {
 		return time.Time{}
 	}
 	return time.UnixMilli(unixMilli).UTC()

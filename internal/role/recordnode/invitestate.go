@@ -28,28 +28,28 @@ func (n *node) lacking(refusal error) error {
 }
 
 // joinedRelay returns the standing of a relay's invite, if it is good and a quorum has spent it on id.
-func (n *node) joinedRelay(serial network.Serial, id identity.ID) (record.Standing, error) {
-	standing, err := n.store.standing(serial)
+func (n *node) joinedRelay(serial network.Serial, id identity.ID) (record.InviteState, error) {
+	inviteState, err := n.store.inviteState(serial)
 	switch {
 	case err != nil:
-		return standing, err
-	case standing.Withdrawal != nil:
-		return standing, errWithdrawn
-	case standing.Member == nil:
-		return standing, n.lacking(errNotJoined)
-	case standing.Member.ID() != id || standing.Member.Terms().Role != network.Relay:
-		return standing, errRelaySpent
+		return inviteState, err
+	case inviteState.Withdrawal != nil:
+		return inviteState, errWithdrawn
+	case inviteState.Member == nil:
+		return inviteState, n.lacking(errNotJoined)
+	case inviteState.Member.ID() != id || inviteState.Member.Terms().Role != network.Relay:
+		return inviteState, errRelaySpent
 	}
-	return standing, nil
+	return inviteState, nil
 }
 
 // confirmRelay is joinedRelay for the very invite that the relay shows.
-func (n *node) confirmRelay(invite network.Issued) (record.Standing, error) {
-	standing, err := n.joinedRelay(invite.Serial, invite.Member)
-	if err == nil && standing.Member.Membership.Invite.Hash() != invite.Hash {
-		return standing, errRelayTerms
+func (n *node) confirmRelay(invite network.Issued) (record.InviteState, error) {
+	inviteState, err := n.joinedRelay(invite.Serial, invite.Member)
+	if err == nil && inviteState.Member.Membership.Invite.Hash() != invite.Hash {
+		return inviteState, errRelayTerms
 	}
-	return standing, err
+	return inviteState, err
 }
 
 // relayInvite answers a middle relay, to which a relay comes that is not on the roster.
@@ -64,14 +64,14 @@ func (n *node) relayInvite(_ context.Context, from identity.ID, invite network.I
 // Confirm implements [registry.Members].
 func (n *node) Confirm(invite network.Issued) (good network.Good, key roster.RankKey, err error) {
 	good, err = invite.Confirm(func(network.Issued) error {
-		standing, err := n.confirmRelay(invite)
+		inviteState, err := n.confirmRelay(invite)
 		switch {
 		case err != nil:
 			return err
-		case standing.Rank == nil:
+		case inviteState.Rank == nil:
 			return n.lacking(errNotJoined)
 		}
-		key = standing.Rank.For.Key
+		key = inviteState.Rank.For.Key
 		return nil
 	})
 	return good, key, err

@@ -18,12 +18,12 @@ import (
 
 var noon = time.Date(2027, 1, 2, 12, 0, 0, 0, time.UTC)
 
-// stamps has the first nodes stamp m, each so long after noon.
-func (s scene) stamps(m signed.Message, after ...time.Duration) (stamps []signed.Message) {
+// timestamps has the first nodes stamp m, each so long after noon.
+func (s scene) timestamps(m signed.Message, after ...time.Duration) (timestamps []signed.Message) {
 	for i, wait := range after {
-		stamps = append(stamps, s.Timestamp(i, m, noon.Add(wait)))
+		timestamps = append(timestamps, s.Timestamp(i, m, noon.Add(wait)))
 	}
-	return stamps
+	return timestamps
 }
 
 // Liars stamp any time, any number of times, and a node that lost its disk stamps again.
@@ -34,20 +34,20 @@ func TestAReceiptIsDatedBetweenHonestStamps(t *testing.T) {
 		s := newScene(nodes, statement.Offer{})
 		receipt, liars := s.Complete(s.bob), s.Net.Faulty
 		for range 100 {
-			var stamps []signed.Message
+			var timestamps []signed.Message
 			for node := range nodes {
 				at := noon.Add(time.Duration(node-liars) * time.Minute)
 				for again := range 1 + rng.IntN(3) {
 					if at = at.Add(time.Duration(again) * time.Hour); node < liars {
 						at = noon.AddDate(rng.IntN(50)-25, 0, 0)
 					}
-					stamps = append(stamps, s.Timestamp(node, receipt, at))
+					timestamps = append(timestamps, s.Timestamp(node, receipt, at))
 				}
 			}
-			rng.Shuffle(len(stamps), func(i, j int) { stamps[i], stamps[j] = stamps[j], stamps[i] })
+			rng.Shuffle(len(timestamps), func(i, j int) { timestamps[i], timestamps[j] = timestamps[j], timestamps[i] })
 			set, shown := s.after(receipt), time.Time{}
-			for _, stamp := range stamps {
-				set, _ = set.Add(s.Entries(stamp)...)
+			for _, timestamp := range timestamps {
+				set, _ = set.Add(s.Entries(timestamp)...)
 				at := set.Record().Recipients[0].Time
 				if !at.IsZero() && at.Before(noon) || !shown.IsZero() && (at.IsZero() || at.After(shown)) {
 					t.Fatalf("%d nodes: the time went from %s to %s, and no honest node had it before %s", nodes, shown, at, noon)
@@ -66,8 +66,8 @@ func TestTimesComeFromStamps(t *testing.T) {
 	s := newScene(5, statement.Offer{Expires: 48 * time.Hour, Keep: time.Hour, Time: 1})
 	receipt, lower := s.Complete(s.bob), s.Sign(s.Sender.Key, statement.Certificate{Delivery: s.ID, Seq: 1, Time: 1, Root: s.Root})
 	set := s.after(slices.Concat([]signed.Message{receipt, lower},
-		s.stamps(s.handoff[2], -minute, time.Millisecond, minute), s.stamps(lower, 5*minute, 5*minute, 5*minute),
-		s.stamps(receipt, 9*minute, 7*minute, 8*minute, 10*minute))...)
+		s.timestamps(s.handoff[2], -minute, time.Millisecond, minute), s.timestamps(lower, 5*minute, 5*minute, 5*minute),
+		s.timestamps(receipt, 9*minute, 7*minute, 8*minute, 10*minute))...)
 	r := set.Record()
 	for what, times := range map[string][2]time.Time{
 		"handoff": {r.HandedOff, noon.Add(time.Second)}, "expiry": {r.ExpiresAt, noon.Add(48*time.Hour + time.Second)},
@@ -88,8 +88,8 @@ func TestTimesComeFromStamps(t *testing.T) {
 
 func TestAProofNeedsEnoughStamps(t *testing.T) {
 	s := newScene(5, statement.Offer{})
-	for stamps, valid := range map[int]bool{2: false, 3: true} {
-		set, reading := s.after(s.stamps(s.handoff[2], make([]time.Duration, stamps)...)...), record.NewReading(s.Net, s.ID, custody.Nonce{})
+	for timestamps, valid := range map[int]bool{2: false, 3: true} {
+		set, reading := s.after(s.timestamps(s.handoff[2], make([]time.Duration, timestamps)...)...), record.NewReading(s.Net, s.ID, custody.Nonce{})
 		for _, node := range s.Nodes[:4] {
 			if err := reading.AddView(node.ID(), s.Sign(node, record.View{Delivery: s.ID, Digest: set.Digest()}), set.Entries()); err != nil {
 				t.Fatal(err)
@@ -97,7 +97,7 @@ func TestAProofNeedsEnoughStamps(t *testing.T) {
 		}
 		_, r := reading.Answer()
 		if _, err := record.VerifyProof(r.Proof(), s.Net); (err == nil) != valid || err != nil && !fault.Integrity.Has(err) {
-			t.Errorf("with %d stamps: %v", stamps, err)
+			t.Errorf("with %d stamps: %v", timestamps, err)
 		}
 	}
 }
@@ -118,7 +118,7 @@ func TestAClaimThatWasStoredWithNoStampKeepsItsReceiptsDate(t *testing.T) {
 	s := newScene(5, statement.Offer{})
 	link, receipt := s.User("link", 0), s.Complete(s.bob)
 	claim, linkID, bobID := s.Claim(link, s.bob, 1, true), link.ID(), s.bob.ID()
-	stored := s.after(append(s.stamps(receipt, 0, 0, 0), s.NameAs(link, statement.Recipients{Link: "South"}), claim, receipt)...)
+	stored := s.after(append(s.timestamps(receipt, 0, 0, 0), s.NameAs(link, statement.Recipients{Link: "South"}), claim, receipt)...)
 	slot := digest.Sum("slot", []byte(claim.Kind), linkID[:], bobID[:])
 	if stored.Learn(stored, []digest.Hash{slot}, s.Nodes[0], noon.AddDate(0, 1, 0)) != stored {
 		t.Error("an old claim is dated anew")
@@ -126,7 +126,7 @@ func TestAClaimThatWasStoredWithNoStampKeepsItsReceiptsDate(t *testing.T) {
 	// One node had the claim late, and another lies.
 	var late []signed.Message
 	for _, node := range s.Nodes[3:] {
-		late = append(late, s.Sign(node, statement.Stamp{Delivery: s.ID, For: slot, Time: noon.AddDate(1, 0, 0).UnixMilli()}))
+		late = append(late, s.Sign(node, statement.Timestamp{Delivery: s.ID, For: slot, Time: noon.AddDate(1, 0, 0).UnixMilli()}))
 	}
 	set, err := stored.Add(s.Entries(late...)...)
 	if err != nil {

@@ -61,9 +61,9 @@ func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
 	})
 }
 
-// mend orders copies of the lots that are due, unless a fellow knows of a relay
+// repairLots orders copies of the lots that are due, unless a fellow knows of a relay
 // that turns out to hold or fetch them.
-func (k *Keeper) mend(ctx context.Context, d *duty, lots delivery.LotSet) {
+func (k *Keeper) repairLots(ctx context.Context, d *duty, lots delivery.LotSet) {
 	replies := k.askFellows(ctx, d, lots)
 	var probes []repair.Probe
 	k.locked(func(now time.Time) {
@@ -96,7 +96,7 @@ func named(replies []wire.LookupReply, lots delivery.LotSet) map[identity.ID]del
 		}
 	}
 	for _, reply := range replies {
-		for _, id := range reply.Menders[:min(len(reply.Menders), maxNamed)] {
+		for _, id := range reply.Repairers[:min(len(reply.Repairers), maxNamed)] {
 			said[id] = lots
 		}
 	}
@@ -106,7 +106,7 @@ func named(replies []wire.LookupReply, lots delivery.LotSet) map[identity.ID]del
 func (k *Keeper) order(ctx context.Context, d *duty, o repair.Order) {
 	ctx, cancel := context.WithTimeout(ctx, k.policy.Call)
 	defer cancel()
-	reply, err := transport.Do(ctx, k.Client, o.Target, wire.Mend, wire.MendRequest{Grant: d.admitted.Grant, Lots: o.Lots})
+	reply, err := transport.Do(ctx, k.Client, o.Target, wire.OrderRepair, wire.RepairRequest{Grant: d.admitted.Grant, Lots: o.Lots})
 	if err == nil && reply.Refusal != nil {
 		err = reply.Refusal.Printable()
 	}

@@ -2,12 +2,12 @@ package share
 
 import "time"
 
-// A Mend is an order that a relay has taken.
-type Mend struct {
+// A Repair is an order that a relay has taken.
+type Repair struct {
 	By    Account
 	Bytes int64 // of the lot
 	Fetch int64 // to download: for a rebuild, a whole stripe. The relay keeps it up to date.
-	// Endangered is the orderer's word, until the relay has counted; see [Mend.Recount].
+	// Endangered is the orderer's word, until the relay has counted; see [Repair.Recount].
 	Endangered bool
 	InWave     bool // it is ahead of no mend that is not
 
@@ -27,7 +27,7 @@ const (
 )
 
 // Precedence returns m's place on the link.
-func (m *Mend) Precedence() Precedence {
+func (m *Repair) Precedence() Precedence {
 	switch {
 	case m.Endangered:
 		return LastCopy
@@ -41,7 +41,7 @@ func (m *Mend) Precedence() Precedence {
 // Recount takes how many holders of the lot the relay itself still finds, and reports whether that
 // has changed m's precedence. So a copy moves up when the lot loses a holder while it waits, and no
 // keeper has to order a second one.
-func (m *Mend) Recount(holders, copies int) (changed bool) {
+func (m *Repair) Recount(holders, copies int) (changed bool) {
 	last := holders == 1 && copies > 1
 	if holders == 0 || m.Fetch > m.Bytes || last == m.Endangered {
 		return false
@@ -52,13 +52,13 @@ func (m *Mend) Recount(holders, copies int) (changed bool) {
 
 // TurnToRebuild says that the lot will be made from so many others. If it was ordered as a
 // last copy, that urgency ends: it would now keep dozens of other last copies waiting.
-func (m *Mend) TurnToRebuild(inputs int) {
+func (m *Repair) TurnToRebuild(inputs int) {
 	m.Endangered = m.Endangered && m.Fetch > m.Bytes
 	m.Fetch = m.Bytes * int64(inputs)
 }
 
 // before reports whether m starts before other, of the same volunteer's mends.
-func (m *Mend) before(other *Mend) bool {
+func (m *Repair) before(other *Repair) bool {
 	if m.InWave != other.InWave {
 		return other.InWave
 	}
@@ -66,6 +66,6 @@ func (m *Mend) before(other *Mend) bool {
 }
 
 // delays reports whether next has to wait for m.
-func (m *Mend) delays(next *Mend) bool {
+func (m *Repair) delays(next *Repair) bool {
 	return m.Precedence() >= next.Precedence() && (!m.InWave || next.InWave)
 }

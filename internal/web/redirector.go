@@ -8,30 +8,30 @@ import (
 	"path/filepath"
 )
 
-// A Door keeps a link's key off the command line on which a terminal passes a clicked link, where other users
+// A Redirector keeps a link's key off the command line on which a terminal passes a clicked link, where other users
 // could read it there and use it. The user then gets the address of a private file that leads to the link.
-type Door struct{ dir string }
+type Redirector struct{ dir string }
 
 // Show returns what to print for link. With an error, that is link itself.
-func (d *Door) Show(link string) (_ string, err error) {
-	if linksAreSafe() {
-		return link, nil
+func (d *Redirector) Show(loginURL string) (_ string, err error) {
+	if loginURLsAreSafe() {
+		return loginURL, nil
 	}
 	if d.dir == "" {
 		if d.dir, err = os.MkdirTemp("", "baton-ui-"); err != nil {
-			return link, err
+			return loginURL, err
 		}
 	}
 	path, err := filepath.Abs(filepath.Join(d.dir, "open.html"))
 	if err == nil {
 		const page = `<!doctype html><meta http-equiv="refresh" content="0;url=%[1]s"><title>baton</title><a href="%[1]s">Open baton</a>`
-		err = os.WriteFile(path, fmt.Appendf(nil, page, html.EscapeString(link)), 0o600)
+		err = os.WriteFile(path, fmt.Appendf(nil, page, html.EscapeString(loginURL)), 0o600)
 	}
 	if err != nil {
-		return link, err
+		return loginURL, err
 	}
 	return (&url.URL{Scheme: "file", Path: filepath.ToSlash(path)}).String(), nil
 }
 
 // Close removes the file.
-func (d *Door) Close() { _ = os.RemoveAll(d.dir) } // the key ends with the process
+func (d *Redirector) Close() { _ = os.RemoveAll(d.dir) } // the key ends with the process
