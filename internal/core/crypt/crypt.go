@@ -29,8 +29,7 @@ func PackageKey(sender *identity.Key, salt digest.Hash) Key {
 // Listing returns the key of the listing's pieces, given the package key.
 func (k Key) Listing() Key { return Key(digest.Sum("listing key", k[:])) }
 
-// Commitment returns what the offer says of k. AES-GCM alone would let one
-// piece open under two keys.
+// Commitment returns the hash of k that the offer carries. Without it, AES-GCM would let one piece open under two keys.
 func (k Key) Commitment() digest.Hash { return digest.Sum("key commitment", k[:]) }
 
 // Plain returns the part of a sealed piece that holds its plaintext while it
@@ -48,7 +47,7 @@ func (k Key) Seal(sealed, plain []byte, index int) {
 	k.Piece(index).aead().Seal(sealed[:NonceBytes], nonce[:], plain, nil)
 }
 
-// Nonce returns the one with which [Key.Seal] seals plain.
+// Nonce returns the nonce with which [Key.Seal] seals plain.
 func (k Key) Nonce(plain []byte, index int) [NonceBytes]byte {
 	hash := merkle.Keyed(digest.Sum("nonce key", k[:], digest.Number(index)), plain)
 	return [NonceBytes]byte(hash[:])

@@ -17,18 +17,19 @@ import (
 const (
 	Align           = 4096 // plain pieces are a multiple of this, so disks can write them directly
 	Overhead        = 28   // nonce and tag that encryption adds to a piece
-	NonceBytes      = 12   // of those, the bytes that lead it
+	NonceBytes      = 12   // the part of the overhead that comes before the ciphertext
 	MaxPieceBytes   = 4 << 20
 	MaxWidth        = 160
 	MaxContentBytes = 16_000_000_000_000
 	MaxListingBytes = 1 << 30
 )
 
-// BandRows lie together in a lot's file, and a recipient that can takes them from one holder. A spinning disk
-// moves them in about three times what a seek takes, and a user's cache holds a band of all lots.
+// BandRows is the number of rows in a band. A band's pieces lie together in a lot's file, and a recipient fetches
+// them from one holder if it can. A spinning disk reads a band in about three times what a seek takes, and a
+// user's cache holds one band of every lot.
 const BandRows = 4
 
-// A Geometry is written in the offer. All methods but Validate need a valid one.
+// A Geometry says how one package is cut up. It is written in the offer. All methods but Validate need a valid one.
 type Geometry struct {
 	_            struct{} `cbor:",toarray"`
 	ListingBytes int64
@@ -115,8 +116,8 @@ func (g Geometry) HasPiece(lot, row int) bool {
 	return within(lot, 0, g.Lots()-1) && within(row, 0, g.LotRows(lot)-1)
 }
 
-// Index returns the place in the plain stream of a data lot's piece. Here, as
-// everywhere beside a lot, row counts from the start of the lot's stripe.
+// Index returns the place in the plain stream of a data lot's piece. Wherever a row is given with a lot, it counts
+// from the start of the lot's stripe.
 func (g Geometry) Index(lot, row int) int {
 	return (g.FirstRow(g.Stripe(lot))+row)*g.Data + g.Column(lot)
 }
@@ -128,7 +129,7 @@ func (g Geometry) Locate(index int) (lot, row int) {
 	return g.Lot(stripe, index%g.Data), packageRow - g.FirstRow(stripe)
 }
 
-// A Span says which bytes lead a plain piece. The rest of it is zeros.
+// A Span says which bytes of the package a plain piece begins with. The rest of the piece is zeros.
 type Span struct {
 	Listing bool // Offset is in the listing, not in the contents
 	Offset  int64

@@ -7,14 +7,13 @@ const (
 	largestPiece = 1 << 20
 	// Below this a piece costs more in requests and syncs than in bytes.
 	smallestPiece = 88 << 10
-	// Even so, a package of full width has this many rows, in pieces no smaller than
-	// this. It pads less, and relays build the parity of all rows but the last.
+	// Even so, a package of full width has leanRows rows, in pieces no smaller than leanPiece. It then needs less
+	// padding, and relays build the parity of all rows but the last.
 	leanRows, leanPiece = 3, 16 << 10
 
 	fullData, fullParity = 64, 6
 
-	// A package aims for this many stripes, so that mending one lot takes a
-	// small share of the upload's time.
+	// A package aims for this many stripes, so that repairing one lot takes a small share of the upload's time.
 	stripesWanted   = 32
 	leastStripeRows = 16
 
@@ -47,8 +46,8 @@ func Plan(listingBytes, contentBytes int64) (Geometry, error) {
 	return g, nil
 }
 
-// narrowParity keeps a one-stripe package of data lots at least as safe as a
-// 6 TB one in full stripes.
+// narrowParity returns how many parity lots a one-stripe package with this many data lots needs, to be at least as
+// safe as a 6 TB package in full stripes.
 func narrowParity(data int) int {
 	switch {
 	case data <= 3:

@@ -8,9 +8,8 @@ import (
 	"baton/internal/core/geometry"
 )
 
-// A Code serves the rows of one geometry. It is safe for concurrent use. A row
-// is given as one slice per column, all of one length: whole pieces, or the same
-// range of each.
+// A Code computes parity for the rows of one geometry. It is safe for concurrent use. A row is given as one slice
+// per column, all of one length: whole pieces, or the same range of each.
 type Code struct{ rs reedsolomon.Encoder }
 
 // New returns the code for a valid geometry.

@@ -2,12 +2,12 @@ package parity
 
 import "github.com/klauspost/reedsolomon"
 
-// A Weight is what one input piece is multiplied by in a rebuilt one.
+// A Weight is the factor by which an input piece is multiplied when another piece of its row is rebuilt.
 type Weight byte
 
-// Weights returns, for each of Data distinct input columns of a stripe that is
-// width wide, its weight in the wanted column. With them any column is rebuilt in
-// one buffer, whatever geometry a sender chose.
+// Weights returns the weight of each input column in the wanted column. inputs must be Data distinct columns of a
+// stripe that has width columns. With the weights, any column is rebuilt in a single buffer, whatever geometry a
+// sender chose.
 func (c *Code) Weights(width int, inputs []int, wanted int) ([]Weight, error) {
 	// The code is linear, so rebuilding from unit vectors gives the weights.
 	row := make([][]byte, width)

@@ -6,9 +6,9 @@ import (
 	"baton/internal/core/listing"
 )
 
-// Assume returns the source at path as an earlier scan listed it, without a look at its files. It is only
-// for [Source.ReadAt], which fails for a file that is not as listed or lies behind a followed link.
-// It fails if opts leave out something that the earlier scan took.
+// Assume returns the source at path as an earlier scan listed it, without looking at its files. It is only for
+// [Source.ReadAt], which fails for a file that is not as listed or lies behind a followed symlink. It fails if
+// opts leave out something that the earlier scan took.
 func Assume(path string, opts Options, earlier *listing.Listing) (*Source, error) {
 	s, err := locate(path, opts)
 	if err != nil {

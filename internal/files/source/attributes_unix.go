@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bookkeeping has the starts of the attributes in which systems keep notes of their own.
+// bookkeeping lists the prefixes of the extended attributes that systems use for their own metadata.
 var bookkeeping = []string{
 	"security.", "system.", "trusted.", "btrfs.", "user.xdg.", "user.DOSATTRIB", "user.overlay.",
 	"com.apple.quarantine", "com.apple.provenance", "com.apple.lastuseddate", "com.apple.macl", "com.apple.metadata:",
@@ -25,7 +25,7 @@ func hasSideData(f *os.File) bool {
 	}
 	names := make([]byte, size)
 	if size, err = unix.Flistxattr(int(f.Fd()), names); err != nil {
-		return true // they have just grown
+		return true // the list of attributes has just grown
 	}
 	return slices.ContainsFunc(strings.Split(string(names[:size]), "\x00"), func(name string) bool {
 		return name != "" && !slices.ContainsFunc(bookkeeping, func(start string) bool { return strings.HasPrefix(name, start) })

@@ -32,7 +32,7 @@ func (s *Source) findMountPoints() {
 	s.mounting = mounting(s.mounts)
 }
 
-// tops returns the real paths that the user named, and those of the folders that followed links lead to.
+// tops returns the real paths that the user named, and those of the folders that followed symlinks lead to.
 func (s *Source) tops() (paths []string) {
 	for i, e := range s.listing.Entries {
 		if path := s.tree.Grafted(i); path != "" && (e.Kind == listing.Folder || i == 0 || e.Parent == 0 && s.walker.gathered()) {
@@ -65,8 +65,7 @@ func (s *Source) Folders() iter.Seq[string] {
 	}
 }
 
-// Unmounted returns one of an earlier scan's mount points that bears on this
-// source and has no drive now, or "".
+// Unmounted returns a mount point of an earlier scan that lies in or above this source and has no drive now, or "".
 func (s *Source) Unmounted(earlier []string) string {
 	for _, folder := range earlier {
 		bears := slices.ContainsFunc(s.tops(), func(top string) bool { return within(folder, top) || within(top, folder) })
@@ -77,7 +76,7 @@ func (s *Source) Unmounted(earlier []string) string {
 	return ""
 }
 
-// within reports whether path is dir or lies below it. Both are full and clean.
+// within reports whether path is dir or lies below it. Both must be absolute and clean.
 func within(dir, path string) bool {
 	const slash = string(filepath.Separator)
 	return strings.HasPrefix(path+slash, strings.TrimSuffix(dir, slash)+slash)

@@ -40,7 +40,8 @@ func (w walker) readExclusions(texts []string) (all exclusions, _ error) {
 	return all, nil
 }
 
-// matching returns those that leave out the entry with a path below the package's top, and a path on this computer.
+// matching returns the patterns that exclude an entry. inner is the entry's path below the package's top, and path
+// is its path on this computer.
 func (all exclusions) matching(inner, path string) (by exclusions) {
 	for _, e := range all {
 		if e.anyCase.Matches(inner) && (e.inner.Matches(inner) || ignoresCase(path)) {
@@ -50,7 +51,8 @@ func (all exclusions) matching(inner, path string) (by exclusions) {
 	return by
 }
 
-// ignoresCase reports whether the drive finds the last name with letters on a path in another case too.
+// ignoresCase reports whether the drive under path is case-insensitive. It tests the last name on the path that
+// has letters.
 func ignoresCase(path string) bool {
 	folder, name := filepath.Dir(path), filepath.Base(path)
 	other := strings.ToUpper(name)
@@ -67,8 +69,8 @@ func ignoresCase(path string) bool {
 	return err == nil && len(slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() != name && e.Name() != other })) < 2
 }
 
-// checkExclusions refuses a pattern that does not leave out what the user may have meant. It needs the texts of those
-// that have matched, and the real paths of the links that the walk has met.
+// checkExclusions refuses a pattern that does not leave out what the user may have meant. matched has the text of
+// each pattern that has matched, and symlinks the real paths of the symlinks that the walk has met.
 func (s *Source) checkExclusions(matched map[string]bool, symlinks []string, warn func(string)) error {
 	w := s.walker
 	for _, e := range w.exclude {
@@ -92,7 +94,7 @@ func (s *Source) checkExclusions(matched map[string]bool, symlinks []string, war
 
 // howToWrite advises on a pattern that is a path on this computer.
 func (w walker) howToWrite(text string) string {
-	full, _ := filepath.Abs(text) // without it, the advice is general
+	full, _ := filepath.Abs(text) // after an error, the advice is general
 	for _, p := range w.parts {
 		for _, top := range []string{p.given, p.path} {
 			if rest, inside := below(top, full); inside && (rest != "" || w.gathered()) {
@@ -118,7 +120,7 @@ func (w walker) pathOf(p part) string {
 	return w.name
 }
 
-// below returns a full path from a folder on, with slashes, if it is that folder or lies in it.
+// below returns path relative to folder, with slashes, if path is that folder or lies in it.
 func below(folder, path string) (rest string, inside bool) {
 	if !within(folder, path) {
 		return "", false

@@ -12,8 +12,9 @@ func fingerprintOf(info fs.FileInfo) fingerprint {
 	return fingerprint{stat.Ctimespec.Nano(), stat.Ino}
 }
 
-// mounting changes with each boot: a drive that loses power can keep a write and lose its times.
+// mounting returns a generation id that changes with each boot. A drive that loses power can keep a write and lose
+// the file's new times, so times from before a boot prove nothing.
 func mounting([]string) digest.Hash {
-	boot, _ := syscall.Sysctl("kern.bootsessionuuid") // every supported release has it
+	boot, _ := syscall.Sysctl("kern.bootsessionuuid") // every supported macOS has it
 	return digest.Sum("mounting", []byte(boot))
 }

@@ -15,10 +15,11 @@ func fingerprintOf(info fs.FileInfo) fingerprint {
 	return fingerprint{stat.Ctim.Nano(), stat.Ino}
 }
 
-// mounting changes with each boot, and whenever one of the mount points gets its drive anew.
-// A drive that loses power can keep a write and lose its times, so those tell nothing across that.
+// mounting returns a generation id that changes with each boot, and whenever one of the mount points is mounted
+// again. A drive that loses power can keep a write and lose the file's new times, so times from an earlier
+// generation prove nothing.
 func mounting(mountPoints []string) digest.Hash {
-	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // a system without /proc has the rest
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc, the mount ids still count
 	state := digest.Sum("mounting", boot)
 	for _, folder := range mountPoints {
 		var stat unix.Statx_t

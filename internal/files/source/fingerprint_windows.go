@@ -14,5 +14,5 @@ func fingerprintOf(info fs.FileInfo) fingerprint {
 	return fingerprint{changeTime: data.CreationTime.Nanoseconds()}
 }
 
-// mounting is of no use where times never tell.
+// mounting returns no generation id on Windows, where file times are never trusted.
 func mounting([]string) digest.Hash { return digest.Hash{} }

@@ -11,8 +11,9 @@ import (
 	"syscall"
 )
 
-// On a drive that has no attributes, macOS keeps those of NAME in ._NAME, in the AppleDouble format of RFC 1740.
-// Mostly that holds only the system's notes. But a resource fork there is the user's data, and for an old font all of it.
+// On a drive that has no extended attributes, macOS keeps those of NAME in ._NAME, in the AppleDouble format of
+// RFC 1740. Mostly that file holds only the system's metadata. But a resource fork in it is the user's data, and
+// an old font has no other data.
 const (
 	macNotePrefix = "._"
 
@@ -22,8 +23,8 @@ const (
 	blankForkBytes          = 286 // macOS writes such a fork for a file that has none
 )
 
-// isMacNote reports whether what is at path, under a name with [macNotePrefix], holds nothing of the user's.
-// A file that can't be read may hold a fork, so the scan takes it and reports the error.
+// isMacNote reports whether the entry at path, whose name starts with [macNotePrefix], holds none of the user's
+// data. A file that can't be read may hold a resource fork, so the scan includes it and reports the error.
 func isMacNote(path string, mode fs.FileMode) bool {
 	if !mode.IsRegular() {
 		return !mode.IsDir()

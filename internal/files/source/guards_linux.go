@@ -7,7 +7,7 @@ import (
 	"baton/internal/files/tree"
 )
 
-// guards take no file on Linux, which promises nothing beyond the times and the lease.
+// guards does nothing on Linux, where only file times and leases can show a write.
 type guards struct{}
 
 func (*guards) add(int, *os.File, fs.FileInfo) bool     { return false }

@@ -43,10 +43,10 @@ func gather(name string, paths []string) (walker, error) {
 	return w, nil
 }
 
-// gathered reports whether the top of the package exists only there.
+// gathered reports whether the user named several paths, so that the package's top folder does not exist on disk.
 func (w walker) gathered() bool { return w.top == "" }
 
-// findPart follows a link at path, since the user named it.
+// findPart follows a symlink at path, since the user named it.
 func findPart(path string) (p part, err error) {
 	if path == "" {
 		return p, fault.Usage.Errorf("the path to send is empty")

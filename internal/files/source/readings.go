@@ -1,8 +1,9 @@
 package source
 
-// A user may mean a pattern as the shell would read it: from the working folder, with a wildcard for the package's name, or through
-// a link. No such reading leaves anything out. But if one picks a file that would be sent, the send is refused.
-// The check goes by the names that the walk has found, so it enters no folder that is left out.
+// A user may mean a pattern as the shell would read it: from the working folder, with a wildcard for the package's
+// name, or through a symlink. This file calls each such interpretation a reading. A reading never excludes
+// anything, but if it matches a file that would be sent, the send is refused. The check uses the names that the
+// walk has found, so it enters no excluded folder.
 
 import (
 	"cmp"
@@ -20,15 +21,15 @@ import (
 // outside stands for the folder that holds the package. No real path begins with it.
 const outside = "\x00"
 
-// readings are the patterns that start in each folder, by its full path.
+// readings maps a folder's full path to the patterns that start in that folder.
 type readings map[string][]reading
 
 type reading struct{ exact, anyCase listing.Pattern }
 
-// A way leads from one full path to the real path of what is there.
+// A way says that the full path from is another name for the real path to.
 type way struct {
 	from, to  string
-	isSymlink bool // and the walk has not gone through it
+	isSymlink bool // from is a symlink that the walk has not followed
 }
 
 func (s *Source) checkOtherReadings(e exclusion, symlinks []string) error {
@@ -60,7 +61,7 @@ func (s *Source) checkOtherReadings(e exclusion, symlinks []string) error {
 	return nil
 }
 
-// pickedBy returns advice if a reading picks entry i, or else "".
+// pickedBy returns a hint for the user if a reading matches entry i, or else "".
 func (s *Source) pickedBy(all readings, i int) string {
 	for _, path := range s.pathsTo(i) {
 		for rest, r := range all.above(path) {
@@ -79,7 +80,8 @@ func (s *Source) pickedBy(all readings, i int) string {
 	return ""
 }
 
-// pathsTo returns entry i's real path, and those of any link or name by which the walk has come to it.
+// pathsTo returns entry i's real path, followed by the path of any symlink or given name through which the walk
+// reached it.
 func (s *Source) pathsTo(i int) []string {
 	w, e, paths := s.walker, s.listing.Entries[i], []string{s.tree.RealPath(i)}
 	switch {
@@ -94,7 +96,7 @@ func (s *Source) pathsTo(i int) []string {
 	return paths
 }
 
-// ways returns those to the parts, and through the links.
+// ways returns a [way] for each other path to a named or followed folder, and for each of the symlinks.
 func (s *Source) ways(symlinks []string) (ways []way) {
 	for i, e := range s.listing.Entries {
 		if s.tree.Grafted(i) != "" && e.Kind == listing.Folder {
@@ -121,7 +123,8 @@ func (s *Source) ways(symlinks []string) (ways []way) {
 	return ways
 }
 
-// resolve replaces the known links on a path by their targets. It does not touch the path, which may lie on a share that does not answer.
+// resolve replaces the known symlinks on a path by their targets. It does not touch the path, which may lie on a
+// share that does not answer.
 func resolve(path string, targets map[string]string) string {
 	const maxSymlinks = 40
 	for folder, n := path, 0; n < maxSymlinks && folder != filepath.Dir(folder); {
@@ -135,7 +138,7 @@ func resolve(path string, targets map[string]string) string {
 	return path
 }
 
-// symlinksFrom returns the links in a real folder, and in those that lie between it and a part.
+// symlinksFrom returns the symlinks in the real folder start, and in the folders between it and each part.
 func (w walker) symlinksFrom(start string) (symlinks []string) {
 	folders := map[string]bool{start: true}
 	for _, p := range w.parts {
@@ -165,7 +168,8 @@ func (all readings) add(folder string, p listing.Pattern) bool {
 	return true
 }
 
-// spread starts what is left of each reading at the end of every way that it leads through.
+// spread carries the readings along the ways: where a pattern matches a way's start, the rest of the pattern is
+// added at the way's end.
 func (all readings) spread(ways []way) {
 	for grown := true; grown; {
 		grown = false

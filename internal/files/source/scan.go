@@ -17,12 +17,12 @@ import (
 
 // Options adjust a scan. The functions may be nil.
 type Options struct {
-	Parts       []string // if any, they go as one folder, and the path is its name
+	Parts       []string // if set, these paths are sent as one folder, and the scan's path is that folder's name
 	Title, Note string
 	Exclude     []string // see [listing.Pattern]
 	Symlinks    SymlinkPolicy
-	// Earlier is the listing of the delivery that this scan is for, if that has been begun. Junk that it has is taken, since
-	// earlier releases skipped less, and a file that is in the package always counts.
+	// Earlier is the listing of the delivery that this scan resumes, or nil. Junk files that it lists are
+	// included, since earlier releases skipped less, and a file that is in the package must stay in it.
 	Earlier *listing.Listing
 	Rescan  bool         // the send has begun, so the patterns are not checked again: what they matched may be gone
 	Home    string       // if set, the folder with the user's key, of which nothing is sent
@@ -85,7 +85,7 @@ func Scan(ctx context.Context, path string, opts Options) (_ *Source, err error)
 	return s, nil
 }
 
-// locate returns a source that lists only the top.
+// locate returns a source whose listing has only the top entry.
 func locate(path string, opts Options) (*Source, error) {
 	if err := listing.CheckLabels(opts.Title, opts.Note); err != nil {
 		return nil, fault.Usage.Wrap(err)
@@ -226,7 +226,7 @@ func (s *Source) openAndStat(i int) (fs.FileInfo, error) {
 	if err != nil || !info.Mode().IsRegular() {
 		return info, err
 	}
-	if info.Size() == 0 { // nothing will read it later
+	if info.Size() == 0 { // an empty file is never read later, so check its end now
 		return info, tree.CheckEnd(f, 0)
 	}
 	s.evidence[i] = s.findEvidence(i, f, info)

@@ -18,7 +18,7 @@ func (*volumes) keepsChangeTimes(file *os.File) bool {
 
 func hasWriter(*os.File) (written, known bool) { return false, false }
 
-// cleanMappedPages needs no flush of the drive, which [os.File.Sync] would add.
+// cleanMappedPages writes out the file's dirty pages. It avoids [os.File.Sync], which would also flush the drive.
 func (*volumes) cleanMappedPages(file *os.File) bool {
 	_ = syscall.Fsync(int(file.Fd())) // a volume that refuses is read-only
 	return true

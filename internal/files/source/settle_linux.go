@@ -48,7 +48,8 @@ func (v *volumes) cleanMappedPages(file *os.File) bool {
 	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) == nil
 }
 
-// dropPages is lighter than disk.CloseUncached, which reads all of a file that stays cached.
+// dropPages evicts the file from the page cache. It is cheaper than disk.CloseUncached, which reads all of a file
+// that stays cached.
 func dropPages(file *os.File) (closed bool) {
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // a file system that refuses has no such cache, or fails the read too
 	return false
@@ -59,8 +60,8 @@ func hasWriter(file *os.File) (written, known bool) {
 	return err != nil, err == nil || errors.Is(err, unix.EAGAIN)
 }
 
-// awaitWrite returns once a write through the cache that is under way has ended, however long that stands still.
-// Such a call holds the file's lock, which a search for data needs too. XFS takes it for every read instead.
+// awaitWrite waits for any buffered write that is under way, however long it stalls. A write call holds the file's
+// lock, which SEEK_DATA needs too. XFS takes that lock for every read instead.
 func awaitWrite(file *os.File) bool {
 	_, err := unix.Seek(int(file.Fd()), 0, unix.SEEK_DATA)
 	return err == nil || errors.Is(err, unix.ENXIO) // it is all a hole

@@ -25,7 +25,7 @@ const (
 	isKept reason = "only in the delivery that an earlier release began with it; any new delivery skips it"
 )
 
-// skipsName judges the entry at a real path by a name that it has.
+// skipsName returns why an entry with this name is never sent, or "". path is the entry's real path.
 func skipsName(name, path string, mode fs.FileMode) reason {
 	switch {
 	case strings.HasPrefix(name, macNotePrefix) && !isMacNote(path, mode):
@@ -53,8 +53,8 @@ func (w walker) skips(path string, mode fs.FileMode) reason {
 	return ""
 }
 
-// skipsTarget is skips for a real path that the user has named, or that a link leads to.
-// Files may be picked out of junk, but not out of what is baton's own.
+// skipsTarget is [walker.skips] for a real path that the user has named, or that a symlink leads to. The user may
+// pick files out of a junk folder, but not out of baton's own folders.
 func (w walker) skipsTarget(path string, mode fs.FileMode) reason {
 	for folder := filepath.Dir(path); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
 		if why := w.skips(folder, fs.ModeDir); why != "" && why != isJunk {

@@ -1,6 +1,8 @@
-// Package source reads a file or folder as a package: a listing and contents.
-// It never changes what it reads, and follows no link below the path it is given
-// unless it is told to.
+// Package source reads a file or folder as a package: a listing, followed by the contents of its files. It never
+// changes what it reads, and follows no symlink below the given path unless the options say so.
+//
+// [Scan] lists the files (scan.go, walk.go), [Source.ReadAt] reads their contents as one stream (read.go), and
+// [Source.Unchanged] detects changes since the scan (settle.go).
 package source
 
 import (
@@ -21,21 +23,21 @@ type Source struct {
 	layout       listing.Layout
 	tree         *tree.Tree
 	walker       walker
-	fingerprints []fingerprint // by entry
-	wasRead      []atomic.Bool // to its end, since the scan or the last check
+	fingerprints []fingerprint // indexed like the listing's entries
+	wasRead      []atomic.Bool // for each entry: it was read to its end since the scan or the last check
 	mounts       []string
 	mounting     digest.Hash // see [mounting]
 	sideData     tree.Problems
 	keptJunk     bool
 
 	volumes   volumes
-	evidence  []evidence // by entry; nil if the source is only assumed
+	evidence  []evidence // for each entry; nil if the source came from [Assume]
 	guards    guards
-	unsettled atomic.Bool // some evidence is not byTimes
+	unsettled atomic.Bool // some file's evidence is not byTimes
 
 }
 
-// A fingerprint holds what shows a change to a file whose size and time were put back.
+// A fingerprint is the metadata that reveals a change to a file even if its size and modification time were restored.
 type fingerprint struct {
 	changeTime int64
 	inode      uint64

@@ -14,18 +14,18 @@ import (
 	"baton/internal/files/tree"
 )
 
-// SymlinkPolicy says what becomes of a link that leads out of the package, and so would
-// lead nowhere on a recipient's disk. Other links always travel as links.
+// SymlinkPolicy says what becomes of a symlink that leads out of the package, and so would lead nowhere on a
+// recipient's disk. Other symlinks are always sent as symlinks.
 type SymlinkPolicy string
 
 // The choices.
 const (
 	RefuseSymlinks SymlinkPolicy = ""
-	FollowSymlinks SymlinkPolicy = "follow" // what it leads to travels under its name
+	FollowSymlinks SymlinkPolicy = "follow" // the symlink's target is sent under the symlink's name
 	KeepSymlinks   SymlinkPolicy = "keep"
 )
 
-// ErrSymlinksOut is in the error of a scan that refused such a link.
+// ErrSymlinksOut is in the error of a scan that refused a symlink out of the package.
 var ErrSymlinksOut = errors.New("links lead out of the package")
 
 var errLoop = errors.New("the link leads to a folder that holds it")
@@ -38,8 +38,8 @@ func (l SymlinkPolicy) Check() error {
 	return nil
 }
 
-// follow returns the real path and the type of what the link called name leads
-// to, or no path if it travels as a link.
+// follow returns the real path and the type of the target of the symlink called name. It returns no path if the
+// symlink is sent as it is.
 func (in spot) follow(name string) (resolved string, mode fs.FileMode, err error) {
 	symlink := filepath.Join(in.folder, name)
 	target, err := os.Readlink(symlink)
@@ -59,11 +59,11 @@ func (in spot) follow(name string) (resolved string, mode fs.FileMode, err error
 	return resolved, info.Mode().Type(), nil
 }
 
-// refuseSymlinks returns an error that names each link out of the package, or nil.
+// refuseSymlinks returns an error that names each symlink out of the package, or nil.
 func (s *Source) refuseSymlinks() error {
 	var symlinks tree.Problems
 	for i, e := range s.listing.Entries {
-		// The parts of a gathered folder are no neighbours on the sender's disk.
+		// The parts of a gathered folder are not neighbours on the sender's disk, so a symlink may not leave its part.
 		if s.listing.Leaves(i) || e.Kind == listing.Symlink && s.walker.gathered() && listing.Climbs(e.Target, s.listing.Depth(i)-1) {
 			symlinks.Add(s.tree.Path(i), "to "+printable.Text(e.Target))
 		}

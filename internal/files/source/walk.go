@@ -33,21 +33,21 @@ type walker struct {
 
 // A visitor is told what a walk finds. An error from it ends the walk. Only entry and problem must be set.
 type visitor struct {
-	// entry gets only Name, Parent and Kind, and the real path if a link was followed.
+	// entry gets only Name, Parent and Kind, and the real path if a symlink was followed.
 	entry   func(e listing.Entry, followed string) error
 	problem func(path string, err error) error
 	skip    func(path string, why reason)
-	// exclude gets the patterns that match an entry, and link each symbolic link, also if that is left out.
+	// exclude gets the patterns that match an entry. symlink gets each symlink, even an excluded one.
 	exclude func(by exclusions)
 	symlink func(path string)
 }
 
-// A spot is a folder that a walk has come to.
+// A spot is the folder that a walk is in.
 type spot struct {
 	folder string   // its real path
 	inner  string   // its path below the package's top
-	depth  int      // below the top, or the last link that was followed
-	left   []string // the folders of the links that were followed to it
+	depth  int      // below the top, or below the last symlink that was followed
+	left   []string // the folders that hold the symlinks which were followed on the way here
 	inJunk bool     // it is junk that an earlier listing has
 }
 
@@ -155,7 +155,8 @@ func (k *walk) excludes(inner, path string) bool {
 	return len(by) > 0
 }
 
-// skipped reports whether an entry stays out for a reason, which may be "". Junk that the earlier listing has does not.
+// skipped reports whether an entry is left out, given the reason why, which may be "". Junk that the earlier
+// listing has is kept.
 func (k *walk) skipped(inner, path string, why reason) bool {
 	if why == isJunk && k.hadEarlier(inner) {
 		why = isKept
@@ -166,7 +167,7 @@ func (k *walk) skipped(inner, path string, why reason) bool {
 	return why != "" && why != isKept
 }
 
-// resolve is [spot.follow] for any entry, and also returns why that is never sent.
+// resolve is [spot.follow] for any entry, and also returns why the entry is never sent, or "".
 func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string, _ fs.FileMode, why reason, err error) {
 	why = w.skips(filepath.Join(in.folder, name), mode)
 	if mode == fs.ModeSymlink && w.symlinks == FollowSymlinks && (why == "" || why == isJunk && w.hadEarlier(in.innerPath(name))) {
@@ -199,10 +200,11 @@ func (w walker) readFolder(ctx context.Context, path string) (children []fs.DirE
 	return children, nil
 }
 
-// openFolder also takes a path that is too long for the system, as one within the package's limit may be below its top.
+// openFolder opens a folder even if its path is too long for the system. A path within the package's limit can be
+// too long once the top folder's path is put before it.
 func openFolder(path string) (*os.File, error) {
 	const slash = string(filepath.Separator)
-	folder, err := os.Open(path + slash) // which is no FIFO
+	folder, err := os.Open(path + slash) // the slash keeps a FIFO from being opened
 	for above := filepath.Dir(path); errors.Is(err, syscall.ENAMETOOLONG) && above != filepath.Dir(above); above = filepath.Dir(above) {
 		folder, err = os.OpenInRoot(above, path[len(above)+1:]+slash)
 	}

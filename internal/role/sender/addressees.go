@@ -15,14 +15,14 @@ import (
 	"baton/internal/home"
 )
 
-// Addressees are those whom a delivery is for.
+// Addressees are the recipients of a delivery: single users, teams and share links.
 type Addressees struct {
 	To    []identity.ID
 	Teams []Team
-	Links []string // names for those who have not joined
+	Links []string // the names of share links, for people who have not joined the network
 }
 
-// A Team is a house for which any one member signs.
+// A Team is a group that counts as one recipient. Any one member signs for it.
 type Team struct {
 	Name    string
 	Members []identity.ID
@@ -46,7 +46,7 @@ func (a Addressees) people() (people []person) {
 	return people
 }
 
-// Distinct returns a without repeats, if a delivery can be for them.
+// Distinct returns a without duplicates, or an error if a is not a valid set of recipients.
 func (a Addressees) Distinct() (d Addressees, _ error) {
 	houses := map[identity.ID]string{}
 	for _, team := range a.Teams {
@@ -97,7 +97,8 @@ func (a *Addressees) add(p person) {
 	}
 }
 
-// twoHouses refuses one person for two, each of which would see what the other has signed.
+// twoHouses is the error for a person who is named in two teams, or in a team and alone. Each of the two
+// recipients would see what the other has signed.
 func twoHouses(p person, otherTeam string) error {
 	as := func(team string) string {
 		if team == "" {
@@ -112,8 +113,8 @@ func oneName(name string) error {
 	return fault.Usage.Errorf("\"%s\" is the name of a team and of a link", printable.Text(name))
 }
 
-// missing returns those of a whom known, which may be nil, has never named. With
-// again set, it also returns those whom it has revoked.
+// missing returns the addressees in a that the record known, which may be nil, has never named. With again set, it
+// also returns those that the record has revoked.
 func (a Addressees) missing(known *record.Record, again bool) (m Addressees) {
 	if known == nil {
 		return a
@@ -132,7 +133,7 @@ func (a Addressees) missing(known *record.Record, again bool) (m Addressees) {
 	return m
 }
 
-// without returns those of a who are not among others, in the same team.
+// without returns a, minus the addressees that others has too. A person counts as the same only in the same team.
 func (a Addressees) without(others Addressees) (rest Addressees) {
 	people := others.people()
 	for _, p := range a.people() {
@@ -144,12 +145,12 @@ func (a Addressees) without(others Addressees) (rest Addressees) {
 	return rest
 }
 
-// revokedIn returns those of a whom known, which may be nil, has revoked.
+// revokedIn returns the addressees in a that the record known, which may be nil, has revoked.
 func (a Addressees) revokedIn(known *record.Record) Addressees {
 	return a.missing(known, true).without(a.missing(known, false))
 }
 
-// among returns those of a whom others names by id or as a link, in whatever team.
+// among returns the people in a, of whatever team, that others.To names, and the links in a that others.Links names.
 func (a Addressees) among(others Addressees) (both Addressees) {
 	for _, p := range a.people() {
 		if slices.Contains(others.To, p.id) {
@@ -162,7 +163,7 @@ func (a Addressees) among(others Addressees) (both Addressees) {
 	return both
 }
 
-// addresseesOf returns those whom known is for.
+// addresseesOf returns the recipients in a record that are not revoked.
 func addresseesOf(known *record.Record) (all Addressees) {
 	for _, line := range known.Recipients {
 		switch {
@@ -178,7 +179,7 @@ func addresseesOf(known *record.Record) (all Addressees) {
 
 // describe names a's people and links in the user's words.
 func (a Addressees) describe(h *home.Home) string {
-	contacts, _ := h.Contacts() // ids will do
+	contacts, _ := h.Contacts() // without contacts, ids will do
 	var names []string
 	for _, p := range a.people() {
 		names = append(names, cmp.Or(contacts.NameOf(p.id), p.id.String()))
@@ -186,7 +187,7 @@ func (a Addressees) describe(h *home.Home) string {
 	return printable.Text(strings.Join(append(names, a.Links...), ", "))
 }
 
-// with returns a and others together. Someone may then be in two houses.
+// with returns a and others together. Someone may then be in two teams, or in a team and alone.
 func (a Addressees) with(others Addressees) (all Addressees) {
 	others = others.without(a)
 	for _, p := range append(a.people(), others.people()...) {
@@ -196,8 +197,8 @@ func (a Addressees) with(others Addressees) (all Addressees) {
 	return all
 }
 
-// withoutOutcasts takes out of a's teams the members who were revoked alone, and returns them too.
-// One who is given as a team's only member stays, since it is then that one who is meant.
+// withoutOutcasts removes from a's teams the members who were revoked individually, and returns them as out. A
+// person who is given as a team's only member stays, since the user then clearly means that person.
 func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out []person) {
 	rest = Addressees{To: a.To, Links: a.Links}
 	for _, team := range a.Teams {
@@ -208,7 +209,7 @@ func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out 
 				line.Revoked && slices.ContainsFunc(lines, func(other record.Recipient) bool { return !other.Revoked || other.RevokedAt > line.RevokedAt })
 		}
 		for _, id := range team.Members {
-			if _, own := known.Line(id); !own { // it may have had a link
+			if _, own := known.Line(id); !own { // the member may have received by a link
 				line, _ := known.Recipient(id)
 				outcast[id] = line.Revoked
 			}
@@ -222,7 +223,7 @@ func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out 
 	return rest, out
 }
 
-// fits reports whether a can be added to known.
+// fits returns why a can't be added to the record known, or nil.
 func (a Addressees) fits(known *record.Record) error {
 	if known.Admitted.Format == statement.Format1 && len(a.Teams)+len(a.Links) > 0 {
 		return tooLate(fault.Usage.Errorf("delivery %s is of format 1, which has no teams or links", known.ID.Short()))

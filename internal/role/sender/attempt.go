@@ -21,7 +21,7 @@ func (a *attempt) id() delivery.ID { return delivery.ID(a.Offer.Hash()) }
 
 // terms returns the attempt's offer, which this user signed.
 func (a *attempt) terms() statement.Offer {
-	offer, _ := signed.Decode[statement.Offer](a.Offer) // newEncoder reports a damaged one
+	offer, _ := signed.Decode[statement.Offer](a.Offer) // newEncoder reports a damaged offer
 	return offer
 }
 
@@ -92,7 +92,7 @@ func (s *send) newEncoder() (*encoder, error) {
 		listing: s.listing, contents: s.contents(), sender: s.Home.Key, network: s.Home.Network.ID,
 		journal: s.journal, code: parity.New(offer.Geometry),
 	}
-	if s.patch == nil { // whose rows are not the files
+	if s.patch == nil { // a patch's rows are not the files' contents, so they can't feed a hash list
 		e.hasher = s.attemptsHasher()
 	}
 	return e, nil
@@ -132,8 +132,8 @@ func (s *send) untouched() bool {
 	return s.source.Fingerprint() == s.attempt.Stamp && s.source.TimesTell()
 }
 
-// matchBytes returns errChanged unless the last scan, which has the attempt's files, also gives
-// its bytes. It calls compare only if some may be new.
+// matchBytes returns errChanged unless the source, which must list the attempt's files, also still has the
+// attempt's bytes. It calls compare only if a file may have been written to.
 func (s *send) matchBytes(ctx context.Context, compare func() error) error {
 	if s.untouched() {
 		return nil

@@ -1,6 +1,7 @@
 package sender
 
-// This file decides which earlier version a new one builds on, and says why when it must upload more than the changes.
+// This file decides which earlier version a new version builds on, and tells the user why whenever more than the
+// changes must be uploaded.
 
 import (
 	"context"
@@ -20,7 +21,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A patch must save one byte in leastSavedOneIn, since it depends on its base and may keep all of that on the relays.
+// A patch must save one byte in leastSavedOneIn, since it depends on its base and may keep the whole base on the relays.
 const leastSavedOneIn = 10
 
 // planPatch returns the patch of the next attempt and completes s.next, or returns nil if all must be uploaded.
@@ -59,8 +60,9 @@ func (s *send) uploadAll(why string, err error) (*patching, error) {
 	return nil, err
 }
 
-// findBase returns the version to compare with, or why there is none. With [Options.ChangesOnly] that is the replaced one.
-// Otherwise it is the latest that was uploaded whole, so that a patch never needs more than one other delivery.
+// findBase returns the version to compare with, or why there is none. With [Options.ChangesOnly] the base is the
+// replaced version. Otherwise it is the latest version that was uploaded whole, so that a patch never needs more
+// than one other delivery.
 func (s *send) findBase(ctx context.Context) (known *record.Record, base patch.Base, why string, err error) {
 	replaced, err := s.editor().own(ctx, s.Replaces)
 	if known = replaced; err == nil && !s.ChangesOnly && replaced.Borrows() {
@@ -102,8 +104,9 @@ func (s *send) cantBorrow(lender, replaced *record.Record) string {
 	return ""
 }
 
-// leaveShortStripes takes the pieces out of base that lie in a stripe which parity no longer covers.
-// Once an attempt has waited in vain, it takes out every stripe in which a lot lacks a copy.
+// leaveShortStripes removes from base's index the pieces of each stripe that has lost more lots than parity can
+// replace, so that the patch does not borrow them. Once an attempt has waited in vain for its lender, it removes
+// every stripe in which any lot lacks a copy.
 func (s *send) leaveShortStripes(ctx context.Context, lender *record.Record, base patch.Base) error {
 	s.Progress.Phase("asking the holders of the earlier version", 0)
 	held, err := s.custodyOf(ctx, lender, delivery.LotSet{})
@@ -143,7 +146,7 @@ func (a Addressees) signersAmong(known *record.Record) Addressees {
 	return a
 }
 
-// checkSigned refuses to send only the changes since base to anyone who has not signed for that.
+// checkSigned refuses to send only the changes since base to anyone who has not signed for base.
 func (e Editor) checkSigned(base *record.Record, to Addressees) error {
 	unsigned := Addressees{Links: to.Links}
 	for _, p := range to.people() {

@@ -1,7 +1,7 @@
 package sender
 
-// A send by an upload link differs from any other only in this file. The link gives it its recipients and
-// its terms, and stands in for its invite.
+// This file holds all that is special to a send by an upload link. The link gives the send its recipients and its
+// terms, and takes the place of the sender's invite.
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// An uploadLink is the link of a send, as it stood when that began.
+// An uploadLink is the upload link that a send uses, in the state that it had when the send began.
 type uploadLink struct {
 	record.Filing
 	key *identity.Key
@@ -37,7 +37,8 @@ func unusableFor(why error) error {
 	return withLinkHint(fault.NotFound.Errorf("the link can't be used: %s", strings.TrimPrefix(why.Error(), record.ErrConflict.Error()+": ")))
 }
 
-// errSpentOn names the delivery, since a house whose send was interrupted may not know that it went through.
+// errSpentOn says that the link is used up. It names the delivery, since a user whose send was interrupted may not
+// know that it went through.
 func errSpentOn(id delivery.ID) error {
 	return fault.WithHint(fault.NotFound.Errorf("the link is spent: it has handed off its one delivery, %s", id.Short()),
 		"`baton status "+id.Short()+"` shows whether that has arrived; to send more, ask for a new link")
@@ -50,14 +51,14 @@ func withLinkHint(err error) error {
 	return fault.WithHint(err, "ask whoever gave you the link for a new one")
 }
 
-// LookAt returns how an upload link stands, and does not use it.
+// LookAt returns the state of an upload link, without using the link.
 func LookAt(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, id delivery.ID, key *identity.Key) (wire.Filed, error) {
 	filed, err := progress.Await(ctx, tracker, func() (wire.Filed, error) { return records.Filing(ctx, id, key) })
 	return filed, withLinkHint(err)
 }
 
-// ByLink makes o a send by an upload link, and does not use that yet. It refuses recipients and terms
-// that o has and the link has not. Zero Copies and Expires, and a Keep that is by default, ask for nothing.
+// ByLink makes o a send by an upload link, without using the link yet. It refuses recipients and terms in o that
+// differ from the link's. Zero Copies, zero Expires and KeepByDefault count as not set.
 func (o *Options) ByLink(filing record.Filing, key *identity.Key) error {
 	terms := filing.Terms()
 	to := Addressees{To: terms.Recipients()}
@@ -76,7 +77,7 @@ func (o *Options) ByLink(filing record.Filing, key *identity.Key) error {
 	return nil
 }
 
-// TakeLink makes the home the owner of a send's link, unless the files are unfit for it.
+// TakeLink makes the home the owner of the send's upload link, unless the link does not allow these files.
 func TakeLink(ctx context.Context, opts Options) error {
 	s, err := newCheck(opts, nil)
 	if err != nil {
@@ -92,7 +93,7 @@ func TakeLink(ctx context.Context, opts Options) error {
 			return err
 		}
 	}
-	s.Progress.Phase("claiming the link", 0) // also again, since an interrupted run may have told too few nodes
+	s.Progress.Phase("claiming the link", 0) // even if the home owns it, since an interrupted run may have told too few nodes
 	err = s.Progress.Retry(ctx, func() error { return s.records.Claim(ctx, s.link.ID(), s.link.key, nil) })
 	if owns && fault.NotFound.Has(err) { // an earlier delivery may still be finished or reported
 		return nil
@@ -100,7 +101,8 @@ func TakeLink(ctx context.Context, opts Options) error {
 	return withLinkHint(err)
 }
 
-// holdLink takes the send's link, if it has one. Until unlock, no other send in the home can use that, and so cancel this one's upload.
+// holdLink takes and locks the send's upload link, if it has one. Until unlock, no other send in the home can use
+// the link, which would cancel this send's upload.
 func holdLink(ctx context.Context, opts Options) (unlock func(), err error) {
 	if opts.link == nil {
 		return func() {}, nil
@@ -120,7 +122,7 @@ func (s *send) checkLink(ctx context.Context) (wire.Filed, error) {
 	return filed, cmp.Or(err, terms.CheckSize(s.source.Listing().ContentBytes()))
 }
 
-// usableLink is checkLink for any files.
+// usableLink is checkLink without the checks that depend on the files or on who made the link.
 func (s *send) usableLink(ctx context.Context) (wire.Filed, error) {
 	filed, err := LookAt(ctx, s.records, s.Progress, s.link.ID(), s.link.key)
 	if err != nil {
@@ -131,7 +133,8 @@ func (s *send) usableLink(ctx context.Context) (wire.Filed, error) {
 	return filed, unusableFor(filed.Filing.Allows(s.Home.Key.ID(), s.editor().nodesTime(ctx)))
 }
 
-// membership returns what a new offer shows in order to be admitted. A link has one upload at a time, so this cancels its unfinished one.
+// membership returns the proof of membership with which a new offer is admitted. An upload link allows one upload
+// at a time, so membership first cancels the link's unfinished uploads.
 func (s *send) membership(ctx context.Context) (network.Membership, error) {
 	if s.link == nil {
 		return s.Home.Member.Unnamed(), nil
@@ -140,7 +143,7 @@ func (s *send) membership(ctx context.Context) (network.Membership, error) {
 	for i := 0; err == nil && i < len(filed.Uploads); i++ {
 		err = s.giveUp(ctx, filed.Uploads[i])
 	}
-	s.passed = nil // none of them is left
+	s.passed = nil // the earlier uploads are all cancelled now
 	return s.link.Use(s.Home.Network, s.link.key, s.Home.Key.ID()), err
 }
 
@@ -155,8 +158,8 @@ func (s *send) giveUp(ctx context.Context, id delivery.ID) error {
 	return s.editor().Cancel(ctx, id)
 }
 
-// explainByLink gives a failure its cause, if that may be the send's link. Once a
-// link is of no more use, the record nodes may refuse any step: the roster, the offer or the handoff.
+// explainByLink adds the cause to a failure, if the cause may be the send's upload link. Once a link is no longer
+// usable, the record nodes may refuse any step: the roster, the offer or the handoff.
 func (s *send) explainByLink(ctx context.Context, failure error) error {
 	if s.link != nil && ctx.Err() == nil && fault.ClassOf(failure) == fault.Other {
 		if _, why := s.usableLink(ctx); fault.NotFound.Has(why) && errors.Is(failure, follow.ErrOutsider) {

@@ -27,7 +27,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A resumed send signs the same seal again, since a node votes for only one.
+// These are the sequence numbers of a send's statements. They are fixed so that a resumed send signs the same seal
+// again, since a record node votes for only one seal.
 const recipientsSeq, sealSeq, certificateSeq = 1, 2, 3
 
 // call does the jobs that wait for record nodes, keepers or holders.
@@ -124,7 +125,7 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	statements := append(append(named.Statements, a.Grant.Offer), a.Grant.Votes...) // it need not wait for the confirmation
+	statements := append(append(named.Statements, a.Grant.Offer), a.Grant.Votes...) // with the grant, the naming need not wait for the offer's confirmation
 	if err := r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, a.ID, statements, named.Attachments) }); err != nil {
 		return err
 	}
@@ -132,7 +133,7 @@ func (r *run) nameRecipients(ctx context.Context) error {
 	return nil
 }
 
-// beat tells the record nodes that the upload is not abandoned, until ctx ends.
+// beat sends heartbeats to the record nodes until ctx ends, so that they do not take the upload for abandoned.
 func (r *run) beat(ctx context.Context) error {
 	for wait.Sleep(ctx, max(r.Home.Network.Timers.Heartbeat, time.Second)) == nil {
 		if _, err := r.records.Admit(ctx, r.admitted.Grant.Offer); errors.Is(err, quorum.ErrReleased) {
@@ -189,7 +190,8 @@ func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event
 	return result, err
 }
 
-// readExpiry comes before the last roll call, which nothing slow may follow. The handoff stands also if it fails.
+// readExpiry reads the delivery's expiry from the record. It runs before the last roll call, since nothing slow
+// may follow that. The handoff is valid even if the read fails.
 func (r *run) readExpiry(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, tuning.ReceiptLife)
 	defer cancel()
@@ -198,13 +200,13 @@ func (r *run) readExpiry(ctx context.Context) {
 	}
 }
 
-// arrived reports whether all have signed for a delivery whose missing copies the run uploads.
+// arrived reports whether every recipient has signed, in a run that uploads the missing copies of a certified delivery.
 func (r *run) arrived(ctx context.Context) bool {
 	if r.known == nil || r.known.Certificate == nil {
 		return false
 	}
 	now, err := r.records.Read(ctx, r.known.ID)
-	return err == nil && now.Arrived() // or the next roster asks again
+	return err == nil && now.Arrived() // after an error, the next FetchRoster job asks again
 }
 
 func (r *run) publish(ctx context.Context, call custody.RollCall, relays *roster.Roster) error {

@@ -1,6 +1,6 @@
 package sender
 
-// What a send would do, and what would refuse it, can be asked without making a delivery.
+// This file answers what a send would do, and what would refuse it, without making a delivery.
 
 import (
 	"cmp"
@@ -19,9 +19,10 @@ func newCheck(opts Options, found *source.Source) (*send, error) {
 	return &send{Options: opts, source: found, dry: true, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}, err
 }
 
-// Foresee returns who would get the files after a send of found, or the error with which the earlier deliveries would
-// refuse it. It reads no file, so it takes the same names, sizes and times for the same bytes. It calls the
-// record nodes only if the home has sent overlapping paths before, or anything with an earlier release, or if either send is of a whole drive.
+// Foresee returns who would get the files after a send of found, or the error with which the earlier deliveries
+// would refuse it. It reads no file, so it assumes that files with the same names, sizes and times have the same
+// bytes. It calls the record nodes only if the home has sent overlapping paths before, or anything with an earlier
+// release, or if either send is of a whole drive.
 func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressees, error) {
 	s, err := newCheck(opts, found)
 	if err != nil {
@@ -64,7 +65,7 @@ func CheckNew(ctx context.Context, opts Options, found *source.Source) error {
 		return err
 	} else if err := s.checkNew(ctx); err != nil {
 		return err
-	} else if s.link != nil { // only its owner is shown the roster
+	} else if s.link != nil { // only the link's owner is shown the roster
 		_, err := s.checkLink(ctx)
 		return err
 	} else if err := s.lookUp(ctx, s.addressees()); err != nil {

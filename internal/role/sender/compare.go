@@ -16,19 +16,21 @@ import (
 
 const comparingPhase = "comparing the source with what was sent"
 
-// A bookmark says which stripes are still to be compared with a source that was touched.
+// A bookmark records which stripes, from Next up to End, must still be compared with a source that may have been
+// written to.
 type bookmark struct {
-	Stamp     digest.Hash // of that source
+	Stamp     digest.Hash // the source's fingerprint
 	Next, End int
 }
 
-// A reading is a read-back under way.
+// A reading is a running [readBack].
 type reading struct {
 	*readBack
 	stop context.CancelFunc
 	done chan struct{}
 	err  error
-	// gaveUp says that a read has failed, as it does for a file that was only touched. The check before the seal then reads all.
+	// gaveUp says that a read has failed, as it does for a file that was only touched. The check before the seal
+	// then reads the whole source.
 	gaveUp  bool
 	keeping sync.WaitGroup // see [run.keepList]
 }
@@ -67,13 +69,14 @@ func (b *reading) close() {
 	b.keeping.Wait()
 }
 
-// placeBookmark marks all rows of earlier runs to be compared, unless a run with the same source has begun on that.
+// placeBookmark marks all rows of earlier runs to be compared, unless a run with the same source has already begun
+// to compare them.
 func (r *run) placeBookmark(earlier *upload.Earlier) error {
 	a, fingerprint := r.attempt, r.source.Fingerprint()
 	if a.Bookmark != nil && a.Bookmark.Stamp == fingerprint && r.source.TimesTell() {
 		return nil
 	}
-	// From now on the journal may have rows of two sources, so neither is trusted.
+	// From now on the journal may have rows from two states of the source, so neither is trusted.
 	a.Stamp, a.Bookmark = digest.Hash{}, &bookmark{Stamp: fingerprint}
 	for stripe, rows := range earlier.Encoded {
 		if rows.Len() > 0 {
@@ -85,7 +88,7 @@ func (r *run) placeBookmark(earlier *upload.Earlier) error {
 
 func (r *run) rowChecks(earlier *upload.Earlier) []rowCheck {
 	e, mark := r.encoder, r.attempt.Bookmark
-	sealed := earlier != nil && earlier.Certified // by a run that had shown its rows to be of one moment
+	sealed := earlier != nil && earlier.Certified // the run that sealed it had proved that all rows come from one state of the source
 	rows := make([]rowCheck, 0, e.g.Rows())
 	for stripe := range e.g.Stripes() {
 		marked := r.unsure && mark.Next <= stripe && stripe < mark.End
@@ -151,7 +154,8 @@ func (r *run) checkSource(ctx context.Context) error {
 	return r.checkUntouched(ctx, r.encoder, b.gaveUp && b.readsTwice())
 }
 
-// checkUntouched reads all of the source again if it was touched since its scan, or is unproven.
+// checkUntouched reads the whole source again if it was touched since its scan, or if unproven says that the
+// read-back has not covered it.
 func (s *send) checkUntouched(ctx context.Context, e *encoder, unproven bool) error {
 	const rereads = 2
 	compare := func() error { return s.compareAll(ctx, e) }
@@ -191,7 +195,7 @@ func (s *send) compareAll(ctx context.Context, e *encoder) error {
 	return s.compareStripes(ctx, e, encoded)
 }
 
-// compareStripes does that for some rows of each stripe.
+// compareStripes is compareAll for the given rows of each stripe.
 func (s *send) compareStripes(ctx context.Context, e *encoder, stripes []delivery.RowSet) (err error) {
 	left := 0
 	for _, rows := range stripes {
@@ -205,7 +209,7 @@ func (s *send) compareStripes(ctx context.Context, e *encoder, stripes []deliver
 	return err
 }
 
-// encodeRest notes the hashes of the rows that the journal lacks.
+// encodeRest encodes the rows that the journal lacks, only to record their hashes.
 func (s *send) encodeRest(ctx context.Context, e *encoder) error {
 	into := make([][]byte, e.g.Width())
 	for column := range into {

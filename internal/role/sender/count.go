@@ -16,8 +16,8 @@ import (
 
 const countingPhase = "asking the holders"
 
-// count returns the result for a delivery that is certified, by what its holders show now.
-// Beside the upload's own roll call, it is the only way to [Result.Safe].
+// count asks the holders of a certified delivery what they have now, and returns the send's result. Apart from the
+// upload's own roll call, nothing else sets [Result.Safe].
 func (s *send) count(ctx context.Context, known *record.Record) (result Result, held recipient.CustodyReport, err error) {
 	result = resultOf(known.Admitted, known.Certificate.Root, known.Whole().ContentBytes)
 	result.Delivered, result.Expires = known.Arrived(), known.ExpiresAt
@@ -28,13 +28,13 @@ func (s *send) count(ctx context.Context, known *record.Record) (result Result, 
 	if s.Progress.Snapshot().Phase != countingPhase {
 		s.Progress.Phase(countingPhase, 0)
 	}
-	quiet := progress.New(s.Progress.Warn) // to ask again is no progress
+	quiet := progress.New(s.Progress.Warn) // asking again must not count as progress
 	err = s.Progress.Retry(ctx, func() (err error) {
 		began, stop := time.Now(), timePauses()
 		held, err = recipient.Custody(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: quiet, Delivery: known.ID, Records: s.records})
 		paused := stop()
 		awake, life := wait.Since(began)-paused, tuning.ReceiptLife
-		if awake > life { // a slow link
+		if awake > life { // the user's line is slow
 			life = min(life+awake, tuning.LongestLife)
 		}
 		switch result.lapses = began.Add(life); {

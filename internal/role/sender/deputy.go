@@ -21,7 +21,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// An issuer is what it takes to name a recipient: the package's key, and the sender's name.
+// An issuer holds what is needed to name a recipient: the package's key, and the sender's name.
 type issuer struct {
 	key  crypt.Key
 	from network.Name
@@ -41,8 +41,9 @@ func (e Editor) issuer(ctx context.Context, known *record.Record) (issuer, error
 	return issuer{key, deputy.From}, err
 }
 
-// appointDeputies gives the user's deputies the keys of a delivery that is on record. A command that names
-// a deputy meanwhile does so first and lists the deliveries next, so one of the two sees the other's work.
+// appointDeputies gives the user's deputies the keys of a delivery that is on record. A concurrent command that
+// adds a deputy records the deputy first and lists the deliveries afterwards, so at least one of the two commands
+// sees the other's work.
 func (r *run) appointDeputies(ctx context.Context) error {
 	if !TakesDeputies(r.admitted) {
 		return nil
@@ -73,8 +74,9 @@ func TakesDeputies(a *statement.Admitted) bool {
 	return a.Format != statement.Format1 && a.Requested() == nil
 }
 
-// Appoint gives deputies the keys of one of the user's deliveries, whose patch may be nil. The changes alone are only for
-// those who have signed for their base, so the deputies are first appointed to that, even if it has ended.
+// Appoint gives deputies the keys of one of the user's deliveries. patch is that delivery's patch, or nil. A
+// changes-only version is only for recipients who have signed for its base, so the deputies are first appointed to
+// the base, even if it has ended.
 func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, patch *statement.Patch, deputies ...quorum.User) error {
 	if patch != nil && !patch.Borrows() && len(deputies) > 0 {
 		base, err := e.own(ctx, patch.Base)
@@ -105,8 +107,8 @@ func (e Editor) appoint(ctx context.Context, a *statement.Admitted, deputies []q
 	return e.Progress.Retry(ctx, func() error { return e.Records.Propose(ctx, a.ID, p.Statements, p.Attachments) })
 }
 
-// Settle finishes the edits that a deputy who is removed had begun. She may have a quorum's votes
-// for them, which stay good, and could otherwise make them take effect at any later time.
+// Settle finishes the edits that a removed deputy had begun. The deputy may hold a quorum's votes for them, which
+// stay valid, and could otherwise make them take effect at any later time.
 func (e Editor) Settle(ctx context.Context, id delivery.ID, deputy identity.ID) error {
 	known, err := e.editable(ctx, id)
 	if err != nil || known.Ended() {
@@ -143,7 +145,8 @@ func (e Editor) finish(ctx context.Context, id delivery.ID, edit signed.Message)
 	return e.propose(ctx, id, []signed.Message{edit}, attachments)
 }
 
-// issuedByAnother reports whether a link of that name stands in known, which may be nil, and does not come from the user's key.
+// issuedByAnother reports whether the record known, which may be nil, has an unrevoked link of that name, and
+// someone other than the user issued it.
 func (e Editor) issuedByAnother(known *record.Record, name string) bool {
 	active := slices.DeleteFunc(linksOf(known, name), func(line record.Recipient) bool { return line.Revoked })
 	own := func(line record.Recipient) bool { return cmp.Or(line.AddedBy, known.Sender) == e.Home.ID() }
@@ -155,7 +158,7 @@ func errAnothersLink(name string) error {
 		"to replace it, revoke the link and add it again")
 }
 
-// checkSender refuses a deputy what only the sender may do.
+// checkSender returns an error if a deputy tries what only the sender may do.
 func (e Editor) checkSender(known *record.Record, verb string) error {
 	if known.Sender != e.Home.ID() {
 		return fault.NotFound.Errorf("a deputy can't %s delivery %s: only its sender can", verb, known.ID.Short())

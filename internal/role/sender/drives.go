@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/printable"
 )
 
-// absentDrive returns an error if the last scan differs from the attempt's as it
-// would with a drive missing.
+// absentDrive returns an error if the last scan differs from the attempt's listing in a way that suggests a
+// missing drive.
 func (s *send) absentDrive() error {
 	if listingHash(s.listing) == s.attempt.Listing {
 		return nil
@@ -30,8 +30,8 @@ func isBareFolder(l *listing.Listing) bool {
 	return l.Entries[0].Kind == listing.Folder && l.ContentBytes() == 0 && !slices.ContainsFunc(l.Entries, isSymlink)
 }
 
-// checkDrives keeps a rerun from taking an absent drive for a new source. Again
-// overrules it only once no upload is at stake.
+// checkDrives keeps a rerun from mistaking an absent drive for a changed source. [Options.Again] overrules it, but
+// not while an unfinished upload is at stake.
 func (s *send) checkDrives(uploading bool) error {
 	const mount = "mount it and run the same command again; to send what is there now, "
 	switch err := s.absentDrive(); {

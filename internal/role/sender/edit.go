@@ -36,13 +36,14 @@ type Editor struct {
 	LinkTerms LinkTerms // of the links that it issues
 }
 
-// A basis is a record that the user may edit, and what may yet get onto it.
+// A basis is what an edit starts from: a record that the user may edit, and the statements that may yet get onto it.
 type basis struct {
 	*record.Record
 	open record.Unsettled
 }
 
-// own returns the record of a delivery that the user sent or is a deputy for. That of another's comes with an error.
+// own returns the record of a delivery that the user sent or is a deputy for. For someone else's delivery, it
+// returns the record together with an error.
 func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	known, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, id) })
 	if err != nil {
@@ -58,7 +59,7 @@ func (e Editor) checkOwn(known *record.Record) error {
 	return nil
 }
 
-// editable is own for an edit that must outrank all earlier ones.
+// editable is [Editor.own] for an edit that must outrank all earlier edits. It also reads the unsettled statements.
 func (e Editor) editable(ctx context.Context, id delivery.ID) (known basis, err error) {
 	err = e.Progress.Retry(ctx, func() (err error) {
 		known.Record, known.open, err = e.Records.ReadToEdit(ctx, id)
@@ -70,7 +71,7 @@ func (e Editor) editable(ctx context.Context, id delivery.ID) (known basis, err 
 	return known, cmp.Or(e.checkOwn(known.Record), checkEditable(known.Record))
 }
 
-// live is editable for a delivery whose data the relays still keep.
+// live is [Editor.editable], but fails unless the relays still keep the delivery's data.
 func (e Editor) live(ctx context.Context, id delivery.ID) (basis, error) {
 	known, err := e.editable(ctx, id)
 	if err != nil {
@@ -88,7 +89,7 @@ func (e Editor) CheckOpen(ctx context.Context, id delivery.ID) error {
 	return err
 }
 
-// halfCancelled says why a delivery takes no more promises, though it is live.
+// halfCancelled says why a live delivery can no longer be relied on.
 const halfCancelled = "may yet be ended by a cancel that is still running, or was interrupted"
 
 func mayBeCancelled(id delivery.ID) error {
@@ -105,8 +106,7 @@ func checkLive(known *record.Record) error {
 	return nil
 }
 
-// overtaken is the error of a change that another, made at the same time with the
-// same key, has undone.
+// overtaken is the error for a change that a concurrent command with the same key has undone.
 func overtaken(id delivery.ID, how string) error {
 	return fault.WithHint(fmt.Errorf("another command changed delivery %s at the same time, and %s", id.Short(), how),
 		"see `baton status`, and run this again if it is still what you want")
@@ -114,7 +114,8 @@ func overtaken(id delivery.ID, how string) error {
 
 func tooLate(err error) error { return fault.WithHint(err, "send the package again") }
 
-// splitTimeout lets a node restart, since one liar's vote and one node's absence look like a split.
+// splitTimeout is how long a split vote is retried. It gives a node time to restart, since one liar's vote and one
+// node's absence look like a split.
 const splitTimeout = 10 * time.Second
 
 // propose makes statements take effect. The record nodes refuse once they have voted to
@@ -155,9 +156,9 @@ func sign[T signed.Body](e Editor, body T) signed.Message {
 	return signed.Sign(e.Home.Key, e.Home.Network.ID, body)
 }
 
-// Add names more recipients, or revoked ones again, and returns the links among them.
-// A link that is revoked or has lapsed stays so, and its name gets a new one. A team comes back
-// without the members who were revoked alone.
+// Add names more recipients, or revoked ones again, and returns the share links among them. A link that is revoked
+// or has lapsed stays so, and its name gets a new link. A team comes back without the members who were revoked
+// individually.
 func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link, error) {
 	to, err := to.Distinct()
 	if err != nil {
@@ -196,7 +197,7 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	return e.freshLinks(ctx, known.Record, to.Links), nil
 }
 
-// add names those of to who are not named, or are revoked, or may yet be.
+// add names each addressee in to that is not named yet, is revoked, or may yet be revoked by an unsettled edit.
 func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 	id, missing := known.ID, to.missing(known.Record, true).with(e.inDoubt(known, to))
 	if missing.empty() {
@@ -234,7 +235,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 	return nil
 }
 
-// inDoubt returns those of to whom an edit that is not on record would take out.
+// inDoubt returns the addressees in to that an unsettled edit would revoke or move to another team.
 func (e Editor) inDoubt(known basis, to Addressees) (doubted Addressees) {
 	for _, p := range to.people() {
 		if known.open.MayRevoke(p.id) || known.open.MayMove(p.id, p.team) {
@@ -249,8 +250,9 @@ func (e Editor) inDoubt(known basis, to Addressees) (doubted Addressees) {
 	return doubted
 }
 
-// withdraw frees the nodes that voted for refused namings to release the data. It spares
-// those whom another command has named meanwhile, and returns an error if that was the cause.
+// withdraw revokes namings that were refused, so that the nodes which voted for them are free to release the data.
+// It spares recipients whom another command has named meanwhile, and returns an error if that command caused the
+// refusal.
 func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, keys []naming, refused proposal) error {
 	known, err := e.live(ctx, id)
 	if err != nil {
@@ -270,8 +272,8 @@ func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, key
 	return to.fits(known.Record)
 }
 
-// Revoke keeps recipients from collecting the key, and their receipts from releasing
-// the data. The owner of a link stands for the link. It warns of those who have the key.
+// Revoke keeps recipients from collecting the key, and their receipts from releasing the data. Revoking the owner
+// of a link revokes the link. Revoke warns of recipients who have the key already.
 func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) error {
 	once, err := Addressees{To: to}.Distinct()
 	if err != nil {
@@ -293,7 +295,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	return err
 }
 
-// shutOut is Revoke also for those who are not named yet.
+// shutOut does the work of Revoke. It also accepts people who are not named yet.
 func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err error) {
 	var active []identity.ID
 	id, live := known.ID, checkLive(known.Record) == nil
@@ -335,8 +337,8 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 	return nil
 }
 
-// restated returns those of to who are revoked already, and are revoked again beside active,
-// so that the record shows whether someone was meant alone.
+// restated returns the keys in to that are revoked already but must be revoked again together with active, so that
+// the record shows whether a person was revoked individually or with a team.
 func restated(known *record.Record, to, active []identity.ID) (keys []identity.ID) {
 	alone := known.OnePerson(to)
 	for _, who := range to {
@@ -351,8 +353,9 @@ func restated(known *record.Record, to, active []identity.ID) (keys []identity.I
 	return keys
 }
 
-// now dates a naming or a revocation. After the handoff those restart the time to keep, whose end is
-// shown by their date. So that is taken from the record nodes' clocks, if they answer, as is the date of a link that lapses. known may be nil.
+// now returns the date for a naming or a revocation. After the handoff such a statement restarts the keep period,
+// whose end is computed from the statement's date. So the date is then taken from the record nodes' clocks, if
+// they answer, and likewise for a link that lapses. known may be nil.
 func (e Editor) now(ctx context.Context, known *record.Record) time.Time {
 	if (known == nil || known.Certificate == nil) && e.LinkTerms.Expires == 0 {
 		return time.Now()
@@ -375,8 +378,8 @@ func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, 
 	return e.propose(ctx, a.ID, revocations.Statements, nil)
 }
 
-// Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
-// It is also for the maker of the upload link by which the delivery came.
+// Cancel ends a delivery, and the relays delete it. A delivery that is already delivered keeps that state. The
+// maker of the upload link by which a delivery came may cancel it too.
 func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	known, err := e.own(ctx, id)
 	var cancellation signed.Body

@@ -37,8 +37,9 @@ type contents interface {
 	ReadAt(p []byte, off int64) error
 }
 
-// An encoder turns rows of the source into signed pieces. The same row always
-// gives the same pieces, or errChanged. It is safe for concurrent use.
+// An encoder turns rows of the source into signed pieces: it reads and encrypts (seals) each data piece, computes
+// the row's parity, and hashes and signs every piece. The same row always gives the same pieces, or errChanged. An
+// encoder is safe for concurrent use.
 type encoder struct {
 	id       delivery.ID
 	g        geometry.Geometry
@@ -50,13 +51,13 @@ type encoder struct {
 	journal  *journal
 	code     *parity.Code
 	reader   tree.Reader
-	hasher   *mhl.Hasher // or nil
+	hasher   *mhl.Hasher // nil unless a hash list is wanted
 
 	makeCompared sync.Once
 	compared     *buffer.Pool // for the pieces that are read back
 }
 
-// A piece is one that is being sealed.
+// A piece holds one piece's buffer and results while its row is encoded.
 type piece struct {
 	lot, row  int
 	sealed    []byte
@@ -65,8 +66,8 @@ type piece struct {
 	signature identity.Signature
 }
 
-// encode seals the pieces of one row into those columns that have room for one, and
-// returns their hashes and signatures. With any parity, all must have.
+// encode writes the encrypted pieces of one row into the buffers of into, by column, and returns their hashes and
+// signatures. It skips columns whose buffer is nil. If any parity column has a buffer, every column must have one.
 func (e *encoder) encode(ctx context.Context, stripe, row int, into [][]byte) ([]digest.Hash, []identity.Signature, error) {
 	packageRow := e.g.FirstRow(stripe) + row
 	noted, err := e.journal.row(e.g, packageRow)
@@ -109,7 +110,8 @@ func (e *encoder) encodeWhole(ctx context.Context, row int, noted []digest.Hash,
 	})
 }
 
-// encodeSome fills the pieces that have a buffer. They lie apart, and say nothing of the source's pace.
+// encodeSome fills only the pieces that have a buffer. They lie apart on the disk, so their reads are kept out of
+// e.reader's measure of the source's speed.
 func (e *encoder) encodeSome(ctx context.Context, row int, noted []digest.Hash, pieces []piece) error {
 	wanted := slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return p.sealed == nil })
 	err := tree.Each(ctx, len(wanted), func(i int) error { return e.seal(ctx, &pieces[e.g.Column(wanted[i].lot)], func([]byte, int64) {}) })
@@ -129,10 +131,11 @@ func (e *encoder) seal(ctx context.Context, p *piece, hasRead afterRead) error {
 	return nil
 }
 
-// An afterRead is called once for a piece, with its part of the contents. That is empty if the read has failed.
+// An afterRead is called once for a piece, with its part of the contents. The part is empty if the read has failed.
 type afterRead func(part []byte, off int64)
 
-// sealInto reads the piece at index and seals it in place. It returns its print.
+// sealInto reads the piece at index into sealed and encrypts it in place. It returns the piece's fingerprint, by
+// which a later version finds unchanged data.
 func (e *encoder) sealInto(ctx context.Context, sealed []byte, index int, hasRead afterRead) (patch.Print, error) {
 	span, key, plain := e.g.Span(index), e.key, crypt.Plain(sealed)
 	var part []byte
@@ -155,10 +158,10 @@ func (e *encoder) sealInto(ctx context.Context, sealed []byte, index int, hasRea
 	return one, nil
 }
 
-// reread returns the hashes and the prints of a row's data pieces. Parity follows from those,
-// so it needs neither that nor a row of memory.
+// reread returns the hashes and the fingerprints of a row's data pieces. Parity follows from the data, so reread
+// computes none, and needs no memory for a whole row.
 func (e *encoder) reread(ctx context.Context, row int, pass passer) ([]digest.Hash, patch.Index, error) {
-	e.makeCompared.Do(func() { e.compared = buffer.NewPool(tree.MaxFiles * buffer.RoundUp(e.g.SealedBytes())) }) // so no read waits for one
+	e.makeCompared.Do(func() { e.compared = buffer.NewPool(tree.MaxFiles * buffer.RoundUp(e.g.SealedBytes())) }) // large enough that no read waits for a buffer
 	hashes, prints := make([]digest.Hash, e.g.Data), patch.NewIndex(e.g.Data)
 	err := e.reader.Row(e.g.Data, func(column int, hasRead func()) error {
 		after := pass(column, hasRead)
@@ -241,8 +244,8 @@ func (e *encoder) addParity(pieces []piece) error {
 	})
 }
 
-// note journals a new row's hashes before any of it is sent, and holds a row
-// that is read again to them.
+// note writes a new row's hashes to the journal before any of the row is sent. For a row that is read again, it
+// returns errChanged unless the hashes equal those in noted.
 func (e *encoder) note(packageRow int, noted []digest.Hash, pieces []piece) error {
 	hashes, prints := make([]digest.Hash, len(pieces)), patch.NewIndex(len(pieces))
 	for column, p := range pieces {

@@ -16,7 +16,7 @@ import (
 // errArrived ends an upload of missing copies that nobody waits for any more.
 var errArrived = errors.New("every recipient has signed")
 
-// cancelTime bounds the courtesy of freeing the space of a failed send.
+// cancelTime bounds the attempt to cancel a failed send, which only serves to free the relays' space.
 const cancelTime = 5 * time.Second
 
 func resultOf(a *statement.Admitted, root digest.Hash, bytes int64) Result {
@@ -60,15 +60,16 @@ func (s *send) withdraw(ctx context.Context) {
 	}
 }
 
-// forget frees the notes of an attempt that has ended before its handoff. Its journal stays, to say who was revoked or added.
+// forget deletes the row hashes of an attempt that has ended before its handoff. The rest of its journal stays, so
+// that a later send can find who was revoked or added.
 func (s *send) forget(known *record.Record) {
 	if known.Certificate == nil {
 		s.discarded = known.ID
-		_ = s.journal.forgetRows() // what stays means nothing
+		_ = s.journal.forgetRows() // leftover hashes are harmless
 	}
 }
 
-// explainEnd finds out why the network wants no more of the attempt.
+// explainEnd finds out why the network has refused to go on with the attempt.
 func (s *send) explainEnd(ctx context.Context, cause error) (Result, error) {
 	known, err := s.read(ctx)
 	if err != nil || known == nil {

@@ -1,7 +1,7 @@
 package sender
 
-// The hashes of a hash list come from the rows that a send reads anyway. Each of those is either
-// noted in the journal or compared with it, so the list is of the very bytes that were sent.
+// The hashes of a hash list come from the rows that a send reads anyway. Each such row is either noted in the
+// journal or compared with it, so the list is of the very bytes that were sent.
 
 import (
 	"bytes"
@@ -20,7 +20,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// attemptsHasher returns nil unless a hash list is wanted.
+// attemptsHasher returns the hasher for the present attempt's hash list, or nil if no list is wanted.
 func (s *send) attemptsHasher() *mhl.Hasher {
 	if s.hasher == nil && s.Hashed != nil {
 		s.hasher = mhl.List{Listing: s.source.Listing()}.NewHasher()
@@ -32,12 +32,13 @@ func (e *encoder) isUnlisted(row int) bool {
 	return e.hasher != nil && e.hasher.Wants(e.contentsOf(row))
 }
 
-// A passer returns what is done once a column of a row is read. hasRead is that of [tree.Reader.Row].
+// A passer returns the function to call once a column of a row is read. hasRead comes from [tree.Reader.Row].
 type passer func(column int, hasRead func()) afterRead
 
 func passNothing(_ int, hasRead func()) afterRead { return func([]byte, int64) { hasRead() } }
 
-// listed calls read, which reads a row and notes or compares it. Its bytes go to the hash list in order, and count only if read succeeds.
+// listed calls read, which reads a row and journals or compares it, and feeds the row's bytes to the hash list in
+// order. If read fails, the hash list forgets them.
 func (e *encoder) listed(row int, read func(passer) error) error {
 	if !e.isUnlisted(row) {
 		return read(passNothing)
@@ -81,7 +82,8 @@ func (s *send) listHashes(ctx context.Context, sent Result) error {
 	}
 }
 
-// hashRest reads what this run has not, which is everything if it only reports an earlier delivery.
+// hashRest hashes the rows that this run has not read. In a run that only reports an earlier delivery, that is
+// every row.
 func (s *send) hashRest(ctx context.Context, sent Result) error {
 	e, err := s.newEncoder()
 	if err == nil && s.patch != nil {
@@ -114,8 +116,9 @@ func (j *journal) forgetList() error {
 	return fault.Local.Wrap(j.disk.FS().SyncDir(j.dir))
 }
 
-// resumeList goes on with the hashes that an earlier run has kept. They are of the journal's rows only while none of those is
-// read anew. So a run deletes them if the journal has lost such a row, or if it makes no list and so can't tell.
+// resumeList restores the hash list's state that an earlier run has saved. That state matches the journal only
+// while none of its rows is encoded anew. So resumeList deletes it if the journal has lost such a row, or if this
+// run makes no hash list and so can't tell.
 func (e *encoder) resumeList(earlier *upload.Earlier) error {
 	if e.hasher == nil || earlier == nil {
 		return e.journal.forgetList()

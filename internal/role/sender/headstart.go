@@ -13,11 +13,13 @@ import (
 	"baton/internal/system/wait"
 )
 
-// quickScan is how long a rerun waits for its scan. A head start costs about as much, since the upload begins twice.
+// quickScan is how long a rerun waits for its scan before it begins a head start. A head start costs about as
+// much, since the upload begins twice.
 const quickScan = 2 * time.Second
 
-// firstScan is [send.scan] for the start of a run. Many files on a cold disk or a share take up to minutes,
-// so an unfinished upload goes on meanwhile, by its own listing. The run then decides as if it had not.
+// firstScan is [send.scan] for the start of a run. Scanning many files on a cold disk or a share can take minutes,
+// so an unfinished upload continues meanwhile from its saved listing. That is called a head start. Afterwards the
+// run decides what to do as if there had been no head start.
 func (s *send) firstScan(ctx context.Context) error {
 	if s.attempt == nil || s.attempt.HandedOff || s.attempt.patch() != nil {
 		return s.scan(ctx, s.Progress.Warn)
@@ -46,8 +48,8 @@ func (s *send) firstScan(ctx context.Context) error {
 	return s.journal.save(s.attempt)
 }
 
-// headStart uploads until ctx ends, if the command is the same as the first. It certifies nothing, and
-// its errors mean nothing: the run meets them again if they last.
+// headStart uploads until ctx ends, if the command is the same as the one that began the delivery. It certifies
+// nothing, and its errors can be ignored: the run meets them again if they last.
 func (s *send) headStart(ctx context.Context) error {
 	known, err := s.read(ctx)
 	if err != nil || known == nil || known.State != record.Uploading || !s.choosesAs(s.attempt) {
@@ -68,7 +70,7 @@ func (s *send) headStart(ctx context.Context) error {
 	return err
 }
 
-// distrustNewRows makes a later run read back the rows that a head start adds, should this one be killed.
+// distrustNewRows makes a later run read back the rows that a head start adds, in case this run is killed.
 func (r *run) distrustNewRows(encoded []delivery.RowSet) error {
 	a, g := r.attempt, r.encoder.g
 	mark := *cmp.Or(a.Bookmark, &bookmark{Stamp: a.Stamp, Next: len(encoded)})

@@ -42,7 +42,7 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	return nil
 }
 
-// checkWorthWaiting returns a fresh roster, or why no wait would get a restricted offer admitted.
+// checkWorthWaiting returns a fresh roster, or an error if no amount of waiting would get a restricted offer admitted.
 func (s *send) checkWorthWaiting(ctx context.Context, offer admission.Offer) (*roster.Roster, error) {
 	relays, err := s.freshRoster(ctx)
 	if err != nil || admission.CheckWorthWaiting(offer, relays, placement.MeanLife) == nil {
@@ -67,7 +67,8 @@ func checkRelays(offer admission.Offer, relays *roster.Roster) error {
 	return err
 }
 
-// explainRefusal marks a refusal of admission if relays are lacking, which the record nodes say only in words.
+// explainRefusal marks a refusal of admission as a lack of relays, if that is its cause. The record nodes give the
+// cause only as text.
 func (r *run) explainRefusal(ctx context.Context, refusal error) error {
 	terms := r.attempt.terms()
 	relays, err := r.fetchRoster(ctx)
@@ -117,7 +118,7 @@ func (r *run) widened(ctx context.Context) bool {
 		return false
 	}
 	now, err := r.records.Holders(ctx, r.admitted)
-	return err == nil && holders.Widened(now).Key() != holders.Key() // or the next roster asks again
+	return err == nil && holders.Widened(now).Key() != holders.Key() // after an error, the next FetchRoster job asks again
 }
 
 // Widen allows more regions or volunteers to hold a delivery, for good.

@@ -25,13 +25,14 @@ import (
 // workKind is the home's folder for journals. Each is named KEY-DELIVERY.
 const workKind = "send"
 
-// A key is the same for two commands that send the same paths to the same people.
+// A key identifies a send command. It is a hash, not a secret, and is the same for two commands that send the same
+// paths to the same people.
 type key = string
 
-// keysInPlace returns the command's key by where its paths lead, and by how they were typed.
+// keysInPlace returns two keys of the command: one by its real paths, and one by its paths as they were typed.
 func (o *Options) keysInPlace() []key { return []key{o.resolved().key(), o.key()} }
 
-// keys returns all by which a later command finds this one's delivery.
+// keys returns every key by which a later command finds this command's delivery.
 func (o *Options) keys() []key { return append(o.keysInPlace(), o.keyOnDrives()) }
 
 func (o *Options) key() key {
@@ -40,7 +41,7 @@ func (o *Options) key() key {
 }
 
 func (o *Options) pathsAndPeople() (what, to []byte) {
-	if o.inherits { // whom it is for may change, while the command stays the same
+	if o.inherits { // inherited recipients may change while the command stays the same
 		o = &Options{Path: o.Path, Parts: o.Parts, Replaces: o.Replaces, ChangesOnly: o.ChangesOnly}
 	}
 	to = codec.Encode(slices.SortedFunc(slices.Values(o.To), identity.Compare))
@@ -64,14 +65,14 @@ func (o *Options) pathsAndPeople() (what, to []byte) {
 func (o *Options) resolved() *Options {
 	return o.withPaths(func(path string) string {
 		resolved, err := disk.RealPath(path)
-		if err != nil { // so the scan fails
+		if err != nil { // the scan will report the error
 			return path
 		}
 		return withOwnName(resolved, resolved, path)
 	})
 }
 
-// withOwnName adds to place the name under which a path arrives, if that is not the name of what it leads to.
+// withOwnName appends to place the name under which a path arrives, if that differs from the name of the path's target.
 func withOwnName(place, resolved, typed string) string {
 	if name := filepath.Base(typed); name != filepath.Base(resolved) {
 		return place + "\x00" + name
@@ -107,10 +108,10 @@ func (o *Options) newJournalDir(id delivery.ID) (string, error) {
 	return o.Home.WorkDir(workKind, o.resolved().key()+"-"+id.String())
 }
 
-// An index is what the home's journals say.
+// An index holds the attempts in all of the home's journals.
 type index struct {
 	attempts []*attempt       // the newest first
-	unread   map[string]error // by the journal's folder
+	unread   map[string]error // why a journal can't be read, by its folder
 }
 
 func (o *Options) readIndex() (index, error) {
@@ -139,7 +140,8 @@ func newestFirst(a, b *attempt) int {
 	return cmp.Or(cmp.Compare(b.Serial, a.Serial), cmp.Compare(b.terms().Time, a.terms().Time))
 }
 
-// parseJournalDir returns what the name of a journal's folder says. An earlier release's has no delivery.
+// parseJournalDir returns the key and the delivery id in the name of a journal's folder. Earlier releases put no
+// id there.
 func parseJournalDir(dir string) (_ key, _ delivery.ID, hasID bool) {
 	k, text, _ := strings.Cut(filepath.Base(dir), "-")
 	id, err := delivery.ParseID(text)

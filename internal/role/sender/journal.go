@@ -26,13 +26,14 @@ import (
 // journalVersion is 3 since a journal is of one delivery, and has its paths. migrate.go reads 1 and 2.
 const journalVersion = 3
 
-// An attempt is what the home knows of one delivery: what a killed send needs to go on under
-// the same offer, a repeated one to know that it is done, and a later one to find its revocations.
+// An attempt is the saved state of one delivery that the home has begun. A killed send uses it to go on under the
+// same offer, a repeated send to know that it is done, and a later send to find the delivery's revocations. The
+// exported field names are stored, and must not change.
 type attempt struct {
 	Version int
 	Offer   signed.Message
 	Listing digest.Hash // of the encoded listing
-	Stamp   digest.Hash // of the source, when the journal's hashes were last known to match it
+	Stamp   digest.Hash // the source's fingerprint, when the journal's hashes were last known to match it
 
 	Serial int         `cbor:",omitempty"` // orders the home's deliveries, whatever its clock has done
 	Keys   []key       `cbor:",omitempty"` // see [Options.keys]
@@ -44,9 +45,9 @@ type attempt struct {
 	Edition   *edition  `cbor:",omitempty"` // if it replaces a delivery
 
 	Mounts    [][]byte    `cbor:",omitempty"` // the source's mount points
-	Bookmark  *bookmark   `cbor:",omitempty"` // in place of Stamp, while they are compared with a touched source
+	Bookmark  *bookmark   `cbor:",omitempty"` // replaces Stamp while the journal's hashes are compared with a touched source
 	HandedOff bool        `cbor:",omitempty"` // a run has said that it is safe to go offline
-	Touched   digest.Hash `cbor:",omitzero"`  // the source's entries at the handoff, if their times or modes were not the listing's
+	Touched   digest.Hash `cbor:",omitzero"`  // hash of the source's entries at the handoff, if their times or modes were not the listing's
 
 	// Only a migrated journal has these: the earlier deliveries of its command, and the terms that its last run asked for.
 	Former []delivery.ID `cbor:",omitempty"`
@@ -70,7 +71,7 @@ func stringsOf(paths [][]byte) (all []string) {
 	return all
 }
 
-// note keeps the state of a source that is known to give the attempt's bytes.
+// note records the fingerprint and mount points of a source that is known to give the attempt's bytes.
 func (a *attempt) note(s *source.Source) {
 	a.Stamp, a.Bookmark, a.Mounts = s.Fingerprint(), nil, bytesOf(s.MountPoints())
 }
@@ -83,7 +84,7 @@ type journal struct {
 	dir    string
 	unlock func()
 	id     delivery.ID
-	hashes disk.File // a checksum and the hashes of each row, at the row's place, and after all rows their prints in the same way
+	hashes disk.File // a checksum and the hashes of each row, at the row's place; after all rows, their pieces' fingerprints in the same way
 	relays disk.File // ids, end to end
 }
 
@@ -121,7 +122,7 @@ func (j *journal) closeFiles() {
 	}
 }
 
-// finish notes that a was handed off. Its rows and relays go only after that.
+// finish records that a was handed off, and only then deletes the journal's rows and relays.
 func (j *journal) finish(a *attempt) error {
 	a.HandedOff = true
 	_ = os.Remove(filepath.Join(j.dir, "listing")) // which an earlier version kept
@@ -131,15 +132,15 @@ func (j *journal) finish(a *attempt) error {
 	return j.forgetRows()
 }
 
-// remove deletes the journal of an offer that is not on record. The attempt is gone
-// first: without its hashes it would pass for one that has sent nothing.
+// remove deletes the journal of an offer that is not on record. The attempt's file is deleted first: without its
+// hashes, it would look like an attempt that has sent nothing.
 func (j *journal) remove() error {
 	j.closeFiles()
 	if err := j.disk.FS().Remove(attemptFile(j.dir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fault.Local.Wrap(err)
 	}
 	if j.disk.FS().SyncDir(j.dir) == nil {
-		_, _ = j.disk.FS().Remove(j.hashes.Name()), os.RemoveAll(j.dir) // what stays means nothing
+		_, _ = j.disk.FS().Remove(j.hashes.Name()), os.RemoveAll(j.dir) // leftover files are harmless
 	}
 	return nil
 }
@@ -187,7 +188,8 @@ func (j *journal) save(a *attempt) error {
 
 func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }
 
-// entrySum covers the attempt, since a power cut can bring back an earlier one's rows.
+// entrySum returns an entry's checksum. It covers the delivery id, since a power cut can bring back the rows of an
+// earlier attempt.
 func (j *journal) entrySum(purpose string, row int, data []byte) digest.Hash {
 	return digest.Sum(purpose, j.id[:], digest.Number(row), data)
 }
@@ -228,7 +230,7 @@ func (j *journal) row(g geometry.Geometry, row int) ([]digest.Hash, error) {
 
 func printsStart(g geometry.Geometry) int64 { return int64(g.Rows()) * int64(rowEntryBytes(g)) }
 
-// putPrints notes the print of each data piece, from bytes that give the row's hashes.
+// putPrints records the fingerprint of each data piece of a row, bound to the row's hashes.
 func (j *journal) putPrints(g geometry.Geometry, row int, hashes []digest.Hash, prints patch.Index) error {
 	of := j.entrySum("journal row", row, digest.Join(hashes))
 	return j.putEntry("journal prints", printsStart(g), row, append(of[:], prints...))
@@ -249,7 +251,7 @@ func (j *journal) prints(g geometry.Geometry, row int) (patch.Index, error) {
 	return prints, nil
 }
 
-// errLost is for a row that putRow noted, and row does not return.
+// errLost is the error for a row that [journal.putRow] has written but [journal.row] can't find.
 func (j *journal) errLost() error {
 	return fault.Local.Errorf("%s lost what was written to it", j.hashes.Name())
 }

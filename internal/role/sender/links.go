@@ -17,10 +17,10 @@ import (
 	"baton/internal/remote/follow"
 )
 
-// aboutTime bounds the question where the program is offered. A link is good without the answer.
+// aboutTime bounds the query for the program's download address. A link works without that address.
 const aboutTime = 3 * time.Second
 
-// LinkTerms guard links. Both are fixed when a link is issued.
+// LinkTerms restrict who can use a share link. Both fields are fixed when the link is issued.
 type LinkTerms struct {
 	Expires time.Duration `cbor:",omitempty"` // it lapses unless it is used in that time; 0 is never
 	Locked  bool          `cbor:",omitempty"` // it needs a passphrase
@@ -36,7 +36,7 @@ func (t LinkTerms) Check(names []string) error {
 	return nil
 }
 
-// A Link is the secret with which one who has not joined receives a delivery.
+// A Link is a share link: the secret with which someone who has not joined the network receives a delivery.
 type Link struct {
 	Name, Secret string
 	Passphrase   string      // "" if it needs none
@@ -53,14 +53,16 @@ func linksOf(known *record.Record, name string) []record.Recipient {
 	return slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Link != name })
 }
 
-// A linkKey derives from its issuer's secret, so no link is ever stored, and a command that is run again gives the same.
-// One with a passphrase is another key than one without. So the record shows the sender which kind it has issued.
+// A linkKey is the key of a share link. It derives from the issuer's secret, so no link is ever stored, and a
+// repeated command gives the same link. A link with a passphrase derives a different key than a link without, so
+// the record shows the sender which kind it has issued.
 type linkKey struct {
 	*identity.Key
 	passphrase string
 }
 
-// linkKey returns the key of name's link: the one that stands in known, which may be nil, or else the next.
+// linkKey returns the key of name's link: the unrevoked link in the record known, which may be nil, or else the
+// next link to issue.
 func (e Editor) linkKey(id delivery.ID, known *record.Record, name string) linkKey {
 	for issue, lines := 0, linksOf(known, name); ; issue++ {
 		derive := func(purpose string) digest.Hash {
@@ -84,7 +86,8 @@ func (e Editor) linkKey(id delivery.ID, known *record.Record, name string) linkK
 	}
 }
 
-// checkLinks refuses to give a link that stands other terms, since it may have been passed on under its first.
+// checkLinks refuses to change the terms of an unrevoked link, since the link may have been passed on under its
+// first terms.
 func (e Editor) checkLinks(known *record.Record, names []string) error {
 	for _, name := range names {
 		if e.issuedByAnother(known, name) {
@@ -119,7 +122,8 @@ func (e Editor) nodesTime(ctx context.Context) time.Time {
 	return (&follow.Clock{Network: e.Home.Network, Client: e.Client}).Now(ctx)
 }
 
-// withoutLapsed returns known, which may be nil, as if the lapsed links of some names were revoked, and those links.
+// withoutLapsed returns a copy of the record known, which may be nil, in which the lapsed links with these names
+// are marked as revoked. It also returns those links.
 func (e Editor) withoutLapsed(ctx context.Context, known *record.Record, names []string) (_ *record.Record, lapsed []record.Recipient) {
 	lapses := func(line record.Recipient) bool {
 		return line.Lapse > 0 && !line.Revoked && slices.Contains(names, line.Link)
@@ -177,7 +181,7 @@ func (e Editor) freshLinks(ctx context.Context, known *record.Record, names []st
 	return e.links(ctx, known.ID, known, names)
 }
 
-// Locate returns what a link with this id says of the network.
+// Locate returns the locator that a link with this id carries, by which its user finds the network.
 func (e Editor) Locate(id delivery.ID) network.Locator {
 	var keepers []network.Peer
 	for _, keeper := range follow.Cached(e.Home.Network, e.Home.RosterFile()).Keepers(id) {
@@ -186,7 +190,7 @@ func (e Editor) Locate(id delivery.ID) network.Locator {
 	return e.Home.Network.Newest().Locate(keepers)
 }
 
-// links writes out the links of some names. known may be nil.
+// links returns the share links with these names. known may be nil.
 func (e Editor) links(ctx context.Context, id delivery.ID, known *record.Record, names []string) (all []Link) {
 	if len(names) == 0 {
 		return nil

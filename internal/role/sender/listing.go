@@ -37,7 +37,7 @@ func (s *send) restoreListing() {
 	}
 }
 
-// entriesHash names the last scan's entries, with their times and modes.
+// entriesHash hashes the last scan's entries, with their times and modes.
 func (s *send) entriesHash() digest.Hash {
 	return listingHash((&listing.Listing{Name: s.source.Listing().Name, Entries: s.source.Listing().Entries}).Encode())
 }

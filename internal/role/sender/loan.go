@@ -1,6 +1,7 @@
 package sender
 
-// A patch borrows pieces from an earlier delivery, its lender. This file has the record nodes keep that, and makes "safe" cover it.
+// A patch borrows pieces from an earlier delivery, its lender. This file has the record nodes keep the lender, and
+// makes "safe" cover the borrowed lots too.
 
 import (
 	"context"
@@ -26,7 +27,8 @@ import (
 )
 
 const (
-	// newTryRate, in bytes a second, prices a new attempt, which reads all the files, against waiting for the lender's copies.
+	// newTryRate is the assumed speed, in bytes a second, at which a new attempt would read all the files. It sets
+	// how long a wait for the lender's copies is worthwhile.
 	newTryRate = 125e6
 	// After mostBadLoans attempts that could not have what they borrowed, the next uploads everything.
 	mostBadLoans = 3
@@ -34,7 +36,7 @@ const (
 
 const unborrowed = "can't have all that it takes from the earlier version"
 
-// errUnborrowed means that the attempt must make way for one that borrows less.
+// errUnborrowed means that the attempt must make way for a new attempt that borrows less.
 var errUnborrowed = errors.New(unborrowed)
 
 // lenderID returns the delivery that the attempt borrows from, or zero.
@@ -45,8 +47,8 @@ func (a *attempt) lenderID() delivery.ID {
 	return delivery.ID{}
 }
 
-// borrow has the record nodes promise to keep the lender until the attempt is released. It
-// proposes the loan in every run, since one that is on record may have come too late to count.
+// borrow has the record nodes promise to keep the lender until the attempt is released. It proposes the loan in
+// every run, since a loan that is on record may have come too late to count.
 func (s *send) borrow(ctx context.Context) error {
 	if !s.attempt.patch().Borrows() {
 		return nil
@@ -66,8 +68,9 @@ func (s *send) custodyOf(ctx context.Context, lender *record.Record, lots delive
 	})
 }
 
-// tendLender has the borrowed lots' missing copies made, until a census finds them all. It returns errUnborrowed if
-// some are lost, or once patience is over, unless that is 0. count may end the wait by returning no report.
+// tendLender orders the missing copies of the borrowed lots, until a census finds them all. It returns
+// errUnborrowed if some lots are lost, or after timeout, unless timeout is 0. count takes the census, and may end
+// the wait by returning no report.
 func (s *send) tendLender(ctx context.Context, timeout time.Duration, count func(*refill) (*census.Report, error)) (err error) {
 	f := &refill{send: s, placed: map[int][]placedCopy{}, named: map[identity.ID]delivery.LotSet{}}
 	for began := time.Now(); ; {
@@ -87,7 +90,7 @@ func (s *send) tendLender(ctx context.Context, timeout time.Duration, count func
 		}
 		s.Progress.Wait(fmt.Sprintf("%d parts of the earlier version lack a copy, which the relays make again", held.Health.Short))
 		longest := time.Minute
-		if f.order(ctx, *held, countedAt) { // the moment must not pass unseen
+		if f.order(ctx, *held, countedAt) { // count often, so as not to miss the moment at which all copies exist
 			longest = tuning.ReceiptLife / 2
 		}
 		if err := wait.Sleep(ctx, min(tuning.SearchPause+wait.Since(began)/4, longest)); err != nil {
@@ -137,7 +140,7 @@ func (s *send) uploadAndCount(ctx context.Context, known *record.Record) (Result
 	}
 }
 
-// giveUpLoan ends an attempt that can't have what it borrows, so that the next uploads those parts.
+// giveUpLoan ends an attempt that can't have what it borrows, so that the next attempt uploads those parts.
 func (s *send) giveUpLoan(ctx context.Context) (Result, error) {
 	known, err := s.read(ctx)
 	switch {
@@ -159,7 +162,7 @@ func (e Editor) liveVersions(ctx context.Context, known *record.Record) ([]*reco
 	return slices.DeleteFunc(all, func(other *record.Record) bool { return other == known || other.Ended() }), err
 }
 
-// nameWhatStays follows a cancel, and warns of the other versions that keep its bytes on the relays.
+// nameWhatStays runs after a cancel, and warns of the other versions that keep the delivery's bytes on the relays.
 func (e Editor) nameWhatStays(ctx context.Context, known *record.Record) error {
 	others, err := e.liveVersions(ctx, known)
 	for _, other := range others {
@@ -173,7 +176,7 @@ func (e Editor) nameWhatStays(ctx context.Context, known *record.Record) error {
 	return err
 }
 
-// warnOfOtherVersions follows a revocation, and names the versions that are still for those people.
+// warnOfOtherVersions runs after a revocation, and names the versions that are still for those people.
 func (e Editor) warnOfOtherVersions(ctx context.Context, known *record.Record, revoked []identity.ID) error {
 	others, err := e.liveVersions(ctx, known)
 	var gone Addressees
@@ -195,7 +198,7 @@ func (e Editor) warnOfOtherVersions(ctx context.Context, known *record.Record, r
 	return err
 }
 
-// checkWidening keeps the bytes that a restricted patch borrows on the relays that it allows.
+// checkWidening refuses to widen a lender beyond the relays that a patch which borrows from it allows.
 func (e Editor) checkWidening(ctx context.Context, known *record.Record, wider roster.Filter) error {
 	others, err := e.liveVersions(ctx, known)
 	for _, other := range others {

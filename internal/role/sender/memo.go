@@ -13,8 +13,8 @@ import (
 	"baton/internal/home/memo"
 )
 
-// A memoWriter keeps, beside the upload, what ties a later proof to the files, which the
-// sender may delete at the handoff. A rerun finds the listing there too.
+// A memoWriter writes the delivery's memo during the upload. The memo ties a later proof to the files, which the
+// sender may delete after the handoff. A rerun finds the listing there too.
 type memoWriter struct {
 	send    *send
 	id      delivery.ID
@@ -28,8 +28,8 @@ func (s *send) beginMemo() *memoWriter {
 	return w
 }
 
-// keepLock also keeps the index for a later version. It is for when all rows are read.
-// Sooner, the sample's seeks would slow a spinning disk.
+// keepLock saves the memo's [opening.Lock], and the piece index for a later version. Call it once all rows are
+// read: any sooner, the seeks for the lock's sample would slow a spinning disk.
 func (w *memoWriter) keepLock(e *encoder) {
 	contents, g, p := e.contents, e.g, w.send.patch
 	if p != nil {
@@ -55,7 +55,7 @@ func (w *memoWriter) keepLock(e *encoder) {
 	})
 }
 
-// index returns the prints of all data pieces.
+// index returns the fingerprints of all data pieces.
 func (e *encoder) index() (patch.Index, error) {
 	all := patch.NewIndex(e.g.Rows() * e.g.Data)[:0]
 	for row := range e.g.Rows() {
@@ -68,7 +68,7 @@ func (e *encoder) index() (patch.Index, error) {
 	return all, nil
 }
 
-// sumRest reads the rows again whose prints the journal lacks, after a power cut or an upgrade.
+// sumRest reads the rows again whose fingerprints the journal lacks, after a power cut or an upgrade.
 func (s *send) sumRest(ctx context.Context, e *encoder) error {
 	lacking, err := e.encodedRows()
 	if err != nil {
@@ -97,12 +97,12 @@ func (w *memoWriter) write(keep func(*memo.Memo) error) {
 	})
 }
 
-// end waits for the memo, and deletes that of an attempt which has ended before its handoff.
+// end waits until the memo is written. It deletes the memo if the attempt has ended before its handoff.
 func (w *memoWriter) end(handedOff bool) {
 	s := w.send
 	if err := w.writing.Wait(); handedOff && err != nil {
 		s.Progress.Warn("this home won't be able to save a proof with the files, or to send only a correction's changes: " + err.Error())
 	} else if s.discarded == w.id {
-		_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, w.id.String())) // what stays means nothing
+		_ = os.RemoveAll(s.Home.WorkPath(memo.Kind, w.id.String())) // leftover files are harmless
 	}
 }

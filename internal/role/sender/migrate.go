@@ -27,7 +27,7 @@ type legacyFields struct {
 	Before  *attempt // the delivery that this one was to replace
 	Request *struct {
 		terms
-		To, Unsure Addressees // the latter are those whom an interrupted run was adding or dropping
+		To, Unsure Addressees // Unsure are the recipients whom an interrupted run was adding or dropping
 	}
 }
 
@@ -51,7 +51,7 @@ func (a *attempt) readLegacy(data []byte) (err error) {
 	return err
 }
 
-// hadJournal reports whether such a release gave this command the journal of a.
+// hadJournal reports whether an old release would have used a's journal for this command.
 func (o *Options) hadJournal(a *attempt) bool {
 	offer, names := a.terms(), o.keysInPlace()
 	for _, way := range []*Options{o, o.resolved()} {
@@ -66,14 +66,14 @@ func (o *Options) hadJournal(a *attempt) bool {
 	return slices.Contains(names, filepath.Base(a.dir)) || slices.Contains(names, a.legacyFields.RealKey)
 }
 
-// migrate gives a the command's keys and paths, if it is the command's.
+// migrate gives the attempt a the command's keys and paths, if a belongs to this command.
 func (s *send) migrate(a *attempt) error {
 	last, to := a.legacyFields.Request, s.addressees()
 	if !s.hadJournal(a) {
 		return nil
 	} else if last != nil {
 		if !last.Unsure.empty() || !last.To.without(to).empty() || !to.without(last.To).empty() {
-			return nil // its page was stopped while it changed the recipients, so the record may name others
+			return nil // the page was stopped while it changed the recipients, so the record may name others
 		}
 		a.Edited = &last.terms
 	}
@@ -120,19 +120,21 @@ func hasElement(paths []string, name string) bool {
 	return false
 }
 
-// isOfEarlierRelease also holds once a is migrated, since its paths then lack those to which links were followed.
+// isOfEarlierRelease reports whether an old release began a. That stays true after migration, since a's paths
+// still lack the targets of followed symlinks.
 func (a *attempt) isOfEarlierRelease() bool {
 	_, _, hasID := parseJournalDir(a.dir)
 	return !hasID
 }
 
-// sharesFiles finds the deliveries of earlier releases whose names say nothing: those of several paths, or sent through
-// links. It goes by the listing that the home has kept. That must have a file of the source, with its name and time.
-// Or, while the paths are unknown, something at its top must have the name of one of the command's paths.
+// sharesFiles reports whether an earlier delivery may share files with the source, where its name can't tell: an
+// old release sent it from several paths, or through symlinks. The listing that the home has kept must have a file
+// of the source, with the same name and time. Or, while the delivery's paths are unknown, one of its top entries
+// must have the name of one of the command's paths.
 func (s *send) sharesFiles(d journalled) bool {
 	encoded, err := s.readListing(d.id)
 	if encoded == nil {
-		return err != nil // one that can't be read may have any file
+		return err != nil // a listing that can't be read may have any file
 	}
 	then, err := listing.Decode(encoded)
 	if err != nil {
@@ -158,14 +160,15 @@ func (s *send) sharesFiles(d journalled) bool {
 	return false
 }
 
-// scanAsBefore has scans take what the release that began the present attempt took, or the source would seem to have changed.
+// scanAsBefore makes scans include the same entries as did the release that began the present attempt. Otherwise
+// the source would seem to have changed.
 func (s *send) scanAsBefore() (err error) {
 	s.symlinksKept = s.attempt.terms().Format == statement.Format1 && s.Symlinks == source.RefuseSymlinks
 	_, s.begunWith, err = s.keptListing()
 	return err
 }
 
-// scanAsNow undoes that for a new attempt.
+// scanAsNow undoes scanAsBefore for a new attempt.
 func (s *send) scanAsNow(ctx context.Context) error {
 	if s.begunWith = nil; !s.source.KeptJunk() && !s.symlinksKept {
 		return nil

@@ -1,8 +1,8 @@
 package sender
 
-// A drive may come back under another mount point or letter. Two commands have the same source if their paths
-// are the same from the top of their drives, and their files have the same names, sizes and dates.
-// The later one is then a rerun like any other.
+// A drive may come back under another mount point or letter. Two commands have the same source if their paths are
+// the same from the top of their drives, and their files have the same names, sizes and dates. The later command
+// is then a rerun like any other.
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 func (o *Options) keyOnDrives() key {
 	return o.withPaths(func(path string) string {
 		resolved, mount, err := disk.Locate(path)
-		if err != nil { // so the scan fails
+		if err != nil { // the scan will report the error
 			return path
 		}
 		inner, _ := filepath.Rel(mount, resolved) // both are full paths on one drive
@@ -25,8 +25,8 @@ func (o *Options) keyOnDrives() key {
 	}).key()
 }
 
-// fromDriveTops returns some paths from the top of their drives, which are mounted at mounts or have letters.
-// It leaves out those that are the top of a drive, and reports whether there is one.
+// fromDriveTops returns paths relative to the top of their drives, which are mounted at mounts or have letters. It
+// leaves out any path that is itself the top of a drive, and reports in whole whether there was such a path.
 func fromDriveTops(paths, mounts []string) (inner []string, whole bool) {
 	for _, path := range paths {
 		top := path
@@ -48,15 +48,15 @@ func (s *send) hasMoved(a *attempt) bool {
 	if a.bytes() != now.ContentBytes() {
 		return false
 	}
-	encoded, _ := s.readListing(a.id()) // without it, nothing shows that
+	encoded, _ := s.readListing(a.id()) // without the listing, no move can be shown
 	then, err := listing.Decode(encoded)
 	return err == nil && slices.EqualFunc(then.Entries, now.Entries, func(a, b listing.Entry) bool {
-		a.Mode = b.Mode // which many drives take from the options of their mount
+		a.Mode = b.Mode // many drives take modes from their mount options
 		return a == b
 	})
 }
 
-// adoptMoved counts those attempts as the command's own whose source the last scan has found elsewhere.
+// adoptMoved adds to s.own each attempt whose source the last scan has found at a new mount point.
 func (s *send) adoptMoved() {
 	for _, a := range s.elsewhere {
 		if s.hasMoved(a) {

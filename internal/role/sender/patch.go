@@ -1,7 +1,8 @@
 package sender
 
-// A new version goes as a patch if it shares enough with an earlier one: see package patch. This file reads the
-// source to make the patch, and holds every later read to what that one found. base.go chooses the earlier version.
+// A new version is sent as a patch if it shares enough with an earlier version: see package patch. This file reads
+// the source to make the patch, and checks every later read against that first read. base.go chooses the earlier
+// version.
 
 import (
 	"cmp"
@@ -28,7 +29,7 @@ import (
 // batchBytes of a version are read in one go, and searched while the next are read.
 const batchBytes = 32 << 20
 
-// A patching is what a send has at hand of an attempt that is a patch.
+// A patching is the in-memory state of an attempt that is a patch.
 type patching struct {
 	*patch.Patch
 	recipe []byte      // as it is uploaded
@@ -37,7 +38,7 @@ type patching struct {
 	reread bool        // the parts of the source that need a second read have had it
 }
 
-// patch returns nil unless the attempt is one.
+// patch returns the attempt's patch statement, or nil if the attempt is not a patch.
 func (a *attempt) patch() *statement.Patch {
 	if a.Edition == nil {
 		return nil
@@ -61,7 +62,7 @@ func (s *send) contents() contents {
 	return carried{s.patch.recipe, s.patch.Map(false), s.planned()}
 }
 
-// carried are the contents of a patch: its recipe, and the new bytes.
+// carried reads the contents that a patch uploads: its recipe, and then the new bytes.
 type carried struct {
 	recipe  []byte
 	places  patch.Map
@@ -79,7 +80,7 @@ func (c carried) ReadAt(p []byte, off int64) error {
 	return nil
 }
 
-// planned are the contents of a version. They give the bytes that its patch was made of, or errChanged.
+// planned reads the contents of the whole new version. It gives the bytes from which the patch was made, or errChanged.
 type planned struct {
 	*patching
 	source contents
@@ -206,7 +207,7 @@ func (s *send) readForPatch(ctx context.Context, whole geometry.Geometry, key cr
 	return &patching{Patch: patch.New(whole, patch.Recipe{Hashes: hashes, Extents: base.Extents(matches, whole.ContentBytes)}), index: index}, err
 }
 
-// confirmed returns those of some matches that are true. data has their bytes, and begins at start.
+// confirmed returns the matches whose bytes really are in base. data has their bytes, and begins at start.
 func confirmed(base patch.Base, matches []patch.Match, data []byte, start int64) []patch.Match {
 	_ = inParallel(len(matches), func(i int) error { // which gives no error
 		if m := matches[i]; !base.Confirms(m, data[m.At-start:][:m.Length]) {
@@ -231,7 +232,7 @@ func (s *send) keepPatch(a *attempt, p *patching) error {
 	return errors.Join(m.KeepRecipe(p.Encode()), m.KeepIndex(p.index), m.KeepLender(p.lender), m.KeepWholeRoots(digest.Join(roots)))
 }
 
-// resumePatch sets s.patch to the attempt's. It returns errChanged if the home has lost that.
+// resumePatch sets s.patch to the attempt's. It returns errChanged if the home has lost the patch.
 func (s *send) resumePatch() error {
 	stated := s.attempt.patch()
 	if stated == nil || s.patch != nil {

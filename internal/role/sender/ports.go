@@ -15,13 +15,14 @@ import (
 	"baton/internal/system/wait"
 )
 
-// portTimeout allows a handshake with some loss, and leaves the receipts young.
+// portTimeout allows a handshake with some loss, and is short enough that the receipts stay fresh.
 const portTimeout = 4 * time.Second
 
 // portsAtOnce is few enough for a small router.
 const portsAtOnce = 16
 
-// checkPorts fails unless the delivery's open ports answer. Where its holders have too few, it calls others, which the upload never has.
+// checkPorts fails unless enough relays with an open port answer. If the delivery's holders include too few of
+// them, it calls other relays, which the upload itself has never called.
 func (r *run) checkPorts(ctx context.Context, call custody.RollCall, relays *roster.Roster) error {
 	signed := map[identity.ID]bool{}
 	for _, receipt := range call.Receipts {
@@ -42,7 +43,8 @@ func (r *run) checkPorts(ctx context.Context, call custody.RollCall, relays *ros
 	return placement.CheckAnsweringPorts(r.admitted.Copies, relays, func(id identity.ID) bool { return !answered[id] })
 }
 
-// callPorts returns the relays that have answered, those of signed among them. It calls open ports side by side until they are enough.
+// callPorts returns the relays that have answered, including those in signed. It calls relays with an open port in
+// parallel, until enough have answered.
 func callPorts(copies int, relays *roster.Roster, signed map[identity.ID]bool, call func(roster.Relay) error) map[identity.ID]bool {
 	answered := maps.Clone(signed)
 	enough := func() bool {

@@ -23,14 +23,14 @@ type proposal struct {
 	Attachments [][]byte
 }
 
-// A ranking returns the lowest Seq that outranks all but some statements, as [record.Unsettled.NextSeq] does.
+// A ranking returns the lowest Seq that outranks all statements but those in except, as [record.Unsettled.NextSeq] does.
 type ranking func(except ...signed.Message) int
 
 func at(seq int) ranking { return func(...signed.Message) int { return seq } }
 
-// signOnce returns the proposal that an earlier run signed for the same request, if nothing has outranked it, or else
-// a new one. Record nodes count all that they vote for against a delivery's limits, also
-// what never gets its quorum, so reruns that signed anew would use those up.
+// signOnce returns the proposal that an earlier run signed for the same request, if nothing has outranked it, or
+// else a new proposal. Record nodes count all that they vote for against a delivery's limits, even statements that
+// never get a quorum, so reruns that signed anew would use up the limits.
 func signOnce(h *home.Home, id delivery.ID, kind signed.Kind, parties []string, next ranking, sign func(*proposal) error) (proposal, error) {
 	m, unkept := memo.Open(h, id)
 	if earlier, err := codec.Decode[proposal](m.Proposal()); unkept == nil && err == nil {

@@ -1,13 +1,15 @@
 package sender
 
-// A send never mixes two versions of its source. Where the system does not vouch for that, the bytes must show it:
-// all rows are of one moment if each was read alike before that moment and after it, whichever of the two reads was sent.
+// A send never mixes two versions of its source. Where the operating system can't vouch for that, the bytes must
+// prove it: if each row reads the same before and after some moment, then all rows show the source as it was at
+// that moment, whichever of the two reads was sent. This file calls it "the moment".
 //
-// So a read-back begins at the end of the source, and reads towards the upload. When they meet, every row
-// has been read once, and that is the moment. The upload then reads the rest for the second time, and
-// the read-back reads the beginning. The rows of earlier runs have had their first read.
+// So a read-back begins at the end of the source, and reads towards the upload. When the two meet, every row has
+// been read once, and that is the moment. The upload then reads the rest for the second time, and the read-back
+// reads the beginning. Rows that earlier runs encoded have had their first read.
 //
-// Sending rows of an unproven source is safe, since a piece's nonce follows its text, and the seal waits for the proof.
+// It is safe to send rows before the proof is complete, since a piece's nonce depends on its plaintext, and the
+// seal waits for the proof.
 
 import (
 	"context"
@@ -18,13 +20,13 @@ import (
 	"baton/internal/system/wait"
 )
 
-// sourceRows are what a read-back reads, by the rows of the package.
+// sourceRows is the source as a read-back sees it. Rows count from the start of the package.
 type sourceRows interface {
 	// peek returns the [rowSum] of a row that the upload has not read yet.
 	peek(ctx context.Context, row int) (digest.Hash, error)
 	// compare returns errChanged unless a row is as the upload has read it.
 	compare(ctx context.Context, row int) error
-	// isUnlisted reports whether the hash list can go on with some of a row.
+	// isUnlisted reports whether the hash list needs some of this row next.
 	isUnlisted(row int) bool
 }
 
@@ -32,7 +34,7 @@ type sourceRows interface {
 type rowCheck struct {
 	twice   bool        // it needs a read on each side of the moment
 	encoded bool        // the upload has read it, perhaps in an earlier run
-	owed    bool        // it is still to be compared with that
+	owed    bool        // it must still be read again, and compared with what the upload read
 	peeked  digest.Hash // its sum, if the read-back came to it first
 }
 
@@ -44,14 +46,14 @@ type readBack struct {
 	refresh func() // marks the moment: no later read comes from an older cache
 	hasRead func() // is called after each row
 
-	mu     wait.Mutex // is held while either side reads a row, so that they take turns
+	mu     wait.Mutex // is held while the upload or the read-back reads a row, so that they take turns
 	rows   []rowCheck
 	unread int // rows that await their first read; the moment has passed at 0
 
 	earlierEnd     int          // the rows of earlier runs lie below this
-	reads, encodes int64        // rows for the read-back, and for the upload, at the start
-	read, encoded  atomic.Int64 // of those
-	stepped        wait.Signal  // by the upload
+	reads, encodes int64        // how many rows the read-back, and the upload, had to read at the start
+	read, encoded  atomic.Int64 // how many of those each has read
+	stepped        wait.Signal  // is raised after each new row of the upload
 }
 
 func newReadBack(source sourceRows, rows []rowCheck, refresh, hasRead func()) *readBack {
@@ -75,7 +77,7 @@ func newReadBack(source sourceRows, rows []rowCheck, refresh, hasRead func()) *r
 	return b
 }
 
-// rowSum names a row by the hashes of its data pieces.
+// rowSum returns one hash over the hashes of a row's data pieces.
 func rowSum(hashes []digest.Hash) digest.Hash { return digest.Sum("row", digest.Join(hashes)) }
 
 // resumes reports whether an earlier run has read any row.
@@ -128,8 +130,8 @@ func (b *readBack) meetUpload(ctx context.Context) error {
 	return nil
 }
 
-// compare reads those of the rows below end that are owed, or that the hash list lacks. Before the moment,
-// a row that needs two reads stays owed.
+// compare rereads the rows in [from, end) that are owed a comparison, or that the hash list lacks. Before the
+// moment, a row that needs two reads stays owed.
 func (b *readBack) compare(ctx context.Context, from, end int) error {
 	for row := from; row < end; row++ {
 		due := func(c rowCheck) bool { return c.owed || c.encoded && b.source.isUnlisted(row) }
@@ -174,9 +176,10 @@ func (b *readBack) step(ctx context.Context, row int, due func(rowCheck) bool, r
 	return context.Cause(ctx)
 }
 
-// isAhead keeps a first run in step with its upload, which loads the disk evenly and leaves much time between two
-// reads of a row. It may lead by an eighth, and so makes use of a spell in which the link is the slower one.
-// A rerun does not wait, since all that it uploads is in vain if the source has changed.
+// isAhead reports whether the read-back should wait for the upload. A first run keeps the two in step, which loads
+// the disk evenly and leaves much time between two reads of a row. The read-back may lead by an eighth, and so
+// makes use of periods in which the uplink is slower than the disk. A rerun does not wait, since all that it
+// uploads is wasted if the source has changed.
 func (b *readBack) isAhead() bool {
 	next := min(b.read.Load()+1, b.reads) - b.reads/8
 	return !b.resumes() && next*b.encodes > b.encoded.Load()*b.reads

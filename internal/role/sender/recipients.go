@@ -46,15 +46,15 @@ func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Track
 	return users, group.Wait()
 }
 
-// A naming is a key to be named, and as what.
+// A naming is a key to be named as a recipient, with the team or link for which it is named.
 type naming struct {
 	quorum.User
 	team, link string
 	lapse      time.Duration    // of a link
-	patch      *statement.Patch // that the delivery is, or nil
+	patch      *statement.Patch // the delivery's patch, or nil
 }
 
-// namings returns the keys of a. known may be nil.
+// namings returns a naming for each addressee in a. known may be nil.
 func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, users map[identity.ID]quorum.User, patch *statement.Patch) (all []naming) {
 	for _, p := range a.people() {
 		all = append(all, naming{User: users[p.id], team: p.team, patch: patch})
@@ -65,8 +65,8 @@ func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, user
 	return all
 }
 
-// apart returns people in the lists that one statement about a may hold. In format
-// 2 that is one each, so that none need be shown another.
+// apart splits people into the groups that one statement about the delivery may name. In format 2 each person has
+// a statement of their own, so that no recipient need be shown another.
 func apart[T any](a *statement.Admitted, people []T) iter.Seq[[]T] {
 	if a.Format == statement.Format1 {
 		return slices.Chunk(people, statement.MaxRecipients)

@@ -1,7 +1,8 @@
 package sender
 
-// Keepers take minutes to replace a holder, and among thousands another has left by then. So no moment at which a large
-// delivery has all its copies comes by itself. An upload makes one by replacing its holders at once. This file does that for borrowed lots.
+// Keepers take minutes to replace a holder, and among thousands of holders another has left by then. So a large
+// delivery never has all its copies at once by itself. An upload brings that about by replacing its holders at
+// once. This file does the same for borrowed lots.
 
 import (
 	"context"
@@ -25,29 +26,30 @@ import (
 	"baton/internal/remote/holder"
 )
 
-// A refill has relays copy a lender's short lots from the holders that are left. It is never told how a copy ends:
-// only the next census says what is held.
+// A refill orders new copies of the lender's lots that have too few, from the holders that are left. It is never
+// told how a copy ends: only the next census says what is held.
 type refill struct {
 	*send
 	lender *record.Record
 	lots   delivery.LotSet                 // that are borrowed
-	placed map[int][]placedCopy            // by lot, while that is short
-	named  map[identity.ID]delivery.LotSet // by the placements that it has signed
+	placed map[int][]placedCopy            // the copies that were ordered, by lot, while the lot has too few
+	named  map[identity.ID]delivery.LotSet // the lots in the placement that the refill has signed for each relay
 }
 
 type placedCopy struct {
 	relay roster.Relay
-	due   time.Time // from then on, another is placed beside it
+	due   time.Time // after this time, another copy is ordered as well
 }
 
-// order places the copies that are lacking by a census, but for those that are on their way. It reports whether any are.
+// order orders the copies that the census held lacks, except those that are already on their way. It reports
+// whether any copy is on its way.
 func (f *refill) order(ctx context.Context, held census.Report, countedAt time.Time) (coming bool) {
 	terms, orders := f.lender.Placement(), map[identity.ID][]wire.LotOrder{}
 	counts, placer := placement.NewCounter(terms, held.Roster).Count(held.Evidence.Shown), f.newPlacer(held)
-	room := min(transport.MaxFlows(), wire.MaxOrders) // which also bounds what a fault of the sender's own link can set off
+	room := min(transport.MaxFlows(), wire.MaxOrders) // this also bounds what a fault of the sender's own line can set off
 	for lot := range f.lots.All() {
 		missing := counts[lot].Missing(terms.Copies)
-		if missing == 0 || counts[lot].Sources == 0 { // keepers have such a one rebuilt without a wait
+		if missing == 0 || counts[lot].Sources == 0 { // keepers rebuild a lot with no source at once
 			delete(f.placed, lot)
 			continue
 		}
@@ -71,7 +73,7 @@ func (f *refill) order(ctx context.Context, held census.Report, countedAt time.T
 	return coming
 }
 
-// newPlacer returns one that knows all holders, and picks only among the relays that have answered.
+// newPlacer returns a placer that knows all holders, and picks only among the relays that have answered.
 func (f *refill) newPlacer(held census.Report) *placement.Placer {
 	a := f.lender.Admitted
 	placer := placement.New(placement.ForUpload(a.Geometry, a.Copies, len(f.lender.Recipients)), held.Roster.Within(f.lender.Holders), unguessable())
@@ -86,7 +88,7 @@ func (f *refill) newPlacer(held census.Report) *placement.Placer {
 	return placer
 }
 
-// unguessable returns draws that relays can't predict.
+// unguessable returns a source of random numbers that relays can't predict.
 func unguessable() *rand.Rand {
 	var seed [32]byte
 	crand.Read(seed[:])
@@ -102,7 +104,8 @@ func sourcesOf(held census.Report, lot int) (sources []network.Peer) {
 	return sources
 }
 
-// place gives each relay its orders. A placement takes the place of the last, so it also names the lots of that one.
+// place gives each relay its orders. A new placement replaces the relay's previous one, so it names the earlier
+// lots too.
 func (f *refill) place(ctx context.Context, held census.Report, orders map[identity.ID][]wire.LotOrder) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
@@ -118,7 +121,7 @@ func (f *refill) place(ctx context.Context, held census.Report, orders map[ident
 		relay, _ := held.Roster.Get(id)
 		placed := custody.Place(f.Home.Key, f.Home.Network.ID, f.lender.ID, id, f.named[id])
 		calls.Go(func() {
-			if err := caller.Place(ctx, relay.Peer(), placed, lots); err != nil { // its lots go to another when they are due
+			if err := caller.Place(ctx, relay.Peer(), placed, lots); err != nil { // its lots go to another relay when they are overdue
 				f.Log.Debug("a relay takes no copy of a borrowed lot", "relay", id.Short(), "err", err)
 			}
 		})

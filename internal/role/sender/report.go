@@ -21,7 +21,7 @@ func (r *run) done() int64 {
 	g := r.encoder.g
 	done := int64(float64(r.shown.Sent) / float64(g.UploadBytes()) * float64(g.ContentBytes))
 	if b := r.reading; b != nil && b.reads > 0 {
-		// All the reading stands for no more than the upload had left, or for 1% if that was less.
+		// The read-back weighs no more than the rows that the upload had left, or 1% of all rows if that is more.
 		rows := min(float64(b.reads), max(float64(b.encodes), float64(g.Rows())/100))
 		left := rows / float64(g.Rows()) * float64(b.reads-b.read.Load()) / float64(b.reads)
 		done = min(done, int64((1-left)*float64(g.ContentBytes)))
@@ -47,8 +47,8 @@ func (r *run) showComparing() {
 	r.Progress.PhaseFrom(comparingPhase, r.done(), r.encoder.g.ContentBytes)
 }
 
-// showUnread says that so many bytes of the source must be read again. They count towards the
-// time left. What is done stays as it is, so that it runs backwards neither now nor when an upload follows.
+// showUnread says that so many bytes of the source must be read again. They count towards the time left. The count
+// of bytes done stays as it is, so that progress runs backwards neither now nor when an upload follows.
 func (s *send) showUnread(bytes int64) {
 	if bytes > 0 {
 		s.Progress.Expect(bytes)

@@ -30,14 +30,14 @@ type Request struct {
 	LinkTerms   LinkTerms
 }
 
-// ErrDiffers is what a [*DiffersError] is.
+// ErrDiffers matches every [*DiffersError].
 var ErrDiffers = errors.New("has the same files for the same people")
 
 // A DiffersError refuses a rerun that asks for something else than the first request.
 type DiffersError struct {
 	Delivery delivery.ID
 	First    Request
-	flags    []string // of First, where the rerun differs
+	flags    []string // the flags of First in which the rerun differs
 }
 
 func (e *DiffersError) Error() string {
@@ -59,7 +59,8 @@ func (o *Options) checkRequest(a *attempt, title, note string) error {
 	return o.compare(a.id(), first)
 }
 
-// compare returns nil if the command asks for first. Otherwise it names the commands that would give delivery id what is asked.
+// compare returns nil if the command asks for first. Otherwise its error names the commands that would give
+// delivery id what is asked.
 func (o *Options) compare(id delivery.ID, first Request) error {
 	var flags, edits []string
 	editable := true
@@ -113,12 +114,13 @@ func retentionText(period time.Duration) string {
 	return period.String()
 }
 
-// choice stands for the options that say what a send takes of its paths.
+// choice hashes the options that decide which files a send takes from its paths.
 func (o *Options) choice() digest.Hash {
 	return digest.Sum("send's choice", fmt.Appendf(nil, "%v %q", o.Symlinks, slices.Compact(slices.Sorted(slices.Values(o.Exclude)))))
 }
 
-// choosesAs reports whether the command may take the same of its paths as a's did. Releases before b613c1b did not note that.
+// choosesAs reports whether the command may have the same [Options.choice] as the attempt a. Releases before
+// b613c1b did not record it.
 func (o *Options) choosesAs(a *attempt) bool {
 	return a.Choice == o.choice() || a.Choice == digest.Hash{}
 }

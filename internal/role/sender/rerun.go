@@ -43,7 +43,7 @@ func (s *send) deliver(ctx context.Context) (Result, error) {
 	s.Progress.Phase(scanningPhase, 0)
 	if err := s.firstScan(ctx); err != nil {
 		return Result{}, err
-	} else if s.serial+len(s.own) > 0 && s.Progress.Snapshot().Phase == scanningPhase { // and not that of a head start
+	} else if s.serial+len(s.own) > 0 && s.Progress.Snapshot().Phase == scanningPhase { // a head start may have set another phase
 		s.Progress.Phase("asking about earlier deliveries", 0)
 	}
 	s.adoptMoved()
@@ -53,7 +53,7 @@ func (s *send) deliver(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 		result, err = s.handOff(ctx, nil)
-		s.Resume = s.attempt.id() // if it must start anew, Again overrides no revocation in this one
+		s.Resume = s.attempt.id() // if the send must start anew, Again overrides no revocation in this delivery
 	}
 	return result, err
 }
@@ -69,7 +69,7 @@ func (s *send) goOn(ctx context.Context) (result Result, err error) {
 	return result, err
 }
 
-// tryEarlier gives the command's earlier attempts to try, the newest first, until one suits it.
+// tryEarlier calls try with each of the command's earlier attempts, the newest first, until one suits the command.
 func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 	var differs error
 	for i, a := range s.own {
@@ -88,7 +88,8 @@ func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 	return errStartAnew
 }
 
-// beginNew offers a new delivery. Nothing is cancelled until nothing can refuse that.
+// beginNew offers a new delivery. It cancels no earlier upload until every check that could refuse the new
+// delivery has passed.
 func (s *send) beginNew(ctx context.Context) error {
 	err := s.checkNew(ctx)
 	if err == nil && !s.lookedUp { // otherwise both go on beside the offer
@@ -103,7 +104,7 @@ func (s *send) beginNew(ctx context.Context) error {
 	return s.offer(ctx)
 }
 
-// checkNew returns why the earlier deliveries allow no new one, or nil. It settles whom a new version is for.
+// checkNew returns why the earlier deliveries allow no new delivery, or nil. It settles whom a new version is for.
 func (s *send) checkNew(ctx context.Context) error {
 	if err := s.beginEdition(ctx); err != nil {
 		return err
@@ -206,13 +207,15 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 	return differs
 }
 
-// isUnfitForAgain reports whether known is handed off, and is not what an interrupted run with [Options.Again] has just made.
+// isUnfitForAgain reports whether a send with [Options.Again] must make a new delivery: known is handed off, and
+// is not what an interrupted run with Again has just made.
 func (s *send) isUnfitForAgain(known *record.Record) bool {
 	a := s.attempt
 	return a.HandedOff || known.Certificate != nil && known.ID != s.Resume && (!a.Again || checkLive(known) != nil)
 }
 
-// inLeaseExtension reports whether known still awaits someone, and may be released at any time.
+// inLeaseExtension reports whether known is past its expiry while someone has not signed, so that its data may be
+// deleted at any time.
 func (s *send) inLeaseExtension(ctx context.Context, known *record.Record) bool {
 	return !known.Arrived() && s.editor().pastExpiry(ctx, known)
 }
@@ -231,20 +234,20 @@ func (s *send) compareBytes(ctx context.Context, e *encoder, known *record.Recor
 // forgetUnoffered deletes the present attempt, whose offer is not on record.
 func (s *send) forgetUnoffered() error {
 	defer s.closeJournal()
-	if len(s.attempt.Former) > 0 { // whose revocations still count
+	if len(s.attempt.Former) > 0 { // the revocations in its former deliveries still count
 		return nil
 	}
 	return s.journal.remove()
 }
 
-// A passed is an earlier delivery that the send does not go on with.
+// A passed is an earlier delivery that the send has passed over, with the reason.
 type passed struct {
 	*record.Record
 	why string
 }
 
-// pass notes why the send leaves known, which may be nil, and returns errStartAnew. It need not say
-// a reason that is plain, nor speak of an older delivery that is no upload.
+// pass records why the send passes over known, which may be nil, and returns errStartAnew. The user is told
+// nothing if why is empty, or if known is an older delivery that is no longer uploading.
 func (s *send) pass(known *record.Record, why string) error {
 	isOlder := slices.Index(s.own, s.attempt) > 0
 	if known != nil && why != "" && (!isOlder || known.State == record.Uploading) {
@@ -253,8 +256,8 @@ func (s *send) pass(known *record.Record, why string) error {
 	return errStartAnew
 }
 
-// leavePassed tells the user of the deliveries that the send has passed, and cancels the unfinished
-// uploads whose files have changed. anew says that a new delivery follows.
+// leavePassed tells the user of the deliveries that the send has passed over, and cancels the unfinished uploads
+// whose files have changed. anew says that a new delivery follows.
 func (s *send) leavePassed(ctx context.Context, anew bool) error {
 	for ; len(s.passed) > 0; s.passed = s.passed[1:] {
 		p := s.passed[0]
@@ -285,7 +288,7 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 	return nil
 }
 
-// warnOfEdits says where later edits have made known other than the command asks for. They stand.
+// warnOfEdits warns where later edits have made known differ from what the command asks for. The edits stay in effect.
 func (s *send) warnOfEdits(ctx context.Context, known *record.Record) error {
 	warn := func(differs bool, how string) {
 		if differs {

@@ -77,8 +77,8 @@ func errResumesOther(id delivery.ID, how string) error {
 	return fault.WithHint(fault.Usage.Errorf("delivery %s, which was to be resumed, %s", id.Short(), how), "send without resuming it")
 }
 
-// awaitCopies waits for the relays to repair a delivery that this run can't upload. It is
-// not finished if the run can, or if only an upload would help.
+// awaitCopies waits for the relays to repair a delivery that this run can't upload. It returns with finished false
+// if the run has the files after all, or if only an upload would help.
 func (s *send) awaitCopies(ctx context.Context, known *record.Record) (_ Result, finished bool, _ error) {
 	for first := true; ; first = false {
 		result, held, err := s.count(ctx, known)

@@ -1,6 +1,6 @@
 package sender
 
-// Someone who is revoked from a delivery gets no new one of overlapping paths, whatever the files now hold.
+// A person who is revoked from a delivery gets no new delivery of overlapping paths, whatever the files now hold.
 
 import (
 	"cmp"
@@ -24,10 +24,10 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A RevokedError refuses a new delivery for those who are revoked from earlier ones.
+// A RevokedError refuses a new delivery for recipients who are revoked from earlier deliveries.
 type RevokedError struct {
-	Delivery delivery.ID // the newest of those
-	Who      Addressees  // in all of them
+	Delivery delivery.ID // the newest of those deliveries
+	Who      Addressees  // the revoked recipients of all of them
 	text     string
 }
 
@@ -84,7 +84,7 @@ func (s *send) refuseRevoked(ctx context.Context, earlier []journalled) error {
 	return fault.WithHint(&refusal, "leave them out, or add --again to send to them after all")
 }
 
-// withRevoked adds to a [*DiffersError], whose hint offers --again, whom that would let in.
+// withRevoked adds to a [*DiffersError], whose hint offers --again, the revoked recipients to whom --again would send.
 func (s *send) withRevoked(ctx context.Context, differs error) error {
 	err := s.checkRevoked(ctx)
 	if _, is := errors.AsType[*RevokedError](err); is {
@@ -93,7 +93,7 @@ func (s *send) withRevoked(ctx context.Context, differs error) error {
 	return cmp.Or(err, differs)
 }
 
-// A journalled is a delivery, and the folder of the journal that names it.
+// A journalled is a delivery's id, with the folder of the journal that names it.
 type journalled struct {
 	id  delivery.ID
 	dir string
@@ -101,8 +101,8 @@ type journalled struct {
 	byFiles *attempt
 }
 
-// overlapping returns the home's deliveries whose paths may overlap those of the last scan, the newest first.
-// One whose journal can't be read may do so.
+// overlapping returns the home's deliveries whose paths may overlap those of the last scan, the newest first. It
+// includes any delivery whose journal can't be read.
 func (s *send) overlapping() (found []journalled, _ error) {
 	all, err := s.readIndex()
 	places, onDrives := s.places(s.source), s.keyOnDrives()
@@ -165,7 +165,8 @@ func anyWithin(paths, tops []string) bool {
 	})
 }
 
-// spelling is the same for two paths that a file system may take for one. Linux has such too: shares, and exFAT drives.
+// spelling normalizes a path's case and Unicode form, since a file system may ignore both. Linux has such file
+// systems too: shares, and exFAT drives.
 func spelling(path string) string { return strings.ToLower(norm.NFC.String(path)) }
 
 // revokedFrom returns the people and the names of links that a delivery has revoked. A released record is final,
@@ -202,8 +203,8 @@ func (d journalled) ended() (revoked Addressees, kept bool) {
 	return revoked, err == nil
 }
 
-// allRevokedIn returns the people, as To, and the names of links for which known has only revoked lines.
-// The owner of a link is one of the people.
+// allRevokedIn returns the people, as To, and the names of links for which known has only revoked entries. The
+// owner of a link is one of the people.
 func allRevokedIn(known *record.Record) (revoked Addressees) {
 	stands := func(line record.Recipient) bool { return !line.Revoked }
 	for _, line := range known.Recipients {

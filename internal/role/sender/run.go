@@ -30,7 +30,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A run does the jobs of one upload machine.
+// A run performs the jobs that one [upload.Machine] asks for: encoding rows, checking receipts and calling the
+// record nodes.
 type run struct {
 	*send
 	host    *host.Host
@@ -39,17 +40,17 @@ type run struct {
 	known   *record.Record // what an earlier run put on record, or nil
 	// admitted is set by the Admit job, before any job that needs it.
 	admitted *statement.Admitted
-	declared chan struct{} // is closed once what the attempt says of other versions is on record
+	declared chan struct{} // is closed once the attempt's version and loan statements are on record
 
 	mu       sync.Mutex
 	lotRoots []digest.Hash
 
 	confirmed    atomic.Bool  // the offer is on record
 	certificates atomic.Int64 // that this run has put to the vote
-	comparing    atomic.Bool  // the source check has the user's attention
+	comparing    atomic.Bool  // the progress display shows the source check
 	expires      time.Time    // by the record
 
-	showing sync.Mutex // also for shownDone
+	showing sync.Mutex // guards shown, and the send's shownDone
 	shown   upload.Report
 }
 
@@ -59,12 +60,12 @@ var (
 	errCantShow = errors.New("it signed for lots that it can't show")
 )
 
-// The lanes in which jobs wait.
+// These are the host's job queues (lanes). Each has its own workers.
 const (
 	calls = iota
 	work
 	roots // a resumed send has hundreds to sign, and its first row must not wait for them
-	notes // in order
+	notes // has one worker, so its jobs run in order
 )
 
 // upload takes the present attempt to its handoff.
@@ -85,11 +86,11 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if err := e.resumeList(config.Earlier); err != nil {
 		return Result{}, err
 	}
-	const callsAtOnce = 16 // more than the machine has kinds of
+	const callsAtOnce = 16 // more than the machine has kinds of call
 	uploading := upload.New(config)
 	r.host = host.New(host.Config{
 		Machine: uploading, Client: s.Client.Within(r.holders()), BufferBytes: tuning.BesideListing(e.g.ListingBytes, 0),
-		AlignedAt: crypt.NonceBytes, // as the file's pages are, without which some processors copy slowly
+		AlignedAt: crypt.NonceBytes, // aligns the plaintext like the file's pages, or some processors copy slowly
 		Do:        r.do, Lane: lane, Workers: []int{calls: callsAtOnce, work: runtime.GOMAXPROCS(0) + 2, roots: 2, notes: 1},
 	})
 	if s.unscanned {
@@ -249,7 +250,8 @@ func (r *run) roots() []digest.Hash {
 
 func (r *run) root() digest.Hash { return merkle.Root(r.encoder.id, r.attempt.sealed(r.roots())) }
 
-// verify fails only if the journal does. A false receipt is told in its event.
+// verify checks a holder's receipt and its audit proofs. It returns an error if the journal fails or the source
+// has changed, and reports a false receipt in the event.
 func (r *run) verify(ctx context.Context, job upload.Verify) (machine.Event, error) {
 	g, proofs := r.encoder.g, job.Receipt.Proofs
 	held, err := custody.Open(job.Receipt.Record, r.Home.Network.ID, r.encoder.id, g.Lots())

@@ -1,9 +1,12 @@
-// Package sender hands a file or folder to the relays, and changes a delivery
-// afterwards.
+// Package sender hands a file or folder to the relays, and changes a delivery afterwards.
 //
-// The decisions are those of [upload.Machine]. run.go does its jobs on this computer,
-// and calls.go and survey.go those on the network. rerun.go decides whether a send
-// goes on with an earlier delivery, and revoked.go whether it may make a new one.
+// [Send] scans the source and signs an offer (attempt.go). [upload.Machine] then makes the upload's decisions, and
+// this package performs its jobs: run.go the local ones, and calls.go and survey.go those on the network.
+// encode.go turns the source's bytes into encrypted, signed pieces. rerun.go decides whether a send goes on with
+// an earlier delivery, and revoked.go whether it may make a new one. [Editor] changes a delivery.
+//
+// An attempt is the saved state of one delivery, and a journal is the folder in the home that holds it. A rerun is
+// the same command given again. A variable called known is the delivery's record as it was last read.
 package sender
 
 import (
@@ -49,36 +52,40 @@ type Options struct {
 	Log      *slog.Logger // gets, at debug level, why relays lose lots; nil is slog.Default
 
 	Path        string
-	Parts       []string // if any, they go as one folder, and Path is its name
+	Parts       []string // if set, these paths are sent as one folder, and Path is that folder's name
 	Title, Note string
 	Exclude     []string
 	Symlinks    source.SymlinkPolicy
 	To          []identity.ID
 	Teams       []Team
 	ToLinks     []string  // see [Addressees]
-	LinkTerms   LinkTerms // of those
+	LinkTerms   LinkTerms // for the links in ToLinks
 	Copies      int
-	Holders     roster.Filter // where it may be held, for life
+	Holders     roster.Filter // the relays that may ever hold the delivery
 	Expires     time.Duration // from the handoff; 0 is never
 	Keep        time.Duration // after the last recipient signs
 	// KeepByDefault says that the user left Keep to the program.
 	KeepByDefault bool
-	// Again makes a new delivery, though an earlier one is still in custody, had another request, or has revoked someone.
+	// Again makes a new delivery, even if an earlier delivery is still in custody, had another request, or has
+	// revoked someone.
 	Again bool
-	// Replaces, if set, is the delivery of which this is the next version. With no recipients, it is for that one's. See [Editor.Inherit].
+	// Replaces, if set, is the delivery of which this is the next version. If no recipients are given, the new
+	// version goes to that delivery's recipients. See [Editor.Inherit].
 	Replaces delivery.ID
-	// ChangesOnly leaves what has not changed since then to the recipients' own copies. All must have signed for that version.
+	// ChangesOnly sends only what has changed since the replaced version, and recipients take the rest from their
+	// own copies. All of them must have signed for that version.
 	ChangesOnly bool
-	// Resume, if set, is the delivery of an earlier try. No new one is made if that is finished or cancelled.
+	// Resume, if set, is the delivery of an earlier try. No new delivery is made if it is finished or cancelled.
 	Resume delivery.ID
-	// Later are those whom the caller adds after the handoff, so the send does not warn that a new delivery lacks them.
+	// Later are the recipients whom the caller adds after the handoff, so the send does not warn that a new
+	// delivery lacks them.
 	Later Addressees
 
 	// Hashed, if not nil, gets the hashes of the files that were sent, after the handoff. The copies are then counted again.
 	Hashed func(*listing.Listing, mhl.Hashes) error
-	// Each of Scanned may refuse what a scan has found.
+	// Scanned are checks that run after each scan. An error from any of them refuses the send.
 	Scanned []func(*source.Source) error
-	// Noted, if not nil, keeps the caller's own notes of the result. It is the last thing that may take time.
+	// Noted, if not nil, lets the caller save the result. It is the last step that may take time.
 	Noted func(Result)
 	// Offered, if not nil, is told of each new delivery before its upload, and must not block.
 	Offered func(delivery.ID)
@@ -99,7 +106,7 @@ type Result struct {
 	Delivery  delivery.ID
 	Root      digest.Hash
 	Bytes     int64
-	Copies    int  // that the lot with fewest has now; once the data is released, that it had at the handoff
+	Copies    int  // of the lot with the fewest copies now; once the data is deleted, the number at the handoff
 	Safe      bool // every lot has all its copies now
 	Delivered bool // every recipient has signed
 	Repeated  bool // an earlier run handed it off
@@ -110,7 +117,7 @@ type Result struct {
 	Lineage record.Lineage
 	To      Addressees
 
-	lapses time.Time // when the answers are too old on which Safe rests
+	lapses time.Time // when the holders' answers on which Safe rests become too old
 }
 
 // A send is one run of [Send].
@@ -121,35 +128,35 @@ type send struct {
 	journal   *journal
 	source    *source.Source
 	listing   []byte
-	patch     *patching   // of the attempt, if that is one; see resumePatch
+	patch     *patching   // nil unless the attempt is a patch; see resumePatch
 	badLoans  int         // the attempts that could not have all that they borrowed
 	hasher    *mhl.Hasher // of the attempt; see attemptsHasher
 	shownDone int64       // the most bytes of the attempt that were shown as done
 	adopted   bool        // the listing is that of an earlier scan
-	touched   bool        // whose times or modes were others
-	unscanned bool        // the source is only assumed, for a head start
+	touched   bool        // that earlier scan had other times or modes
+	unscanned bool        // the source came from [source.Assume], for a head start
 	unread    bool        // the delivery was found finished, with no look at the source
 	dry       bool        // it only says what a send would do, and changes no journal
 	unsure    bool        // the source was touched between two runs, and is still to be read back
 
-	own        []*attempt                  // of the same paths to the same people, in the order in which they are tried
-	elsewhere  []*attempt                  // of the same paths on a drive that was mounted elsewhere, until a scan tells whether that was this source
-	moved      []*attempt                  // those of own that were elsewhere
-	serial     int                         // the highest of the home's attempts
-	passed     []passed                    // of which the user is still to be told
+	own        []*attempt                  // earlier attempts with the same paths and people, in the order in which they are tried
+	elsewhere  []*attempt                  // attempts with the same paths on a drive that was mounted elsewhere, until a scan tells whether it was this source
+	moved      []*attempt                  // the attempts in own that came from elsewhere
+	serial     int                         // the highest Serial of the home's attempts
+	passed     []passed                    // deliveries that were passed over, of which the user is still to be told
 	next       *edition                    // of the attempt that is about to be offered, if that replaces a delivery
 	attempt    *attempt                    // the present one, whose journal is open
 	earlier    *record.Record              // the attempt's, if a run before this one put it on record
 	discarded  delivery.ID                 // an attempt that has ended before its handoff
 	cancelling atomic.Pointer[delivery.ID] // see mayBeCancelled
-	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before.
+	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before then.
 	saved func() error
 
 	// firstRoster was fetched beside the scan, and is used once.
 	firstRoster atomic.Pointer[roster.Roster]
 	caching     sync.WaitGroup
 	firstAt     time.Time
-	fetched     func() error // waits for it, and for the recipients
+	fetched     func() error // waits for firstRoster, and for the recipients' keys
 	lookedUp    bool         // fetched covers the recipients
 	users       map[identity.ID]quorum.User
 }
@@ -172,7 +179,7 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 	}
 	first := result
 	opts.Resume, opts.Hashed = first.Delivery, nil
-	for err == nil && result.Safe && wait.Since(result.lapses) > 0 { // a pause, or a slow disk under the home
+	for err == nil && result.Safe && wait.Since(result.lapses) > 0 { // a pause, or a slow disk under the home, has outdated the receipts
 		if result, err = sendOnce(ctx, opts); result.Delivery == first.Delivery {
 			result.Repeated = first.Repeated
 		}
@@ -205,7 +212,8 @@ func sendOnce(ctx context.Context, opts Options) (Result, error) {
 	return result, s.finish()
 }
 
-// finish notes a handoff. It writes nothing after a mere count, so that a slow disk can't outdate every one.
+// finish records the handoff in the journal. It writes nothing if the run only counted copies, since a slow disk
+// could otherwise outdate every count.
 func (s *send) finish() error {
 	if s.touched {
 		s.Progress.Warn("times or permissions changed during the upload; the files arrive with those that they had when it began")
@@ -269,14 +277,14 @@ func (o *Options) normalize() (err error) {
 	}
 	o.Parts = slices.Clone(o.Parts)
 	for i := 0; i < len(o.Parts) && err == nil; i++ {
-		if o.Parts[i] != "" { // which the scan refuses
+		if o.Parts[i] != "" { // the scan refuses an empty path
 			o.Parts[i], err = filepath.Abs(o.Parts[i])
 		}
 	}
 	return fault.Local.Wrap(err)
 }
 
-// Scan lists what a send with these options takes. Only a send's later scans have no warn.
+// Scan lists what a send with these options takes. warn is nil only for the later scans of a send.
 func (o *Options) Scan(ctx context.Context, warn func(string)) (*source.Source, error) {
 	found, err := source.Scan(ctx, o.Path, o.scanOptions(warn))
 	if err != nil {
@@ -327,7 +335,8 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 	return result, err
 }
 
-// conclude returns a result that is true when it returns.
+// conclude delivers the package and makes any hash list. After a hash list it counts the copies again, so that the
+// result is fresh.
 func (s *send) conclude(ctx context.Context) (Result, error) {
 	result, err := s.deliver(ctx)
 	if err != nil || s.Hashed == nil {
@@ -342,8 +351,9 @@ func (s *send) conclude(ctx context.Context) (Result, error) {
 	return recounted, err
 }
 
-// fetchPeers leaves the recipients of a resumed send until it has to name them. One who is on record
-// already may have been withdrawn since, and must not keep the others from their delivery.
+// fetchPeers fetches the roster and the recipients' keys. A resumed send looks recipients up only once it has to
+// name them: a recipient who is on record already may have been withdrawn since, and must not keep the others from
+// their delivery.
 func (s *send) fetchPeers(ctx context.Context, resumed bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if !resumed {
@@ -379,7 +389,8 @@ func (s *send) fetchFirstRoster(ctx context.Context) error {
 	return nil
 }
 
-// freshRoster returns the first roster unless a long scan has outdated it.
+// freshRoster returns the roster that was fetched beside the scan, once and only if it is still fresh. Otherwise
+// it fetches the roster.
 func (s *send) freshRoster(ctx context.Context) (*roster.Roster, error) {
 	if err := s.fetched(); err != nil {
 		return nil, err

@@ -27,7 +27,8 @@ func (r *run) finder() lookup.Finder {
 	return lookup.Finder{Client: r.Client.Within(r.holders()), Network: r.Home.Network, Delivery: r.admitted}
 }
 
-// surveyor leaves no connection open, since the upload may need all that its router allows.
+// surveyor returns a finder that leaves no connection open, since the upload may need all the connections that its
+// router allows.
 func (r *run) surveyor() lookup.Finder {
 	finder := r.finder()
 	finder.Client = finder.Client.Fleeting()
@@ -84,8 +85,8 @@ func (r *run) askEach(ctx context.Context, relays *roster.Roster, ids []identity
 // errOtherRoots is errChanged for rows that the journal has lost since their sync.
 var errOtherRoots = errors.New("relays hold other bytes of the source, which an earlier run has signed")
 
-// signedOtherRoots reports whether a relay whose receipt misses the roots can show the sender's own signature
-// on others. It tries one lot, so a later roll call may find what this one misses.
+// signedOtherRoots reports whether a relay whose receipt does not match this run's roots can show the sender's own
+// signature on other roots. It tries one lot, so a later roll call may find what this one misses.
 func (r *run) signedOtherRoots(ctx context.Context, id identity.ID, lots delivery.LotSet) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()

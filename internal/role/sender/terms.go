@@ -19,12 +19,12 @@ import (
 	"baton/internal/system/progress"
 )
 
-// DefaultKeep is the grace after the last receipt, in which a recipient can fetch
-// again and the sender can add one.
+// DefaultKeep is how long the data is kept after the last receipt, in which a recipient can fetch again and the
+// sender can add a recipient.
 const DefaultKeep = 24 * time.Hour
 
-// SetTerms changes the times to expire and to keep. Nil leaves one as it is.
-// After the handoff expires counts from now, so a new term is never over already.
+// SetTerms changes the expiry and the keep period. A nil argument leaves that value as it is. After the handoff,
+// expires counts from now, so a new expiry is never in the past.
 func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *time.Duration) error {
 	if expires != nil && *expires < 0 || keep != nil && *keep < 0 {
 		return fault.Usage.Errorf("the times to expire and to keep can't be negative")
@@ -51,7 +51,7 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 	return err
 }
 
-// pastExpiry goes by the record nodes' clocks.
+// pastExpiry reports whether the delivery's expiry has passed, by the record nodes' clocks.
 func (e Editor) pastExpiry(ctx context.Context, known *record.Record) bool {
 	if known.ExpiresAt.IsZero() {
 		return false
@@ -66,7 +66,8 @@ func (e Editor) pastExpiry(ctx context.Context, known *record.Record) bool {
 	return err == nil && now.After(known.ExpiresAt) // after an error ctx has ended, and with it the next step
 }
 
-// checkExpiry refuses to name someone new in a delivery that may be released at any time. Format 1 has only the user's word for when that is.
+// checkExpiry refuses to name someone new in a delivery that is past its expiry, and so may be deleted at any
+// time. Format 1 has only the user's word for the expiry.
 func (e Editor) checkExpiry(ctx context.Context, known *record.Record, to Addressees) error {
 	if known.Admitted.Format == statement.Format1 || to.missing(known, true).empty() || !e.pastExpiry(ctx, known) {
 		return nil
@@ -79,8 +80,8 @@ func hasTerms(known *record.Record, expires, keep *time.Duration) bool {
 	return (expires == nil || *expires == known.Expires) && (keep == nil || *keep == known.Keep)
 }
 
-// replaceTerms is SetTerms for format 1, where a statement holds both terms. So it
-// goes on until they have its own change and those that were made beside it.
+// replaceTerms is SetTerms for format 1, where a statement holds both terms. So it repeats until the terms include
+// both its own change and any concurrent changes.
 func (e Editor) replaceTerms(ctx context.Context, known basis, expires, keep *time.Duration) error {
 	if expires != nil && *expires > 0 && known.Certificate != nil { // the record counts from the handoff
 		held, err := progress.Await(ctx, e.Progress, func() (time.Duration, error) { return e.Records.Held(ctx, known.ID) })

@@ -1,7 +1,8 @@
 package sender
 
 // A send with [Options.Replaces] makes the next version of a package. This file decides which delivery it may
-// replace and what it inherits from that, and marks the earlier one once the new one is handed off.
+// replace and what it inherits from that delivery, and marks the earlier version once the new version is handed
+// off.
 
 import (
 	"cmp"
@@ -22,7 +23,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// An edition is how an attempt stands to earlier versions.
+// An edition says how an attempt relates to the earlier versions of its package.
 type edition struct {
 	Version statement.Version // without its delivery
 	// Heirs are the recipients that it has taken from the version that it replaces, if the command named none.
@@ -32,13 +33,14 @@ type edition struct {
 	LoanSeq  int        `cbor:",omitempty"` // so that a rerun signs the same loan
 }
 
-// Unstated says which of a new version's terms the user has left open, where their values can't show that.
+// Unstated says which of a new version's terms the user has not set, where a zero value can't show it.
 type Unstated struct{ Copies, Expires bool }
 
 func (o *Options) replaces() bool { return o.Replaces != delivery.ID{} }
 
-// Inherit gives o what it leaves open from the delivery that it replaces: its title, its note and its terms. The
-// times are those of the offer, since a later `expire` is often meant to end the earlier version soon.
+// Inherit fills in what o leaves unset from the delivery that it replaces: the title, the note and the terms. The
+// expiry and the keep period come from that delivery's offer, since a later `expire` is often meant to end the
+// earlier version soon.
 func (e Editor) Inherit(ctx context.Context, o *Options, open Unstated) error {
 	earlier, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, o.Replaces) })
 	switch {
@@ -72,7 +74,7 @@ func (e Editor) Inherit(ctx context.Context, o *Options, open Unstated) error {
 	return nil
 }
 
-// series returns the versions of the package that the send replaces, the oldest first, and that one among them.
+// series returns the versions of the package that the send replaces, the oldest first, and the replaced version itself.
 func (s *send) series(ctx context.Context) (all []*record.Record, replaced *record.Record, err error) {
 	if replaced, err = s.editor().own(ctx, s.Replaces); err == nil {
 		all, err = progress.Await(ctx, s.Progress, func() ([]*record.Record, error) { return s.records.Series(ctx, replaced) })
@@ -115,8 +117,9 @@ func (s *send) beginEdition(ctx context.Context) error {
 	return cmp.Or(s.checkChangesOnly(replaced), s.checkFormerDeputies(ctx, replaced, all, heirs))
 }
 
-// checkFormerDeputies refuses to carry over anyone whom a deputy has added who is now removed, since any such key may be her own.
-// That holds through any number of versions, up to one that the sender began after the removal.
+// checkFormerDeputies refuses to carry over anyone who was added by a deputy that is now removed, since any such
+// key may be the deputy's own. That holds through any number of versions, up to a version that the sender began
+// after the removal.
 func (s *send) checkFormerDeputies(ctx context.Context, replaced *record.Record, all []*record.Record, heirs Addressees) error {
 	if !slices.ContainsFunc(all, func(version *record.Record) bool { return len(version.Deputies) > 0 }) {
 		return nil
@@ -189,7 +192,7 @@ func revokedSince(replaced *record.Record, all []*record.Record) (revoked Addres
 	return revoked
 }
 
-// except returns a without those whom others names by id or as a link, in whatever team.
+// except returns a without the people, of whatever team, that others.To names, and without the links in others.Links.
 func (a Addressees) except(others Addressees) (rest Addressees) {
 	for _, p := range a.people() {
 		if !slices.Contains(others.To, p.id) {
@@ -210,8 +213,8 @@ func (s *send) checkNamed(replaced *record.Record, revoked Addressees) error {
 	return fault.WithHint(&RevokedError{replaced.ID, named, text}, "leave them out, or add --again to send to them after all")
 }
 
-// heirsOf returns those whom known is for. The owner of a link needs no new one, and keeps the
-// link's name as a team of one. A link that has lapsed is not carried over.
+// heirsOf returns the recipients that a new version inherits from known. The owner of a link needs no new link,
+// and keeps the link's name as a team of one. A link that has lapsed is not carried over.
 func (s *send) heirsOf(ctx context.Context, known *record.Record) (heirs Addressees) {
 	known, lapsed := s.editor().withoutLapsed(ctx, known, addresseesOf(known).Links)
 	for _, line := range lapsed {
@@ -232,8 +235,8 @@ func (s *send) heirsOf(ctx context.Context, known *record.Record) (heirs Address
 	return heirs
 }
 
-// strictestTerms returns terms for new links that are no weaker than those of any link that they follow.
-// Only a deputy knows whether her link has a passphrase, so it is taken to have one.
+// strictestTerms returns terms for new links that are no weaker than those of any link that they succeed. Only a
+// deputy knows whether her link has a passphrase, so such a link is assumed to have one.
 func (s *send) strictestTerms(known *record.Record, names []string) (terms LinkTerms) {
 	for _, name := range names {
 		key := s.editor().linkKey(known.ID, known, name)
@@ -250,7 +253,8 @@ func (s *send) address(to Addressees, terms LinkTerms) {
 	s.To, s.Teams, s.ToLinks, s.LinkTerms = to.To, to.Teams, to.Links, terms
 }
 
-// adoptHeirs makes a rerun one for the recipients that its attempt has inherited. They are copied only once.
+// adoptHeirs addresses a rerun to the recipients that its attempt has inherited. They are inherited only once, in
+// the first run.
 func (s *send) adoptHeirs(a *attempt) {
 	if a.Edition != nil && a.Edition.Heirs != nil {
 		s.address(*a.Edition.Heirs, a.LinkTerms)
@@ -284,7 +288,8 @@ func (r *run) declare(ctx context.Context) error {
 	return nil
 }
 
-// followRevocations comes just before the handoff. It revokes those whom the earlier version has revoked since the send began.
+// followRevocations runs just before the handoff. It revokes the recipients whom the earlier version has revoked
+// since the send began.
 func (r *run) followRevocations(ctx context.Context) error {
 	if r.attempt.Edition == nil || r.known != nil && r.known.Certificate != nil {
 		return nil
@@ -312,7 +317,7 @@ func (r *run) followRevocations(ctx context.Context) error {
 	return editor.shutOut(ctx, known, keys)
 }
 
-// markReplaced tells everyone who reads the earlier version's record of one that is handed off, and completes the result.
+// markReplaced notes in the earlier version's record that its successor is handed off, and completes the result.
 func (s *send) markReplaced(ctx context.Context, result *Result) error {
 	if !s.replaces() {
 		return nil

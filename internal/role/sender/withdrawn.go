@@ -9,8 +9,9 @@ import (
 	"baton/internal/system/progress"
 )
 
-// warnOfWithdrawn names those of to for whom known waits, though their invites are withdrawn. They are
-// on record already, so the command has nothing to refuse, and must not keep the others from their delivery.
+// warnOfWithdrawn warns of the recipients in to for whom the delivery still waits, though their invites are
+// withdrawn. They are on record already, so the command has nothing to refuse, and must not keep the others from
+// their delivery.
 func (e Editor) warnOfWithdrawn(ctx context.Context, known *record.Record, to Addressees) error {
 	var awaited []identity.ID
 	for _, p := range to.people() {
