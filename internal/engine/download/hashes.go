@@ -26,7 +26,7 @@ func (m *Machine) approach(s *stripe) {
 	}
 }
 
-// askBeside asks for the hashes of a pulled lot, if that takes no new connection.
+// askBeside asks for the hashes of a lot that is being pulled, if that takes no new connection.
 func (m *Machine) askBeside(l *lot) {
 	for _, h := range l.holders {
 		if l.hashes == nil && l.askAgain.IsZero() && l.pulled.Len() > 0 && m.sched.Peer(h.peer.ID).Owed > 0 {
@@ -51,7 +51,7 @@ func (m *Machine) awaitHashes(l *lot) {
 	}
 }
 
-// pressForHashes asks one holder after another, until all have failed or for too long.
+// pressForHashes asks one holder after another for a lot's hashes, until all have failed or too much time has passed.
 func (m *Machine) pressForHashes(l *lot) {
 	if l.urgent.IsZero() {
 		return
@@ -76,8 +76,8 @@ func (m *Machine) pressForHashes(l *lot) {
 	}
 }
 
-// nextToAsk returns the holder that was asked longest ago, or nil if none may answer.
-// Among equals it prefers one that has a connection, and then a strong one.
+// nextToAsk returns the holder that was asked longest ago, or nil if none may answer. Among equals it prefers a
+// holder that has a connection, and then the faster uplink.
 func (m *Machine) nextToAsk(l *lot) (best *holding) {
 	for _, h := range l.holders {
 		switch {
@@ -92,7 +92,7 @@ func (m *Machine) nextToAsk(l *lot) (best *holding) {
 	return best
 }
 
-// directUplink is 0 for a holder that must be spliced.
+// directUplink returns the holder's declared uplink, or 0 if it can only be reached through a middle relay.
 func (h *holding) directUplink() float64 {
 	if network.OutboundOnly(h.peer.Addr) {
 		return 0
@@ -158,9 +158,8 @@ func (m *Machine) answer(l *lot) {
 	}
 }
 
-// sawUnproven notes the hash of a piece that was rebuilt while no holder gave its lot's.
-// Unless all of them are checked against the root, a sender with false parity could
-// give two recipients different files.
+// sawUnproven notes the hash of a piece that was rebuilt while no holder gave its lot's hashes. Unless all such
+// pieces are checked against the root, a sender with false parity could give two recipients different files.
 func (m *Machine) sawUnproven(l *lot, row int, hash digest.Hash) {
 	if l.unsure == nil {
 		l.unsure = make([]digest.Hash, m.g.LotRows(l.name.Index))
@@ -177,7 +176,8 @@ func (m *Machine) sawUnproven(l *lot, row int, hash digest.Hash) {
 	}
 }
 
-// proveByRebuilding needs the other rows of each unproven lot for their hashes, if its holders still give none.
+// proveByRebuilding handles each unproven lot whose holders still give no hashes. It has the lot's other rows
+// rebuilt too, only for their hashes, so that the root can be checked.
 func (m *Machine) proveByRebuilding(s *stripe) {
 	for _, l := range s.lots {
 		if l.unsure != nil && !l.hashless && l.urgent.IsZero() {

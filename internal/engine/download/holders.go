@@ -26,10 +26,10 @@ type relay struct {
 	trouble  error     // why it is down, or its last refusal
 	refusing time.Time // since when it has answered, and only with refusals
 	refused  time.Time // when it last refused; time in which this machine slept is no evidence
-	shunned  bool      // it has sent wrong bytes
+	shunned  bool      // it has sent wrong bytes, and is only a last resort
 	denials  int       // its refusals of any kind, since it last gave a piece
 	denying  time.Time // when the first of those came
-	reported bool      // to the keepers, for those
+	reported bool      // the keepers were told of those refusals
 	audited  time.Time
 	pinged   time.Time
 }
@@ -38,11 +38,11 @@ type relay struct {
 type holding struct {
 	*relay
 	gone    bool            // it has said that it lacks the lot
-	wrong   delivery.RowSet // it has sent these wrong, or said that they are damaged
-	admits  bool            // it has said so of some
-	barred  delivery.RowSet // it is not asked for these just now
+	wrong   delivery.RowSet // rows that it has sent wrong, or called damaged
+	admits  bool            // it has called some rows damaged
+	barred  delivery.RowSet // rows that it is not asked for just now
 	denied  bool            // it has not given the lot's hashes, since the last search
-	askedAt time.Time       // for those
+	askedAt time.Time       // when it was last asked for the hashes
 }
 
 func (l *lot) holding(r *relay) *holding {
@@ -60,12 +60,12 @@ func (m *Machine) offers(l *lot, h *holding) (rows delivery.RowSet) {
 	return delivery.FirstRows(m.g.LotRows(l.name.Index)).Without(h.barred)
 }
 
-// mayGive reports whether a piece has a holder of which nothing says that it won't give it.
+// mayGive reports whether a piece has a holder that is not down and may be asked for it.
 func (m *Machine) mayGive(l *lot, row int) bool {
 	return slices.ContainsFunc(l.holders, func(h *holding) bool { return !h.down && m.offers(l, h).Has(row) })
 }
 
-// works is [Machine.mayGive] for a holder that is not just refusing.
+// works is [Machine.mayGive], but does not count holders that are refusing or have said that they lack the lot.
 func (m *Machine) works(l *lot, row int) bool {
 	return slices.ContainsFunc(l.holders, func(h *holding) bool {
 		return !h.down && h.refusing.IsZero() && !h.gone && m.offers(l, h).Has(row)
@@ -154,7 +154,8 @@ func (m *Machine) down(r *relay, err error) {
 	}
 }
 
-// refused tells a holder that admits to having no good copy from one that only puts the asker off.
+// refused records a holder's refusal. It tells a holder that admits to having no good copy from a holder that only
+// puts the request off.
 func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.Refusal) {
 	m.noteDenial(r)
 	switch h := l.holding(r); {
@@ -172,7 +173,8 @@ func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.
 	}
 }
 
-// noteDenial tells the keepers, once, of a holder that still refuses after the time that they give a silent one. It may pass all their audits.
+// noteDenial tells the keepers, once, of a holder that still refuses after the grace that they give a silent
+// holder. Such a holder may pass all their audits.
 func (m *Machine) noteDenial(r *relay) {
 	const leastDenials, minTimeout = 4, 3 * time.Second // however fast the timers
 	if r.denials++; r.denials == 1 {
@@ -183,8 +185,8 @@ func (m *Machine) noteDenial(r *relay) {
 	}
 }
 
-// blame notes that r alone sent these rows wrong, and has it look at the first.
-// It may have the only good copy of other pieces, so it stays the last resort.
+// blame records that r alone sent these rows wrong, and audits the first of them so that r finds its own damage. r
+// may have the only good copy of other pieces, so it stays as a last resort.
 func (m *Machine) blame(l *lot, r *relay, rows delivery.RowSet) {
 	first := !r.shunned
 	if first || m.now.Sub(r.audited) >= tuning.SearchPause {

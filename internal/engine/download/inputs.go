@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A supply says how an input can be had, from the cheapest way.
+// A supply says how an input of a rebuild can be had. The values are ordered from cheapest to dearest.
 type supply int
 
 const (
@@ -38,7 +38,7 @@ func (m *Machine) isLocal(l *lot, row int) bool {
 	return l.column < m.g.Data && (m.held.Has(index) || m.keyed && index >= m.g.Pieces())
 }
 
-// isImplied reports whether a data piece needs no disk, and so no check: it is of the listing, or pads.
+// isImplied reports whether a data piece needs no disk, and so no check: it is part of the listing, or only padding.
 func (m *Machine) isImplied(l *lot, row int) bool {
 	index := m.g.Index(l.name.Index, row)
 	return index < m.g.ListingPieces() || index >= m.g.Pieces()

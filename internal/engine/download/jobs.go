@@ -29,11 +29,12 @@ type (
 		machine.Work
 		Proven bool // if not, the listing was rebuilt, and is checked against the root before [Commit]
 	}
-	// Plan ends a [Prepare] or a [Check]. It also ends a [Commit] that finds more to do.
+	// Plan says which pieces to fetch. It is the result of a [Prepare] or a [Check], and of a [Commit] that finds
+	// more to do.
 	Plan struct {
 		machine.News
-		Fetch Pieces // are needed too
-		Held  Pieces // are on the disk, or were; a [rebuild.Fold] may read them back
+		Fetch Pieces // further pieces that are needed
+		Held  Pieces // pieces that are or were on the disk; a [rebuild.Fold] may read them back
 		First int    // the stripe to begin with, after a [Prepare]; those before it come last
 		Check bool   // a [Check] is due, beside the fetching
 	}
@@ -62,7 +63,7 @@ type (
 		machine.Work
 		Index  int            // in the plain stream
 		Buffer machine.Buffer // the job may overwrite it
-		Bytes  int            // fewer than a sealed piece has, if the rest is padding
+		Bytes  int            // the bytes in Buffer; fewer than a sealed piece has, if the rest is padding
 		// Hash is nil for a rebuilt piece whose lot's hashes no holder gives. The
 		// machine checks the lot's root before [Commit].
 		Hash    *digest.Hash
@@ -72,7 +73,7 @@ type (
 	Taken struct {
 		machine.News
 		Buffer machine.Buffer
-		Hash   digest.Hash // if it is not the job's, nothing was written
+		Hash   digest.Hash // the piece's hash; if it differs from the job's, nothing was written
 		Held   bool        // all of it is on the disk, and can be read back
 	}
 

@@ -17,7 +17,8 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// leastRefuters is two, since one bad copy is an everyday event, and no reason to doubt another holder.
+// leastRefuters is how many holders must have shown a bad copy before the last holder is doubted. One bad copy is
+// an everyday event.
 const leastRefuters = 2
 
 // An outlook is what may still be hoped of a piece's holders, best first.
@@ -25,15 +26,15 @@ type outlook int
 
 const (
 	hopeful  outlook = iota
-	evaded           // all but one have shown that they have no good copy, and the last has long refused
-	hopeless         // all have
+	evaded           // all holders but one have shown that they have no good copy, and the last has long refused
+	hopeless         // all holders have shown that they have no good copy
 )
 
-// outlook judges a piece by its holders' answers. A liar need never admit that it has
-// no good copy. So when all other copies are bad, a holder that keeps answering and gives
-// no piece at all gets as long as the network takes to replace one, and at least long
-// enough to outlast its rests. A holder that is silent, slow or out of reach is always waited for.
-// So is any relay that was not heard, if a copy is missing: it may have moved there.
+// outlook judges a piece by its holders' answers. A liar need never admit that it has no good copy. So when all
+// other copies are bad, a holder that keeps answering and gives no piece at all gets as long as the network takes
+// to replace a holder, and at least long enough to outlast the scheduler's pauses after a refusal. A holder that
+// is silent, slow or out of reach is always waited for. So is any relay that was not heard, if a copy is missing:
+// the copy may have moved there.
 func (m *Machine) outlook(l *lot, row int) outlook {
 	open := slices.DeleteFunc(slices.Clone(l.holders), func(h *holding) bool { return h.gone || h.wrong.Has(row) })
 	timeout := max(m.config.Timers.Grace+m.config.Timers.Turn, tuning.LongWait*3/2)
@@ -50,15 +51,16 @@ func (m *Machine) outlook(l *lot, row int) outlook {
 	return hopeful
 }
 
-// mayHaveMoved reports whether a relay that was not heard may have a piece. Repair gives it to
-// none while enough holders keep a copy, be it bad. Those that simply lack it decide nothing,
-// since a rerun may not be told of them.
+// mayHaveMoved reports whether a relay that did not answer may have a piece. Repair makes no new copy while enough
+// holders keep a copy, even a bad one. Holders that simply lack the piece do not count, since a rerun may not be
+// told of them.
 func (m *Machine) mayHaveMoved(l *lot, row int) bool {
 	bad := slices.DeleteFunc(slices.Clone(l.holders), func(h *holding) bool { return !h.wrong.Has(row) })
 	return m.search.unheard && len(bad) < m.config.Copies
 }
 
-// judge ends the download if whole searches agree on a loss or the overtime has passed, and else says what it waits for.
+// judge ends the download if complete searches agree on a loss, or if it has waited for Timers.Abandon, the
+// longest lease extension. Otherwise it reports what the download waits for.
 func (m *Machine) judge(whole bool) {
 	var waiting string
 	var loss error
@@ -140,7 +142,7 @@ func (m *Machine) loss(l *lot, row int) error {
 	return nil
 }
 
-// whyWait names a blocked piece and, if only its row can still give it, one that is out of reach there.
+// whyWait names a blocked piece. If only a rebuild can still give it, whyWait also names an input that is out of reach.
 func (m *Machine) whyWait(l *lot, row int) string {
 	why := fmt.Sprintf("no holder gives %s right now: %s", m.name(l, row), m.whereElse(l, row))
 	away := slices.IndexFunc(l.stripe.lots, func(other *lot) bool {
@@ -153,7 +155,7 @@ func (m *Machine) whyWait(l *lot, row int) string {
 	return m.verdict(l, row) + why
 }
 
-// whereElse is a piece's account, with the relays that may have it unheard.
+// whereElse returns [lot.account] for a piece, and adds the silent or absent relays that may have it.
 func (m *Machine) whereElse(l *lot, row int) string {
 	if m.mayHaveMoved(l, row) {
 		return l.account(row) + "; a relay that is silent or away may have it" + m.search.awaited()
@@ -161,8 +163,8 @@ func (m *Machine) whereElse(l *lot, row int) string {
 	return l.account(row)
 }
 
-// verdict returns the words of `status` for a row that no relay on the roster can give, or none.
-// Silent relays get no verdict, since the cause may be on this side, as with a proxy.
+// verdict returns the words of `status` for a row that no relay on the roster can give, or "". Silent relays get
+// no verdict, since the cause may be on this side, as with a proxy.
 func (m *Machine) verdict(l *lot, row int) string {
 	given := func(l *lot) bool {
 		return l.inHand.Has(row) || !l.need.Has(row) && m.isLocal(l, row) || m.works(l, row)

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// rebuildBytes is the part of the memory that pulls leave to the sums of rebuilds.
+	// rebuildBytes is the part of the memory that pulls leave free for the output buffers of rebuilds.
 	rebuildBytes = 32 << 20
-	// unwrittenBytes may wait for a disk that is slower than the link.
+	// unwrittenBytes may wait for a disk that is slower than the downlink.
 	unwrittenBytes = rebuildBytes / 2
 )
 
@@ -21,7 +21,8 @@ type window struct {
 	at    time.Time
 }
 
-// fitMemory opens no more pieces than the holders and the way to them need, since a kill loses them.
+// fitMemory sizes the window. It allows no more pieces under way than the holders and their round trips need,
+// since a kill loses those pieces.
 func (m *Machine) fitMemory() {
 	var trips, heard time.Duration
 	holders := map[*relay]bool{}
@@ -37,7 +38,8 @@ func (m *Machine) fitMemory() {
 	pieces := min(max(len(holders), tuning.LeastOpenPieces), tuning.MostOpenPieces)
 	w.bytes = pieces * max(m.g.PieceBytes, 1<<20)
 	if heard > 0 {
-		// The average lags while the rate doubles. Later, a window that followed each burst would shrink after it, and idle the link.
+		// The average lags while the rate doubles, so at the start the latest rate counts. Later, a window that
+		// followed each burst would shrink after it, and idle the downlink.
 		rate, latest := totals.Rate, totals.Kept-w.kept
 		if latest > w.kept/2 {
 			rate = max(rate, float64(latest)/m.now.Sub(w.at).Seconds())
@@ -48,7 +50,7 @@ func (m *Machine) fitMemory() {
 }
 
 func (m *Machine) limitMemory() {
-	sums := m.sums * m.g.SealedBytes() // they take nothing from the pulls
+	sums := m.sums * m.g.SealedBytes() // rebuilds take no memory from the pulls
 	m.budget.Limit = min(rebuildBytes+m.window.bytes+sums, tuning.BesideListing(m.g.ListingBytes, m.window.rate))
 	if len(m.taking)*m.g.PieceBytes > unwrittenBytes {
 		m.budget.Limit = 0

@@ -5,7 +5,7 @@ import "math/bits"
 // Pieces is a set of data pieces, by their index in the plain stream. The zero value is empty.
 type Pieces struct{ words []uint64 }
 
-// Between returns the pieces from the first up to, and without, the last.
+// Between returns the pieces in [from, to).
 func Between(from, to int) (p Pieces) {
 	for index := from; index < to; index++ {
 		p.Add(index)

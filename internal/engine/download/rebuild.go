@@ -10,21 +10,22 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// A rowRebuild rebuilds the stuck pieces of a row. They stay pulled until its parity has come. The
-// rest of the row is read back from the disk as it gets there, so a rebuilt piece costs
-// one piece of traffic and no row stays in memory.
+// A rowRebuild rebuilds the stuck pieces of a row. Holders are still asked for those pieces until the row's parity
+// has come. The rest of the row is read back from the disk as it gets there, so a rebuilt piece costs one piece of
+// traffic and no row stays in memory.
 type rowRebuild struct {
 	*rebuild.Row
 	stripe  *stripe
 	row     int
 	fetched map[int]arrival // the inputs that holders gave, by column
 	unread  []int           // the columns that failed to be read back
-	stuckAt time.Time       // when one of its pieces last was
+	stuckAt time.Time       // when one of its pieces was last stuck
 	idleAt  time.Time       // when it last had no job
 	slow    bool            // its jobs have taken so long that the holders may be quicker after all
 }
 
-// startRebuild reports false if it has no room.
+// startRebuild starts to rebuild a row's stuck pieces, if that is worthwhile. It reports false if there is no
+// memory for it.
 func (m *Machine) startRebuild(s *stripe, row int, unread []int) bool {
 	wanted := m.missing(s, row)
 	if len(wanted) == 0 {
@@ -39,7 +40,7 @@ func (m *Machine) startRebuild(s *stripe, row int, unread []int) bool {
 	if dear && !slices.ContainsFunc(wanted, func(column int) bool { return m.despairs(s.lots[column], row) }) {
 		return true
 	}
-	if m.step == listing && m.dropEarly(Pieces{}) { // they would wait for the key, and the listing for them
+	if m.step == listing && m.dropEarly(Pieces{}) { // early contents would wait for the key, and the listing would wait for them
 		m.stirred = true
 		return true
 	}
@@ -58,7 +59,7 @@ func (m *Machine) startRebuild(s *stripe, row int, unread []int) bool {
 	return true
 }
 
-// tend moves a row's mend on, if it has one. It starts again if an input has failed.
+// tend advances a row's rebuild, if it has one, and restarts the rebuild if an input has failed.
 func (m *Machine) tend(s *stripe, row int) {
 	r := s.rebuilds[row]
 	if r == nil {
@@ -92,15 +93,15 @@ func (m *Machine) tend(s *stripe, row int) {
 	m.feed(r)
 }
 
-// isOfUse reports whether a mend should go on for the sake of l. Until it has fetched
-// something, it yields to a holder that has recovered for a while. A crowded one serves in bursts,
-// and the parity that is on its way would be thrown away at each.
+// isOfUse reports whether a rebuild should go on for the sake of l. Until the rebuild has fetched something, it
+// yields to a holder that has been working again for a while. A crowded holder serves in bursts, and without that
+// delay each burst would throw away the parity that is on its way.
 func (m *Machine) isOfUse(r *rowRebuild, l *lot) bool {
 	return l.need.Has(r.row) && (len(r.fetched) > 0 || m.now.Sub(r.stuckAt) < tuning.Patience || l.hashes == nil || !m.works(l, r.row))
 }
 
-// feed gives a mend the inputs that are on the disk, and pulls those that won't be.
-// Doubtful ones come first and alone, since the others are wasted if they fail again.
+// feed gives a rebuild the inputs that are on the disk, and pulls those that won't be. Doubtful inputs come first
+// and alone, since the others are wasted if they fail again.
 func (m *Machine) feed(r *rowRebuild) {
 	var parts []rebuild.Part
 	var fresh, doubted []*lot
@@ -113,7 +114,7 @@ func (m *Machine) feed(r *rowRebuild) {
 			}
 		case fetchable:
 			fresh = append(fresh, l)
-		case doubtful, unusable: // the mend has no better
+		case doubtful, unusable: // the rebuild has no better input
 			if !l.need.Has(r.row) {
 				doubted = append(doubted, l)
 			}
@@ -132,8 +133,9 @@ func (m *Machine) feed(r *rowRebuild) {
 	}
 }
 
-// raceHolders stops pulling a mend's pieces once it needs no more traffic. But each rebuilt piece takes
-// a read of its whole row, so the holders are asked again if that keeps the user's disk busy for long.
+// raceHolders stops pulling the pieces that a rebuild makes, once the rebuild needs no more traffic. But each
+// rebuilt piece takes a read of its whole row, so the holders are asked again if that keeps the user's disk busy
+// for long.
 func (m *Machine) raceHolders(r *rowRebuild, needsNoTraffic bool) {
 	if !r.Busy() {
 		r.idleAt = m.now

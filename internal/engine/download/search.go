@@ -9,26 +9,26 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// lossRounds is how many searches of everyone in a row must find a row beyond repair.
+// lossRounds is how many consecutive searches of [Everyone] must find a row beyond repair.
 const lossRounds = 2
 
-// A search is the state of the looking for holders, of which one runs at a time.
+// A search is the state of the search for holders. Only one [Search] runs at a time.
 type search struct {
-	answered bool // there is a point in asking for pieces
+	answered bool // a search has answered, so pieces can be asked for
 
 	due, running bool
 	reach        Reach
 	beganAt      time.Time
-	keepersAt    time.Time // when they last answered
+	keepersAt    time.Time // when the keepers last answered
 	notBefore    time.Time
 	forgivenAt   time.Time
 
 	unheard      bool // as the last search of everyone said
 	silent, away []network.Peer
-	waitedSince  time.Time // of the first whole search since a piece has been blocked
+	waitedSince  time.Time // when the first complete search ended since a piece became blocked
 	blocked      bool      // some piece can be neither fetched nor rebuilt
-	inVain       int       // searches that have ended since
-	lost         int       // and those of everyone that showed a loss
+	inVain       int       // searches that have ended since then
+	lost         int       // consecutive searches of everyone that showed a loss
 }
 
 // starting reports whether more of the handoff's signers may yet be named.
@@ -84,8 +84,8 @@ func (m *Machine) searched(e Searched) {
 	m.forgive()
 }
 
-// forgive gives holders another try. Wrong bytes may be the fault of the wire, or
-// healed since the audit, but trying them again costs a piece, and so is rare.
+// forgive gives holders another try. Wrong bytes may be the fault of the wire, or repaired since the audit, but
+// trying them again costs a piece, and so is rare.
 func (m *Machine) forgive() {
 	all := m.search.reach == Everyone && m.now.Sub(m.search.forgivenAt) >= tuning.Refresh
 	if all {

@@ -7,12 +7,12 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// A step is how far a receive has come.
+// A step is the phase that a receive is in.
 type step int
 
 const (
 	starting step = iota
-	listing       // its pieces are fetched, and beside them the first contents
+	listing       // the listing's pieces are fetched, and beside them the first contents
 	preparing
 	filling
 	committing
@@ -35,7 +35,7 @@ func (m *Machine) start() {
 	m.want(pieces)
 }
 
-// nextStep goes on once no piece is missing, and none is unproven that must be proven by then.
+// nextStep moves to the next step once no piece is missing, and every piece that must be proven by then is proven.
 func (m *Machine) nextStep() {
 	switch m.step {
 	case listing:
@@ -73,8 +73,8 @@ func (m *Machine) plan(p Plan) {
 	}
 }
 
-// dropEarly gives up the contents that were asked for beside the listing, but for some.
-// It reports whether there were any.
+// dropEarly gives up the contents that were asked for beside the listing, except those in keep. It reports whether
+// there were any.
 func (m *Machine) dropEarly(keep Pieces) bool {
 	before := m.needed
 	for l := range m.openLots() {
@@ -99,7 +99,7 @@ func (m *Machine) collected() {
 	}
 }
 
-// A pulse tells whether a download advances, also on a link that takes minutes for a piece.
+// A pulse tells whether a download advances, even on a line that takes minutes for a piece.
 type pulse struct {
 	void     int64 // bytes that arrived and were of no use
 	mark     int64 // the most useful bytes that there were at markedAt
@@ -110,8 +110,9 @@ type pulse struct {
 // stalled reports whether pieces have long been needed, and only trickle.
 func (m *Machine) stalled() bool { return m.now.Sub(m.pulse.beatAt) >= m.trickleTime() }
 
-// trickleTime returns how long [tuning.TrickleBytes] may take. Under a very low limit the flows complete
-// their records of TLS seldom and all at once, and the calls of a search would take what is left of it.
+// trickleTime returns how long [tuning.TrickleBytes] may take. Under a very low rate limit, the connections
+// complete their TLS records seldom and all at once, and the calls of a search would use up the bandwidth that is
+// left.
 func (m *Machine) trickleTime() time.Duration {
 	const records = 16
 	if m.config.Limit == 0 {
@@ -123,7 +124,7 @@ func (m *Machine) trickleTime() time.Duration {
 func (m *Machine) report() {
 	p := &m.pulse
 	if m.sched.Totals().Left == 0 || m.budget.Limit == 0 || !m.keyed && m.step > listing {
-		p.beatAt = m.now // it is not the holders that are waited for
+		p.beatAt = m.now // the download is not waiting for holders
 	}
 	switch useful := m.sched.Totals().Kept - p.void; {
 	case useful >= p.mark+tuning.TrickleBytes:

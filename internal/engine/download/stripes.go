@@ -34,31 +34,31 @@ type lot struct {
 	holders []*holding
 	warm    identity.ID // see [placement.Warm]
 
-	need    delivery.RowSet // to be taken
-	pulled  delivery.RowSet // the scheduler has them: needed, or inputs of a mend
+	need    delivery.RowSet // rows still to be checked and written
+	pulled  delivery.RowSet // rows that the scheduler is fetching: needed, or inputs of a rebuild
 	inHand  delivery.RowSet // arrived or rebuilt, and not yet taken or folded
-	careful bool            // pieces are fetched in full from one holder, so that wrong bytes have an author
-	waiting []arrival       // for hashes or the key
+	careful bool            // each piece is fetched in full from one holder, so that wrong bytes can be blamed on it
+	waiting []arrival       // pieces that wait for the hashes or the key
 
 	hashes   []digest.Hash // checked against the root
-	asks     int           // [Ask] events that wait for them
-	urgent   time.Time     // since when something has waited for them
+	asks     int           // [Ask] events that wait for the hashes
+	urgent   time.Time     // since when something has waited for the hashes
 	askAgain time.Time
 	hashless bool // no holder gave them, since the last search
 
-	// Pieces that were rebuilt without hashes can be checked only all together.
+	// seen has the rows that were rebuilt without hashes. They can be checked only all together, against the root.
 	seen   delivery.RowSet
-	unsure []digest.Hash   // by row
+	unsure []digest.Hash   // the hashes of those rows, by row
 	probes delivery.RowSet // the rows of need that are wanted only for their hash
 
 	stuck      delivery.RowSet
 	stuckAt    time.Time
 	pulledAt   time.Time       // since when some row has been pulled
-	refusedAt  time.Time       // by a holder that may yet give it
+	refusedAt  time.Time       // the last refusal by a holder that may yet give the lot
 	sought     bool            // the keepers were asked for other holders
 	blocked    delivery.RowSet // stuck, and their row can't rebuild them
-	failed     delivery.RowSet // as inputs, since the last search
-	doubted    delivery.RowSet // as inputs, ever
+	failed     delivery.RowSet // rows that have failed as inputs since the last search
+	doubted    delivery.RowSet // rows that have ever failed as inputs
 	lastResort bool            // holders that have sent wrong bytes are asked too
 }
 
@@ -135,7 +135,8 @@ func (m *Machine) openStripes() {
 	}
 }
 
-// admit pulls the wanted pieces of a stripe, or only those that lead, and returns how many there were.
+// admit pulls the wanted pieces of a stripe, or only those for which [Machine.leads] holds, and returns how many
+// there were.
 func (m *Machine) admit(s *stripe, all bool) (count int) {
 	for _, l := range s.lots[:m.g.Data] {
 		var rows delivery.RowSet
@@ -186,7 +187,8 @@ func (m *Machine) pull(l *lot, rows delivery.RowSet) {
 	flush()
 }
 
-// pullOf says how a piece is to be pulled. Padding is left out of one that is only to be taken.
+// pullOf says how a piece is to be pulled. Padding is left out of a piece that is only to be written, and is no
+// input of a rebuild.
 func (m *Machine) pullOf(l *lot, row int) sched.Pull {
 	pull := sched.Pull{Lot: l.name, Bytes: m.g.SealedBytes(), Rank: m.rank(l.stripe.index, row), Priority: wire.Receiving, Single: l.careful}
 	if !l.need.Has(row) {
@@ -210,7 +212,7 @@ func (m *Machine) unpull(l *lot, row int) {
 	}
 }
 
-// drop gives up a piece, as needed and as an input. No job may have it.
+// drop gives up a piece, as needed and as an input. No job may be using the piece.
 func (m *Machine) drop(l *lot, row int) {
 	m.unpull(l, row)
 	m.discard(l, delivery.OneRow(row))
@@ -228,7 +230,7 @@ func (m *Machine) satisfy(l *lot, row int) {
 	m.stirred = m.stirred || l.stripe.needed == 0 || m.step == listing
 }
 
-// closeStripes forgets those that are done with, once their unproven lots are proven.
+// closeStripes forgets the stripes that are finished, once their unproven lots are proven.
 func (m *Machine) closeStripes() {
 	if m.step < filling && m.config.Whole {
 		return // their contents are about to be needed

@@ -7,7 +7,7 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// review looks at a stripe's stuck pieces, and mends the lowest rows that there is room for.
+// review looks at a stripe's stuck pieces, and rebuilds the lowest rows that there is room for.
 func (m *Machine) review(s *stripe) {
 	var rows delivery.RowSet
 	for _, l := range s.lots {
@@ -67,15 +67,15 @@ func (m *Machine) isLate(l *lot) bool {
 	}
 	rate := m.sched.Totals().Rate
 	if m.stalled() || rate == 0 {
-		tried := m.now.Sub(l.pulledAt) > tuning.Patience || l.refusedAt.After(l.pulledAt) // or a mend's inputs would fail unasked
+		tried := m.now.Sub(l.pulledAt) > tuning.Patience || l.refusedAt.After(l.pulledAt) // or a rebuild's inputs would fail before they were asked for
 		return m.stalled() && tried
 	}
 	fetching := time.Duration(float64(l.pulled.Len()*m.g.SealedBytes()) / rate * float64(time.Second))
-	// Without the patience, a flow in slow start passes for a slow holder.
+	// Without the extra time, a flow in slow start passes for a slow holder.
 	return m.sched.Late(m.sched.EndOf(l.name), coldTrips*m.sched.Peer(l.holders[0].peer.ID).RoundTrip+fetching+tuning.Patience)
 }
 
-// missing returns the columns of a row that a mend would make.
+// missing returns the columns of a row that a rebuild would make.
 func (m *Machine) missing(s *stripe, row int) (columns []int) {
 	for _, l := range s.lots[:m.g.Data] {
 		if l.need.Has(row) && l.stuck.Has(row) && m.canTake(l, row) {

@@ -12,7 +12,7 @@ type arrival struct {
 	row    int
 	buffer machine.Buffer
 	bytes  int
-	from   []*relay // none if it was rebuilt
+	from   []*relay // the holders that sent its bytes; none if it was rebuilt
 }
 
 func (m *Machine) moved(n sched.Moved) {
@@ -47,7 +47,8 @@ func (m *Machine) useArrivals(l *lot) {
 	}
 }
 
-// use reports false if a has to wait for its hash or its key.
+// use has an arrival written, or gives it to a rebuild. It reports false if the arrival must wait for its hash or
+// the key.
 func (m *Machine) use(a arrival) bool {
 	switch l := a.lot; {
 	case l.hashes == nil:
@@ -111,8 +112,8 @@ func (m *Machine) taken(e Taken) {
 	m.tend(l.stripe, row)
 }
 
-// reject deals with a piece that missed its hash. Nobody is blamed for bytes that
-// came from several holders, or were padded here: the lot is fetched with care from then on.
+// reject deals with a piece that missed its hash. Nobody is blamed for bytes that came from several holders, or
+// were padded here: from then on, each piece of the lot is fetched whole from one holder.
 func (m *Machine) reject(a arrival) {
 	l := a.lot
 	if len(a.from) == 0 {

@@ -21,14 +21,14 @@ type Input struct {
 	Column  int
 	Hash    digest.Hash
 	Holders codec.List[identity.ID]
-	Have    int // the first so many of them are asked at once, and the others if that takes long
+	Have    int // this many of Holders are asked at once, and the others if that takes long
 }
 
-// Building parity, which the sender may leave to a relay that holds some of the delivery.
-// A builder's word counts for nothing: the sender goes by the [Have] of the parity's holders.
+// With these frames the sender leaves parity to a builder: a relay that holds some of the delivery. A builder's
+// word counts for nothing: the sender goes by the [Have] of the parity's holders.
 type (
-	// Build asks a relay to make a row's parity, and to offer it to those who [Follow]
-	// its lots. Later ones add inputs, or replace those of the same columns.
+	// Build asks a relay to make a row's parity, and to offer it to those who [Follow] its lots. Later Builds for
+	// the row add inputs, or replace those of the same columns.
 	Build struct {
 		Row        Row
 		Signatures codec.List[identity.Signature] `cbor:",omitempty"` // on statement.Piece, by parity column; only in the first

@@ -110,7 +110,8 @@ func (c *coder) refusal(field **wire.Refusal) {
 	}
 }
 
-// vet gives the fields of a decoded map what a coder gives those of a compact frame.
+// vet checks the bounds in a frame that was decoded from a map, and makes its refusals printable, as a coder does
+// for a compact frame.
 func vet(f reflect.Value) error {
 	for _, field := range f.Fields() {
 		switch field := field.Addr().Interface().(type) {

@@ -1,5 +1,5 @@
-// Package frame defines what users and relays say to each other while pieces
-// move. Either end of a connection may send any frame, whoever dialled.
+// Package frame defines the messages (frames) that users and relays exchange while pieces move. Either end of a
+// connection may send any frame, whoever dialled.
 package frame
 
 import (
@@ -37,7 +37,7 @@ type Range struct {
 // End returns the offset after r.
 func (r Range) End() int { return r.Offset + r.Length }
 
-// Signs of life. A frozen process keeps its connections, but answers no ping.
+// These frames show that a peer is alive. A frozen process keeps its connections, but answers no ping.
 type (
 	// Ping asks for a [Pong] with the same number.
 	Ping struct{ Number uint32 }
@@ -45,11 +45,11 @@ type (
 	Pong struct{ Number uint32 }
 )
 
-// Fetching, by recipients and by holders. Every byte of a [Want] is answered once,
-// on its connection and in rising order: by [Data], or for all the rest by a [Lack].
-// Wants of one priority are answered in order, but for those that wait for their piece.
+// Recipients and holders fetch pieces with these frames. Every byte of a [Want] is answered once, on its
+// connection and in rising order: by [Data], or for all the rest by a [Lack]. Wants of one priority are answered
+// in order, except those that wait for their piece.
 type (
-	// Ticket shows that the sender named this end, for all that follows on the connection.
+	// Ticket shows that the sender named the caller as a recipient, for all that follows on the connection.
 	Ticket struct {
 		Delivery  delivery.ID
 		Signature identity.Signature
@@ -85,19 +85,19 @@ type (
 	}
 )
 
-// Placing, by the sender. It need not wait for an answer before it goes on.
+// The sender places lots with these frames. It need not wait for an answer before it goes on.
 type (
-	// Reserve asks a relay to hold lots, and names their other holders. Repeating
-	// it replaces those. Each lot is answered by a [Have], and is followed from then on.
-	// A refusal of the whole frame comes for the first lot alone, and ends the connection.
+	// Reserve asks a relay to hold lots, and names their other holders. Repeating it replaces the list of other
+	// holders. Each lot is answered by a [Have], and from then on as after a [Follow]. A refusal of the whole
+	// frame comes for the first lot alone, and ends the connection.
 	Reserve struct {
 		Delivery  delivery.ID
-		Grant     *statement.Grant // needed only in a connection's first for the delivery
+		Grant     *statement.Grant // needed only in a connection's first Reserve for the delivery
 		Lots      codec.List[wire.LotOrder]
 		Placement custody.Placement // all that is placed on the relay, Lots included
 	}
-	// Roots gives a stripe's signed lot roots, to the lots that are reserved by then. A holder
-	// that is still far from whole passes them on to the others, which spares the sender's link.
+	// Roots gives a stripe's signed lot roots, to the lots that are reserved by then. A holder that is still far
+	// from whole passes them on to the others, which spares the sender's uplink.
 	Roots struct {
 		Delivery delivery.ID
 		Stripe   int
@@ -125,8 +125,7 @@ type (
 		Bytes    int
 	}
 
-	// Roll asks for a [Receipt] as soon as none of Lots is filling. It replaces the
-	// connection's last one for the delivery.
+	// Roll asks for a [Receipt] as soon as none of Lots is filling. It replaces the connection's last Roll for the delivery.
 	Roll struct {
 		Delivery delivery.ID
 		Nonce    custody.Nonce
@@ -143,7 +142,7 @@ type (
 	}
 )
 
-// Following, by the sender and by a lot's other holders.
+// The sender and a lot's other holders follow the state of the lot with these frames.
 type (
 	// Follow asks for a [Have] of each of these lots now, and whenever it changes.
 	// It adds to what the connection follows. A lot that is signed for stays followed.
@@ -156,14 +155,14 @@ type (
 	Have struct {
 		Lot     Lot
 		Rows    delivery.RowSet // checked and written
-		Coming  delivery.RowSet // on their way from the sender, who is not told
+		Coming  delivery.RowSet // rows on their way from the sender; the sender itself is not told of them
 		Signed  bool            // whole, checked and synced
 		Rooted  bool            // it has the stripe's [Roots]
 		Alone   bool            // none of the other holders follows it, so a piece would go no further
 		Refusal *wire.Refusal   // why the relay neither holds nor fills it
 	}
-	// Vouch comes to a relay before the first [Data] of a wanted range, if the
-	// holder has the signature. Otherwise it has the lot's [Hashes].
+	// Vouch carries the sender's signature on a piece. A holder sends it to a relay before the first [Data] of a
+	// wanted range, if it has the signature. Otherwise the holder has the lot's [Hashes].
 	Vouch struct {
 		Piece     Piece
 		Signature identity.Signature // the sender's, on statement.Piece

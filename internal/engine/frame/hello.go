@@ -6,9 +6,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Hello is the first frame from each end, and names the versions that it speaks.
-// Neither end waits for the other's: until that comes it keeps to its oldest.
-// Hosts exchange it, and a machine never sees it.
+// Hello is the first frame from each end, and names the versions that it speaks. Neither end waits for the other's
+// Hello: until that comes, it speaks its own oldest version. Hosts exchange it, and a machine never sees it.
 type Hello struct{ Oldest, Newest int }
 
 // Goodbye is a host's last frame to a peer whose bytes it could not read.

@@ -66,7 +66,8 @@ type kind struct {
 	decode func(body []byte) (Frame, error)
 }
 
-// compact is for the frequent frames: their fields in a row, as fields visits them.
+// compact describes a frequent frame, which is encoded as its fields one after another, in the order in which
+// fields visits them.
 func compact[F Frame](limit int, fields func(*coder, F) F) kind {
 	return kind{
 		typ: reflect.TypeFor[F](), limit: limit,
@@ -84,7 +85,7 @@ func compact[F Frame](limit int, fields func(*coder, F) F) kind {
 	}
 }
 
-// mapped is for the others: a CBOR map, to which a later version can add fields.
+// mapped describes any other frame, which is encoded as a CBOR map, so that a later version can add fields.
 func mapped[F Frame](limit int) kind {
 	return kind{
 		typ: reflect.TypeFor[F](), limit: limit,

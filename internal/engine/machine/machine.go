@@ -1,10 +1,8 @@
-// Package machine is the contract between the transfer machines (upload, hold and
-// download) and the hosts that drive them: one with real sockets and disks, and
-// one that models them from a seed.
+// Package machine is the contract between the transfer machines (upload, hold and download) and the hosts that
+// drive them. Package host drives them with real sockets and disks, and package seeded with models.
 //
-// A machine takes events and returns effects. It has no goroutine, clock or
-// socket, never depends on the order of a map, and sees buffers only by handle.
-// So the same events always give the same effects.
+// A machine is a state machine: it takes events and returns effects. It has no goroutine, clock or socket, never
+// depends on the order of a map, and sees buffers only by handle. So the same events always give the same effects.
 package machine
 
 import (
@@ -15,9 +13,9 @@ import (
 	"baton/internal/engine/frame"
 )
 
-// A Machine is called by one host, for one event at a time. now never runs back, and counts
-// the time that the computer slept. An event may have waited for any time before its step, as
-// when the process was paused. So evidence is only as young as the question that it answers.
+// A Machine is called by one host, for one event at a time. now never runs back, and counts the time that the
+// computer slept. An event may have waited for any time before its step, as when the process was paused. So the
+// age of an answer must be counted from when the question was asked.
 type Machine interface {
 	Step(now time.Time, event Event, out *Effects)
 }
@@ -33,7 +31,7 @@ type Buffer int64
 // An Event is one of this package's, or any type that embeds [News].
 type Event interface{ isEvent() }
 
-// News marks an event.
+// News is embedded in a type to make it an [Event].
 type News struct{}
 
 func (News) isEvent() {}
@@ -66,12 +64,11 @@ type (
 		Conn  Conn
 		Frame frame.Frame
 		More  bool // a host may say that this part of a Data is not its last
-		Bytes int  // that a frame other than Data took in the stream
+		Bytes int  // the frame's length in the stream, unless it is a Data
 	}
 
-	// Sent says that the socket has taken the oldest [SendData] of a connection.
-	// A socket takes little more than it can send at once, so what a machine has
-	// not yet handed over can still be cancelled or passed.
+	// Sent says that the socket has taken the oldest [SendData] of a connection. A socket takes little more than
+	// it can send at once, so what a machine has not yet handed over can still be cancelled or overtaken.
 	Sent struct {
 		News
 		Conn Conn
@@ -92,7 +89,7 @@ type Job interface {
 	isJob()
 }
 
-// Work marks a job.
+// Work is embedded in a type to make it a [Job].
 type Work struct{ effect }
 
 func (Work) isJob() {}
@@ -141,14 +138,14 @@ type (
 		At           int
 	}
 
-	// Lend makes a buffer, with any contents. The machine keeps to its own budget.
+	// Lend allocates a buffer, whose contents are undefined. The machine keeps to its own budget.
 	Lend struct {
 		effect
 		Buffer Buffer
 		Bytes  int
 	}
 
-	// Return ends a buffer that no running job uses. Data that is queued from it is still sent.
+	// Return frees a buffer that no running job uses. Data that is queued from it is still sent.
 	Return struct {
 		effect
 		Buffer Buffer

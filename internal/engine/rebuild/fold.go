@@ -16,7 +16,7 @@ type Recipe struct {
 	Stripe, Row    int
 	Wanted, Inputs []int
 
-	weights [][]parity.Weight // by wanted and input; the jobs' own
+	weights [][]parity.Weight // by wanted column and input; only jobs use it
 }
 
 // Do is the job on real bytes. sums are those of f.Sums. sealed returns a part's

@@ -13,14 +13,14 @@ import (
 	"baton/internal/engine/machine"
 )
 
-// A Row is one attempt on a row, with inputs that are fixed beforehand. If one of
-// them can't be had, the machine closes the Row and starts another.
+// A Row is one attempt to rebuild pieces of a row, with inputs that are fixed beforehand. If one of them can't be
+// had, the machine closes the Row and starts another.
 type Row struct {
 	recipe  *Recipe
 	budget  *machine.Budget
 	sums    []machine.Buffer
 	lacking []int  // inputs that have not been given
-	given   []Part // and those that wait for the next job
+	given   []Part // inputs that were given, and wait for the next job
 	running []Part
 	begun   bool
 	closed  bool
@@ -68,7 +68,7 @@ func (r *Row) Give(out *machine.Effects, parts ...Part) {
 	r.fold(out)
 }
 
-// mostReads keeps a job short if its parts come from a disk, so that a Row that is closed soon leaves that disk alone.
+// mostReads bounds the parts that one job reads from a disk, so that a Row stops using the disk soon after it is closed.
 const mostReads = 4
 
 // fold runs one job at a time, since all write to the same sums.
@@ -84,9 +84,9 @@ func (r *Row) fold(out *machine.Effects) {
 	r.running, r.given, r.begun = r.given[:n], r.given[n:], true
 }
 
-// Folded must see the end of each of r's jobs, also after [Row.Close]. Inputs that
-// were false are lacking again. Once all are in, it closes r and returns the rebuilt
-// pieces, unchecked and in the order of wanted. Their buffers are then the caller's.
+// Folded must be called at the end of each of r's jobs, even after [Row.Close]. Inputs that failed their check are
+// lacking again. Once all inputs are in, Folded closes r and returns the rebuilt pieces, unchecked and in the
+// order of wanted. The caller then owns their buffers.
 func (r *Row) Folded(event Folded, out *machine.Effects) (rebuilt []machine.Buffer) {
 	r.giveBack(r.running, out)
 	r.running, r.lacking = nil, append(r.lacking, event.False...)
@@ -128,7 +128,8 @@ type Part struct {
 	Hash   *digest.Hash   // nil if it needs no check
 }
 
-// Fold checks parts, and adds those that pass to the sums. [Fold.Do] does that.
+// Fold is the job that checks inputs, and adds those that pass to the sums, which become the rebuilt pieces.
+// [Fold.Do] performs it.
 type Fold struct {
 	machine.Work
 	Row    *Row // only for the event

@@ -49,8 +49,8 @@ func (r *relay) admitted(grant statement.Grant) (*statement.Admitted, error) {
 	return a, nil
 }
 
-// mayRead admits the sender, the recipients that it named, and relays on the
-// roster. isRelay says that the caller is admitted only as the last.
+// mayRead admits the sender, the recipients that it named, and relays on the roster. isRelay says that the caller
+// is admitted only as a relay.
 func (r *relay) mayRead(ctx context.Context, a *statement.Admitted, from identity.ID, ticket *identity.Signature) (isRelay bool, err error) {
 	key := ticketKey{a.ID, from}
 	switch _, checked := r.tickets.Get(key); {
@@ -86,7 +86,7 @@ func (r *relay) mayPunch(ctx context.Context, from identity.ID, request wire.Pun
 	return share.Sender(a.Sender), nil
 }
 
-// volunteer returns the account of a relay. Those that are not on the roster just now share one.
+// volunteer returns the account of a relay. All relays that are not on the roster just now share one account.
 func (r *relay) volunteer(id identity.ID) share.Account {
 	listed, _ := r.follower.Roster().Get(id)
 	return share.Volunteer(listed.Volunteer)
@@ -100,8 +100,8 @@ func (r *relay) reader(a *statement.Admitted, from identity.ID, isRelay bool) sh
 	return share.Sender(a.Sender)
 }
 
-// locate returns a peer's address on the roster. Only a private network takes
-// another's word for the address of a relay that has just left it.
+// locate returns a peer's address on the roster. Only a private network trusts the given address of a relay that
+// has just left the roster.
 func (r *relay) locate(ctx context.Context, peer network.Peer) (network.Peer, bool) {
 	if peer.ID == r.node.Key.ID() {
 		return r.node.Local(), true
@@ -122,7 +122,7 @@ func (r *relay) refusal(err error) *wire.Refusal {
 	return refusal
 }
 
-// asRefusal turns an error, if any, into what a peer is told. It keeps the relay's paths to itself.
+// asRefusal turns an error, if any, into what a peer is told. It does not reveal the relay's file paths.
 func (r *relay) asRefusal(err error) *wire.Refusal {
 	refusal, ok := errors.AsType[*wire.Refusal](err)
 	switch {

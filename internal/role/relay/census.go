@@ -13,8 +13,8 @@ import (
 	"baton/internal/remote/lookup"
 )
 
-// askTimeout bounds a lookup or a round of audits. A holder that stays silent
-// for this long counts as no copy, which at worst makes one too many.
+// askTimeout bounds a lookup or a round of audits. A holder that stays silent for this long counts as no copy,
+// which at worst makes one copy too many.
 const askTimeout = 3 * time.Second
 
 func (r *relay) finder(a *statement.Admitted) lookup.Finder {
@@ -30,8 +30,8 @@ func (r *relay) findStripe(ctx context.Context, a *statement.Admitted, stripe in
 	return found
 }
 
-// ask returns a peer's own word on what it holds. That is nothing if it is silent,
-// fails the audit, serves nothing, or could count for no lot.
+// ask returns what a peer itself says that it holds. It returns nothing if the peer is silent, fails the audit,
+// serves nothing, or could count for no lot.
 func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Peer, timeout time.Duration, audit ...int) placement.Holding {
 	listed, ok := r.follower.Roster().Get(peer.ID)
 	if !ok || !listed.Counts() || peer.ID == r.node.Key.ID() {
@@ -53,7 +53,8 @@ func (r *relay) ask(ctx context.Context, a *statement.Admitted, peer network.Pee
 	return answer.Holding(listed)
 }
 
-// isShort audits a lot's witnesses side by side, until the count is sure.
+// isShort reports whether a lot has too few copies. It audits the lot's supposed holders in parallel, until the
+// answer is certain.
 func (r *relay) isShort(ctx context.Context, a *statement.Admitted, census repair.Census, witnesses []network.Peer, timeout time.Duration) bool {
 	if len(witnesses) < a.Copies {
 		return true

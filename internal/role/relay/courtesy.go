@@ -8,7 +8,7 @@ import (
 	"baton/internal/engine/hold"
 )
 
-// giveWay keeps repair from filling the queues of the volunteer's link.
+// giveWay keeps repair from filling the queues of the volunteer's line.
 func (r *relay) giveWay(ctx context.Context) error {
 	client := transport.NewClient(r.node.Key, &transport.Link{Toll: r.line.Toll}) // no limit may delay a probe
 	defer client.Close()

@@ -33,7 +33,7 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 		return reply, err
 	}
 	payer, isUser, err := r.admitAsker(ctx, a, from, request)
-	if err == nil && isUser { // most users ask for no proof, so the disk is read for them
+	if err == nil && isUser { // most users ask for no proof, so the relay checks a sample of its rows for them
 		err = r.withPiece(ctx, payer, a, func(sealed []byte) (err error) {
 			reply.Unread, err = stored.SpotCheck(ctx, r.net.Timers.Probe/2, sealed)
 			return err
@@ -43,10 +43,10 @@ func (r *relay) custody(ctx context.Context, from identity.ID, request wire.Cust
 		return reply, err
 	}
 	r.announcer.Probed(a.ID, from)
-	// Filling is read first, so that a lot which is signed meanwhile is in one of the two.
+	// Filling is read first, so that a lot which is signed meanwhile is in Filling or in the record.
 	reply.Filling = indexes(stored.Filling())
 	var record custody.Record
-	for range 2 { // a lot that is healed between its proof and the record would fail the audit
+	for range 2 { // a lot that is repaired between its proof and the record would fail the audit
 		if reply.Proofs, err = r.prove(ctx, payer, stored, a, request.Spots); err != nil {
 			return reply, err
 		}
@@ -119,7 +119,7 @@ func (r *relay) sign(record custody.Record, nonce custody.Nonce) signed.Message 
 	return signed.Sign(r.node.Key, r.net.ID, record)
 }
 
-// prove answers each spot from the disk.
+// prove reads each audited spot from the disk, and returns the proofs.
 func (r *relay) prove(ctx context.Context, from share.Account, stored *lotstore.DeliveryLots, a *statement.Admitted, spots []custody.Spot) ([]custody.Proof, error) {
 	if len(spots) > wire.MaxSpots || slices.ContainsFunc(spots, func(s custody.Spot) bool {
 		return !a.Geometry.HasPiece(s.Lot, s.Row) || s.Slice < 0 || s.Slice >= merkle.Slices(a.Geometry.SealedBytes())

@@ -23,8 +23,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// repairDamaged mends the relay's damaged lots in place. Each try reads them, so those
-// that can't be mended are tried ever more rarely.
+// repairDamaged repairs the relay's damaged lots in place. Each try reads them, so lots that can't be repaired are
+// tried ever more rarely.
 func (r *relay) repairDamaged(ctx context.Context) error {
 	pauses := wait.Backoff{First: r.net.Timers.Probe, Longest: r.net.Timers.Audit}
 	for pause := pauses.Next(); wait.Sleep(ctx, leastSweep) == nil; {
@@ -63,14 +63,15 @@ func (r *relay) surveyDamage(ctx context.Context) {
 		}
 		for _, lot := range stored.Damaged() {
 			if sealed, err := r.pool.Get(ctx, a.Geometry.SealedBytes()); err == nil {
-				_ = lot.Survey(sealed) // or the next round does
+				_ = lot.Survey(sealed) // after an error, the next round tries again
 				r.pool.Put(sealed)
 			}
 		}
 	}
 }
 
-// repairDelivery calls survey before each lot, since healing is slow and finds more damage.
+// repairDelivery repairs a delivery's damaged lots. It calls survey before each lot, since repair is slow and
+// finds more damage.
 func (r *relay) repairDelivery(ctx context.Context, id delivery.ID, survey func()) {
 	stored, a, err := r.lotsOf(id)
 	if errors.Is(err, lotstore.ErrNoGrant) {
@@ -101,7 +102,7 @@ func (r *relay) repairDelivery(ctx context.Context, id delivery.ID, survey func(
 	}
 }
 
-// askForGrant returns nil if no keeper of the delivery has it.
+// askForGrant fetches a delivery's grant from its keepers, or returns nil if none has it.
 func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admitted {
 	for _, keeper := range r.follower.Roster().Keepers(id) {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
@@ -117,7 +118,7 @@ func (r *relay) askForGrant(ctx context.Context, id delivery.ID) *statement.Admi
 	return nil
 }
 
-// repairLot takes rows from holders, which has those of the lot's stripe by column.
+// repairLot repairs one lot with rows from other relays. holders lists the holders of the lot's stripe, by column.
 func (r *relay) repairLot(ctx context.Context, lot *lotstore.Lot, holders [][]network.Peer) error {
 	a := lot.Admitted()
 	stripe := a.Geometry.Stripe(lot.Index())
@@ -171,7 +172,7 @@ func (r *relay) askForRoots(ctx context.Context, a *statement.Admitted, stripe i
 		for _, peer := range peers {
 			ctx, cancel := context.WithTimeout(ctx, askTimeout)
 			var reply wire.CustodyReply
-			if peer, ok := r.locate(ctx, peer); ok { // one that fails gives no proof
+			if peer, ok := r.locate(ctx, peer); ok { // a peer that fails gives no proof
 				reply, _ = transport.Do(ctx, r.peers, peer, wire.Custody, wire.CustodyRequest{Delivery: a.ID, Spots: []custody.Spot{spot}})
 			}
 			if cancel(); len(reply.Proofs) > 0 && reply.Proofs[0].Check(a, spot) == nil {

@@ -19,7 +19,8 @@ import (
 // A relay makes at most maxPassed audits for others at a time, and gives each passTimeout.
 const maxPassed, passTimeout = 4, 10 * time.Second
 
-// askAround is [relay.ask] through a keeper, for a holder that this relay can't call. Any other shows nothing here.
+// askAround is [relay.ask] through a keeper, for a holder that this relay can't call. For a holder that it can
+// call, it returns nothing.
 func (r *relay) askAround(ctx context.Context, a *statement.Admitted, peer network.Peer, lot int) placement.Holding {
 	relays, silent := r.follower.Roster(), r.silence(ctx)
 	listed, ok := relays.Get(peer.ID)

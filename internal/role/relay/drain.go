@@ -42,7 +42,7 @@ const (
 // It is not in the store, whose failing disk may be the reason for the drain.
 const drainFile = "draining"
 
-// A drain lasts until the shift ends.
+// A drain is the state of a relay that is handing its lots on to other relays. It lasts until the shift ends.
 type drain struct {
 	begun    chan struct{}
 	begin    func()
@@ -53,7 +53,7 @@ type drain struct {
 	portNeeded atomic.Bool // see [wire.RelayStatus]
 	onlyRelays atomic.Bool // see [relay.reserveLimit]
 
-	// These are [relay.awaitDrain]'s.
+	// Only [relay.awaitDrain] uses these.
 	began, advanced time.Time
 	grants          map[delivery.ID]*statement.Admitted // of deliveries with missing lots
 	unproved        map[holderOf]time.Time              // since when a holder has failed to prove a lot to this relay
@@ -90,7 +90,8 @@ func (r *relay) serveDrain(ctx context.Context, from identity.ID, _ wire.None) (
 	return r.serveStatus(ctx, from, wire.None{})
 }
 
-// noteDrain is for every order, since the last may have been cancelled, or not saved.
+// noteDrain saves the order to drain. It is called for every order, since the previous order may have been
+// cancelled, or not saved.
 func (s *shifts) noteDrain() {
 	path := filepath.Join(s.Node.Dir, drainFile)
 	_, err := os.Stat(path)
@@ -104,7 +105,7 @@ func (s *shifts) noteDrain() {
 
 const drainUnsavedText = "the order to drain can't be saved; after a restart, give it again"
 
-// toldToDrain takes only a file that is known to be absent for no order.
+// toldToDrain reports whether the order to drain is saved. Unless the file is known to be absent, it reports true.
 func toldToDrain(node *nodedir.Node) bool {
 	_, err := os.Stat(filepath.Join(node.Dir, drainFile))
 	return !errors.Is(err, fs.ErrNotExist)
@@ -124,7 +125,7 @@ func (r *relay) mayHandOn(ctx context.Context, policy repair.Policy) bool {
 		slices.ContainsFunc(r.follower.Roster().Relays(), func(other roster.Relay) bool { return other.Counts() && other.Free > 0 && !silent(other.ID) })
 }
 
-// reserveLimit says whether the relay refuses users, to keep the rest of its monthly limit for handing on.
+// reserveLimit sets whether the relay refuses users, to keep the rest of its monthly limit for handing on.
 func (r *relay) reserveLimit(reserve bool) {
 	r.drain.onlyRelays.Store(reserve)
 	r.host.Post(hold.Drain{OnlyRelays: reserve})
@@ -139,8 +140,7 @@ func (r *relay) resumeDrain() {
 	}
 }
 
-// CancelDrain makes the relay an ordinary one from its next start. It reports
-// whether it was told to drain.
+// CancelDrain deletes the order to drain, with effect from the relay's next start. It reports whether there was one.
 func CancelDrain(node *nodedir.Node) (bool, error) {
 	err := os.Remove(filepath.Join(node.Dir, drainFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -151,8 +151,8 @@ func CancelDrain(node *nodedir.Node) (bool, error) {
 	return true, fault.Local.Wrap(err)
 }
 
-// awaitDrain returns [ErrDrained] once one round has shown k other holders for
-// every lot. The keepers do the mending, as they no longer count this relay.
+// awaitDrain returns [ErrDrained] once one round has shown k other holders for every lot. The keepers order the
+// new copies, as they no longer count this relay.
 func (r *relay) awaitDrain(ctx context.Context) error {
 	select {
 	case <-r.drain.begun:
@@ -172,7 +172,7 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 			if r.diskIsNew() {
 				return errShiftOver
 			}
-			if d.ordered.Load() { // one that only rests keeps its lots, and comes back
+			if d.ordered.Load() { // a relay that only rests keeps its lots, and comes back
 				r.sayDrained(ctx)
 			}
 			d.finished.Store(true)
@@ -183,7 +183,8 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 	return nil
 }
 
-// sayDrained gives a relay that has only just started the time to check in.
+// sayDrained tells the record nodes that the drain is complete. It gives a relay that has only just started the
+// time to check in.
 func (r *relay) sayDrained(ctx context.Context) {
 	const timeout = 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -194,7 +195,8 @@ func (r *relay) sayDrained(ctx context.Context) {
 	}
 }
 
-// portIsNeeded reports whether some delivery, of which the relay may hold nothing, would have too few open ports without its own.
+// portIsNeeded reports whether some delivery, of which the relay may hold nothing, would have too few open ports
+// without this relay's port.
 func (r *relay) portIsNeeded(ctx context.Context) bool {
 	if r.node.Relay.OutboundOnly || r.follower.Refused() { // any other port may be shut only for now
 		return false
@@ -202,12 +204,12 @@ func (r *relay) portIsNeeded(ctx context.Context) bool {
 	call, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	copies, err := r.records.MostCopies(call)
-	// Without the record nodes it can't know what is asked for, or who else drains.
+	// Without the record nodes, the relay can't know how many copies deliveries ask for, or who else drains.
 	return err != nil || placement.CheckAnsweringPorts(copies, r.follower.Roster(), r.silence(ctx)) != nil
 }
 
-// lotsLeft returns how many lots the drain still waits for. Missing ones count if the relay leaves
-// for good, since they may be on a disk that its volunteer would then erase.
+// lotsLeft returns how many lots the drain still waits for. Missing lots count if the relay leaves for good, since
+// they may be on a disk that its volunteer would then erase.
 func (r *relay) lotsLeft(ctx context.Context, policy repair.Policy) (left int) {
 	for _, id := range r.store.Deliveries() {
 		left += r.stillNeeded(ctx, id, policy)
@@ -246,12 +248,12 @@ func (r *relay) stillNeeded(ctx context.Context, id delivery.ID, policy repair.P
 		return max(1, len(stored.Signed())+len(stored.Damaged()))
 	}
 	left = len(stored.Filling())                                                       // those that are being synced
-	mine := indexes(slices.Concat(stored.Signed(), stored.Damaged(), stored.Signed())) // a lot may change between the two
+	mine := indexes(slices.Concat(stored.Signed(), stored.Damaged(), stored.Signed())) // Signed is read twice, since a lot may change state between two calls
 	return left + r.lackingCopies(ctx, a, mine, policy)
 }
 
-// lackingCopies returns how many of the lots mine lack k other copies that count.
-// After a while any k copies will do: keepers make no others where a window is full.
+// lackingCopies returns how many of the lots in mine lack k other copies that count. After a while any k copies
+// will do: keepers make no more copies where a window is full.
 func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine delivery.LotSet, policy repair.Policy) (left int) {
 	if mine.Len() == 0 {
 		return 0
@@ -281,8 +283,9 @@ func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine d
 		}
 	}
 	_ = group.Wait() // nothing fails
-	// Keepers make no further copy while they count a holder that gives this relay no proof. So their
-	// word does for it, once they have stood by it for as long as it takes them to audit it.
+	// Keepers make no further copy while they count a holder, even if that holder gives this relay no proof. So
+	// the relay takes the keepers' word for the holder, once they have named it for as long as they need to audit
+	// it.
 	vouched := map[identity.ID]bool{}
 	for i, other := range found.All() {
 		unprovedFor := r.drain.note(holderOf{id, other.ID}, unproved[i] && other.Current && other.Agreed && r.follower.Fresh())
@@ -306,7 +309,7 @@ func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine d
 	return left
 }
 
-// askAnyWay audits a holder directly, or else through a keeper if they all count it.
+// askAnyWay audits a holder directly, or else through a keeper if all keepers count that holder.
 func (r *relay) askAnyWay(ctx context.Context, a *statement.Admitted, other lookup.Holder, lot int) (h placement.Holding, detoured bool) {
 	if h = r.ask(ctx, a, other.Peer, r.drain.timeout(), lot); h.Lots.Has(lot) || !other.Current || !other.Agreed {
 		return h, false
@@ -314,7 +317,8 @@ func (r *relay) askAnyWay(ctx context.Context, a *statement.Admitted, other look
 	return r.askAround(ctx, a, other.Peer, lot), true
 }
 
-// timeout grows with the drain's age, since its audits may be sharing a slow link.
+// timeout returns how long the drain waits for an audit. It grows with the drain's age, since the audits may be
+// sharing a slow line.
 func (d *drain) timeout() time.Duration {
 	const share, most = 8, time.Minute
 	return min(askTimeout+time.Since(d.began)/share, most)
@@ -332,7 +336,8 @@ func (d *drain) note(h holderOf, unproved bool) time.Duration {
 	return time.Since(d.unproved[h])
 }
 
-// silence returns a test of whether a relay will be no way to a piece. It calls each that it is asked about, once.
+// silence returns a function that reports whether a relay fails to answer. This relay itself always counts as
+// silent. The function calls each other relay at most once.
 func (r *relay) silence(ctx context.Context) func(identity.ID) bool {
 	silent := map[identity.ID]bool{r.node.Key.ID(): true}
 	return func(id identity.ID) bool {

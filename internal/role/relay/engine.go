@@ -90,7 +90,7 @@ func (r *relay) reserve(a *statement.Admitted, index int) (*lotstore.Lot, error)
 	return lot, nil
 }
 
-// changed passes on that the store has signed for, withdrawn or lost a lot.
+// changed tells the machine and the keepers that the store has signed for, withdrawn or lost a lot.
 func (r *relay) changed(id delivery.ID, index int) {
 	name := frame.Lot{Delivery: id, Index: index}
 	r.telling.Lock()

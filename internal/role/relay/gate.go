@@ -23,8 +23,8 @@ func errBusy() *wire.Refusal {
 	return &wire.Refusal{Code: wire.Busy, Reason: "the relay is busy", RetryAfter: busyRetry}
 }
 
-// A gate bounds what requests hold of one resource, and its queue. Those that must
-// wait go by what their account holds.
+// A gate is a fair semaphore. It bounds how much of one resource requests hold, and how many of them wait. The
+// waiter whose account holds least goes first.
 type gate struct {
 	mu            sync.Mutex
 	held, waiting *share.Pool

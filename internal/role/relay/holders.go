@@ -18,14 +18,15 @@ import (
 	"baton/internal/system/wait"
 )
 
-// widenings are what the relay has learnt of the holders that senders have added.
-// Until it asks, it goes by the offer, which allows fewer.
+// widenings caches the wider holder filters that senders have set with `baton widen`. Until the relay has asked,
+// it goes by the offer, which allows fewer holders.
 type widenings struct {
 	known   *cache.Map[delivery.ID, widening]
 	doubted chan doubt
 }
 
-// A doubt has the record nodes asked, unless their last answer is younger than maxAge.
+// A doubt is a request to ask the record nodes about a delivery's holder filter, unless their last answer is
+// younger than maxAge.
 type doubt struct {
 	*statement.Admitted
 	maxAge time.Duration
@@ -54,7 +55,8 @@ func (r *relay) terms(a *statement.Admitted) placement.Terms {
 	return terms
 }
 
-// doubtTerms is [relay.terms] for a delivery that they hold back. It has the record nodes asked, and does not block.
+// doubtTerms is [relay.terms] for a delivery whose known terms are in the way. It also has the record nodes asked
+// for newer terms, and does not block.
 func (r *relay) doubtTerms(a *statement.Admitted) placement.Terms {
 	return r.doubt(doubt{a, r.net.Timers.Probe})
 }
@@ -114,7 +116,8 @@ func (r *relay) askHolders(ctx context.Context, a *statement.Admitted, maxAge ti
 	r.widenings.known.Add(a.ID, widening{found.Apply(a.Holders), found, time.Now()})
 }
 
-// askKeepersForWidenings adds what they know to found. They ask the record nodes now and then, so repair needs none.
+// askKeepersForWidenings adds what the keepers know to found. They ask the record nodes now and then, so repair
+// works while no record node answers.
 func (r *relay) askKeepersForWidenings(ctx context.Context, a *statement.Admitted, found statement.Widenings) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout/2)
 	defer cancel()

@@ -22,8 +22,8 @@ import (
 	"baton/internal/storage/lotstore"
 )
 
-// The lanes of the machine's jobs. A disk that stalls on writes holds up no read, and
-// a silent peer neither. Syncs that run side by side share the file system's journal commits.
+// These are the queues (lanes) for the machine's jobs, each with its own workers. So neither a disk that stalls on
+// writes nor a silent peer holds up a read. Syncs that run side by side share the file system's journal commits.
 const (
 	writeLane = iota
 	commitLane
@@ -97,7 +97,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 	switch j := job.(type) {
 	case hold.Allot:
 		name := frame.Lot{Delivery: j.Delivery.ID, Index: j.Lot}
-		lot, _ := r.reserve(j.Delivery, j.Lot) // the machine has judged by the same figures
+		lot, _ := r.reserve(j.Delivery, j.Lot) // the machine has checked the space by the same figures; a failure shows in the lot's state
 		if state := stateOf(lot); state != hold.Filling {
 			return hold.Changed{Lot: name, State: state}
 		}
@@ -120,7 +120,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 		if j.Buffer != 0 {
 			piece = bytes.Clone(r.host.Bytes(j.Buffer))
 		}
-		r.fetched <- piece // it has room, since the healer fetches one at a time
+		r.fetched <- piece // the channel has room, since repairDamaged fetches one piece at a time
 	default:
 		panic(fmt.Sprintf("the machine asks for a %T", job))
 	}
@@ -187,7 +187,8 @@ func (r *relay) readHashes(want frame.WantHashes) frame.Hashes {
 	return hashes
 }
 
-// attest answers a sender's roll call, which shows that it has placed every lot.
+// attest answers a sender's roll call with a signed receipt and proofs. The roll call also shows that the sender
+// has placed every lot.
 func (r *relay) attest(ctx context.Context, roll frame.Roll) (frame.Receipt, error) {
 	receipt := frame.Receipt{Delivery: roll.Delivery, Proofs: make([][]byte, len(roll.Spots)), Draining: r.drain.active()}
 	stored, a, err := r.lotsOf(roll.Delivery)
@@ -208,7 +209,7 @@ func (r *relay) attest(ctx context.Context, roll frame.Roll) (frame.Receipt, err
 	return receipt, err
 }
 
-// fold adds inputs to a rebuild, or to a row's parity. Those that the relay holds itself come from its disk.
+// fold adds inputs to a rebuild, or to a row's parity. Inputs that the relay holds itself come from its disk.
 func (r *relay) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
 	var sealed []byte
 	defer func() { r.pool.Put(sealed) }()

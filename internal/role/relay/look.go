@@ -21,7 +21,8 @@ func (r *relay) serveListing(ctx context.Context, from identity.ID, request wire
 	return reply, nil
 }
 
-// listingPiece serves one who looks by a link. A pass opens no piece of the contents, and no parity.
+// listingPiece serves a piece of the listing to someone who views a delivery by a share link. The caller's pass
+// gives no piece of the contents, and no parity.
 func (r *relay) listingPiece(ctx context.Context, from identity.ID, request wire.ListingRequest) (reply wire.ListingReply, _ error) {
 	look, err := statement.OpenPass(r.net, request.Pass, from)
 	if err != nil {

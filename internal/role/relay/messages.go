@@ -43,7 +43,7 @@ func (r *relay) boundMessages(next http.Handler) http.Handler {
 	})
 }
 
-// A meteredBody takes its share of a gate as its bytes arrive, not on the caller's word.
+// A meteredBody takes its share of a gate as its bytes arrive, not by the length that the caller claims.
 type meteredBody struct {
 	io.ReadCloser
 	control  *http.ResponseController

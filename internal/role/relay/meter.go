@@ -23,16 +23,16 @@ import (
 	"baton/internal/system/wait"
 )
 
-// TrafficFile is in the node's folder, so that a new disk brings no new allowance.
+// TrafficFile stores the month's traffic. It is in the node's folder, so that a new disk brings no new allowance.
 const TrafficFile = "traffic.json"
 
 const (
 	// trafficBytes is the file's size, whatever the numbers in it.
 	trafficBytes = 1024
-	// Under a limit, traffic is written down before it is spent, in parts of this
-	// share of it. That is the most that a crash can cost.
+	// Under a monthly limit, traffic is saved to disk before it is spent, in leases of 1/leasesPerLimit of the
+	// limit. One lease is the most that a crash can cost.
 	leasesPerLimit = 500
-	// The wall clock has jumped, or the machine has slept, once it is this far from the steady one.
+	// The wall clock has jumped, or the machine has slept, once it is this far from the monotonic clock.
 	clockSlip = time.Minute
 	// Traffic waits this long for a write. It is then counted in memory until the disk answers.
 	saveTimeout = 3 * time.Second
@@ -50,25 +50,25 @@ type tally struct {
 type meter struct {
 	node  *nodedir.Node
 	terms allowance.Terms
-	// askUpTo is the month's traffic up to which it asks the time.
+	// askUpTo is the month's traffic up to which the meter still asks the record nodes for the time.
 	askUpTo int64
-	// visitUpTo is that up to which it works for a drain that breaks off a rest.
+	// visitUpTo is the month's traffic up to which the relay may interrupt a rest to drain.
 	visitUpTo int64
 
-	cost, leased atomic.Int64 // since the process began: what was spent, and what may be with no write
+	cost, leased atomic.Int64 // bytes since the process began: spent, and allowed before the next save
 
 	mu      sync.Mutex
 	tally   tally
-	booked  int64     // of cost, what is in the tally
-	ticked  time.Time // when that was brought up to date
-	told    time.Time // the record nodes' time, at
-	askedAt time.Time // this machine's
-	sure    bool      // its clock has run evenly since
+	booked  int64     // the part of cost that is in the tally
+	ticked  time.Time // when the tally was brought up to date
+	told    time.Time // the record nodes' time at askedAt
+	askedAt time.Time // by this machine's clock
+	sure    bool      // this machine's clock has run evenly since then
 	unsaved error     // why the last write failed
-	closed  bool      // the file is the next start's
+	closed  bool      // the file now belongs to the next start
 	visited time.Time // when a rest was last broken off for a drain
 
-	stalled <-chan error // the outcome of a write that has outlasted savePatience
+	stalled <-chan error // the outcome of a write that has outlasted saveTimeout
 }
 
 // askBytes is enough to ask every record node the time.
@@ -86,18 +86,18 @@ func openMeter(node *nodedir.Node) (*meter, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && m.terms.MonthlyLimit > 0 {
 		return nil, fault.WithHint(fault.Local.Errorf("read this month's traffic from %s: %w", m.path(), err), "to count from zero, delete that file")
 	}
-	// One that starts past a lowered limit must still learn how many days went by while it was off.
+	// A relay that starts past a lowered limit must still learn how many days went by while it was off.
 	if m.askUpTo = m.terms.MonthlyLimit; m.tally.Month() >= m.askUpTo {
 		m.askUpTo += m.tally.Month() - m.terms.Ceiling()
 	}
-	m.askUpTo = max(m.askUpTo, m.tally.Month()+askBytes) // and so must one that is just under it
+	m.askUpTo = max(m.askUpTo, m.tally.Month()+askBytes) // and so must a relay that is just under its limit
 	m.visitUpTo = max(m.askUpTo, m.tally.Month()+visitBytes)
 	return m, nil
 }
 
 func (m *meter) path() string { return filepath.Join(m.node.Dir, TrafficFile) }
 
-// line returns a link whose traffic stops once the month's has reached ceiling.
+// line returns a line whose traffic stops once the month's total has reached ceiling.
 func (m *meter) line(ceiling int64) *transport.Link {
 	line := transport.NewLink(m.node.Relay.UploadLimit, m.node.Relay.DownloadLimit)
 	line.Refund = func(bytes int) { m.cost.Add(-allowance.Cost(bytes)) }
@@ -111,8 +111,8 @@ func (m *meter) line(ceiling int64) *transport.Link {
 	return line
 }
 
-// lease lets the traffic go on beyond total, of which the last cost is new.
-// A disk that takes no write stops no traffic, since the relay may have the last copy of a lot.
+// lease lets the traffic go on beyond total, of which the last cost is new. A failed save does not stop the
+// traffic, since the relay may have the last copy of a lot.
 func (m *meter) lease(total, cost, ceiling int64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -200,7 +200,8 @@ func (m *meter) write(data []byte) error {
 	return nil
 }
 
-// overwrite needs no room on the disk, which only releases from the network may free.
+// overwrite rewrites the file in place. That needs no room on a full disk, on which only the deletion of ended
+// deliveries may free any.
 func overwrite(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
@@ -220,7 +221,7 @@ func (m *meter) trouble() error {
 	return m.unsaved
 }
 
-// settle writes down just what was spent.
+// settle saves exactly what was spent, and gives up the rest of the lease.
 func (m *meter) settle() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -251,11 +252,11 @@ func (m *meter) read() (tally, time.Time) {
 	return m.tally, now
 }
 
-// judge returns the standing of the relay while it holds some bytes.
+// judge returns the relay's status under its limit and hours, given the bytes that it holds.
 func (m *meter) judge(held int64) (allowance.Status, time.Time) {
 	tally, now := m.read()
 	allowanceStatus := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate())
-	if m.trouble() != nil && m.settle() != nil { // a restart would forget what it spends, so it only serves
+	if m.trouble() != nil && m.settle() != nil { // a restart would forget what the relay spends, so it takes no new lots
 		allowanceStatus.Intake = 0
 	}
 	return allowanceStatus, now
@@ -281,8 +282,8 @@ func (m *meter) learnTime(ctx context.Context) error {
 	return err
 }
 
-// keepTime knows the time, and writes the traffic down now and then, until ctx ends.
-// An idle relay's little traffic can wait, so that its disk can sleep.
+// keepTime keeps the time up to date, and saves the traffic now and then, until ctx ends. An idle relay's little
+// traffic can wait, so that its disk can sleep.
 func (m *meter) keepTime(ctx context.Context) {
 	const settleEvery, settleIdleEvery, idleBytes = 10 * time.Minute, 12 * time.Hour, 256 << 20
 	pauses := wait.Backoff{First: max(m.node.Network.Timers.CheckIn, idleInterval), Longest: settleEvery}

@@ -25,7 +25,7 @@ var errNotOperator = wire.Forbidden.Refuse("only the relay's operator may ask")
 
 var errDrainCancelled = fault.Other.Errorf("the drain was cancelled")
 
-// Status is a relay's account of itself.
+// Status is a relay's report on itself.
 type Status = wire.RelayStatus
 
 func (r *relay) serveStatus(ctx context.Context, from identity.ID, _ wire.None) (Status, error) {
@@ -67,7 +67,7 @@ func (r *relay) status() Status {
 	return status
 }
 
-// listenAddr keeps the port of an outbound-only relay to its operator.
+// listenAddr returns the address to listen on. An outbound-only relay listens only locally, for its operator.
 func listenAddr(node *nodedir.Node) string {
 	if node.Relay.OutboundOnly {
 		return node.Local().Addr
@@ -90,7 +90,7 @@ func Drain(ctx context.Context, node *nodedir.Node, see func(Status)) error {
 		} else if err != nil {
 			return err
 		}
-		if _, err := os.Stat(filepath.Join(node.Dir, drainFile)); err == nil { // to order it again would undo a cancel
+		if _, err := os.Stat(filepath.Join(node.Dir, drainFile)); err == nil { // ordering the drain again would undo a cancel
 			call, saved = wire.Status, true
 		}
 		if see != nil {

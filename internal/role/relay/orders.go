@@ -80,7 +80,7 @@ func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	holders := byColumn(a, stripe, found)
 	census := repair.Census{Terms: r.terms(a), Roster: r.follower.Roster(), Lot: job.Lot, Self: r.node.Key.ID(), Placed: r.placement(a.ID).Lots.Has(job.Lot)}
 	witnesses := census.Witnesses(job.Peers, holders)
-	if refuser, ok := found.Refuser(job.Lot); ok { // it would pass the audit
+	if refuser, ok := found.Refuser(job.Lot); ok { // a holder that refuses users would still pass the audit
 		witnesses = slices.DeleteFunc(witnesses, func(peer network.Peer) bool { return peer.ID == refuser })
 	}
 	short := r.isShort(ctx, a, census, witnesses, max(job.Patience, askTimeout))

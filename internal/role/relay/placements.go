@@ -19,8 +19,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// placementsFolder, in a relay's store, has a file for each delivery whose sender
-// placed lots here. To lose one costs new copies elsewhere, and no data.
+// placementsFolder, in a relay's store, has a file for each delivery whose sender placed lots here. Losing a file
+// costs new copies elsewhere, and no data.
 const placementsFolder = "placements"
 
 // placements is the relay's signed placement for each delivery.
@@ -31,7 +31,7 @@ type placements struct {
 	offered map[delivery.ID]custody.Placement // not checked yet
 	kept    map[delivery.ID]custody.Placement // zero if there is none
 	unsaved map[delivery.ID]bool
-	several map[delivery.ID]custody.Placements // where one does not name all that the sender gave; not stored
+	several map[delivery.ID]custody.Placements // for deliveries whose lots take more than one placement to name; not stored
 }
 
 func newPlacements() *placements {
@@ -65,7 +65,7 @@ func (ps *placements) all(id delivery.ID) custody.Placements {
 	return ps.several[id]
 }
 
-// placement returns the one to show with the relay's record on a delivery.
+// placement returns the sender's placement to show with the relay's record on a delivery.
 func (r *relay) placement(id delivery.ID) custody.Placement {
 	ps := r.placements
 	ps.mu.Lock()

@@ -17,11 +17,12 @@ import (
 	"baton/internal/system/disk"
 )
 
-// readersFile, in the node's folder, keeps [barred] over a restart. The store may be mounted only later.
+// readersFile, in the node's folder, keeps [barred] over a restart. It is not in the store, which may be mounted
+// only later.
 const readersFile = "readers.cbor"
 
-// barred is what the record nodes last said of the deliveries that some key must not be
-// served. Until they say so, a ticket counts: an outage of theirs stops no download.
+// barred is what the record nodes last said about the keys that must not be served, by delivery. Until they bar a
+// key, its ticket counts, so an outage of the record nodes stops no download.
 type barred struct {
 	mu      sync.Mutex
 	of      map[delivery.ID]barring
@@ -30,10 +31,10 @@ type barred struct {
 
 type barring struct {
 	record.Readers
-	askedAt time.Time // for a refused key's sake
+	askedAt time.Time // when a refusal last made the relay ask the record nodes
 }
 
-// A readersRow is one delivery's in the readersFile.
+// A readersRow is one delivery's entry in the readersFile.
 type readersRow struct {
 	Delivery delivery.ID
 	Readers  record.Readers
@@ -49,8 +50,8 @@ func (r *relay) vouches(id delivery.ID, key identity.ID) bool {
 	return r.admits(id, func(readers record.Readers) bool { return readers.Vouches(id, key) })
 }
 
-// admits reports whether a delivery's readers pass a test. The record may have changed just
-// now, so a refusal has the record nodes asked, as often as they merge.
+// admits reports whether a delivery's readers pass a test. The record may have changed just now, so a refusal has
+// the record nodes asked, at most once in Timers.Gossip.
 func (r *relay) admits(id delivery.ID, test func(record.Readers) bool) bool {
 	r.barred.mu.Lock()
 	defer r.barred.mu.Unlock()
@@ -89,7 +90,8 @@ func (b *barred) known(id delivery.ID) record.Readers {
 	return b.of[id].Readers
 }
 
-// learn returns all that b then has, and whether that differs from what was last saved. Only one goroutine calls it.
+// learn adds what was learnt to b, and drops the deliveries that are gone. It returns all that b then has, and
+// whether that differs from what was last saved. Only one goroutine calls it.
 func (b *barred) learn(learnt map[delivery.ID]record.Readers, gone func(delivery.ID) bool) (rows []readersRow, changed bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -109,7 +111,7 @@ func (b *barred) learn(learnt map[delivery.ID]record.Readers, gone func(delivery
 	return rows, changed
 }
 
-// loadReaders takes up what the relay last heard, and has its keeper go by that too, before either serves anyone.
+// loadReaders loads the readersFile, and has the relay's keeper go by it too, before either serves anyone.
 func (r *relay) loadReaders() {
 	r.keeper.Vouches = r.vouches
 	var rows []readersRow

@@ -1,6 +1,10 @@
-// Package relay is a volunteer's node. It joins the machine of package hold to the lot
-// store and the network, answers audits, and deletes a signed lot only on a release or as surplus.
-// docs/data-path.md has the rules.
+// Package relay is a volunteer's node. It connects [hold.Machine], which decides how pieces move, to the lot store
+// and the network. jobs.go performs the machine's jobs, such as writing and reading pieces. The relay also answers
+// audits (custody.go), rereads its lots (scrub.go) and repairs damaged lots (damage.go). It deletes a signed lot
+// only when the record nodes have signed the delivery's release, or when the copy is surplus. docs/data-path.md
+// has the rules.
+//
+// A shift is one stretch of work between two rests, which the volunteer's hours and monthly limit impose (shifts.go).
 package relay
 
 import (
@@ -38,21 +42,21 @@ import (
 	"baton/internal/system/wait"
 )
 
-// Threads returns how many should run Go code in a process that runs one relay, given its
-// uplink in bytes a second. More only add wake-ups, on a machine that its volunteer uses
-// for other things. None of them waits for a direct read or write.
+// Threads returns how many threads should run Go code in a process that runs one relay, given its uplink in bytes
+// a second. More threads only add wake-ups, on a machine that its volunteer uses for other things. None of them
+// waits for a direct read or write.
 func Threads(uplink int64) int {
 	const least, most, bytesPerThread = 2, 8, 250_000_000
 	return int(min(least+uplink/bytesPerThread, most))
 }
 
-// A relay's memory, whatever its load. Package tuning has the buffers of its machine.
+// These bound a relay's memory, whatever its load. Package tuning has the sizes of its machine's buffers.
 const (
 	// SoftMemoryBytes is the garbage collector's limit for a process that runs one relay.
 	SoftMemoryBytes = 176 << 20
 
 	auditBytes = 8 << 20
-	// A healing and a rebuild each read one piece at a time.
+	// A repair in place and a rebuild each read one piece at a time.
 	poolBytes = auditBytes + scrubBytes + 2*(geometry.MaxPieceBytes+buffer.PageBytes)
 	maxConns  = 1024
 	// The last quarter of the connections is closed to an address that has this many.
@@ -77,7 +81,7 @@ type Config struct {
 	FS lotstore.FS
 }
 
-// A relay is one shift's work.
+// A relay is the state of a running relay during one shift.
 type relay struct {
 	*shifts
 	node            *nodedir.Node
@@ -91,13 +95,13 @@ type relay struct {
 	peers     *transport.Client // for calls to other relays
 	pool      *buffer.Pool      // for the pieces that it reads for itself
 	store     *lotstore.Store
-	lotsDisk  string // when that was opened, if known
+	lotsDisk  string // the disk that the store was on when it was opened, if known
 	machine   *hold.Machine
 	host      *host.Host
-	telling   sync.Mutex // keeps the news of the store in order
+	telling   sync.Mutex // keeps the store's changes in order on their way to the machine
 	orders    orders
-	fetched   chan []byte // for the healer
-	damaged   wait.Signal // wakes it
+	fetched   chan []byte // pieces that the machine has fetched for repairDamaged
+	damaged   wait.Signal // wakes repairDamaged
 	records   *quorum.Client
 	follower  *follow.Follower
 	reach     *reach.Service
@@ -105,7 +109,7 @@ type relay struct {
 	keeper    *keeper.Keeper
 
 	audits     *gate
-	passed     *gate // of the audits that it makes for others
+	passed     *gate // limits the audits that the relay makes for others
 	tickets    *cache.Map[ticketKey, struct{}]
 	placed     *cache.Map[delivery.ID, time.Time]
 	placements *placements

@@ -75,7 +75,7 @@ func (rs *releases) doubt(ids ...delivery.ID) {
 	}
 }
 
-// take returns those of held to ask about now.
+// take returns the deliveries in held to ask about now.
 func (rs *releases) take(held func() []delivery.ID, all bool) []delivery.ID {
 	rs.mu.Lock()
 	hinted := rs.hinted
@@ -156,7 +156,7 @@ func (r *relay) askReleases(ctx context.Context, ids []delivery.ID) {
 		r.releases.doubt(ids...)
 		return
 	}
-	// A delivery that is not on record would never be released.
+	// A delivery that is not on record would never be deleted, so the relay puts its grant on record.
 	for _, id := range unrecorded {
 		if stored, a, err := r.lotsOf(id); err == nil && len(stored.Signed())+len(stored.Filling()) > 0 {
 			if err := r.records.Confirm(ctx, a.Grant); err != nil {

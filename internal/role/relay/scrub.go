@@ -20,8 +20,8 @@ const (
 	scrubBytes = 8 * (1<<20 + buffer.PageBytes)
 	// A scrub that is behind reads catchUpBytes a second, or catchUpFactor times its even pace if that is more.
 	catchUpBytes, catchUpFactor = 64 << 20, 4
-	// The clock is cut into turns, and each lot is read in the same one of every scrubTurns.
-	// They take a little less than Timers.Scrub, since a lot may come anywhere in its turn.
+	// Time is cut into turns, and each lot is read in the same turn of every round of scrubTurns. A round takes a
+	// little less than Timers.Scrub, since a lot may be read at any point in its turn.
 	scrubTurns = 95
 )
 
@@ -44,7 +44,7 @@ func (r *relay) scrub(ctx context.Context) error {
 			due := lots[next%scrubTurns]
 			if r.scrubTurn(ctx, due, time.Unix(0, (next+1)*int64(length)), fastest); ctx.Err() != nil {
 				break
-			} else if len(due) > 0 { // else an idle disk can sleep
+			} else if len(due) > 0 { // an empty turn is not saved, so that an idle disk can sleep
 				r.noteScrubTurn(next + 1)
 			}
 		}
@@ -52,7 +52,7 @@ func (r *relay) scrub(ctx context.Context) error {
 	return nil
 }
 
-// isOverdue reports whether the scrub is so far behind with a delivery's lots that they are no copies.
+// isOverdue reports whether the scrub is so far behind with a delivery's lots that they no longer count as copies.
 func (r *relay) isOverdue(read lotstore.ReadAge) bool {
 	return read.Running > scrubAllowance(r.net.Timers.Scrub, r.store.Usage().Bytes)
 }
@@ -90,7 +90,7 @@ func (r *relay) noteScrubTurn(turn int64) {
 	}
 }
 
-// lotsByTurn also returns the bytes of all.
+// lotsByTurn groups the signed lots by their scrub turn, and returns their total size.
 func (r *relay) lotsByTurn() (lots [scrubTurns][]*lotstore.Lot, total int64) {
 	for _, id := range r.store.Deliveries() {
 		if stored, _, err := r.lotsOf(id); err == nil {
@@ -103,7 +103,7 @@ func (r *relay) lotsByTurn() (lots [scrubTurns][]*lotstore.Lot, total int64) {
 	return lots, total
 }
 
-// turnOf differs between a lot's holders.
+// turnOf returns the turn in which a lot is scrubbed. It differs between the lot's holders.
 func (r *relay) turnOf(id delivery.ID, lot int) uint64 {
 	self, hash := r.node.Key.ID(), fnv.New64a()
 	_, _ = hash.Write(append(append(binary.BigEndian.AppendUint32(nil, uint32(lot)), id[:]...), self[:]...)) // it never fails

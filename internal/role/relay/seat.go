@@ -12,7 +12,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// takeSeat finds the relay a place in its invite, if that is shared and it has none yet.
+// takeSeat claims a seat for the relay in its invite, if the invite is shared and the relay has no seat yet.
 func (s *shifts) takeSeat(ctx context.Context) error {
 	node := s.Node
 	if node.Relay.SharedInvite == "" {

@@ -18,7 +18,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// judgeInterval is how often a relay with a limit or hours looks at them.
+// judgeInterval is how often a relay with a limit or hours checks whether it may go on working.
 const judgeInterval = time.Second
 
 // A resting relay that holds nothing and is told to drain works for visitTime, since only
@@ -27,7 +27,7 @@ const visitTime = 30 * time.Second
 
 var errShiftOver = errors.New("the shift is over")
 
-// shifts is a relay over all the times that it works and rests.
+// shifts is the state that a relay keeps across all its shifts and rests.
 type shifts struct {
 	Config
 	meter   *meter
@@ -36,7 +36,7 @@ type shifts struct {
 	// left is why the last shift was given up. Having handed its lots on, the relay has less
 	// to pay for, and still stays away until left.Until.
 	left allowance.Status
-	last Status // at the end of that shift
+	last Status // the status at the end of that shift
 	// mount is where the lots' disk was mounted in the latest shift.
 	mount string
 
@@ -92,7 +92,7 @@ func (s *shifts) work(ctx context.Context) error {
 	return err
 }
 
-// judge takes up what the terms now ask. A relay that has begun to leave goes on with that.
+// judge applies what the volunteer's limit and hours now ask. A relay that has begun to leave goes on leaving.
 func (r *relay) judge() error {
 	if r.meter.visiting() && r.drain.ordered.Load() {
 		return nil
@@ -141,7 +141,7 @@ func (s *shifts) resting() (allowance.Status, bool) {
 	return allowanceStatus, allowanceStatus.State == allowance.Resting
 }
 
-// whyAway says why no shift can begin, or nothing if one can.
+// whyAway says why no shift can begin, or returns "" if a shift can begin.
 func (s *shifts) whyAway() string {
 	if allowanceStatus, resting := s.resting(); resting {
 		return s.explain(allowanceStatus)

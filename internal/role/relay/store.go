@@ -83,7 +83,7 @@ func (r *relay) openStore() (err error) {
 	return nil
 }
 
-// answersFor reports whether the relay has lots of a delivery, or misses some that may come back with their disk.
+// answersFor reports whether the relay has lots of a delivery, or lacks signed lots that may come back with their disk.
 func (r *relay) answersFor(id delivery.ID) bool {
 	return r.store.LotsOf(id) != nil || r.store.Misses(id)
 }

@@ -19,9 +19,9 @@ import (
 // A full relay gives up for a round once so many of its deliveries have shown no surplus.
 const mostFruitless = 16
 
-// trim drops surplus copies while the relay is nearly full; see [placement.Counter.Surplus].
-// A lot is off the record for a round before it is judged again and deleted. So of holders
-// that count on each other, the last to withdraw sees that the others have.
+// trim drops surplus copies while the relay is nearly full; see [placement.Counter.Surplus]. A lot is off the
+// record for a round before it is judged again and deleted. So if several holders count on each other's copies,
+// the last to withdraw its copy sees that the others have withdrawn theirs.
 func (r *relay) trim(ctx context.Context) error {
 	var aside []*lotstore.Lot
 	for wait.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
@@ -102,11 +102,11 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 	for _, audit := range [][]int{nil, {index}} {
 		witnesses = counter.Surplus(index, own, r.hear(ctx, a, index, witnesses, stripeLots, audit))
 	}
-	// The three rounds end sooner, unless the relay was paused or its computer slept.
+	// The three rounds of calls end within this time, unless the relay was paused or its computer slept.
 	return witnesses != nil && wait.Since(asked) < 4*askTimeout
 }
 
-// hear returns those of some holders that say themselves that they have the lot, and pass the audit.
+// hear asks each of the holders, and returns those that confirm that they have the lot and pass the audit.
 func (r *relay) hear(ctx context.Context, a *statement.Admitted, lot int, holders []placement.Witness, stripeLots map[string]int, audit []int) []placement.Witness {
 	heard := make([]placement.Witness, len(holders))
 	var asking sync.WaitGroup
@@ -121,7 +121,7 @@ func (r *relay) hear(ctx context.Context, a *statement.Admitted, lot int, holder
 	return slices.DeleteFunc(heard, func(w placement.Witness) bool { return w.Relay == nil })
 }
 
-// others returns those of some peers that are on the roster, without this relay.
+// others returns the peers that are on the roster, without this relay.
 func (r *relay) others(peers []network.Peer) (others []placement.Witness) {
 	relays := r.follower.Roster()
 	for _, peer := range peers {

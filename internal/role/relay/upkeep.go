@@ -41,7 +41,7 @@ func (r *relay) watchDisk(ctx context.Context) error {
 	}
 }
 
-// diskIsNew reports whether a disk was mounted since the lots were listed. Only a new shift reads it.
+// diskIsNew reports whether a disk was mounted since the lots were listed. Only a new shift reads the new disk.
 func (r *relay) diskIsNew() bool {
 	isNew := r.diskHasChanged() && r.checkStore() == nil
 	if isNew {
@@ -62,8 +62,8 @@ func (r *relay) tidy(ctx context.Context) error {
 	return nil
 }
 
-// checkHeaders follows up a start that has signed for lots without reading them. It waits
-// until the keepers have heard of those, and then leaves most of the disk's time to others.
+// checkHeaders reads the headers of the lots that the relay has signed for at its start without reading them. It
+// waits until the keepers have heard of those lots, and then leaves most of the disk's time to other work.
 func (r *relay) checkHeaders(ctx context.Context) error {
 	const share = 8
 	for pause := r.net.Timers.Probe; wait.Sleep(ctx, pause) == nil; {

@@ -2,7 +2,7 @@ package lotstore
 
 import "time"
 
-// NoteRead says that the scrub has read all of a signed lot, and found it sound. It began to at that time.
+// NoteRead records that the scrub has read all of a signed lot and found it sound. began is when that read began.
 func (l *Lot) NoteRead(began time.Time) {
 	l.parent.store.mu.Lock()
 	defer l.parent.store.mu.Unlock()
@@ -11,14 +11,15 @@ func (l *Lot) NoteRead(began time.Time) {
 	}
 }
 
-// noteRead also puts the lot on the ledger. The lock is held.
+// noteRead records when the lot was last read in full, which also puts it on the ledger. The caller holds the
+// store's lock.
 func (l *Lot) noteRead(at time.Time) {
 	l.checked = at
 	l.parent.store.ledger.note(l.listedAs(), at)
 }
 
-// A ReadAge says how long ago the signed lot of a shelf that has waited longest was checked in full:
-// as it was stored or healed, or by the scrub.
+// A ReadAge says how long ago a delivery's least recently checked lot was checked in full: when it was stored or
+// repaired, or by the scrub.
 type ReadAge struct {
 	// Age is known unless some lot has not been read since an earlier release stored it, or the clock was put back.
 	Age   time.Duration
@@ -27,7 +28,7 @@ type ReadAge struct {
 	Running time.Duration
 }
 
-// ReadAge returns that of the shelf's signed lots.
+// ReadAge returns the [ReadAge] of the delivery's signed lots.
 func (h *DeliveryLots) ReadAge() ReadAge {
 	s := h.store
 	s.mu.Lock()

@@ -9,16 +9,17 @@ import (
 )
 
 const (
-	// aheadRows are remembered as being in the system's cache. A small board's holds about that many.
+	// aheadRows is how many rows are assumed to be in the page cache. A small single-board computer caches about that many.
 	aheadRows = 256
-	// A further row costs a spinning disk less than half of what it costs with a seek of its own.
+	// worthFetching is the share of sequential reads above which reading ahead pays: a further row costs a
+	// spinning disk less than half of what it costs with a seek of its own.
 	worthFetching = 0.5
-	// guessRows is about how many of the latest guesses count.
+	// guessRows is about how many of the latest rows count towards that share.
 	guessRows = 32
 )
 
-// ahead has whole rows read into the system's cache before any part of them is. Their parts
-// are asked for one by one among those of other lots, and each would cost a spinning disk a seek.
+// ahead prefetches a whole row into the page cache before any part of it is read. Peers ask for a row's parts one
+// by one, mixed with parts of other lots, and each part would cost a spinning disk a seek.
 type ahead struct {
 	rows *cache.Map[rowOf, rowState]
 	turn sync.Mutex // keeps a run's requests together in the disk's queue
@@ -40,7 +41,8 @@ const (
 	asked
 )
 
-// fetch has a row on its way into the cache. While the delivery's readers take runs of rows, it adds the rest of the band.
+// fetch starts to read a row into the cache. While the delivery's readers take rows in sequence, it adds the rest
+// of the band.
 func (a *ahead) fetch(l *Lot, f File, g geometry.Geometry, row int) {
 	l.fetching.Lock()
 	defer l.fetching.Unlock()

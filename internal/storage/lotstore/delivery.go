@@ -15,13 +15,13 @@ import (
 	"baton/internal/core/statement"
 )
 
-// censusInterval is the least time between two looks for a shelf's files.
+// censusInterval is the least time between two checks that a delivery's files exist.
 const censusInterval = time.Second
 
-// ErrNoGrant says that a shelf has lots, of which nothing can be told until [Shelf.Learn].
+// ErrNoGrant says that the store has lots of a delivery, but can tell nothing about them until [DeliveryLots.Learn].
 var ErrNoGrant = errors.New("no lot of the delivery has a header that can be read")
 
-// A DeliveryLots is the lots of one delivery.
+// DeliveryLots holds the lots that a store has of one delivery.
 type DeliveryLots struct {
 	ID    delivery.ID
 	store *Store
@@ -29,12 +29,12 @@ type DeliveryLots struct {
 	census   sync.Mutex
 	censused time.Time
 
-	inRuns float64 // the share of the rows that were lately asked for after the one before
+	inRuns float64 // the share of recent rows that were asked for right after the row before
 
 	admitted  *statement.Admitted // nil until a file was read
 	lots      map[int]*Lot
 	seq       uint64    // the version at which the signed lots last changed
-	changed   time.Time // and when
+	changed   time.Time // when they last changed
 	spotCheck spotCheck
 	warmBytes int64 // see [Lot.KeepWarm]
 }
@@ -59,7 +59,7 @@ func (h *DeliveryLots) Admitted() (*statement.Admitted, error) {
 	return nil, err
 }
 
-// Learn gives the shelf its checked grant, if no header has, and returns the one that it has.
+// Learn supplies the delivery's checked grant, if no lot's header has done so. It returns the grant in use.
 func (h *DeliveryLots) Learn(a *statement.Admitted) *statement.Admitted {
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
@@ -83,7 +83,7 @@ func (h *DeliveryLots) Lot(index int) *Lot {
 // Signed returns the lots that are signed for, by rising index.
 func (h *DeliveryLots) Signed() []*Lot { return h.all(held) }
 
-// Damaged returns the lots that are withdrawn, and wait for [Lot.Heal].
+// Damaged returns the lots that are withdrawn, and wait for [Lot.RepairInPlace].
 func (h *DeliveryLots) Damaged() []*Lot { return h.all(damaged) }
 
 // Filling returns the lots that are reserved and not yet signed for.

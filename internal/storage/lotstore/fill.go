@@ -16,7 +16,7 @@ import (
 // A fill is what a lot keeps in memory until it is signed for.
 type fill struct {
 	rows    int
-	have    delivery.RowSet // can be read
+	have    delivery.RowSet // the rows that are written, and can be read
 	pieces  []pieceInfo     // by row; nil until the first piece
 	created bool
 }
@@ -31,7 +31,7 @@ type pieceInfo struct {
 // for it writes nothing. A failed write drops the lot, and starts [Store.Trouble].
 func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error {
 	stream, info := merkle.NewStream(), pieceInfo{}
-	for block := range slices.Chunk(sealed, BlockBytes) { // both passes find it in the processor's cache
+	for block := range slices.Chunk(sealed, BlockBytes) { // hash and checksum both find the block in the processor's cache
 		stream.Add(block)
 		info.sums = appendSums(info.sums, block)
 	}
@@ -54,7 +54,7 @@ func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error
 	return nil
 }
 
-// note takes the outcome of a row's write.
+// note records the outcome of a row's write.
 func (l *Lot) note(f *fill, row int, info pieceInfo, err error) error {
 	l.parent.store.mu.Lock()
 	defer l.parent.store.mu.Unlock()
@@ -95,8 +95,9 @@ func (l *Lot) create(f *fill) error {
 		return nil
 	}
 	name := l.named(partialFile).String()
-	// The header is written last. Claimed, it would be one more extent until then, and with
-	// two rows under way ext4 would take a block for the list of them, and then free it.
+	// The header's space is not allocated yet, since the header is written last. It would be one more extent until
+	// then, and with two rows under way, ext4 would take an extra block for the list of extents and then free it
+	// again.
 	if err := s.FS.Create(name, l.slot(l.Admitted().Geometry, 0), l.name.bytes); err != nil {
 		return err
 	}
@@ -125,7 +126,7 @@ func (l *Lot) fail(err error) {
 	l.drop()
 }
 
-// unsigned returns the fill of a lot that has one. For a lot that is signed for there is no error either.
+// unsigned returns the fill of a lot that is filling. For a signed lot it returns nil and no error.
 func (l *Lot) unsigned() (*fill, error) {
 	l.parent.store.mu.Lock()
 	defer l.parent.store.mu.Unlock()
@@ -135,9 +136,10 @@ func (l *Lot) unsigned() (*fill, error) {
 	return l.fill, nil
 }
 
-// Commit signs for a lot whose rows are all written and match the sender's roots. Once it
-// returns no rows and no error, the lot survives a power cut. Otherwise it returns
-// the rows that miss hashes, which may be nil, or else all. An error of the disk drops the lot.
+// Commit makes a lot durable and marks it as signed for, if its rows are all written and match the sender's roots.
+// Once it returns no rows and no error, the lot survives a power cut. If the lot does not match its root, Commit
+// returns the rows that differ from hashes, which may be nil, or all rows if none differs. An error of the disk
+// drops the lot.
 func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery.RowSet, err error) {
 	l.edits.Lock()
 	defer l.edits.Unlock()
@@ -179,8 +181,8 @@ func (l *Lot) list() error {
 	return s.ledger.save()
 }
 
-// sign makes a whole lot durable. The rename comes after the sync, so a file with the final name is whole.
-// The ledger comes last, so a power cut leaves no lot on it that the store lacks.
+// sign makes a whole lot durable, so that the relay may sign for it. The rename comes after the sync, so a file
+// with the final name is whole. The ledger comes last, so a power cut leaves no lot on it that the store lacks.
 func (l *Lot) sign(h *header, root digest.Hash) error {
 	s := l.parent.store
 	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())

@@ -37,8 +37,8 @@ const (
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	// errForeign is a file that is sound as far as can be told, but that this
-	// program can't vouch for. It is withdrawn and kept.
+	// errForeign marks a file that is sound as far as can be told, but that this program can't vouch for. It is
+	// withdrawn and kept.
 	errForeign = errors.New("the lot file is not for this program")
 	errVersion = fmt.Errorf("%w: it has another format", errForeign)
 )

@@ -22,7 +22,7 @@ type FS interface {
 	Size(name string) (int64, error)
 	Rename(from, to string) error
 	Remove(name string) error
-	// SyncAfter makes a change to the names, and then all of them durable.
+	// SyncAfter calls change, which changes the folder's names, and then syncs the folder.
 	SyncAfter(change func() error) error
 	// Free returns the bytes that the disk has left. It fails if the disk is known to take no writes.
 	Free() (int64, error)

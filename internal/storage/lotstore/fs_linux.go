@@ -15,7 +15,7 @@ func bypassCache(f *os.File) File {
 	return directFile{file{f}}
 }
 
-// A directFile goes through the cache after all on a disk whose sectors are larger than a page.
+// A directFile uses direct I/O, but falls back to the cache on a disk whose sectors are larger than a page.
 type directFile struct{ file }
 
 func (f directFile) WriteAt(p []byte, offset int64) (int, error) {
@@ -32,7 +32,7 @@ func (f directFile) ReadAt(p []byte, offset int64) (int, error) {
 	if !errors.Is(err, unix.EINVAL) {
 		return n, err
 	}
-	const largestSector = 64 << 10 // only whole ones are dropped
+	const largestSector = 64 << 10 // only whole sectors are dropped from the cache
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, 0)
 	_ = unix.Fadvise(int(f.Fd()), max(0, offset-largestSector), int64(len(p))+2*largestSector, unix.FADV_DONTNEED)
 	return f.File.ReadAt(p, offset)

@@ -20,22 +20,23 @@ const (
 	stallTime = 20 * time.Second
 	// A probe writes this much at a time.
 	probeStepBytes = 1 << 20
-	// A probe tries the point where the disk was full once that is this near. It is room for two of the largest lots.
+	// Once the store is within nearFullBytes of the size at which the disk was full, a probe tries to write past
+	// that size. It is room for two of the largest lots.
 	nearFullBytes = 600 << 20
 )
 
 type health struct {
 	trouble  error     // why the last write failed
 	probing  time.Time // when the running probe's latest write began
-	probed   bool      // since the start
-	hanging  int       // reads that have taken longer than stallTime, and go on
+	probed   bool      // the disk was probed since the start
+	hanging  int       // reads that have taken longer than stallTime, and are still running
 	diskFree int64     // when last measured
 	claimed  int64     // reserved, and not yet taken from diskFree
 
 	// A disk may take a page and refuse a lot, and a quota does not show in its free space.
 	// So a failure stands until a probe has done what failed.
-	failedBytes int64 // the size of the largest lot that has failed since
-	fullAt      int64 // the bytes of files with which the disk was full, or 0
+	failedBytes int64 // the size of the largest lot that has failed since the last good probe
+	fullAt      int64 // the total size of the files when the disk was found full, or 0
 }
 
 func (h *health) err() error {
@@ -56,7 +57,7 @@ func (h *health) err() error {
 
 var errReadsHang = fmt.Errorf("the disk has not finished a read in %s", stallTime)
 
-// watchRead notes a read, until done is called.
+// watchRead counts a read as hanging if done is not called within stallTime.
 func (s *Store) watchRead() (done func()) {
 	count := func(n int) {
 		s.mu.Lock()
@@ -80,7 +81,7 @@ func (s *Store) readsHang() error {
 	return nil
 }
 
-// cause leaves out the path, since peers are told why a disk is full.
+// cause returns err's errno without the path, since peers are told why a disk is full.
 func cause(err error) error {
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return errno

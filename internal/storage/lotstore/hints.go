@@ -14,16 +14,16 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// A relay needs a lot's root to sign for it. Reading each from its lot's header would keep a
-// spinning disk of 4 TB busy for three minutes after a start, and the keepers would give the relay up.
-// So one file lists the roots. It is only a hint: it may be old, damaged or missing.
+// A relay needs a lot's root to sign for it. Reading each root from its lot's header would keep a spinning disk of
+// 4 TB busy for three minutes after a start, and the keepers would give the relay up. So one file lists the roots.
+// It is only a hint: it may be old, damaged or missing.
 //
-// The file has a count, that many entries, a checksum of all that, and zeros up to a page.
-// An entry is a hash of a lot file's name, and the lot's root.
+// The file has a count, that many entries, a checksum of all that, and zeros up to a page. An entry is a hash of a
+// lot file's name, and the lot's root.
 const (
 	hintsFile, newHintsFile = "roots", "roots.new"
 	hintBytes               = 8 + digest.Size
-	// The file is written once this many lots have come or gone. So many headers are read in a second.
+	// The file is rewritten once this many lots have come or gone. That many headers can be read in a second.
 	staleHints = 64
 )
 
@@ -60,7 +60,7 @@ func (s *Store) readHints() []byte {
 	}
 	defer f.Close()
 	data := buffer.New(buffer.RoundUp(int(size)))
-	_, _ = f.ReadAt(data, 0) // the checksum tells
+	_, _ = f.ReadAt(data, 0) // a failed read fails the checksum
 	end := 4 + int64(binary.BigEndian.Uint32(data))*hintBytes
 	if end+crc32.Size > size || crc32.Checksum(data[:end], castagnoli) != binary.BigEndian.Uint32(data[end:]) {
 		return nil
@@ -120,8 +120,8 @@ func (s *Store) writeHints(roots map[*Lot]digest.Hash) error {
 	return s.FS.Rename(newHintsFile, hintsFile)
 }
 
-// CheckHeader reads the header of one lot that is signed for by a hint, and withdraws the lot
-// if that is damaged. It reports false if there is none. The scrub makes up for a read that fails.
+// CheckHeader reads the header of one lot whose root came from the hints file, and withdraws the lot if the header
+// is damaged. It reports false if no such lot is left. If a read fails, the scrub checks the lot later.
 func (s *Store) CheckHeader() bool {
 	s.mu.Lock()
 	if len(s.unread) == 0 {

@@ -16,12 +16,12 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// LedgerFile lists the lots that a relay has signed for. It lies beside the relay's key and not in the
-// store, so that an old copy of the store, or a folder whose disk is not mounted, can't pass for a whole one.
+// LedgerFile lists the lots that a relay has signed for. It lies beside the relay's key and not in the store, so
+// that an old copy of the store, or a folder whose disk is not mounted, can't pass for a whole one.
 //
-// It is a log of pages, and each write adds new ones, so a power cut can't tear an earlier entry. A page has a
-// checksum of the rest, a count, and that many entries. An entry is a delivery, a lot, and when the
-// lot was last read in full. The last entry for a lot counts. docs/formats.md has the layout.
+// It is a log of pages, and each write appends new pages, so a power cut can't tear an earlier entry. A page has a
+// checksum of the rest, a count, and that many entries. An entry is a delivery, a lot, and when the lot was last
+// read in full. The last entry for a lot counts. docs/formats.md has the layout.
 const LedgerFile = "signed-lots"
 
 const (
@@ -37,9 +37,9 @@ const (
 
 // These stand in an entry in place of a time in Unix seconds.
 const (
-	notRead = 0  // as far as is known, as for a lot that an earlier release stored
-	struck  = -1 // the relay no longer answers for the lot
-	missed  = -2 // it answers for the lot, and has run without its file
+	notRead = 0  // no full read is known, as for a lot that an earlier release stored
+	struck  = -1 // the relay is no longer responsible for the lot
+	missed  = -2 // the relay is responsible for the lot, but has run without its file
 )
 
 // ErrLedger says that the list of signed lots can't be read or written.
@@ -62,7 +62,8 @@ type ledger struct {
 	unsaved map[lotName]int64
 }
 
-// openLedger skips pages that fail their checksum. The store then lists their lots again, if it has them.
+// openLedger reads the ledger, and skips pages that fail their checksum. The store then lists their lots again, if
+// it has them.
 func openLedger(folder FS) (*ledger, error) {
 	l := &ledger{fs: folder, pages: -1, readAt: map[lotName]int64{}, unsaved: map[lotName]int64{}}
 	size, err := folder.Size(LedgerFile)
@@ -128,7 +129,7 @@ func (l *ledger) apply(name lotName, readAt int64) {
 	}
 }
 
-// note lists a lot that was last read in full at that time, or at an unknown one if it is zero.
+// note lists a lot, with the time of its last full read. A zero time means unknown.
 func (l *ledger) note(name lotName, readAt time.Time) {
 	if readAt.IsZero() {
 		l.set(name, notRead)

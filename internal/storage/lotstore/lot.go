@@ -17,7 +17,7 @@ const (
 	gone state = iota
 	filling
 	held
-	damaged // withdrawn, but its sound pieces are still served
+	damaged // withdrawn from the relay's custody record, but its sound pieces are still served
 )
 
 // A Lot is one lot in a store.
@@ -35,10 +35,10 @@ type Lot struct {
 	state   state
 	aside   bool             // see [Lot.SetAside]
 	warm    bool             // see [Lot.KeepWarm]; set only under the file lock too
-	former  *Lot             // the damaged copy whose place it took; kept until this one is signed for
+	former  *Lot             // the damaged copy that this lot replaces; kept until this lot is signed for
 	fill    *fill            // while filling
 	root    digest.Hash      // zero until known
-	bad     *delivery.RowSet // of a damaged lot, once [Lot.Survey] has looked
+	bad     *delivery.RowSet // the bad rows of a damaged lot, once [Lot.Survey] has run
 	checked time.Time        // when all of it was last read, or zero if that is not known
 	served  int64            // bytes read since the start
 }
@@ -46,8 +46,8 @@ type Lot struct {
 // Index returns the lot's index in its delivery.
 func (l *Lot) Index() int { return l.name.lot }
 
-// Admitted returns the lot's delivery. It is not nil for a lot that was
-// reserved, or once [Shelf.Admitted] has succeeded.
+// Admitted returns the lot's delivery. It is not nil for a lot that was reserved, or once [DeliveryLots.Admitted]
+// has succeeded.
 func (l *Lot) Admitted() *statement.Admitted { return l.parent.known() }
 
 // Bytes returns the size of the lot's file.
@@ -59,7 +59,7 @@ func (l *Lot) IsSigned() bool { return l.is(held) }
 // IsFilling reports whether the lot is reserved, and not yet signed for.
 func (l *Lot) IsFilling() bool { return l.is(filling) }
 
-// IsDamaged reports whether the lot is withdrawn, and waits for [Lot.Heal].
+// IsDamaged reports whether the lot is withdrawn, and waits for [Lot.RepairInPlace].
 func (l *Lot) IsDamaged() bool { return l.is(damaged) }
 
 func (l *Lot) is(want state) bool {
@@ -68,7 +68,7 @@ func (l *Lot) is(want state) bool {
 	return l.state == want
 }
 
-// Abandon drops a lot that is filling. One that is or was signed for stays.
+// Abandon drops a lot that is filling. A lot that is or was signed for stays.
 func (l *Lot) Abandon() {
 	l.parent.store.mu.Lock()
 	defer l.parent.store.mu.Unlock()
@@ -183,7 +183,7 @@ func (l *Lot) become(next state) {
 	}
 }
 
-// register puts a new lot on its shelf, in the place of any other copy.
+// register adds a new lot to its delivery's lots, in the place of any other copy.
 func (l *Lot) register(as state) {
 	if l.former = l.parent.lots[l.Index()]; l.former != nil {
 		l.former.become(gone)
@@ -217,8 +217,8 @@ func (s *Store) drop(lots []*Lot) {
 	s.discard(lots...)
 }
 
-// discard removes the files of lots that are gone, and of their former copies. It leaves one of
-// an unknown version to the program that wrote it.
+// discard removes the files of lots that are gone, and of their former copies. It leaves a file of an unknown
+// version to the program that wrote it.
 func (s *Store) discard(lots ...*Lot) {
 	for i := 0; i < len(lots); i++ {
 		if lots[i].former != nil {
@@ -226,7 +226,7 @@ func (s *Store) discard(lots ...*Lot) {
 		}
 	}
 	s.background(func() {
-		_ = s.ledger.save() // first, or after a power cut a struck lot would seem to be missing; a full disk must still be freed
+		_ = s.ledger.save() // save first, or after a power cut a struck lot would seem to be missing; go on after an error, since a full disk must still be freed
 		for _, lot := range lots {
 			keep := lot.hasUnknownVersion()
 			lot.file.Lock()
@@ -245,7 +245,8 @@ func (s *Store) discard(lots ...*Lot) {
 	})
 }
 
-// hasUnknownVersion reads the header of a file that may have one. It needs no lock.
+// hasUnknownVersion reports whether the file is of a format that this program does not know. It reads the header
+// only if that may be so. The caller holds no lock.
 func (l *Lot) hasUnknownVersion() bool {
 	l.file.RLock()
 	kind := l.kind

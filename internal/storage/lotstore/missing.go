@@ -8,7 +8,8 @@ import (
 )
 
 // A lot is missing if the ledger lists it and the store has no file of it. Its file may be on a disk that is not
-// mounted, so the relay answers for it until its delivery ends, it is stored again, or [GiveUpMissing] is called.
+// mounted, so the relay stays responsible for it until its delivery ends, it is stored again, or [GiveUpMissing]
+// is called.
 
 // compareWithLedger runs as the store opens. It finds the missing lots, and lists those that the ledger
 // lacks: all of them in a store of an earlier release, and the last few after a power cut.
@@ -47,7 +48,8 @@ func (s *Store) Misses(id delivery.ID) bool {
 	return len(s.missing[id]) > 0
 }
 
-// MissingAreBack reports whether the folder shows the whole file of a missing lot. Only a store that is opened anew takes it.
+// MissingAreBack reports whether the folder shows the whole file of a missing lot. The store must be opened again
+// to adopt that file.
 func (s *Store) MissingAreBack() bool {
 	if s.Usage().Missing == 0 {
 		return false
@@ -91,8 +93,9 @@ func (s *Store) unmiss(name lotName) {
 	}
 }
 
-// LacksAll returns how many lots the relay last had, if the folder has none of those that it lists, and otherwise 0.
-// Such a folder is most likely not the relay's, but what lies beneath a disk that is not mounted. It changes nothing.
+// LacksAll returns how many lots the relay last had if the folder has none of the lots on the ledger, and
+// otherwise 0. Such a folder is most likely not the relay's store, but the mount point of a disk that is not
+// mounted. LacksAll changes nothing.
 func LacksAll(lots, identity FS) (had int) {
 	l, unread := openLedger(identity)
 	files, err := lots.List()
@@ -117,7 +120,7 @@ func LacksAll(lots, identity FS) (had int) {
 // GivenUp is what [GiveUpMissing] has done.
 type GivenUp struct {
 	Lots   int  // that were missing
-	Ledger bool // it could not be read, so nobody knows which lots were missing
+	Ledger bool // the ledger could not be read, so nobody knows which lots were missing
 }
 
 // GiveUpMissing takes the missing lots of a stopped relay off its ledger. A ledger

@@ -52,10 +52,10 @@ func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	return scratch[offset-start : min(offset+length, end)-start], nil
 }
 
-// readMode notes a read of n bytes, and says how to make it. Most lots are read
-// once, and a cache only costs. It pays for parts of a piece and short pieces, which it joins,
-// and for a lot that many want. A lot that is being written past the cache is never
-// read through it, as reading ahead could keep a row's old bytes.
+// readMode counts a read of n bytes, and chooses between cached and direct I/O for it. Most lots are read once, so
+// the cache only costs. It pays off for parts of a piece and for short pieces, whose reads it joins, and for a lot
+// that many peers want. A lot that is being written with direct I/O is never read through the cache, as reading
+// ahead could keep a row's old bytes.
 func (l *Lot) readMode(n, pieceBytes int) Mode {
 	l.parent.store.mu.Lock()
 	defer l.parent.store.mu.Unlock()
@@ -121,8 +121,8 @@ func (l *Lot) header() (*header, error) {
 	return l.loadHeader()
 }
 
-// loadHeader reads the header from the disk. A damaged one withdraws the lot, and
-// is still returned if it can be made out.
+// loadHeader reads the header from the disk. A damaged header withdraws the lot, and is still returned if it can
+// be salvaged.
 func (l *Lot) loadHeader() (*header, error) {
 	h, err := l.readHeader()
 	if err == nil {
@@ -186,7 +186,7 @@ func (l *Lot) adoptHeader(h *header) (err error) {
 	return nil
 }
 
-// remember keeps a header in memory, in place of a random one. The lock is held.
+// remember caches a header, and evicts a random header if the cache is full. The lock is held.
 func (s *Store) remember(l *Lot, h *header) {
 	for other := range s.headers {
 		if len(s.headers) < maxHeaders {
@@ -246,7 +246,7 @@ func (l *Lot) Scrub(first int, pages []byte) (rows int, err error) {
 	return rows, l.blame(err)
 }
 
-// signedHeader rereads the header for row 0.
+// signedHeader returns the header of a signed lot. For row 0 it reads the header from the disk again.
 func (l *Lot) signedHeader(row int) (*header, error) {
 	switch {
 	case !l.IsSigned():
@@ -293,7 +293,7 @@ func (l *Lot) blame(err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && l.missing():
 		next = gone
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrAbsent), disk.Passing(err): // the first was mounted again meanwhile
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrAbsent), disk.Passing(err): // a file that was absent and is there now had its disk mounted again
 		return err
 	}
 	l.withdraw(next, err)

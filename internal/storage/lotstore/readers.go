@@ -67,7 +67,7 @@ func (l *Lot) closeReaders() {
 	l.closeIdleReaders()
 }
 
-// closeIdleReaders needs the file lock, exclusively.
+// closeIdleReaders closes the files that are kept open to serve the lot. The caller holds the file lock exclusively.
 func (l *Lot) closeIdleReaders() {
 	s := l.parent.store
 	var files []File

@@ -8,7 +8,7 @@ import (
 	"baton/internal/system/disk"
 )
 
-// Remnants returns the damaged lots. The shelf must know its delivery.
+// Remnants returns the damaged lots. The delivery's grant must be known.
 func (h *DeliveryLots) Remnants() (remnants []custody.Remnant) {
 	g, lots := h.known().Geometry, h.Damaged()
 	h.store.mu.Lock()
@@ -26,8 +26,8 @@ func (h *DeliveryLots) Remnants() (remnants []custody.Remnant) {
 	return remnants
 }
 
-// Survey finds out which rows of a damaged lot are bad, unless that is known. sealed is
-// a page-aligned buffer of the piece's length. The shelf must know its delivery.
+// Survey finds out which rows of a damaged lot are bad, unless that is known. sealed is a page-aligned buffer of
+// the piece's length. The delivery's grant must be known.
 func (l *Lot) Survey(sealed []byte) error {
 	s := l.parent.store
 	s.mu.Lock()
@@ -40,7 +40,7 @@ func (l *Lot) Survey(sealed []byte) error {
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	bad := delivery.FirstRows(delivery.MaxRows) // without a header it serves none
+	bad := delivery.FirstRows(delivery.MaxRows) // without a header, no row can be served
 	for row := 0; h != nil && row < len(h.Head.Pieces); row++ {
 		if err := l.checkRow(h, row, sealed); err == nil {
 			bad.Remove(row)

@@ -18,7 +18,8 @@ type rename struct {
 	err    error
 }
 
-// syncAfter is [FS.SyncAfter]. Whoever has the turn makes all changes that wait.
+// syncAfter is [FS.SyncAfter] as a group commit: the caller that gets the turn makes all waiting changes, and
+// syncs once.
 func (r *renames) syncAfter(fs FS, change func() error) error {
 	mine := &rename{change: change}
 	r.mu.Lock()

@@ -12,8 +12,8 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// withdraw takes a lot out of the relay's record. A damaged one keeps its file,
-// under a name that a later start won't sign for.
+// withdraw takes a lot out of the relay's custody record. A damaged lot keeps its file, under a name that a later
+// start won't sign for.
 func (l *Lot) withdraw(next state, cause error) {
 	s := l.parent.store
 	s.mu.Lock()
@@ -36,22 +36,21 @@ func (l *Lot) withdraw(next state, cause error) {
 		return
 	}
 	if was == held && next == damaged {
-		_ = l.rename(damagedFile) // under its old name, the next scrub finds it again
+		_ = l.rename(damagedFile) // if this fails, the next scrub finds the damage again
 	}
 	s.Changed(l.parent.ID, l.Index())
 }
 
-// A Source has what a damaged lot may lack. Nothing from it is trusted.
+// A Source supplies what a damaged lot may lack. Nothing from it is trusted.
 type Source struct {
-	// Piece puts a row of the lot into the buffer that was given to [Lot.Heal].
+	// Piece puts a row of the lot into the buffer that was given to [Lot.RepairInPlace].
 	Piece func(row int) error
 	// Roots returns the sender's roots of the lot's stripe. It may use that buffer.
 	Roots func() (signed.Message, error)
 }
 
-// RepairInPlace mends the length, rows and header of a damaged lot in place, and then signs
-// for it again. sealed is a page-aligned buffer of the piece's length. The shelf
-// must know its delivery.
+// RepairInPlace restores the length, rows and header of a damaged lot in its file, and then marks it as signed for
+// again. sealed is a page-aligned buffer of the piece's length. The delivery's grant must be known.
 func (l *Lot) RepairInPlace(sealed []byte, from Source) error {
 	if err := l.uncache(); err != nil { // an earlier try may have failed to write
 		return l.blame(err)
@@ -111,7 +110,7 @@ func (l *Lot) repairRow(h *header, row int, sealed []byte, from Source) error {
 	return l.checkRow(h, row, sealed)
 }
 
-// repairHeader leaves a sound header as it is.
+// repairHeader writes h, unless the stored header is sound.
 func (l *Lot) repairHeader(h *header) error {
 	if stored, err := l.readHeader(); err == nil && l.adoptHeader(stored) == nil && bytes.Equal(stored.Sums, h.Sums) {
 		return nil

@@ -12,11 +12,11 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// salvageHeader returns what a damaged header still tells, or nil. Only the
-// checksums in it are not signed, and a wrong one refuses a row but passes none.
+// salvageHeader recovers a damaged header, or returns nil. Everything in a header is signed except the block
+// checksums, and a wrong checksum can only reject a good row, never pass a bad one.
 func (l *Lot) salvageHeader() *header {
 	pages := buffer.New(buffer.RoundUp(preambleBytes + maxHeaderBytes))
-	_ = l.readAt(pages, 0) // the file may end before that
+	_ = l.readAt(pages, 0) // the file may be shorter than the largest header
 	for bit := range 8 * preambleBytes {
 		flip(pages, bit)
 		if h, err := decodeHeader(pages); err == nil && l.adoptHeader(h) == nil {
@@ -38,9 +38,9 @@ func (l *Lot) salvageHeader() *header {
 
 func flip(data []byte, bit int) { data[bit/8] ^= 1 << (bit % 8) }
 
-// correctBit flips the one bit of data, if there is one, that gives it the wanted
-// checksum. Each place changes a CRC in its own way, which is that of the next
-// place shifted once through the polynomial.
+// correctBit flips the one bit of data, if there is one, that gives it the wanted checksum. Flipping a bit changes
+// the CRC by a value that depends only on the bit's position: the next position's value, shifted once through the
+// polynomial.
 func correctBit(data []byte, want uint32) {
 	difference, change := crc32.Checksum(data, castagnoli)^want, uint32(1)
 	for bit := 8*len(data) - 1; bit >= 0; bit-- {

@@ -12,11 +12,11 @@ import (
 // A spot check reads spotBytes, and the scrub reads the rest. One asker waits spotTime for it at most.
 const spotBytes, spotTime = 8 << 20, time.Second
 
-// A spotCheck is the latest look at a shelf's bytes, which serves several askers.
+// A spotCheck is the latest check of a sample of a delivery's rows. Several askers share it.
 type spotCheck struct {
 	turn   wait.Mutex
 	unread []lotRow
-	readAt time.Time // of its last row
+	readAt time.Time // when its last row was read
 }
 
 type lotRow struct {
@@ -24,9 +24,9 @@ type lotRow struct {
 	row int
 }
 
-// SpotCheck reads some rows of the signed lots, unless that was done within every. Damage withdraws a lot, and is no error.
-// On a slow disk it returns early with unread set, and the next call goes on with the same rows.
-// sealed is a page-aligned buffer of the piece's length. The shelf must know its delivery.
+// SpotCheck reads some rows of the signed lots, unless that was done within the interval every. Damage withdraws a
+// lot, and is no error. On a slow disk it returns early with unread set, and the next call goes on with the same
+// rows. sealed is a page-aligned buffer of the piece's length. The delivery's grant must be known.
 func (h *DeliveryLots) SpotCheck(ctx context.Context, every time.Duration, sealed []byte) (unread bool, err error) {
 	check, began := &h.spotCheck, time.Now()
 	if err := check.turn.LockContext(ctx); err != nil {

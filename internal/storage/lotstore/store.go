@@ -1,10 +1,12 @@
 // Package lotstore keeps a relay's lots, one self-describing file each.
 //
-// A lot is reserved, filled with checked pieces, and counted as signed once it
-// matches the sender's root and its file and folder are synced. Reserved and
-// stored bytes together never exceed the capacity. There is no index to lose:
-// a start lists the folder and opens files only as they are needed. A ledger in
-// another folder names the lots that were signed for, so that absent ones are missed.
+// A lot is reserved ([Store.Reserve]), filled with checked pieces ([Lot.Write]), and counted as signed once it
+// matches the sender's root and its file and folder are synced ([Lot.Commit]). [Lot.Read] serves it. A lot that is
+// found damaged is withdrawn: the relay no longer signs for it until it is repaired.
+//
+// Reserved and stored bytes together never exceed the capacity. There is no index to lose: a start lists the
+// folder, and opens files only as they are needed. A ledger in another folder names the lots that were signed for,
+// so that the store notices if any is absent.
 //
 // Everything here is safe for concurrent use.
 package lotstore
@@ -62,13 +64,13 @@ type Store struct {
 	ledger  *ledger
 	opened  time.Time
 
-	mu         sync.Mutex // guards the store, its shelves and their lots; never held over I/O
+	mu         sync.Mutex // guards the store, its deliveries and their lots; never held over I/O
 	closed     bool
 	deliveries map[delivery.ID]*DeliveryLots
 	missing    map[delivery.ID]map[int]bool
 	headers    map[*Lot]*header // of signed lots that were read lately
 	readers    map[reader]File
-	reading    []*Lot     // those that have one, oldest first
+	reading    []*Lot     // the lots that have a file in readers, oldest first
 	litter     []fileName // files that still count as used, until their removal succeeds
 	usage      Usage
 	rows       int // of all lots that are filling
@@ -77,11 +79,11 @@ type Store struct {
 	health     health
 
 	hinted   bool   // there is a file of hints
-	unhinted int    // how many lots have come or gone since it was written
-	unread   []*Lot // whose roots it gave, until [Store.CheckHeader]
+	unhinted int    // how many lots have come or gone since the hints were written
+	unread   []*Lot // lots whose roots came from the hints, until [Store.CheckHeader] reads them
 }
 
-// Usage is a store's account.
+// Usage counts the bytes and lots in a store.
 type Usage struct {
 	Bytes                    int64 // stored, partial and reserved
 	Signed, Filling, Damaged int   // lots
@@ -143,7 +145,7 @@ func (s *Store) background(work func()) {
 	}
 }
 
-// Usage returns the store's account.
+// Usage returns the store's present counts.
 func (s *Store) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -171,8 +173,8 @@ func (s *Store) ensureDelivery(id delivery.ID) *DeliveryLots {
 	return s.deliveries[id]
 }
 
-// Reserve sets space aside for a lot, or returns the one that is filling or
-// signed. A damaged copy stays until the new one is signed. The lot must be of the delivery.
+// Reserve sets space aside for a lot, or returns the lot if it is already filling or signed. A damaged copy stays
+// until the new copy is signed. The lot must be of the delivery.
 func (s *Store) Reserve(a *statement.Admitted, index int) (*Lot, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -2,8 +2,8 @@ package lotstore
 
 import "time"
 
-// SetAside takes a signed lot off the relay's record, and reports whether it was on it. The lot is
-// still served. Only memory has this, so after a restart the lot is on the record again.
+// SetAside takes a signed lot off the relay's custody record, and reports whether it was on it. The lot is still
+// served. The change is not stored, so after a restart the lot is on the record again.
 func (l *Lot) SetAside() bool { return l.turnAside(true) }
 
 // TakeBack undoes [Lot.SetAside].
@@ -24,7 +24,7 @@ func (l *Lot) DropSurplus() bool {
 	})
 }
 
-// ifHeld calls do with the store's lock if the lot is signed for, and aside or not as given.
+// ifHeld calls do with the store's lock if the lot is signed for, and l.aside equals aside.
 func (l *Lot) ifHeld(aside bool, do func()) bool {
 	s := l.parent.store
 	s.mu.Lock()

@@ -14,8 +14,8 @@ const maxWarmBytes = 1 << 30
 // busyTime is how long a disk counts as being read after its last row.
 const busyTime = 10 * time.Second
 
-// KeepWarm has a lot that is not yet begun written and read through the system's
-// cache, so that a recipient who comes soon needs no disk.
+// KeepWarm makes a lot warm, if none of it is written yet. A warm lot is written and read through the page cache,
+// so that a recipient who comes soon needs no disk read.
 func (l *Lot) KeepWarm() {
 	l.file.RLock()
 	defer l.file.RUnlock()
@@ -27,8 +27,8 @@ func (l *Lot) KeepWarm() {
 	}
 }
 
-// flushBand sends a row's band of a warm lot to the disk once it is whole. A spinning
-// disk so seeks once for a band, and the sync, which reports every failure, has little left to do.
+// flushBand starts the writeback of a warm lot's band once all rows of the band are written. A spinning disk then
+// seeks once for each band, and the final sync, which reports every failure, has little left to do.
 func (l *Lot) flushBand(f *fill, row int) {
 	first := row / geometry.BandRows * geometry.BandRows
 	end := min(first+geometry.BandRows, f.rows)
@@ -42,9 +42,9 @@ func (l *Lot) flushBand(f *fill, row int) {
 	}
 }
 
-// writeMode chooses how a new lot is written. A direct write costs less processor time, but a spinning
-// disk a seek for each piece, and another to read it back. So a lot is warm too while the disk is
-// being read for another delivery. The file lock is held, exclusively.
+// writeMode chooses how a new lot is written. A direct write costs less processor time, but costs a spinning disk
+// a seek for each piece, and another to read it back. So a lot is warm too while the disk is being read for
+// another delivery. The file lock is held, exclusively.
 func (l *Lot) writeMode() Mode {
 	s := l.parent.store
 	s.mu.Lock()
