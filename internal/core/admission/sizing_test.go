@@ -1,0 +1,45 @@
+package admission_test
+
+import (
+	"slices"
+	"testing"
+
+	"baton/internal/core/admission"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+)
+
+// These are the figures of "How many volunteers you need" in the README.
+func TestVolunteersForTwoTerabytes(t *testing.T) {
+	const mbit = 1e6 / 8
+	master := offer(1, 2e12)
+	if stored := admission.Stored(master.Geometry, master.Copies); stored < 6.55e12 || stored > 6.65e12 {
+		t.Errorf("2 TB takes %d bytes on relays, and the README says 6.6 TB", stored)
+	}
+	for _, c := range []struct {
+		name             string
+		capacity, uplink int64
+		openOneIn, want  int
+	}{
+		{"slow homes", 60e9, 20 * mbit, 1, 130},
+		{"fast homes", 300e9, 100 * mbit, 1, 27},
+		{"fast homes with larger disks", 3e12, 100 * mbit, 1, 27},
+		{"fast homes, half with no open port", 300e9, 100 * mbit, 2, 42},
+		{"servers", 3e12, 1000 * mbit, 1, 3},
+	} {
+		all := relays(slices.Repeat([]int64{c.capacity}, 200)...)
+		for i := range all {
+			all[i].Uplink = c.uplink
+			if (i+1)%c.openOneIn != 0 {
+				all[i].Addr = network.Via("192.0.2.1:7440")
+			}
+		}
+		fewest := 1
+		for fewest < len(all) && gateWith().Decide(master, roster.New(slices.Clone(all[:fewest])), start) != nil {
+			fewest++
+		}
+		if fewest != c.want {
+			t.Errorf("%s: 2 TB is first admitted with %d volunteers, and the README says %d", c.name, fewest, c.want)
+		}
+	}
+}
