@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -10,7 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"baton/internal/cli"
+	"baton/internal/cli/output"
 )
 
 var checkout = os.DirFS("../..")
@@ -151,5 +155,40 @@ func TestTheManualUsesRealCommands(t *testing.T) {
 	}
 	if count < 60 {
 		t.Errorf("found only %d commands", count)
+	}
+}
+
+// usersPages returns the pages that speak only of baton itself, and not of the lab's programs.
+func usersPages(t *testing.T) map[string]string {
+	pages := texts(t, "README.md")
+	for _, name := range []string{"receive", "guide", "reference", "versions", "files", "scripting", "volunteers", "operators", "security"} {
+		maps.Copy(pages, texts(t, "docs/"+name+".md"))
+	}
+	return pages
+}
+
+func hasFlag(cmd *cobra.Command, name string) bool {
+	return cmd.Flag(name) != nil || slices.ContainsFunc(cmd.Commands(), func(sub *cobra.Command) bool { return hasFlag(sub, name) })
+}
+
+func TestTheUsersPagesNameRealFlagsAndButtons(t *testing.T) {
+	var (
+		flag    = regexp.MustCompile("`--([a-z][a-z0-9-]*)")
+		label   = regexp.MustCompile(`(?:click|under|open) \*\*([^*]+)\*\*`)
+		scripts = strings.Join(slices.Collect(maps.Values(texts(t, "internal/web/page/*.js"))), "\n")
+		root    = cli.Root()
+	)
+	output.AddFlag(root)
+	for name, page := range usersPages(t) {
+		for _, flag := range matches(flag, page) {
+			if !hasFlag(root, flag) {
+				t.Errorf("%s names --%s, which no command has", name, flag)
+			}
+		}
+		for _, label := range matches(label, page) {
+			if !strings.Contains(scripts, `"`+label+`"`) {
+				t.Errorf("%s names the button %q, which the web page lacks", name, label)
+			}
+		}
 	}
 }

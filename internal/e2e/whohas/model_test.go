@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The model follows docs/guide.md and docs/record.md, and uses none of baton's code.
+// The model follows docs/reference.md and docs/record.md, and uses none of baton's code.
 
 // The exit codes of docs/scripting.md.
 const (
