@@ -29,8 +29,8 @@ type Client struct {
 // folder baton in the user's config folder. The caller closes the client.
 func Open(dir string) (*Client, error) { return open(dir, home.Peek) }
 
-// Join is [Open] for a home that it makes by spending an invite. Repeating it changes nothing.
-// A guest whose key is protected gets [ErrLocked], and needs [Client.Join].
+// Join redeems an invite, creates a home in dir and opens it, as [Open] does. Repeating the call changes nothing.
+// If dir is a guest's home whose key has a passphrase, Join fails with [ErrLocked]: use [Client.Join] instead.
 func Join(ctx context.Context, dir, invite string) (*Client, error) {
 	token, err := network.ParseToken(invite)
 	if err != nil {
@@ -103,7 +103,7 @@ type Identity struct {
 	ID          ID
 	Network     ID
 	NetworkName string
-	Guest       bool   // it has only used links, and can send only by one
+	Guest       bool   // the user has only used links, and can send only through an upload link
 	Home        string // the folder
 }
 
@@ -139,7 +139,7 @@ func (c *Client) People(who ...string) ([]ID, error) {
 	return each(ids, idOf), public(err)
 }
 
-// AddContact gives an id a name, unless that is in use for another, and returns the id.
+// AddContact gives an id a name, and returns the id. It fails if the name already stands for another id.
 func (c *Client) AddContact(name, id string) (ID, error) {
 	if err := home.CheckName(name); err != nil {
 		return ID{}, public(err)
@@ -160,7 +160,7 @@ func (c *Client) RemoveContact(name string) (id ID, err error) {
 	return id, public(err)
 }
 
-// An opener returns an account for one call, which closes it.
+// An opener returns an account for one call. The caller closes the account.
 type opener func(*progress.Tracker) (*account.Account, error)
 
 var errLocked = fault.Usage.Wrap(ErrLocked)
@@ -189,13 +189,13 @@ func (c *Client) transfer(bytesPerSecond int64) opener {
 	}
 }
 
-// call is [act] for the package's users.
+// call runs [act], and converts its error to a public [*Error].
 func call[T any](ctx context.Context, open opener, work func(*account.Account) (T, error)) (T, error) {
 	result, err := act(ctx, open, work)
 	return result, public(err)
 }
 
-// act runs work as the user. If ctx cuts it short, it fails with the cause.
+// act runs work with the user's account. If ctx ends the work early, act returns the context's cause.
 func act[T any](ctx context.Context, open opener, work func(*account.Account) (T, error)) (result T, _ error) {
 	user, err := open(progress.From(ctx))
 	if err != nil {
@@ -208,12 +208,12 @@ func act[T any](ctx context.Context, open opener, work func(*account.Account) (T
 	return result, err
 }
 
-// on is [call] for a query or a change of the delivery that text names.
+// on finds the delivery that text names, and runs work on it through [call].
 func on[T any](ctx context.Context, c *Client, text string, work func(*account.Account, deliveryID) (T, error)) (T, error) {
 	return call(ctx, c.query, func(user *account.Account) (T, error) { return find(ctx, user, text, work) })
 }
 
-// onPackage is [on] for work that calls relays. It fetches the roster meanwhile.
+// onPackage is like [on], for work that calls relays. It fetches the roster while it looks for the delivery.
 func onPackage[T any](ctx context.Context, c *Client, text string, work func(*account.Account, deliveryID) (T, error)) (T, error) {
 	return call(ctx, c.query, func(user *account.Account) (T, error) {
 		user.AskRoster(ctx)

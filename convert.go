@@ -18,8 +18,8 @@ import (
 	"baton/internal/system/progress"
 )
 
-// This file copies between the public types and the internal ones, and works nothing out. A type
-// that is not here has the same fields as its twin, and the compiler checks its plain conversion.
+// This file only copies fields between the public types and the internal ones. A public type that is not converted
+// here has the same fields as its internal counterpart, so a plain conversion works and the compiler checks it.
 
 // each converts a slice. Nil stays nil and empty stays empty, since JSON tells them apart.
 func each[From, To any](from []From, convert func(From) To) []To {
@@ -70,7 +70,7 @@ func (s Status) internal() account.Status {
 	}
 }
 
-// head is [Status.internal] without the recipients, for what is asked in a sort.
+// head is like [Status.internal], but leaves out the recipients, so that it is cheap enough to call while sorting.
 func (s Status) head() account.Status {
 	s.Recipients = nil
 	return s.internal()
@@ -181,8 +181,8 @@ func progressOf(s progress.Snapshot) Progress {
 	return Progress{Delivery: s.Delivery, Phase: s.Phase, Done: s.Done, Total: s.Total, Unread: s.Unread, Waiting: s.Waiting, Turn: Turn(s.Turn), LacksRelays: s.LacksRelays}
 }
 
-// A listing may have millions of entries, and its methods are called once for each. So its two forms
-// share the entries. TestBothEntriesHaveOneLayout checks that they may.
+// A listing may have millions of entries, and its methods are called once for each. So the public and the internal
+// listing share one slice of entries. TestBothEntriesHaveOneLayout checks that this is safe.
 
 func listingOf(l *listing.Listing) *Listing {
 	if l == nil {

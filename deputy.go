@@ -18,13 +18,13 @@ type Party struct {
 type Deputy struct {
 	Party
 	Since     time.Time `json:"since"`
-	Withdrawn bool      `json:"withdrawn,omitempty"` // she has no good invite left, and so can do nothing
+	Withdrawn bool      `json:"withdrawn,omitempty"` // the deputy has no valid invite left, and so can do nothing
 }
 
 // A FormerDeputy is the result of [Client.RemoveDeputy].
 type FormerDeputy struct {
 	Party
-	// Added are the recipients and links that she has named in the live deliveries. They stay until they are revoked.
+	// Added are the recipients and links that the deputy added to live deliveries. They stay until they are revoked.
 	Added []Addition `json:"added"`
 }
 
@@ -35,9 +35,10 @@ type Addition struct {
 	Recipient Recipient  `json:"recipient"`
 }
 
-// AddDeputy lets a member, given as a contact or an id, manage the user's live deliveries and all later ones. They
-// are then in her [Client.Sent], and she can call [Client.Files], [Client.Add], [Client.Revoke], [Client.SetTerms]
-// and [Client.Cancel] on them. She gets their keys, so she can read the packages. Repeating it is harmless.
+// AddDeputy lets a member, given as a contact or an id, manage the user's live deliveries and all later ones.
+// Those deliveries then appear in the deputy's [Client.Sent], and she can call [Client.Files], [Client.Add],
+// [Client.Revoke], [Client.SetTerms] and [Client.Cancel] on them. She gets their keys, so she can read the
+// packages. Repeating the call is harmless.
 func (c *Client) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 	added, err := call(ctx, c.query, func(user *account.Account) (account.Deputy, error) { return user.AddDeputy(ctx, who) })
 	return deputyOf(added), err

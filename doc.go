@@ -18,7 +18,7 @@
 //
 // # Waiting and progress
 //
-// A call waits out passing trouble, such as a full network or record nodes that are down, until
+// A call waits out temporary trouble, such as a full network or record nodes that are down, until
 // its context ends. A send or receive that was cut short resumes when it is called again with the
 // same options. [Observe] returns a context whose calls report progress and warnings, and give
 // up when they stall.

@@ -11,8 +11,8 @@ import (
 	"baton/internal/role/sender"
 )
 
-// Recipients returns whom a new delivery to who would be for, or what is wrong with who. It calls no node.
-// Only ID, Name, Link and Team are set, and a link or a team has no ID.
+// Recipients returns the recipients that a new delivery to who would have, or an error if who is invalid. It calls
+// no node. Only ID, Name, Link and Team are set, and a link or a team has no ID.
 func (c *Client) Recipients(who Who) ([]Recipient, error) {
 	to, err := (&account.Account{Home: c.home}).Address(who.internal())
 	if err == nil {
@@ -38,7 +38,7 @@ func (c *Client) recipientsOf(to sender.Addressees) ([]Recipient, error) {
 	return all, err
 }
 
-// DryRun is [Client.Rehearse] for a caller that needs only the files.
+// DryRun is like [Client.Rehearse], but returns only the files.
 func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 	planned, err := c.Rehearse(ctx, o)
 	return planned.Files, err
@@ -47,12 +47,13 @@ func (c *Client) DryRun(ctx context.Context, o SendOptions) (*Listing, error) {
 // A Rehearsal is what a send would do.
 type Rehearsal struct {
 	Files *Listing
-	To    []Recipient // as [Client.Recipients] gives them; for a rerun, those whom its delivery has now
+	To    []Recipient // as [Client.Recipients] gives them; for a repeated send, the delivery's current recipients
 }
 
-// Rehearse returns what [Client.Send] would take and who would get it, and sends nothing. The recipients may be left out.
-// It fails where the send would for an earlier delivery, as with a [*RevokedError] or a [*DiffersError].
-// If the record nodes are needed and don't answer, it warns and returns those whom o names.
+// Rehearse returns the files that [Client.Send] would send and who would get them. It sends nothing, and o need
+// not name recipients. If an earlier delivery would make the send fail, as with a [*RevokedError] or a
+// [*DiffersError], Rehearse fails in the same way. If it needs the record nodes and they don't answer, it warns
+// and returns the recipients that o names.
 func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error) {
 	return call(ctx, c.query, func(user *account.Account) (planned Rehearsal, _ error) {
 		options, err := o.addressed(ctx, user)
@@ -82,8 +83,9 @@ func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error)
 	})
 }
 
-// CheckSend returns why a new delivery with these options would be refused, or would wait for relays that
-// are not there. It sends nothing. Call it before you cancel an upload that the new one is to replace.
+// CheckSend returns an error if a new delivery with these options would be refused, or would have to wait because
+// the network has too few relays. It sends nothing. Call it before you cancel an upload that the new delivery is
+// to replace.
 func (c *Client) CheckSend(ctx context.Context, o SendOptions) error {
 	_, err := call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) {
 		options, err := o.addressed(ctx, user)
@@ -95,10 +97,10 @@ func (c *Client) CheckSend(ctx context.Context, o SendOptions) error {
 	return err
 }
 
-// recordTimeout lets a dry run end without the network.
+// recordTimeout limits the wait for the record nodes, so that a dry run also ends when it is offline.
 const recordTimeout = 5 * time.Second
 
-// foresee is [sender.Foresee], but returns named if the record nodes don't answer.
+// foresee is like [sender.Foresee], but returns named if the record nodes don't answer.
 func foresee(ctx context.Context, user *account.Account, options sender.Options, files *source.Source, named sender.Addressees) (sender.Addressees, error) {
 	asking, cancel := user.Progress.Limit(ctx, recordTimeout)
 	defer cancel()

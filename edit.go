@@ -10,12 +10,13 @@ import (
 	"baton/internal/role/account"
 )
 
-// LeastToEnd characters of an id make it unlikely that a slip names another delivery.
+// LeastToEnd is the shortest prefix of a delivery's id that is accepted for a change that can't be undone. At that
+// length, a typo is unlikely to name another delivery.
 const LeastToEnd = 8
 
-// Add names more recipients, or revoked ones again, with no new upload. It returns the record
-// as it then stands, and who's links: a good one again, and a new one for one that is revoked or has lapsed.
-// A new link has only the terms in who.
+// Add adds recipients to a delivery, or restores revoked ones, with no new upload. It returns the new status, and
+// a link for each name in who.Links: the existing link if it is still valid, and otherwise a new one. A new link
+// takes its expiry and passphrase only from who, even if it replaces a revoked or lapsed link.
 func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Status, links []Link, err error) {
 	status, err = c.edit(ctx, "add", delivery, func(user *account.Account, id deliveryID) error {
 		issued, err := user.Add(ctx, id, who.internal())
@@ -25,13 +26,13 @@ func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Stat
 	return status, links, err
 }
 
-// Revoke takes recipients off a delivery. The name of one of its links or teams will do among
-// who's people. It can't take back a key that has been collected, and warns of that.
+// Revoke removes recipients from a delivery. who.People may also hold the names of the delivery's links and teams.
+// Revoke can't take back a key that a recipient has already collected, and warns in that case.
 func (c *Client) Revoke(ctx context.Context, delivery string, who Who) (Status, error) {
 	return c.edit(ctx, "revoke", delivery, func(user *account.Account, id deliveryID) error { return user.Revoke(ctx, id, who.internal()) })
 }
 
-// Terms say when a delivery's data is deleted. Nil leaves one as it is.
+// Terms say when a delivery's data is deleted. A nil field leaves that setting unchanged.
 type Terms struct {
 	Expires *time.Duration // from now; 0 is never
 	Keep    *time.Duration // from the last receipt
@@ -44,20 +45,20 @@ func (c *Client) SetTerms(ctx context.Context, delivery string, t Terms) (Status
 	})
 }
 
-// Widen adds to the lists that a delivery's [Holders] have, for good.
+// Widen adds regions or volunteers to the lists in a delivery's [Holders]. It can't be undone.
 func (c *Client) Widen(ctx context.Context, delivery string, more Holders) (Status, error) {
 	return c.edit(ctx, "widen", delivery, func(user *account.Account, id deliveryID) error {
 		return user.Editor().Widen(ctx, id, roster.Filter(more))
 	})
 }
 
-// Cancel ends a delivery, and the relays delete it. One that is delivered stays so.
-// The user must have sent it, or have made the upload link by which it came.
+// Cancel ends a delivery, and the relays delete its data. If its state is [Delivered], that state stays. The user
+// must have sent the delivery, or have made the upload link through which it came.
 func (c *Client) Cancel(ctx context.Context, delivery string) (Status, error) {
 	return c.edit(ctx, "cancel", delivery, func(user *account.Account, id deliveryID) error { return user.Editor().Cancel(ctx, id) })
 }
 
-// edit makes a change. None can be undone: an add hands out the key.
+// edit applies a change to a delivery. No change can be undone, since even adding a recipient hands out the key.
 func (c *Client) edit(ctx context.Context, verb, delivery string, change func(*account.Account, deliveryID) error) (Status, error) {
 	if len(strings.TrimSpace(delivery)) < LeastToEnd {
 		return Status{}, public(fault.WithHint(

@@ -11,7 +11,7 @@ import (
 	"baton/internal/role/sender"
 )
 
-// The classes of errors. An error is of one at most.
+// The classes of errors. An error belongs to at most one class.
 var (
 	// ErrUsage means that an option, a contact, an id, an invite or a passphrase is wrong.
 	ErrUsage = fault.Usage.Errorf("wrong usage")
@@ -21,7 +21,7 @@ var (
 	ErrIntegrity = fault.Integrity.Errorf("wrong data")
 	// ErrLocal means that the source changed or is unreadable, or the destination is full or in the way.
 	ErrLocal = fault.Local.Errorf("trouble with local files")
-	// ErrLater means passing trouble. The same call may succeed later, and resumes.
+	// ErrLater means a temporary failure. The same call may succeed later, and then resumes where it stopped.
 	ErrLater = fault.Later.Errorf("try later")
 )
 
@@ -39,7 +39,7 @@ var (
 	ErrDiffers = sender.ErrDiffers
 )
 
-// An Error is what any call fails with. It never repeats a link or an invite.
+// An Error is the type of every error that this package returns. Its text never contains a link or an invite.
 type Error struct {
 	Code int    // what the command line would exit with
 	Hint string // the next step, in the command line's words; may be empty
@@ -65,7 +65,8 @@ func (e *Error) As(target any) bool {
 	return as(e.err, target, inTheWayOf) || as(e.err, target, differsOf) || as(e.err, target, revokedOf)
 }
 
-// as sets target to the public twin of a cause of err, if it has that type and err such a cause.
+// as looks for a cause of type Internal in err. If it finds one and target is a *Public, it stores the converted
+// cause in target.
 func as[Internal error, Public any](err error, target any, convert func(Internal) Public) bool {
 	wanted, asked := target.(*Public)
 	cause, found := errors.AsType[Internal](err)
@@ -75,9 +76,9 @@ func as[Internal error, Public any](err error, target any, convert func(Internal
 	return asked && found
 }
 
-// A DiffersError is the cause of an [ErrUsage] for a send of the same files to the same people as a
-// live delivery, with other options. Its fields are those with which that delivery was first sent.
-// The error is a [*RevokedError] too if a new delivery would get one.
+// A DiffersError means that a send has the same files and recipients as a live delivery, but other options. Its
+// class is [ErrUsage], and its fields hold the options with which the live delivery was first sent. If a new
+// delivery would be refused with a [*RevokedError], the error matches that type too.
 type DiffersError struct {
 	error
 	Delivery      DeliveryID
@@ -90,12 +91,13 @@ type DiffersError struct {
 	LinkPassphrase bool
 }
 
-// A RevokedError refuses a new delivery for those who are revoked from an earlier one of overlapping paths.
+// A RevokedError means that a new delivery was refused, because some of its recipients are revoked from an earlier
+// delivery whose paths overlap with the new one's.
 type RevokedError struct {
 	error
-	Delivery DeliveryID // the newest of those
+	Delivery DeliveryID // the newest of the earlier deliveries
 	People   []ID
-	Links    []string // their names
+	Links    []string // the names of the revoked links
 }
 
 // public returns err as an [*Error], or nil.

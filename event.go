@@ -26,27 +26,27 @@ import (
 // An EventKind says what has happened to a delivery.
 type EventKind string
 
-// What [Client.Watch] tells of.
+// The events that [Client.Watch] reports.
 const (
 	EventArrived   = EventKind(watch.Arrived)   // from a trusted sender, and ready to fetch
 	EventUntrusted = EventKind(watch.Untrusted) // from anyone else, and left alone
 	EventReceived  = EventKind(watch.Received)  // verified, and the receipt is on record
 	EventFailed    = EventKind(watch.Failed)    // the first try that failed
 	EventEnded     = EventKind(watch.Ended)     // it can't be received any more; Error says why
-	EventBlocked   = EventKind(watch.Blocked)   // the watch itself can't work; this and the next name no delivery
+	EventBlocked   = EventKind(watch.Blocked)   // the watch itself can't work; this event and the next name no delivery
 	EventUnblocked = EventKind(watch.Unblocked)
 )
 
-// What [Client.Watch] tells the other hooks of, when one has trouble with an event.
+// The events that [Client.Watch] sends to the other hooks when one hook has trouble with an event.
 const (
-	EventHookLate   EventKind = "hook_late"   // it has kept later events waiting for a minute
-	EventHookFailed EventKind = "hook_failed" // it failed, or has run for an hour
+	EventHookLate   EventKind = "hook_late"   // the hook has kept later events waiting for a minute
+	EventHookFailed EventKind = "hook_failed" // the hook failed, or has run for an hour
 )
 
-// EventOverdue names the recipients that have not signed in time. Only [Client.WatchSent] tells of it.
+// EventOverdue names the recipients that have not signed in time. Only [Client.WatchSent] reports it.
 const EventOverdue = EventKind(account.Overdue)
 
-// What [Client.Wait] and [Client.WatchSent] tell of.
+// The events that [Client.Wait] and [Client.WatchSent] report.
 const (
 	EventHandedOff       = EventKind(account.HandedOff)
 	EventCollected       = EventKind(account.Collected) // this and the next three are about one recipient
@@ -58,9 +58,9 @@ const (
 	EventExpired         = EventKind(account.Expired)
 )
 
-// What they tell of each time that the verdict on the delivery changes.
+// The events that [Client.Wait] and [Client.WatchSent] report when a delivery's [Verdict] changes.
 const (
-	EventSafe       = EventKind(Safe) // again
+	EventSafe       = EventKind(Safe) // the delivery is safe again
 	EventShort      = EventKind(Short)
 	EventEndangered = EventKind(Endangered)
 	EventLost       = EventKind(Lost)
@@ -70,21 +70,21 @@ const (
 // An Event is one thing that has happened to a delivery.
 type Event struct {
 	Kind     EventKind  `json:"event"`
-	ID       string     `json:"id"`   // the same whenever it is told
+	ID       string     `json:"id"`   // stays the same if the event is repeated
 	Time     time.Time  `json:"time"` // when it was noticed
 	Text     string     `json:"text"` // one line, with nothing that another user wrote
 	Delivery DeliveryID `json:"delivery,omitzero"`
 	Root     string     `json:"root"`
 	From     ID         `json:"from,omitzero"`
 	FromName string     `json:"from_name,omitempty"`
-	Request  Origin     `json:"request,omitzero"` // the upload link by which it came
+	Request  Origin     `json:"request,omitzero"` // the upload link through which the delivery came
 	Bytes    int64      `json:"bytes"`
-	Custody  Verdict    `json:"custody,omitempty"` // as last found, for [Client.Wait]
+	Custody  Verdict    `json:"custody,omitempty"` // the latest verdict, for [Client.Wait]
 	Lineage
 
 	Recipient *Recipient  `json:"recipient,omitempty"`
-	Unsigned  []Recipient `json:"unsigned,omitempty"` // those that are overdue
-	Path      string      `json:"-"`                  // of what was received
+	Unsigned  []Recipient `json:"unsigned,omitempty"` // the recipients that are overdue
+	Path      string      `json:"-"`                  // where the received package is
 	Title     string      `json:"title,omitempty"`
 	Name      string      `json:"name,omitempty"` // of the file or folder; like Title, only if this home knows it
 	HashList  string      `json:"mhl,omitempty"`
@@ -92,7 +92,7 @@ type Event struct {
 	Code      int         `json:"code,omitempty"` // as in [Error]
 }
 
-// An eventLine is an event in JSON, which can't hold every path as it is.
+// An eventLine is the JSON form of an event. It encodes the path separately, since JSON can't hold every path as it is.
 type eventLine struct {
 	Event
 	*printable.Path
@@ -149,10 +149,10 @@ func (e Event) recipient() string {
 	return e.Recipient.nameOrID()
 }
 
-// nameOrID has nothing that another user wrote.
+// nameOrID returns the user's own name for r, or else its id. The result holds no text that another user wrote.
 func (r Recipient) nameOrID() string { return printable.Text(cmp.Or(r.Name, r.ID.String())) }
 
-// topic returns what e speaks of, and the topics of the delivery's earlier events that it makes untrue.
+// topic returns e's subject, and the subjects of the delivery's earlier events that e supersedes.
 func (e Event) topic() (topic string, undoes []string) {
 	const arrival, hindrance = "arrival", "hindrance"
 	switch e.Kind {
@@ -176,12 +176,13 @@ func (e Event) topic() (topic string, undoes []string) {
 	return topic, []string{topic}
 }
 
-// Hooks say who is told of events. An event goes into the home's log, where each hook has a cursor, so a hook
-// gets its events at least once, also across runs, and in order, but for those that pass one on which it has failed.
-// A slow one holds up nothing else.
+// Hooks say where events are sent. Each event is appended to a log in the home, in which each hook has a cursor.
+// So a hook gets every event at least once, even across runs. Events arrive in order, except that later events
+// overtake one on which the hook has failed. A slow hook delays nothing else.
 type Hooks struct {
-	// Func is called again soon if it returns [ErrLater]. After any other error later events
-	// go ahead, and that one is repeated each hour and in the next run. Calls overlap only if one takes over an hour.
+	// Func is called with each event. If it returns [ErrLater], the event is retried soon. After any other error,
+	// later events go ahead, and the failed event is retried each hour and in the next run. Calls overlap only if
+	// one takes over an hour.
 	Func func(context.Context, Event) error
 	// Exec is a program and Webhook a URL, as docs/scripting.md describes them.
 	Exec, Webhook string
@@ -230,7 +231,7 @@ func (h Hooks) program() string {
 	return path
 }
 
-// funcName tells one Func from another, also across runs of a program. It is "" for none.
+// funcName returns a name that identifies Func, even across runs of a program. It returns "" if Func is nil.
 func (h Hooks) funcName() string {
 	if h.Func == nil {
 		return ""
@@ -271,7 +272,8 @@ func outboxDir(user *account.Account, kind, subject string) (string, error) {
 
 func outboxName(subject string) string { return digest.Sum("outbox", []byte(subject)).String() }
 
-// waitDir is the outboxDir of a wait. Earlier versions named that for the program as it was typed.
+// waitDir returns the outbox folder of a [Client.Wait]. Earlier versions derived the folder's name from Exec as
+// the user typed it.
 func (h Hooks) waitDir(user *account.Account, id deliveryID) (string, error) {
 	subject := func(program string) string {
 		return fmt.Sprintf("%s{%q %q}%s%s", id, program, h.Webhook, h.funcName(), h.Mail.key())
@@ -283,7 +285,7 @@ func (h Hooks) waitDir(user *account.Account, id deliveryID) (string, error) {
 	return outboxDir(user, "status", subject(h.program()))
 }
 
-// post queues an event for the hooks, but for the kind of hook that it is about.
+// post queues an event for all hooks except the kind that aboutHook names.
 func post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	body, err := e.JSON()
 	if err != nil {
@@ -304,15 +306,18 @@ func post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	return nil
 }
 
-// WaitOptions are those of [Client.Wait]. None is needed.
+// WaitOptions configure [Client.Wait]. All fields are optional.
 type WaitOptions struct {
 	Hooks
 	Node string // as for [Client.StatusAt]
 }
 
-// Wait returns a delivery's record once every unrevoked recipient has signed, and fails if a hook does, or with
-// [ErrNotFound] if it ends in another way. It returns only when the hooks have been told all. Called again with the same
-// hooks, it tells only of what they have not taken; a Func is known by its name in the program. A recipient's step counts as progress.
+// Wait returns a delivery's status once every recipient who is not revoked has signed. It fails with [ErrNotFound]
+// if the delivery ends in another way, and it fails if a hook fails. It returns only after the hooks have got all
+// events.
+//
+// If Wait is called again with the same hooks, it sends them only the events that they have not yet accepted. A
+// Func is identified by its name in the program. Any step that a recipient takes counts as progress.
 func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Status, error) {
 	hooks, err := o.list()
 	if err != nil {

@@ -23,7 +23,8 @@ func (id *ID) UnmarshalText(text []byte) error { return public((*identity.ID)(id
 // A DeliveryID names a delivery, and prints in hex.
 type DeliveryID [32]byte
 
-// deliveryID is the internal twin of [DeliveryID]. Parameters called delivery hide its package.
+// deliveryID is the internal counterpart of [DeliveryID]. The alias is needed where a parameter called delivery
+// shadows that package.
 type deliveryID = delivery.ID
 
 func (id DeliveryID) String() string { return delivery.ID(id).String() }

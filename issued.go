@@ -12,16 +12,16 @@ import (
 	"baton/internal/role/sender"
 )
 
-// A Link lets a house that has not joined receive a delivery. Whoever uses it
-// first gets the files, so it prints and logs without its secrets. JSON has them.
+// A Link is a share link: it lets someone who has not joined the network receive a delivery. Whoever uses it first
+// gets the files, so its secrets are left out when it is printed or logged. Its JSON form includes them.
 type Link struct {
 	Name   string `json:"name"`
 	Secret string `json:"link"`
 	// Owner is the key that has used the link, if one has. The link then works for nobody else.
 	Owner ID `json:"owner,omitzero"`
-	// Passphrase, if any, opens the link. Pass it on by another way. See [UnlockLink].
+	// Passphrase, if set, unlocks the link. Send it through another channel than the link. See [UnlockLink].
 	Passphrase string    `json:"passphrase,omitempty"`
-	Lapses     time.Time `json:"lapses,omitzero"` // unless it is used by then
+	Lapses     time.Time `json:"lapses,omitzero"` // when the link stops working, unless it has been used
 	// Message is a text to forward, which ends with the link and has no passphrase. A used link has none.
 	Message string `json:"message,omitempty"`
 }
@@ -31,7 +31,8 @@ func (l Link) String() string { return "the link for " + l.Name }
 // LogValue implements [slog.LogValuer].
 func (l Link) LogValue() slog.Value { return slog.StringValue(l.String()) }
 
-// Links returns the links of a delivery that the user has sent, but none that is revoked or has lapsed. It issues none.
+// Links returns the links of a delivery that the user has sent, except those that are revoked or have lapsed. It
+// issues no new link.
 func (c *Client) Links(ctx context.Context, delivery string) ([]Link, error) {
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) ([]Link, error) {
 		issued, err := user.Editor().Links(ctx, id)
@@ -73,7 +74,7 @@ The link works only for the first computer that uses it, so keep it private.
 	return text + "\n" + link.Secret
 }
 
-// firstSteps takes a stranger as far as the page.
+// firstSteps returns the instructions that take a new user as far as baton's web page.
 func firstSteps(programURL string) string {
 	get := "1. Get the free program baton. If you don't have it, ask the sender."
 	if programURL != "" {

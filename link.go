@@ -13,11 +13,12 @@ import (
 	"baton/internal/role/account"
 )
 
-// IsLink reports whether text is meant as a link, be it a whole one or not.
+// IsLink reports whether text looks like a link, even a truncated one.
 func IsLink(text string) bool { return network.IsDeliveryLink(text) }
 
-// UnlockLink returns the link in text as one that needs no passphrase, which is what all other calls take.
-// Text with no locked link comes back as it is. An empty passphrase gives [ErrLinkLocked], and a wrong one [ErrUsage].
+// UnlockLink decrypts the link in text, and returns it in the form that needs no passphrase, which all other calls
+// expect. If text holds no locked link, it is returned unchanged. An empty passphrase gives [ErrLinkLocked], and a
+// wrong one [ErrUsage].
 func UnlockLink(text, passphrase string) (string, error) {
 	link, err := network.UnlockLink(text, passphrase)
 	return link, public(err)
@@ -29,15 +30,15 @@ var ErrLinkLocked = network.ErrLinkLocked
 // visitTime is how long [Visit] tries to fetch a network's file.
 const visitTime = 15 * time.Second
 
-// Visit is [VisitContext] that gives up after 15 s.
+// Visit is like [VisitContext], but gives up after 15 s.
 func Visit(dir, link string) (*Client, error) {
 	ctx, stop := Observe(context.Background(), Observer{Timeout: visitTime})
 	defer stop()
 	return VisitContext(ctx, dir, link)
 }
 
-// VisitContext is [Open] for one who has a link. If dir holds no home, it fetches the network's file
-// and makes a guest's, which can send only by an upload link. It does not use the link.
+// VisitContext is like [Open], for a user who has a link. If dir holds no home, it fetches the network's file and
+// creates a guest's home. A guest can send only through an upload link. The link itself stays unused.
 func VisitContext(ctx context.Context, dir, link string) (*Client, error) {
 	parsed, err := network.ParseLink(link)
 	if err != nil {
@@ -59,8 +60,8 @@ func (c *Client) UseLink(ctx context.Context, link string) (DeliveryID, error) {
 	})
 }
 
-// UseLinkFor is [Client.UseLink], unless a receive with o would fail on its destination. It then fails
-// with [ErrLocal], and the link stays unused. Files that are there are judged by their sizes and times.
+// UseLinkFor is like [Client.UseLink], but first checks the destination in o. If a receive would fail there, it
+// returns [ErrLocal] and the link stays unused. Existing files are compared by size and modification time.
 func (c *Client) UseLinkFor(ctx context.Context, link string, o ReceiveOptions) (DeliveryID, error) {
 	return call(ctx, c.query, func(user *account.Account) (DeliveryID, error) {
 		if o.Out == "" {
@@ -81,7 +82,7 @@ func useLinkFor(ctx context.Context, user *account.Account, text string, o Recei
 		return DeliveryID{}, err
 	}
 	options, _ := o.receiving(user, link.Delivery)
-	if err = dest.CheckWritable(o.Out); err == nil { // which needs no listing
+	if err = dest.CheckWritable(o.Out); err == nil { // this check needs no listing
 		err = user.Rehearse(ctx, link, options)
 	}
 	if fault.Local.Has(err) {
@@ -93,7 +94,7 @@ func useLinkFor(ctx context.Context, user *account.Account, text string, o Recei
 	return DeliveryID(id), err
 }
 
-// linkFor returns the link in text, if that is of the user's network.
+// linkFor returns the link in text, if the link belongs to the user's network.
 func linkFor(ctx context.Context, user *account.Account, text string) (network.DeliveryLink, error) {
 	link, err := network.ParseDeliveryLink(text)
 	if err != nil {

@@ -17,7 +17,7 @@ func (l Label) Heading() string { return label.Label(l).Heading() }
 // An Entry is a file, a folder or a symbolic link.
 type Entry struct {
 	Name    string // the last element of its path; "" for entry 0
-	Target  string // links only
+	Target  string // symlinks only
 	Size    int64  // files only
 	ModTime int64  // files only: nanoseconds since 1970
 	Parent  int32  // the index of its folder; 0 for entry 0
@@ -53,6 +53,7 @@ func (l *Listing) ContentBytes() int64 { return l.internal().ContentBytes() }
 // Files counts the regular files.
 func (l *Listing) Files() int { return l.internal().Files() }
 
-// Warnings returns a printable line for each name that some common file system refuses, each pair of names
-// that one takes for the same, and each link that leaves the package. Past 100, a last line counts the rest.
+// Warnings returns a printable line for each name that some common file system refuses, each pair of names that
+// such a file system treats as the same, and each symlink that leads out of the package. After 100 lines, a last
+// line counts the rest.
 func (l *Listing) Warnings() []string { return l.internal().Warnings() }

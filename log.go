@@ -23,24 +23,24 @@ const (
 	EventAdded         = EventKind(account.Added)         // a recipient was named, at the send or later
 	EventTermsChanged  = EventKind(account.TermsChanged)  // by [Client.SetTerms]
 	EventWidened       = EventKind(account.Widened)       // by [Client.Widen]
-	EventDeputyAdded   = EventKind(account.DeputyAdded)   // a deputy was given its keys, or was named again
+	EventDeputyAdded   = EventKind(account.DeputyAdded)   // a deputy was given the delivery's keys, or was named again
 	EventDeputyRemoved = EventKind(account.DeputyRemoved) // by [Client.RemoveDeputy]
 	EventLinkUsed      = EventKind(account.LinkUsed)      // a link got its owner
-	EventFetchedAgain  = EventKind(account.FetchedAgain)  // the latest download by one who had signed
+	EventFetchedAgain  = EventKind(account.FetchedAgain)  // the latest download by a recipient who had already signed
 	EventNewVersion    = EventKind(account.NewVersion)    // it was sent in the place of [LogEntry.Other]
 	EventReplaced      = EventKind(account.Replaced)      // by [LogEntry.Other]
 )
 
-// A Source says what a line of the log rests on.
+// A Source says what evidence there is for a log entry.
 type Source string
 
 // The sources.
 const (
 	SourceRecord Source = "record" // a signed statement that a quorum of record nodes has
-	SourceLocal  Source = "local"  // only this home's word
+	SourceLocal  Source = "local"  // noted by this home only
 )
 
-// A Clock says whose word a time is.
+// A Clock says whose clock a time comes from.
 type Clock string
 
 // The clocks.
@@ -48,7 +48,7 @@ const (
 	ClockRecordNodes = Clock(account.NodesClock)
 	ClockSigner      = Clock(account.SignerClock)
 	ClockLocal       = Clock(account.LocalClock)
-	ClockUnknown     = Clock(account.NoClock) // it happened at that time or later
+	ClockUnknown     = Clock(account.NoClock) // the event happened at that time or later
 )
 
 // A LogEntry is one thing that has happened to a delivery.
@@ -60,22 +60,24 @@ type LogEntry struct {
 	Name     string     `json:"name,omitempty"` // of the file or folder
 	Kind     EventKind  `json:"event"`
 	Source   Source     `json:"source"`
-	// By has signed it or, if it is local, noticed it. A name is the user's for that key, and a member is the name in its invite.
+	// By is the key that signed the entry or, for a local entry, noticed it. ByName is the user's name for that
+	// key, and ByMember is the name in the key's invite.
 	By       ID     `json:"by"`
 	ByName   string `json:"by_name,omitempty"`
 	ByMember string `json:"by_member,omitempty"`
-	// Recipient was added, revoked or overdue, or is the deputy, or the link that was used.
+	// Recipient is the entry's subject: the recipient who was added, revoked or overdue, or the deputy, or the
+	// link that was used.
 	Recipient       ID     `json:"recipient,omitzero"`
 	RecipientName   string `json:"recipient_name,omitempty"`
 	RecipientMember string `json:"recipient_member,omitempty"`
 	// Other is the version that the delivery replaces, or is replaced by.
 	Other DeliveryID `json:"other_version,omitzero"`
-	// The terms that it sets. An ExpiresSeconds of 0 is never.
+	// The terms that the entry sets. An ExpiresSeconds of 0 means never.
 	ExpiresSeconds *float64 `json:"expires_seconds,omitempty"`
 	KeepSeconds    *float64 `json:"keep_seconds,omitempty"`
 	Holders        Holders  `json:"holders,omitzero"`
 	Error          string   `json:"error,omitempty"`
-	// Reason says why a receive failed, and ReasonText says that in words. Earlier releases gave none.
+	// Reason says why a receive failed, and ReasonText says that in words. Earlier versions of baton gave no reason.
 	Reason     Reason `json:"reason,omitempty"`
 	ReasonText string `json:"reason_text,omitempty"`
 
@@ -85,9 +87,9 @@ type LogEntry struct {
 // A Log is a history, oldest first.
 type Log []LogEntry
 
-// LogOptions are those of [Client.Log]. None is needed.
+// LogOptions configure [Client.Log]. All fields are optional.
 type LogOptions struct {
-	Delivery string    // "" is all that the user sent or is named in
+	Delivery string    // "" means every delivery that the user sent or is named in
 	Since    time.Time // leaves out what is earlier
 }
 
@@ -138,7 +140,8 @@ func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryI
 	return all, nil
 }
 
-// replaceAfterHandoffs keeps a replacement from being sorted before the handoff of the new version, which has another clock.
+// replaceAfterHandoffs keeps a replacement from being sorted before the new version's handoff. The two times come
+// from different clocks.
 func (l Log) replaceAfterHandoffs() {
 	handedOff := map[DeliveryID]time.Time{}
 	for _, e := range l {

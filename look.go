@@ -18,16 +18,16 @@ type Preview struct {
 	FromName string     `json:"from_name,omitempty"` // the user's name for that contact
 	// FromMember is the name under which the network admitted the sender.
 	FromMember string `json:"from_member,omitempty"`
-	Request    Origin `json:"request,omitzero"` // the upload link by which it came
+	Request    Origin `json:"request,omitzero"` // the upload link through which the delivery came
 	Lineage
 	// Unused says that the delivery was given as a link that nobody has used.
 	Unused     bool      `json:"unused,omitempty"`
-	LinkLapses time.Time `json:"link_lapses,omitzero"` // unless it is used by then
+	LinkLapses time.Time `json:"link_lapses,omitzero"` // when the link stops working, unless it has been used
 	Listing    *Listing  `json:"-"`
 }
 
-// Look shows a delivery, which may be given as a link, and signs nothing. It does not use
-// the link, and fails with [ErrNotFound] once that is another home's, is revoked or has lapsed.
+// Look previews a delivery, which may be given as a link. It signs nothing, and the link stays unused. It fails
+// with [ErrNotFound] if the link belongs to another home, is revoked or has lapsed.
 func (c *Client) Look(ctx context.Context, delivery string) (Preview, error) {
 	if IsLink(delivery) {
 		seen, err := call(ctx, c.query, func(user *account.Account) (Preview, error) { return lookByLink(ctx, user, delivery) })
@@ -48,7 +48,7 @@ func (c *Client) Look(ctx context.Context, delivery string) (Preview, error) {
 	})
 }
 
-// errOwnLink means that the user has used a link, whose delivery is then shown as any other.
+// errOwnLink means that the user has already used the link. Its delivery is then shown like any other.
 var errOwnLink = errors.New("the link is this home's")
 
 func lookByLink(ctx context.Context, user *account.Account, text string) (Preview, error) {

@@ -17,11 +17,11 @@ import (
 // Mail is a hook that sends a plain mail for each event. The zero value sends none.
 type Mail struct {
 	To   []string
-	From string // "" is the first of To
+	From string // "" means the first address in To
 	// Server is smtp://[USER@]HOST[:PORT], which must offer STARTTLS unless it is on this machine, or smtps:// likewise.
 	Server   string
 	Password string      // of USER
-	Events   []EventKind // the kinds to mail; none is all
+	Events   []EventKind // the kinds of events to mail; empty means all
 }
 
 var hookEvents = []EventKind{
@@ -32,7 +32,7 @@ var hookEvents = []EventKind{
 
 func (m Mail) isSet() bool { return len(m.To)+len(m.Events) > 0 || m.From+m.Server+m.Password != "" }
 
-// key tells one mail hook from another. It is "" for none.
+// key identifies a mail hook. It returns "" if there is no mail hook.
 func (m Mail) key() string { return strings.Join(slices.Sorted(slices.Values(m.To)), ",") }
 
 func (m Mail) hook() (notify.Hook, error) {

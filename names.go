@@ -17,7 +17,7 @@ import (
 // Called returns the user's name for r, or else the name in its invite, or else the start of its id. It is safe to print.
 func (r Recipient) Called() string { return printable.Text(cmp.Or(r.Name, r.Member, r.ID.Short())) }
 
-// Names returns what the first few of some recipients are called, and how many more there are.
+// Names returns the names of the first few recipients, followed by how many more there are.
 func Names(recipients []Recipient) string { return firstFew(each(recipients, Recipient.Called)) }
 
 func firstFew(names []string) string {
@@ -28,8 +28,8 @@ func firstFew(names []string) string {
 	return strings.Join(names, ", ")
 }
 
-// ReadLabels asks the relays for the missing [Client.Label] of each of statuses that is from a contact,
-// and that [Client.Judge] has found whole. It waits 3 s at most, and collects no key.
+// ReadLabels fetches missing labels from the relays, for [Client.Label] to return. It reads only deliveries that
+// come from a contact and that [Client.Judge] has found whole. It waits 3 s at most, and collects no key.
 func (c *Client) ReadLabels(ctx context.Context, statuses ...Status) {
 	const timeout, atOnce = 3 * time.Second, 4
 	ctx, cancel := context.WithTimeout(progress.With(ctx, progress.New(func(string) {})), timeout)

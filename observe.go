@@ -15,12 +15,12 @@ type Progress struct {
 	Phase       string
 	Done, Total int64  // bytes; Total is 0 in a phase that has no measure
 	Unread      int64  // bytes that are still to be read again, which count towards the time left
-	Waiting     string // the passing trouble that holds the call up, or ""
-	Turn        Turn   // of a send that waits for admission
+	Waiting     string // the temporary problem that delays the call, or ""
+	Turn        Turn   // the place in line of a send that waits for admission
 	LacksRelays bool   // a send waits because too few relays can take its copies
 }
 
-// A Turn is a place in line. The zero value is in none.
+// A Turn is a place in the admission queue. The zero value means that the send is not queued.
 type Turn struct {
 	Place int           // 1 is the first
 	Wait  time.Duration // a guess, or 0 if there is nothing to go by
@@ -28,7 +28,7 @@ type Turn struct {
 
 // An Observer follows calls. Any field may be left out.
 type Observer struct {
-	// Progress gets the state when it has changed, five times a second at most, and last at the end.
+	// Progress is called when the state has changed, at most five times a second, and a last time at the end.
 	Progress func(Progress)
 	// Warning gets what the user should know, though the work goes on. It must not block.
 	Warning func(message string)
@@ -38,8 +38,8 @@ type Observer struct {
 
 const observeEvery = 200 * time.Millisecond
 
-// Observe returns a context whose calls, made one after another, report to o. No two of o's
-// functions run at once. stop ends the context, and returns when o has had its last report.
+// Observe returns a context whose calls report to o. Make those calls one after another. No two of o's functions
+// run at once. stop ends the context, and returns when o has had its last report.
 func Observe(ctx context.Context, o Observer) (_ context.Context, stop func()) {
 	var turn sync.Mutex
 	tracker := progress.New(func(message string) {

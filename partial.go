@@ -11,7 +11,8 @@ import (
 // HasPartial reports whether an unfinished [Client.Receive] of a delivery has left data in the folder out.
 func (c *Client) HasPartial(id DeliveryID, out string) bool { return len(c.partial(id, out)) > 0 }
 
-// DiscardPartial deletes that data, unless a receive is using it. What is under its final name stays.
+// DiscardPartial deletes the data that [Client.HasPartial] reports, unless a receive is using it. Files that
+// already have their final names stay.
 func (c *Client) DiscardPartial(id DeliveryID, out string) (err error) {
 	for _, folder := range c.partial(id, out) {
 		err = errors.Join(err, dest.DiscardAt(folder))
@@ -20,7 +21,7 @@ func (c *Client) DiscardPartial(id DeliveryID, out string) (err error) {
 }
 
 func (c *Client) partial(id DeliveryID, out string) (folders []string) {
-	_ = resolve(&out) // a folder that can't be reached has none
+	_ = resolve(&out) // a folder that can't be reached has no partial data
 	out, _ = filepath.Abs(out)
 	for _, folder := range recipient.PartialPaths(c.home, deliveryID(id)) {
 		if filepath.Dir(folder) == out {

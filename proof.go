@@ -26,8 +26,8 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A Proof is a record that a quorum of record nodes has signed. It is genuine: its
-// status says who had signed when it was made, under the names that the network gave them.
+// A Proof is a delivery's record, signed by a quorum of record nodes. A Proof value has always been verified. Its
+// status says who had signed when the proof was made, under the names that the network gave them.
 type Proof struct {
 	Status  Status
 	Signers Signers
@@ -43,13 +43,13 @@ type Proof struct {
 type Signers struct {
 	Network       ID
 	Nodes, Quorum int    // at least Quorum of the Nodes signed
-	Epoch         uint64 // of those nodes
-	Present       uint64 // the network's epoch as far as is known; if it is later, they are retired
+	Epoch         uint64 // the epoch of those nodes
+	Present       uint64 // the network's latest known epoch; if it is after Epoch, the signers are retired
 }
 
-// Prove returns a delivery's proof, also after the data is gone. A recipient's shows only itself.
-// withFiles adds what an outsider needs for [Proof.CheckFiles], and shows the files' names
-// and sizes to anyone. That needs the home that sent or received the package.
+// Prove returns a delivery's proof, even after the data is deleted. A recipient's proof shows no other recipient.
+// withFiles adds what an outsider needs for [Proof.CheckFiles], which reveals the files' names and sizes to anyone
+// who has the proof. withFiles works only in the home that sent or received the package.
 func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*Proof, error) {
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (*Proof, error) {
 		if withFiles {
@@ -63,8 +63,8 @@ func (c *Client) Prove(ctx context.Context, delivery string, withFiles bool) (*P
 	})
 }
 
-// ProveFiles is [Client.Prove] with files, but first checks the file or folder at path against the delivery.
-// A home that sent or received it with commit da7122e or earlier needs that once.
+// ProveFiles is like [Client.Prove] with files, but first checks the file or folder at path against the delivery.
+// A home that sent or received the delivery with commit da7122e or earlier needs this check once.
 func (c *Client) ProveFiles(ctx context.Context, delivery, path string) (*Proof, error) {
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (*Proof, error) {
 		return tree.Abandonable(ctx, user.Progress, path, func() (*Proof, error) {
@@ -183,12 +183,12 @@ func (p *Proof) CheckFiles(ctx context.Context, path string) (*Listing, error) {
 
 // A Report is a printable page that carries a proof, and a table for a spreadsheet.
 type Report struct {
-	Status Status // with the maker's names
+	Status Status // with the names that the report's maker has for people
 	made   report.Report
 }
 
-// Report returns the report of p. If maker is not nil and is on the proof's network,
-// the report has its title for the delivery, its names for people, and the files if it has sent or received them.
+// Report returns the report of p. If maker is not nil and is on the proof's network, the report uses maker's title
+// for the delivery and maker's names for people. It also lists the files if maker has sent or received them.
 func (p *Proof) Report(maker *Client) (_ Report, err error) {
 	var viewer account.Viewer
 	var title string

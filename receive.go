@@ -22,7 +22,7 @@ import (
 type ReceiveOptions struct {
 	Out       string // the folder that gets the package, under the sender's name for it
 	Overwrite bool   // replace whatever files are in the way
-	// Replace is Overwrite for only the Entries of an [InTheWay], which the user has been shown.
+	// Replace allows overwriting only these entries: the Entries of an [InTheWay] error that the user has seen.
 	Replace []int
 	// AddBeside lets the package join a folder that holds other files, and replaces nothing. Overwrite and Replace imply it.
 	AddBeside bool
@@ -30,15 +30,15 @@ type ReceiveOptions struct {
 	Only     []string
 	Entries  []int
 	HashList string // a file, outside the package, that gets an ASC MHL hash list
-	Limit    int64  // bytes a second; 0 is none
+	Limit    int64  // bytes a second; 0 means no limit
 }
 
-// InTheWay is the cause of an [ErrLocal] for what is already under the package's name.
+// InTheWay is an error of class [ErrLocal]. It means that something already exists under the package's name.
 type InTheWay struct {
 	error
-	Entries []int // that the text names or counts as in the way, and that can be replaced
+	Entries []int // the entries that the error's text names or counts as in the way, and that can be replaced
 	Extra   int   // files and folders that are not in the package, and would stay; 0 if they were not counted
-	Blocked bool  // a folder with things in it is where a file belongs, which no consent cures
+	Blocked bool  // a folder that is not empty is where a file belongs; no option replaces it
 }
 
 func (e *InTheWay) Unwrap() error { return e.error }
@@ -48,7 +48,7 @@ type Receipt struct {
 	Delivery      DeliveryID `json:"delivery"`
 	Root          Root       `json:"root"`
 	Bytes         int64      `json:"bytes"`          // of the chosen files
-	ReceivedBytes int64      `json:"received_bytes"` // by this call
+	ReceivedBytes int64      `json:"received_bytes"` // downloaded by this call
 	Complete      bool       `json:"complete"`       // the receipt is on record; false for a part of the package
 	Path          string     `json:"path"`
 	Extra         []string   `json:"extra,omitempty"`   // what is in Path, and not in the package
@@ -63,7 +63,7 @@ func (c *Client) Receive(ctx context.Context, delivery string, o ReceiveOptions)
 			return got, errNoFolder
 		}
 		got, err = tree.Abandonable(ctx, user.Progress, o.Out, func() (Receipt, error) { return findAndReceive(ctx, user, delivery, o) })
-		if errors.Is(err, quorum.ErrWithdrawn) { // no delivery is this key's any more
+		if errors.Is(err, quorum.ErrWithdrawn) { // the key is withdrawn, so it can receive no delivery any more
 			err = fault.NotFound.Wrap(err)
 		}
 		return got, err
@@ -94,13 +94,13 @@ func findAndReceive(ctx context.Context, user *account.Account, delivery string,
 	return got, err
 }
 
-// receiving returns o for the recipient's role, and the hash list that a receive with it fills in.
+// receiving converts o to the recipient role's options. It also returns the hash list that the receive fills in.
 func (o ReceiveOptions) receiving(user *account.Account, id deliveryID) (recipient.Options, *mhl.List) {
 	options := user.Receiving(id)
 	options.Out, options.Only, options.Entries = o.Out, o.Only, o.Entries
 	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
 	list := newHashList(id)
-	if options.Hashed = o.HashList != ""; options.Hashed { // a preview would wait for holders with no hold on the release
+	if options.Hashed = o.HashList != ""; options.Hashed { // a preview here would wait for holders without a lease on the data
 		options.Vet = func(files *listing.Listing, only listing.Selection) error {
 			list.Listing, list.Only = files, only
 			return list.CheckPlace(o.HashList, filepath.Join(o.Out, files.Name))
@@ -118,8 +118,9 @@ func receive(ctx context.Context, user *account.Account, id deliveryID, o Receiv
 	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra, optional(got.Changes, changesOf)}, err
 }
 
-// Hold is for a program that queues its receives. Until ctx ends, a delivery that waits for its turn gets the
-// time beyond its terms that a download gets, and shows as being received. What is wrong is left for [Client.Receive] to say.
+// Hold keeps a lease on a delivery until ctx ends. It is for programs that queue their receives: a queued delivery
+// is then kept beyond its terms as a running download would be, and shows as being received. Hold reports no
+// errors; [Client.Receive] reports them later.
 func (c *Client) Hold(ctx context.Context, id DeliveryID) {
 	if user, err := c.query(nil); err == nil {
 		defer user.Close()
@@ -138,8 +139,9 @@ func (c *Client) Files(ctx context.Context, delivery string) (id DeliveryID, _ *
 	return id, list, err
 }
 
-// Check reports whether the file or folder at path still has the bytes of a delivery that the user has
-// received, and then writes a hash list if that is named. It needs no relay. A difference, or a file that was not sent, is [ErrIntegrity].
+// Check reports whether the file or folder at path still has the bytes of a delivery that the user has received,
+// and then writes a hash list to the file hashList, unless that is empty. It needs no relay. A difference, or a
+// file that was not sent, is [ErrIntegrity].
 func (c *Client) Check(ctx context.Context, delivery, path, hashList string) (DeliveryID, error) {
 	return onPackage(ctx, c, delivery, func(user *account.Account, id deliveryID) (DeliveryID, error) {
 		return tree.Abandonable(ctx, user.Progress, path, func() (DeliveryID, error) {
@@ -151,7 +153,7 @@ func (c *Client) Check(ctx context.Context, delivery, path, hashList string) (De
 	})
 }
 
-// check finds what would stop the hash list before it reads the files.
+// check does the work of [Client.Check]. It finds problems with the hash list before it reads the files.
 func check(ctx context.Context, user *account.Account, id deliveryID, path, hashList string) error {
 	if hashList == "" {
 		_, err := recipient.Check(ctx, user.Receiving(id), path)

@@ -19,7 +19,7 @@ import (
 	"baton/internal/role/sender"
 )
 
-// What an upload link has unless it is told otherwise.
+// The defaults of an upload link.
 const (
 	DefaultRequestExpires = 14 * 24 * time.Hour
 	DefaultRequestHold    = 30 * 24 * time.Hour
@@ -27,9 +27,9 @@ const (
 
 // RequestOptions describe an upload link. Only Name and MaxBytes are needed.
 type RequestOptions struct {
-	Name     string        // the user's for the house that is to send
-	MaxBytes int64         // of the files
-	Expires  time.Duration // until no upload may begin; 0 is [DefaultRequestExpires]
+	Name     string        // the user's name for whoever is to send
+	MaxBytes int64         // the largest total size of the files
+	Expires  time.Duration // the time within which an upload must begin; 0 is [DefaultRequestExpires]
 	Team     []string      // contacts, ids and @groups who get the delivery too; any one signs for all
 
 	Copies  int           // 0 is [DefaultCopies]
@@ -37,7 +37,7 @@ type RequestOptions struct {
 	Hold    time.Duration // from the handoff until the data is deleted; 0 is [DefaultRequestHold]
 }
 
-// A RequestState is where an upload link stands.
+// A RequestState is the state of an upload link.
 type RequestState string
 
 // The states of an upload link.
@@ -49,26 +49,28 @@ const (
 	RequestLapsed  RequestState = "lapsed"
 )
 
-// A Request is an upload link, with which someone who has not joined sends a member one delivery, on that
-// member's quota. Whoever uses it first owns it, so it prints and logs without its secret. JSON has that.
+// A Request is an upload link. With it, someone who has not joined the network sends a member one delivery, on
+// that member's quota. Whoever uses the link first owns it, so its secret is left out when it is printed or
+// logged. Its JSON form includes the secret.
 type Request struct {
 	ID    string       `json:"id"`
 	Name  string       `json:"name"`
 	State RequestState `json:"state"`
 
-	To       ID        `json:"to"`                  // who made it
-	ToMember string    `json:"to_member,omitempty"` // the name under which the network admitted her
+	To       ID        `json:"to"`                  // the member who made the link
+	ToMember string    `json:"to_member,omitempty"` // the name under which the network admitted that member
 	Team     []ID      `json:"team,omitempty"`
 	MaxBytes int64     `json:"max_bytes"`
 	Lapses   time.Time `json:"lapses"`
 	Copies   int       `json:"copies"`
 
 	Owner    ID         `json:"owner,omitzero"`    // the home that has used it
-	Delivery DeliveryID `json:"delivery,omitzero"` // once it is spent
-	// Closing says that it was revoked during a handoff, which may still go through.
+	Delivery DeliveryID `json:"delivery,omitzero"` // set once the link is spent
+	// Closing says that the link was revoked during a handoff, which may still go through.
 	Closing bool `json:"closing,omitempty"`
 
-	// Only its maker gets these, and only while it is open. Message is a text to forward, which ends with the link.
+	// Secret and Message are set only for the link's maker, and only while the link is open. Message is a text to
+	// forward, which ends with the link.
 	Secret  string `json:"link,omitempty"`
 	Message string `json:"message,omitempty"`
 }
@@ -81,17 +83,17 @@ func (r Request) LogValue() slog.Value { return slog.StringValue(r.String()) }
 // An Origin names the upload link by which a delivery came. The delivery's sender is the home that owned the link.
 type Origin struct {
 	ID   string `json:"id"`   // of the [Request]
-	Name string `json:"name"` // its maker's own word, which the network does not vouch for
+	Name string `json:"name"` // chosen by the link's maker; the network does not vouch for it
 	By   ID     `json:"by"`
 }
 
 func originOf(o account.Origin) Origin { return Origin{o.ID, o.Name, ID(o.By)} }
 
-// IsUploadLink reports whether text holds a whole upload link. [IsLink] is true of one too.
+// IsUploadLink reports whether text holds a complete upload link. [IsLink] is also true of upload links.
 func IsUploadLink(text string) bool { return network.IsUploadLink(text) }
 
-// Request makes an upload link, for [SendOptions].Request. Called again while that stands, it
-// returns the same link, or fails with [ErrUsage] if the terms differ.
+// Request makes an upload link, for [SendOptions].Request. If it is called again while that link is still valid,
+// it returns the same link, or fails with [ErrUsage] if the options differ.
 func (c *Client) Request(ctx context.Context, o RequestOptions) (Request, error) {
 	return c.aboutRequest(ctx, func(user *account.Account) (account.Request, error) {
 		team, err := user.Home.People(o.Team)
@@ -111,14 +113,15 @@ func (c *Client) Requests(ctx context.Context) ([]Request, error) {
 	return each(all, requestOf), err
 }
 
-// RevokeRequest ends the upload link of a name, and any upload by it. It fails if the link is spent.
-// If an upload is just at its handoff, which may then still go through, it gives an [Observer] a warning.
+// RevokeRequest revokes the upload link with the given name, and ends any upload through it. It fails if the link
+// is spent. If an upload has just reached its handoff, the handoff may still succeed, and the [Observer] gets a
+// warning.
 func (c *Client) RevokeRequest(ctx context.Context, name string) (Request, error) {
 	return c.aboutRequest(ctx, func(user *account.Account) (account.Request, error) { return user.RevokeRequest(ctx, name) })
 }
 
-// LookAtRequest shows an upload link, and does not use it. It fails with [ErrNotFound] once that is
-// another home's, is revoked or has lapsed. Its maker and its owner see it in any state.
+// LookAtRequest describes an upload link without using it. It fails with [ErrNotFound] if the link belongs to
+// another home, is revoked or has lapsed. The link's maker and its owner can see it in any state.
 func (c *Client) LookAtRequest(ctx context.Context, link string) (Request, error) {
 	return c.aboutRequest(ctx, func(user *account.Account) (account.Request, error) {
 		parsed, err := network.ParseUploadLink(link)
@@ -129,8 +132,8 @@ func (c *Client) LookAtRequest(ctx context.Context, link string) (Request, error
 	})
 }
 
-// UseRequest makes the user the owner of o's upload link, unless the files are unfit for it, and uploads
-// nothing. The link is then of no use to anyone else. [Client.Send] does this by itself.
+// UseRequest makes the user the owner of o's upload link, and uploads nothing. It fails if the link does not allow
+// o's files. Once it succeeds, nobody else can use the link. [Client.Send] does this by itself.
 func (c *Client) UseRequest(ctx context.Context, o SendOptions) error {
 	_, err := call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) {
 		if o.Request == "" {

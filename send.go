@@ -22,7 +22,7 @@ import (
 	"baton/internal/system/disk"
 )
 
-// What a send does unless it is told otherwise.
+// The defaults of a send.
 const (
 	DefaultCopies = 3
 	DefaultKeep   = sender.DefaultKeep
@@ -33,13 +33,16 @@ type SendOptions struct {
 	Paths []string // files and folders
 	Name  string   // of the folder that Paths go in; needed for several
 	To    Who
-	// Request is an upload link, or a text that holds one. It stands for To and for an invite, and fixes the copies and the terms.
+	// Request is an upload link, or a text that holds one. It takes the place of To and of an invite, and it sets
+	// the number of copies and the terms.
 	Request string
-	// Replaces names a delivery of the user's, of which this is the next version. Whatever is left out of To, Title,
-	// Note, Copies, Holders, Expires and Keep is then as that one was sent, but nobody who is revoked is carried over.
-	// While the relays keep that version, only what has changed is uploaded.
+	// Replaces names an earlier delivery of the user's, of which this send is the next version. Any of To, Title,
+	// Note, Copies, Holders, Expires and Keep that is not set takes the value with which the earlier version was
+	// sent, except that revoked recipients are not carried over. While the relays still hold the earlier version,
+	// only what has changed is uploaded.
 	Replaces string
-	// ChangesOnly uploads only the changes also after that, and leaves the rest to the recipients' own copies. All must have signed for Replaces.
+	// ChangesOnly uploads only the changes even if the relays no longer hold the earlier version. Recipients take
+	// the rest from their own copies, so all of them must have signed for Replaces.
 	ChangesOnly bool
 	// NeverExpires keeps a new version from inheriting a time to expire.
 	NeverExpires bool
@@ -59,20 +62,21 @@ type SendOptions struct {
 	// HashList names a file, outside the package, that gets an ASC MHL hash list.
 	HashList string
 	Limit    int64 // bytes a second; 0 is none
-	// Again makes a new delivery where the call would report an earlier one, or fail with a [*DiffersError]
-	// or a [*RevokedError]. It still resumes an unfinished upload of the same request.
+	// Again makes a new delivery in the cases where the call would otherwise report an earlier one, or fail with a
+	// [*DiffersError] or a [*RevokedError]. An unfinished upload with the same options is still resumed.
 	Again bool
-	// Resume is what [Progress] called the delivery of an earlier try, if the caller has kept that. No new one
-	// is then made if it has since been finished, or cancelled: see [ErrCancelled]. The other options must
-	// be those of that try, and Again overrides no revocation in that delivery.
+	// Resume is the delivery's id that [Progress] reported in an earlier attempt, if the caller has kept it. With
+	// it, no new delivery is made if that delivery has since been finished or cancelled: see [ErrCancelled]. The
+	// other options must be the same as in that attempt, and Again overrides no revocation in that delivery.
 	Resume string
-	// Later are those whom the caller will [Client.Add] after the handoff. A send that begins anew warns that
-	// the new delivery is not for those who were added to the earlier one, and leaves these out of that warning.
+	// Later are the recipients whom the caller will add with [Client.Add] after the handoff. When a send makes a
+	// new delivery in place of an earlier one, it warns about recipients who were added to the earlier delivery
+	// and are missing from the new one. Those in Later are left out of that warning.
 	Later Who
 	Log   *slog.Logger // gets, at debug level, which relays fall out and why
 }
 
-// Check finds the faults in o that show without a look at the contacts, the files or the network.
+// Check validates o, as far as it can without reading the contacts or the files, or calling the network.
 func (o SendOptions) Check() error {
 	switch {
 	case len(o.Paths) == 0:
@@ -89,7 +93,7 @@ func (o SendOptions) Check() error {
 // place names the files, for a message.
 func (o SendOptions) place() string { return strings.Join(o.Paths, ", ") }
 
-// addressed returns o as the sender takes it.
+// addressed validates o, and converts it to the sender role's options.
 func (o SendOptions) addressed(ctx context.Context, user *account.Account) (options sender.Options, err error) {
 	if err := o.Check(); err != nil {
 		return options, err
@@ -120,7 +124,7 @@ func (o SendOptions) addressed(ctx context.Context, user *account.Account) (opti
 	options.LinkTerms = o.To.internal().LinkTerms()
 	options.To, options.Teams, options.ToLinks = to.To, to.Teams, to.Links
 	if err == nil && o.Request != "" {
-		options.Copies = o.Copies // the default is the link's
+		options.Copies = o.Copies // the upload link supplies the default
 		err = user.ByLink(ctx, o.Request, &options)
 	}
 	if err == nil && o.Replaces != "" {
@@ -156,15 +160,15 @@ type Handoff struct {
 	Delivery  DeliveryID `json:"delivery"`
 	Root      Root       `json:"root"`
 	Bytes     int64      `json:"bytes"`      // of the files
-	SentBytes int64      `json:"sent_bytes"` // by this call
-	Copies    int        `json:"copies"`     // that the part with fewest has now; once the data is deleted, that it had at the handoff
+	SentBytes int64      `json:"sent_bytes"` // uploaded by this call
+	Copies    int        `json:"copies"`     // the fewest copies that any part has now or, once the data is deleted, had at the handoff
 	// Safe says that every part has all its copies now. It is false only if the delivery is Delivered.
 	Safe      bool `json:"safe"`
 	Delivered bool `json:"delivered"` // every recipient has signed already
 	Repeated  bool `json:"repeated"`  // an earlier call handed it off
 	// Expires is when the data is deleted. It is zero if no time is set, or the record nodes did not say in time.
 	Expires time.Time `json:"-"`
-	// Links are those of the options that are neither revoked nor lapsed.
+	// Links are the links that the options asked for, except any that are revoked or have lapsed.
 	Links []Link `json:"links,omitempty"`
 
 	// These are set for a delivery that replaces another. To is as [Client.Recipients] gives it.
@@ -172,18 +176,18 @@ type Handoff struct {
 	To []Recipient `json:"-"`
 }
 
-// Send encrypts and uploads a package. It returns once it is safe to go offline: each part is
-// synced on enough relays, and their receipts are on record. If the source changes meanwhile, it
-// fails with [ErrLocal].
+// Send encrypts and uploads a package. It returns once it is safe to go offline: each part is synced on enough
+// relays, and their receipts are on record. If the source changes meanwhile, it fails with [ErrLocal].
 //
-// Called again with the same options, it resumes that delivery or reports it, after uploading the copies that it
-// lacks. It never edits one: other terms get a [*DiffersError], and later edits stand. A new delivery for
-// someone who is revoked from an earlier one of overlapping paths gets a [*RevokedError].
+// If Send is called again with the same options, it resumes that delivery, or uploads any missing copies and
+// reports it. Send never edits a delivery: it fails with a [*DiffersError] if the terms differ, and it leaves
+// later edits in place. It fails with a [*RevokedError] if a new delivery would go to someone who is revoked from
+// an earlier delivery with overlapping paths.
 func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 	defer awake.Hold()()
 	return call(ctx, c.transfer(o.Limit), func(user *account.Account) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
-		to, _ := c.recipientsOf(sent.To) // ids will do without the contacts
+		to, _ := c.recipientsOf(sent.To) // if the contacts can't be read, ids are enough
 		return Handoff{
 			DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires,
 			c.linksOf(sent.Delivery, sent.Links), lineageOf(account.LineageOf(sent.Lineage)), to,

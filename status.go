@@ -42,14 +42,16 @@ func (c *Client) list(ctx context.Context, read func(*account.Account, context.C
 	return each(statuses, statusOf), err
 }
 
-// IDs returns those of [Client.Deliveries] without reading their records. It does not wait out trouble.
+// IDs returns the ids of the deliveries that [Client.Deliveries] lists, without reading their records. It does not
+// retry after a temporary failure.
 func (c *Client) IDs(ctx context.Context) ([]DeliveryID, error) {
 	ids, err := call(ctx, c.query, func(user *account.Account) ([]deliveryID, error) { return user.Records.List(ctx) })
 	return each(ids, func(id deliveryID) DeliveryID { return DeliveryID(id) }), err
 }
 
-// Judge returns statuses with Custody set in those that the relays are meant to hold. It asks
-// their keepers, who may be a minute or two behind, for 9 s and the time that their answers take. What is left is [Unknown].
+// Judge returns statuses, with Custody set for each delivery that the relays should be holding. It asks the
+// deliveries' keepers, whose knowledge may be a minute or two old. It keeps asking for 9 s, plus the time that the
+// answers take. Any delivery that it has not judged by then is [Unknown].
 func (c *Client) Judge(ctx context.Context, statuses ...Status) []Status {
 	judged := each(statuses, Status.internal)
 	_, _ = call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) { // a client that is locked has no statuses
@@ -59,7 +61,7 @@ func (c *Client) Judge(ctx context.Context, statuses ...Status) []Status {
 	return each(judged, statusOf)
 }
 
-// Custody asks all of a delivery's holders what they hold. Short copies are no error.
+// Custody asks all of a delivery's holders what they hold. Missing copies are reported in the result, and are not an error.
 func (c *Client) Custody(ctx context.Context, delivery string) (Custody, error) {
 	held, err := onPackage(ctx, c, delivery, func(user *account.Account, id deliveryID) (account.Custody, error) { return user.Custody(ctx, id) })
 	return custodyOf(held), err
@@ -74,7 +76,7 @@ func (c *Client) Label(id DeliveryID) Label {
 	}
 	if list := memo.Files(c.home, deliveryID(id)); list != nil {
 		kept = label.New(list.Name, list.Title, list.Note)
-		_ = label.Keep(c.home, deliveryID(id), kept) // it only spares the next call the file list
+		_ = label.Keep(c.home, deliveryID(id), kept) // only a cache, which saves the next call from reading the file list
 	}
 	return Label(kept)
 }

@@ -27,11 +27,11 @@ type Symlinks string
 // The choices for such links.
 const (
 	RefuseSymlinks = Symlinks(source.RefuseSymlinks) // the send fails with [ErrSymlinks]
-	FollowSymlinks = Symlinks(source.FollowSymlinks) // what it leads to travels under its name
+	FollowSymlinks = Symlinks(source.FollowSymlinks) // the symlink's target is sent under the symlink's name
 	KeepSymlinks   = Symlinks(source.KeepSymlinks)
 )
 
-// A State is where a delivery stands.
+// A State is the state of a delivery.
 type State string
 
 // The states of a delivery.
@@ -45,7 +45,7 @@ const (
 	RevokedReader = State(account.RevokedReader)
 )
 
-// A RecipientState is where a recipient stands.
+// A RecipientState is the state of one recipient.
 type RecipientState string
 
 // The states of a recipient.
@@ -62,7 +62,7 @@ type Reason string
 
 // The reasons for a failure.
 const (
-	ReasonNames    = Reason(statement.BadNames)     // its drive can't hold some of the names or links
+	ReasonNames    = Reason(statement.BadNames)     // the recipient's drive can't hold some of the names or symlinks
 	ReasonFileSize = Reason(statement.FileTooLarge) // its drive can't hold so large a file
 	ReasonSpace    = Reason(statement.NoSpace)
 	ReasonInTheWay = Reason(statement.InTheWay)  // see [InTheWay]

@@ -9,8 +9,8 @@ import (
 	"baton/internal/role/sender"
 )
 
-// A Lineage says how a delivery stands to the other versions of its package: see [SendOptions.Replaces].
-// It is zero for one that has none.
+// A Lineage relates a delivery to the other versions of its package: see [SendOptions.Replaces]. It is zero if
+// there are no other versions.
 type Lineage struct {
 	Version    int        `json:"version,omitempty"` // from 1
 	Replaces   DeliveryID `json:"replaces,omitzero"`
@@ -31,8 +31,9 @@ type Edition struct {
 	Standing State      `json:"standing"`
 }
 
-// Changes say how a version differs from the earlier one that the user has received. They name files and links by
-// their paths inside the package. Where no earlier file was in place to compare with, they go by sizes and times.
+// Changes say how a version differs from the earlier one that the user has received. They name files and symlinks
+// by their paths inside the package. Where no earlier file was in place to compare with, sizes and modification
+// times decide.
 type Changes struct {
 	Since   DeliveryID `json:"since"`
 	Added   []string   `json:"added"`
@@ -40,7 +41,7 @@ type Changes struct {
 	Removed []string   `json:"removed"`
 }
 
-// checkReplaces finds the faults in what o says of an earlier version.
+// checkReplaces validates the options that refer to an earlier version.
 func (o SendOptions) checkReplaces() error {
 	switch {
 	case o.Replaces == "" && o.ChangesOnly:
@@ -56,7 +57,7 @@ func (o SendOptions) checkReplaces() error {
 	return nil
 }
 
-// inherit fills in what o leaves to the delivery that it replaces.
+// inherit fills in the options that o leaves unset, from the delivery that it replaces.
 func (o SendOptions) inherit(ctx context.Context, user *account.Account, options *sender.Options) (err error) {
 	if options.Replaces, err = user.Find(ctx, o.Replaces); err != nil {
 		return err

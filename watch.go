@@ -35,38 +35,43 @@ const (
 	shortestEvery = 100 * time.Millisecond
 	// watchTimeout is how long a stalled delivery keeps the others waiting.
 	watchTimeout = 2 * time.Minute
-	// pastName is the file that has what had ended before a watch first looked.
+	// pastName is the file that lists the deliveries which had ended before a watch first ran.
 	pastName = "past.1"
 )
 
 // WatchOptions describe a watch. Only Out, and From or Requests, are needed.
 type WatchOptions struct {
-	From []string // the trusted senders: contacts, ids and @groups, read again at each look
+	From []string // the trusted senders: contacts, ids and @groups, read again at each poll
 	Out  string   // each delivery gets a folder of its own in it
-	// Requests also takes what comes by upload links that the user, or one of From, has made. Whoever has such a link can send.
+	// Requests also accepts deliveries that come through upload links made by the user, or by someone in From.
+	// Whoever has such a link can send.
 	Requests bool
 	Hooks
 
-	Every    time.Duration // between looks; 0 is [DefaultEvery]
+	Every    time.Duration // the time between polls; 0 is [DefaultEvery]
 	Once     bool          // receive what is there now, and return
 	HashList bool          // write an ASC MHL hash list beside each delivery's folder
 	Limit    int64         // bytes a second; 0 is none
-	// Timeout ends a try that makes no progress and, with Once, the wait for record nodes or hooks that are away.
-	// If it is 0 a try has two minutes, and the hooks as long as they take. Below 0, both have.
+	// Timeout ends a download attempt that makes no progress. With Once, it also ends the wait for record nodes or
+	// hooks that don't answer. If it is 0, an attempt may stall for two minutes, and hooks have no limit. If it is
+	// negative, neither has a limit.
 	Timeout time.Duration
 
-	// The rest is for a display, and may be nil. Started is called once nothing is wrong with the options.
+	// The remaining fields are for a display, and may be nil. Started is called once the options have been validated.
 	Started func(out string)
 	// Seen gets each event when it is queued for the hooks. A crash may lose one.
 	Seen func(Event)
-	// Observe is called for each try, as [Observe] would be, to give it a report of its own.
+	// Observe is called for each download attempt, in the way of the function [Observe], so that each attempt
+	// reports its own progress.
 	Observe func(context.Context) (_ context.Context, stop func())
 }
 
-// Watch receives and signs for every delivery from trusted senders, one at a time, and never
-// overwrites. One that fails is tried again later. No outage ends it: it returns nil when ctx ends, or [ErrLater] if that
-// was for an [Observer]'s timeout, and the next watch on Out goes on from there. With Once it fails unless all arrived that
-// the sender did not take back, and no hook failed.
+// Watch receives and signs for every delivery from trusted senders, one at a time, and never overwrites files. A
+// delivery that fails is retried later.
+//
+// An outage does not end the watch. Watch returns nil when ctx ends, or [ErrLater] if an [Observer]'s timeout
+// ended it, and the next watch on Out continues from there. With Once, Watch fails if a hook failed, or if a
+// delivery did not arrive although its sender did not take it back.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) error {
 	w := &watcher{WatchOptions: o, client: c}
 	return w.call(ctx, func(user *account.Account, hooks []notify.Hook) error { return w.run(ctx, user, hooks) })
@@ -82,7 +87,7 @@ func (w *watcher) call(ctx context.Context, run func(*account.Account, []notify.
 		return public(fault.Usage.Errorf("a watch looks every %s at most", shortestEvery))
 	}
 	progress.From(ctx).Phase("watching", 0)
-	looks := progress.With(ctx, progress.New(progress.From(ctx).Warn)) // which are no progress of a download
+	looks := progress.With(ctx, progress.New(progress.From(ctx).Warn)) // polls don't count as a download's progress
 	_, err = call(looks, w.client.query, func(user *account.Account) (none struct{}, _ error) { return none, run(user, hooks) })
 	return err
 }
@@ -92,11 +97,12 @@ type watcher struct {
 	WatchOptions
 	client *Client
 	seeing sync.Mutex
-	trying atomic.Bool // to fetch a delivery
+	trying atomic.Bool // a download attempt is running
 }
 
-// excuseHooks keeps the time in which a hook works from counting against the caller's timeout, until ctx ends.
-// During a try it counts, so that a stalled delivery gives way to the next however slow a hook is.
+// excuseHooks keeps the time in which a hook runs from counting against the caller's timeout, until ctx ends.
+// During a download attempt that time does count, so that a stalled delivery gives way to the next however slow a
+// hook is.
 func (w *watcher) excuseHooks(ctx context.Context, hooks *progress.Tracker) {
 	for since := time.Now(); wait.Sleep(ctx, observeEvery) == nil; since = time.Now() {
 		if hooks.IsBusy() && !w.trying.Load() {
@@ -105,7 +111,7 @@ func (w *watcher) excuseHooks(ctx context.Context, hooks *progress.Tracker) {
 	}
 }
 
-// timeout is how long a try may stall.
+// timeout is how long a download attempt may stall.
 func (w *watcher) timeout() time.Duration { return cmp.Or(w.Timeout, watchTimeout) }
 
 func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify.Hook) error {
@@ -171,8 +177,8 @@ func (w *watcher) serve(ctx context.Context, outbox *notify.Outbox, run func(con
 	return cmp.Or(err, outbox.Drain(ctx), outbox.Failure())
 }
 
-// owner is the same for a watch that has only been given another folder, unless it has a Func:
-// nothing tells two closures of one function apart.
+// owner identifies a watch by its senders and hooks, so that it stays the same if only the folder changes. With a
+// Func the folder is included, because two closures of one function can't be told apart.
 func (w *watcher) owner() string {
 	hooks := fmt.Appendf(nil, "%q %q %q%s", slices.Sorted(slices.Values(w.From)), w.program(), w.Webhook, w.Mail.key())
 	if w.Func != nil {
@@ -181,7 +187,7 @@ func (w *watcher) owner() string {
 	return digest.Sum("watch", hooks).String()
 }
 
-// prepare finds at the start what would make every delivery fail.
+// prepare checks at the start for problems that would make every delivery fail.
 func (w *watcher) prepare(ctx context.Context, user *account.Account) error {
 	if trusted, err := w.trusted(); err != nil {
 		return err
@@ -224,7 +230,8 @@ func isSetback(id string) bool {
 	return strings.Contains(id, "."+string(EventHookLate)) || strings.Contains(id, "."+string(EventHookFailed))
 }
 
-// tellSetback tells of one hook's trouble with an event. Trouble with that in turn is only warned of.
+// tellSetback reports to the other hooks that one hook has had trouble with an event. Trouble with such a report
+// only causes a warning.
 func (w *watcher) tellSetback(outbox *notify.Outbox, s notify.Setback) error {
 	e, err := eventIn(s.Message)
 	if e.Kind = EventHookLate; s.Failed {
@@ -258,7 +265,7 @@ func (w *watcher) fetch(ctx context.Context, id deliveryID, dir string) (watch.F
 		defer stop()
 	}
 	tracker := progress.From(ctx)
-	tracker.Advance(0) // the time since the last try was no stall
+	tracker.Advance(0) // the time since the last attempt does not count as a stall
 	ctx, cancel := tracker.Limit(progress.With(ctx, tracker), w.timeout())
 	defer cancel()
 	return act(ctx, w.client.transfer(w.Limit), func(user *account.Account) (watch.Fetched, error) {
@@ -274,7 +281,7 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id deliver
 		return watch.Fetched{}, err
 	}
 	list, err := previewHashList(ctx, user, id, ReceiveOptions{})
-	if fault.NotFound.Has(err) { // revoked as it signed: the files are here all the same
+	if fault.NotFound.Has(err) { // the user was revoked while signing, but the files have arrived
 		return watch.Fetched{Path: got.Path, Title: keptListing(user, id).Title}, nil
 	} else if err != nil {
 		return watch.Fetched{}, err
@@ -292,7 +299,7 @@ func (w *watcher) receive(ctx context.Context, user *account.Account, id deliver
 		fetched.HashList = file
 	case ctx.Err() != nil:
 		return watch.Fetched{}, err
-	default: // it is signed for, and another try would fetch again what was moved away
+	default: // the delivery is signed for, and a retry would download again what was moved away
 		user.Progress.Warn("no hash list is written: " + err.Error())
 	}
 	return fetched, nil

@@ -12,7 +12,7 @@ import (
 	"baton/internal/role/watch"
 )
 
-// WatchSentOptions are those of [Client.WatchSent]. None is needed.
+// WatchSentOptions configure [Client.WatchSent]. All fields are optional.
 type WatchSentOptions struct {
 	Hooks
 	// Overdue is how long a recipient may take to sign, from the handoff or from when it was added. 0 is for ever.
@@ -25,9 +25,10 @@ type WatchSentOptions struct {
 	Seen           func(Event)
 }
 
-// WatchSent tells hooks of what [Client.Wait] would, for all of the user's deliveries, and of recipients that are overdue.
-// It passes over what was delivered or had ended before its first call. It returns as [Client.Watch] does, and the next call
-// goes on from there. A home can have one such watch with hooks at a time, and one without.
+// WatchSent sends hooks the events that [Client.Wait] would, for all of the user's deliveries, and also reports
+// recipients that are overdue. It skips deliveries that were delivered or had ended before it was first called. It
+// returns as [Client.Watch] does, and the next call continues from there. A home can run one such watch with hooks
+// at a time, and one without.
 func (c *Client) WatchSent(ctx context.Context, o WatchSentOptions) error {
 	w := &watcher{WatchOptions: WatchOptions{Hooks: o.Hooks, Every: o.Every, Timeout: o.Timeout, Once: o.Once, Seen: o.Seen}, client: c}
 	return w.call(ctx, func(user *account.Account, hooks []notify.Hook) error {
@@ -35,7 +36,7 @@ func (c *Client) WatchSent(ctx context.Context, o WatchSentOptions) error {
 			return fault.Usage.Errorf("the time until a recipient is overdue can't be negative")
 		}
 		name := "hooks"
-		if len(hooks) == 0 { // a look by hand must not use up the hooks' events
+		if len(hooks) == 0 { // a run without hooks must not consume the hooks' events
 			name = "display"
 		}
 		dir, err := user.Home.WorkDir("watch-sent", name)

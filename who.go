@@ -9,14 +9,14 @@ import (
 
 // Who names recipients: people, lists of people, teams and links.
 type Who struct {
-	People []string // contacts, ids and @groups, several to an element if commas part them
+	People []string // contacts, ids and @groups; an element may hold several, separated by commas
 	Lists  []string // text or CSV files that list people
 	Teams  []Team
 	Links  []string // a name for each recipient that has not joined
 
 	// LinkExpires makes those links lapse unless they are used within that time of the handoff, or of a later [Client.Add].
 	LinkExpires time.Duration
-	// LinkPassphrase gives each of them a generated [Link.Passphrase].
+	// LinkPassphrase gives each of those links a generated [Link.Passphrase].
 	LinkPassphrase bool
 }
 
@@ -44,7 +44,7 @@ func (h Holders) Widened(more Holders) Holders {
 	return Holders(roster.Filter(h).Widened(roster.Filter(more)))
 }
 
-// Check finds what is wrong with the names, as far as that shows without the network.
+// Check validates the names, as far as it can without the network.
 func (h Holders) Check() error { return public(roster.Filter(h).Check()) }
 
 // String describes the relays that h allows.

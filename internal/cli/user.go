@@ -58,7 +58,7 @@ func asUser[T any](cmd *cobra.Command, timeout time.Duration, work func(context.
 	return asUserOrGuest(cmd, "", timeout, work)
 }
 
-// asUserOrGuest is [asUser] for one who may have only a link.
+// asUserOrGuest is like [asUser], for one who may have only a link.
 func asUserOrGuest[T any](cmd *cobra.Command, link string, timeout time.Duration, work func(context.Context, *baton.Client) (T, error)) (none T, _ error) {
 	client, err := openClient(cmd, link, timeout)
 	if err != nil {

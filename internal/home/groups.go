@@ -22,7 +22,7 @@ type Groups map[string][]string
 // Groups returns the groups as they are now.
 func (h *Home) Groups() (Groups, error) { return loadMap[Groups](h.path(groupsFile)) }
 
-// EditGroups is [Home.EditContacts] for the groups.
+// EditGroups is like [Home.EditContacts], for the groups.
 func (h *Home) EditGroups(edit func(Groups) error) error {
 	return editMap(h.Disk, h.path(groupsFile), edit)
 }

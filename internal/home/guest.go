@@ -18,7 +18,7 @@ import (
 // receive and sign, and `baton join` makes it a member under the same id.
 func (h *Home) Guest() bool { return h.Member.Invite.Kind == "" }
 
-// PeekOrVisit is [Peek] for work on the network that a link names. If dir holds
+// PeekOrVisit is like [Peek], for work on the network that a link names. If dir holds
 // no home, it makes a guest's.
 func PeekOrVisit(ctx context.Context, dir string, link network.DeliveryLink) (*Home, error) {
 	h, err := Peek(dir)

@@ -101,7 +101,7 @@ func Open(dir string) (*Home, error) {
 	return h, err
 }
 
-// Peek is [Open] for a home whose key may be protected. Key is then nil until
+// Peek is like [Open], for a home whose key may be protected. Key is then nil until
 // [Home.Unlock].
 func Peek(dir string) (*Home, error) {
 	h := &Home{Dir: dir}

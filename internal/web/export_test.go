@@ -9,7 +9,7 @@ import (
 	"baton"
 )
 
-// OpenAPI is [Run] without a socket, so that it works in fake time. Its handler takes each request
+// OpenAPI is like [Run], without a socket, so that it works in fake time. Its handler takes each request
 // as one of a browser that has signed in. The transfers run until ctx ends.
 func OpenAPI(ctx context.Context, t *testing.T, client *baton.Client) http.HandlerFunc {
 	t.Helper()

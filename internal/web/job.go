@@ -100,7 +100,7 @@ func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, err
 	}
 	o := j.sendOptions()
 	sent, err := client.Send(ctx, o)
-	if first, differs := errors.AsType[*baton.DiffersError](err); differs && first.Delivery.String() == cmp.Or(j.begun, j.former) { // earlier releases stored the edited request
+	if first, differs := errors.AsType[*baton.DiffersError](err); differs && first.Delivery.String() == cmp.Or(j.begun, j.former) { // earlier versions stored the edited request
 		o.Title, o.Note, o.Copies, o.Holders, o.Expires, o.Keep = first.Title, first.Note, first.Copies, first.Holders, first.Expires, &first.Keep
 		sent, err = client.Send(ctx, o)
 	}

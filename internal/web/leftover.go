@@ -59,7 +59,7 @@ func (ts *transfers) locate(j job) (hidden []byte, answered bool) {
 	})
 }
 
-// hasData is [mayExist] for j's hidden folder. While that does not answer, it returns presumed.
+// hasData is like [mayExist], for j's hidden folder. While that does not answer, it returns presumed.
 func (j job) hasData(hidden []byte, presumed bool) bool {
 	if hidden == nil {
 		return false

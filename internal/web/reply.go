@@ -41,7 +41,7 @@ func answer[T any](work func(*http.Request) (T, error)) http.Handler {
 	})
 }
 
-// change is [answer] for work on a JSON body.
+// change is like [answer], for work on a JSON body.
 func change[In, Out any](work func(context.Context, In) (Out, error)) http.Handler {
 	return answer(func(r *http.Request) (out Out, err error) {
 		in, err := body[In](r)
@@ -52,7 +52,7 @@ func change[In, Out any](work func(context.Context, In) (Out, error)) http.Handl
 	})
 }
 
-// named is [answer] for work on the delivery that the path names.
+// named is like [answer], for work on the delivery that the path names.
 func named[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T, error)) http.Handler {
 	return answer(func(r *http.Request) (result T, err error) {
 		id, err := delivery.ParseID(r.PathValue("id"))
@@ -63,7 +63,7 @@ func named[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T
 	})
 }
 
-// about is [named] for a [query].
+// about is like [named], for a [query].
 func about[T any](work func(context.Context, baton.DeliveryID, *http.Request) (T, error)) http.Handler {
 	return named(func(ctx context.Context, id baton.DeliveryID, r *http.Request) (T, error) {
 		return query(ctx, func(ctx context.Context) (T, error) { return work(ctx, id, r) })

@@ -70,7 +70,7 @@ func require(err error) {
 	}
 }
 
-// inspectAsOwner is [nodedir.Inspect] for a command that may write to the node's folder.
+// inspectAsOwner is like [nodedir.Inspect], for a command that may write to the node's folder.
 func inspectAsOwner(dir string) (*nodedir.Node, error) {
 	if _, err := nodedir.Inspect(dir); err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ func Ask(ctx context.Context, what string) (string, error) {
 	return AskOrRead(ctx, what, os.Getenv(Variable), Variable)
 }
 
-// AskOrRead is [Ask] with another setting that names the file, and its value.
+// AskOrRead is like [Ask], with another setting that names the file, and its value.
 func AskOrRead(ctx context.Context, what, file, setting string) (string, error) {
 	if file != "" {
 		return read(file)

@@ -45,7 +45,7 @@ func Run(root *cobra.Command) int {
 
 type embeddedKey struct{}
 
-// Embed is [Run] for one of many commands that share a process, as in a test in fake time.
+// Embed is like [Run], for one of many commands that share a process, as in a test in fake time.
 // The end of ctx stands for a signal.
 func Embed(ctx context.Context, root *cobra.Command) int {
 	return execute(context.WithValue(ctx, embeddedKey{}, true), root)

@@ -17,7 +17,7 @@ const timeoutFlag = "timeout"
 
 // How long a command goes on without progress, unless --timeout says otherwise.
 const (
-	// NoTimeout is for work that waits out any passing trouble.
+	// NoTimeout is for work that waits out any temporary trouble.
 	NoTimeout time.Duration = 0
 	// Query is for all of a query, and keeps it within the promised 15 s.
 	Query = progress.QueryTime

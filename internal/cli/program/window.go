@@ -13,7 +13,7 @@ func init() { cobra.MousetrapHelpText = "" } // or cobra would only say to open 
 // DoubleClicked reports whether Windows' Explorer has started the program with no arguments.
 func DoubleClicked() bool { return len(os.Args) == 1 && mousetrap.StartedByExplorer() }
 
-// RunInOwnWindow is [Run] with args, in a window that closes with the process. It keeps an error in sight.
+// RunInOwnWindow is like [Run], with args, in a window that closes with the process. It keeps an error in sight.
 func RunInOwnWindow(root *cobra.Command, args ...string) int {
 	root.SetArgs(args)
 	code := Run(root)

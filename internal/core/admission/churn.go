@@ -69,7 +69,7 @@ func (c *Churn) Observe(r *roster.Roster, span time.Duration) {
 	}
 }
 
-// Follow is [Churn.Observe] for a span in which the node may have missed relays for reasons
+// Follow is like [Churn.Observe], for a span in which the node may have missed relays for reasons
 // of its own, so that nobody is held to have left.
 func (c *Churn) Follow(r *roster.Roster, span time.Duration) {
 	relays := r.Relays()

@@ -332,7 +332,7 @@ func (g *Gate) Drop(id delivery.ID, now time.Time) {
 	}
 }
 
-// Yield is [Gate.Drop] for an offer that found no quorum, and keeps its place in line.
+// Yield is like [Gate.Drop], for an offer that found no quorum, and keeps its place in line.
 func (g *Gate) Yield(id delivery.ID, now time.Time) {
 	if e, admitted := g.offers[id]; admitted {
 		g.count(e, -1, now)

@@ -47,7 +47,7 @@ func CheckWorthWaiting(o Offer, r *roster.Roster, life time.Duration) error {
 	return err
 }
 
-// allowedLimit is [checkHolders] for a restricted offer, and 0 for any other.
+// allowedLimit is like [checkHolders], for a restricted offer, and 0 for any other.
 func (g *Gate) allowedLimit(o Offer, r *roster.Roster) (int64, error) {
 	if o.Holders.IsZero() {
 		return 0, nil

@@ -42,10 +42,10 @@ func (g *Gate) Expect(id delivery.ID, recipients int, now time.Time) {
 	}
 }
 
-// Expected is [Gate.Expect] for recipients who were named before a restart, and are not charged again.
+// Expected is like [Gate.Expect], for recipients who were named before a restart, and are not charged again.
 func (g *Gate) Expected(id delivery.ID, recipients int) { g.setDemand(id, recipients) }
 
-// End is [Gate.Drop] for a delivery that so many recipients have fetched. What they took stays owed.
+// End is like [Gate.Drop], for a delivery that so many recipients have fetched. What they took stays owed.
 func (g *Gate) End(id delivery.ID, served int, now time.Time) {
 	g.Expect(id, served, now)
 	if d, known := g.demands[id]; known {

@@ -35,7 +35,7 @@ func Decode[T any](data []byte) (T, error) {
 	return v, err
 }
 
-// DecodeInto is [Decode] for a type that is known only at run time.
+// DecodeInto is like [Decode], for a type that is known only at run time.
 func DecodeInto(data []byte, pointer any) error {
 	if err := decoder.Unmarshal(data, pointer); err != nil {
 		return fmt.Errorf("malformed message: %w", err)

@@ -18,7 +18,7 @@ const MaxPlacements = 8
 // since a sender could leave its earlier lots out of each new one. The newest is first.
 type Placements []Placement
 
-// CheckPlacements is [Placement.Check] for the placement that a relay shows, and for any further ones.
+// CheckPlacements is like [Placement.Check], for the placement that a relay shows, and for any further ones.
 func CheckPlacements(network identity.ID, a *statement.Admitted, relay identity.ID, shown Placement, further []Placement) error {
 	if len(further) > MaxPlacements {
 		return fault.Integrity.Errorf("it shows more than %d placements", MaxPlacements)

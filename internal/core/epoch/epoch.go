@@ -6,7 +6,7 @@ package epoch
 import "slices"
 
 // A Number counts the sets of record nodes and keys that a network has had.
-// Votes and stamps of different epochs never combine.
+// Votes and timestamps of different epochs never combine.
 type Number int
 
 // First is the epoch in which a network is made. Its votes have the bytes of format 1.
@@ -70,7 +70,7 @@ func (s Size) mayReach(deniers, pledged, asked int) bool {
 	return pledged+s.Nodes-asked+min(deniers, asked-pledged) >= s.Quorum()
 }
 
-// MayBeInherited is [Size.MayHaveQuorum] for a node that comes late, and asks those
+// MayBeInherited is like [Size.MayHaveQuorum], for a node that comes late, and asks those
 // of its own epoch that have taken over. Every honest one knows a vote that had a quorum.
 func (s Size) MayBeInherited(pledged, asked int) bool { return pledged >= asked-s.Faulty }
 
@@ -90,7 +90,7 @@ func (s Size) MayBeReleased(e Ending) bool {
 	return s.credible(e) && s.MayHaveQuorum(e.Pledged, e.Asked)
 }
 
-// MayInheritRelease is [Size.MayBeReleased] for a node that comes late.
+// MayInheritRelease is like [Size.MayBeReleased], for a node that comes late.
 func (s Size) MayInheritRelease(e Ending) bool {
 	return s.credible(e) && s.MayBeInherited(e.Pledged, e.Asked)
 }
@@ -98,10 +98,10 @@ func (s Size) MayInheritRelease(e Ending) bool {
 // credible reports whether e rests on more than the liars' word.
 func (s Size) credible(e Ending) bool { return e.Shown || e.Pledged > s.Faulty }
 
-// Timestamps returns how many stamps date a statement.
+// Timestamps returns how many timestamps date a statement.
 func (s Size) Timestamps() int { return 2*s.Faulty + 1 }
 
-// Date returns the time that one epoch's stamps give, which lies between two honest ones.
+// Date returns the time that one epoch's timestamps give, which lies between two honest ones.
 func (s Size) Date(timestamps []int64) (at int64, dated bool) {
 	if len(timestamps) < s.Timestamps() {
 		return 0, false

@@ -177,7 +177,7 @@ func TestAChangeWaitsForOneNodeMoreThanARescue(t *testing.T) {
 }
 
 // A statement is first stored at time 1, and by the others at 1 to 3. The liar of each
-// epoch stamps 0 or 4, and any stamp may be missing.
+// epoch timestamps 0 or 4, and any timestamp may be missing.
 func TestStampsOfTwoEpochsGiveATrueTime(t *testing.T) {
 	var epochs [][]int64
 	var choose func(timestamps []int64, node int)

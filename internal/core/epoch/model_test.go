@@ -165,7 +165,7 @@ func (m *model) merged(w *world, n node, from uint, withOpen bool) node {
 }
 
 // takeOver returns n once it has merged from some nodes, of which asked includes the liars.
-// Each of those that has pledged a release has its sounding, and a liar alone has none.
+// Each of those that has pledged a release has its pre-vote certificate, and a liar alone has none.
 func (m *model) takeOver(w *world, i int, from uint, asked int, binds func(epoch.Ending) bool) node {
 	n := m.merged(w, w.nodes[i], from, m.handsOverOpen) | serving
 	for side := range 2 {

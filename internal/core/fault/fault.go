@@ -16,7 +16,7 @@ const (
 	NotFound  Class = 3  // no such delivery, or not the user's
 	Integrity Class = 4  // data or a proof is wrong, or can't be recovered
 	Local     Class = 5  // the source or the destination is at fault
-	Later     Class = 75 // passing trouble: the same call may succeed later
+	Later     Class = 75 // temporary trouble: the same call may succeed later
 )
 
 type classed struct {
@@ -27,7 +27,7 @@ type classed struct {
 func (e classed) Unwrap() error { return e.error }
 func (e classed) Class() Class  { return e.class }
 
-// Errorf is [fmt.Errorf] for an error of class c.
+// Errorf is like [fmt.Errorf], for an error of class c.
 func (c Class) Errorf(format string, args ...any) error {
 	return classed{fmt.Errorf(format, args...), c}
 }

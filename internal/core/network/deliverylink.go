@@ -14,7 +14,7 @@ import (
 
 // The formats of a link. Each one's body is a single CBOR item, so a link shows where it ends.
 const (
-	longLink   = "1" // has the network's file; earlier releases issued it
+	longLink   = "1" // has the network's file; earlier versions issued it
 	shortLink  = "2" // has a [Locator]
 	lockedLink = "3" // a short one, encrypted under a passphrase
 	uploadLink = "4" // like a short one; see [UploadLink]
@@ -54,7 +54,7 @@ func HasWholeLink(text string) bool {
 	return err == nil
 }
 
-// ParseDeliveryLink is [ParseToken] for a link. A locked one gives [ErrLinkLocked].
+// ParseDeliveryLink is like [ParseToken], for a link. A locked one gives [ErrLinkLocked].
 func ParseDeliveryLink(text string) (DeliveryLink, error) {
 	if IsUploadLink(text) {
 		return DeliveryLink{}, errUploadLink

@@ -98,7 +98,7 @@ func CheckGatewayAddr(addr string) error {
 // ErrFormerRoot means that a list of gateways is signed by a root key that has been replaced.
 var ErrFormerRoot = errors.New("the list of gateways is not signed by the network's present root key")
 
-// TakePresentGateways is [Network.TakeGateways] for a node, which takes no news from a replaced root key.
+// TakePresentGateways is like [Network.TakeGateways], for a node, which takes no news from a replaced root key.
 func (n *Network) TakePresentGateways(m *signed.Message) error {
 	if m != nil && m.Author.ID() != n.Newest().Root() {
 		return ErrFormerRoot

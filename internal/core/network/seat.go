@@ -19,7 +19,7 @@ func (s Serial) Seat(index int) Serial {
 	return Serial(hash[:len(s)])
 }
 
-// copyMark ends the serials that a copy of the network's folder gives. Every folder counts as one: only earlier releases gave no mark.
+// copyMark ends the serials that a copy of the network's folder gives. Every folder counts as one: only earlier versions gave no mark.
 const copyMark = "copy"
 
 // FromCopy returns s as a copy of the network's folder gives it.

@@ -10,7 +10,7 @@ import (
 )
 
 // An UploadLink is all that someone who has not joined needs to send one delivery to a member.
-// It has the parts of a download link, and its Delivery is the id of the member's request.
+// It has the parts of a share link, and its Delivery is the id of the member's request.
 type UploadLink DeliveryLink
 
 var (
@@ -24,7 +24,7 @@ func IsUploadLink(text string) bool {
 	return format == uploadLink
 }
 
-// ParseUploadLink is [ParseDeliveryLink] for an upload link.
+// ParseUploadLink is like [ParseDeliveryLink], for an upload link.
 func ParseUploadLink(text string) (UploadLink, error) {
 	if HasWholeLink(text) && !IsUploadLink(text) {
 		return UploadLink{}, errDownloadLink

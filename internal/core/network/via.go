@@ -17,7 +17,7 @@ func Middle(addr string) (string, bool) { return strings.CutPrefix(addr, viaPref
 // OutboundOnly reports whether a list of addresses leads through middle relays.
 func OutboundOnly(list string) bool { return strings.Contains(list, viaPrefix) }
 
-// CheckRelayAddr is [Network.CheckAddr] for a relay, which may be reached through middle relays.
+// CheckRelayAddr is like [Network.CheckAddr], for a relay, which may be reached through middle relays.
 func (n *Network) CheckRelayAddr(list string) (err error) {
 	for _, addr := range Addrs(list) {
 		addr, _ = Middle(addr)

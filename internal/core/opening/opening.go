@@ -176,7 +176,7 @@ func (o *Opening) Proof(r *record.Record, party *identity.Key, network identity.
 	return append([]byte(o.header()), codec.Encode(opened{Proof: r.Proof(), Opening: signed.Sign(party, network, *o)})...)
 }
 
-// VerifyProof is [record.VerifyProof] for a proof that may have an opening. That is nil if it
+// VerifyProof is like [record.VerifyProof], for a proof that may have an opening. That is nil if it
 // has none. Its outline is only its maker's word, until the files have given the root.
 func VerifyProof(data []byte, net *network.Network) (*record.Record, *Opening, error) {
 	header := headerOf(data)

@@ -25,10 +25,10 @@ const MaxProofBytes = 32 << 20
 // proofHeader is a proof's first line, which has the format of its delivery.
 func proofHeader(format statement.Format) []byte { return fmt.Appendf(nil, "baton proof %d\n", format) }
 
-// ErrOtherNetwork means that an answer or a proof is not of the network that checks it.
+// ErrOtherNetwork means that an answer or a proof belongs to another network than the one it is checked against.
 var ErrOtherNetwork = errors.New("the record is of another network")
 
-// Stored is a record node's word that it has synced the entries with this digest.
+// Stored is a record node's signed acknowledgement that it has synced the entries with this digest.
 type Stored struct {
 	Delivery delivery.ID     `cbor:"1,keyasint"`
 	Digest   digest.Hash     `cbor:"2,keyasint"`
@@ -44,10 +44,10 @@ type Answer struct {
 	Network  identity.ID                          `cbor:"1,keyasint"`
 	Delivery delivery.ID                          `cbor:"2,keyasint"`
 	Nonce    custody.Nonce                        `cbor:"3,keyasint"`
-	Entries  codec.List[Entry]                    `cbor:"4,keyasint"` // by hash
+	Entries  codec.List[Entry]                    `cbor:"4,keyasint"` // sorted by hash
 	Views    codec.List[SignedView]               `cbor:"5,keyasint"`
-	Stored   codec.List[signed.Message]           `cbor:"6,keyasint,omitempty"` // on the union, from nodes whose view lacks some of it
-	Chain    codec.List[network.EpochCertificate] `cbor:"7,keyasint,omitempty"` // to the epoch of the views
+	Stored   codec.List[signed.Message]           `cbor:"6,keyasint,omitempty"` // acknowledgements of the union, from nodes whose view lacked part of it
+	Chain    codec.List[network.EpochCertificate] `cbor:"7,keyasint,omitempty"` // leads to the epoch of the views
 }
 
 // A SignedView is a [View] and the entries that it covers.
@@ -81,8 +81,8 @@ func VerifyProof(data []byte, net *network.Network) (*Record, error) {
 	return r, err
 }
 
-// Open checks a and returns its record, or nil if a quorum showed none. It is
-// for the caller to check that a.Delivery and a.Nonce are its own.
+// Open verifies a and returns its record, or nil if a quorum showed no record. The caller must check that
+// a.Delivery and a.Nonce are the ones that it asked for.
 func (a *Answer) Open(net *network.Network) (*Record, error) {
 	if a.Network != net.ID {
 		return nil, fault.Integrity.Errorf("%w: %s, not %s", ErrOtherNetwork, a.Network.Short(), net.ID.Short())
@@ -130,7 +130,7 @@ func (a *Answer) record(set *Set) *Record {
 	return r
 }
 
-// Straddles is [Reading.Straddles] for a record from [Answer.Open].
+// Straddles is like [Reading.Straddles], for a record from [Answer.Open].
 func (r *Record) Straddles() bool { return r.straddles }
 
 func (a *Answer) held() []map[digest.Hash]bool {
@@ -141,7 +141,7 @@ func (a *Answer) held() []map[digest.Hash]bool {
 	return held
 }
 
-// checkViews returns the nodes whose view is the whole of the answer.
+// checkViews verifies the views, and returns the nodes whose view covers all of the answer's entries.
 func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
 	if len(a.Views) != net.Quorum() {
 		return nil, fault.Integrity.Errorf("%d record nodes answered; %d are due", len(a.Views), net.Quorum())
@@ -167,7 +167,7 @@ func (a *Answer) checkViews(net *network.Network) (whole voterSet, err error) {
 		}
 	}
 	for i, hash := range hashes {
-		if !covered[hash] && !IsTimestamp(a.Entries[i]) { // the read itself may have asked for stamps
+		if !covered[hash] && !IsTimestamp(a.Entries[i]) { // the read itself may have asked for timestamps
 			return nil, fault.Integrity.Errorf("the record holds a statement that no record node showed")
 		}
 	}

@@ -12,15 +12,15 @@ import (
 
 var errOutbid = errors.New("it voted for another relay's bid, or for none")
 
-// A Bidder is a relay's side of a [Draw]. It sends each bid to every record node,
-// and needs three if nobody else bids. It is not safe for concurrent use.
+// A Bidder is a relay's side of a [Draw]. It sends each bid to every record node, and needs three bids if no other
+// relay bids. It is not safe for concurrent use.
 type Bidder struct {
 	net       *network.Network
 	volunteer string
 	shares    map[identity.ID]RankShare
-	rounds    map[identity.ID]uint32 // as each node claims
+	rounds    map[identity.ID]uint32 // the round that each node claims to have reached
 	best      *RankQuorum
-	want      RankVote // of the bid that is out; zero while shares are gathered
+	want      RankVote // the vote that the current bid asks for; zero while shares are gathered
 	votes     map[identity.ID]signed.Message
 }
 
@@ -49,7 +49,7 @@ func (b *Bidder) Next() (bid RankBid) {
 		for _, node := range slices.SortedFunc(maps.Keys(b.shares), identity.Compare)[:b.net.Quorum()] {
 			bid.Shares = append(bid.Shares, b.shares[node])
 		}
-		key, _ := RankKeyOf(b.net, b.volunteer, bid.Shares) // each was checked when it came
+		key, _ := RankKeyOf(b.net, b.volunteer, bid.Shares) // each share was checked when it came
 		b.want = RankVote{Volunteer: b.volunteer, Key: key, Round: b.lastRound() + 1, Epoch: b.net.Epoch}
 	}
 	bid.Round, bid.Best = b.want.Round, b.best
@@ -64,8 +64,8 @@ func (b *Bidder) lastRound() uint32 {
 	return max(b.want.Round, slices.Sorted(maps.Values(b.rounds))[len(b.rounds)-1-b.net.Faulty])
 }
 
-// Hear takes a node's answer to the last bid. It returns nil if that gives what
-// the bid asked for, or if nothing more is needed.
+// Hear records a node's answer to the last bid. It returns nil if the answer has what the bid asked for, or if
+// nothing more is needed.
 func (b *Bidder) Hear(node identity.ID, answer RankAnswer) error {
 	if answer.Best.outranks(b.best) {
 		if err := answer.Best.check(b.net, b.volunteer); err != nil {

@@ -6,10 +6,9 @@ import (
 	"baton/internal/core/statement"
 )
 
-// Brief returns [Set.Entries] without the progress that later progress has made
-// pointless, which is most of a large record, and with only the earliest stamps.
-// They add up to the same [Record], apart from its count of statements.
-// It also returns their [Digest].
+// Brief returns a shorter form of [Set.Entries], and its [Digest]. It leaves out superseded progress statements,
+// which are most of a large record, and all but the earliest timestamps. The result gives the same [Record], apart
+// from its count of statements.
 func (s *Set) Brief() ([]Entry, digest.Hash) {
 	latest, furthest := map[identity.ID]*item{}, map[identity.ID]*item{}
 	step := func(it *item) int { return it.body.(statement.Progress).Step }

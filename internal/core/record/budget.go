@@ -33,7 +33,7 @@ const (
 	maxClaimBytes  = 2816
 )
 
-// cost returns how much of its kind's budget it takes.
+// cost returns how much the item takes of the budget for its kind.
 func (it *item) cost() int {
 	switch b := it.body.(type) {
 	case statement.Recipients:
@@ -45,7 +45,8 @@ func (it *item) cost() int {
 	}
 }
 
-// A line is a key as it is named. One that is both a person and a link can bring two signers.
+// A line is a named key, together with whether it is named as a link. A key that is named both as a person and as
+// a link can bring two signers.
 type line struct {
 	key  identity.ID
 	link bool
@@ -60,7 +61,7 @@ func (it *item) lines() (lines []line) {
 	return lines
 }
 
-// A spending is what some statements take of the budgets.
+// A spending is how much of the budgets some statements use.
 type spending struct {
 	counted map[digest.Hash]bool
 	spent   map[signed.Kind]int
@@ -84,7 +85,8 @@ func (s spending) add(it *item) {
 	}
 }
 
-// checkBudget always has room for the cancellation by a deputy or an upload link's maker, or the sender could crowd that out.
+// checkBudget checks that the item fits the budgets. A cancellation by a deputy or by an upload link's maker
+// always fits, since the sender could otherwise use up the budget to prevent it.
 func (s *Set) checkBudget(spent spending, it *item, lapsed int) error {
 	if s.declines(it) {
 		return nil
@@ -95,7 +97,8 @@ func (s *Set) checkBudget(spent spending, it *item, lapsed int) error {
 	return spent.check(it, lapsed)
 }
 
-// check reports whether it fits too. It takes each lapsed naming for another recipient.
+// check returns an error if the item would exceed a budget. Each lapsed naming is counted as if it named a
+// different recipient.
 func (s spending) check(it *item, lapsed int) error {
 	spent, fresh := s.spent[it.kind()]+lapsed, map[line]bool{}
 	if !s.counted[it.hash] {

@@ -16,8 +16,9 @@ import (
 // MaxDeputations bounds the deputies that one member names, with those who are removed.
 const MaxDeputations = 200
 
-// A Deputation is the last word on one deputy of one member. Of two such words the same one
-// wins in any order. One with no Deputy is the operator's, and its Member stands for an invite.
+// A Deputation is the latest statement about one deputy of one member. Of two such statements, the same one wins
+// in whatever order they arrive. A Deputation with no Deputy comes from the operator, and its Member stands for an
+// invite.
 type Deputation struct {
 	Signed           signed.Message
 	Member, Deputy   identity.ID
@@ -35,7 +36,7 @@ func ReadDeputation(m signed.Message) (Deputation, error) {
 	return Deputation{m, m.Author.ID(), body.Deputy, body.Time, body.Removed, body.Settled, body.Turns}, err
 }
 
-// OpenDeputation is [ReadDeputation] for a message that is still to be checked.
+// OpenDeputation is like [ReadDeputation], but also verifies the message.
 func OpenDeputation(net *network.Network, m signed.Message) (Deputation, error) {
 	d, err := ReadDeputation(m)
 	if err := cmp.Or(err, m.Verify(net.ID)); err != nil {
@@ -55,7 +56,7 @@ func OpenDeputation(net *network.Network, m signed.Message) (Deputation, error) 
 	return d, err
 }
 
-// DeputationKey names the place of a deputation among the record nodes' items.
+// DeputationKey returns the key under which record nodes store and merge a deputation.
 func DeputationKey(member, deputy identity.ID) digest.Hash {
 	return digest.Sum("deputation", member[:], deputy[:])
 }
@@ -64,7 +65,7 @@ func standIn(invite network.Serial) identity.ID {
 	return identity.ID(digest.Sum("voided invite", invite[:]))
 }
 
-// VoidingKey is [DeputationKey] for the voiding of an invite's deputies.
+// VoidingKey is like [DeputationKey], for the voiding of an invite's deputies.
 func VoidingKey(invite network.Serial) digest.Hash {
 	return DeputationKey(standIn(invite), identity.ID{})
 }
@@ -72,10 +73,11 @@ func VoidingKey(invite network.Serial) digest.Hash {
 // Key returns d's [DeputationKey].
 func (d Deputation) Key() digest.Hash { return DeputationKey(d.Member, d.Deputy) }
 
-// Voids reports whether d is the operator's.
+// Voids reports whether d is the operator's [statement.Voiding], which ends all deputies of an invite's member.
 func (d Deputation) Voids() bool { return d.Deputy == identity.ID{} }
 
-// Outranks reports whether d replaces another with its key. Of two with one time, a removal wins, and then one that is settled.
+// Outranks reports whether d replaces another deputation with the same key. If their times are equal, a removal
+// wins, and after that a settled deputation wins.
 func (d Deputation) Outranks(other Deputation) bool {
 	if d.Time == other.Time && d.Removed != other.Removed {
 		return d.Removed
@@ -88,7 +90,7 @@ func (d Deputation) Outranks(other Deputation) bool {
 // maxTurns bounds the history in one deputation.
 const maxTurns = 1000
 
-// Next returns a word that outranks d, which is zero if there has been none. The caller adds its membership.
+// Next returns a statement that outranks d. d is zero if there has been no deputation yet. The caller adds its membership.
 func (d Deputation) Next(deputy identity.ID, removed bool, now time.Time) statement.Deputation {
 	word := statement.Deputation{Deputy: deputy, Time: max(now.UnixMilli(), d.Time+1), Removed: removed, Turns: d.Turns, Settled: removed && d.Settled}
 	if len(d.Turns) == 0 || d.Removed != removed {
@@ -103,7 +105,8 @@ type Turn struct {
 	Removed bool
 }
 
-// TurnsSince returns what has become of a deputy since an appointment, beginning with a removal. One that stands is never left out, whatever the clocks say.
+// TurnsSince returns the deputy's removals and namings since an appointment, beginning with a removal. A removal
+// that is still in force is always included, whatever the clocks say.
 func (d Deputation) TurnsSince(appointed time.Time) (turns []Turn) {
 	for i, at := range d.Turns {
 		later := len(d.Turns) - 1 - i

@@ -16,14 +16,14 @@ import (
 // its sender has ever appointed, if a quorum has voted for them, so sets still merge in any order.
 // The record nodes stop voting for a deputy who is removed: see deputation.go.
 
-// maxDeputySeq leaves the sender numbers that outrank whatever a deputy signs.
+// maxDeputySeq is the highest Seq that a deputy may use, so that the sender can outrank whatever she signs.
 const maxDeputySeq = MaxSeq / 2
 
 // A Deputy is someone whom the sender has appointed to a delivery. She may have been removed since.
 type Deputy struct {
 	statement.Recipient
 	Member string       // the name under which the network admitted her, or ""
-	From   network.Name // the sender's
+	From   network.Name // the sender's name
 }
 
 // HasKey reports whether hash names one of the keys that are wrapped for d.
@@ -44,7 +44,7 @@ func (r *Record) Appointed(id identity.ID) bool {
 	return appointed
 }
 
-// ShownToDeputy reports whether reader, who has read r, was a deputy just then. A former one is shown at most a slice.
+// ShownToDeputy reports whether reader was a deputy at the time when she read r. A former deputy is shown at most a slice.
 func (r *Record) ShownToDeputy(reader identity.ID) bool {
 	return r.Slice == identity.ID{} && r.Appointed(reader)
 }
@@ -64,13 +64,13 @@ func (r *Record) appoint(b statement.Appointment) {
 	}
 }
 
-// deputyBehind returns the author of it, if that is a deputy, and otherwise zero.
+// deputyBehind returns the item's author if that is a deputy, and otherwise zero.
 func (r *Record) deputyBehind(it *item) identity.ID {
 	deputy, _ := r.Deputy(it.author)
 	return deputy.ID
 }
 
-// checkEditor reports whether the author of it may sign what is otherwise the sender's to sign.
+// checkEditor checks that the item's author may sign a statement that is normally the sender's.
 func (s *Set) checkEditor(it *item) error {
 	appointment, appoints := it.body.(statement.Appointment)
 	switch {
@@ -84,7 +84,7 @@ func (s *Set) checkEditor(it *item) error {
 	return fault.Integrity.Errorf("only the sender may sign a %s statement", it.kind())
 }
 
-// checkDeputysShare keeps the last quarter of each budget for the sender, who can so still revoke everyone.
+// checkDeputysShare reserves the last quarter of each budget for the sender, so that the sender can always revoke everyone.
 func (s spending) checkDeputysShare(it *item, lapsed int) error {
 	if !s.counted[it.hash] && s.spent[it.kind()]+lapsed+it.cost() > budgets[it.kind()]*3/4 {
 		return fmt.Errorf("%w: the delivery's remaining %s entries are kept for its sender", ErrConflict, it.kind())
@@ -92,8 +92,8 @@ func (s spending) checkDeputysShare(it *item, lapsed int) error {
 	return nil
 }
 
-// withAppointments returns the items of a slice, and the appointments of the deputies who have signed some of them.
-// A recipient so learns of no deputy who has done nothing that concerns it.
+// withAppointments returns the items of a slice, and the appointments of the deputies who have signed some of
+// them. So a recipient learns only of deputies who have done something that concerns it.
 func (s *Set) withAppointments(items []*item) []*item {
 	all := slices.Clip(items)
 	for deputy, appointments := range s.frame().appointments {

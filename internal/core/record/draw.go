@@ -39,8 +39,8 @@ func (s RankShare) value(net *network.Network, volunteer string) (digest.Hash, e
 	return value, nil
 }
 
-// RankKeyOf returns the key that a quorum's shares give. It hashes the lowest
-// f+1: one of those is an honest node's, and most quorums have the same.
+// RankKeyOf returns the key that a quorum's shares give. It hashes the lowest f+1 shares: at least one of them is
+// an honest node's, and most quorums have the same lowest shares.
 func RankKeyOf(net *network.Network, volunteer string, shares []RankShare) (roster.RankKey, error) {
 	if len(shares) != net.Quorum() {
 		return roster.RankKey{}, fault.Integrity.Errorf("%d shares of a rank key where %d are due", len(shares), net.Quorum())
@@ -96,8 +96,7 @@ func (q *RankQuorum) check(net *network.Network, volunteer string) error {
 	return checkVotes(net, q.For.Epoch, q.Votes, q.For)
 }
 
-// A RankBid asks a node for its vote in a round. The zero value asks only for
-// its share, and for what it knows.
+// A RankBid asks a node for its vote in a round. The zero value asks only for the node's share, and for what the node knows.
 type RankBid struct {
 	Round  uint32                `cbor:",omitempty"`
 	Shares codec.List[RankShare] `cbor:",omitempty"`
@@ -119,16 +118,15 @@ func (b RankBid) Check(net *network.Network, volunteer string) (roster.RankKey, 
 type RankAnswer struct {
 	Share *RankShare      `cbor:",omitempty"`
 	Vote  *signed.Message `cbor:",omitempty"`
-	Round uint32          `cbor:",omitempty"` // the last in which it voted
+	Round uint32          `cbor:",omitempty"` // the last round in which the node voted
 	Best  *RankQuorum     `cbor:",omitempty"`
 }
 
-// A Draw is what one record node keeps of the choice of a volunteer's rank key.
-// Relays of one volunteer may bid at once with different shares, so a round can
-// split. A later one can't undo a final quorum: a quorum of nodes then know the
-// first votes for its key, and vote for no other.
+// A Draw is one record node's state in the vote on a volunteer's rank key. Relays of one volunteer may bid at once
+// with different shares, so a round can split. A later round can't undo a final quorum: by then a quorum of nodes
+// knows the first votes for that key, and votes for no other key.
 type Draw struct {
-	Voted RankVote    `cbor:"1,keyasint,omitzero"` // the last, first or final
+	Voted RankVote    `cbor:"1,keyasint,omitzero"` // the node's latest vote, first or final
 	Best  *RankQuorum `cbor:"2,keyasint,omitzero"`
 }
 
@@ -140,8 +138,8 @@ func (d Draw) Learn(q *RankQuorum) Draw {
 	return d
 }
 
-// Take returns d after a bid in an epoch, for which [RankBid.Check] gave drawn. The node must
-// sync the result before it answers.
+// Take returns d after a bid in an epoch. drawn is the key that [RankBid.Check] returned for the bid. The node
+// must sync the result before it answers.
 func (d Draw) Take(in statement.Epoch, volunteer string, bid RankBid, drawn roster.RankKey) Draw {
 	d = d.Learn(bid.Best)
 	best := cmp.Or(d.Best, &RankQuorum{For: RankVote{Key: drawn}}).For

@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/signed"
 )
 
-// These bodies keep the arrays of format 1 for as long as they have no later field.
+// These bodies are encoded as the arrays of format 1, unless they use a field that was added later.
 type (
 	view1 struct {
 		_        struct{} `cbor:",toarray"`
@@ -39,7 +39,7 @@ type (
 		Stored   codec.List[signed.Message]
 	}
 
-	// These lack the methods below.
+	// These types have the same fields without the methods below, so encoding them does not recurse.
 	view2    View
 	stored2  Stored
 	welcome2 Welcome

@@ -9,7 +9,7 @@ import (
 	"baton/internal/core/statement"
 )
 
-// size returns that of an epoch in which one of the set's entries was signed.
+// size returns the size of an epoch in which one of the set's entries was signed.
 func (s *Set) size(in statement.Epoch) epoch.Size {
 	net, err := s.net.At(in)
 	if err != nil { // a store that is newer than the network's file: no count is enough
@@ -32,15 +32,15 @@ func (s *Set) checkQuorum(it *item) error {
 	return checkVotes(voters, vote.Epoch, it.Votes, vote)
 }
 
-// An ending is what the votes to release add up to. A release has q-f votes of honest
-// nodes, and a reason that so many give stands against what the sender adds afterwards.
+// An ending is the outcome of the votes to release. A release has q-f votes of honest nodes. If that many votes
+// give one reason, the reason holds whatever the sender adds afterwards.
 type ending struct {
 	release             statement.Release
 	delivered, timedOut bool
-	lapsed              bool // its time ran out while it was lent
+	lapsed              bool // the delivery expired while its data was lent
 }
 
-// ending counts each epoch's votes apart.
+// ending returns the outcome of the votes to release. Each epoch's votes are counted separately.
 func (s *Set) ending() (end ending) {
 	end.lapsed = s.lapsed()
 	votes := map[statement.Epoch][]*item{}
@@ -67,8 +67,9 @@ func (s *Set) ending() (end ending) {
 	return end
 }
 
-// lastTerms returns the highest Seq of terms that count. Later ones came after the release, which
-// more voters say than may lie or have missed them, and their sender was told that it failed.
+// lastTerms returns the highest Seq at which a change of terms counts. A later change came after the release, and
+// its sender was told that it failed. To show that, more voters must have lacked the change than may lie or have
+// missed it.
 func (s *Set) lastTerms(outline []*item) int {
 	seen, last := map[statement.Epoch][]int{}, MaxSeq
 	for _, it := range outline {
@@ -84,13 +85,14 @@ func (s *Set) lastTerms(outline []*item) int {
 	return last
 }
 
-// tooLate reports whether it is a change of terms that does not count.
+// tooLate reports whether the item is a change of terms that does not count.
 func (r *Record) tooLate(it *item) bool {
 	return (it.kind() == kindTerms || it.kind() == kindAmendment) && it.seq > r.lastTerms
 }
 
-// straddles reports whether s, a union of views that hold these entries, may have a release without what
-// led to it. Some nodes may have answered before the last receipt, and one that lacks it after the release.
+// straddles reports whether s, the union of some views, may have a release without the statements that led to it.
+// That can happen if some nodes answered before the last receipt, and a node that lacks the receipt answered after
+// the release. views has the hashes that each view holds.
 func (s *Set) straddles(views []map[digest.Hash]bool) bool {
 	release := s.ending().release
 	if release == nil {
@@ -110,8 +112,8 @@ func (s *Set) straddles(views []map[digest.Hash]bool) bool {
 // release, or has taken over from an epoch that may have released the delivery.
 func (rs ReplicaState) Ending() bool { return rs.Inherited || rs.Set.releaseOf(rs.Node) != nil }
 
-// Seconded reports whether more nodes of one epoch, from since on, have voted to release than may lie.
-// That shows as well as a sounding that the release was due.
+// Seconded reports whether more than f nodes of one epoch, no earlier than since, have voted to release. That
+// proves that the release was due, just as a pre-vote certificate does.
 func (s *Set) Seconded(since statement.Epoch) bool {
 	voters := map[statement.Epoch]int{}
 	for _, it := range s.frame().common {
@@ -124,8 +126,8 @@ func (s *Set) Seconded(since statement.Epoch) bool {
 	return false
 }
 
-// Forges reports whether news would end the delivery by the votes of an epoch before
-// b.Epoch, though that epoch's nodes handed over no such ending. It takes their keys.
+// Forges reports whether news would release the delivery by votes of an epoch before rs.Epoch, although that
+// epoch's nodes handed over no such release. Only someone with their keys can make such votes.
 func (rs ReplicaState) Forges(news *Set) bool {
 	if rs.Epoch <= epoch.First || news == rs.Set || !rs.awaitsNoRelease() {
 		return false
@@ -136,8 +138,8 @@ func (rs ReplicaState) Forges(news *Set) bool {
 
 func (rs ReplicaState) awaitsNoRelease() bool { return !rs.Inherited && rs.Set.ending().release == nil }
 
-// Revives reports whether news has a vote to release by a node that has retired, which no epoch has handed over.
-// Two nodes that each took a few of those would show a reader a release.
+// Revives reports whether news has a retired node's vote to release that no epoch has handed over. If two nodes
+// each accepted a few such votes, together they would show a reader a release.
 func (rs ReplicaState) Revives(news *Set) bool {
 	present := rs.Set.net.Newest()
 	if present.Epoch == epoch.First || !rs.awaitsNoRelease() {

@@ -1,6 +1,15 @@
-// Package record holds the rules of a delivery's record: which statements
-// belong in it, what they add up to, how a record node votes, when data may be
-// released, and what makes a proof. docs/record.md gives the reasoning.
+// Package record holds the rules of a delivery's record: which statements belong in it, what state they give, how
+// a record node votes, when data may be deleted, and what makes a proof. docs/record.md gives the reasoning.
+//
+// An [Entry] is a signed statement with its votes, and a [Set] holds the verified entries of one delivery. A
+// [Record] is the state that is computed from a set. A [ReplicaState] is a set together with one record node's
+// private notes, and decides what that node votes for. A [Reading] merges a quorum's replies into an [Answer],
+// which can be saved as a proof.
+//
+// The comments use a few more words. A naming is a statement that adds a recipient. A line is one [Recipient] of a
+// record: a person, a team's member or a link. A house is a team, or a line that is in no team. A slice is the
+// part of a set that one recipient may see. A release is a quorum of votes that lets relays delete the data, and a
+// promise is a statement that may oblige them to keep it longer.
 package record
 
 import (
@@ -15,12 +24,12 @@ import (
 	"baton/internal/core/statement"
 )
 
-// ErrContext means that a statement rests on one that the set lacks: the
-// offer, the seal, the naming of its author, or what it stamps.
+// ErrContext means that a statement depends on another that the set lacks: the offer, the seal, the naming of its
+// author, or the statement that a timestamp dates.
 var ErrContext = errors.New("the record lacks what the statement rests on")
 
-// An Entry is a statement in effect. Its name is the statement's hash, so two
-// entries that differ only in their votes are the same.
+// An Entry is a statement in effect. It is identified by the statement's hash, so two entries that differ only in
+// their votes are the same.
 type Entry struct {
 	_         struct{} `cbor:",toarray"`
 	Statement signed.Message

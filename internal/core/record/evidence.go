@@ -33,7 +33,8 @@ var (
 	ErrNoAttachment = errors.New("an attachment is missing")
 )
 
-// Uncredited is the error of a short roll call, with the relays whose receipts a node can't count, since it does not list them.
+// Uncredited is the error for a roll call that shows too few copies. It lists the relays whose receipts the node
+// can't count, because they are not on its roster.
 type Uncredited struct {
 	Err    error
 	Relays []identity.ID
@@ -52,9 +53,8 @@ type Evidence struct {
 	Relay func(identity.ID) (roster.Relay, bool)
 }
 
-// CheckAttachments reports whether m's attachments bear it out. b is what
-// [ReplicaState.Vote] returned for m. Its errors are [ErrShort], [ErrNoAttachment],
-// or of class [fault.Integrity].
+// CheckAttachments checks that m's attachments support what m says. rs must be the result of [ReplicaState.Vote]
+// for m. The errors are [ErrShort], [ErrNoAttachment], or of class [fault.Integrity].
 func (rs ReplicaState) CheckAttachments(m signed.Message, e Evidence) error {
 	it, err := parse(Entry{Statement: m})
 	if err != nil || rs.Set.holds(it) { // a quorum has checked it
@@ -85,7 +85,7 @@ func (rs ReplicaState) CheckAttachments(m signed.Message, e Evidence) error {
 	return err
 }
 
-// OpenLotRoots checks a seal's attachment against its root. That of a patch has one more hash: see [Record.OpenSeal].
+// OpenLotRoots checks a seal's attachment against its root. A patch's attachment has one more hash: see [Record.OpenSeal].
 func OpenLotRoots(a *statement.Admitted, root digest.Hash, attachment []byte) ([]digest.Hash, error) {
 	roots, err := digest.Split(attachment)
 	if err != nil || len(roots) < a.Geometry.Lots() || len(roots) > a.Geometry.Lots()+1 || merkle.Root(a.ID, roots) != root {
@@ -167,7 +167,7 @@ func (r *Record) MayFetch(reader identity.ID, hash digest.Hash) error {
 		return nil
 	case !named || recipient.Signer() != reader:
 		return errors.New("you are not a recipient")
-	case recipient.Revoked: // also if it is complete, since anyone who is named can sign a receipt
+	case recipient.Revoked: // even if the recipient is complete, since anyone who is named can sign a receipt
 		return errors.New("the sender has revoked you")
 	case r.Shared(hash):
 		return nil

@@ -16,24 +16,24 @@ import (
 	"baton/internal/core/statement"
 )
 
-// Why an upload link is of no more use. Each implies [ErrConflict].
+// The errors for an upload link that can no longer be used. Each wraps [ErrConflict].
 var (
 	ErrRetracted = fmt.Errorf("%w: whoever made the link has revoked it", ErrConflict)
 	ErrLinkSpent = fmt.Errorf("%w: the link is spent, since it was already used for its one delivery", ErrConflict)
 )
 
-// A Filing is all that record nodes share about one upload link. Every part proves itself,
-// and filings merge in any order to the same result. Its deliveries have records of their own.
+// A Filing is the state that record nodes share about one upload link. Every part can be verified by itself, and
+// filings merge in any order to the same result. The link's deliveries have records of their own.
 type Filing struct {
 	Request    signed.Message     `cbor:"1,keyasint"`
 	Member     network.Membership `cbor:"2,keyasint"` // of the link's maker, with her name
-	Name       network.Name       `cbor:"3,keyasint"` // hers for the link
+	Name       network.Name       `cbor:"3,keyasint"` // the maker's name for the link
 	Retraction *signed.Message    `cbor:"4,keyasint,omitzero"`
 
-	// The link gets its owner in the same rounds as a download link.
+	// The link gets its owner in the same rounds as a share link.
 	Bids  codec.List[signed.Message] `cbor:"5,keyasint,omitzero"` // at most two, of the highest round above the lock
 	Lock  *Entry                     `cbor:"6,keyasint,omitzero"`
-	Final *Entry                     `cbor:"7,keyasint,omitzero"` // with it, the other two are dropped
+	Final *Entry                     `cbor:"7,keyasint,omitzero"` // once this is set, Bids and Lock are dropped
 }
 
 // ID returns the id of the request.
@@ -50,7 +50,7 @@ func (f Filing) Owner() identity.ID {
 	return identity.ID{}
 }
 
-// checkedClaim returns nil for no entry.
+// checkedClaim decodes a claim that was checked earlier. It returns nil if e is nil.
 func checkedClaim(e *Entry) (it *item) {
 	if e != nil {
 		it, _ = parse(*e) // it was parsed when it was checked
@@ -158,7 +158,7 @@ func (f Filing) Digest() digest.Hash {
 	return digest.Sum("filing", digest.Join(hashes))
 }
 
-// Allows reports why home may not use the link at now, as far as that shows without its deliveries.
+// Allows returns an error if home may not use the link at now. It does not take the link's deliveries into account.
 func (f Filing) Allows(home identity.ID, now time.Time) error {
 	switch owner := f.Owner(); {
 	case f.Retraction != nil:
@@ -171,9 +171,9 @@ func (f Filing) Allows(home identity.ID, now time.Time) error {
 	return nil
 }
 
-// VoteForClaim is [ReplicaState.VoteForClaim] for an upload link. With an error it returns f as it is.
+// VoteForClaim is like [ReplicaState.VoteForClaim], for an upload link. On an error it returns f unchanged.
 func (f Filing) VoteForClaim(net *network.Network, m signed.Message, caller identity.ID, now time.Time) (Filing, error) {
-	claim, _ := signed.Decode[statement.LinkClaim](m) // which is verified next
+	claim, _ := signed.Decode[statement.LinkClaim](m) // the claim is verified next
 	it, err := f.openClaim(net, Entry{Statement: m}, claim.Final)
 	if err != nil {
 		return f, err
@@ -187,7 +187,7 @@ func (f Filing) VoteForClaim(net *network.Network, m signed.Message, caller iden
 	return f.Merge(bid), nil
 }
 
-// Contest returns how the claims to the link stand.
+// Contest returns the state of the claims to the link.
 func (f Filing) Contest() Contest {
 	c := Contest{Lock: f.Lock}
 	if len(f.Bids) > 0 {
@@ -196,7 +196,7 @@ func (f Filing) Contest() Contest {
 	return c
 }
 
-// Use returns what an offer of owner's has in place of a membership. link is the link's key.
+// Use returns what the owner's offer carries in place of a membership. link is the link's key.
 func (f Filing) Use(net *network.Network, link *identity.Key, owner identity.ID) network.Membership {
 	return network.Membership{Invite: f.Member.Invite, Claim: signed.Sign(link, net.ID, network.LinkUse{Owner: owner, Request: f.Request, Claim: f.Member.Claim})}
 }
@@ -216,7 +216,7 @@ func checkLinkUse(net *network.Network, offer statement.Offer, sender identity.I
 	return invite, terms.CheckOffer(offer)
 }
 
-// declines reports whether it is the cancellation by a deputy, or by the maker of the delivery's upload link.
+// declines reports whether the item is a cancellation by a deputy, or by the maker of the delivery's upload link.
 func (s *Set) declines(it *item) bool {
 	cancellation, ok := it.body.(statement.Cancellation)
 	return ok && cancellation == s.admitted.Declining() && (s.Appointed(it.author) || s.admitted.MayDecline(it.author))

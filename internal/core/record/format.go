@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/statement"
 )
 
-// checkFormat reports whether the rules that the offer states allow it.
+// checkFormat checks that the offer's format allows the item.
 func (s *Set) checkFormat(it *item) error {
 	old, allowed := s.admitted.Format == statement.Format1, true
 	switch b := it.body.(type) {
@@ -31,8 +31,8 @@ func (s *Set) checkFormat(it *item) error {
 	return nil
 }
 
-// checkKey refuses an author for whom anyone can sign. Format 1 took such keys, and
-// to refuse them there would make the whole record unreadable.
+// checkKey refuses an author with a weak key, for which anyone can sign. Format 1 accepted such keys, and refusing
+// them there would make the whole record unreadable.
 func (s *Set) checkKey(it *item) error {
 	if s.admitted.Format == statement.Format1 || it.kind() == kindTimestamp || it.kind() == kindRelease || it.kind() == kindExpiry {
 		return nil
@@ -40,9 +40,8 @@ func (s *Set) checkKey(it *item) error {
 	return it.Statement.Author.Check()
 }
 
-// AddReadable is [Set.Add] for a peer that may run a later version. It leaves out
-// the entries that this program can't read, and those that may rest on them, and
-// returns how many.
+// AddReadable is like [Set.Add], for entries from a peer that may run a later version. It skips the entries that
+// this program can't read, and those that may depend on them, and returns how many it skipped.
 func (s *Set) AddReadable(entries ...Entry) (_ *Set, skipped int, err error) {
 	readable := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
 		_, err := parse(e)
@@ -53,7 +52,7 @@ func (s *Set) AddReadable(entries ...Entry) (_ *Set, skipped int, err error) {
 	if skipped == 0 || !errors.Is(err, ErrContext) {
 		return added, skipped, err
 	}
-	for _, e := range readable { // a peer sends each after those that it rests on
+	for _, e := range readable { // a peer sends each entry after those that it depends on
 		if added, err = s.Add(e); errors.Is(err, ErrContext) {
 			skipped++
 		} else if err != nil {
@@ -65,8 +64,8 @@ func (s *Set) AddReadable(entries ...Entry) (_ *Set, skipped int, err error) {
 	return s, skipped, nil
 }
 
-// WithoutSecondReceipts returns entries without the receipts of those who have one
-// in s. In format 1 a receipt has a time, and another would change it.
+// WithoutSecondReceipts returns entries without the receipts of recipients who already have a receipt in s. In
+// format 1 a receipt carries a time, which a second receipt would change.
 func (s *Set) WithoutSecondReceipts(entries []Entry) []Entry {
 	return slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool {
 		if e.Statement.Kind != kindComplete || s.admitted == nil || s.admitted.Format != statement.Format1 {

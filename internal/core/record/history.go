@@ -15,7 +15,8 @@ type Act struct {
 	Hash   digest.Hash
 	Author identity.ID
 	Seq    int
-	// Time is the record nodes' if Stamped, and otherwise the author's. It is zero if the statement has neither.
+	// Time is by the record nodes' clocks if Timestamped is set, and otherwise by the author's. It is zero if the
+	// statement has neither.
 	Time        time.Time
 	Timestamped bool
 }
@@ -28,7 +29,7 @@ func (a Act) Shown() time.Time {
 	return a.Time
 }
 
-// Acts returns what users have signed in a record that has a proof, each statement after those that it rests on.
+// Acts returns what users have signed in a record that has a proof, each statement after those that it depends on.
 func (r *Record) Acts() (acts []Act, _ error) {
 	if r.answer == nil {
 		return nil, fault.Other.Errorf("the record of delivery %s was not read in full", r.ID.Short())

@@ -11,14 +11,14 @@ import (
 	"baton/internal/core/signed"
 )
 
-// maxInviteBytes bounds the invite and the name in a standing. No call ever carried more.
+// maxInviteBytes bounds the invite and the name in an invite state. No call ever carried more.
 const maxInviteBytes = 32 << 10
 
 // An InviteState is all that record nodes share about one invite.
 type InviteState struct {
 	Serial     network.Serial  `cbor:"1,keyasint,omitzero"`
-	Member     *Member         `cbor:"2,keyasint,omitzero"` // nil until someone has joined with it
-	Withdrawal *signed.Message `cbor:"3,keyasint,omitzero"` // nil while it is good
+	Member     *Member         `cbor:"2,keyasint,omitzero"` // nil until someone has joined with the invite
+	Withdrawal *signed.Message `cbor:"3,keyasint,omitzero"` // nil unless the invite is withdrawn
 	Rank       *RankQuorum     `cbor:"4,keyasint,omitzero"` // fixes the rank key of a relay's volunteer
 }
 
@@ -29,7 +29,7 @@ type inviteState1 struct {
 	Withdrawal *signed.Message
 }
 
-// UnmarshalCBOR decodes a standing of either format.
+// UnmarshalCBOR decodes an invite state of either format.
 func (s *InviteState) UnmarshalCBOR(data []byte) error {
 	type inviteState2 InviteState
 	return codec.DecodeEither(data, (*inviteState2)(s), func(old inviteState1) inviteState2 {
@@ -37,7 +37,7 @@ func (s *InviteState) UnmarshalCBOR(data []byte) error {
 	})
 }
 
-// DecodeInviteState reads a standing as a record node stores it. An earlier version could
+// DecodeInviteState reads an invite state as a record node stores it. An earlier version could
 // pair a member with another volunteer's rank key, which is left out.
 func DecodeInviteState(data []byte) (InviteState, error) {
 	s, err := codec.Decode[InviteState](data)
@@ -47,8 +47,8 @@ func DecodeInviteState(data []byte) (InviteState, error) {
 	return s, err
 }
 
-// A Report is a standing that was valid once: each key in it could sign that in some
-// epoch. A key that has been replaced or withdrawn can still make new ones.
+// A Report is an [InviteState] that was valid at some time: each of its signatures is by a key that was allowed to
+// sign it in some epoch. A key that has since been replaced or withdrawn can still make new reports.
 type Report struct{ inviteState InviteState }
 
 // Check verifies the signatures in s.
@@ -99,10 +99,10 @@ type Authority interface {
 	MayWithdraw(withdrawal signed.Message, serial network.Serial) bool
 }
 
-// News is as much of a [Report] as is valid now.
+// News is the part of a [Report] that is still valid.
 type News struct {
 	InviteState
-	// mayReplace says that the member's invite is by a key that may still give it.
+	// mayReplace says that the key which signed the member's invite is still allowed to issue it.
 	mayReplace bool
 }
 
@@ -122,8 +122,8 @@ func (r Report) Withdrawal() (Report, bool) {
 	return Report{InviteState{Serial: r.inviteState.Serial, Withdrawal: r.inviteState.Withdrawal}}, r.inviteState.Withdrawal != nil
 }
 
-// With returns s and news merged. The votes for a member don't cover its invite's terms,
-// so a former key could sign others for it. Those replace nothing while the invite is good.
+// With returns s merged with news. The votes for a member don't cover the terms of its invite, so a former key
+// could sign other terms for the same member. Such terms replace nothing unless the invite is withdrawn.
 func (s InviteState) With(news News) InviteState {
 	rival := s.Member != nil && news.Member != nil && s.Member.terms() != news.Member.terms()
 	if rival && !news.mayReplace && s.Withdrawal == nil && news.Withdrawal == nil {
@@ -132,8 +132,8 @@ func (s InviteState) With(news News) InviteState {
 	return s.Merge(news.InviteState)
 }
 
-// Merge returns all that two valid standings of one invite say, in whatever order they
-// come. Of two invites for one seat, that with the lower hash counts, with its own rank key.
+// Merge combines two valid states of one invite, with the same result in either order. Of two invites for one
+// seat, the one with the lower hash counts, with its own rank key.
 func (s InviteState) Merge(other InviteState) InviteState {
 	merged := InviteState{Serial: other.Serial, Withdrawal: cmp.Or(s.Withdrawal, other.Withdrawal)}
 	if s.Member == nil || other.Member != nil && bytes.Compare(other.Member.order(), s.Member.order()) < 0 {
@@ -146,13 +146,14 @@ func (s InviteState) Merge(other InviteState) InviteState {
 	return merged
 }
 
-// terms names m's identity and invite.
+// terms returns a hash of m's identity and invite.
 func (m Member) terms() digest.Hash {
 	invite, id := m.Membership.Invite.Hash(), m.ID()
 	return digest.Sum("member's terms", invite[:], id[:])
 }
 
-// order ranks the members of one seat. Anyone can strip a name, so one that has it comes first.
+// order returns the sort key among the members of one seat. Anyone can strip a member's name, so the copy that has
+// the name comes first.
 func (m Member) order() []byte {
 	terms := m.terms()
 	if m.Membership.Name == (network.Name{}) {
@@ -161,9 +162,9 @@ func (m Member) order() []byte {
 	return append(terms[:], 0)
 }
 
-// Digest is equal for two standings of one invite if neither adds to the other. Only an
-// invite key is expected to sign a seat twice, so the root key's members keep the digests
-// that every store has.
+// Digest is equal for two states of one invite if neither adds to the other. Only an invite key is expected to
+// sign a seat twice. So the digest of a member whom the root key invited leaves the member out, and stays what
+// existing stores have.
 func (s InviteState) Digest() digest.Hash {
 	var has [2]byte
 	if s.Member != nil {

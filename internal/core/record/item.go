@@ -25,15 +25,15 @@ type item struct {
 	stage    int
 	seq      int
 	time     int64
-	epoch    statement.Epoch // of a release vote, an expiry or a stamp
+	epoch    statement.Epoch // of a release vote, an expiry or a timestamp
 	owner    identity.ID     // of a claim to a link
-	// The terms that it sets, or nil.
+	// The terms that the statement sets, or nil.
 	expires, keep *time.Duration
 	// A set keeps one item for each slot, the one that ranks highest. That bounds
 	// what an author can add, and sets still merge in any order to one result.
 	slot digest.Hash
 	rank int64
-	// vouched says that its signatures are known to be good.
+	// vouched says that the item's signatures are known to be valid.
 	vouched bool
 }
 
@@ -43,7 +43,7 @@ func (it *item) outranks(other *item) bool {
 	return cmp.Or(cmp.Compare(it.rank, other.rank), digest.Compare(it.hash, other.hash)) > 0
 }
 
-// compareItems puts each statement after those that it rests on, and the
+// compareItems puts each statement after those that it depends on, and the
 // statements of one author in the order of their numbers.
 func compareItems(a, b *item) int { return a.place().compare(b.place()) }
 
@@ -103,7 +103,7 @@ func parse(e Entry) (*item, error) {
 	if !ok || it.seq < 1 || it.seq > MaxSeq {
 		return nil, fault.Integrity.Errorf("a %s statement lies outside the format's limits", it.kind())
 	}
-	it.slot = it.hash // the votes bound these
+	it.slot = it.hash // no limit by slot is needed, since the votes bound these
 	if !isProposed(it.kind()) {
 		it.slot = slotOf(it.kind(), it.author, part)
 	}
@@ -181,10 +181,10 @@ func (it *item) describe() (part []byte, ok bool) {
 	return only, true
 }
 
-// wrapsKeys reports whether its attachments are keys, and so for one party alone.
+// wrapsKeys reports whether the item's attachments are wrapped keys, which only one party may fetch.
 func (it *item) wrapsKeys() bool { return it.kind() == kindRecipients || it.kind() == kindAppointment }
 
-// attachments returns the hashes of the attachments that it names.
+// attachments returns the hashes of the attachments that the item refers to.
 func (it *item) attachments() (hashes []digest.Hash) {
 	switch b := it.body.(type) {
 	case statement.Recipients:

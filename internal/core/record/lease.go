@@ -13,13 +13,14 @@ import (
 // minLeaseDuration outlasts a few round trips and a piece, at any time scale.
 const minLeaseDuration = 10 * time.Second
 
-// LeaseDuration returns for how long after its last progress a download holds off the
-// release. A recipient shows progress several times in it.
+// LeaseDuration returns how long a download postpones the release after its last progress. A recipient reports
+// progress several times within that period.
 func LeaseDuration(net *network.Network) time.Duration {
 	return max(3*net.Timers.Heartbeat, minLeaseDuration)
 }
 
-// extendedByLease returns at, or the end of the lease if that is later. Renewals can't put it off for good.
+// extendedByLease returns at, or the end of the lease if that is later. The extension has a limit, so renewals
+// can't postpone a release forever.
 func (rs ReplicaState) extendedByLease(at time.Duration) time.Duration {
 	if rs.Fetched == 0 {
 		return at
@@ -27,7 +28,7 @@ func (rs ReplicaState) extendedByLease(at time.Duration) time.Duration {
 	return min(max(at, after(rs.Fetched, LeaseDuration(rs.Set.net))), after(at, rs.Set.lapse()))
 }
 
-// renewed returns b with the lease renewed at now, if signer has progress on record and is not revoked.
+// renewed returns rs with the lease renewed at now, if signer has progress on record and is not revoked.
 func (rs ReplicaState) renewed(signer identity.ID, now time.Duration) ReplicaState {
 	if rs.Set.signsFor(signer, func(line Recipient) bool { return line.advanced && !line.Revoked }) {
 		rs.Fetched = now
@@ -35,8 +36,9 @@ func (rs ReplicaState) renewed(signer identity.ID, now time.Duration) ReplicaSta
 	return rs
 }
 
-// Hear renews the lease for progress that its author has sent, and that the set does not keep because another
-// command with the same key gave a higher number. The entries must be checked. It reports whether there was any.
+// Hear renews the lease for progress statements that author has sent, but that the set does not keep because
+// another command with the same key used a higher Seq. The entries must already be verified. Hear reports whether
+// it found such a statement.
 func (rs ReplicaState) Hear(author identity.ID, entries []Entry, now time.Duration) (_ ReplicaState, heard bool) {
 	for _, e := range entries {
 		if e.Statement.Kind != kindProgress || e.Statement.Author.ID() != author {

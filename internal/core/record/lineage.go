@@ -18,8 +18,8 @@ var (
 type Lineage struct {
 	Version    *statement.Version // nil for a first version
 	ReplacedBy delivery.ID        // or zero
-	Successors []delivery.ID      // all that it was ever marked as replaced by
-	LentTo     []delivery.ID      // the patches that borrow from it, or once did
+	Successors []delivery.ID      // every delivery that was ever recorded as replacing this one
+	LentTo     []delivery.ID      // the patches that borrow from this delivery, or once did
 }
 
 // Replaces returns the version that the delivery takes the place of, or zero.
@@ -49,7 +49,8 @@ func (l Lineage) Earlier() []delivery.ID {
 	return l.Version.Earlier
 }
 
-// HasDeputiesOrVersions reports whether s has statements about those, which programs up to commit b613c1b can't read.
+// HasDeputiesOrVersions reports whether s has statements about deputies or versions, which programs up to commit
+// b613c1b can't read.
 func (s *Set) HasDeputiesOrVersions() bool {
 	if s.Len() == 0 {
 		return false
@@ -58,7 +59,7 @@ func (s *Set) HasDeputiesOrVersions() bool {
 	return len(s.Deputies()) > 0 || l.Version != nil || l.Replaced() || len(l.LentTo) > 0
 }
 
-// fold takes the sender's statements in order.
+// fold applies one of the sender's statements to l. It must be called with them in order.
 func (l *Lineage) fold(it *item) {
 	switch b := it.body.(type) {
 	case statement.Version:

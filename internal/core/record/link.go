@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/statement"
 )
 
-// A link gets its owner in rounds, so that a split vote wedges nothing:
+// A link gets its owner in rounds, so that a split vote blocks nothing:
 //
 //  1. A node votes for one bid in a round, and for none of a lower round after it.
 //  2. A bid with a quorum is an entry, and the highest is the link's lock. A node
@@ -22,16 +22,17 @@ import (
 //
 // A final claim's quorum thus leaves a locked node in every later quorum.
 
-// ErrOutbid means that a node can't vote for a claim as things stand. [ReplicaState.Contest] says why.
+// ErrOutbid means that a node can't vote for a claim at present, because another claim is ahead.
+// [ReplicaState.Contest] gives the details.
 var ErrOutbid = errors.New("another claim to the link is ahead")
 
 // A Contest is what a node knows of the claims to a link that has no owner yet.
 type Contest struct {
 	Lock *Entry          `cbor:",omitempty"`
-	Bid  *signed.Message `cbor:",omitempty"` // of the highest round in which it has voted, if that is above the lock
+	Bid  *signed.Message `cbor:",omitempty"` // a bid of the highest round in which the node has voted, if that round is above the lock's
 }
 
-// Contest returns how the claims to link stand.
+// Contest returns the state of the claims to link.
 func (rs ReplicaState) Contest(link identity.ID) (c Contest) {
 	if lock := rs.Set.lockOf(link); lock != nil {
 		c.Lock = &lock.Entry
@@ -42,7 +43,7 @@ func (rs ReplicaState) Contest(link identity.ID) (c Contest) {
 	return c
 }
 
-// isBid reports whether it is a claim to a link that is not final.
+// isBid reports whether the item is a claim to a link that is not final.
 func (it *item) isBid() bool {
 	claim, ok := it.body.(statement.LinkClaim)
 	return ok && !claim.Final
@@ -66,8 +67,7 @@ func (rs ReplicaState) bidsFor(link identity.ID) (bids []*item) {
 	return bids
 }
 
-// VoteForClaim is [ReplicaState.Vote] for a claim to a link, which caller has brought.
-// Its errors are also [ErrOutbid].
+// VoteForClaim is like [ReplicaState.Vote], for a claim to a link that caller has sent. It can also fail with [ErrOutbid].
 func (rs ReplicaState) VoteForClaim(m signed.Message, caller identity.ID, now time.Duration) (ReplicaState, error) {
 	it, err := rs.claimed(m)
 	if err != nil {
@@ -92,7 +92,8 @@ func (rs ReplicaState) VoteForClaim(m signed.Message, caller identity.ID, now ti
 	return rs.withBid(it, now), nil
 }
 
-// checkRound reports whether a node that has a lock, which may be nil, and some open bids may vote for the claim that caller has brought.
+// checkRound checks that a node may vote for the claim that caller has sent, given the node's lock, which may be
+// nil, and its open bids.
 func checkRound(claim, lock *item, bids []*item, caller identity.ID) error {
 	ahead := slices.ContainsFunc(bids, func(bid *item) bool {
 		return bid.seq > claim.seq || bid.seq == claim.seq && bid.hash != claim.hash
@@ -117,8 +118,8 @@ func (rs ReplicaState) claimed(m signed.Message) (*item, error) {
 	return it, rs.Set.checkStatement(it)
 }
 
-// withBid returns b with bid open, if it is of the highest round. Two bids of that
-// round close it to all, and so stand for any number.
+// withBid returns rs with bid among its open proposals, if bid is of the highest round. Two bids in one round
+// block that round for everyone, so no more than two are kept.
 func (rs ReplicaState) withBid(bid *item, now time.Duration) ReplicaState {
 	open := rs.bidsFor(bid.author)
 	switch {
@@ -135,7 +136,7 @@ func (rs ReplicaState) withBid(bid *item, now time.Duration) ReplicaState {
 	return rs
 }
 
-// closes reports whether s leaves no reason to remember p.
+// closes reports whether s settles the proposal p, so that the node can forget it.
 func (s *Set) closes(p Proposal) bool {
 	if p.Statement.Kind != kindLinkClaim {
 		return s.outline.get(p.Statement.Hash(), p.Statement.Hash()) != nil

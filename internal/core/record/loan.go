@@ -18,13 +18,13 @@ var (
 	kindExpiry = statement.Expiry{}.Kind()
 )
 
-// Ended reports whether the delivery takes no more recipients or terms. Its data may still be lent.
+// Ended reports whether the delivery accepts no more recipients or changes of terms. Its data may still be lent.
 func (r *Record) Ended() bool { return r.Release != nil || r.Cancelled || r.lapsed }
 
 // OnlyLent reports whether the delivery has ended, and its data stays only for a later version.
 func (r *Record) OnlyLent() bool { return r.Ended() && r.Release == nil && len(r.LentTo) > 0 }
 
-// Lineage is that of [Set.Record], and costs the same for any number of recipients.
+// Lineage returns the lineage that [Set.Record] would, at a cost that does not depend on the number of recipients.
 func (s *Set) Lineage() Lineage { return s.frame().blank.Lineage }
 
 // Borrowers returns the patches to which the delivery is lent, or may be by an open proposal.
@@ -38,22 +38,23 @@ func (rs ReplicaState) Borrowers() []delivery.ID {
 	return ids
 }
 
-// lent reports whether a loan holds back the release. One that an earlier epoch gave stands.
+// lent reports whether a loan holds back the release. A release that an earlier epoch decided stays valid.
 func (rs ReplicaState) lent() bool {
 	return slices.ContainsFunc(rs.Borrowers(), func(id delivery.ID) bool { return !slices.Contains(rs.Repaid, id) }) && rs.Set.head().Release == nil
 }
 
-// tooLateFor reports whether the delivery, whose head is r, has come too near its end for a vote on it.
+// tooLateFor reports whether the delivery is too near its end for the node to vote for the item. r is the
+// delivery's [Set.head].
 func (rs ReplicaState) tooLateFor(it *item, r *Record) bool {
 	switch it.kind() {
 	case kindReplacement, kindAppointment: // neither promises data, and a later version may need both
 		return false
-	case kindCancellation: // it promises nothing, and may free the others to release
+	case kindCancellation: // a cancellation promises nothing, and may let the other nodes release
 		return r.Release != nil
 	case kindLoan: // what is kept for one patch can be kept for the next
 		return r.Release != nil || rs.Ending()
 	}
-	frees := it.kind() == kindRevoke && !rs.Set.promises(it) // as a cancellation does
+	frees := it.kind() == kindRevoke && !rs.Set.promises(it) // such a revocation promises nothing either
 	return r.Ended() || !frees && (rs.Ending() || rs.hasExpired(func(*item) bool { return true }))
 }
 
@@ -66,7 +67,7 @@ func (rs ReplicaState) Expiring(now time.Duration) bool {
 	return at <= now
 }
 
-// Expire returns b with that statement, signed by the node's key, if it is due.
+// Expire returns rs with the node's signed [statement.Expiry] added, if that is due.
 func (rs ReplicaState) Expire(key *identity.Key, now time.Duration) ReplicaState {
 	if !rs.Expiring(now) {
 		return rs
@@ -74,7 +75,7 @@ func (rs ReplicaState) Expire(key *identity.Key, now time.Duration) ReplicaState
 	return rs.Merge(rs.Set.signedHere(signed.Sign(key, rs.Set.net.ID, statement.Expiry{Delivery: rs.Set.id, Epoch: rs.Epoch})), now)
 }
 
-// hasExpired reports whether the node has signed an expiry that fits.
+// hasExpired reports whether the node has signed an expiry for which fits returns true.
 func (rs ReplicaState) hasExpired(fits func(*item) bool) bool {
 	return slices.ContainsFunc(rs.Set.frame().common, func(it *item) bool { return it.kind() == kindExpiry && it.author == rs.Node && fits(it) })
 }
@@ -91,8 +92,8 @@ func (s *Set) lapsed() bool {
 	})
 }
 
-// WithBorrowers returns the record by which [Record.Readers] are found for a delivery that is lent to these patches.
-// A key is served if any of them serves it, and one that has ended serves nobody.
+// WithBorrowers returns the record from which to compute [Record.Readers] for a delivery that is lent to these
+// patches. A key is served if the delivery or any patch serves it. A delivery that has ended serves nobody.
 func (r *Record) WithBorrowers(patches []*Record) *Record {
 	all := *r
 	all.Recipients = nil

@@ -14,8 +14,8 @@ var (
 	errLinkUsed    = fmt.Errorf("%w: the link was already used by someone else", ErrConflict)
 )
 
-// Unused returns the line of a link that someone may still claim at now. Its
-// errors are [ErrContext] for a key that is no link of r, which may be nil, and [ErrConflict].
+// Unused returns the line of a link that can still be claimed at now. r may be nil. The error is [ErrContext] if
+// the key is not one of r's links, and otherwise [ErrConflict].
 func (r *Record) Unused(link identity.ID, now time.Time) (line Recipient, _ error) {
 	if r != nil {
 		if at, named := r.index[link]; named {
@@ -37,7 +37,8 @@ func (r *Record) Unused(link identity.ID, now time.Time) (line Recipient, _ erro
 	return line, nil
 }
 
-// Cover returns what one who looks by a link is shown: the offer, the seal, what it says of other versions, and the sender's name.
+// Cover returns what someone who previews a link is shown: the offer, the seal, the statements about other
+// versions, and the sender's name.
 func (s *Set) Cover(link identity.ID) (entries []Entry, from network.Name) {
 	sealed := false
 	for _, it := range s.frame().common {

@@ -29,7 +29,7 @@ type Unseating struct {
 // Kind implements [signed.Body].
 func (Unseating) Kind() signed.Kind { return "unseating" }
 
-// MayWithdraw reports whether a withdrawal of serial was signed by a key that may do so in net's own epoch.
+// MayWithdraw reports whether a withdrawal of serial was signed by a key that may do so in the epoch of net.
 func MayWithdraw(net *network.Network, m signed.Message, serial network.Serial) bool {
 	author := m.Author.ID()
 	if author == net.Root() {

@@ -14,13 +14,14 @@ import (
 // MaxHouseBytes bounds the name of a team or a link.
 const MaxHouseBytes = 128
 
-// withinLimits reports whether a naming is of one kind, and of a bounded size.
+// withinLimits reports whether a naming is within the size limits, and does not mix the fields of a link with
+// those of a team or a member.
 func withinLimits(b statement.Recipients) bool {
 	return len(b.Named) > 0 && len(b.Named) <= statement.MaxRecipients && len(b.Team) <= MaxHouseBytes &&
 		len(b.Link) <= MaxHouseBytes && (b.Link == "" || b.Team == "" && b.Member == nil) && (b.Lapse == 0 || b.Lapse > 0 && b.Link != "")
 }
 
-// checkNames reports whether the names in it are those that the network gave.
+// checkNames checks that the names in the item are those that the network gave.
 func (s *Set) checkNames(it *item) error {
 	switch b := it.body.(type) {
 	case statement.Recipients:
@@ -66,7 +67,7 @@ func (r Recipient) Signer() identity.ID {
 	return r.ID
 }
 
-// Lines returns the recipients that id is, or owns the links of.
+// Lines returns id's own line, and the lines of the links that id owns.
 func (r *Record) Lines(id identity.ID) (lines []Recipient) {
 	for _, recipient := range r.Recipients {
 		if recipient.ID == id || recipient.Owner == id && id != (identity.ID{}) {

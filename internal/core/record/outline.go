@@ -10,28 +10,28 @@ import (
 	"baton/internal/core/statement"
 )
 
-// An outline is the part of a set that says what the delivery is and who may sign: the sender's
-// statements, the final claims and the votes to release. Recipients' statements and stamps, which
-// are most of a large record, leave it as it is. So sets share it, and all that follows from it.
+// An outline is the part of a set that says what the delivery is and who may sign: the sender's statements, the
+// final claims and the votes to release. Recipients' statements and timestamps, which are most of a large record,
+// don't change it. So successive sets share one outline, and everything that is computed from it.
 type outline struct {
 	maker         maker
-	table                              // each item is a group
+	table                              // each item is a group of its own
 	named         map[identity.ID]bool // who may sign as a recipient
 	links         map[identity.ID]bool // the keys of links
 	deputies      map[identity.ID]bool // all who were ever appointed
 	roots         map[digest.Hash]bool // of its seals
-	timestampable map[digest.Hash]bool // its statements that take stamps, and the slots of its final claims
-	lent          bool                 // it has a loan
+	timestampable map[digest.Hash]bool // the statements that take timestamps, and the slots of the final claims
+	lent          bool                 // the outline has a loan
 
 	folding sync.Once
 	folded  *frame
 }
 
-// A frame is what an outline adds up to.
+// A frame is the state that is computed from an outline.
 type frame struct {
 	parts
-	blank Record           // before any recipient has signed anything
-	teams map[string][]int // the lines of each
+	blank Record           // the record as it is before any recipient has signed anything
+	teams map[string][]int // the indexes of each team's lines
 }
 
 func (o *outline) draft(by maker) *outline {
@@ -90,6 +90,6 @@ func (s *Set) frame() *frame {
 	return o.folded
 }
 
-// SameOutline reports whether s differs from an older set that it was made of in
-// nothing but recipients' own statements, bids and stamps.
+// SameOutline reports whether s differs from older, from which it was derived, only in recipients' own statements,
+// bids and timestamps.
 func (s *Set) SameOutline(older *Set) bool { return s.outline == older.outline }

@@ -10,11 +10,11 @@ import (
 	"baton/internal/core/statement"
 )
 
-// Owed returns what a reader of s must give a node that showed it some entries. Once a
-// quorum is owed nothing, no later read returns less, or a later time.
+// Owed returns the entries that a reader of s must write back to a node that returned shown. Once a quorum is owed
+// nothing, no later read returns less, or a later time.
 //
-// A node needs no stamps on a statement that it has itself stamped by the second that s
-// shows. Any later quorum has f+1 honest nodes of this one, and so f+1 stamps that early.
+// A node needs no timestamps for a statement if its own timestamp is no later than the second that s shows. Any
+// later quorum shares f+1 honest nodes with this one, and so has f+1 timestamps that are that early.
 func (s *Set) Owed(node identity.ID, shown []Entry) []Entry {
 	timely := map[timestamped]bool{}
 	for _, e := range shown {
@@ -26,7 +26,8 @@ func (s *Set) Owed(node identity.ID, shown []Entry) []Entry {
 	entries, _ := s.Brief()
 	return slices.DeleteFunc(Lacking(shown, entries), func(e Entry) bool {
 		timestamp, ok := timestampIn(e)
-		// Nodes take a former one's stamps only from each other, but for those that show a claim to need theirs.
+		// Nodes accept a retired node's timestamps only from each other, except those that show that a claim still
+		// needs their own.
 		former := ok && !s.net.Newest().IsRecordNode(e.Statement.Author.ID()) && !s.isUndatedClaim(timestamp.For)
 		return former || ok && timely[timestamped{timestamp.For, timestamp.Epoch}]
 	})

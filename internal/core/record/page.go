@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/digest"
 )
 
-// A Place is where an entry stands among a set's [Set.Entries], whatever others come or go.
+// A Place is an entry's position in the order of [Set.Entries]. It does not change when other entries come or go.
 type Place struct {
 	_     struct{} `cbor:",toarray"`
 	Stage int
@@ -27,9 +27,9 @@ func (p Place) compare(other Place) int {
 	return digest.Compare(p.Hash, other.Hash)
 }
 
-// Page returns the entries from a place on, until they pass size bytes, and the place
-// of the next one or nil. The zero place is before all others. If have are a peer's
-// [Set.PartSums], it leaves out the parts that are the same.
+// Page returns the entries from a place on, until they exceed size bytes. It also returns the place of the next
+// entry, or nil at the end. The zero place comes before all others. If have holds a peer's [Set.PartSums], Page
+// leaves out the parts in which the peer agrees.
 func (s *Set) Page(have []digest.Hash, from Place, size int) (entries []Entry, next *Place) {
 	items := s.unlike(have)
 	first, _ := slices.BinarySearchFunc(items, from, func(it *item, p Place) int { return it.place().compare(p) })

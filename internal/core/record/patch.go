@@ -18,10 +18,10 @@ func (l Lineage) Patch() *statement.Patch {
 	return l.Version.Patch
 }
 
-// Borrows reports whether the relays hold the rest of its files as an earlier delivery's.
+// Borrows reports whether the rest of the delivery's files is held by relays, as part of an earlier delivery.
 func (l Lineage) Borrows() bool { return l.Patch().Borrows() }
 
-// ChangesOnly reports whether only its recipients have the rest of its files.
+// ChangesOnly reports whether only the recipients have the rest of the delivery's files.
 func (l Lineage) ChangesOnly() bool { return l.Patch() != nil && !l.Borrows() }
 
 // Whole returns the geometry of all of the delivery's files.
@@ -32,7 +32,7 @@ func (r *Record) Whole() geometry.Geometry {
 	return r.Admitted.Geometry
 }
 
-// OpenSeal is [OpenLotRoots] for r's seal. It also makes sure that the root covers what r says of a patch.
+// OpenSeal is like [OpenLotRoots], for r's seal. It also makes sure that the root covers what r says of a patch.
 func (r *Record) OpenSeal(attachment []byte) ([]digest.Hash, error) {
 	roots, err := OpenLotRoots(r.Admitted, r.Seal.Root, attachment)
 	var binding []byte
@@ -67,7 +67,7 @@ func (r *Record) OpenFileRoots(joined []byte) ([]digest.Hash, error) {
 	return r.OpenWholeRoots(joined[sealed:])
 }
 
-// fitsOffer reports whether the patch that v describes, if any, can be that of an offer.
+// fitsOffer reports whether the patch that v describes, if any, is consistent with the offer's geometry.
 func fitsOffer(v statement.Version, offered geometry.Geometry) bool {
 	p := v.Patch
 	return p == nil || p.Whole.Validate() == nil && p.Whole.ListingBytes == offered.ListingBytes &&

@@ -11,19 +11,19 @@ import (
 	"baton/internal/core/statement"
 )
 
-// MaxMarks is the most that [Readers] list: one for each naming that a record may have.
+// MaxMarks is the most marks that [Readers] can hold: one for each naming that a record may have.
 const MaxMarks = 2 * statement.MaxRecipients
 
-// Readers tell a relay whom it must not serve a delivery, though they have a ticket
-// or are its sender. The zero value bars nobody.
+// Readers tell a relay to whom it must not serve a delivery, even if they have a ticket or are the sender. The
+// zero value bars nobody.
 type Readers struct {
-	// Closed turns the list round, to the only keys that are served. That is for a
-	// withdrawn sender, whose key can sign a ticket for anyone, and gives every link's key.
-	// So the list has a link's owner in its place, and stands for a ticket.
+	// Closed turns Marks from a deny list into an allow list. That is needed for a withdrawn sender, whose key can
+	// sign a ticket for anyone and derive every link's key. So the list names a link's owner in place of the link,
+	// and being on it replaces a ticket.
 	Closed bool             `cbor:"1,keyasint,omitzero"`
 	Marks  codec.List[Mark] `cbor:"2,keyasint,omitempty"` // sorted
-	// Vouched are served though they have no ticket of the sender's, since a deputy has named them. They are sorted too.
-	// It is a pointer, so that a batch of empty answers stays within what a [codec.List] decodes.
+	// Vouched are the keys that a deputy has named, which are served without a ticket from the sender. The list is
+	// sorted. It is a pointer, so that a batch of empty answers stays within the memory limit of a [codec.List].
 	Vouched *codec.List[Mark] `cbor:"3,keyasint,omitempty"`
 }
 
@@ -37,7 +37,7 @@ func markOf(id delivery.ID, key identity.ID) Mark {
 
 func compareMarks(a, b Mark) int { return bytes.Compare(a[:], b[:]) }
 
-// vouching returns marks as [Readers.Vouched] has them.
+// vouching converts marks to the form of [Readers.Vouched].
 func vouching(marks codec.List[Mark]) *codec.List[Mark] {
 	if len(marks) == 0 {
 		return nil
@@ -56,7 +56,8 @@ func (rs Readers) vouched() []Mark {
 // Len returns how many keys rs list.
 func (rs Readers) Len() int { return len(rs.Marks) + len(rs.vouched()) }
 
-// Readers returns them for a whole record. A sender is barred only by its withdrawal. acts says who is still its deputy.
+// Readers returns the [Readers] of a whole record. A sender is barred only if it is withdrawn. acts reports
+// whether a key is still the sender's deputy.
 func (r *Record) Readers(withdrawn, acts func(identity.ID) bool) Readers {
 	readers, served := Readers{Closed: withdrawn(r.Sender)}, map[identity.ID]bool{}
 	var vouched []Mark
@@ -84,8 +85,8 @@ func (r *Record) Readers(withdrawn, acts func(identity.ID) bool) Readers {
 	return readers
 }
 
-// Void reports whether a withdrawal leaves nobody who may fetch for a line. A link comes
-// from the key of the sender or of a deputy, so until it has an owner it goes with either.
+// Void reports whether a withdrawal leaves nobody who may fetch for line. A link's key is derived from the
+// sender's or a deputy's, so an unused link is void once either is withdrawn.
 func (r *Record) Void(line Recipient, withdrawn func(identity.ID) bool) bool {
 	if line.Signer() == (identity.ID{}) {
 		return withdrawn(r.Sender) || line.AddedBy != identity.ID{} && withdrawn(line.AddedBy)
@@ -113,9 +114,10 @@ func (rs Readers) Equal(other Readers) bool {
 	return rs.Closed == other.Closed && slices.Equal(rs.Marks, other.Marks) && slices.Equal(rs.vouched(), other.vouched())
 }
 
-// AgreedReaders bar the keys that more than faulty of some nodes' answers bar, and vouch likewise. An answer's marks may be in any order.
+// AgreedReaders combines the answers of some nodes. The result bars a key if more than faulty answers bar it, and
+// vouches by the same rule. An answer's marks may be in any order.
 func AgreedReaders(answers []Readers, faulty int) Readers {
-	closed, change := 0, map[Mark]int{} // in how many answers a key is barred, beside one that none lists
+	closed, change := 0, map[Mark]int{} // change: how many more answers bar a key than bar an unlisted key
 	for _, answer := range answers {
 		step := 1
 		if answer.Closed {

@@ -19,11 +19,11 @@ import (
 // It is not safe for concurrent use.
 type Reading struct {
 	nonce    custody.Nonce
-	reader   identity.ID // zero for one who sees every record whole
+	reader   identity.ID // zero for a reader who sees every record whole
 	former   bool        // see [Reading.AsFormerDeputy]
 	union    *Set
 	trusted  *Set
-	verified map[digest.Hash]Entry // also those that the union has outdated
+	verified map[digest.Hash]Entry // includes the entries that the union has superseded
 	views    []heldView
 	stored   []signed.Message
 }
@@ -39,17 +39,17 @@ func NewReading(net *network.Network, id delivery.ID, nonce custody.Nonce) *Read
 	return &Reading{nonce: nonce, union: empty, trusted: empty, verified: map[digest.Hash]Entry{}}
 }
 
-// Trust spares r the signatures of the entries that set holds. They still count
-// only if a view shows them.
+// Trust lets r skip the signature checks of the entries that set holds. Those entries still count only if a view shows them.
 func (r *Reading) Trust(set *Set) { r.trusted = set }
 
-// For has r take only the views that reader is due: of a recipient, its slice.
+// For makes r accept only the views that reader is entitled to. For a recipient, that is its slice.
 func (r *Reading) For(reader identity.ID) { r.reader = reader }
 
 // ErrFormerDeputy is the error of a view that shows a deputy only her slice as a recipient.
 var ErrFormerDeputy = errors.New("it takes you for no deputy of the sender")
 
-// AsFormerDeputy has r take only slices, even if they appoint its reader. A quorum's views must all be of one kind.
+// AsFormerDeputy makes r accept only slices, even if they appoint its reader. A quorum's views must be either all
+// slices or all whole.
 func (r *Reading) AsFormerDeputy() { r.former = true }
 
 func (r *Reading) sliceOf(union *Set) identity.ID {
@@ -59,8 +59,8 @@ func (r *Reading) sliceOf(union *Set) identity.ID {
 	return union.SliceOf(r.reader)
 }
 
-// AddView takes one node's reply. After an error, r is as it was: a node that
-// withholds or invents a statement loses only its own say.
+// AddView adds one node's reply. After an error r is unchanged, so a node that withholds or invents a statement
+// only gets its own reply ignored.
 func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry) error {
 	hashes := hashesOf(entries)
 	held := make(map[digest.Hash]bool, len(hashes))
@@ -88,7 +88,7 @@ func (r *Reading) AddView(node identity.ID, view signed.Message, entries []Entry
 	return nil
 }
 
-// add takes fresh, unless check objects to the union that they would make.
+// add adds fresh to the union, unless check rejects the result.
 func (r *Reading) add(fresh []Entry, check func(*Set) error) error {
 	union, items, err := r.union.add(fresh, func(*item) bool { return false }, r.trusted)
 	if err != nil {
@@ -104,8 +104,8 @@ func (r *Reading) add(fresh []Entry, check func(*Set) error) error {
 	return nil
 }
 
-// AddTimestamps takes the stamps that a node gave for what is [Set.Undated], once it
-// had stored that. After a quorum's, nothing is undated.
+// AddTimestamps adds the timestamps that a node returned after it stored the [Set.Undated] statements. After a
+// quorum's timestamps, nothing is undated.
 func (r *Reading) AddTimestamps(node identity.ID, timestamps []Entry) error {
 	timestamps = slices.DeleteFunc(slices.Clone(timestamps), func(e Entry) bool { return !IsTimestamp(e) })
 	if err := r.add(timestamps, func(*Set) error { return nil }); err != nil {
@@ -128,18 +128,18 @@ func (r *Reading) unverifiedState() unverifiedState {
 	return unverifiedStateOf(views)
 }
 
-// Record returns what the union adds up to, or nil if it is empty.
+// Record returns the record that is computed from the union, or nil if it is empty.
 func (r *Reading) Record() *Record { return r.unverifiedState().record(r.union) }
 
-// Doubts reports whether the views leave the state of a slice's delivery open.
-// Views that are [View.Checked] never do.
+// Doubts reports whether the views of a slice leave it unclear if the whole delivery is delivered. Views that are
+// [View.Checked] never do.
 func (r *Reading) Doubts() bool {
 	h := r.unverifiedState()
 	return h.delivered > 0 && !h.sure(r.union.net) && h.checked < h.views && r.union.Record().Done()
 }
 
-// Straddles reports whether the release may have come during the read, so that the union lacks what led
-// to it. A read that begins after the release was seen lacks nothing.
+// Straddles reports whether the release may have come during the read, so that the union lacks the statements that
+// led to it. A read that begins after the release was seen lacks nothing.
 func (r *Reading) Straddles() bool {
 	held := make([]map[digest.Hash]bool, len(r.views))
 	for i, v := range r.views {
@@ -148,8 +148,8 @@ func (r *Reading) Straddles() bool {
 	return r.union.straddles(held)
 }
 
-// Blind reports whether some node showed nothing of a record that exists, or a deputy only a slice. It
-// may not know the reader yet, and so may have more than it showed.
+// Blind reports whether some node showed nothing of a record that exists, or showed a deputy only a slice. Such a
+// node may not know the reader yet, and so may have more than it showed.
 func (r *Reading) Blind() bool {
 	return r.union.Len() > 0 && slices.ContainsFunc(r.views, func(v heldView) bool {
 		return len(v.held) == 0 || r.union.Appointed(r.reader) && unverifiedStateOf([]signed.Message{v.view}).slice == r.reader
@@ -168,11 +168,11 @@ func (r *Reading) Whole(node identity.ID) bool {
 	})
 }
 
-// AddStored takes the checked [Stored] of a node whose view was not whole.
+// AddStored adds the verified [Stored] of a node whose view lacked part of the union.
 func (r *Reading) AddStored(m signed.Message) { r.stored = append(r.stored, m) }
 
-// Answer returns the outcome and its record, which is nil if there is none.
-// The caller has added a quorum of views, and seen to it that a quorum has the union.
+// Answer returns the outcome and its record, which is nil if there is none. The caller must have added a quorum of
+// views, and made sure that a quorum has the union.
 func (r *Reading) Answer() (*Answer, *Record) {
 	hashes := slices.SortedFunc(maps.Keys(r.verified), digest.Compare)
 	a := &Answer{Network: r.union.net.ID, Delivery: r.union.id, Nonce: r.nonce, Stored: r.stored, Chain: r.union.net.EpochCertificates(epoch.First)}

@@ -15,22 +15,22 @@ import (
 	"baton/internal/core/statement"
 )
 
-// A State is where a delivery stands.
+// A State is the state of a delivery.
 type State string
 
 // The states of a delivery.
 const (
 	Uploading State = "uploading"
 	InCustody State = "in_custody"
-	Delivered State = "delivered" // every recipient who is not revoked has signed for it, and there is one
+	Delivered State = "delivered" // at least one recipient is not revoked, and all such recipients have signed
 	Cancelled State = "cancelled"
-	Expired   State = "expired" // released for lack of time, before or after the handoff
+	Expired   State = "expired" // released because its time ran out, before or after the handoff
 )
 
-// A RecipientState is where one recipient stands.
+// A RecipientState is the state of one recipient.
 type RecipientState string
 
-// The states of a recipient. Complete is final, also against a revocation.
+// The states of a recipient. Complete is final, even if the recipient is revoked.
 const (
 	Waiting   RecipientState = "waiting"
 	Receiving RecipientState = "receiving"
@@ -39,47 +39,47 @@ const (
 	Revoked   RecipientState = "revoked"
 )
 
-// A Record is what a delivery's statements in effect add up to. Callers must
-// not change it.
+// A Record is the state that is computed from a delivery's statements in effect. Callers must not change it.
 type Record struct {
 	ID            delivery.ID
 	Admitted      *statement.Admitted
 	Sender        identity.ID
-	SenderName    string      // under which the network admitted it; "" if its invite has none
-	RequestName   string      // of the upload link by which it came, as its maker gave it
+	SenderName    string      // the name under which the network admitted the sender; "" if the invite has none
+	RequestName   string      // the maker's name for the upload link through which the delivery came
 	Slice         identity.ID // the recipient whose slice this is, or zero for the whole record
 	State         State
 	Seal          *statement.Seal        // nil until the upload is whole
 	Certificate   *statement.Certificate // nil until the handoff
 	Expires, Keep time.Duration
-	Holders       roster.Filter // where it may be held: the offer's, and all that Widenings add
+	Holders       roster.Filter // the relays that may hold it: the offer's filter, widened by Widenings
 	Widenings     []signed.Message
 	Terms         []statement.Terms // of format 1; the last counts
-	Cancelled     bool              // also if it is delivered, which a cancel only releases early
+	Cancelled     bool              // set even if it is delivered, in which case cancelling only deletes the data early
 	Declined      bool              // the maker of its upload link has cancelled it
 	CancelledBy   identity.ID       // the deputy who has cancelled it, if one has
 	TermsBy       identity.ID       // the deputy who has last changed Expires or Keep, unless the sender has
 	Deputies      []Deputy          // in a slice, only those who have signed some of it
 	Recipients    []Recipient       // in the order of their first naming
 	NextSeq       int               // for the sender's next statement
-	Release       statement.Release // exactly a quorum, of the last epoch that has one
+	Release       statement.Release // exactly a quorum of votes, from the last epoch that has a quorum
 
 	Lineage
 
 	Signers *network.Network // the epoch whose nodes vouched for it, if it has a proof
 
-	// These are by the record nodes' stamps, and in format 1 by the sender's clock.
-	// Each is zero if it does not apply.
+	// These times come from the record nodes' timestamps or, in format 1, from the sender's clock. Each is zero if
+	// it does not apply.
 	HandedOff time.Time
 	ExpiresAt time.Time
-	KeptUntil time.Time // the earliest end of the grace, once it is delivered; not in format 1
+	KeptUntil time.Time // the earliest end of the Keep period, once it is delivered; not in format 1
 
-	// KeepFrom is set with KeptUntil, and is when the grace last began anew. A naming or a revocation
-	// restarts it too, and only the sender dates those. So it is for showing, and no decision may rest on it.
+	// KeepFrom is set with KeptUntil, and is when the Keep period last restarted. A naming or a revocation
+	// restarts the period too, and only the sender dates those. So KeepFrom is only for display, and no decision
+	// may depend on it.
 	KeepFrom time.Time
 
 	index     map[identity.ID]int
-	shared    []digest.Hash // the attachments that are for every party
+	shared    []digest.Hash // the attachments that every party may fetch
 	answer    *Answer
 	signers   map[identity.ID][]int // for which recipients each key signs
 	revoked   map[int][]identity.ID // the keys of the revocations at each Seq
@@ -104,13 +104,13 @@ type Recipient struct {
 	State     RecipientState
 	Step      int  // twentieths verified
 	Collected bool // it has signed for the package key
-	Revoked   bool // also if it is complete
+	Revoked   bool // set even if the recipient is complete
 	RevokedAt int  // Seq of the first revocation that holds, or 0
-	// Time is of the statement that gave it its state: by the stamps for a receipt of
-	// format 2, and otherwise by the author's clock.
+	// Time is when the recipient got its state. For a receipt of format 2 it comes from the timestamps, and
+	// otherwise from the author's clock.
 	Time       time.Time
 	NextSeq    int // for its next progress or failure
-	Statements int // of its own, on record
+	Statements int // how many statements of its own are on record
 
 	Failure     statement.Cause // of its latest failure
 	RevokedWhen time.Time       // by the sender's clock, if it is revoked
@@ -120,8 +120,8 @@ type Recipient struct {
 	issued    time.Time // of its latest naming
 	namedAt   int       // Seq of its latest naming
 	advanced  bool      // it has signed some progress
-	served    bool      // it is complete, or one of its team is who is not revoked
-	signedFor bool      // it or another of its team is complete, revoked or not
+	served    bool      // it is complete, or a teammate who is not revoked is complete
+	signedFor bool      // it or any teammate is complete, revoked or not
 }
 
 // Added returns when the recipient was last named, by the sender's clock.
@@ -130,8 +130,8 @@ func (r Recipient) Added() time.Time { return r.issued }
 // Pending reports whether the delivery waits for the recipient.
 func (r Recipient) Pending() bool { return !r.Revoked && !r.served }
 
-// unsigned is [Recipient.Pending] by the rule of earlier versions, for which a revoked member's
-// receipt stood for its team. Their votes to release are still on record.
+// unsigned is like [Recipient.Pending], but follows the rule of earlier versions, in which a revoked member's
+// receipt counted for its team. Votes to release by that rule are still on record.
 func (r Recipient) unsigned() bool { return !r.Revoked && r.State != Complete && !r.signedFor }
 
 // Proof returns the record as a file for [VerifyProof]. It is nil for a record
@@ -143,7 +143,7 @@ func (r *Record) Proof() []byte {
 	return append(proofHeader(r.Admitted.Format), codec.Encode(r.answer)...)
 }
 
-// Record returns what s adds up to, or nil if s is empty.
+// Record returns the record that is computed from s, or nil if s is empty.
 func (s *Set) Record() *Record {
 	if s.admitted == nil {
 		return nil
@@ -157,7 +157,7 @@ func (s *Set) Record() *Record {
 	return &r
 }
 
-// foldOutline needs items in the order of compareItems.
+// foldOutline computes a record from an outline's items, which must be in the order of compareItems.
 func (s *Set) foldOutline(items []*item) Record {
 	a := s.admitted
 	r := Record{
@@ -247,7 +247,7 @@ func (r *Recipient) fold(it *item) {
 	}
 }
 
-// foldLast takes the statements whose effect depends on all the others.
+// foldLast applies a statement whose effect depends on all the others.
 func (r *Record) foldLast(it *item) {
 	switch b := it.body.(type) {
 	case statement.Certificate:
@@ -279,7 +279,7 @@ func (r *Record) noteEdit(at int64) {
 	}
 }
 
-// RevokedAlone reports whether a revocation of the line of key holds that was of nobody else. It needs the whole record.
+// RevokedAlone reports whether key's line is revoked by a revocation that names nobody else. It needs the whole record.
 func (r *Record) RevokedAlone(key identity.ID) bool {
 	line, named := r.Line(key)
 	for seq, keys := range r.revoked {
@@ -290,7 +290,7 @@ func (r *Record) RevokedAlone(key identity.ID) bool {
 	return false
 }
 
-// OnePerson reports whether some keys are all one person's own, or those of links that it owns.
+// OnePerson reports whether all keys belong to one person, as its own key or as links that it owns.
 func (r *Record) OnePerson(keys []identity.ID) bool {
 	person := func(key identity.ID) identity.ID {
 		line, _ := r.Line(key)
@@ -335,9 +335,10 @@ func (r *Record) state(delivered bool) State {
 	}
 }
 
-// Arrived reports whether it is delivered, as far as its reader may know: the slice of
-// one who is revoked does not show whether the right people have signed.
+// Arrived reports whether the delivery is delivered, as far as its reader can tell. A revoked recipient's slice
+// does not show whether the right people have signed.
 func (r *Record) Arrived() bool { return r.State == Delivered && r.allSigned() }
 
-// allSigned is false while everyone is revoked: the sender may be about to name someone else.
+// allSigned reports whether no recipient is pending. It is false while everyone is revoked, since the sender may
+// be about to name someone else.
 func (r *Record) allSigned() bool { return r.census.unrevoked > 0 && r.census.pending == 0 }

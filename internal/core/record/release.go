@@ -14,16 +14,17 @@ import (
 	"baton/internal/core/statement"
 )
 
-// Never is the time of what will not happen unless the record changes.
+// Never is the deadline of something that will not happen unless the record changes.
 const Never = time.Duration(math.MaxInt64)
 
 // leastLapse keeps a proposal open over many round trips at any time scale.
 const leastLapse = time.Minute
 
-// lapse is the silence that ends an upload, an open proposal, or a download's overtime.
+// lapse is the time after which a silent upload is abandoned and an open proposal is given up. It also limits the
+// extension by leases.
 func (s *Set) lapse() time.Duration { return max(s.net.Timers.Abandon, leastLapse) }
 
-// ReleaseVote returns the node's own vote to release in b.Epoch, or nil.
+// ReleaseVote returns the node's own vote to release in rs.Epoch, or nil.
 func (rs ReplicaState) ReleaseVote() *signed.Message {
 	for _, it := range rs.Set.frame().common {
 		if it.kind() == kindRelease && it.author == rs.Node && it.epoch == rs.Epoch {
@@ -43,8 +44,8 @@ func (s *Set) releaseOf(node identity.ID) (first *item) {
 	return first
 }
 
-// Late reports whether the node voted to release, or inherited such votes, before
-// it knew of a promise among entries. Its having stored them then proves nothing to their sender.
+// Late reports whether the node voted to release, or inherited such votes, before it knew of a promise among
+// entries. If so, the sender must not count on this node's having stored them.
 func (rs ReplicaState) Late(entries []Entry) bool {
 	own := rs.Set.releaseOf(rs.Node)
 	return rs.Ending() && slices.ContainsFunc(entries, func(e Entry) bool {
@@ -53,8 +54,8 @@ func (rs ReplicaState) Late(entries []Entry) bool {
 	})
 }
 
-// promises reports whether it may oblige the relays to keep the data longer. A revocation
-// does if it takes away a receipt.
+// promises reports whether the item may oblige the relays to keep the data longer. A revocation does so if it
+// revokes a recipient who has signed.
 func (s *Set) promises(it *item) bool {
 	if revocation, ok := it.body.(statement.Revoke); ok {
 		return len(s.among(revocation.Revoked, func(line Recipient) bool { return line.State == Complete })) > 0
@@ -62,8 +63,8 @@ func (s *Set) promises(it *item) bool {
 	return it.kind() == kindCertificate || it.kind() == kindRecipients || it.kind() == kindTerms || it.kind() == kindAmendment || it.kind() == kindLoan
 }
 
-// Due returns the vote that the node may sign at now to release the delivery.
-// It may only if the release is due however its open proposals end.
+// Due returns the vote to release that the node may sign at now. ok is true only if the release is due whether or
+// not the open proposals take effect.
 func (rs ReplicaState) Due(now time.Duration) (vote statement.ReleaseVote, ok bool) {
 	rs = rs.Lapse(now)
 	at, reason := rs.deadline()
@@ -79,8 +80,7 @@ func (rs ReplicaState) Due(now time.Duration) (vote statement.ReleaseVote, ok bo
 	return vote, true
 }
 
-// Release returns b with the node's vote to release, signed by its key, if it
-// has voted before or may at now.
+// Release returns rs with the node's signed vote to release, if the node has voted before or may vote at now.
 func (rs ReplicaState) Release(key *identity.Key, now time.Duration) (_ ReplicaState, voted bool) {
 	if rs.ReleaseVote() != nil {
 		return rs, true
@@ -92,8 +92,7 @@ func (rs ReplicaState) Release(key *identity.Key, now time.Duration) (_ ReplicaS
 	return rs.Lapse(now).Merge(rs.Set.signedHere(signed.Sign(key, rs.Set.net.ID, vote)), now), true
 }
 
-// Wake returns the earliest time at which [ReplicaState.Due] may hold with no
-// further news, or [Never].
+// Wake returns the earliest time at which the release may become due if the record does not change, or [Never].
 func (rs ReplicaState) Wake() time.Duration {
 	at, _ := rs.deadline()
 	for _, p := range rs.Open {
@@ -102,8 +101,8 @@ func (rs ReplicaState) Wake() time.Duration {
 	return at
 }
 
-// Lapse returns b without the proposals that their sender has left open for as
-// long as ends an upload. [ReplicaState.Late] still guards a sender that returns.
+// Lapse returns rs without the proposals that have been open for as long as it takes to abandon an upload. If
+// their sender comes back, [ReplicaState.Late] still protects it.
 func (rs ReplicaState) Lapse(now time.Duration) ReplicaState {
 	lapses := func(p Proposal) bool { return rs.lapsesAt(p) <= now }
 	if !slices.ContainsFunc(rs.Open, lapses) {
@@ -136,7 +135,7 @@ func (rs ReplicaState) deadline() (time.Duration, statement.Reason) {
 	if actual == nil {
 		return Never, ""
 	}
-	if actual.Release != nil && actual.Release.Epoch() < rs.Epoch { // relays need it anew
+	if actual.Release != nil && actual.Release.Epoch() < rs.Epoch { // relays need a release of the current epoch
 		return 0, statement.Reason(actual.State)
 	}
 	if actual.Cancelled {
@@ -155,7 +154,7 @@ func (rs ReplicaState) deadline() (time.Duration, statement.Reason) {
 	}
 	slices.SortFunc(known, compareItems)
 	expiry := rs.extendedByLease(rs.expiry(actual, known))
-	if slices.ContainsFunc(open, func(it *item) bool { return it.kind() == kindRevoke }) { // who is awaited is not settled
+	if slices.ContainsFunc(open, func(it *item) bool { return it.kind() == kindRevoke }) { // it is not yet settled who must sign
 		return expiry, statement.Expired
 	}
 	hope := rs.Set.draft()

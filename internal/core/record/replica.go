@@ -18,10 +18,10 @@ import (
 // ErrConflict means that a node will never vote for a statement.
 var ErrConflict = errors.New("the record node can't vote for it")
 
-// A ReplicaState is all that one record node knows of a delivery: the shared set, and
-// its own notes. Methods that change it return a copy.
+// A ReplicaState is all that one record node knows of a delivery: the shared set, and its own notes. Methods that
+// change it return a copy.
 //
-// Every time in it is a reading of the node's own clock, which never runs back.
+// Every time in it is a reading of the node's own clock, which never runs backwards.
 type ReplicaState struct {
 	Node  identity.ID
 	Epoch statement.Epoch // in which the node votes to release
@@ -35,36 +35,37 @@ type ReplicaState struct {
 type Notes struct {
 	Open    []Proposal    `cbor:",omitempty"`
 	Heard   time.Duration // the sender's last sign of life
-	Handoff time.Duration // when it learned of the certificate
-	Settled time.Duration // when it last learned who must sign, or who has
-	Amended time.Duration `cbor:",omitempty"` // when it last learned of a new time to expire
-	Fetched time.Duration `cbor:",omitempty"` // when it last learned of a download's progress
-	Revoked time.Duration `cbor:",omitempty"` // when it last learned of a revocation
-	Overdue []digest.Hash `cbor:",omitempty"` // the promises that it learned of after its vote to release
-	// Lapsed is what the proposals that it no longer waits for take of the budgets.
-	// Their votes stay good.
+	Handoff time.Duration // when the node learned of the certificate
+	Settled time.Duration // when the node last learned who must sign, or who has
+	Amended time.Duration `cbor:",omitempty"` // when the node last learned of a new expiry
+	Fetched time.Duration `cbor:",omitempty"` // when the node last learned of a download's progress
+	Revoked time.Duration `cbor:",omitempty"` // when the node last learned of a revocation
+	Overdue []digest.Hash `cbor:",omitempty"` // the promises that the node learned of after its vote to release
+	// Lapsed is how much of each budget is used by proposals that the node no longer waits for. The votes for them
+	// stay valid.
 	Lapsed map[signed.Kind]int `cbor:",omitempty"`
-	// Forsaken are the edits among them, which a later edit must still outrank.
+	// Forsaken are the edits among those proposals. A later edit must still outrank them.
 	Forsaken []Proposal `cbor:",omitempty"`
 
-	// PreVotes is the latest for which the node has voted to release, or that it has inherited.
+	// PreVotes is the latest pre-vote certificate on which the node has voted to release, or that it has
+	// inherited. The tag keeps the name that stores have.
 	PreVotes statement.PreVotes `cbor:"Sounding,omitempty"`
 
-	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released it
+	Inherited bool          `cbor:",omitempty"` // an earlier epoch may have released the delivery
 	Unwanted  bool          `cbor:",omitempty"` // the network no longer waits for the handoff
 	Excused   []identity.ID `cbor:",omitempty"` // the recipients who are not served, and whose invites are withdrawn
-	ExcusedAt time.Duration `cbor:",omitempty"` // when it learned of the last of them
+	ExcusedAt time.Duration `cbor:",omitempty"` // when the node learned of the last of Excused
 }
 
-// A Proposal is a statement that may have a quorum of votes which the node has
-// not seen. The node voted for it, or may have before it lost its disk.
+// A Proposal is a statement that may have a quorum of votes which the node has not seen. The node voted for it, or
+// may have done so before it lost its disk.
 type Proposal struct {
 	_         struct{} `cbor:",toarray"`
 	Statement signed.Message
 	Since     time.Duration
 }
 
-// Merge returns b with the entries of set, learned at now.
+// Merge returns rs with the entries of set, learned at now.
 func (rs ReplicaState) Merge(set *Set, now time.Duration) ReplicaState {
 	old := rs.Set
 	if rs.Set = old.Merge(set); rs.Set == old {
@@ -94,7 +95,7 @@ func (rs ReplicaState) Merge(set *Set, now time.Duration) ReplicaState {
 			}
 		case kindProgress:
 			rs = rs.renewed(it.author, now)
-		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for one more
+		case kindComplete, kindLinkClaim: // a claim makes its owner's earlier receipt count for the link too
 			if old.rival(it) == nil && !it.isBid() {
 				rs.Settled = now
 			}
@@ -111,14 +112,14 @@ func (rs ReplicaState) without(drop func(Proposal) bool) ReplicaState {
 	return rs
 }
 
-// Vote returns the ballot that the node must sync before it signs a vote for
-// the sender's statement m. The caller then checks the attachments with
-// [ReplicaState.CheckAttachments]. Its errors are [ErrConflict] and those of [Set.Add].
+// Vote returns the state that the node must sync before it signs a vote for the sender's statement m. The caller
+// then checks the attachments with [ReplicaState.CheckAttachments]. Its errors are [ErrConflict] and those of
+// [Set.Add].
 func (rs ReplicaState) Vote(m signed.Message, now time.Duration) (ReplicaState, error) {
 	return rs.VoteAll([]signed.Message{m}, now)
 }
 
-// VoteAll is [ReplicaState.Vote] for each of proposals in turn.
+// VoteAll is like [ReplicaState.Vote], for each of proposals in turn.
 func (rs ReplicaState) VoteAll(proposals []signed.Message, now time.Duration) (ReplicaState, error) {
 	r, known := rs.Set.head(), rs.known()
 	cancelling, spent := rs.Cancelling(), spendingOf(known)
@@ -150,14 +151,14 @@ func (rs ReplicaState) VoteAll(proposals []signed.Message, now time.Duration) (R
 	return rs, nil
 }
 
-// Adopt returns b with those of a peer's open proposals that the sender signed.
+// Adopt returns rs with those of a peer's open proposals that the sender signed.
 // A starting node adopts them all, in case it voted for one and forgot.
 func (rs ReplicaState) Adopt(proposals []signed.Message, now time.Duration) ReplicaState {
 	spent := spendingOf(rs.known())
 	rs.Open = slices.Clone(rs.Open)
 	for _, m := range proposals {
 		if _, err := parseForVote(m); err != nil {
-			continue // of a later version, for which this one never voted
+			continue // only a later version can read it, so this node never voted for it
 		}
 		if bid, err := rs.claimed(m); err == nil {
 			rs = rs.withBid(bid, now)
@@ -212,8 +213,8 @@ func (rs ReplicaState) proposals() (items []*item) {
 	return items
 }
 
-// checkRoot allows a delivery one root. The same seal may be signed again under
-// another number, as a sender does that was killed.
+// checkRoot allows a delivery one root. The same seal may be signed again under another number, which a sender
+// does if it was killed and resumes.
 func checkRoot(it *item, known []*item) error {
 	var root digest.Hash
 	switch b := it.body.(type) {
@@ -230,7 +231,7 @@ func checkRoot(it *item, known []*item) error {
 			if sealed = true; seal.Root != root {
 				return fmt.Errorf("%w: the delivery is sealed with another root", ErrConflict)
 			}
-			if len(k.Votes) > 0 { // of the open ones that a node adopts, any may have a quorum
+			if len(k.Votes) > 0 { // a node may adopt several open seals, and any of them may have a quorum
 				return nil
 			}
 		}

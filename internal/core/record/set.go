@@ -32,8 +32,8 @@ type Set struct {
 
 	outline    *outline
 	own        table // recipients' statements and links' bids, by their authors
-	timestamps table // by what they date
-	receipts   table // those of own again, by their hashes
+	timestamps table // grouped by the statement that they date
+	receipts   table // the receipts that are also in own, by their hashes
 
 	items func() []*item // in the order of compareItems
 	tally atomic.Pointer[tally]
@@ -45,7 +45,7 @@ func NewSet(net *network.Network, id delivery.ID) *Set {
 	return empty.draft()
 }
 
-// draft returns a copy that its maker may add to, until it asks what the copy adds up to.
+// draft returns a copy of s that the caller may add to, until anything is computed from the copy.
 func (s *Set) draft() *Set {
 	d := &Set{
 		net: s.net, id: s.id, admitted: s.admitted, maker: new(byte), bytes: s.bytes,
@@ -70,7 +70,7 @@ func (s *Set) since(older *Set) (items []*item) {
 
 func groupOf(author identity.ID) digest.Hash { return digest.Hash(author) }
 
-// home returns the table in which it belongs, and its group there.
+// home returns the table in which the item belongs, and its group there.
 func (s *Set) home(it *item) (*table, digest.Hash) {
 	switch b := it.body.(type) {
 	case statement.Timestamp:
@@ -84,7 +84,7 @@ func (s *Set) home(it *item) (*table, digest.Hash) {
 	return &s.outline.table, it.slot
 }
 
-// rival returns what s has in its slot, or nil.
+// rival returns what s has in the item's slot, or nil.
 func (s *Set) rival(it *item) *item {
 	t, group := s.home(it)
 	return t.get(group, it.slot)
@@ -110,8 +110,8 @@ func (s *Set) Add(entries ...Entry) (*Set, error) {
 	return added, err
 }
 
-// add also returns the items that it verified. Those that are known are skipped.
-// Those that trusted holds are taken from there, and their signatures not checked.
+// add is like [Set.Add], and also returns the items that it verified. It skips the items for which known returns
+// true. Items that trusted holds are taken from there, with no signature check.
 func (s *Set) add(entries []Entry, known func(*item) bool, trusted *Set) (*Set, []*item, error) {
 	if len(entries) > MaxEntries {
 		return nil, nil, fault.Integrity.Errorf("%d statements; the limit is %d", len(entries), MaxEntries)
@@ -176,7 +176,7 @@ func (s *Set) put(it *item) {
 	}
 }
 
-// checkStatement reports whether its author signed it, and may say such a thing.
+// checkStatement checks the item's signature, and that its author may make such a statement.
 func (s *Set) checkStatement(it *item) error {
 	if it.delivery != s.id {
 		return fault.Integrity.Errorf("a %s statement is about another delivery than %s", it.kind(), s.id.Short())
@@ -299,7 +299,7 @@ func (s *Set) Len() int { return s.outline.size + s.own.size + s.timestamps.size
 // Bytes is [Bytes] of the set's entries.
 func (s *Set) Bytes() int { return s.bytes }
 
-// Entries returns the entries, each after those that it rests on.
+// Entries returns the entries, each after those that it depends on.
 func (s *Set) Entries() []Entry {
 	entries := make([]Entry, 0, s.Len())
 	for _, it := range s.items() {
@@ -308,7 +308,7 @@ func (s *Set) Entries() []Entry {
 	return entries
 }
 
-// Digest names a list of entries, whatever their order.
+// Digest returns a hash of a list of entries that does not depend on their order.
 func Digest(entries []Entry) digest.Hash { return digestOf(hashesOf(entries)) }
 
 func hashesOf(entries []Entry) []digest.Hash {

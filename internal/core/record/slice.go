@@ -25,7 +25,7 @@ func (s *Set) hasSliceFor(reader identity.ID) bool {
 	return s.admitted != nil && s.admitted.Format != statement.Format1 && reader != s.admitted.Sender && !s.net.Newest().IsRecordNode(reader)
 }
 
-// IsFor reports whether r is as much of its record as a user is due.
+// IsFor reports whether r is exactly the part of its record that user is entitled to see.
 func (r *Record) IsFor(user identity.ID) bool {
 	return r.Slice == user || r.Slice == identity.ID{} && (user == r.Sender || r.Appointed(user) || r.Admitted.Format == statement.Format1)
 }
@@ -45,7 +45,8 @@ func (s *Set) SeenAsRecipient(reader identity.ID) *Set {
 	return s.seenBy(reader, s.frame().sameGeneration)
 }
 
-// seenBy shows reader those who have had its team's name, and for whom fellows holds.
+// seenBy returns reader's slice. Of all who were ever named for reader's team, the slice shows those for whom
+// fellows returns true.
 func (s *Set) seenBy(reader identity.ID, fellows fellowship) *Set {
 	if !s.Readable(reader) || s.OnlyAppointed(reader) {
 		return NewSet(s.net, s.id)
@@ -57,7 +58,7 @@ func (s *Set) seenBy(reader identity.ID, fellows fellowship) *Set {
 	return slice
 }
 
-// withTimestamps returns items, followed by the stamps on them.
+// withTimestamps returns items, followed by the timestamps on them.
 func (s *Set) withTimestamps(items []*item) []*item {
 	all := slices.Clip(items)
 	for _, it := range items {
@@ -68,7 +69,7 @@ func (s *Set) withTimestamps(items []*item) []*item {
 	return all
 }
 
-// parts are an outline's statements by whom they concern.
+// parts index an outline's statements by whom they concern.
 type parts struct {
 	common       []*item
 	about        map[identity.ID][]*item // by the key that is named
@@ -111,8 +112,8 @@ func partsOf(items []*item) parts {
 	return p
 }
 
-// onlyTeam names the team and its terms for one who is nothing else to the delivery, or returns "".
-// All with one such name have one slice.
+// onlyTeam returns a string that identifies key's team and its generations, if key has no other role in the
+// delivery. Otherwise it returns "". All keys with the same string have the same slice.
 func (p *parts) onlyTeam(key identity.ID) string {
 	otherwise := slices.ContainsFunc(p.about[key], func(it *item) bool {
 		naming, ok := it.body.(statement.Recipients)
@@ -124,11 +125,11 @@ func (p *parts) onlyTeam(key identity.ID) string {
 	return fmt.Sprint(p.generations[seat{p.belongs[key][0], key}], p.belongs[key][0])
 }
 
-// sliceOf returns the statements of reader's slice that are not common, without stamps. Some may come twice.
+// sliceOf returns the statements of reader's slice that are not common, without timestamps. Some may come twice.
 func (s *Set) sliceOf(reader identity.ID, fellows fellowship) []*item {
 	p := s.frame()
 	items := slices.Concat(p.about[reader], s.signedBy(reader))
-	// others takes the namings that fit, but not what key is as the owner of links.
+	// others adds the namings of key that fit, but nothing about the links that key owns.
 	others := func(key identity.ID, fits func(*item) bool) {
 		person := false
 		for _, it := range p.about[key] {
@@ -162,7 +163,7 @@ func (s *Set) signedBy(key identity.ID) []*item {
 	return slices.DeleteFunc(s.own.group(groupOf(key)), (*item).isBid)
 }
 
-// readersOf returns those whose slices may differ from an older set's.
+// readersOf returns the readers whose slices of s may differ from their slices of older.
 func (s *Set) readersOf(older *Set) map[identity.ID]bool {
 	if !s.SameOutline(older) {
 		return s.outline.named
@@ -182,7 +183,7 @@ func (s *Set) readersOf(older *Set) map[identity.ID]bool {
 	return readers
 }
 
-// signersSince returns those with statements, or stamps on their receipts or claims, that an older set lacks.
+// signersSince returns the keys that have new statements since older, or new timestamps on their receipts or claims.
 func (s *Set) signersSince(older *Set) map[identity.ID]bool {
 	signers := map[identity.ID]bool{}
 	for it := range s.own.since(&older.own) {
@@ -199,9 +200,10 @@ func (s *Set) signersSince(older *Set) map[identity.ID]bool {
 	return signers
 }
 
-// SliceVersions names the slices as [Set.Sum] does the whole. It does so in parts,
-// of which none changes with what its reader may not see: one for all recipients, which has the state,
-// and one for each whose slice may differ from an older set's. The second is nil if there are no slices.
+// SliceVersions returns the versions of the slices, as [Set.Sum] does for the whole set. A version has two parts,
+// and neither depends on anything that its reader may not see. common is the same for all recipients, and includes
+// the state. own has a part for each recipient whose slice may have changed since older, and is nil if the set has
+// no slices.
 func (s *Set) SliceVersions(older *Set, delivered bool) (common digest.Hash, own map[identity.ID]digest.Hash) {
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return common, nil
@@ -244,21 +246,20 @@ func SliceVersion(common, own digest.Hash) digest.Hash {
 	return version
 }
 
-// HoldsAt reports whether r, which was read after a record had this version, is the latest
-// whenever the record has that version again. A slice's version can come back, since
-// its reader does not see the others who are added and sign.
+// HoldsAt reports whether r can be cached under version, which the record had before r was read. A slice can
+// return to an earlier version, since its reader does not see other recipients being added and signing.
 func (r *Record) HoldsAt(version digest.Hash) bool {
 	return r.Slice == identity.ID{} || (version[0] == deliveredMark) == (r.State == Delivered)
 }
 
-// Done reports whether a slice's own part is over, so that only others can keep
-// the delivery from being [Delivered].
+// Done reports whether no recipient in the slice is pending after the handoff, so that only other recipients can
+// keep the delivery from being [Delivered].
 func (r *Record) Done() bool {
 	return r.Certificate != nil && !slices.ContainsFunc(r.Recipients, Recipient.Pending)
 }
 
-// checkSlice reports whether s has only what a view of slice may show. It allows all who
-// have had a team's name, as older proofs show them, and a node may that lacks a revocation.
+// checkSlice checks that s has only what a view of slice may show. It allows everyone who was ever named for the
+// reader's team, because older proofs show them all, and so may a node that lacks a revocation.
 func (s *Set) checkSlice(slice identity.ID) error {
 	anyGeneration := func(seat, *item) bool { return true }
 	if slice != (identity.ID{}) && (!s.hasSliceFor(slice) || s.seenBy(slice, anyGeneration).Len() != s.Len()) {
@@ -267,7 +268,8 @@ func (s *Set) checkSlice(slice identity.ID) error {
 	return nil
 }
 
-// An unverifiedState is what a quorum's views say of a state that their slice does not add up to.
+// An unverifiedState counts what a quorum's views claim about the state of the whole delivery, which the reader of
+// a slice can't compute.
 type unverifiedState struct {
 	slice                     identity.ID
 	views, checked            int
@@ -291,14 +293,14 @@ func unverifiedStateOf(views []signed.Message) (h unverifiedState) {
 	return h
 }
 
-// sure reports whether the delivery is delivered. A quorum holds each naming, so
-// that takes more nodes than may lie or have missed one, or more than may lie of
-// those that asked a quorum.
+// sure reports whether the views prove that the delivery is delivered. Only a quorum is sure to hold each naming,
+// so more nodes must say so than may lie or have missed a naming. Of nodes that asked a quorum first, f+1 are
+// enough.
 func (h unverifiedState) sure(net *network.Network) bool {
 	return h.delivered >= net.Size().Witnesses() || h.checkedAndSaid > net.Faulty
 }
 
-// record returns what s adds up to, with the state that h gives a slice.
+// record returns the record that is computed from s, with the state that h gives a slice.
 func (h unverifiedState) record(s *Set) *Record {
 	r := s.Record()
 	if r == nil || h.slice == (identity.ID{}) {
@@ -311,8 +313,8 @@ func (h unverifiedState) record(s *Set) *Record {
 	return r
 }
 
-// CheckSigned verifies each entry's own signature. A set skips that for a statement
-// that it holds, which would tell whoever forges one that it is there.
+// CheckSigned verifies each entry's own signature. A set skips that check for a statement that it already holds,
+// which would let a forger find out that the statement is on record.
 func CheckSigned(net *network.Network, entries []Entry) error {
 	for _, e := range entries {
 		if err := e.Statement.Verify(net.ID); err != nil {

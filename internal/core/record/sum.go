@@ -2,11 +2,11 @@ package record
 
 import "baton/internal/core/digest"
 
-// fewStatements take less time to hash or send whole than by parts.
+// fewStatements is the size up to which a set is quicker to hash or send whole than in parts.
 const fewStatements = 256
 
-// large reports whether s is compared part by part. That changes with no stamp, and an
-// ended delivery keeps the digests that every store has.
+// large reports whether s is compared part by part. Timestamps don't affect the answer. A released delivery is
+// never large, so it keeps the digest that existing stores have.
 func (s *Set) large() bool {
 	return s.outline.size+s.own.size > fewStatements && s.ending().release == nil
 }
@@ -22,8 +22,8 @@ func sumOf(tables ...*table) digest.Hash {
 	return digest.Sum("parts", sums)
 }
 
-// Sum names the set among record nodes, and is its version in lists.
-// It is [Set.Digest], unless that would take long.
+// Sum returns the hash by which record nodes compare the set, and which lists give as its version. It equals
+// [Set.Digest] unless the set is large.
 func (s *Set) Sum() digest.Hash {
 	if s.large() {
 		return sumOf(&s.outline.table, &s.own, &s.timestamps)

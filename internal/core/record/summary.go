@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/statement"
 )
 
-// A Summary is as much of a [Record] as costs the same for any number of recipients.
+// A Summary is the part of a [Record] whose cost does not depend on the number of recipients.
 type Summary struct {
 	State   State
 	Seal    *statement.Seal
@@ -25,7 +25,7 @@ func (s *Set) Summary() Summary {
 // A census counts the lines of a record.
 type census struct {
 	unrevoked         int
-	pending, unsigned int // each are among the one before
+	pending, unsigned int // pending lines are a subset of the unrevoked, and unsigned lines of the pending
 }
 
 // add counts lines, or with a step of -1 takes them out.
@@ -43,14 +43,14 @@ func (c *census) add(lines []Recipient, step int) {
 	}
 }
 
-// A tally is the census of one set, from which those of the sets that are made of it follow.
+// A tally is the cached census of one set. Sets that are derived from that set update it incrementally.
 type tally struct {
 	census
 	outline *outline
 	own     table
 }
 
-// count looks only at the houses whose members have signed something since the last tally.
+// count returns the set's census. It recounts only the houses whose members have signed something since the last tally.
 func (s *Set) count() census {
 	f, last := s.frame(), s.tally.Load()
 	if last == nil || last.outline != s.outline {
@@ -86,7 +86,7 @@ func (s *Set) head() *Record {
 	return &r
 }
 
-// houseOf returns the places of the lines that sign for each other: a team's, or only at.
+// houseOf returns the indexes of the lines that sign for each other: all of the team of line at, or else only at.
 func (f *frame) houseOf(at int) []int {
 	if team := f.blank.Recipients[at].Team; team != "" {
 		return f.teams[team]
@@ -94,8 +94,8 @@ func (f *frame) houseOf(at int) []int {
 	return []int{at}
 }
 
-// house returns those lines with what their signers have in own. A receipt stands for its signer's whole
-// team, unless that signer is revoked.
+// house returns the lines at places, with their signers' statements in own applied. A receipt counts for its
+// signer's whole team, unless that signer is revoked.
 func (f *frame) house(places []int, own *table) []Recipient {
 	lines, signed, trusted := make([]Recipient, len(places)), false, false
 	for i, at := range places {
@@ -114,7 +114,7 @@ func (f *frame) house(places []int, own *table) []Recipient {
 	return lines
 }
 
-// lines returns every house's.
+// lines returns all lines, with their signers' statements in own applied.
 func (f *frame) lines(own *table) []Recipient {
 	lines := slices.Clone(f.blank.Recipients)
 	for at := range lines {
@@ -134,7 +134,7 @@ func (s *Set) line(at int) Recipient {
 	return f.house(places, &s.own)[slices.Index(places, at)]
 }
 
-// signsFor reports whether one of signer's lines fits.
+// signsFor reports whether fits is true of any line for which signer signs.
 func (s *Set) signsFor(signer identity.ID, fits func(Recipient) bool) bool {
 	return slices.ContainsFunc(s.frame().blank.signers[signer], func(at int) bool { return fits(s.line(at)) })
 }

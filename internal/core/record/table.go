@@ -15,14 +15,14 @@ const (
 	Parts = fanout * fanout
 )
 
-// A table keeps items in groups, and in a group one for each slot. A copy shares all
-// leaves that it has not changed. So it costs little to make, and to compare with the original.
+// A table is a copy-on-write map that keeps items in groups, with one item for each slot of a group. A copy shares
+// all leaves that it has not changed, so it is cheap to make and to compare with the original.
 type table struct {
 	branches [fanout]*branch
 	size     int
 }
 
-// A maker marks what one draft has made, and so may change in place.
+// A maker identifies one draft. A draft may change in place only the nodes that carry its maker.
 type maker *byte
 
 type branch struct {
@@ -65,7 +65,7 @@ func (l *leaf) find(group, slot digest.Hash) (at int, found bool) {
 	})
 }
 
-// get returns nil for an empty slot.
+// get returns the item in a slot, or nil.
 func (t *table) get(group, slot digest.Hash) *item {
 	l := t.leaf(int(group[0]))
 	if at, found := l.find(group, slot); found {
@@ -74,7 +74,7 @@ func (t *table) get(group, slot digest.Hash) *item {
 	return nil
 }
 
-// group returns its items in the order of compareItems.
+// group returns a group's items in the order of compareItems.
 func (t *table) group(group digest.Hash) (items []*item) {
 	l := t.leaf(int(group[0]))
 	first, _ := l.find(group, digest.Hash{})
@@ -133,7 +133,7 @@ func (l *leaf) yieldSince(old *leaf, yield func(*item) bool) bool {
 
 func (t *table) all() iter.Seq[*item] { return t.since(&table{}) }
 
-// digest names the statements in a leaf that no longer changes. That of nil is zero.
+// digest returns a hash of the statements in a leaf, which must no longer change. It returns zero for a nil leaf.
 func (l *leaf) digest() digest.Hash {
 	if l == nil {
 		return digest.Hash{}

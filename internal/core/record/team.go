@@ -16,8 +16,9 @@ type seat struct {
 // A fellowship reports whether the holder of a seat may see another naming for its team.
 type fellowship func(reader seat, naming *item) bool
 
-// teamGenerations returns in which terms of its team each seat was taken, and that of each naming. A term ends once all its members
-// are revoked, since the name may then go to another house. items are in the order of compareItems.
+// teamGenerations returns the generations of its team in which each seat was held, and the generation of each
+// naming. A generation ends once all its members are revoked, since the team's name may then be used for other
+// people. items are in the order of compareItems.
 func teamGenerations(items []*item) (map[seat][]int, map[*item]int) {
 	generationOf := map[*item]int{}
 	generations, current, seated := map[seat][]int{}, map[string]int{}, map[string]map[identity.ID]bool{}
@@ -41,7 +42,8 @@ func teamGenerations(items []*item) (map[seat][]int, map[*item]int) {
 	return generations, generationOf
 }
 
-// sameGeneration is the [fellowship] of the reader's own terms. A fellow's seat in another would show without its teammates' receipts.
+// sameGeneration is the [fellowship] that shows a reader only the team's generations in which it had a seat. A
+// teammate's seat in another generation would otherwise show without that generation's receipts.
 func (p *parts) sameGeneration(reader seat, naming *item) bool {
 	return slices.Contains(p.generations[reader], p.generationOf[naming])
 }

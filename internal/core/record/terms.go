@@ -22,8 +22,8 @@ func (s *Set) Certified() bool {
 	return slices.ContainsFunc(s.frame().common, func(it *item) bool { return it.kind() == kindCertificate })
 }
 
-// contenders returns the values that open proposals would give to a term, were
-// they in effect. known is in order.
+// contenders returns the values that the open proposals would give to a period, such as Expires, if they took
+// effect. known must be sorted.
 func (rs ReplicaState) contenders(known []*item, period func(*item) *time.Duration) (values []time.Duration) {
 	for _, it := range known {
 		if value := period(it); value != nil && rs.Set.holds(it) {
@@ -39,7 +39,7 @@ func (rs ReplicaState) longestKeep(actual *Record, known []*item) time.Duration 
 	return slices.Max(append(rs.contenders(known, func(it *item) *time.Duration { return it.keep }), actual.Keep))
 }
 
-// expiry returns when the delivery expires however the open proposals end.
+// expiry returns when the delivery has expired whether or not the open proposals take effect.
 func (rs ReplicaState) expiry(actual *Record, known []*item) time.Duration {
 	open := rs.contenders(known, func(it *item) *time.Duration { return it.expires })
 	terms, start := append([]time.Duration{actual.Expires}, open...), rs.Handoff
@@ -47,7 +47,7 @@ func (rs ReplicaState) expiry(actual *Record, known []*item) time.Duration {
 		return Never
 	}
 	if actual.Admitted.Format != statement.Format1 {
-		if len(open) > 0 { // its term has not begun
+		if len(open) > 0 { // an open proposal's period has not begun
 			return Never
 		}
 		start = max(rs.Handoff, rs.Amended) + resolution

@@ -13,19 +13,19 @@ import (
 
 const (
 	// resolution is what the times of handoffs and receipts are rounded up to, so
-	// that a stamp which is seen late seldom changes them.
+	// that a timestamp which is seen late seldom changes them.
 	resolution = time.Second
 	// lastTimestamp is in the year 9000, which every format for dates can show.
 	lastTimestamp = 221_845_392_000_000
 )
 
-// takesTimestamps reports whether the record nodes date it, in format 2.
+// takesTimestamps reports whether the record nodes timestamp the item, in format 2.
 func (it *item) takesTimestamps() bool {
 	return it.kind() == kindCertificate || it.kind() == kindComplete || it.kind() == kindAmendment && it.expires != nil
 }
 
-// timestampedAs returns the name by which a stamp on it goes, if it can have any. That of a
-// final claim is its slot, since a claim of a higher round may take its place.
+// timestampedAs returns the hash by which timestamps refer to the item, if it can have any. For a final claim that
+// is its slot, since a claim of a higher round may take its place.
 func (it *item) timestampedAs() (name digest.Hash, ok bool) {
 	if it.kind() == kindLinkClaim {
 		return it.slot, !it.isBid()
@@ -36,13 +36,13 @@ func (it *item) timestampedAs() (name digest.Hash, ok bool) {
 // IsTimestamp reports whether e only dates another entry.
 func IsTimestamp(e Entry) bool { return e.Statement.Kind == kindTimestamp }
 
-// timestamped is a statement and an epoch. Only stamps that agree in both combine.
+// timestamped is a statement and an epoch. Only timestamps that agree in both combine.
 type timestamped struct {
 	statement digest.Hash
 	epoch     statement.Epoch
 }
 
-// part returns which of a node's slots such a stamp takes.
+// part returns which of a node's slots such a timestamp takes.
 func (on timestamped) part() []byte {
 	if on.epoch == epoch.First {
 		return on.statement[:]
@@ -50,7 +50,7 @@ func (on timestamped) part() []byte {
 	return append(on.statement[:], digest.Number(int(on.epoch))...)
 }
 
-// timestampsOn returns each epoch's stamps on a statement, earliest first.
+// timestampsOn returns each epoch's timestamps on a statement, earliest first.
 func (s *Set) timestampsOn(statement digest.Hash) map[epoch.Number][]*item {
 	byEpoch := map[epoch.Number][]*item{}
 	for _, it := range s.timestamps.group(statement) {
@@ -59,7 +59,7 @@ func (s *Set) timestampsOn(statement digest.Hash) map[epoch.Number][]*item {
 	return byEpoch
 }
 
-// dateOf returns when a statement was on record, by the epoch that had it first. It is zero with too few stamps.
+// dateOf returns when a statement was on record, by the epoch that had it first. It is zero with too few timestamps.
 func (s *Set) dateOf(statement digest.Hash) (date time.Time) {
 	for in, timestamps := range s.timestampsOn(statement) {
 		times := make([]int64, len(timestamps))
@@ -73,7 +73,7 @@ func (s *Set) dateOf(statement digest.Hash) (date time.Time) {
 	return date
 }
 
-// earliestTimestamps returns each epoch's earliest stamps on a statement, as many as date it.
+// earliestTimestamps returns each epoch's earliest timestamps on a statement, as many as are needed to date it.
 func (s *Set) earliestTimestamps(statement digest.Hash) (timestamps []*item) {
 	given := map[epoch.Number]int{}
 	for _, it := range s.timestamps.group(statement) {
@@ -84,8 +84,8 @@ func (s *Set) earliestTimestamps(statement digest.Hash) (timestamps []*item) {
 	return timestamps
 }
 
-// Backdates reports whether news has a stamp of a node that has retired, and would show an
-// earlier time than s does: as it is, or once merged with another such stamp that a peer took.
+// Backdates reports whether news has a retired node's timestamp that would give an earlier time than s shows,
+// either by itself or together with another such timestamp that a peer accepted.
 func (s *Set) Backdates(news *Set) bool {
 	present := s.net.Newest()
 	if present.Epoch == epoch.First {
@@ -105,13 +105,13 @@ func (s *Set) Backdates(news *Set) bool {
 	return false
 }
 
-// Undated returns the statements that need more stamps, and have none that node
-// gave in the newest epoch. The zero id is no node.
+// Undated returns the statements that need more timestamps, and that node has not timestamped in the newest epoch.
+// A zero node excludes nothing.
 func (s *Set) Undated(node identity.ID) []digest.Hash {
 	return s.UndatedAmong(timestampedIn(slices.Concat(s.frame().common, slices.SortedFunc(s.receipts.all(), compareItems))), node)
 }
 
-// UndatedAmong is [Set.Undated] for some statements, which s may lack.
+// UndatedAmong is like [Set.Undated], for some statements, which s may lack.
 func (s *Set) UndatedAmong(statements []digest.Hash, node identity.ID) (undated []digest.Hash) {
 	if s.admitted == nil || s.admitted.Format == statement.Format1 {
 		return nil
@@ -136,11 +136,12 @@ func timestampedIn(items []*item) (hashes []digest.Hash) {
 	return hashes
 }
 
-// Dated reports whether every statement that takes stamps has enough.
+// Dated reports whether every statement that takes timestamps has enough.
 func (s *Set) Dated() bool { return len(s.Undated(identity.ID{})) == 0 }
 
-// ToDate returns the statements whose stamps a reader asks for: those that are [Set.Undated], and the
-// claims that have some and too few. A proof does without the latter, as earlier versions' do.
+// ToDate returns the statements for which a reader asks for timestamps: those that are [Set.Undated], and the
+// claims that have some timestamps but too few. A proof is valid without timestamps on claims, since earlier
+// versions' proofs have none.
 func (s *Set) ToDate() []digest.Hash {
 	hashes := s.Undated(identity.ID{})
 	for link, owners := range s.frame().owners {
@@ -153,7 +154,7 @@ func (s *Set) ToDate() []digest.Hash {
 	return hashes
 }
 
-// Timestamps returns each epoch's earliest stamps on statements, as many as date each.
+// Timestamps returns each epoch's earliest timestamps on statements, as many as are needed to date each.
 func (s *Set) Timestamps(statements []digest.Hash) (entries []Entry) {
 	for _, hash := range slices.Compact(slices.SortedFunc(slices.Values(statements), digest.Compare)) {
 		for _, it := range s.earliestTimestamps(hash) {
@@ -163,8 +164,9 @@ func (s *Set) Timestamps(statements []digest.Hash) (entries []Entry) {
 	return entries
 }
 
-// Learn returns s with news, and with key's stamps on those of them and of asked that need any. A node that
-// learns of a statement with enough stamps adds none, so neither its lateness nor its clock can move the time.
+// Learn returns s merged with news. It adds key's timestamp to each new statement, and each statement in asked,
+// that still needs one. A node that learns of a statement with enough timestamps adds none, so neither its
+// lateness nor its clock can move the time.
 func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.Time) *Set {
 	merged := s.Merge(news)
 	fresh := merged.since(s)
@@ -177,7 +179,7 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 		}
 	}
 	due = append(due, merged.claimsBehind(due)...)
-	for _, it := range fresh { // a claim that comes after its owner's receipt is stamped by itself
+	for _, it := range fresh { // a claim that comes after its owner's receipt is timestamped by itself
 		if it.kind() == kindLinkClaim && !it.isBid() && s.rival(it) == nil && s.receiptOf(it.owner) != nil {
 			due = append(due, it.slot)
 		}
@@ -186,7 +188,7 @@ func (s *Set) Learn(news *Set, asked []digest.Hash, key *identity.Key, now time.
 }
 
 // claimsBehind returns the undated claims to links whose owners signed the receipts among statements.
-// A node stamps them together with the receipt, since no later node can know that they came first.
+// A node timestamps them together with the receipt, since no later node can know that they came first.
 func (s *Set) claimsBehind(statements []digest.Hash) (claims []digest.Hash) {
 	for _, hash := range statements {
 		for _, receipt := range s.receipts.group(hash) {
@@ -200,8 +202,9 @@ func (s *Set) claimsBehind(statements []digest.Hash) (claims []digest.Hash) {
 	return claims
 }
 
-// signedSince returns the date of the receipt of a claim's owner, if node has stamped that and not the claim, as
-// earlier releases did. It then had the claim first, and so gives it no later date, whenever it is asked for one.
+// signedSince returns the date of the receipt of a claim's owner, if node has timestamped the receipt but not the
+// claim, as earlier versions did. The node then had the claim first, so it gives the claim no later date, however
+// late it is asked.
 func (s *Set) signedSince(claim digest.Hash, node identity.ID) time.Time {
 	it := s.outline.get(claim, claim)
 	if it == nil || it.kind() != kindLinkClaim {
@@ -242,7 +245,7 @@ func (s *Set) signedHere(statements ...signed.Message) *Set {
 	return own
 }
 
-// date gives r its times: by the stamps, or in format 1 by the authors' claims.
+// date sets r's times from the timestamps or, in format 1, from the times that the authors claim.
 func (s *Set) date(r *Record) {
 	if s.admitted.Format == statement.Format1 {
 		if r.Certificate != nil {
@@ -258,7 +261,7 @@ func (s *Set) date(r *Record) {
 		case at.IsZero() || r.tooLate(it):
 		case it.kind() == kindAmendment:
 			amended = at
-		case r.Certificate != nil && (handedOff.IsZero() || at.Before(handedOff)): // no later certificate moves it
+		case r.Certificate != nil && (handedOff.IsZero() || at.Before(handedOff)): // a later certificate does not move the handoff's time
 			handedOff = at
 		}
 	}
@@ -296,7 +299,7 @@ func (s *Set) date(r *Record) {
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-// claimDate returns by when a link had its owner, or zero unless an honest node has stamped the claim.
+// claimDate returns a time by which the link had its owner. It is zero unless an honest node has timestamped the claim.
 func (s *Set) claimDate(link *Recipient) time.Time {
 	if link.Link == "" {
 		return time.Time{}
@@ -304,8 +307,8 @@ func (s *Set) claimDate(link *Recipient) time.Time {
 	return s.timestampedBy(slotOf(kindLinkClaim, link.ID, link.Owner[:]))
 }
 
-// timestampedBy returns by when an honest node has stamped a claim, or zero. With f+1 stamps that may be
-// a liar's time, so the other nodes then add theirs if a reader asks.
+// timestampedBy returns a time by which an honest node had timestamped a claim, or zero. With only f+1 timestamps
+// that may be a liar's time, so the other nodes add theirs if a reader asks.
 func (s *Set) timestampedBy(claim digest.Hash) (first time.Time) {
 	for in, timestamps := range s.timestampsOn(claim) {
 		if faulty := s.size(in).Faulty; len(timestamps) > faulty && (first.IsZero() || timestamps[faulty].time < first.UnixMilli()) {
@@ -317,7 +320,7 @@ func (s *Set) timestampedBy(claim digest.Hash) (first time.Time) {
 
 func roundUp(at time.Time) time.Time { return at.Add(resolution - 1).Truncate(resolution) }
 
-// later returns the end of a term, or zero if it has no start or no length.
+// later returns the end of a period, or zero if it has no start or no length.
 func later(start time.Time, period time.Duration) time.Time {
 	if start.IsZero() || period == 0 {
 		return time.Time{}

@@ -18,7 +18,7 @@ import (
 
 var noon = time.Date(2027, 1, 2, 12, 0, 0, 0, time.UTC)
 
-// timestamps has the first nodes stamp m, each so long after noon.
+// timestamps has the first nodes timestamp m, each so long after noon.
 func (s scene) timestamps(m signed.Message, after ...time.Duration) (timestamps []signed.Message) {
 	for i, wait := range after {
 		timestamps = append(timestamps, s.Timestamp(i, m, noon.Add(wait)))
@@ -26,7 +26,7 @@ func (s scene) timestamps(m signed.Message, after ...time.Duration) (timestamps 
 	return timestamps
 }
 
-// Liars stamp any time, any number of times, and a node that lost its disk stamps again.
+// Liars timestamp any time, any number of times, and a node that lost its disk timestamps again.
 func TestAReceiptIsDatedBetweenHonestStamps(t *testing.T) {
 	t.Parallel()
 	rng := rand.New(rand.NewPCG(5, 6))
@@ -113,7 +113,7 @@ func TestAProofOfFormat1CannotPassForOneWithStamps(t *testing.T) {
 	}
 }
 
-// Earlier releases stamped a receipt, and not the claim that had come before it.
+// Earlier releases timestamped a receipt, and not the claim that had come before it.
 func TestAClaimThatWasStoredWithNoStampKeepsItsReceiptsDate(t *testing.T) {
 	s := newScene(5, statement.Offer{})
 	link, receipt := s.User("link", 0), s.Complete(s.bob)

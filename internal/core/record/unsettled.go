@@ -29,7 +29,7 @@ func (rs ReplicaState) Unsettled() (edits []signed.Message) {
 // stay good, and one node may have them. A later edit must outrank them.
 type Unsettled struct {
 	open           []*item
-	next           int                 // by the record alone
+	next           int                 // the next Seq, going by the record alone
 	named, revoked map[identity.ID]int // the highest Seq on record
 }
 
@@ -57,7 +57,7 @@ func (s *Set) Unsettled(proposals []signed.Message) Unsettled {
 	return u
 }
 
-// parties returns the keys that it names or revokes.
+// parties returns the keys that the item names or revokes.
 func (it *item) parties() (ids []identity.ID) {
 	if revocation, ok := it.body.(statement.Revoke); ok {
 		return revocation.Revoked
@@ -99,7 +99,7 @@ func (u Unsettled) MayName(id identity.ID) bool { return u.has(kindRecipients, i
 // MayRevoke reports whether a key's latest naming may yet be revoked.
 func (u Unsettled) MayRevoke(id identity.ID) bool { return u.has(kindRevoke, id, u.named[id]) }
 
-// MayMove reports whether a key may yet be named for another team than it is, "" being none.
+// MayMove reports whether id may yet be named for a team other than team. An empty team means none.
 func (u Unsettled) MayMove(id identity.ID, team string) bool {
 	return slices.ContainsFunc(u.open, func(it *item) bool {
 		naming, ok := it.body.(statement.Recipients)
@@ -113,7 +113,7 @@ func (u Unsettled) has(kind signed.Kind, id identity.ID, fromSeq int) bool {
 	})
 }
 
-// checkHouse refuses a naming that would take a key out of the house for which s names it.
+// checkHouse refuses a naming that would move a key out of the house in which s has it.
 func (s *Set) checkHouse(it *item) error {
 	naming, ok := it.body.(statement.Recipients)
 	if !ok {

@@ -9,8 +9,7 @@ import (
 	"baton/internal/core/statement"
 )
 
-// A View is a record node's word that, after it learned Nonce, its set of a
-// delivery had exactly this digest.
+// A View is a record node's signed statement that, after it learned Nonce, its set for a delivery had exactly this digest.
 type View struct {
 	Delivery delivery.ID     `cbor:"1,keyasint"`
 	Nonce    custody.Nonce   `cbor:"2,keyasint"`
@@ -19,8 +18,8 @@ type View struct {
 
 	// Slice, if not zero, is the recipient to whose slice the view is restricted.
 	Slice     identity.ID `cbor:"5,keyasint,omitzero"`
-	Delivered bool        `cbor:"6,keyasint,omitzero"` // the state of the whole, of which a slice can't tell
-	Checked   bool        `cbor:"7,keyasint,omitzero"` // Delivered is by a quorum that the node asked
+	Delivered bool        `cbor:"6,keyasint,omitzero"` // the whole delivery is delivered, which a slice can't show
+	Checked   bool        `cbor:"7,keyasint,omitzero"` // the node asked a quorum before it set Delivered
 }
 
 // Kind implements [signed.Body].

@@ -7,10 +7,10 @@ import (
 	"baton/internal/core/identity"
 )
 
-// Served reports whether the recipient has signed, or one of its team has who is not revoked.
+// Served reports whether the recipient has signed, or a teammate who is not revoked has.
 func (r Recipient) Served() bool { return r.served }
 
-// Excuse returns b, knowing at now which of its recipients are not served and have no good invite left.
+// Excuse returns rs after it has learned, at now, which recipients are not served and have no valid invite left.
 func (rs ReplicaState) Excuse(withdrawn []identity.ID, now time.Duration) ReplicaState {
 	if slices.ContainsFunc(withdrawn, func(id identity.ID) bool { return !slices.Contains(rs.Excused, id) }) {
 		rs.ExcusedAt = now
@@ -19,10 +19,10 @@ func (rs ReplicaState) Excuse(withdrawn []identity.ID, now time.Duration) Replic
 	return rs
 }
 
-// excusedExpiry returns when the delivery ends because all whom it waits for are
-// withdrawn, or [Never]. The sender first has as long as a silent one to name
-// others, since a withdrawal often stands for a lost key. So too if all are revoked,
-// and the sender is withdrawn: nobody can then fetch it, or add to it, or cancel it.
+// excusedExpiry returns when the delivery expires because all recipients that it waits for are withdrawn, or
+// [Never]. A withdrawal often means a lost key, so the sender first gets as long to name others as a silent sender
+// gets to resume. The same applies if all recipients are revoked and the sender is withdrawn, since nobody can
+// then fetch the delivery, add to it or cancel it.
 func (rs ReplicaState) excusedExpiry(hoped *Set, keep time.Duration) time.Duration {
 	forNobody := rs.Unwanted && rs.Set.head().census.unrevoked == 0 && hoped.head().census.unrevoked == 0
 	if !forNobody && (!rs.waitsOnlyForExcused(rs.Set) || !rs.waitsOnlyForExcused(hoped)) {
@@ -45,12 +45,12 @@ func (rs ReplicaState) waitsOnlyForExcused(s *Set) bool {
 	return excused > 0 && excused == s.head().census.pending
 }
 
-// Unserved returns those of some named keys whose lines are not [Recipient.Served].
+// Unserved returns the keys that are named and whose lines are not [Recipient.Served].
 func (s *Set) Unserved(keys []identity.ID) []identity.ID {
 	return s.among(keys, func(line Recipient) bool { return !line.served })
 }
 
-// among returns those of keys that are named, and whose lines fit.
+// among returns the keys that are named and for whose lines fits returns true.
 func (s *Set) among(keys []identity.ID, fits func(Recipient) bool) []identity.ID {
 	return slices.DeleteFunc(slices.Clone(keys), func(key identity.ID) bool {
 		line, named := s.named(key)

@@ -94,7 +94,7 @@ func Open[T Body](m Message, network identity.ID) (T, error) {
 	return Decode[T](m)
 }
 
-// OpenFrom is [Open] for a message that only author may have signed.
+// OpenFrom is like [Open], for a message that only author may have signed.
 func OpenFrom[T Body](m Message, network, author identity.ID) (T, error) {
 	if got := m.Author.ID(); got != author {
 		var none T

@@ -2,8 +2,8 @@ package statement
 
 import "slices"
 
-// A Cause says why a receive has failed. It names no file, since the record nodes can read it.
-// The zero value stands for a failure that gives none, as those of earlier releases.
+// A Cause says why a receive has failed. It names no file, since the record nodes can read it. The zero value
+// means that no cause was given, as in failures that earlier versions signed.
 type Cause string
 
 // The reasons for a failure.
@@ -16,7 +16,7 @@ const (
 	BadData      Cause = "data"
 )
 
-// reasons has each reason at the place that stands for it in signed bytes. New ones go at the end.
+// reasons maps the index that is stored in signed bytes to a cause. Add new causes at the end.
 var reasons = [16]Cause{"", BadNames, FileTooLarge, NoSpace, InTheWay, BadFolder, BadData}
 
 // Explain returns a clause about the recipient, or "".
@@ -31,9 +31,10 @@ func (c Cause) Explain() string {
 	}[c]
 }
 
-// A [Failed] can have no field for its reason, since every reader must decode every statement. But a recipient may skip
-// numbers, so the number gives the reason. Such numbers begin far above any that earlier releases have counted to,
-// and lie so far apart that an earlier release which counts on from one does not soon meet the next.
+// A [Failed] can't get a new field for its cause, since every reader must be able to decode every statement. But a
+// recipient may skip sequence numbers, so the cause is encoded in Seq. These numbers begin far above any that
+// earlier versions have counted to. They lie so far apart that an earlier version which counts on from one of them
+// does not soon reach the next.
 const (
 	reasonsFrom = 1 << 24
 	reasonGap   = 1 << 8
@@ -41,7 +42,7 @@ const (
 	reasonsEnd  = 1 << 29 // the numbers from here on are not skipped, so that they never run out
 )
 
-// Seq returns the first number from next on that gives c.
+// Seq returns the first sequence number from next on that encodes c.
 func (c Cause) Seq(next int) int {
 	place := slices.Index(reasons[:], c)
 	if place <= 0 || next >= reasonsEnd {
@@ -51,7 +52,7 @@ func (c Cause) Seq(next int) int {
 	return next + (place*reasonGap-next%reasonCycle+reasonCycle)%reasonCycle
 }
 
-// Reason returns the reason that f's number gives.
+// Reason returns the cause that f's sequence number encodes.
 func (f Failed) Reason() Cause {
 	if f.Seq < reasonsFrom || f.Seq >= reasonsEnd || f.Seq%reasonGap != 0 {
 		return ""

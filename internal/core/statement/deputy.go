@@ -16,7 +16,8 @@ type Deputation struct {
 	Time    int64              `cbor:"2,keyasint"` // the latest one counts
 	Removed bool               `cbor:"3,keyasint,omitzero"`
 	Member  network.Membership `cbor:"4,keyasint"` // the author's
-	// Turns are the latest times at which she was named or removed, which alternate. The last made her what she is.
+	// Turns are the latest times at which the deputy was named or removed, in alternation. The last turn gave her
+	// her current state.
 	Turns codec.List[int64] `cbor:"5,keyasint,omitempty"`
 	// Settled says of a removal that the edits which she had begun are on record.
 	Settled bool `cbor:"6,keyasint,omitzero"`
@@ -27,8 +28,8 @@ type Voiding struct {
 	Invite network.Serial `cbor:"1,keyasint"`
 }
 
-// An Appointment is signed by a sender, and gives a deputy the keys of one delivery. It takes effect with
-// a quorum of votes, and stays for good. Whether she may still act is for her [Deputation] to say.
+// An Appointment is signed by a sender, and gives a deputy the keys of one delivery. It takes effect with a quorum
+// of votes, and stays for good. Her [Deputation] decides whether she may still act.
 type Appointment struct {
 	Delivery delivery.ID         `cbor:"1,keyasint"`
 	Time     int64               `cbor:"2,keyasint"`

@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/epoch"
 )
 
-// An Epoch is the number of the one in which a record node signed.
+// An Epoch is the number of the epoch in which a record node signed.
 type Epoch = epoch.Number
 
 type (
@@ -22,7 +22,7 @@ type (
 		Reason   Reason
 		Seen     int
 	}
-	// These lack the methods below.
+	// These types have the same fields without the methods below, so encoding them does not recurse.
 	laterVote        Vote
 	laterReleaseVote ReleaseVote
 )

@@ -23,8 +23,7 @@ type Grant struct {
 // ID returns the id of the delivery that g claims to admit.
 func (g Grant) ID() delivery.ID { return delivery.ID(g.Offer.Hash()) }
 
-// Admitted is a checked [Grant]. It checks all else that the sender signs for
-// relays.
+// Admitted is a verified [Grant]. Its methods verify everything else that the sender signs for relays.
 type Admitted struct {
 	Offer
 	ID      delivery.ID
@@ -66,7 +65,7 @@ func (g Grant) Open(net *network.Network) (*Admitted, error) {
 	return g.Trust(net, offer), nil
 }
 
-// Voters returns the network in an epoch whose nodes have a say on the offer's delivery.
+// Voters returns the network as it was in an epoch. It fails if that epoch's nodes may not vote on the offer's delivery.
 func (o Offer) Voters(net *network.Network, in Epoch) (*network.Network, error) {
 	if in < o.Epoch {
 		return nil, fault.Integrity.Errorf("the record nodes of epoch %d have no say on a delivery of epoch %d", in, o.Epoch)
@@ -74,22 +73,21 @@ func (o Offer) Voters(net *network.Network, in Epoch) (*network.Network, error) 
 	return net.At(in)
 }
 
-// Trust is [Grant.Open] for a grant that was checked earlier, and whose offer
+// Trust is like [Grant.Open], for a grant that was checked earlier, and whose offer
 // the caller has decoded.
 func (g Grant) Trust(net *network.Network, offer Offer) *Admitted {
 	return &Admitted{Offer: offer, ID: g.ID(), Sender: g.Offer.Author.ID(), Grant: g, network: net.ID}
 }
 
-// A Ticket lets one recipient read a delivery from relays. Only its signature
-// travels.
+// A Ticket lets one recipient read a delivery from relays. Only its signature is sent, since the reader can
+// rebuild the body.
 type Ticket struct {
 	_         struct{} `cbor:",toarray"`
 	Delivery  delivery.ID
 	Recipient identity.ID
 }
 
-// A Piece vouches for a piece whose lot has no root yet. Only its signature
-// travels.
+// A Piece vouches for a piece whose lot has no root yet. Only its signature is sent.
 type Piece struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -120,7 +118,7 @@ func (a *Admitted) CheckTicket(recipient identity.ID, sig identity.Signature) er
 	return a.CheckTicketBy(a.Grant.Offer.Author, recipient, sig)
 }
 
-// CheckTicketBy reports whether author named recipient. Relays take only the sender's word for that.
+// CheckTicketBy reports whether author named recipient. Relays accept only the sender's tickets.
 func (a *Admitted) CheckTicketBy(author identity.Card, recipient identity.ID, sig identity.Signature) error {
 	return signed.Attach(author, Ticket{Delivery: a.ID, Recipient: recipient}, sig).Verify(a.network)
 }

@@ -11,22 +11,21 @@ import (
 	"baton/internal/core/signed"
 )
 
-// Recipients names recipients, the first ones or added ones: in format 2 only
-// one, so that it can be shown without the others. It takes effect with a quorum
-// of votes.
+// Recipients is a naming: it adds recipients, at the send or later. In format 2 it names only one recipient, so
+// that it can be shown without the others. It takes effect with a quorum of votes.
 type Recipients struct {
 	Delivery delivery.ID           `cbor:"1,keyasint"`
 	Seq      int                   `cbor:"2,keyasint"` // the sender numbers its statements after the offer, from 1
 	Time     int64                 `cbor:"3,keyasint,omitzero"`
 	Named    codec.List[Recipient] `cbor:"4,keyasint"`
 
-	// The rest is of format 2.
-	Team   string              `cbor:"5,keyasint,omitzero"` // any one who is named with this signs for all
+	// The remaining fields exist only in format 2.
+	Team   string              `cbor:"5,keyasint,omitzero"` // any recipient who is named with this team signs for all of it
 	Link   string              `cbor:"6,keyasint,omitzero"` // the sender's name for a link, whose key is named
 	From   network.Name        `cbor:"7,keyasint,omitzero"` // the sender's, which its offer hides
 	Member *network.Membership `cbor:"8,keyasint,omitzero"` // the recipient's, for the name in it
-	// Lapse is how long a link can be claimed, from the handoff or from Time if that is later. Zero is for good.
-	// It limits access, so it is no optional field: a node that does not know it refuses the naming.
+	// Lapse is how long a link can be claimed, from the handoff or from Time if that is later. Zero means forever.
+	// Lapse limits access, so it is not an optional field: a node that does not know it refuses the naming.
 	Lapse time.Duration `cbor:"9,keyasint,omitzero"`
 	// LenderTicket is the signature on a [Ticket] for the delivery that a patch borrows from.
 	LenderTicket identity.Signature `cbor:"10,keyasint,omitzero"`
@@ -57,7 +56,7 @@ type (
 	fullRecipients Recipients // without the methods below
 )
 
-// MarshalCBOR encodes r as an array for as long as it is plain.
+// MarshalCBOR encodes r as an array if it is [Recipients.Plain].
 func (r Recipients) MarshalCBOR() ([]byte, error) {
 	if r.Plain() {
 		return codec.Encode(plainRecipients{Delivery: r.Delivery, Seq: r.Seq, Time: r.Time, Named: r.Named}), nil
@@ -77,7 +76,7 @@ func (r *Recipients) UnmarshalCBOR(data []byte) error {
 // for no other owner. A final one makes Owner the recipient, for good.
 type LinkClaim struct {
 	Delivery delivery.ID         `cbor:"1,keyasint"`
-	Round    int                 `cbor:"2,keyasint"`          // from 1; a split vote is left behind by a higher one
+	Round    int                 `cbor:"2,keyasint"`          // from 1; a higher round gets past a split vote
 	Owner    identity.Public     `cbor:"3,keyasint"`          // in full, so that the next delivery needs no link
 	Member   *network.Membership `cbor:"4,keyasint,omitzero"` // the owner's, if it has a name
 	Final    bool                `cbor:"5,keyasint,omitzero"`

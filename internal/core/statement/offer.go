@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/signed"
 )
 
-// A Format is the set of rules that an offer states, for its delivery's life.
+// A Format is the version of the rules that a delivery follows. The offer states it, and it never changes.
 type Format int
 
 // The formats. No new offer of [Format1] is admitted.

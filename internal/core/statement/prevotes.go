@@ -7,7 +7,8 @@ import (
 	"baton/internal/core/signed"
 )
 
-// Due is a record node's word that it would vote to release a delivery now. It binds the node to nothing.
+// Due is a pre-vote: a record node's signed statement that it would vote to release a delivery now. It binds the
+// node to nothing.
 type Due struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -17,7 +18,8 @@ type Due struct {
 // Kind implements [signed.Body].
 func (Due) Kind() signed.Kind { return "due" }
 
-// DueIn returns what m claims is due. A vote to release says that too, and soundings that earlier releases stored may have one.
+// DueIn returns the release that m claims is due. m may also be a vote to release, which pre-vote certificates
+// stored by earlier versions may contain.
 func DueIn(m signed.Message) Due {
 	if vote, err := signed.Decode[ReleaseVote](m); err == nil {
 		return Due{Delivery: vote.Delivery, Epoch: vote.Epoch}
@@ -26,8 +28,9 @@ func DueIn(m signed.Message) Due {
 	return due
 }
 
-// A PreVotes is a quorum's word that a release is [Due]. No honest node is first to vote to release without one, and no liar
-// can make one up. So it shows the next epoch that a vote may have been given.
+// PreVotes is a pre-vote certificate: a quorum's signed statements that a release is [Due]. No honest node is the
+// first to vote to release without one, and no liar can make one up. So it shows the next epoch that a vote may
+// have been given.
 type PreVotes []signed.Message
 
 // UnmarshalCBOR decodes s within the bounds of a [codec.List].
@@ -43,7 +46,7 @@ func (s PreVotes) Says() Due {
 	return DueIn(s[0])
 }
 
-// Check returns no more of s than shows that a quorum of its epoch has signed what it claims.
+// Check verifies that a quorum of the claimed epoch has signed s, and returns only the messages that count.
 func (s PreVotes) Check(net *network.Network) (PreVotes, error) {
 	due := s.Says()
 	voters, err := net.At(due.Epoch)

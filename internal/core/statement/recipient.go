@@ -16,17 +16,17 @@ type Collected struct {
 	Time     int64
 }
 
-// Progress says that Step twentieths of the package are verified. A recipient
-// may skip steps, and signs a long one again to show that it goes on.
+// Progress says that Step twentieths of the package are verified. A recipient may skip steps, and signs a slow
+// step again to show that it is still downloading.
 //
-// The last step is only for one who is complete, and says that it fetches the package again.
+// The last step is only for a recipient who is already complete, and says that it is fetching the package again.
 type Progress struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
 	Seq      int // a recipient numbers its progress and failures, from 1
 	Time     int64
 	Step     int
-	Verified digest.Hash // merkle.Subset of the lots verified so far; nothing checks it, and earlier releases put other bytes here
+	Verified digest.Hash // merkle.Subset of the lots verified so far; nothing checks it, and earlier versions put other bytes here
 }
 
 // Failed says that the recipient could not get the package. A later
@@ -34,7 +34,7 @@ type Progress struct {
 type Failed struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
-	Seq      int // it also gives the [Failed.Reason]
+	Seq      int // also encodes the [Failed.Reason]
 	Time     int64
 }
 
@@ -43,7 +43,7 @@ type Failed struct {
 type Complete struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
-	Time     int64 // 0 in format 2, where a recipient so has only one receipt
+	Time     int64 // 0 in format 2, so that a recipient has only one possible receipt
 	Root     digest.Hash
 }
 

@@ -58,7 +58,7 @@ func MemberHash(m network.Membership) digest.Hash {
 	return digest.Sum("request's member", invite[:], claim[:])
 }
 
-// Requested is a [Request] with what its envelope says.
+// Requested is a [Request] together with its id and its author.
 type Requested struct {
 	Request
 	ID delivery.ID
@@ -107,14 +107,14 @@ func (r Request) Lapses() time.Time { return time.UnixMilli(r.Time).Add(r.Lapse)
 // Recipients returns all who may get the delivery, the link's maker first.
 func (r *Requested) Recipients() []identity.ID { return slices.Concat([]identity.ID{r.By}, r.Team) }
 
-// MayDecline reports whether user has made the upload link by which a came.
+// MayDecline reports whether user has made the upload link through which the delivery came.
 func (a *Admitted) MayDecline(user identity.ID) bool {
 	asked := a.Requested()
 	return asked != nil && asked.By == user && a.Sender != user
 }
 
-// Declining returns the one statement by which a deputy or an upload link's maker cancels a. Its number is
-// fixed, since nothing outranks a cancellation, and the sender could use up all higher ones.
+// Declining returns the only statement by which a deputy or an upload link's maker can cancel the delivery. Its
+// Seq is fixed, since nothing outranks a cancellation, and the sender could use up all higher numbers.
 func (a *Admitted) Declining() Cancellation { return Cancellation{Delivery: a.ID, Seq: 1} }
 
 // CheckSize refuses files that are too large for the link.

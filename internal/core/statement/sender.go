@@ -56,8 +56,8 @@ type Terms struct {
 	Keep     time.Duration
 }
 
-// An Amendment changes the terms that it names of an offer of format 2, and no
-// others. It takes effect with a quorum of votes.
+// An Amendment changes some terms of an offer of format 2, and leaves the others as they are. It takes effect with
+// a quorum of votes.
 type Amendment struct {
 	Delivery delivery.ID `cbor:"1,keyasint"`
 	Seq      int         `cbor:"2,keyasint"`
@@ -67,8 +67,8 @@ type Amendment struct {
 	Holders roster.Filter  `cbor:"5,keyasint,omitzero"` // to add to the offer's
 }
 
-// A Revoke takes back the naming of recipients, in format 2 of only one, in
-// statements up to Seq. It also withdraws a [Recipients] on which the vote split.
+// A Revoke undoes the namings of some recipients, in statements up to Seq. In format 2 it lists only one
+// recipient. It also withdraws a [Recipients] on which the vote split.
 type Revoke struct {
 	_        struct{} `cbor:",toarray"`
 	Delivery delivery.ID
@@ -85,7 +85,7 @@ type Cancellation struct {
 	Seq      int         `cbor:"2,keyasint"`
 }
 
-// Cancelling returns the statement that cancels a.
+// Cancelling returns the statement that cancels the delivery.
 func (a *Admitted) Cancelling(seq int, claimed time.Time) signed.Body {
 	if a.Format == Format1 {
 		return Cancel{Delivery: a.ID, Seq: seq, Time: claimed.UnixMilli()}

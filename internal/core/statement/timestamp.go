@@ -6,8 +6,8 @@ import (
 	"baton/internal/core/signed"
 )
 
-// A Timestamp is a record node's word that it first stored a statement at Time, by
-// its own clock. Stamps date a record, and decide no state or release.
+// A Timestamp is a record node's signed statement that it first stored another statement at Time, by its own
+// clock. Timestamps date a record, and decide no state or release.
 type Timestamp struct {
 	Delivery delivery.ID `cbor:"1,keyasint"`
 	For      digest.Hash `cbor:"2,keyasint"`

@@ -69,13 +69,13 @@ func VotedIn(votes []signed.Message) Epoch { return firstOf[Vote](votes).Epoch }
 
 func firstOf[T signed.Body](votes []signed.Message) (first T) {
 	if len(votes) > 0 {
-		first, _ = signed.Decode[T](votes[0]) // whoever counts them finds it wrong
+		first, _ = signed.Decode[T](votes[0]) // a vote that does not decode is rejected when the votes are counted
 	}
 	return first
 }
 
-// quorumOf returns the votes in which distinct record nodes signed a T that
-// counts, if they are a quorum.
+// quorumOf returns the votes of distinct record nodes whose body is a T for which counts returns true. It fails
+// unless they are a quorum.
 func quorumOf[T signed.Body](net *network.Network, votes []signed.Message, counts func(T) bool) ([]signed.Message, error) {
 	return quorumBy(net, votes, func(m signed.Message) bool {
 		vote, err := signed.Decode[T](m)
@@ -83,7 +83,7 @@ func quorumOf[T signed.Body](net *network.Network, votes []signed.Message, count
 	})
 }
 
-// quorumBy is [quorumOf] for messages of any kind.
+// quorumBy is like [quorumOf], for messages of any kind.
 func quorumBy(net *network.Network, votes []signed.Message, counts func(signed.Message) bool) (counted []signed.Message, _ error) {
 	voters := map[identity.ID]bool{}
 	for _, m := range votes[:min(len(votes), len(net.Records))] {

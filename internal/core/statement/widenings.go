@@ -14,7 +14,7 @@ type widening struct {
 	more   roster.Filter
 }
 
-// Take adds those of messages that are about a, up to the first that its sender has not signed.
+// Take adds the messages that widen a's delivery. It stops at the first one that the sender has not signed.
 func (w Widenings) Take(messages []signed.Message, network identity.ID, a *Admitted) error {
 	for _, m := range messages {
 		if _, known := w[m.Signature]; known {
@@ -39,7 +39,7 @@ func (w Widenings) Apply(holders roster.Filter) roster.Filter {
 	return holders
 }
 
-// Messages returns them as they were signed.
+// Messages returns the widenings as they were signed.
 func (w Widenings) Messages() (messages []signed.Message) {
 	for _, one := range w {
 		messages = append(messages, one.signed)

@@ -10,16 +10,16 @@ import (
 // that were withdrawn unused. It is for the root key and the invite keys.
 var RecordMembers = Call[MemberPart, codec.List[Joined]]{"/v2/record/members", 16, 16 << 20}
 
-// RecordMembersOf is [RecordMembers] for up to [MaxSerials] invites.
+// RecordMembersOf is like [RecordMembers], for up to [MaxSerials] invites.
 var RecordMembersOf = Call[codec.List[network.Serial], codec.List[Joined]]{"/v2/record/members-of", 32 * MaxSerials, 16 << 20}
 
-// RecordMembersWith is [RecordMembers] for those who have a label.
+// RecordMembersWith is like [RecordMembers], for those who have a label.
 var RecordMembersWith = Call[Label, codec.List[Joined]]{"/v2/record/members-with", 64, 16 << 20}
 
 // A Label is what some members have in common, by which an issuer finds those of whom it has no note.
 type Label digest.Hash
 
-// Elsewhere labels the members whose invites the asking folder may have no note of: all but those that an earlier release signed with the root key.
+// Elsewhere labels the members whose invites the asking folder may have no note of: all but those that an earlier version signed with the root key.
 var Elsewhere = Label(digest.Sum("signed elsewhere"))
 
 // Named returns the label of the members whose invites have a name.

@@ -12,7 +12,7 @@ var RecordReaders = Call[ReadersRequest, ReadersReply]{"/v2/record/readers", 8 <
 // MaxReadersIDs keeps the largest [ReadersReply] within its limit.
 const MaxReadersIDs = 128
 
-// Withdrawn is a record node's answer to a user who has no good invite left.
+// Withdrawn is a record node's answer to a user who has no valid invite left.
 const Withdrawn Code = "withdrawn"
 
 // A ReadersRequest names at most [MaxReadersIDs] deliveries.

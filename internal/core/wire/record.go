@@ -45,7 +45,7 @@ var (
 	RecordInviteState = Call[record.InviteState, None]{"/v2/record/standing", 32 << 10, 1 << 10}
 	// RecordKey asks for a member's public keys.
 	RecordKey = Call[KeyRequest, KeyReply]{"/v2/record/key", 1 << 10, 4 << 10}
-	// RecordWithdrawn asks which of some users have no good invite left.
+	// RecordWithdrawn asks which of some users have no valid invite left.
 	RecordWithdrawn = Call[Users, Users]{"/v2/record/withdrawn", 64 << 10, 64 << 10}
 )
 
@@ -102,7 +102,7 @@ type LinkReply struct {
 type WriteRequest struct {
 	Delivery delivery.ID
 	Entries  codec.List[record.Entry]
-	Date     codec.List[digest.Hash] `cbor:",omitempty"` // statements whose stamps a party wants
+	Date     codec.List[digest.Hash] `cbor:",omitempty"` // statements whose timestamps a party wants
 }
 
 // A WriteReply is sent once the entries are synced.

@@ -106,7 +106,7 @@ type ItemsReply struct{ Items codec.List[*Item] }
 type Item struct {
 	Entries     codec.List[record.Entry]   `cbor:",omitempty"`
 	Open        codec.List[signed.Message] `cbor:",omitempty"`
-	InviteState []byte                     `cbor:"Standing,omitempty"` // an encoded record.Standing
+	InviteState []byte                     `cbor:"Standing,omitempty"` // an encoded record.InviteState
 	Filing      []byte                     `cbor:",omitempty"`         // an encoded record.Filing
 	// Deputation is what record.OpenDeputation takes.
 	Deputation *signed.Message `cbor:",omitempty"`

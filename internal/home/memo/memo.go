@@ -39,7 +39,7 @@ func Open(h *home.Home, id delivery.ID) (*Memo, error) {
 // Listing returns the encoded listing, or nil if it is missing or damaged.
 func (m *Memo) Listing() []byte { return m.read("listing", listing.MaxEncodedBytes) }
 
-// ReadListing is [Memo.Listing], but fails if the file is there and can't be read.
+// ReadListing is like [Memo.Listing], but fails if the file is there and can't be read.
 func (m *Memo) ReadListing() ([]byte, error) { return m.load("listing", listing.MaxEncodedBytes) }
 
 // KeepListing stores the encoded listing.

@@ -86,7 +86,7 @@ func Open(ctx context.Context, log eventlog.Log, dir, what string, tracker *prog
 	return OpenAsHeir(ctx, log, dir, what, "", tracker, setback, hooks...)
 }
 
-// OpenAsHeir is [Open] for an outbox that first takes over the messages that wait in the closed ones beside it, if those were
+// OpenAsHeir is like [Open], for an outbox that first takes over the messages that wait in the closed ones beside it, if those were
 // last used for the same owner, which stands for the hooks. It warns of those that it leaves. With no owner it takes none.
 func OpenAsHeir(ctx context.Context, log eventlog.Log, dir, what, owner string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
 	unlock, err := disk.Lock(filepath.Join(dir, lockName), what)

@@ -25,7 +25,7 @@ const (
 	sampleTime = 8 * time.Second
 )
 
-// Sample is [Census.Take] for fewer bytes. It audits the holders on which the keepers differ, and has a sample of
+// Sample is like [Census.Take], for fewer bytes. It audits the holders on which the keepers differ, and has a sample of
 // the others look at their disks. If one of those fails, or the delivery seems to be in danger, it looks closer.
 func (c *Census) Sample(ctx context.Context) Report {
 	began := time.Now()
@@ -49,7 +49,7 @@ func (c *Census) Sample(ctx context.Context) Report {
 	return c.Report()
 }
 
-// lookCloser is [Census.Take] for some time, which may be too short for hundreds of holders.
+// lookCloser is like [Census.Take], for some time, which may be too short for hundreds of holders.
 // The keepers still speak for those that it leaves out, if most of the sample has borne them out.
 func (c *Census) lookCloser(ctx context.Context, lasts time.Duration) {
 	lead := 0

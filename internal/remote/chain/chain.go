@@ -144,7 +144,7 @@ func (s *Seeker) Start(ctx context.Context, client *transport.Client, net *netwo
 	s.StartAt(ctx, client, net, net.Records)
 }
 
-// StartAt is [Seeker.Start], but asks only at the addresses of some of the record nodes.
+// StartAt is like [Seeker.Start], but asks only at the addresses of some of the record nodes.
 func (s *Seeker) StartAt(ctx context.Context, client *transport.Client, net *network.Network, nodes []network.Peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

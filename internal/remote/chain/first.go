@@ -70,7 +70,7 @@ func FirstOf[T any](ctx context.Context, peers []network.Peer, ask func(ctx cont
 	}
 }
 
-// Fetch returns the network that a locator stands for, in the epoch since or a later one. It waits out passing trouble.
+// Fetch returns the network that a locator stands for, in the epoch since or a later one. It waits out temporary trouble.
 func Fetch(ctx context.Context, where network.Locator, since epoch.Number) (*network.Network, error) {
 	client, tracker := transport.NewUserClient(identity.NewKey(), new(transport.Link), new(network.Network)), progress.From(ctx)
 	defer client.Close()

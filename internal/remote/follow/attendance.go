@@ -18,7 +18,7 @@ func AskAbsences(ctx context.Context, net *network.Network, client *transport.Cl
 	return AskAbsencesWithin(ctx, net, client, roster.Filter{})
 }
 
-// AskAbsencesWithin is [AskAbsences] for a caller that cares only for some relays. It may name others too.
+// AskAbsencesWithin is like [AskAbsences], for a caller that cares only for some relays. It may name others too.
 func AskAbsencesWithin(ctx context.Context, net *network.Network, client *transport.Client, allowed roster.Filter) (all wire.Absences, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()

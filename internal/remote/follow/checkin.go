@@ -120,7 +120,7 @@ func (f *Follower) checkIn(ctx context.Context, l *connection) error {
 	return err
 }
 
-// refused reports whether a record node has turned the relay down, which is more than passing trouble.
+// refused reports whether a record node has turned the relay down, which is more than temporary trouble.
 func refused(err error) bool {
 	return wire.Unreachable.Has(err) || wire.Forbidden.Has(err) || wire.Conflict.Has(err)
 }

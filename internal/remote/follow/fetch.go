@@ -64,14 +64,14 @@ func Fetch(ctx context.Context, net *network.Network, client *transport.Client, 
 	return survey.Roster, nil
 }
 
-// Ask is [Fetch] with all that was learned on the way, also beside an error.
+// Ask is like [Fetch], with all that was learned on the way, also beside an error.
 func Ask(ctx context.Context, net *network.Network, client *transport.Client, cacheFile string) (Survey, error) {
 	survey, cache, err := AskFirst(ctx, net, client, cacheFile)
 	cache()
 	return survey, err
 }
 
-// AskFirst is [Ask] for a caller in a hurry, who updates cacheFile by calling cache.
+// AskFirst is like [Ask], for a caller in a hurry, who updates cacheFile by calling cache.
 func AskFirst(ctx context.Context, net *network.Network, client *transport.Client, cacheFile string) (_ Survey, cache func(), _ error) {
 	v := loadViews(net, cacheFile)
 	before := v.merged
@@ -88,7 +88,7 @@ func AskFirst(ctx context.Context, net *network.Network, client *transport.Clien
 	}, err
 }
 
-// AskAll is [Ask] with no cache, and waits for every record node until ctx ends.
+// AskAll is like [Ask], with no cache, and waits for every record node until ctx ends.
 func AskAll(ctx context.Context, net *network.Network, client *transport.Client) (Survey, error) {
 	return loadViews(net, "").survey(ctx, client, false)
 }

@@ -136,7 +136,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// follow is [Follower.Run] with one epoch's record nodes.
+// follow is like [Follower.Run], with one epoch's record nodes.
 func (f *Follower) follow(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, l := range f.connections {

@@ -46,7 +46,7 @@ func (f Finder) Find(ctx context.Context, r *roster.Roster) (Holders, error) {
 	return f.FindLots(ctx, r, delivery.LotSet{})
 }
 
-// FindStripe is [Finder.Find] for the lots of one stripe.
+// FindStripe is like [Finder.Find], for the lots of one stripe.
 func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (Holders, error) {
 	g := f.Delivery.Geometry
 	lots := make([]int, g.Width())
@@ -56,7 +56,7 @@ func (f Finder) FindStripe(ctx context.Context, r *roster.Roster, stripe int) (H
 	return f.FindLots(ctx, r, delivery.Lots(lots...))
 }
 
-// FindLots is [Finder.Find] for some lots. No lots means all.
+// FindLots is like [Finder.Find], for some lots. No lots means all.
 func (f Finder) FindLots(ctx context.Context, r *roster.Roster, lots delivery.LotSet) (Holders, error) {
 	return f.find(ctx, r, lots, nil, 1)
 }

@@ -48,10 +48,10 @@ func ParseCatalog(data []byte) Catalog {
 	return c
 }
 
-// Catalog is [Client.List] with versions.
+// Catalog is like [Client.List], with versions.
 func (c *Client) Catalog(ctx context.Context) (Catalog, error) { return c.CatalogSince(ctx, Catalog{}) }
 
-// CatalogSince is [Client.Catalog], for which a node may say that parts of its list are as in last.
+// CatalogSince is like [Client.Catalog], for which a node may say that parts of its list are as in last.
 func (c *Client) CatalogSince(ctx context.Context, last Catalog) (Catalog, error) {
 	c = c.now()
 	request := wire.ListRequest{Versions: true}

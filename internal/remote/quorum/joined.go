@@ -17,12 +17,12 @@ func (c *Client) Joined(ctx context.Context, part wire.MemberPart) ([]wire.Joine
 	return joined(ctx, c, wire.RecordMembers, part)
 }
 
-// JoinedBy is [Client.Joined] for up to [wire.MaxSerials] invites.
+// JoinedBy is like [Client.Joined], for up to [wire.MaxSerials] invites.
 func (c *Client) JoinedBy(ctx context.Context, serials []network.Serial) ([]wire.Joined, error) {
 	return joined(ctx, c, wire.RecordMembersOf, serials)
 }
 
-// JoinedWith is [Client.Joined] for the members who have a label.
+// JoinedWith is like [Client.Joined], for the members who have a label.
 func (c *Client) JoinedWith(ctx context.Context, label wire.Label) ([]wire.Joined, error) {
 	return joined(ctx, c, wire.RecordMembersWith, label)
 }

@@ -96,7 +96,7 @@ func (c *Client) openCover(node network.Peer, look statement.Look, reply wire.Lo
 	return r, r.Admitted.Member.Terms().CheckName(reply.From)
 }
 
-// gatherForLink is [gather] for one who does not own a link yet, and so can't read the record or teach
+// gatherForLink is like [gather], for one who does not own a link yet, and so can't read the record or teach
 // a node that lags. Only a quorum's word that it knows no such link is final.
 func gatherForLink[T any](ctx context.Context, c *Client, r round[T]) error {
 	var unknown atomic.Int32

@@ -134,7 +134,7 @@ func (n *nodes) routes(i int) http.Handler {
 	return mux
 }
 
-// give has every node store statements, and stamp none.
+// give has every node store statements, and timestamp none.
 func (n *nodes) give(statements ...signed.Message) {
 	set := n.Set(statements...)
 	for i := range n.all {

@@ -19,7 +19,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// Each node has stamped the receipt at a time of its own, or has yet to. Each read leaves out another node.
+// Each node has timestamped the receipt at a time of its own, or has yet to. Each read leaves out another node.
 func TestNoLaterReadShowsALaterTime(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -41,7 +41,7 @@ func (c *Client) lastRead(id delivery.ID) lastRead {
 	return lastRead{checked: record.NewSet(c.net, id)}
 }
 
-// Refresh is [Client.Read] for a caller who has checked some of the record.
+// Refresh is like [Client.Read], for a caller who has checked some of the record.
 func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Record, error) {
 	c = c.now()
 	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true})
@@ -54,7 +54,7 @@ func (c *Client) RefreshFor(ctx context.Context, checked *record.Set, user ident
 	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true, behalf: user, rough: true})
 }
 
-// Prove is [Client.Read] for a record with every statement, and a proof.
+// Prove is like [Client.Read], for a record with every statement, and a proof.
 func (c *Client) Prove(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
 	reading, err := c.readWhole(ctx, c.lastRead(id), newNonce(), identity.ID{})
@@ -141,7 +141,7 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 	if err := v.date(ctx, reading); err != nil {
 		return nil, err
 	}
-	if len(c.whole(reading)) < c.net.Quorum() { // also for the stamps that have just come
+	if len(c.whole(reading)) < c.net.Quorum() { // also for the timestamps that have just come
 		if err := v.spread(ctx, reading); err != nil {
 			return nil, err
 		}
@@ -169,7 +169,7 @@ func (c *Client) readWhole(ctx context.Context, last lastRead, nonce custody.Non
 	return reading, c.writeBack(ctx, reading)
 }
 
-// date gets the stamps that reading lacks. Those on a claim may first show that the others are due.
+// date gets the timestamps that reading lacks. Those on a claim may first show that the others are due.
 func (v *views) date(ctx context.Context, reading *record.Reading) error {
 	for round := 0; round < 2 && len(reading.Union().ToDate()) > 0; round++ {
 		if err := v.spread(ctx, reading); err != nil {

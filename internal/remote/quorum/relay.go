@@ -13,7 +13,7 @@ import (
 // part two relays that keep outbidding each other.
 const maxLostBids = 3
 
-// JoinAsRelay is [Client.Join] for a relay. It also has the record nodes fix its
+// JoinAsRelay is like [Client.Join], for a relay. It also has the record nodes fix its
 // volunteer's rank key, unless they did so for an earlier relay.
 func (c *Client) JoinAsRelay(ctx context.Context, membership network.Membership) error {
 	c = c.now()

@@ -72,7 +72,7 @@ func (c *Client) takeSeat(ctx context.Context, token network.Token, allowed func
 	return network.Membership{}, errNoSeat
 }
 
-// errSpent is [ErrRefused] for a seat that is someone else's.
+// errSpent is like [ErrRefused], for a seat that is someone else's.
 var errSpent = fmt.Errorf("%w", ErrRefused)
 
 // askUsher asks one node for a seat before the others. So two who want the same
@@ -120,7 +120,7 @@ func (c *Client) FreeSeats(ctx context.Context, family network.Serial, first, co
 	return free, err
 }
 
-// WithdrawSeat is [Client.Withdraw] for one seat. The client's key may also be the inviter's whose seat it is.
+// WithdrawSeat is like [Client.Withdraw], for one seat. The client's key may also be the inviter's whose seat it is.
 func (c *Client) WithdrawSeat(ctx context.Context, family network.Serial, index int) error {
 	if c = c.now(); c.key.ID() == c.net.Root() {
 		return c.Withdraw(ctx, family.Seat(index))

@@ -27,7 +27,7 @@ type tally struct {
 	heard     []identity.ID
 	errs      []error
 	unreached []network.Peer  // those whose calls failed with no word from them
-	refusals  []*wire.Refusal // those that are more than passing trouble
+	refusals  []*wire.Refusal // those that are more than temporary trouble
 	released  bool            // a refusal proved it
 }
 
@@ -163,7 +163,7 @@ func (t *tally) failure(what string) error {
 	}
 	for _, refusal := range t.refusals {
 		if refusal.Code == wire.Full || refusal.Code == wire.Short {
-			return t.explain(refusal.Code.Refuse(t.shortfall(what))) // passing trouble either way
+			return t.explain(refusal.Code.Refuse(t.shortfall(what))) // temporary trouble either way
 		}
 	}
 	for _, err := range t.errs {

@@ -14,7 +14,7 @@ type openEdits struct {
 	set       *record.Set
 }
 
-// ReadToEdit is [Client.Read] for a sender, who also learns of every edit that has had a quorum's votes and is not on record.
+// ReadToEdit is like [Client.Read], for a sender, who also learns of every edit that has had a quorum's votes and is not on record.
 func (c *Client) ReadToEdit(ctx context.Context, id delivery.ID) (*record.Record, record.Unsettled, error) {
 	c = c.now()
 	last, shown := c.lastRead(id), &openEdits{}

@@ -106,8 +106,8 @@ func (v *views) gatherOnce(ctx context.Context) (*record.Reading, error) {
 	return reading, err
 }
 
-// spread gives each node the statements and stamps that it lacks, until a quorum has them all,
-// and takes the stamps on those that too few had stored. It needs no signature for
+// spread gives each node the statements and timestamps that it lacks, until a quorum has them all,
+// and takes the timestamps on those that too few had stored. It needs no signature for
 // them, so a node that turns out to lack none counts at once, however late its
 // view: one stale or lying node among a healthy quorum costs no round trip.
 func (v *views) spread(ctx context.Context, reading *record.Reading) error {
@@ -216,7 +216,7 @@ func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 	return b
 }
 
-// Read is [Client.Read] for one of the batch's ids. A node whose reply failed or
+// Read is like [Client.Read], for one of the batch's ids. A node whose reply failed or
 // left it out is asked for it alone. So is every node, once the batch's epoch is over.
 func (b *Batch) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	if b.client.now() != b.client {

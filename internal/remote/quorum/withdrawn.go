@@ -11,10 +11,10 @@ import (
 	"baton/internal/core/wire"
 )
 
-// ErrWithdrawn means that the client's own key has no good invite left. It implies [ErrRefused].
+// ErrWithdrawn means that the client's own key has no valid invite left. It implies [ErrRefused].
 var ErrWithdrawn = fault.WithHint(fmt.Errorf("%w: the network's operator has withdrawn your invite", ErrRefused), "ask the operator for a new one")
 
-// Withdrawn returns those of users who have joined, and have no good invite left.
+// Withdrawn returns those of users who have joined, and have no valid invite left.
 func (c *Client) Withdrawn(ctx context.Context, users []identity.ID) ([]identity.ID, error) {
 	c = c.now()
 	said := map[identity.ID]int{}

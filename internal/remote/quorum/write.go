@@ -67,7 +67,7 @@ func (c *Client) Confirm(ctx context.Context, grant statement.Grant) error {
 	return c.Write(ctx, grant.ID(), append([]signed.Message{grant.Offer}, grant.Votes...)...)
 }
 
-// Write is [Client.Propose] for statements without attachments.
+// Write is like [Client.Propose], for statements without attachments.
 func (c *Client) Write(ctx context.Context, id delivery.ID, statements ...signed.Message) error {
 	return c.Propose(ctx, id, statements, nil)
 }
@@ -123,7 +123,7 @@ type unsettled struct{ error }
 func (u unsettled) Unwrap() []error { return []error{u.error, ErrUnsettled} }
 
 // store writes entries to one node, and checks its signature for them. The reply
-// has its stamps on the statements in date.
+// has its timestamps on the statements in date.
 func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, entries []record.Entry, date ...digest.Hash) (wire.WriteReply, error) {
 	reply, err := do(ctx, c, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries, Date: date})
 	if err != nil {
@@ -155,7 +155,7 @@ func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
 }
 
 // taught repeats a call once node has been given the record that it lacked. If that
-// fails, its ignorance is passing trouble, and no word that there is no record.
+// fails, its ignorance is temporary trouble, and no word that there is no record.
 func taught[T any](ctx context.Context, teach teacher, node network.Peer, call func() (T, error)) (T, error) {
 	reply, err := call()
 	if !wire.Unknown.Has(err) {

@@ -55,7 +55,7 @@ func Explain(v placement.Verdict) string {
 	}[v]
 }
 
-// Explain is [Explain] for a verdict that rests on c.
+// Explain is like [Explain], for a verdict that rests on c.
 func (c Checked) Explain(v placement.Verdict) string {
 	if v == placement.Short && c.Refusing > 0 {
 		return "a holder is said to refuse downloads, so a receive depends on the other copies; the relays make more where they can"

@@ -24,7 +24,7 @@ import (
 type Deputy struct {
 	Party
 	Since     time.Time // by the user's clock
-	Withdrawn bool      // she has no good invite left, and so can do nothing
+	Withdrawn bool      // she has no valid invite left, and so can do nothing
 }
 
 // An Addition is a recipient whom a deputy has named, and who is not revoked, in a delivery that the relays hold.

@@ -11,7 +11,7 @@ import (
 // drives are the mount points of all that the user has sent and received.
 func (a *Account) drives() home.Places { return a.Home.Drives() }
 
-// Receive is [recipient.Receive], unless the folder lies where an earlier
+// Receive is like [recipient.Receive], unless the folder lies where an earlier
 // transfer found a drive and none is mounted.
 func (a *Account) Receive(ctx context.Context, options recipient.Options) (recipient.Result, error) {
 	if err := a.UseDrive(options.Out); err != nil {

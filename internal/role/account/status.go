@@ -26,7 +26,7 @@ type Status struct {
 	FromMember string `json:"from_member,omitempty"`
 	// Request names the upload link by which it came, if it did.
 	Request Origin `json:"request,omitzero"`
-	// FromWithdrawn tells a recipient who has joined, in the status of one delivery, that the sender has no good invite left.
+	// FromWithdrawn tells a recipient who has joined, in the status of one delivery, that the sender has no valid invite left.
 	FromWithdrawn bool  `json:"from_withdrawn,omitempty"`
 	Bytes         int64 `json:"bytes"`
 	Copies        int   `json:"copies"`
@@ -98,7 +98,7 @@ type Recipient struct {
 	ReasonText string          `json:"reason_text,omitempty"`
 	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
 	Stalled bool `json:"stalled,omitempty"`
-	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no good invite left.
+	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no valid invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// HasVersion is the latest version of the package that it has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`
@@ -181,7 +181,7 @@ func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
 	}
 }
 
-// FoundStatus is [Account.Status] for work that has done nothing since [Account.Find],
+// FoundStatus is like [Account.Status], for work that has done nothing since [Account.Find],
 // whose read it uses.
 func (a *Account) FoundStatus(ctx context.Context, id delivery.ID, node string) (Status, error) {
 	found, _ := a.ahead.takeRecord(id)

@@ -74,7 +74,7 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	_ = group.Wait() // what failed is Unknown
 }
 
-// Judged is [Account.Judge] for one delivery.
+// Judged is like [Account.Judge], for one delivery.
 func (a *Account) Judged(ctx context.Context, s Status) Status {
 	one := []Status{s}
 	a.Judge(ctx, one)

@@ -34,7 +34,7 @@ func (a *Authority) SwapGateways(ctx context.Context) (agreed int) {
 	return chain.SwapGateways(ctx, client, a.Network)
 }
 
-// TellGateways is [chain.TellGateways], for those that answer soon.
+// TellGateways is like [chain.TellGateways], for those that answer soon.
 func (a *Authority) TellGateways(ctx context.Context) {
 	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
 	defer client.Close()

@@ -56,7 +56,7 @@ func (a *Authority) RecoverNotes(ctx context.Context) (changed int, err error) {
 	return a.repairNotes(true)
 }
 
-// Consult is [Authority.RecoverNotes] for the members with some labels, and the invites that pick then returns.
+// Consult is like [Authority.RecoverNotes], for the members with some labels, and the invites that pick then returns.
 // The original folder asks only for those, so that the cost does not follow the network's age.
 func (a *Authority) Consult(ctx context.Context, labels []wire.Label, pick func() ([]Issued, error)) error {
 	a.roll, a.read, a.whole = nil, map[network.Serial]bool{}, false
@@ -91,7 +91,7 @@ func (a *Authority) Consult(ctx context.Context, labels []wire.Label, pick func(
 	}
 }
 
-// ConsultAll is [Authority.Consult] for every invite, also those of which the folder has lost or never had a note.
+// ConsultAll is like [Authority.Consult], for every invite, also those of which the folder has lost or never had a note.
 func (a *Authority) ConsultAll(ctx context.Context) error {
 	if notes, err := a.Invites(); err != nil || len(a.unread(notes...)) > mostLabelled {
 		_, err := a.RecoverNotes(ctx)

@@ -27,7 +27,7 @@ func (k *Keeper) inquire(ctx context.Context, d *duty) {
 	k.locked(func(now time.Time) { d.loss = lossInquiry{now.Add(k.policy.Turn), heardAll} })
 }
 
-// backlog is [repair.Duty.Backlog], without a loss that some relay has not borne out.
+// backlog is like [repair.Duty.Backlog], without a loss that some relay has not borne out.
 func (d *duty) backlog(now time.Time) wire.Backlog {
 	b := d.Backlog(now)
 	if !d.loss.heardAll {

@@ -140,7 +140,7 @@ func (k *Keeper) publish(ctx context.Context, from identity.ID, request wire.Pub
 	return wire.None{}, nil
 }
 
-// takeOn is [Keeper.duty] for a caller that holds no lock.
+// takeOn is like [Keeper.duty], for a caller that holds no lock.
 func (k *Keeper) takeOn(a *statement.Admitted) (d *duty) {
 	r, fresh := k.Follower.Roster(), k.Follower.Fresh()
 	k.locked(func(now time.Time) { d = k.duty(a, r, fresh, now) })

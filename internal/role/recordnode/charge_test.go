@@ -164,7 +164,7 @@ func TestARecipientCannotRunUpTheSendersCharge(t *testing.T) {
 			check(t, db.View(func(tx *bolt.Tx) error { kept = keptIn(tx, n.alice.Serial); return nil }))
 			return kept - int64(size)
 		}
-		n.stop(1, 2, 3, 4) // so that no vote or stamp comes later
+		n.stop(1, 2, 3, 4) // so that no vote or timestamp comes later
 		if before, after := chargeAfter(1), chargeAfter(10); after > before {
 			t.Errorf("the charge grew by %d bytes more than the record", after-before)
 		}
@@ -219,7 +219,7 @@ func TestLateReceiptsAddNothingToAnInvitesCharge(t *testing.T) {
 		for _, late := range []*recordtest.Member{n.bob, n.carol} {
 			n.writeTo(d, d.Entries(d.Sign(late.Key, statement.Collected{Delivery: d.ID, Time: time.Now().UnixMilli()}), d.Complete(late)), 0, 1, 2, 3, 4)
 		}
-		charged() // a start merges the others' stamps
+		charged() // a start merges the others' timestamps
 		if after := charged(); after > before {
 			t.Errorf("the charge grew from %d to %d", before, after)
 		}

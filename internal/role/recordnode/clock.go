@@ -23,7 +23,7 @@ const (
 )
 
 // A clock counts how long the node has run, over all its starts. It never reads
-// the date, which only stamps show, so a wrong or jumping date can't bring a release forward. Time that
+// the date, which only timestamps show, so a wrong or jumping date can't bring a release forward. Time that
 // the node is down, frozen or deaf only delays its votes.
 type clock struct {
 	mu      sync.Mutex

@@ -57,7 +57,7 @@ func (n *testNet) costs(what string, want map[string]int, work func()) {
 }
 
 // shareTimestamps does with one write to each node what their next merge would. Until then, a
-// read costs a write if the nodes' stamps happen to fall in different seconds.
+// read costs a write if the nodes' timestamps happen to fall in different seconds.
 func (n *testNet) shareTimestamps(d *recordtest.Delivery, nodes ...int) {
 	n.t.Helper()
 	var entries []record.Entry
@@ -216,7 +216,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 		check(t, n.as(n.bob).Write(ctx, d.ID, d.Collect(n.bob)))
 		inbox("an inbox with news", map[string]int{"list": 1, "views": 1}, record.Receiving)
 		n.writeTo(d, d.Entries(d.Complete(n.bob)), 4)
-		inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 2}, record.Complete) // the receipt, and then its stamps
+		inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 2}, record.Complete) // the receipt, and then its timestamps
 
 		alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
 		defer alice.Close()

@@ -128,7 +128,7 @@ func (n *node) deputations(_ context.Context, from, member identity.ID) (codec.L
 	})
 }
 
-// checkDeputation is [node.checkItem] for a deputation.
+// checkDeputation is like [node.checkItem], for a deputation.
 func (n *node) checkDeputation(key digest.Hash, m signed.Message) (func(*txn) error, error) {
 	if _, err := record.ReadDeputation(m); err != nil {
 		n.noteUnreadable(key)

@@ -129,7 +129,7 @@ func TestALiarSlipsNoEditIntoARepeatedRemoval(t *testing.T) {
 	})
 }
 
-// lieAbout is [testNet.voteAgainst] for a node that also forgets all deputies, and shows edits as begun.
+// lieAbout is like [testNet.voteAgainst], for a node that also forgets all deputies, and shows edits as begun.
 func (n *testNet) lieAbout(d *recordtest.Delivery, begun ...signed.Message) {
 	n.impersonate(0, func(mux *http.ServeMux) {
 		n.mountOpponent(mux, d, begun)

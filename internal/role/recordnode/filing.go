@@ -179,7 +179,7 @@ func (n *node) checkMaker(f record.Filing) error {
 	return nil
 }
 
-// voteForOwner is [node.voteForClaim] for an upload link.
+// voteForOwner is like [node.voteForClaim], for an upload link.
 func (n *node) voteForOwner(ctx context.Context, from identity.ID, f record.Filing, request wire.LinkRequest) (wire.LinkReply, error) {
 	shown := record.Filing{Request: f.Request, Member: f.Member, Name: f.Name, Lock: request.Lock}
 	if err := cmp.Or(shown.Check(n.net), n.checkMaker(f)); err != nil {
@@ -211,7 +211,7 @@ func (n *node) voteForOwner(ctx context.Context, from identity.ID, f record.Fili
 	return wire.LinkReply{Votes: n.votes(id, request.Claim)}, nil
 }
 
-// writeOwner is [node.write] for the final claim to an upload link.
+// writeOwner is like [node.write], for the final claim to an upload link.
 func (n *node) writeOwner(ctx context.Context, f record.Filing, request wire.WriteRequest) (wire.WriteReply, error) {
 	if len(request.Entries) != 1 {
 		return wire.WriteReply{}, errNotYours
@@ -232,7 +232,7 @@ func filer(f record.Filing) func(*txn) error {
 	}
 }
 
-// checkFiling is [node.checkItem] for an upload link.
+// checkFiling is like [node.checkItem], for an upload link.
 func (n *node) checkFiling(key digest.Hash, encoded []byte) (func(*txn) error, error) {
 	f, err := codec.Decode[record.Filing](encoded)
 	if err != nil {

@@ -66,7 +66,7 @@ func onAllCores(count int, do func(i int) error) error {
 	return group.Wait()
 }
 
-// flush writes the edited ballots, and all that derives from them.
+// flush writes the edited replica states, and all that derives from them.
 func (t *txn) flush() error {
 	for id := range t.recount {
 		t.touch(id)
@@ -92,7 +92,7 @@ func (t *txn) flush() error {
 	return cmp.Or(t.err, t.putChecks())
 }
 
-// touch has the commit write a live delivery's ballot again.
+// touch has the commit write a live delivery's replica state again.
 func (t *txn) touch(id delivery.ID) {
 	if get(t.tx, liveBucket, id[:]) != nil {
 		t.err = cmp.Or(t.err, t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) { return rs, nil }))

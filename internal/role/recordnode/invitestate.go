@@ -27,7 +27,7 @@ func (n *node) lacking(refusal error) error {
 	return refusal
 }
 
-// joinedRelay returns the standing of a relay's invite, if it is good and a quorum has spent it on id.
+// joinedRelay returns the state of a relay's invite, if it is good and a quorum has spent it on id.
 func (n *node) joinedRelay(serial network.Serial, id identity.ID) (record.InviteState, error) {
 	inviteState, err := n.store.inviteState(serial)
 	switch {

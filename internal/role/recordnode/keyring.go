@@ -138,7 +138,7 @@ func (u *unconfirmed) all() (reports []record.Report) {
 	return reports
 }
 
-// weigh returns the write that merges what is valid now of a standing that peer has shown.
+// weigh returns the write that merges what is valid now of an invite state that peer has shown.
 // One liar's word is not enough for a withdrawal by a key that is no longer good.
 func (n *node) weigh(peer identity.ID, report record.Report) (func(*txn) error, error) {
 	var keys record.Authority = nobody{}

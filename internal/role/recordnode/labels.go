@@ -15,7 +15,7 @@ import (
 // labelsBucket has the serials of the members with each label. Its first write makes it.
 var labelsBucket = []byte("labels")
 
-// labelRows returns the keys of a standing's rows.
+// labelRows returns the keys of an invite state's rows.
 func labelRows(s record.InviteState) (keys [][]byte) {
 	if s.Member == nil {
 		return nil

@@ -76,7 +76,7 @@ func (n *node) checkLapse(ctx context.Context, set *record.Set, link identity.ID
 	if line.Lapse == 0 || set.Locked(link) {
 		return nil
 	}
-	if r.HandedOff.IsZero() { // the other nodes' stamps may not have come yet
+	if r.HandedOff.IsZero() { // the other nodes' timestamps may not have come yet
 		if r, err = n.refresh(ctx, set); err != nil {
 			return err
 		}

@@ -210,7 +210,7 @@ func TestRecordOfEightTerabytes(t *testing.T) {
 		size := len(r.Proof()) + len(codec.Encode(d.Attachments))
 		t.Logf("%d lots; proof %d bytes; with attachments %d", d.Geometry.Lots(), len(r.Proof()), size)
 		brief := must(call(n, n.alice.Key, 0, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Brief: true}))(t)
-		if t.Logf("a brief view has %d bytes", len(codec.Encode(brief))); len(codec.Encode(brief)) > len(recipients)*3000 { // a naming, three statements and three stamps
+		if t.Logf("a brief view has %d bytes", len(codec.Encode(brief))); len(codec.Encode(brief)) > len(recipients)*3000 { // a naming, three statements and three timestamps
 			t.Error("that is too much")
 		}
 		if size > 5e6 {

@@ -78,7 +78,7 @@ func (s *store) replicaStateIn(tx *bolt.Tx, id delivery.ID) (rs record.ReplicaSt
 		return rs, nil
 	}
 	names := func(sum digest.Hash) bool { return bytes.Equal(sum[:], indexed) }
-	if !names(rs.Set.Sum()) && !names(rs.Set.Digest()) { // earlier releases stored the second
+	if !names(rs.Set.Sum()) && !names(rs.Set.Digest()) { // earlier versions stored the second
 		return rs, errors.New("its statements don't give their digest")
 	}
 	rs.Notes, err = codec.Decode[record.Notes](tx.Bucket(notesBucket).Get(id[:]))

@@ -91,7 +91,7 @@ func (n *node) followMajority(ctx context.Context, serials []network.Serial) (un
 	return unsure
 }
 
-// inviteStatesAt returns a peer's standings of the first serials, as far as it answers. They are not verified.
+// inviteStatesAt returns a peer's invite states of the first serials, as far as it answers. They are not verified.
 func (n *node) inviteStatesAt(ctx context.Context, peer network.Peer, serials []network.Serial) (inviteStates []record.InviteState) {
 	var request wire.ItemsRequest
 	for _, serial := range serials {

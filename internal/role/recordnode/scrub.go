@@ -81,7 +81,7 @@ func (n *node) keepSound(ctx context.Context) {
 	}
 }
 
-// inspect is [query] for a long read, which holds up no commit.
+// inspect is like [query], for a long read, which holds up no commit.
 func (s *store) inspect(read func(*bolt.Tx) error) error {
 	begin := func() (*bolt.Tx, error) {
 		s.syncing.RLock()

@@ -304,7 +304,7 @@ func (s *story) sign() {
 	}
 }
 
-// join gathers votes for a seat, and shows a standing with any invite for it and any rank key.
+// join gathers votes for a seat, and shows an invite state with any invite for it and any rank key.
 func (s *story) join() {
 	index := rapid.IntRange(0, fewSeats-1).Draw(s.t, "seat")
 	m := people()[index+rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(s.t, "rival")]

@@ -154,7 +154,7 @@ func TestASliceIsAsSmallAmongAThousand(t *testing.T) {
 			return proof, link.Sent() + link.Received()
 		}
 		proof, traffic := cost(0)
-		// How many stamps, write-backs and connections there are depends on timing.
+		// How many timestamps, write-backs and connections there are depends on timing.
 		if crowded, crowdedTraffic := cost(statement.MaxRecipients - 1); crowded > 2*proof || crowdedTraffic > 3*traffic {
 			t.Errorf("a proof grows from %d to %d bytes, and traffic from %d to %d", proof, crowded, traffic, crowdedTraffic)
 		}

@@ -26,7 +26,7 @@ func TestTimesOutlastEveryDiskAndALiar(t *testing.T) {
 		d := n.handOff(keep, n.bob)
 		n.stop(4)
 		began := time.Now()
-		n.writeTo(d, d.Entries(d.Complete(n.bob)), 0) // and bob dies, so the proof must get the other stamps
+		n.writeTo(d, d.Entries(d.Complete(n.bob)), 0) // and bob dies, so the proof must get the other timestamps
 		prove := func() time.Time {
 			return must(record.VerifyProof(n.read(d).Proof(), n.Net))(t).Recipients[0].Time
 		}

@@ -29,7 +29,7 @@ type txn struct {
 	err   error // the first failed put, which fails the whole commit
 
 	before, after map[delivery.ID]record.ReplicaState
-	recount       map[delivery.ID]bool // those whose attachments or parties' standings change
+	recount       map[delivery.ID]bool // those whose attachments or parties' invite states change
 	sums          map[int]digest.Hash
 	withdrawn     map[network.Serial]bool
 	taken         *epoch.Number // if it changes
@@ -74,7 +74,7 @@ func (t *txn) remove(name, key []byte) {
 	}
 }
 
-// edit replaces a delivery's ballot with what apply makes of it, unless that fails.
+// edit replaces a delivery's replica state with what apply makes of it, unless that fails.
 func (t *txn) edit(id delivery.ID, apply func(record.ReplicaState) (record.ReplicaState, error)) error {
 	rs, edited := t.after[id]
 	if !edited {

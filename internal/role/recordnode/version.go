@@ -52,7 +52,7 @@ func versionIn(tx *bolt.Tx, id []byte, reader identity.ID) (version digest.Hash)
 // renewedAtOnce keeps a commit of renewed versions short, since others wait for it.
 const renewedAtOnce = 32
 
-// renewVersions replaces those that an earlier release stored, which leave out the stamps.
+// renewVersions replaces those that an earlier version stored, which leave out the timestamps.
 // Nodes that differ in a version have its record read for every list.
 func (s *store) renewVersions(ctx context.Context) error {
 	var ids []delivery.ID

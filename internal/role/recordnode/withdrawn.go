@@ -16,7 +16,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// withdrawnIn reports whether a user has joined, and has no good invite left.
+// withdrawnIn reports whether a user has joined, and has no valid invite left.
 func withdrawnIn(tx *bolt.Tx, user identity.ID) (withdrawn bool) {
 	for serial := range scan(tx.Bucket(membersBucket), user[:], nil) {
 		if withdrawn = tx.Bucket(withdrawnBucket).Get(serial) != nil; !withdrawn {
@@ -26,7 +26,7 @@ func withdrawnIn(tx *bolt.Tx, user identity.ID) (withdrawn bool) {
 	return withdrawn
 }
 
-// withdrawals is [withdrawnIn] for many users. It looks none up while no invite is withdrawn.
+// withdrawals is like [withdrawnIn], for many users. It looks none up while no invite is withdrawn.
 func withdrawals(tx *bolt.Tx) func(identity.ID) bool {
 	first, _ := tx.Bucket(withdrawnBucket).Cursor().First()
 	return func(user identity.ID) bool { return first != nil && withdrawnIn(tx, user) }
@@ -34,7 +34,7 @@ func withdrawals(tx *bolt.Tx) func(identity.ID) bool {
 
 var errKeyWithdrawn = wire.Withdrawn.Refuse(errWithdrawn.Reason)
 
-// refuseWithdrawn returns refusal if one of users has no good invite left.
+// refuseWithdrawn returns refusal if one of users has no valid invite left.
 func (n *node) refuseWithdrawn(refusal error, users ...identity.ID) error {
 	anyone, err := query(n.store, func(tx *bolt.Tx) (bool, error) { return slices.ContainsFunc(users, withdrawals(tx)), nil })
 	if anyone {
@@ -142,7 +142,7 @@ func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
 	return nil
 }
 
-// withdrawn says which of some users have no good invite left. A guest may ask only about its senders.
+// withdrawn says which of some users have no valid invite left. A guest may ask only about its senders.
 func (n *node) withdrawn(_ context.Context, from identity.ID, request wire.Users) (wire.Users, error) {
 	if known, err := n.store.knows(from); !known {
 		return wire.Users{}, cmp.Or(err, error(errOutsider))

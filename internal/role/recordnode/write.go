@@ -75,7 +75,7 @@ func (n *node) checkSigned(from identity.ID, id delivery.ID, entries []record.En
 	return record.CheckSigned(n.net, entries)
 }
 
-// verify returns the node's ballot, and its set with entries added. Signatures
+// verify returns the node's replica state, and its set with entries added. Signatures
 // are checked here, on the caller's goroutine, and not during a commit.
 func (n *node) verify(id delivery.ID, entries []record.Entry) (record.ReplicaState, *record.Set, error) {
 	rs, err := n.store.replicaState(id)
@@ -93,7 +93,7 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.ReplicaSta
 	return rs, verified, nil
 }
 
-// learn returns b with the entries of verified, and the node's stamps on them and on those that are asked.
+// learn returns b with the entries of verified, and the node's timestamps on them and on those that are asked.
 func (n *node) learn(rs record.ReplicaState, verified *record.Set, now time.Duration, asked ...digest.Hash) record.ReplicaState {
 	return rs.Merge(rs.Set.Learn(verified, asked, n.key, time.Now()), now)
 }

@@ -23,7 +23,7 @@ type sentWatch struct {
 	ended  map[delivery.ID]bool // in this run, and all is told
 }
 
-// RunSent is [Run] for the user's own deliveries: it tells of what happens to them, and fetches nothing. Of config it needs only
+// RunSent is like [Run], for the user's own deliveries: it tells of what happens to them, and fetches nothing. Of config it needs only
 // Account, PastFile, Every, Patience, Once, Overdue, ReadTitles, Tell and History.
 func RunSent(ctx context.Context, config Config) (err error) {
 	w := &sentWatch{watch: &watch{Config: config}, lookouts: account.Lookouts{}, ended: map[delivery.ID]bool{}}

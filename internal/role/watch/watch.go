@@ -214,7 +214,7 @@ func (w *watch) endIfGone(ctx context.Context, e *entry) bool {
 	return w.end(ctx, e) == nil
 }
 
-// withRetries looks, and waits out passing trouble for as long as a try would.
+// withRetries looks, and waits out temporary trouble for as long as a try would.
 func (w *watch) withRetries(ctx context.Context, look func(context.Context) error) error {
 	var since time.Time
 	for {
