@@ -19,10 +19,10 @@ import (
 
 const areaName = ".baton-%x.partial"
 
-// What a temporary area holds.
+// These are the names in a temporary area.
 const (
 	lockName     = "lock"
-	ownerName    = "owner" // apart from the lock, which Windows lets nobody else read
+	ownerName    = "owner" // a file apart from the lock, which Windows lets nobody else read
 	stateName    = "state"
 	treeName     = "tree"
 	movingFolder = "moving"   // holds an entry of the tree for an instant, and the guards' names
@@ -32,7 +32,7 @@ const (
 	draftSuffix  = ".new"     // of a mark that is being written
 )
 
-// markText tells a mark from the empty ones of the releases up to da7122e.
+// markText is the content of a mark. Releases up to da7122e wrote empty marks.
 const markText = "2"
 
 // ErrBusy means that another process has the partial data.
@@ -41,7 +41,7 @@ var ErrBusy = errors.New("already receiving this delivery")
 // An area is the locked temporary folder of one package.
 type area struct {
 	dir     *os.Root // the folder that the package arrives in; nil once closed
-	own     *os.Root // the area itself, so that no link leads out of it
+	own     *os.Root // the area itself, so that no symlink leads out of it
 	since   *os.File // dir again, open from the start so that syncAll reports every failed write
 	dirPath string
 	name    string
@@ -198,7 +198,8 @@ func (a *area) has(names ...string) (bool, error) {
 	return false, nil
 }
 
-// mark sets a mark, durably. It gets its name with its text, or a kill would leave one like an earlier release's.
+// mark creates a marker file, durably. The file is written first and then renamed, or a kill could leave an empty
+// mark like an earlier release's.
 func (a *area) mark(name string) error {
 	if set, err := a.has(name); set || err != nil {
 		return err

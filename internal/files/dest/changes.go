@@ -1,9 +1,9 @@
 package dest
 
-// A tagger or a sync tool may write to a file at any moment, also during one of baton's own writes. So a file
-// counts only while it has a fingerprint that was taken before it was found right, by a guard or by a read.
-// Where fingerprints may miss a write, that read comes after the last write to the package, and what
-// this run did not write is also read before. Either way all bytes were right at one moment.
+// A tagger or a sync tool may write to a file at any moment, even during one of baton's own writes. So a file
+// counts as right only while its fingerprint equals the one that was taken before a guard or a read found it
+// right. Where fingerprints may miss a write, that read comes after the last write to the package, and bytes that
+// this run did not write are read before as well. Either way, all bytes were right at one and the same moment.
 
 import (
 	"context"
@@ -73,8 +73,9 @@ func meddled(problems *tree.Problems) error {
 		"keep taggers and sync tools out of that folder, and run the same command again")
 }
 
-// confirm returns nil if the whole package is under its final name, and was right at one moment. Its
-// files were each found right while they had the fingerprints in d.prints. It reads those that have others.
+// confirm returns nil if the whole package is under its final name, and was right at one moment. Each file was
+// found right while it had its fingerprint in d.prints, so confirm reads only the files whose fingerprints have
+// changed.
 func (d *Dest) confirm(ctx context.Context, check Check) error {
 	for reads := 0; ; reads++ {
 		found, prints, err := d.examine(ctx, d.final.tree, d.clock)

@@ -24,10 +24,10 @@ const (
 	lockPause = 100 * time.Millisecond
 )
 
-// Commit gives the package its final name, and returns that path. The caller must have written
-// or verified every wanted byte, and check must know them. Once Commit returns nil, all of the
-// package was right at one moment, has that name, and survives a power cut. A folder that is already there
-// keeps what the package does not have, and the files that are equal. After a [Changed] it may be called again.
+// Commit gives the package its final name, and returns that path. The caller must have written or verified every
+// wanted byte, and check must be able to verify them. Once Commit returns nil, all of the package was right at one
+// moment, has that name, and survives a power cut. A folder that is already there keeps what the package does not
+// have, and the files that are equal. After a [Changed] it may be called again.
 func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error) {
 	d.clock.lax = d.clock.keeping == noTimes // an earlier call may have given up on the change times
 	switch {
@@ -75,7 +75,8 @@ func (d *Dest) commitStage(ctx context.Context, check Check) error {
 	return err
 }
 
-// settle syncs the stage and reads what is in doubt, until all is found right and stays untouched. It returns the plan for its move.
+// settle syncs the stage and reads back the doubtful files, until all files are found right and stay untouched. It
+// returns the plan for moving them to their final names.
 func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err error) {
 	if err := d.area.checkInPlace(); err != nil { // before hours of reading, and again after them
 		return nil, err
@@ -205,15 +206,16 @@ func (d *Dest) sync(ctx context.Context, t *tree.Tree, staged bool) error {
 	})
 }
 
-// wantsSyncAll weighs a call for each wanted entry against what other programs
-// have left unwritten.
+// wantsSyncAll reports whether to sync the whole file system. It weighs a call for each wanted entry against
+// waiting for what other programs have left unwritten.
 func (d *Dest) wantsSyncAll() bool {
 	entries, cachedBytes := d.wanted()
 	return d.volume.isLocal(d.area.dirPath) &&
 		(d.pins.missed.Load() || entries > fewEntries && d.volume.unwrittenBytes()-cachedBytes < entries*entrySyncBytes)
 }
 
-// hasSymlinksToSync is for a local disk. No call syncs one link, and without a journal its folder's does not.
+// hasSymlinksToSync reports whether the package has symlinks and the disk is local. No call syncs a single
+// symlink, and on a file system without a journal, syncing its folder does not sync it either.
 func (d *Dest) hasSymlinksToSync() bool {
 	for i := range d.listing.Entries {
 		if d.listing.Entries[i].Kind == listing.Symlink && d.only.Has(i) {

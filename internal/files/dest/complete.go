@@ -1,7 +1,8 @@
 package dest
 
-// A staged file may have only the bytes in which the file in its place was wrong. This file gives it the rest.
-// The file in place may be the only copy of an earlier version, so it is never written to.
+// A staged file may hold only the bytes that were wrong in the existing file under the final name. The code here
+// copies the rest into it. The existing file may be the only copy of an earlier version, so it is never written
+// to.
 
 import (
 	"cmp"
@@ -14,7 +15,8 @@ import (
 // One call takes cloneBytes at most, so that the receive can be stopped.
 const cloneGrain, cloneBytes = 128 << 10, 1 << 30
 
-// copyBorrowed completes the files that have both staged and borrowed bytes. prints are those with which the files in place were found right.
+// copyBorrowed completes the files that have both staged and borrowed bytes. prints are the fingerprints with
+// which the files in place were found right.
 func (s *stage) copyBorrowed(ctx context.Context, prints []fingerprint, check Check) error {
 	defer s.final.Release()
 	for i := range s.listing.Entries {
@@ -27,8 +29,9 @@ func (s *stage) copyBorrowed(ctx context.Context, prints []fingerprint, check Ch
 	return nil
 }
 
-// complete clones what it can of the file in place, and copies the rest. A clone has the very blocks that were found right,
-// and a copy is checked on its way. So the file is then as one that was downloaded, unless the one in place was touched.
+// complete clones what it can of the file in place, and copies the rest. A clone has the very blocks that were
+// found right, and a copy is checked on its way. So the staged file is then as trustworthy as a downloaded file,
+// unless the file in place was touched.
 func (s *stage) complete(ctx context.Context, i int, right fingerprint, check Check) error {
 	whole := s.rangeOf(i)
 	gaps := s.own.gaps(whole)
@@ -58,7 +61,8 @@ func (s *stage) complete(ctx context.Context, i int, right fingerprint, check Ch
 	return nil
 }
 
-// clone stops at the first failure. Most file systems can't clone, and any other cause shows in the copy.
+// clone shares the gaps' blocks with the file in place, and stops at the first failure. Most file systems can't
+// clone, and any other cause shows in the copy.
 func (s *stage) clone(ctx context.Context, i int, gaps []Range) {
 	start := s.rangeOf(i).Off
 	for _, gap := range gaps {
@@ -104,7 +108,7 @@ func (s *stage) copyChecked(ctx context.Context, i int, check Check) (passed boo
 	return err == nil && len(wrong) == 0 && s.own.covers(s.rangeOf(i)), cmp.Or(*cmp.Or(writeErr.Load(), new(error)), context.Cause(ctx))
 }
 
-// distrustWrites leaves only a read back to find entry i right.
+// distrustWrites makes sure that entry i counts as right only after it is read back.
 func (s *stage) distrustWrites(i int) {
 	s.used[i].Store(true)
 	s.files.Drop(i)

@@ -18,10 +18,10 @@ const overwriteHint = "receive into another folder, move these away, or replace 
 
 const fewDoubts = 5
 
-// Consent says what may become of what is under the package's name.
+// Consent says what the user allows to happen to files that are already under the package's name.
 type Consent struct {
-	Overwrite bool  // any file or link that is in the way may be replaced
-	Replace   []int // these entries may, by their index in the listing
+	Overwrite bool  // any file or symlink that is in the way may be replaced
+	Replace   []int // these entries may be replaced, by their index in the listing
 	AddBeside bool  // the package may join a folder that has other files; the two above imply it
 	// Update says that an earlier version is there, so that most files of the right size will stay.
 	Update bool
@@ -40,10 +40,10 @@ func (c Consent) replaces(i int) bool {
 	return c.Overwrite || named
 }
 
-// InTheWay is the error for what is under the package's name, and lacks a [Consent].
+// InTheWay is the error for existing files under the package's name that no [Consent] covers.
 type InTheWay struct {
 	error
-	Entries []int // that the text names or counts as in the way, or as in the way if their content differs
+	Entries []int // the entries that the message names or counts as in the way, or as in the way if their content differs
 	Extra   int   // files and folders that are not in the package, and would stay; 0 if they were not counted
 	Blocked bool  // a folder with things in it is where a file belongs, which no consent cures
 }
@@ -104,8 +104,9 @@ func (d *Dest) explain(conflicts error, extra []string, blocked bool) error {
 	return fault.WithHint(conflicts, overwriteHint)
 }
 
-// doubts returns and names the files of the right size. Before the content is here they are no reason to refuse,
-// but one may be the next, so a consent must cover them. Many would bury those that are, and so are only counted.
+// doubts returns the existing files that have the right size, and an error that names them. Until the content has
+// arrived they are no reason to refuse, but any of them may become one, so a consent must cover them. A long list
+// would bury the real conflicts, so then they are only counted.
 func (d *Dest) doubts(found findings) (doubtful []int, _ error) {
 	var doubts tree.Problems
 	for i, f := range found {
@@ -120,8 +121,8 @@ func (d *Dest) doubts(found findings) (doubtful []int, _ error) {
 	return doubtful, doubts.Err("these are in the way too if their content differs")
 }
 
-// strangers returns the files that keep a package from joining a folder, since that may be something
-// else by the same name. The sender picks that name, and it could be ".ssh", or last week's "reel1".
+// strangers returns the foreign files that keep a package from being merged into an existing folder, which may be
+// something else by the same name. The sender picks that name, and it could be ".ssh", or last week's "reel1".
 func (d *Dest) strangers(ctx context.Context, found findings) ([]string, error) {
 	if d.consent.AddBeside || d.consent.ReplacesAny() || found[0] != alike || d.listing.Entries[0].Kind != listing.Folder || found.complete() {
 		return nil, nil

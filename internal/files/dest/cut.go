@@ -1,6 +1,7 @@
 package dest
 
-// An update turns an earlier version of a package into this one. This file finds and removes what the sender has cut.
+// An update turns an earlier version of a package into this one. This file finds and removes the entries that the
+// sender has cut, that is, left out of the new version.
 
 import (
 	"context"
@@ -13,8 +14,8 @@ import (
 	"baton/internal/files/tree"
 )
 
-// Cut returns the entries of an earlier version that are under the final name with their kind, size and
-// link target, and that are no part of this package. It reads no file.
+// Cut returns the entries of an earlier version that are under the final name with their kind, size and symlink
+// target, and that are no part of this package. It reads no file.
 func (d *Dest) Cut(ctx context.Context, earlier *listing.Listing) (cut []int, _ error) {
 	same := earlier.Counterparts(d.listing)
 	if !slices.Contains(same, -1) || d.listing.Entries[0].Kind != listing.Folder {
@@ -24,7 +25,8 @@ func (d *Dest) Cut(ctx context.Context, earlier *listing.Listing) (cut []int, _ 
 	if err != nil || found[0] != alike {
 		return nil, err
 	}
-	// A drive may take a name that was cut and a new one for the same. Only what it lists beside the package is cut.
+	// A drive may treat a cut name and a new name as the same. So only what the drive lists beside the package
+	// counts as cut.
 	extra, err := d.final.extra(ctx, found.isAlike, listing.Selection{})
 	if err != nil || len(extra) == 0 {
 		return nil, err
@@ -54,8 +56,8 @@ func (d *Dest) RefuseCut(earlier *listing.Listing, cut []int) error {
 		printable.Text(d.final.tree.Path(0)), printable.Text(earlier.Path(cut[0])))}
 }
 
-// RemoveCut follows the commit. It deletes the cut links, the cut files for which unchanged holds,
-// and the cut folders that are then empty. What it can't delete stays, and [Dest.Extra] names it.
+// RemoveCut runs after the commit. It deletes the cut symlinks, the cut files for which unchanged holds, and the
+// cut folders that are then empty. What it can't delete stays, and [Dest.Extra] names it.
 func (d *Dest) RemoveCut(ctx context.Context, earlier *listing.Listing, unchanged func(files *View, i int) bool) error {
 	cut, err := d.Cut(ctx, earlier)
 	if err != nil || !d.committed {

@@ -1,9 +1,11 @@
 // Package dest writes a package's files into a folder.
 //
-// Files grow in a temporary area inside that folder and get their final name
-// only when they are whole and synced. The process may be killed at any point:
-// the next [Open] goes on from there. journal/files-on-disk.md gives the order of writes.
-// Errors that come from local files are of class [fault.Local].
+// [Open] makes a hidden temporary folder, the area, inside that folder. [Dest.WriteAt] writes into the stage,
+// which is the package's tree in the area. [Dest.Commit] syncs the files, reads back any that another program may
+// have changed (changes.go), and only then gives them their final name.
+//
+// The process may be killed at any point: the next [Open] goes on from there. journal/files-on-disk.md gives the
+// order of writes. Errors that come from local files are of class [fault.Local].
 package dest
 
 import (
@@ -50,8 +52,8 @@ type Dest struct {
 	volume  volume
 	area    *area
 	final   *View
-	present findings      // under the final name, when it was opened
-	prints  []fingerprint // of those files, from before they were read
+	present findings      // what was under the final name when the Dest was opened
+	prints  []fingerprint // fingerprints of those files, from before they were read
 	stage   *stage        // nil when the package is under its final name
 	moved   []int         // the entries that an earlier run gave their final names, and never saw synced
 
@@ -73,10 +75,9 @@ type shape struct {
 
 var errNotWritable = errors.New("the package is already under its final name and can't be written")
 
-// Open prepares to receive l as dir/l.Name, creating dir if need be. It fails
-// at once if another process is receiving the same package there. It also
-// fails, leaving what dir holds as it was, if something is in the way, or if
-// the file system can't hold the package's names, links or bytes.
+// Open prepares to receive l as dir/l.Name, creating dir if need be. It fails at once if another process is
+// receiving the same package there. It also fails, leaving what dir holds as it was, if something is in the way,
+// or if the file system can't hold the package's names, symlinks or bytes.
 func Open(ctx context.Context, dir string, l *listing.Listing, opts Options) (*Dest, error) {
 	return open(ctx, dir, l, opts, disk{})
 }
@@ -173,10 +174,9 @@ func (d *Dest) startStage(ctx context.Context) error {
 // trusted before it is read back and checked. ReadAt gets it from the device.
 func (d *Dest) Resumed() bool { return d.resumed && !d.Existing() }
 
-// Existing reports whether everything wanted is already under the final name,
-// with the right kinds, sizes and link targets. The caller then checks the
-// bytes through ReadAt, and calls Commit if they are right, or else Conflicts
-// or Replace.
+// Existing reports whether everything wanted is already under the final name, with the right kinds, sizes and
+// symlink targets. The caller then checks the bytes through ReadAt, and calls Commit if they are right, or else
+// Conflicts or Replace.
 func (d *Dest) Existing() bool { return d.stage == nil }
 
 // TakesAnyOrder reports whether a write may be far beyond what a file holds so far. exFAT,

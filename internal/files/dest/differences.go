@@ -17,7 +17,7 @@ import (
 // A Difference is ranges of the contents that were checked as one, and of which at least one byte is wrong.
 type Difference []Range
 
-// Conflicts returns an error, never nil, that names the files with wrong bytes, or says how far they can be told.
+// Conflicts returns an error, never nil, that names the files with wrong bytes, or narrows them down as far as it can.
 func (v *View) Conflicts(wrong []Difference) error {
 	_, err := v.describe(wrong)
 	return err
@@ -44,7 +44,8 @@ func (v *View) describe(wrong []Difference) (entries []int, _ error) {
 	return entries, errors.Join(err, v.describeUnsure(unsure))
 }
 
-// suspects returns the files in the differences, and for each whether it is the only one in some.
+// suspects returns the files in the differences, and for each whether it is certainly wrong, being the only file
+// in some difference.
 func (v *View) suspects(wrong []Difference) (certain map[int]bool) {
 	certain = map[int]bool{}
 	for _, difference := range wrong {

@@ -1,8 +1,8 @@
 package dest
 
-// A sync that fails says so once. The system then keeps the bytes and names in
-// its cache as if they were stored, and nothing tells a later run. So whatever
-// this run did not write itself counts only after the steps in this file.
+// A failed sync is reported only once. The system then keeps the bytes and names in its cache as if they were
+// stored, and nothing tells a later run. So whatever this run did not write itself is trusted only after the steps
+// in this file.
 
 import (
 	"cmp"
@@ -21,8 +21,9 @@ import (
 	system "baton/internal/system/disk"
 )
 
-// readyToRead goes between taking the fingerprints of some files under the final name, and reading them from the
-// device. For their first read it drops the fingerprints that may miss a write, so that a second read follows.
+// readyToRead must be called after taking the fingerprints of some files under the final name, and before reading
+// them from the device. Before their first read, it drops the fingerprints that may miss a write, so that a second
+// read follows.
 func (d *Dest) readyToRead(ctx context.Context, files []int, first bool) error {
 	if len(files) == 0 {
 		return nil
@@ -49,9 +50,9 @@ func uncacheFile(parent tree.Parent, name string) error {
 	return system.CloseUncached(f)
 }
 
-// reopenFile has a staged file read from the device. It also sets the length
-// again: XFS stores that only with a write that succeeds, and ext4 only with one
-// that finds a block. A lost tail of zeros would pass the check.
+// reopenFile makes later reads of a staged file come from the device. It also sets the file's length again: XFS
+// stores the length only with a write that succeeds, and ext4 only with a write that finds a block. Otherwise a
+// lost tail of zeros would pass the check.
 func (s *stage) reopenFile(folder *os.Root, name string, size int64) error {
 	if err := uncacheFile(folder, name); err != nil {
 		return err
@@ -66,8 +67,8 @@ func (s *stage) reopenFile(folder *os.Root, name string, size int64) error {
 
 func movingName(i int) string { return filepath.Join(movingFolder, strconv.Itoa(i)) }
 
-// rewriteName moves entry i out of its folder and back, so that the next sync
-// writes its name. It also brings back one that a kill has left outside.
+// rewriteName moves entry i out of its folder and back, so that the next sync writes its name. It also brings back
+// an entry that a kill has left outside.
 func (s *stage) rewriteName(i int) error {
 	inside, outside := filepath.Join(treeName, s.listing.Path(i)), movingName(i)
 	for _, move := range [][2]string{{inside, outside}, {outside, inside}} {
@@ -87,9 +88,9 @@ func (d *Dest) noteUnsynced(ctx context.Context, err error) error {
 	return err
 }
 
-// rewriteMoved does the same for the moves of an earlier run, once the package is verified.
-// A folder that has gained other files stays where it is. A name is made and removed
-// beside it instead, which has a folder of one block written. For a larger one that is not enough, if a sync is known to have failed.
+// rewriteMoved is [stage.rewriteName] for the moves of an earlier run, once the package is verified. A folder that
+// has gained other files stays where it is. Instead a name is made and removed beside it, which gets a parent
+// folder of one block written. For a larger parent that is not enough, if a sync is known to have failed.
 func (d *Dest) rewriteMoved(ctx context.Context) error {
 	extra, err := d.final.extra(ctx, func(int) bool { return true }, d.only)
 	if err != nil {

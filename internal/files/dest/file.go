@@ -11,7 +11,7 @@ type stagedFile struct {
 	*os.File
 	stage  *stage
 	entry  int
-	pinned bool // or needs no pin
+	pinned bool // it is pinned, or needs no pin
 
 	openDirect sync.Once
 	direct     *os.File // the same file, past the page cache

@@ -12,13 +12,13 @@ import (
 	"baton/internal/files/tree"
 )
 
-// A finding is what has an entry's name in a tree on disk.
+// A finding says what was found under an entry's name in a tree on disk.
 type finding uint8
 
 const (
 	unwanted     finding = iota
 	absent               // nothing, or its folder isn't there
-	alike                // the same kind, size and link target
+	alike                // the same kind, size and symlink target
 	otherContent         // the findings from here on are conflicts
 	otherSize
 	otherTarget
@@ -66,8 +66,8 @@ func (f finding) describe(e *listing.Entry) string {
 	return fmt.Sprintf("is %s where the package has a %s", what, e.Kind)
 }
 
-// examine compares a tree on disk with the shape. It follows no link and reads no file.
-// With a clock, it also takes the files' fingerprints.
+// examine compares a tree on disk with the shape. It follows no symlink and reads no file. With a clock, it also
+// takes the files' fingerprints.
 func (s *shape) examine(ctx context.Context, t *tree.Tree, c *clock) (found findings, prints []fingerprint, _ error) {
 	defer t.Release()
 	if found = make(findings, len(s.listing.Entries)); c != nil {
@@ -124,7 +124,7 @@ func (s *shape) eachFolder(ctx context.Context, visit func(i int) error) error {
 	return nil
 }
 
-// eachLeaf visits the wanted files and links, several at a time.
+// eachLeaf visits the wanted files and symlinks, several at a time.
 func (s *shape) eachLeaf(ctx context.Context, visit func(i int) error) error {
 	return tree.Each(ctx, len(s.listing.Entries), func(i int) error {
 		if s.listing.Entries[i].Kind == listing.Folder || !s.only.Has(i) {

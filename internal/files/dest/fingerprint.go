@@ -20,8 +20,8 @@ const kernelTick = 20 * time.Millisecond
 
 // A fingerprint changes when a file is written. The zero value fits no file.
 type fingerprint struct {
-	written uint32 // of its size and modification time
-	touched uint32 // of its change time, which no program can set back
+	written uint32 // hash of its size and modification time
+	touched uint32 // hash of its change time, which no program can set back
 }
 
 var fingerprintSeed = maphash.MakeSeed()
@@ -30,17 +30,17 @@ var fingerprintSeed = maphash.MakeSeed()
 type timekeeping uint8
 
 const (
-	someTimes    timekeeping = iota // a write may leave them as they were
-	noTimes                         // it stores none, so they may move with no write
-	unknownTimes                    // a probe must tell, and the system may have them cached
-	trueTimes                       // every write to a file that has no writer yet moves them
+	someTimes    timekeeping = iota // a write may leave the change time as it was
+	noTimes                         // no change time is stored, so it may move without a write
+	unknownTimes                    // a probe must tell, and the system may have the times cached
+	trueTimes                       // every write to a file that has no writer yet moves its change time
 )
 
 // A clock takes and compares the fingerprints of one file system.
 type clock struct {
 	keeping timekeeping
 	tells   bool // an equal fingerprint shows that the file has not changed
-	lax     bool // the change times never rest, and are left out
+	lax     bool // the change times keep moving, and are not compared
 	local   bool // the system tells who has a file open
 	tick    time.Duration
 }
@@ -114,9 +114,10 @@ func (c *clock) awaitTick(ctx context.Context) error {
 	return wait.Sleep(ctx, c.tick)
 }
 
-// ready goes between the tick and the read of a file, and reports whether its fingerprint will then show every write.
-// A write through a memory map moves it only once the file is written out, and one that is under way does not.
-// Unless the cache is a witness, the read comes from the device.
+// ready must be called between [clock.awaitTick] and the read of a file. It reports whether the file's fingerprint
+// will show every write from then on. A write through a memory map changes the fingerprint only once the file is
+// written out, and a write that is under way does not change it. The read then comes from the device, unless
+// cacheIsWitness says that the page cache can be trusted.
 func (c *clock) ready(t *tree.Tree, i int, cacheIsWitness bool) (tells bool, _ error) {
 	f, err := t.Open(i)
 	if err != nil {

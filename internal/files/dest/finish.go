@@ -21,8 +21,8 @@ const (
 	lostTimes = "this file system does not keep modification times"
 )
 
-// review returns the files that are not finished, or were touched since, and the folders and links that
-// it had to make. It ends the guards of the finished files, which Windows would not move.
+// review returns the files that are not finished, or were touched since, and the folders and symlinks that it had
+// to make. It ends the guards of the finished files, since Windows would not move a guarded file.
 func (s *stage) review(ctx context.Context) (doubtful []int, err error) {
 	defer s.tree.Release()
 	fresh := make([]bool, len(s.listing.Entries))
@@ -57,7 +57,7 @@ func (s *stage) reviewLeaf(i int) (fresh bool, _ error) {
 	switch found, info, err := s.look(s.tree, i); {
 	case err != nil:
 		return false, err
-	case inPlace && found == absent: // an empty file tells a rerun that this one was not moved to its place
+	case inPlace && found == absent: // an empty file tells a rerun that the file was not moved to its place
 		return false, s.create(i)
 	case !isFile && found != alike:
 		return true, s.makeSymlink(i)
@@ -68,8 +68,9 @@ func (s *stage) reviewLeaf(i int) (fresh bool, _ error) {
 	}
 }
 
-// finishFiles gives some files their size, time and mode, and takes their fingerprints. It returns those that a [Check]
-// must read, ready for that. If it is early, so that other files may be written yet, it drops the fingerprints that may miss a write.
+// finishFiles gives some files their size, time and mode, and takes their fingerprints. It returns the files that
+// a [Check] must read, ready to be read. If early is set, other files may still be written, so it drops the
+// fingerprints that may miss a write.
 func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unread []int, _ error) {
 	if len(files) == 0 {
 		return nil, nil
@@ -104,7 +105,8 @@ func (s *stage) finishFiles(ctx context.Context, files []int, early bool) (unrea
 	return slices.DeleteFunc(unread, func(i int) bool { return i < 0 }), err
 }
 
-// isVouchedFor asks a finished file's guard. That ends, unless the fingerprint can't take over from it.
+// isVouchedFor reports whether a finished file's guard shows that nobody else wrote to it. It ends the guard,
+// unless the fingerprint can't take over from it.
 func (s *stage) isVouchedFor(i int) bool {
 	if s.guards.of(i) == nil {
 		return false
@@ -150,7 +152,7 @@ func (s *stage) finishFile(i int) error {
 	}))
 }
 
-// syncFinished takes the fingerprint after the sync, since some shares move it then.
+// syncFinished syncs a finished file. It takes the fingerprint afterwards, since on some shares a sync changes it.
 func (s *stage) syncFinished(i int) error {
 	return s.failure("sync", i, s.at(i, func(folder *os.Root, name string) error {
 		if err := s.syncFile(folder, name, s.guards.of(i)); err != nil {
@@ -173,7 +175,8 @@ func (s *stage) syncFile(folder *os.Root, name string, held *guard) error {
 	return s.volume.syncFile(folder, name)
 }
 
-// remake gives entry i's name to a file of the right size. It is empty, or what it lacks shows when it is read.
+// remake gives entry i's name to a file of the right size. Either the entry is empty, or the missing bytes show
+// when the file is read back.
 func (s *stage) remake(i int) error {
 	if err := s.reopenLeaf(i); err != nil {
 		return err
@@ -185,7 +188,8 @@ func (s *stage) remake(i int) error {
 	return cmp.Or(s.volume.resize(f, s.listing.Entries[i].Size), f.Close())
 }
 
-// dress gives a file its time, takes from it the permissions that the package does not give, and describes it.
+// dress sets a file's modification time, removes the permissions that the package does not give, and returns the
+// file's info.
 func (s *stage) dress(folder *os.Root, name string, e *listing.Entry) (fs.FileInfo, error) {
 	mode, modTime := fs.FileMode(e.Mode), time.Unix(0, e.ModTime)
 	timeErr := s.volume.chtimes(folder, name, modTime)

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// flushEvery leaves the commit a second's writes to sync, and not the system's half minute.
+	// flushEvery leaves the commit only a second's writes to sync, instead of the system's half minute.
 	flushEvery = time.Second
 	// othersBytes is the most of other programs' writes that a flush will wait for.
 	othersBytes = 64 << 20

@@ -13,13 +13,15 @@ import (
 const (
 	// batchBytes of whole files are finished and read back together.
 	batchBytes = 512 << 20
-	// lagBytes of small files may await the follower before the writers do, so that it finds them in the
-	// cache. On a spinning disk each would cost a seek. A file takes about entryBytes there besides its own.
+	// lagBytes of small files may wait for the follower before the writers are held back, so that it finds them in
+	// the page cache. On a spinning disk each would otherwise cost a seek. A file takes about entryBytes of the
+	// cache besides its own bytes.
 	lagBytes, entryBytes = 48 << 20, 6 << 10
 )
 
-// A follower finishes each file as soon as it is whole, while others arrive. It reports
-// nothing: a file that it has not found right gets no fingerprint, and so is left to the commit.
+// A follower finishes each file as soon as it is whole, while other files arrive: it sets the file's time and
+// mode, and reads it back if need be. It reports nothing: a file that it has not found right gets no fingerprint,
+// and so is left to the commit.
 type follower struct {
 	turn wait.Mutex // is held while files are being finished
 	stop func(finish bool)
@@ -30,7 +32,7 @@ type follower struct {
 	wake  chan struct{}
 	lag   int64 // the weight of the queue
 	ended bool
-	moved sync.Cond // tells of those two, and of a shut gate that has lost a user
+	moved sync.Cond // signals a change of lag or ended, and that a shut gate has lost a user
 }
 
 // A gate keeps the handles for writing away from a file that is being finished.
@@ -40,8 +42,8 @@ type gate struct {
 	whole, shut bool
 }
 
-// Follow has the files finished while others arrive, where fingerprints can vouch for them from then on.
-// It must come before any write. check must know each byte by the time that it is written.
+// Follow starts to finish whole files while others arrive, if fingerprints can vouch for them from then on. It
+// must be called before any write. check must be able to verify each byte by the time that it is written.
 func (d *Dest) Follow(ctx context.Context, check Check) {
 	if !d.clock.tells {
 		return
@@ -165,7 +167,7 @@ func (s *stage) useAny(i int, use func(*os.File) error) error {
 	return s.tree.Use(i, use)
 }
 
-// shut returns once the last user has left.
+// shut shuts a file's gate, and waits until its last user has left.
 func (f *follower) shut(i int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

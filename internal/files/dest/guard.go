@@ -11,13 +11,13 @@ import (
 // A guard shows that a staged file has had no writer but this receive, so that it need not be read back.
 // It begins before the run's first use of the file. Each system has its own kind.
 type guard struct {
-	file      *os.File // stays open for as long
+	file      *os.File // stays open as long as the guard lasts
 	watch     int      // on Linux
-	front     *os.File // on Linux, a further name of the file, until baton's writes are over
+	front     *os.File // on Linux, a further hard link to the file, until baton's writes are over
 	frontName string
 }
 
-// guards are those of a stage. A file that has none is read back. They are safe for concurrent use.
+// guards holds the guards of a stage. A file that has no guard is read back. It is safe for concurrent use.
 type guards struct {
 	sentry *sentry // nil if the file system has no guards
 

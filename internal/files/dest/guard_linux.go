@@ -23,8 +23,9 @@ const (
 	writes = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ONESHOT
 )
 
-// A sentry guards files with inotify, which does not say who wrote. But it can leave out what is done through a name
-// that has been deleted. So baton writes through such a name, and any event is another's, even within this process.
+// A sentry guards files with inotify, which does not say who wrote. But inotify can leave out what is done through
+// a name that has been deleted. So baton writes through such a name, and any event comes from another writer, even
+// within this process.
 type sentry struct {
 	leastBytes int64
 	most       int
@@ -86,7 +87,7 @@ func (w *sentry) start(f *os.File) (*guard, error) {
 	front, linkErr := w.hardLink(f, frontName)
 	g, unlinkErr := &guard{file: hidden, front: front, frontName: frontName}, w.unlink(hiddenName)
 	w.mu.Lock()
-	// Another program that would hide in the same way must make a link, which changes an attribute.
+	// Another program that would hide in the same way must make a hard link, which changes an attribute.
 	g.watch, err = unix.InotifyAddWatch(w.events, pathOf(g.file), writes|unix.IN_ATTRIB|unix.IN_EXCL_UNLINK)
 	w.quiet[g.watch] = true
 	w.mu.Unlock()
@@ -110,9 +111,10 @@ func (g *guard) open(flag int) (*os.File, error) {
 	return os.NewFile(uintptr(fd), g.file.Name()), nil
 }
 
-// rest comes once those handles are closed, and lets baton set the file's attributes. From now on no name hides a write.
+// rest is called once baton's handles for writing are closed, and lets baton set the file's attributes. From then
+// on no name hides a write.
 func (w *sentry) rest(g *guard, _ time.Time) {
-	if watch, _ := unix.InotifyAddWatch(w.events, pathOf(g.file), writes); watch != g.watch { // the old one has had its event
+	if watch, _ := unix.InotifyAddWatch(w.events, pathOf(g.file), writes); watch != g.watch { // the old watch has had its event
 		w.end(g)
 		g.watch = watch
 	}
@@ -126,7 +128,8 @@ func (w *sentry) dropFront(g *guard) {
 	}
 }
 
-// vouch asks for the writers first: one that has closed the file has left its event by then.
+// vouch reports whether nobody else has written to the file. It checks for open writers first: a writer that has
+// closed the file has left its event by then.
 func (w *sentry) vouch(g *guard) bool {
 	alone := system.CheckNoWriter(g.file) == nil
 	w.mu.Lock()

@@ -12,14 +12,14 @@ const maxGuards, maxHolds = 200_000, 200_000
 
 var reOpenFile = windows.NewLazySystemDLL("kernel32.dll").NewProc("ReOpenFile")
 
-// A sentry guards files by opening them without FILE_SHARE_WRITE. That fails beside a writer or a writable
-// map, and keeps new ones out. Times prove nothing here, so a guard lasts until the commit.
+// A sentry guards files by opening them without FILE_SHARE_WRITE. That fails while the file has a writer or a
+// writable map, and keeps new writers out. Times prove nothing here, so a guard lasts until the commit.
 type sentry struct {
 	leastBytes int64
 	most       int
 }
 
-// canGuard leaves out shares, where a program on the server may ignore that.
+// canGuard leaves out shares, where a program on the server may ignore the sharing mode.
 func (disk) canGuard(dir string) bool { return isOwnDrive(dir) }
 
 func newSentry(_ *area, s *shape) *sentry {

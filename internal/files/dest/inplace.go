@@ -1,7 +1,8 @@
 package dest
 
-// A file of the right size under the final name lends the stage its bytes, so they are checked where they are.
-// It stays in place unless some prove wrong. Then the right ones go to the stage, and the commit adds the rest: see complete.go.
+// An existing file of the right size under the final name lends its bytes to the stage, so they are checked where
+// they are. The file stays in place unless some bytes prove wrong. The correct bytes for those ranges are then
+// written to the stage, and the commit adds the rest: see complete.go.
 
 import (
 	"cmp"
@@ -22,7 +23,7 @@ func (d *Dest) InPlace(r Range) bool {
 // borrows reports whether the bytes of entry i that the stage lacks are read from the final tree.
 func (s *stage) borrows(i int) bool { return s.present[i] == alike && s.listing.Entries[i].Size > 0 }
 
-// inPlace reports whether all of them are.
+// inPlace reports whether all bytes of entry i are read from the final tree.
 func (s *stage) inPlace(i int) bool { return s.borrows(i) && !s.own.touches(s.rangeOf(i)) }
 
 // A fileReader fills p from off on in the file that is entry i.

@@ -20,8 +20,8 @@ import (
 // bytes arrive, which keeps the start of a large receive quick.
 type nameTrial struct {
 	*stage
-	doubtful map[int32]bool // folders
-	partners map[int][]int  // the entries whose names one may clash with
+	doubtful map[int32]bool // the folders that hold a doubtful name
+	partners map[int][]int  // for each entry, the entries whose names may clash with its name
 	refused  []bool
 	problems tree.Problems
 }
@@ -65,7 +65,7 @@ func (t *nameTrial) findDoubts() {
 	}
 }
 
-// create makes entry i, or an empty file in place of a link.
+// create makes entry i, or an empty file in place of a symlink.
 func (t *nameTrial) create(i int) (err error) {
 	e := &t.listing.Entries[i]
 	if i > 0 && t.refused[e.Parent] {

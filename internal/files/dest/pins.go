@@ -17,9 +17,9 @@ type pinner interface {
 	io.Closer
 }
 
-// pins guard the files that are closed before their sync. Linux may forget a
-// closed file, and its failed write with it. Only a sync of the whole file system
-// still reports that. Where that is not known to, a file with no pin is synced as it is closed.
+// pins keep files in the kernel's memory if they are closed before their sync. Linux may otherwise forget a closed
+// file, and its failed write with it, and then only a sync of the whole file system reports the failure. Where
+// that sync is not known to report it, a file with no pin is synced as it is closed.
 type pins struct {
 	pinner   pinner // nil if none are needed or possible
 	needless bool   // the files stay open until their sync
@@ -35,7 +35,7 @@ func (p *pins) start(v volume, entries int, syncAllReports bool) {
 		return
 	}
 	if entries <= maxPins || !syncAllReports {
-		p.pinner, _ = v.newPinner() // without one, all are missed
+		p.pinner, _ = v.newPinner() // without a pinner, every file counts as missed
 	}
 	p.unpins = map[int]func(){}
 	p.missed.Store(p.pinner == nil)

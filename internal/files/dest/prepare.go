@@ -92,8 +92,8 @@ func (s *stage) reopenFolder(i int) (made bool, _ error) {
 	return true, s.makeFolder(i)
 }
 
-// takeOver does the same for a file or link that an earlier run may have left. That takes
-// a minute for a million, so each waits for its first use, and the download does not.
+// takeOver is [stage.reopen] for a file or symlink that an earlier run may have left. A million files would take a
+// minute, so each is taken over at its first use, and the download need not wait.
 func (s *stage) takeOver(i int) error {
 	if !s.inherited[i].Load() {
 		return nil
@@ -141,7 +141,7 @@ func (s *shape) most(measure func(*listing.Entry) int64) (entry int, ok bool) {
 	return entry, best > 0
 }
 
-// trySymlinks makes and removes one link as long as the longest.
+// trySymlinks makes and removes one symlink, with the longest target in the package.
 func (s *stage) trySymlinks() error {
 	longest, ok := s.most(func(e *listing.Entry) int64 { return int64(len(e.Target)) })
 	if !ok {
@@ -189,9 +189,9 @@ var errNotEnough = errors.New("not enough")
 // LacksRoom reports whether err says that the drive is full, or would be.
 func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || isFull(err) }
 
-// checkSpace counts each file in whole blocks and at its full length, since
-// holes are written out. One that is in place counts only if it may be replaced, and
-// not in an update, where three new frames would then need room for the whole master.
+// checkSpace fails if the package does not fit. It counts each file in whole blocks and at its full length, since
+// holes are written out. A file that is in place counts only if it may be replaced, and not in an update, where
+// three new frames would then need room for the whole master.
 func (s *stage) checkSpace(kept usage) error {
 	free, err := s.volume.space(s.area.dirPath)
 	if err != nil || free.totalBytes == 0 {

@@ -49,7 +49,7 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	return found, d.refuseConflicts(ctx, found, false)
 }
 
-// equalContent begins where the two files most likely differ.
+// equalContent compares a staged file with the file under its final name. It begins where the two most likely differ.
 func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool, error) {
 	size := d.listing.Entries[i].Size
 	ours, theirs := make([]byte, min(size, compareBytes)), make([]byte, min(size, compareBytes))
@@ -106,7 +106,8 @@ func (d *Dest) publish(ctx context.Context, plan findings) error {
 	return d.noteUnsynced(ctx, d.syncMoves(moved))
 }
 
-// Published returns the package's path once [Dest.Commit] has given it that, whatever has failed since, or else "".
+// Published returns the package's path once [Dest.Commit] has given it its final name, whatever has failed since,
+// or else "".
 func (d *Dest) Published() string {
 	if !d.published {
 		return ""
@@ -114,7 +115,7 @@ func (d *Dest) Published() string {
 	return d.final.tree.Path(0)
 }
 
-// followFinal keeps hold of the package, which a program that waits for it may move on at once.
+// followFinal keeps a handle on the package, since a program that waits for it may move it away at once.
 func (d *Dest) followFinal() {
 	if followed, held, err := tree.Follow(d.area.dir, d.listing); err == nil { // or else it is reached by its name
 		d.final.tree.Release()
@@ -168,7 +169,8 @@ func (d *Dest) moveWithPrint(ctx context.Context, i int, found finding) error {
 // A virus scanner may hold a large file for minutes. After hours of downloading, that wait is cheap.
 const heldTimeout, heldPause = 10 * time.Minute, 250 * time.Millisecond
 
-// moveOnceFree waits for other programs, since Windows moves no file that is open, nor a folder above one.
+// moveOnceFree moves entry i to its final name. It waits for other programs, since Windows moves neither an open
+// file nor a folder above one.
 func (d *Dest) moveOnceFree(ctx context.Context, i int, found finding) error {
 	began, path := time.Now(), d.final.tree.Path(i)
 	err := d.move(i, found)

@@ -15,8 +15,8 @@ type Pulse struct {
 	served uint64 // the requests that its device had answered at the last beat
 }
 
-// Beats does not return while the file system is frozen or its server is silent. It is false
-// if the device has requests, and has answered none since the last call.
+// Beats reports whether the disk works. It does not return while the file system is frozen or its server is
+// silent. It is false if the device has requests, and has answered none since the last call.
 func (p *Pulse) Beats() bool {
 	dir := nearest(p.Dir)
 	_, _ = disk{}.space(dir)                      // no cache of a share answers this, and an error is an answer too

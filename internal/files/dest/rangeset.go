@@ -45,7 +45,7 @@ func (s *rangeSet) gaps(r Range) (gaps []Range) {
 	return gaps
 }
 
-// lacks returns the length of those.
+// lacks returns how many bytes of r are not in s.
 func (s *rangeSet) lacks(r Range) (bytes int64) {
 	for _, gap := range s.gaps(r) {
 		bytes += gap.Length

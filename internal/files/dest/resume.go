@@ -51,9 +51,9 @@ func (d *Dest) survey(ctx context.Context) error {
 	return nil
 }
 
-// Keep names the ranges that an earlier run has written. It must come before any read or write.
-// If it returns true, their check should wait until all else is written: they lie in huge
-// files that must be read once those are whole, and so one read can serve for both.
+// Keep names the ranges that an earlier run has written. It must come before any read or write. If it returns
+// true, the check of those ranges should wait until all else is written: they lie in huge files that must be read
+// back once they are whole, so one read can serve both purposes.
 func (d *Dest) Keep(ranges iter.Seq[Range]) (checkLast bool) {
 	s := d.stage
 	for r := range ranges {
@@ -87,9 +87,9 @@ func (d *Dest) Keep(ranges iter.Seq[Range]) (checkLast bool) {
 	return checkLast
 }
 
-// ReadyToCheck must come before the reads that check what was kept, and before that is written again. Whole files have
-// their fingerprints from then on, so what was kept needs no other read where fingerprints tell.
-// What this run has added to those files is read here, by check. A file that fails is left to the commit.
+// ReadyToCheck must be called before the kept ranges are read for their check, or written again. It takes the
+// fingerprints of the whole files, so where fingerprints are reliable, the kept bytes need no other read. It has
+// check read what this run has added to those files. A file that fails is left to the commit.
 func (d *Dest) ReadyToCheck(ctx context.Context, check Check) error {
 	s := d.stage
 	unread, err := s.finishFiles(ctx, slices.DeleteFunc(slices.Clone(s.toCheck), func(i int) bool { return !s.isFilled(i) }), true)

@@ -21,7 +21,7 @@ type writeSum struct {
 
 var smallRooms = sync.Pool{New: func() any { return new([]byte) }}
 
-// suit reports whether a file of that size gets them.
+// suit reports whether a file of that size gets such sums.
 func (s *smallSums) suit(size int64) bool { return s.byEntry != nil && size < largeFileBytes }
 
 func (s *smallSums) note(i int, p []byte, off int64) {

@@ -37,7 +37,7 @@ type stage struct {
 	pins    *pins
 	flusher flusher
 	sweep   *sweep        // or nil
-	prints  []fingerprint // of the files that are finished, from before they were found right
+	prints  []fingerprint // fingerprints of the finished files, from before they were found right
 	clock   *clock
 	consent Consent
 	guards  guards
@@ -46,12 +46,12 @@ type stage struct {
 	follower follower
 	present  findings              // see [stage.borrows]
 	own      rangeSet              // the staged bytes of the files that borrow
-	firstOwn map[int]int64         // where those begin in each, once it is completed
+	firstOwn map[int]int64         // where the staged bytes begin in each such file, once it is completed
 	written  rangeSet              // by this run
-	hadBytes []bool                // when this run began
+	hadBytes []bool                // by entry: the staged file had bytes when this run began
 	kept     rangeSet              // from an earlier run
 	toCheck  []int                 // the files for [Dest.ReadyToCheck]
-	syncErr  atomic.Pointer[error] // the system tells it only once
+	syncErr  atomic.Pointer[error] // kept, since the system reports it only once
 
 	syncAllReports bool
 	sweptBytes     int64 // the least size of a file that the sweep takes
@@ -61,22 +61,22 @@ type stage struct {
 	// that one that is deleted meanwhile can't come back with holes.
 	made      []atomic.Bool
 	used      []atomic.Bool // by this run, so that it is too late for a guard
-	dressed   []atomic.Bool // and so perhaps read-only
+	dressed   []atomic.Bool // the file has its final mode, and so may be read-only
 	inherited []atomic.Bool // see [stage.takeOver]
 	direct    atomic.Bool   // the file system takes direct writes
-	fast      atomic.Bool   // they are the better choice
+	fast      atomic.Bool   // direct writes are the better choice
 
 	creating, writing turns                    // by folder, and by file
 	makers            [makers]*tree.Neighbours // by folder
 }
 
-// The kernel lets one thread at a time create in a folder, or write to a file
-// through the page cache, and the others spin. With a few of them let in, the
-// lock is never idle and the rest sleep.
+// threadsPerTurn bounds the threads that create in one folder, or write to one file through the page cache. The
+// kernel lets in one at a time, and the others spin. With a few let in, its lock is never idle and the rest sleep.
 const threadsPerTurn = 3
 
-// Small files get their places on the disk in the order in which they are made. If all writers made theirs at once,
-// whoever reads the package later would pay a seek for each. So one piece at a time does, in each of a few folders.
+// Small files get their places on the disk in the order in which they are made. If all writers made theirs at
+// once, whoever reads the package later would pay a seek for each. So files are made for one piece at a time, in
+// each of a few folders.
 const makers = 4
 
 // turns holds a queue for each entry, which it shares with some others.
@@ -176,7 +176,8 @@ func (s *stage) writeAt(p []byte, off int64) error {
 	return s.sweep.wrote(r)
 }
 
-// write leaves a file that is finished or in place alone if it has those bytes: a piece may have come for its neighbour.
+// write writes p at off in entry i. It leaves a file that is finished or in place alone if it has those bytes
+// already: a piece may have been fetched for a neighbouring file.
 func (s *stage) write(i int, p []byte, off int64) error {
 	if s.inPlace(i) && has(s.final, i, p, off) {
 		return nil
@@ -267,7 +268,7 @@ func (s *stage) startWriteback() {
 	}
 }
 
-// release closes the files; with finish, once the sweep has done its work and the follower its batch.
+// release closes the files. If finish is set, it first lets the sweep do its work and the follower end its batch.
 func (s *stage) release(finish bool) error {
 	if s.sweep != nil {
 		s.sweepErr, s.sweep = s.sweep.stop(finish), nil

@@ -16,7 +16,8 @@ import (
 const (
 	// runBytes take a spinning disk five times as long as a seek.
 	runBytes = 8 << 20
-	// backlogBytes of whole runs may wait for the disk before the writers do. It is more than a band, whose runs get whole all at once.
+	// backlogBytes of whole runs may wait for the disk before the writers are held back. It is more than a band,
+	// whose runs all become whole at once.
 	backlogBytes = 320 << 20
 	// gappedBytes may wait for their runs' missing pieces. That is two bands of a download.
 	gappedBytes = 512 << 20
@@ -27,9 +28,9 @@ const (
 	judgedBytes, fastDisk = 128 << 20, 400e6
 )
 
-// A sweep gives the disk the files in order. Pieces arrive in any order, and written at once
-// each would cost a seek. So they wait in the page cache until a run of the contents is whole.
-// A small file gets its place on the disk only then, so whoever reads the files later finds them in order too.
+// A sweep writes the files back to the disk in order. Pieces arrive in any order, and written at once each would
+// cost a seek. So they wait in the page cache until a run of the contents is whole. A small file gets its place on
+// the disk only then, so whoever reads the files later finds them in order too.
 type sweep struct {
 	stage   *stage
 	running sync.WaitGroup
@@ -90,7 +91,7 @@ func (w *sweep) queue(run int64) {
 	w.changed.Broadcast()
 }
 
-// next waits for a whole run. Like a lift, it takes the first after the last, and else the lowest.
+// next waits for a whole run. Like an elevator, it takes the first run after last, or else the lowest.
 func (w *sweep) next(last int64) (run int64, ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -149,8 +150,8 @@ func (w *sweep) writeBack(run int64, wait bool) error {
 	return nil
 }
 
-// stop ends the sweep; with finish, once all that was written is on its way. It returns
-// the first failed write, which the system tells only once.
+// stop ends the sweep. If finish is set, it waits until all that was written is on its way to the disk. It returns
+// the first failed write, which the system reports only once.
 func (w *sweep) stop(finish bool) error {
 	w.mu.Lock()
 	for run := range w.gapped {

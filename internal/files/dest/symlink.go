@@ -8,12 +8,12 @@ import (
 	"baton/internal/core/listing"
 )
 
-// maxSymlinkHops is how many links Windows follows in one path.
+// maxSymlinkHops is how many symlinks Windows follows in one path.
 const maxSymlinkHops = 63
 
-// leadsToFolder reports whether the link that is entry i ends at a folder of the package. Windows has
-// one kind of link for folders and one for files. The disk can't tell which is needed, since
-// the way may pass links that are yet to be made, or end at a folder that was not chosen.
+// leadsToFolder reports whether the symlink that is entry i ends at a folder of the package. Windows has one kind
+// of symlink for folders and one for files. The disk can't tell which is needed, since the path may pass symlinks
+// that are yet to be made, or end at a folder that was not chosen.
 func (s *shape) leadsToFolder(i int) bool {
 	entries := s.listing.Entries
 	at, way := i, []string(nil)

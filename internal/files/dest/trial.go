@@ -13,8 +13,9 @@ import (
 // coarsestTime is the step in which FAT keeps a file's time.
 const coarsestTime = 2 * time.Second
 
-// Try fails where a receive would fail on dir, as far as that shows without the package's bytes. It leaves no data there.
-// A file of the right size counts as different unless it also has the package's time, as one that was received has.
+// Try fails where a receive would fail on dir, as far as that shows without the package's bytes. It leaves no data
+// there. A file of the right size counts as different unless it also has the package's time, as a received file
+// has.
 func Try(ctx context.Context, dir string, l *listing.Listing, opts Options) error {
 	d, err := Open(ctx, dir, l, opts)
 	if err != nil {

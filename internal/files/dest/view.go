@@ -44,9 +44,9 @@ func ViewOf(path string, l *listing.Listing, only listing.Selection) (*View, err
 	return (&shape{l, l.Layout(), only}).view(top), nil
 }
 
-// Inspect opens the file or folder at path, whatever it is called now, as the
-// package that l describes, to be read from the device. If entries are missing, or are of another kind,
-// size or link target, the error lists them and is of class [fault.Integrity].
+// Inspect opens the file or folder at path, whatever it is called now, as the package that l describes, to be read
+// from the device. If entries are missing, or are of another kind, size or symlink target, the error lists them
+// and is of class [fault.Integrity].
 func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error) {
 	v, err := ViewOf(path, l, listing.Selection{})
 	if err != nil {
@@ -74,7 +74,7 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 	})
 }
 
-// Present reports for each entry of l whether it is at path, with its kind, size and link target.
+// Present reports for each entry of l whether it is at path, with its kind, size and symlink target.
 func Present(ctx context.Context, path string, l *listing.Listing) ([]bool, error) {
 	v := (&shape{listing: l}).view(path)
 	found, _, err := v.examine(ctx, v.tree, nil)

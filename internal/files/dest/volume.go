@@ -13,7 +13,7 @@ import (
 	system "baton/internal/system/disk"
 )
 
-// A volume is the calls in which file systems differ.
+// A volume is the set of calls in which file systems differ.
 type volume interface {
 	tryLock(lock *flock.Flock) (bool, error)
 	space(dir string) (space, error)

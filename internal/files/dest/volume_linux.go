@@ -80,15 +80,16 @@ func changeTime(info fs.FileInfo) int64 {
 	return stat.Ctim.Nano()
 }
 
-// fits seeks, which Linux refuses past the file system's limit. Truncating
-// would tell as well, but FAT and exFAT then write all those zeros.
+// fits reports whether f could be size bytes long. It seeks there, which Linux refuses past the file system's
+// limit. Truncating would tell as well, but FAT and exFAT then write all those zeros.
 func fits(f *os.File, size int64) bool {
 	_, err := f.Seek(size, io.SeekStart)
 	return !errors.Is(err, unix.EINVAL)
 }
 
-// reserve leaves out tmpfs, which would take every page now while the link waits. It also leaves out Btrfs,
-// where a snapshot would keep the reserved space and the writes would need as much again.
+// reserve allocates a file's space. It leaves out tmpfs, which would take every page now while the download waits.
+// It also leaves out Btrfs, where a snapshot would keep the reserved space and the writes would need as much
+// again.
 func (disk) reserve(f *os.File, size int64) error {
 	var stat unix.Statfs_t
 	if unix.Fstatfs(int(f.Fd()), &stat) == nil && (uint32(stat.Type) == unix.TMPFS_MAGIC || uint32(stat.Type) == unix.BTRFS_SUPER_MAGIC) {
@@ -97,7 +98,7 @@ func (disk) reserve(f *os.File, size int64) error {
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
-// cloneRange has two files share the blocks that one has from off on.
+// cloneRange makes the file to share length bytes of blocks with the file from, starting at off.
 func cloneRange(to, from *os.File, off, length int64) error {
 	return unix.IoctlFileCloneRange(int(to.Fd()), &unix.FileCloneRange{Src_fd: int64(from.Fd()), Src_offset: uint64(off), Src_length: uint64(length), Dest_offset: uint64(off)})
 }

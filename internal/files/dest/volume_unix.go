@@ -32,7 +32,7 @@ func (disk) symlink(folder *os.Root, target, name string, _ bool) error {
 	return folder.Symlink(target, name)
 }
 
-// isFileSymlink is false here, where any link may lead to a folder.
+// isFileSymlink is false here, where any symlink may lead to a folder.
 func isFileSymlink(fs.FileInfo) bool { return false }
 
 func (disk) mayBeHeld(error) bool { return false }

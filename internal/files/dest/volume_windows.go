@@ -23,8 +23,8 @@ func (disk) space(dir string) (space, error) {
 	return space{usage: usage{bytes: int64(free)}, totalBytes: int64(total), blockBytes: blockBytes}, err
 }
 
-// symlink turns the slashes, which Windows can't follow in a link and [os.Root.Symlink] keeps.
-// That call also makes a link for a file unless it finds a folder below the link's own.
+// symlink converts slashes to backslashes, since Windows can't follow slashes in a symlink and [os.Root.Symlink]
+// keeps them. That call also makes a file symlink unless it finds a folder below the symlink's own folder.
 func (disk) symlink(folder *os.Root, target, name string, toFolder bool) error {
 	const allowUnprivileged = 0x2 // SYMBOLIC_LINK_FLAG_ALLOW_UNPRIVILEGED_CREATE, for Developer Mode
 	if target = filepath.FromSlash(target); !toFolder {
@@ -38,7 +38,7 @@ func (disk) symlink(folder *os.Root, target, name string, toFolder bool) error {
 	return windows.CreateSymbolicLink(from, to, windows.SYMBOLIC_LINK_FLAG_DIRECTORY|allowUnprivileged)
 }
 
-// isFileSymlink reports whether a link is of the kind that can't lead to a folder.
+// isFileSymlink reports whether a symlink is of the kind that can't lead to a folder.
 func isFileSymlink(info fs.FileInfo) bool {
 	data, _ := info.Sys().(*syscall.Win32FileAttributeData)
 	return data.FileAttributes&windows.FILE_ATTRIBUTE_DIRECTORY == 0
@@ -102,7 +102,7 @@ func (disk) trySize(f *os.File, size int64) error {
 	return nil
 }
 
-// checkOwner passes all: a folder there gets the access rights of the one around it.
+// checkOwner accepts any folder: a folder there gets the access rights of the one around it.
 func checkOwner(*os.Root, fs.FileInfo) error { return nil }
 
 // isShared can't tell from what package os reports.

@@ -1,7 +1,8 @@
 package recipient
 
-// This file puts the pieces of a whole version together. Their new bytes come from the patch. The others come from the
-// user's copies of earlier versions or, failing that, from the lender. No local byte is trusted: each piece must give the recipe's hash.
+// This file puts the pieces of a whole version together. Their new bytes come from the patch. Their other bytes
+// come from the user's copies of earlier versions or, failing that, from the lender. No local byte is trusted:
+// each piece must match the hash in the recipe.
 
 import (
 	"cmp"
@@ -20,7 +21,7 @@ import (
 	"baton/internal/files/tree"
 )
 
-// An assembly makes some pieces, and gives each to the reception.
+// An assembly builds some pieces of the whole version, and gives each to the reception.
 type assembly struct {
 	*patching
 	into   *reception
@@ -28,7 +29,7 @@ type assembly struct {
 	bench  *bench
 
 	mu    sync.Mutex
-	lacks []lack // by piece; zero for one that is done, or is not wanted
+	lacks []lack // by piece; zero for a piece that is done, or is not wanted
 }
 
 // A lack counts the bytes of a piece that have yet to come.
@@ -41,7 +42,7 @@ func (l *lack) of(shared bool) *int32 {
 	return &l.fresh
 }
 
-// A localCopy may have some of the base's bytes.
+// A localCopy is a version on the user's disk, which may have some of the base's bytes.
 type localCopy struct {
 	files  contents
 	places patch.Map
@@ -102,7 +103,7 @@ func (a *assembly) openCopies() (closeAll func()) {
 			}
 		}
 	}
-	// A power cut during the commit may leave bytes only in the partial data, and take the note that they are there.
+	// A power cut during the commit may leave bytes only in the partial data, and lose the note that they are there.
 	if a.record.ChangesOnly() && a.into.dest.Resumed() {
 		a.copies = append(a.copies, localCopy{a.into.dest, a.recipe.Map(true)})
 	}
@@ -144,7 +145,7 @@ func (a *assembly) tryCopies(ctx context.Context, index int, sealed []byte, hasR
 	return nil
 }
 
-// seals seals a piece in place, and reports whether it is the sender's.
+// seals encrypts a piece in place, and reports whether it matches the sender's hash.
 func (a *assembly) seals(index int, sealed []byte) bool {
 	plain := crypt.Plain(sealed)
 	clear(plain[a.geometry.Span(index).Length:])
@@ -161,7 +162,8 @@ func (a *assembly) finish(ctx context.Context, index int, sealed []byte) error {
 	return err
 }
 
-// lacking calls visit for each part that is still needed from the base, or else from the new bytes.
+// lacking calls visit for each part that is still needed: from the base if shared is set, and otherwise from the
+// new bytes.
 func (a *assembly) lacking(shared bool, visit func(index int, _ patch.Part)) {
 	for index := range filter(between(0, len(a.lacks)), func(index int) bool { return *a.lacks[index].of(shared) > 0 }) {
 		for part := range a.recipe.Parts(rangeOf(a.geometry, index)) {
@@ -172,7 +174,8 @@ func (a *assembly) lacking(shared bool, visit func(index int, _ patch.Part)) {
 	}
 }
 
-// needed returns the pieces of a delivery that hold what is lacking of a source, which begins at start in its contents.
+// needed returns the pieces of a delivery that hold the bytes which are still lacking. Those bytes are counted
+// from start in that delivery's contents.
 func (a *assembly) needed(shared bool, of *session, start int64) (pieces download.Pieces) {
 	a.lacking(shared, func(_ int, part patch.Part) {
 		for index := range patch.PiecesOf(of.geometry, listing.Range{Off: start + part.Off, Length: part.Length}) {
@@ -212,7 +215,7 @@ func (a *assembly) takeBorrowed(ctx context.Context) error {
 	return a.fetch(ctx, lender.transferOf(&knownPackage{geometry: lender.geometry, kept: true, borrowed: keys}), plan, a.scatter(ctx, true, 0))
 }
 
-// scatter returns the user of a source's pieces, which lays their bytes wherever they are lacking.
+// scatter returns a [pieceUser] that copies each fetched piece's bytes to wherever they are lacking.
 func (a *assembly) scatter(ctx context.Context, shared bool, start int64) pieceUser {
 	places := a.recipe.Map(shared)
 	return func(plain []byte, off int64) error {

@@ -9,8 +9,9 @@ import (
 	"baton/internal/files/tree"
 )
 
-// A bench holds the pieces of which only some bytes have come. A slow holder can leave gigabytes of them waiting, so they
-// lie in a file. Its slots are used again, and so mostly stay in the cache. It is safe for concurrent use.
+// A bench is a scratch file for pieces of which only some bytes have come. A slow holder can leave gigabytes of
+// them waiting, too much for memory. Its slots are reused, and so mostly stay in the page cache. It is safe for
+// concurrent use.
 type bench struct {
 	path      string
 	slotBytes int64
@@ -30,7 +31,7 @@ func (b *bench) take(index int) (at int64, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.file == nil {
-		_ = os.Remove(b.path) // that of a run which was killed
+		_ = os.Remove(b.path) // a killed run may have left the file
 		if b.file, err = os.OpenFile(b.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 			return 0, err
 		}
@@ -53,7 +54,7 @@ func (b *bench) write(index int, data []byte, off int64) error {
 	return tree.Failure("write", b.path, err)
 }
 
-// read fills in the bytes of a piece that were written. The others may be anything.
+// read fills in the bytes of a piece that were written. The other bytes may be anything.
 func (b *bench) read(index int, plain []byte) error {
 	b.mu.Lock()
 	at, has := b.slots[index]
@@ -77,6 +78,6 @@ func (b *bench) free(index int) {
 
 func (b *bench) close() {
 	if b.file != nil {
-		_, _ = b.file.Close(), os.Remove(b.path) // what stays goes with the partial data
+		_, _ = b.file.Close(), os.Remove(b.path) // a leftover file is deleted with the partial data
 	}
 }

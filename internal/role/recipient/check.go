@@ -12,10 +12,10 @@ import (
 	"baton/internal/files/dest"
 )
 
-// Check reports whether the file or folder at path holds exactly the bytes of a
-// delivery that this user has collected or is a deputy for. It needs no relay, so for a recipient it works after the
-// release. A difference is an error of class [fault.Integrity] that names the
-// files. So is a file that the package does not have.
+// Check reports whether the file or folder at path holds exactly the bytes of a delivery that this user has
+// collected or is a deputy for. It needs no relay, so for a recipient it works after the relays have deleted the
+// data. A difference is an error of class [fault.Integrity] that names the files. So is a file that the package
+// does not have.
 func Check(ctx context.Context, opts Options, path string) (*Sums, error) {
 	return inSession(ctx, opts, func(s *session) (*Sums, error) { return s.check(ctx, path) })
 }
@@ -43,7 +43,7 @@ func (s *session) loadCollected(ctx context.Context) error {
 	} else if !s.me.Collected {
 		return fault.WithHint(fault.NotFound.Errorf("you have not collected the key of delivery %s", s.Delivery.Short()), "receive it first")
 	}
-	if _, asDeputy := s.deputysLine(s.record); asDeputy && s.released() { // the record nodes delete her keys with the data
+	if _, asDeputy := s.deputysLine(s.record); asDeputy && s.released() { // the record nodes delete a deputy's keys with the data
 		return fault.WithHint(fault.NotFound.Errorf("delivery %s has ended, so a deputy can no longer compare files with it", s.Delivery.Short()), "ask the sender or a recipient for a proof with files")
 	}
 	return nil
@@ -80,7 +80,7 @@ func (c *inspection) store(ctx context.Context, index int, sealed []byte) (bool,
 	return false, c.differs.compare(ctx, c.pkg, index, sealed, false)
 }
 
-// suggestInner helps one who has named the folder around the package.
+// suggestInner adds a hint for a user who has named the folder around the package.
 func suggestInner(err error, inner string) error {
 	if _, missing := os.Lstat(inner); missing != nil {
 		return err

@@ -21,7 +21,7 @@ type differences struct {
 	mu     sync.Mutex
 	layout listing.Layout
 	wrong  []dest.Difference
-	pieces map[int]bool // that are wrong, and not yet narrowed to their files
+	pieces map[int]bool // pieces that are wrong, and not yet narrowed down to their files
 }
 
 // suspect notes the wrong pieces of found, and returns those that are worth fetching
@@ -41,8 +41,8 @@ func (d *differences) suspect(p *knownPackage, found findings) (shared download.
 	return shared
 }
 
-// compare notes the files whose bytes are not those of a piece. With mending, bytes
-// that the disk has lost differ, and are no error.
+// compare records the files whose bytes differ from a fetched piece. If repairing is set, bytes that the disk has
+// lost count as different, and are no error.
 func (d *differences) compare(ctx context.Context, p *knownPackage, index int, sealed []byte, repairing bool) error {
 	plain, off, err := p.open(ctx, index, sealed)
 	if err != nil {

@@ -32,7 +32,8 @@ func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
 	})
 }
 
-// Verdict says how well a delivery that was handed off is held, by [census.Census.Sample]. Calls at once share a window.
+// Verdict says how well a delivery that was handed off is held, by [census.Census.Sample]. Concurrent calls share
+// a window.
 func Verdict(ctx context.Context, opts Options, window *holder.Window) (CustodyReport, error) {
 	return takeCensus(ctx, opts, window, func(c *census.Census) census.Report { return c.Sample(ctx) })
 }

@@ -14,17 +14,17 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A filling writes pieces into a destination.
+// A filling decrypts pieces and writes them into the destination.
 type filling struct {
 	*reception
 	ledger  *ledger
-	kept    func(index int) bool // from an earlier run, or in files under the final name, and not yet checked
-	earlier func(index int) bool // the former
+	kept    func(index int) bool // the piece is from an earlier run, or in files under the final name, and is not yet checked
+	earlier func(index int) bool // the piece is from an earlier run
 	meter   *meter
 	trailed contents // where a hash list reads the pieces that came early; nil if all are read back anyway
 
 	awaited  atomic.Int64  // pieces that are to be written before the check
-	mayCheck chan struct{} // is closed then; nil if there are none
+	mayCheck chan struct{} // is closed once those are written; nil if there are none
 }
 
 // fill plans to fetch what is missing while it checks what was kept.

@@ -23,7 +23,7 @@ import (
 	"baton/internal/remote/lookup"
 )
 
-// keeperTimeout is short because the roll call and the roster stand in for keepers.
+// keeperTimeout is short because the roll call and the roster can stand in for silent keepers.
 const keeperTimeout = 5 * time.Second
 
 // dateSlack is how long before the handoff's date a holder may have left: its receipt is older than that date.
@@ -36,11 +36,11 @@ type finder struct {
 	session  *session
 	lookup   lookup.Finder
 	roster   *future[*roster.Roster]
-	askedAt  time.Time                        // for the roster
-	rollCall func() *future[custody.RollCall] // starts to fetch it
+	askedAt  time.Time                        // when the roster was last asked for
+	rollCall func() *future[custody.RollCall] // starts to fetch the roll call
 
 	warnOfClock sync.Once
-	searched    atomic.Pointer[roster.Roster] // that of the latest search
+	searched    atomic.Pointer[roster.Roster] // the roster of the latest search
 	settled     atomic.Bool                   // see [follow.Survey.Settled]
 }
 
@@ -55,7 +55,7 @@ func (f *finder) copyFor(s *session) *finder {
 	return &finder{session: s, roster: f.roster, askedAt: f.askedAt}
 }
 
-// refreshRoster falls back on the cached roster, which comes with the error.
+// refreshRoster starts to fetch the roster. If that fails, it uses the cached roster, which comes with the error.
 func (f *finder) refreshRoster() {
 	h, ask := f.session.Home, f.session.Roster
 	if ask == nil || f.roster != nil {
@@ -78,7 +78,8 @@ func (f *finder) refreshRoster() {
 	})
 }
 
-// aim points f at a delivery. Its calls keep no connection, since those to all whom it asks could fill a router.
+// aim points f at a delivery. Its calls keep no connection, since connections to all the relays that it asks could
+// fill a router's table.
 func (f *finder) aim(rec *record.Record, ticket identity.Signature) {
 	s := f.session
 	f.lookup = lookup.Finder{Client: s.relays.Within(rec.Holders).Fleeting(), Network: s.Home.Network, Delivery: rec.Admitted, Ticket: ticket}
@@ -95,8 +96,8 @@ func (f *finder) aim(rec *record.Record, ticket identity.Signature) {
 	f.rollCall = sync.OnceValue(func() *future[custody.RollCall] { return start(s.tasks, read) })
 }
 
-// search does a [download.Search]. Holders that the roster lacks are left to the
-// widest: days after the handoff, most of them are gone for good.
+// search does a [download.Search]. Holders that the roster lacks are tried only in a search of
+// [download.Everyone]: days after the handoff, most of them are gone for good.
 func (f *finder) search(ctx context.Context, reach download.Reach, post func(machine.Event)) download.Searched {
 	if f.session.released() {
 		return download.Searched{Released: errReleased}
@@ -167,8 +168,8 @@ func (f *finder) complain(ctx context.Context, holder identity.ID) {
 	}
 }
 
-// latestRecord asks the record nodes, since relays forget a release when they restart, and
-// one node's first word may lack the handoff's date. If they are silent it returns the session's.
+// latestRecord reads the record from a quorum, since relays forget a release when they restart, and a single-node
+// read may lack the handoff's date. If the record nodes are silent, it returns the session's record.
 func (f *finder) latestRecord(ctx context.Context) *record.Record {
 	ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
 	defer cancel()

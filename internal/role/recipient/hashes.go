@@ -11,8 +11,8 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A trail makes the hashes of a hash list from the pieces that pass. A file's hash takes its pieces in order,
-// so one that comes early is read again when its turn comes, which is mostly from the cache.
+// A trail computes the hashes of a hash list from the pieces as they are verified. A file's hash needs its pieces
+// in order, so a piece that comes early is read again when its turn comes, mostly from the page cache.
 type trail struct {
 	sums   *Sums
 	tasks  *tasks
@@ -20,8 +20,8 @@ type trail struct {
 
 	mu      sync.Mutex
 	hasher  *mhl.Hasher
-	early   download.Pieces // have passed, and can be read again
-	due     []duePiece      // those whose turn has come
+	early   download.Pieces // pieces that were verified, and can be read again
+	due     []duePiece      // early pieces whose turn has come
 	reading chan struct{}   // is closed once none is due, and nil from then on
 }
 
@@ -35,7 +35,8 @@ func (s *Sums) startHashes(ctx context.Context) {
 	s.trail = &trail{sums: s, tasks: newTasks(ctx), gained: make(chan struct{}), hasher: mhl.List{Listing: s.listing, Only: s.only}.NewHasher()}
 }
 
-// pass takes a piece whose checksum is sum. Unless files is nil, the trail may read those until [Sums.awaitTrail].
+// pass gives the trail a verified piece, whose checksum is sum. Unless files is nil, the trail may read from files
+// until [Sums.awaitTrail].
 func (s *Sums) pass(index int, plain []byte, sum uint64, files contents) {
 	t := s.trail
 	if t == nil {
@@ -81,8 +82,8 @@ func (t *trail) catchUp(ctx context.Context) {
 // readsPerWrite is the trail's share of the disk while it is behind.
 const readsPerWrite = 2
 
-// letTrailGain holds a writer back while the trail is catching up. A trail that has lost the cache
-// once would otherwise never regain it on a slow disk, and the rest of the package would be read from there.
+// letTrailGain holds a writer back while the trail is catching up. On a slow disk, a trail that has once fallen
+// behind the page cache would otherwise never catch up, and would read the rest of the package from the disk.
 func (s *Sums) letTrailGain() {
 	if reading := s.trail.catchingUp(); reading != nil {
 		select {
@@ -102,7 +103,7 @@ func (t *trail) catchingUp() <-chan struct{} {
 	return t.reading
 }
 
-// next takes the latest piece that is due, which keeps to one file.
+// next takes the latest piece that is due, so that reading stays within one file.
 func (t *trail) next(ctx context.Context) (due duePiece, ok bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -149,8 +150,8 @@ func (s *Sums) mayBeginAt(stripe int) bool {
 	return true
 }
 
-// Hashes returns those of a hash list, for sums from a call with [Options.Hashed]. It reads what
-// they lack from the package at path, and fails for bytes that are no longer the verified ones.
+// Hashes returns the hashes for a hash list. s must come from a call with [Options.Hashed]. Hashes reads what is
+// still unhashed from the package at path, and fails if those bytes have changed since they were verified.
 func (s *Sums) Hashes(ctx context.Context, path string, tracker *progress.Tracker) (mhl.Hashes, error) {
 	view, err := dest.ViewOf(path, s.listing, s.only)
 	if err != nil {

@@ -13,11 +13,13 @@ import (
 	"baton/internal/system/wait"
 )
 
-// However many deliveries wait, they leave the download the link.
+// holdCalls bounds the calls of all waiting deliveries together, so that they leave the bandwidth to the running
+// download.
 var holdCalls = semaphore.NewWeighted(8)
 
-// Hold gives a receive that waits for its turn the overtime of one that runs, until ctx ends.
-// It fetches nothing and collects no key. Whatever is wrong is left for the receive to say.
+// Hold renews the lease of a receive that waits for its turn, as a running receive does, so that the data is not
+// deleted meanwhile. It runs until ctx ends. It fetches nothing and collects no key, and leaves any error for the
+// receive to report.
 func Hold(ctx context.Context, opts Options) {
 	h := &holding{session: plainSession(opts), began: time.Now()}
 	renewal := record.LeaseDuration(h.Home.Network) / 3
@@ -40,7 +42,8 @@ type holding struct {
 	began time.Time
 }
 
-// renew signs nothing for a short wait, unless the release is near, or would be once another receive has signed for the user.
+// renew renews the lease. For a short wait it signs nothing, unless the data's deletion is near, or would be once
+// another receive has signed for the user.
 func (h *holding) renew(ctx context.Context) (err error) {
 	if h.record, err = h.Records.Read(ctx, h.Delivery); err != nil {
 		return err
@@ -64,7 +67,8 @@ func (s *session) agreed() *record.Record {
 	return s.record
 }
 
-// releaseNear reports whether the data may be released within a patience, unless progress is signed. The session must be confirmed.
+// releaseNear reports whether the data may be deleted within one lease's time, unless progress is signed. The
+// session must be confirmed.
 func (s *session) releaseNear(ctx context.Context) bool {
 	r, timeout := s.agreed(), record.LeaseDuration(s.Home.Network)
 	awaited := s.me.Pending() && s.me.Team == ""
@@ -77,7 +81,8 @@ func (s *session) releaseNear(ctx context.Context) bool {
 	return r.Expires != 0 && near(r.ExpiresAt) || r.State == record.Delivered && near(r.KeptUntil)
 }
 
-// signHold holds off the release for a receive that has not advanced. A failure stays the user's state, with its date.
+// signHold renews the lease for a receive that has not advanced. If the user's state is a failure, it stays so,
+// with its date.
 func (s *session) signHold(ctx context.Context, ago time.Duration) error {
 	step := min(s.me.Step, statement.ProgressSteps-1)
 	if s.me.State == record.Complete {
@@ -90,11 +95,13 @@ func (s *session) signHold(ctx context.Context, ago time.Duration) error {
 	return s.Records.Write(ctx, s.Delivery, progress, s.failure(s.me.Failure, s.me.Time))
 }
 
-// keptBriefly reports whether another receive with the user's key could bring on the release within a patience, by signing.
+// keptBriefly reports whether the keep period is shorter than a lease. Another receive with the user's key could
+// then get the data deleted soon, by signing the receipt.
 func (s *session) keptBriefly() bool { return s.agreed().Keep < record.LeaseDuration(s.Home.Network) }
 
-// holdAtOnce does not wait for the first advance if the release may come before that.
-// If only the user's own receipt can bring that on, it first lets a tiny package arrive, which then needs no lease.
+// holdAtOnce takes a lease without waiting for the first advance, if the data may be deleted before then. If only
+// the user's own receipt could cause that, it first gives a tiny package the time to arrive, which then needs no
+// lease.
 func (r *reception) holdAtOnce(ctx context.Context) {
 	for due := r.releaseNear(ctx) || r.keptBriefly() && wait.Sleep(ctx, reportEvery) == nil; due; {
 		due = fault.Later.Has(r.signHold(ctx, 0)) && wait.Sleep(ctx, reportEvery) == nil

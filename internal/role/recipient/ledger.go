@@ -18,16 +18,16 @@ const (
 	stepAt, bitsAt = 1, 2
 )
 
-// A ledger notes which pieces were written, beside the partial data. It is never
-// synced: a kill keeps it exact, and what a power cut falsifies is found by the
-// check of all that was kept. It is safe for concurrent use.
+// A ledger is a file beside the partial data that records which pieces were written. It is never synced: after a
+// kill it is exact, and any error from a power cut is found when the kept pieces are checked. It is safe for
+// concurrent use.
 type ledger struct {
 	file *os.File
 	mu   sync.Mutex
 	data []byte
 }
 
-// newLedger takes file over. It goes on from that if resume is set, and else empties it.
+// newLedger takes over file. It keeps the file's contents if resume is set, and otherwise clears them.
 func newLedger(file *os.File, pieces int, resume bool) (*ledger, error) {
 	l := &ledger{file: file, data: make([]byte, bitsAt+(pieces+7)/8)}
 	if _, err := io.ReadFull(file, l.data); err == nil && resume && l.data[0] == ledgerFormat {
@@ -64,7 +64,7 @@ func (l *ledger) remove(index int) error {
 	return l.update(bitsAt+index/8, func(b byte) byte { return b &^ (1 << (index % 8)) })
 }
 
-// A witness stands in for the bytes of a piece that are not wanted, and so not on disk.
+// A witness lets a rerun check a piece of which only some bytes are wanted, and so on disk.
 type witness struct {
 	piece  digest.Hash // of the sealed piece
 	wanted digest.Hash // of that hash, and the piece's wanted bytes
@@ -77,7 +77,7 @@ func (l *ledger) setWitness(index int, w witness) error {
 	return fault.Local.Wrap(err)
 }
 
-// witness returns one that fits no bytes, if none can be read.
+// witness returns a piece's witness. If none can be read, the result matches no bytes.
 func (l *ledger) witness(index int) witness {
 	var both [2 * digest.Size]byte
 	_, _ = l.file.ReadAt(both[:], l.witnessAt(index))

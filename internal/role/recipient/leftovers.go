@@ -23,14 +23,14 @@ func Leftovers(h *home.Home, id delivery.ID) (lines []string) {
 	return lines
 }
 
-// PartialPaths returns those folders.
+// PartialPaths returns the hidden folders that hold partial data of a delivery.
 func PartialPaths(h *home.Home, id delivery.ID) []string { return placesOf(h, id).Remaining() }
 
 func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memo.Kind, id.String()) }
 
-// nameLeftovers adds them to an error that no rerun is likely to cure.
+// nameLeftovers adds the [Leftovers] to an error that no rerun is likely to cure.
 func (s *session) nameLeftovers(cause error) error {
-	if fault.NotFound.Has(cause) && s.published != "" { // they are the user's by now
+	if fault.NotFound.Has(cause) && s.published != "" { // the files are the user's by now
 		cause = fmt.Errorf("%w\nthe files had their final name by then, and stay at %s with no receipt", cause, printable.Text(s.published))
 	}
 	if fault.NotFound.Has(cause) || fault.Integrity.Has(cause) {

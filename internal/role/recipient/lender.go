@@ -26,8 +26,8 @@ func (s *session) beside(rec *record.Record, lotRoots []digest.Hash, ticket iden
 	return other
 }
 
-// lender returns a session on the delivery that a patch borrows from, and the lots of that which it counts on.
-// It does without the lender's record, which the patch's recipients may have no right to read.
+// lender returns a session on the delivery that a patch borrows from, and the lots that the patch needs of it. It
+// does without the lender's record, which the patch's recipients may have no right to read.
 func (s *session) lender(ctx context.Context) (*session, delivery.LotSet, error) {
 	encoded, err := s.attachment(ctx, s.record.Patch().Lender)
 	if err != nil {
@@ -38,11 +38,12 @@ func (s *session) lender(ctx context.Context) (*session, delivery.LotSet, error)
 		return nil, delivery.LotSet{}, err
 	}
 	rec := &record.Record{ID: lender.ID, Admitted: lender.Admitted, Sender: lender.Sender, Holders: s.record.Holders, HandedOff: s.record.HandedOff}
-	ticket := cmp.Or(s.me.LenderTicket, s.me.Ticket) // for a deputy, any makes the relays ask whether the record vouches for her
+	ticket := cmp.Or(s.me.LenderTicket, s.me.Ticket) // for a deputy, any ticket makes the relays ask whether the record vouches for the deputy
 	return s.beside(rec, lender.LotRoots, ticket), lender.Lots, nil
 }
 
-// CustodyOfLots is [Custody] for some lots of a delivery of the user's own, whether or not that has ended. No lots are all.
+// CustodyOfLots is [Custody] for some lots of a delivery of the user's own, whether or not it has ended. An empty
+// set means all lots.
 func CustodyOfLots(ctx context.Context, opts Options, lots delivery.LotSet) (census.Report, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
@@ -55,7 +56,7 @@ func CustodyOfLots(ctx context.Context, opts Options, lots delivery.LotSet) (cen
 	return c.Report(), context.Cause(ctx)
 }
 
-// lendersCensus returns the census of the lots that a patch borrows. own is that of the patch.
+// lendersCensus returns the census of the lots that a patch borrows. own is the patch's own census.
 func (s *session) lendersCensus(ctx context.Context, own *census.Census) (*census.Census, error) {
 	lender, lots, err := s.lender(ctx)
 	if err != nil {

@@ -24,8 +24,8 @@ func inSession[T any](ctx context.Context, opts Options, work func(*session) (T,
 	}
 }
 
-// line returns the user's entry in rec to act as: the first that is not revoked and whose key this home has,
-// or else [record.Record.Recipient]. A user may be named by id, and own links too.
+// line returns the user's entry in rec to act as: the first that is not revoked and whose key this home has, or
+// else [record.Record.Recipient]. A user may be named by id, and may own links too.
 func (s *session) line(rec *record.Record) (_ record.Recipient, named bool) {
 	if deputy, is := s.deputysLine(rec); is {
 		return deputy, true
@@ -39,8 +39,8 @@ func (s *session) line(rec *record.Record) (_ record.Recipient, named bool) {
 	return rec.Recipient(s.Home.Key.ID())
 }
 
-// deputysLine returns the ticket and the keys with which a deputy looks at a delivery, unless she can do so as a recipient.
-// She signs for no key.
+// deputysLine returns an entry with the ticket and the keys with which a deputy looks at a delivery, unless the
+// deputy can do so as a recipient. A deputy does not sign for the key.
 func (s *session) deputysLine(rec *record.Record) (_ record.Recipient, is bool) {
 	deputy, appointed := rec.Deputy(s.Home.Key.ID())
 	me, named := rec.Recipient(s.Home.Key.ID())

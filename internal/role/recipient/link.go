@@ -9,8 +9,9 @@ import (
 	"baton/internal/home/memo"
 )
 
-// actAs makes the session me's. The sender has made a link's ticket and wrapped its keys for
-// the link's own key, so its owner shows that to relays. It signs and reads as itself.
+// actAs makes the session act as the recipient me. For a share link, the sender has made the ticket and wrapped
+// the keys for the link's own key, so the link's owner shows that key to relays. The owner still signs, and reads
+// the record, with the home's key.
 func (s *session) actAs(ctx context.Context, me record.Recipient) error {
 	if s.me = me; me.Link == "" || s.named.ID() == me.ID {
 		return nil
@@ -29,8 +30,8 @@ func (s *session) actAs(ctx context.Context, me record.Recipient) error {
 	return nil
 }
 
-// senderWithdrawn reports whether relays serve a link's owner in place of the link, whose key the
-// sender's gives. If the record nodes don't say, the lookout asks again.
+// senderWithdrawn reports whether the sender's invite is withdrawn. Relays then serve a link's owner instead of
+// the link, whose key derives from the sender's. If the record nodes don't answer, the lookout asks again.
 func (s *session) senderWithdrawn(ctx context.Context) bool {
 	if s.released() {
 		return false

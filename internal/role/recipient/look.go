@@ -24,8 +24,8 @@ import (
 // lookFlows is how many pieces of a listing are fetched at once.
 const lookFlows = 8
 
-// A Look is the sight of a delivery that an unused link gives. It has no ticket and
-// no package key, so the listing is all that it can fetch or open.
+// A Look is the view of a delivery that an unused share link gives. It has no ticket and no package key, so the
+// listing is all that it can fetch or open.
 type Look struct {
 	quorum.Cover
 	opts     Options

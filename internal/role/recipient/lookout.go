@@ -12,13 +12,13 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A download reads its record again after half the time that it has run, within these
-// bounds, and just before its end. So a quick one pays nothing, and a long one a read a minute.
+// A download reads its record again after half the time that it has run, within these bounds, and just before its
+// end. So a quick download pays nothing, and a long download pays one read a minute.
 const firstLook, longestLook = 5 * time.Second, time.Minute
 
-// A lookout ends a download whose recipient has been revoked or withdrawn. Relays learn
-// of that later, and their refusals prove nothing. It also finds out if the download's own
-// connections shut out the calls to the record, well before that would have the data released.
+// A lookout rereads the record during a download, and ends the download if its recipient has been revoked or
+// withdrawn. Relays learn of that later, and their refusals prove nothing. The lookout also notices if the
+// download's own connections crowd out the calls to the record nodes, well before the lease would lapse.
 type lookout struct {
 	*tasks
 	transfer *transfer
@@ -42,7 +42,7 @@ func (l *lookout) start() {
 			if now.Total > 0 && now.Done > before.Done {
 				left = time.Duration(min(float64(now.Total-now.Done)/float64(now.Done-before.Done)*float64(nap), float64(2*longestLook)))
 			}
-			if left < firstLook/2 { // so the end need not wait for a look
+			if left < firstLook/2 { // so that the end need not wait for a read of the record
 				pause = firstLook / 2
 			}
 			if time.Since(tried) >= pause {
@@ -57,7 +57,7 @@ func (l *lookout) start() {
 	})
 }
 
-// glance looks, unless it has just done so.
+// glance is [lookout.look], unless the record has just been read.
 func (l *lookout) glance(ctx context.Context) error {
 	if time.Since(*l.looked.Load()) < firstLook {
 		return nil
@@ -65,7 +65,7 @@ func (l *lookout) glance(ctx context.Context) error {
 	return l.look(ctx)
 }
 
-// look returns why the download must end. Record nodes that are away end none.
+// look reads the record, and returns why the download must end, or nil. Unreachable record nodes end no download.
 func (l *lookout) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()

@@ -12,8 +12,9 @@ import (
 // of the plaintext.
 const markBytes = 4
 
-// marks tell which pieces changed, once a lot's root has shown that some did.
-// They never pass a piece for a receipt, so losing them costs only precision, and an update then leaves the cut files.
+// marks keep a few bytes of each piece's nonce. They tell which pieces have changed, once a lot's root has shown
+// that some did. They never verify a piece for a receipt, so losing them costs only precision, and an update then
+// leaves the removed files in place.
 type marks struct{ file *os.File }
 
 func openMarks(m *memo.Memo) (marks, error) {

@@ -59,7 +59,7 @@ func (m *meter) verifiedBytes() int64 {
 	return m.verified
 }
 
-// lots returns those whose every piece is verified.
+// lots returns the lots whose every piece is verified.
 func (m *meter) lots() delivery.LotSet {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -28,8 +28,8 @@ func PackageKey(ctx context.Context, opts Options) (crypt.Key, error) {
 	return s.collect(ctx)
 }
 
-// keepLock makes the lock of this user's openings, unless it has that, and stores it beside
-// the caller's further work. Only a later `proof --with-files` needs it. Every piece must be verified by now.
+// keepLock computes the delivery's [opening.Lock], unless that is done already, and saves it in the background.
+// Only a later `proof --with-files` needs it. Every piece must be verified by now.
 func (t *transfer) keepLock() {
 	if t.locked || !t.pkg.only.All() {
 		return
@@ -43,7 +43,7 @@ func (t *transfer) keepLock() {
 	})
 }
 
-// lockOf returns the lock that p's files give. It fails if o tells where those differ.
+// lockOf returns the lock that p's files give. It fails if o tells where the files differ.
 func lockOf(ctx context.Context, id delivery.ID, o *opening.Opening, p *knownPackage, view *dest.View, tracker *progress.Tracker) (lock opening.Lock, err error) {
 	g := p.geometry
 	if lock.Sample, err = opening.Sample(id, view, g.ContentBytes); err != nil || !o.CoversAll() {
@@ -145,7 +145,8 @@ func matchFiles(ctx context.Context, r *record.Record, o *opening.Opening, path 
 	return matched(p, view)
 }
 
-// checkRoots seals every data lot again, those of the listing too. Parity says nothing of the files.
+// checkRoots encrypts every data lot again, including the listing's pieces, and compares the roots. It skips
+// parity, which says nothing more about the files.
 func (t *transfer) checkRoots(ctx context.Context, view *dest.View) error {
 	g := t.geometry
 	m := newMeter(g, t.Progress, "checking the files", g.ContentBytes)

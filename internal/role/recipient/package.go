@@ -16,8 +16,8 @@ type contents interface {
 	ReadAt(p []byte, off int64) error
 }
 
-// A knownPackage is a package, as far as it is known. It turns pieces into plaintext
-// and, since sealing is repeatable, plaintext back into the sender's pieces.
+// A knownPackage is a package, as far as it is known. It turns pieces into plaintext and, since encryption is
+// repeatable, plaintext back into the sender's pieces.
 type knownPackage struct {
 	geometry   geometry.Geometry
 	encoded    []byte // the listing
@@ -46,7 +46,7 @@ func (p *knownPackage) whole(index int) bool {
 	return p.only.Covers(span.Offset, int64(span.Length))
 }
 
-// implied reports whether a piece needs no file: it is of the listing, or pads.
+// implied reports whether a piece needs no file: it is part of the listing, or only padding.
 func (p *knownPackage) implied(index int) bool {
 	span := p.geometry.Span(index)
 	return span.Listing || span.Length == 0
@@ -90,7 +90,8 @@ func (p *knownPackage) open(ctx context.Context, index int, sealed []byte) (plai
 	return plain[:span.Length], span.Offset, key.Open(plain, sealed, index)
 }
 
-// seal makes the data piece at index from the listing or the files. It shows saw what it has read, unless that is nil.
+// seal recreates the encrypted data piece at index from the listing or the files. It calls saw, unless that is
+// nil, with the plaintext that it has read.
 func (p *knownPackage) seal(ctx context.Context, index int, sealed []byte, saw func(plain []byte)) error {
 	if p.borrowed != nil {
 		return errNotAtHand
@@ -146,7 +147,7 @@ func filter(all iter.Seq[int], keep func(int) bool) iter.Seq[int] {
 	}
 }
 
-// between yields from, and what follows it below to.
+// between yields the numbers in [from, to).
 func between(from, to int) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := from; i < to && yield(i); i++ {

@@ -19,7 +19,7 @@ import (
 // A patching is the run of an errand on a patch. Its transfer has the geometry and the lot roots of the whole version.
 type patching struct {
 	*transfer
-	carrier  *session                  // on the pieces that the patch carries itself
+	carrier  *session                  // the session for the pieces that the patch carries itself
 	fetching atomic.Pointer[host.Host] // of the latest download
 }
 
@@ -77,7 +77,7 @@ func (p *patching) follow(ctx context.Context, plan download.Plan) machine.Event
 		}
 		return download.Plan{Fetch: setOf(filter(between(0, p.geometry.Pieces()), func(index int) bool { return plan.Fetch.Has(index) || more.Fetch.Has(index) }))}
 	}
-	if receives && plan.Fetch.Len() > 0 { // an inspection wants pieces only to name fewer files, and goes without
+	if receives && plan.Fetch.Len() > 0 { // an inspection wants pieces only to name fewer files, and can do without them
 		if err := p.assemble(ctx, r, plan.Fetch); err != nil {
 			return download.Ended{Err: err}
 		}
@@ -88,8 +88,8 @@ func (p *patching) follow(ctx context.Context, plan download.Plan) machine.Event
 	return p.do(ctx, download.Commit{})
 }
 
-// loadRecipe collects the key, and sets the lot roots of the whole version. It fetches the recipe if the home lacks those, or
-// if pieces may be needed. The recipe has keys, and so is not kept.
+// loadRecipe collects the key, and sets the lot roots of the whole version. It fetches the recipe if the home
+// lacks those roots, or if pieces may be needed. The recipe has keys, and so is not kept.
 func (p *patching) loadRecipe(ctx context.Context) (err error) {
 	if p.pkg.packageKey, err = p.collect(ctx); err != nil {
 		return err
@@ -123,7 +123,7 @@ func (p *patching) loadRecipe(ctx context.Context) (err error) {
 	return kept.KeepWholeRoots(roots)
 }
 
-// A user of pieces gets the plain bytes of each, and their place in the contents of the delivery that holds them.
+// A pieceUser gets the plaintext of each fetched piece, and its offset in the contents of the delivery that holds it.
 type pieceUser func(plain []byte, off int64) error
 
 // fetchCarried downloads some of the patch's own pieces, and its listing unless the home has that.
@@ -146,7 +146,7 @@ func (p *patching) fetch(ctx context.Context, from *transfer, plan download.Plan
 // A fetch is the errand that downloads some pieces of a patch, or of the delivery that it borrows from.
 type fetch struct {
 	*transfer
-	whole *transfer // for which it works
+	whole *transfer // the transfer of the whole version, for which the fetch works
 	plan  download.Plan
 	use   pieceUser
 	taken []atomic.Bool

@@ -18,12 +18,11 @@ import (
 // maxRechecks bounds the race with a program that keeps changing the files.
 const maxRechecks = 2
 
-// Receive writes a delivery into opts.Out, and waits out passing trouble until
-// ctx ends. On success every wanted byte is verified against the root and synced
-// under its final name and, for a whole package, the receipt is on a quorum of
-// record nodes. After a failure or a kill, the same call goes on from there.
+// Receive writes a delivery into opts.Out, and waits out passing trouble until ctx ends. On success every wanted
+// byte is verified against the root and synced under its final name and, for a whole package, the receipt is on a
+// quorum of record nodes. After a failure or a kill, the same call goes on from there.
 //
-// A part that makes the folder whole is followed by a check of all of it, and the receipt.
+// If receiving a part completes the folder, Receive goes on to check all of it, and signs the receipt.
 func Receive(ctx context.Context, opts Options) (Result, error) {
 	defer awake.Hold()()
 	part, err := receiveChosen(ctx, opts)
@@ -70,14 +69,14 @@ type reception struct {
 	marks    marks
 	filling  *filling
 	differs  differences
-	compared download.Pieces // were found right under the final name
+	compared download.Pieces // pieces that were found right under the final name
 	path     string
 	earlier  []*earlier // see [reception.findEarlier]
 	rechecks int        // of files that other programs have changed
 
 	reporter *tasks
 	opened   atomic.Bool // the destination has passed its checks
-	heldUp   atomic.Bool // by another's lock on the destination
+	heldUp   atomic.Bool // it waits for another program's lock on the destination
 	tally    atomic.Pointer[tally]
 }
 
@@ -191,7 +190,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	done()
 	if way, is := errors.AsType[*dest.InTheWay](err); is && r.released() && (way.Blocked || len(way.Entries) > 0) {
-		if err = ended(r.record); r.me.State == record.Complete { // nothing could take their place, but they may be damage to what was received
+		if err = ended(r.record); r.me.State == record.Complete { // nothing could replace those files, but they may be damaged copies of what was received
 			err = fmt.Errorf("%w\n%s", err, way.Error())
 		}
 		return plan, err
@@ -236,7 +235,7 @@ func (r *reception) replace(ctx context.Context, wrong []dest.Difference) (plan 
 	return r.fill(ctx)
 }
 
-// checkAgain plans to verify what another program has changed, and to mend it.
+// checkAgain plans to verify what another program has changed, and to repair it.
 func (r *reception) checkAgain(changed *dest.Changed) download.Plan {
 	r.rechecks++
 	if r.filling == nil {

@@ -1,5 +1,8 @@
 // Package recipient fetches a delivery, checks it, writes it and signs for it.
-// docs/data-path.md gives the order of the steps. It may be killed between any two.
+//
+// [download.Machine] decides what to fetch, and transfer.go performs its jobs. Each piece is checked against its
+// hash there, decrypted in fill.go, and written by package dest. receive.go commits the files, and sign.go signs
+// the receipt. docs/data-path.md gives the order of the steps. The process may be killed between any two of them.
 package recipient
 
 import (
@@ -26,7 +29,7 @@ type Options struct {
 	Delivery delivery.ID
 	Hashed   bool // [Sums.Hashes] will be asked for
 
-	// What the caller has fetched already. Each may be nil.
+	// These pass on what the caller has fetched already. Each may be nil.
 	Records   *quorum.Client
 	Record    *record.Record                               // read just now
 	RoundTrip time.Duration                                // to the record nodes; goes with Record
@@ -34,7 +37,7 @@ type Options struct {
 
 	// The rest is for [Receive].
 	Out            string          // the folder that gets the package
-	Consent        dest.Consent    // to what is in the way
+	Consent        dest.Consent    // what may happen to files that are in the way
 	Only           []string        // patterns of the wanted entries
 	SingleNodeRead *SingleNodeRead // if not nil, the record and the holders to begin with
 	Entries        []int           // more wanted entries, by index in the listing; with neither, all are wanted
@@ -44,11 +47,12 @@ type Options struct {
 	unasked bool // the user has asked for a part only, so trouble with the other files is no failure
 }
 
-// A SingleNodeRead is enough to fetch the listing and the first contents. All else waits until it is confirmed.
+// A SingleNodeRead is the record as one record node has it. It is enough to fetch the listing and the first
+// contents. Everything else waits until a quorum has confirmed it.
 type SingleNodeRead struct {
 	quorum.SingleNodeRead
 	Confirmed <-chan struct{}
-	Whole     *record.Record // the quorum's, once it is confirmed. One node's may lack times and terms
+	Whole     *record.Record // the quorum's record, once Confirmed is closed; one node's record may lack times and terms
 }
 
 // A Result describes what [Receive] left on disk.
@@ -62,5 +66,5 @@ type Result struct {
 	Sums     *Sums    // of the wanted files
 	Changes  *Changes // nil unless the user has received an earlier version
 
-	looksWhole bool // a part has left every file there, and no receipt is on record
+	looksWhole bool // receiving a part has completed the folder, and no receipt is on record
 }

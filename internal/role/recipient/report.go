@@ -23,15 +23,18 @@ type tally struct {
 	chosenBytes int64
 }
 
-// A motion differs from an earlier one if the work has advanced since.
+// A motion is a snapshot of the progress counters. Two motions differ if the work has advanced between them.
 type motion struct{ stirs, done int64 }
 
 func (r *reception) motion() motion { return motion{r.stirs.Load(), r.Progress.Snapshot().Done} }
 
 // report signs progress until ctx ends: as soon as the work advances, at each step, and again while a long step
-// advances, in whatever phase. That holds off the release, and shows that the receive has not stalled. A step is noted
-// in the ledger before it leaves, so no run signs it again for being new, even if it reached too few nodes to be read.
-// A wait for a holder, who may only be resting, or for another merge holds off the release too. It keeps the date of the last advance, and so shows as a stall.
+// advances, in whatever phase. That renews the lease, which keeps the data from being deleted, and shows that the
+// receive has not stalled.
+//
+// A step is written to the ledger before it is sent, so that no later run signs it again as a new step, even if it
+// reached too few nodes to be read. The lease is also renewed during a wait for a holder, who may only be resting,
+// or for another merge. Such a renewal keeps the date of the last advance, and so shows as a stall.
 func (r *reception) report(ctx context.Context) {
 	if r.confirmed(ctx) != nil {
 		return
@@ -48,7 +51,7 @@ func (r *reception) report(ctx context.Context) {
 		if now != seen {
 			seen, movedAt = now, time.Now()
 		}
-		// A run that is refused at once signs no progress, unless the release is near.
+		// A run that is refused at once signs no progress, unless the data's deletion is near.
 		underWay := r.opened.Load() || r.waiting.Load() || time.Since(began) > firstLook
 		due := underWay && (now != signedFor || r.waiting.Load() || r.heldUp.Load()) && time.Since(signedAt) >= renewal
 		if t != nil {

@@ -27,7 +27,7 @@ type session struct {
 	*tasks
 	finder *finder
 	named  *identity.Key     // the key that the sender has named: the user's, or its link's
-	relays *transport.Client // proves named, unless the sender is withdrawn
+	relays *transport.Client // authenticates with the key named, unless the sender is withdrawn
 	looks  bool              // it saves no contents and signs nothing, so a deputy may run it
 	clock  *follow.Clock     // dates its statements
 
@@ -44,7 +44,7 @@ type session struct {
 	seen  atomic.Pointer[record.Recipient] // see lastSeen
 }
 
-// plainSession returns one that calls only record nodes, and runs no tasks.
+// plainSession returns a session that calls only record nodes, and runs no tasks.
 func plainSession(opts Options) *session {
 	if opts.Records == nil {
 		opts.Records = quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)
@@ -71,7 +71,7 @@ func (s *session) close() {
 	}
 }
 
-// localPhase starts work on the user's own disk that has no measure. It counts as progress
+// localPhase starts a phase of work on the user's own disk whose progress can't be measured. It counts as progress
 // for as long as that disk answers, so that no timeout ends the sync of a huge package.
 func (s *session) localPhase(ctx context.Context, name string) (done func()) {
 	s.Progress.Phase(name, 0)
@@ -92,8 +92,8 @@ func (s *session) localWork(ctx context.Context) (done func()) {
 	return pulse.stop
 }
 
-// read gets the record, unless the caller has just done so. It takes the time of
-// that as three round trips, for the two handshakes and the call.
+// read gets the record, unless the caller has just done so. It estimates the round trip as a third of the read's
+// time: two handshakes and the call.
 func (s *session) read(ctx context.Context) (*record.Record, error) {
 	if ahead := s.Record; ahead != nil {
 		s.Record = nil
@@ -107,7 +107,7 @@ func (s *session) read(ctx context.Context) (*record.Record, error) {
 	return rec, err
 }
 
-// confirmed waits until a quorum has borne out the session's record.
+// confirmed waits until a quorum has confirmed the session's record.
 func (s *session) confirmed(ctx context.Context) error {
 	if s.SingleNodeRead == nil {
 		return nil
@@ -130,8 +130,8 @@ func (s *session) load(ctx context.Context) error {
 	})
 }
 
-// ownEntry returns this user's entry in rec, or why there is nothing to receive.
-// One who has signed may go on after the delivery's end, to check what they got.
+// ownEntry returns this user's entry in rec, or why there is nothing to receive. A user who has signed may go on
+// after the delivery's end, to check what they got.
 func (s *session) ownEntry(rec *record.Record) (record.Recipient, error) {
 	me, named := s.line(rec)
 	switch {
@@ -151,8 +151,8 @@ func (s *session) ownEntry(rec *record.Record) (record.Recipient, error) {
 	return me, nil
 }
 
-// barred takes the result of reading the record, and returns why this user may fetch nothing
-// more, or nil. A revocation holds also for one who has signed. Record nodes that are away bar nobody.
+// barred takes the result of reading the record, and returns why this user may fetch nothing more, or nil. A
+// revocation holds even for a user who has signed. Record nodes that are away bar nobody.
 func (s *session) barred(rec *record.Record, err error) error {
 	if errors.Is(err, quorum.ErrWithdrawn) {
 		return fault.NotFound.Wrap(err)

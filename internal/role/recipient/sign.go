@@ -20,7 +20,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// signing is the phase from when all files are verified, synced and named. The web page goes by its words.
+// signing is the phase that begins when all files are verified, synced and named. The web page matches its text.
 const signing = "signing the receipt"
 
 // farewellTimeout bounds the calls of a run that has failed.
@@ -43,12 +43,13 @@ func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 	return crypt.Unwrap(wrapped, s.named, s.Delivery, s.record.Admitted.PackageKey)
 }
 
-// stepOf returns so many bytes in twentieths of the package. The last is left to the completion.
+// stepOf converts bytes to twentieths of the package. It never returns the last step, which only the receipt gives.
 func (s *session) stepOf(bytes int64) int {
 	return min(int(bytes*statement.ProgressSteps/max(s.geometry.ContentBytes, 1)), statement.ProgressSteps-1)
 }
 
-// signProgress gives the last step for a user who is complete, which the record shows as a second fetch.
+// signProgress puts a progress statement on record. For a user who has signed already it gives the last step,
+// which the record shows as a second fetch.
 func (r *reception) signProgress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) error {
 	if r.me.State == record.Complete || r.lastSeen().State == record.Complete {
 		step = statement.ProgressSteps
@@ -57,7 +58,8 @@ func (r *reception) signProgress(ctx context.Context, step int, verified deliver
 	return r.Records.Write(ctx, r.Delivery, r.progress(ctx, step, verified, ago))
 }
 
-// lastSeen returns the user's line as it was last read in a download. Another command may have changed it.
+// lastSeen returns the user's entry in the record as it was last read in a download. Another command may have
+// changed it.
 func (s *session) lastSeen() record.Recipient {
 	if line := s.seen.Load(); line != nil {
 		return *line
@@ -65,7 +67,7 @@ func (s *session) lastSeen() record.Recipient {
 	return record.Recipient{}
 }
 
-// progress dates the step by when the work last advanced, which was so long ago.
+// progress signs a progress statement. It is dated when the work last advanced, which was ago before now.
 func (s *session) progress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) signed.Message {
 	return sign(s, statement.Progress{
 		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
@@ -80,7 +82,7 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 	present, err := dest.Present(ctx, r.path, p.listing)
 	var bytes, off int64
 	for i, entry := range p.listing.Entries {
-		if p.only.Has(i) || err == nil && present[i] && r.marks.has(r.pieceAt(off+entry.Size/2)) { // its first piece may have come for a neighbour
+		if p.only.Has(i) || err == nil && present[i] && r.marks.has(r.pieceAt(off+entry.Size/2)) { // test the middle piece, since the first may have been fetched for a neighbouring file
 			bytes += entry.Size
 		}
 		off += entry.Size

@@ -64,7 +64,7 @@ func (s *Sums) witness(index int, piece digest.Hash, plain []byte) witness {
 	return witness{piece, digest.Sum("wanted bytes", piece[:], slices.Concat(s.wanted(index, plain)...))}
 }
 
-// of is [opening.PieceSum] where all is wanted.
+// of returns the checksum of a piece's wanted bytes. If all are wanted, it equals [opening.PieceSum].
 func (s *Sums) of(index int, plain []byte) uint64 {
 	sum := xxhash.New()
 	for _, part := range s.wanted(index, plain) {
@@ -73,7 +73,8 @@ func (s *Sums) of(index int, plain []byte) uint64 {
 	return sum.Sum64()
 }
 
-// note takes a piece's plaintext. If that then fails its check, the right one must be noted before any use.
+// note records the checksum of a piece's plaintext. If the piece then fails its check, the right plaintext must be
+// noted before the sums are used.
 func (s *Sums) note(index int, plain []byte) (sum uint64) {
 	sum = s.of(index, plain)
 	s.noting.Lock()
@@ -95,7 +96,7 @@ func (s *Sums) read(files contents, index int, room []byte, hasRead func()) (pla
 	return plain, sum, err == nil && sum == s.byPiece[index].Load(), err
 }
 
-// lock is for when all is wanted, and every piece is noted.
+// lock returns the package's [opening.Lock]. All files must be wanted, and every piece noted.
 func (s *Sums) lock(id delivery.ID) opening.Lock {
 	s.noting.Lock()
 	defer s.noting.Unlock()
@@ -144,7 +145,7 @@ func (s *Sums) readBack(ctx context.Context, files contents, ranges []listing.Ra
 	return rangesOf(s.geometry, wrong), err
 }
 
-// noteAll takes files as they are.
+// noteAll reads all of files and records their checksums, without verifying them.
 func (s *Sums) noteAll(ctx context.Context, files contents, tracker *progress.Tracker) error {
 	pieces := slices.Collect(between(s.geometry.ListingPieces(), s.geometry.Pieces()))
 	tracker.Phase("reading the files", s.geometry.ContentBytes)
@@ -178,7 +179,7 @@ func (s *Sums) each(ctx context.Context, pieces []int, read func(index int, room
 type verified struct {
 	sums  *Sums
 	files contents
-	index int // of the piece in plain, or 0, which is of the listing
+	index int // the piece that is in plain, or 0 for none: piece 0 belongs to the listing
 	plain []byte
 }
 

@@ -5,8 +5,7 @@ import (
 	"sync"
 )
 
-// tasks owns the calls that run beside a command's main line, so that their
-// round trips overlap.
+// tasks owns the calls that run in the background of a command, so that their round trips overlap.
 type tasks struct {
 	spawn func(task func(context.Context))
 	stop  func() // ends them, and waits

@@ -28,7 +28,7 @@ import (
 
 const auditTimeout = 10 * time.Second
 
-// The lanes of the machine's jobs.
+// These are the queues (lanes) for the machine's jobs. Each has its own workers.
 const (
 	stepLane = iota
 	pieceLane
@@ -38,7 +38,7 @@ const (
 // laneWorkers lets a search run beside a step, and keeps a fast disk's queue full.
 var laneWorkers = []int{stepLane: 3, pieceLane: 32, foldLane: min(runtime.GOMAXPROCS(0), 8)}
 
-// An errand is what a command does with a delivery, once its listing is known.
+// An errand is what a command does with a delivery once its listing is known: receive it, check it or preview it.
 type errand interface {
 	// step does a [download.Prepare], [download.Check], [download.Commit] or [download.Sign].
 	step(ctx context.Context, job machine.Job) (machine.Event, error)
@@ -47,7 +47,7 @@ type errand interface {
 	store(ctx context.Context, index int, sealed []byte) (held bool, err error)
 }
 
-// A transfer does the jobs of a [download.Machine] for real.
+// A transfer performs the jobs of a [download.Machine] on real keys, files and peers.
 type transfer struct {
 	*session
 	errand  errand
@@ -58,8 +58,8 @@ type transfer struct {
 	locked  bool         // see [transfer.keepLock]
 	answers sync.Map     // by lot, a channel for the hashes that were asked for
 	scratch sync.Pool
-	storing atomic.Int32 // pieces that the errand has in hand
-	waiting atomic.Bool  // for a holder
+	storing atomic.Int32 // pieces that the errand is storing now
+	waiting atomic.Bool  // the download waits for a holder
 }
 
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
@@ -115,7 +115,7 @@ func (t *transfer) newHost(do func(context.Context, machine.Job) machine.Event, 
 
 func (t *transfer) startLookout(ctx context.Context, post func(machine.Event)) (stop func()) {
 	t.lookout = newLookout(ctx, t, post)
-	if _, checks := t.errand.(*inspection); !checks || !t.pkg.kept { // one who is revoked may check what it has
+	if _, checks := t.errand.(*inspection); !checks || !t.pkg.kept { // a revoked user may still check the files that they have
 		t.lookout.start()
 	}
 	return t.lookout.stop
@@ -174,7 +174,7 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 	case download.Report:
 		if t.waiting.Store(j.Waiting != ""); j.Waiting != "" {
 			t.Progress.WaitForPeers(j.Waiting)
-		} else if t.storing.Load() == 0 { // or else progress is the disk's to make
+		} else if t.storing.Load() == 0 { // while a piece is being stored, only the disk's progress counts
 			t.Progress.Advance(0)
 		}
 	default:
@@ -258,7 +258,7 @@ func (t *transfer) audit(ctx context.Context, job download.Audit) {
 		Delivery: t.Delivery, Ticket: t.me.Ticket, Nonce: holder.NewNonce(),
 		Spots: []custody.Spot{{Lot: job.Piece.Lot.Index, Row: job.Piece.Row}},
 	}
-	_, _ = transport.Do(ctx, t.relays.Within(t.record.Holders), job.Peer, wire.Custody, request) // the point is that the relay looks
+	_, _ = transport.Do(ctx, t.relays.Within(t.record.Holders), job.Peer, wire.Custody, request) // the answer does not matter, only that the relay reads the piece
 }
 
 // setOf collects pieces for the machine.

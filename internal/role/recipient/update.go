@@ -1,7 +1,7 @@
 package recipient
 
-// A delivery may be a later version of one that the user has. This file finds the user's copies
-// of the earlier versions, removes from them what the sender has cut, and says what has changed.
+// A delivery may be a later version of one that the user has. This file finds the user's copies of the earlier
+// versions, removes from them what the sender has removed (cut), and says what has changed.
 
 import (
 	"context"
@@ -39,7 +39,7 @@ type earlier struct {
 	cut map[int]digest.Hash
 }
 
-// Changes say how a version differs from an earlier one that the user has received.
+// Changes say how a version differs from an earlier version that the user has received.
 type Changes struct {
 	Since delivery.ID
 	listing.Changes
@@ -68,7 +68,8 @@ func (r *reception) findEarlier(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		// Anyone who knows its id can name a delivery, and must not have another sender's files read or deleted.
+		// Any sender who knows a delivery's id can name it as an earlier version. That must not get another
+		// sender's files read or deleted.
 		me, _ := rec.Recipient(r.Home.ID())
 		if rec.Sender != r.record.Sender || !me.Collected {
 			continue
@@ -104,7 +105,7 @@ func (e *earlier) lookIn(folder string) (found bool) {
 	return true
 }
 
-// places returns where e has the bytes of a patch's base, if it is that or another patch on it.
+// places returns where e has the bytes of a patch's base, if e is that base or another patch on it.
 func (e *earlier) places(base delivery.ID) (_ patch.Map, related bool) {
 	if own := e.record.Patch(); own != nil && own.Base == base {
 		return patch.NewLayout(e.memo.Extents()).Map(true), true
@@ -129,8 +130,9 @@ func (r *reception) updateConsent() dest.Consent {
 	return consent
 }
 
-// inFolder returns the versions whose files may be in the destination: the latest earlier one that was received there and signed
-// for, and what has come there since. A folder that was moved or copied there is judged by [earlier.rank].
+// inFolder returns the versions whose files may be in the destination: the latest earlier version that was
+// received there and signed for, and what has come there since. A folder that was moved or copied there is judged
+// by [earlier.rank].
 func (r *reception) inFolder() (versions []*listing.Listing) {
 	for _, id := range append([]delivery.ID{r.Delivery}, r.record.Successors...) {
 		if files := memo.Files(r.Home, id); files != nil && r.arrivedHere(id) {
@@ -146,7 +148,8 @@ func (r *reception) inFolder() (versions []*listing.Listing) {
 	return versions
 }
 
-// arrivalsOf are those of [placesOf] where the files got their final names. A receive that was refused has none.
+// arrivalsOf returns the places, among those of [placesOf], where the files got their final names. A receive that
+// was refused has none.
 func arrivalsOf(h *home.Home, id delivery.ID) home.Places { return placesOf(h, id).Arrivals() }
 
 func (r *reception) arrivedHere(id delivery.ID) bool {
@@ -160,7 +163,7 @@ func (r *reception) isHere(partial string) bool {
 	return err == nil && os.SameFile(around, out)
 }
 
-// suggestUpdate helps one whose earlier version is in the way.
+// suggestUpdate adds a hint for a user whose earlier version is in the way.
 func (r *reception) suggestUpdate(err error) error {
 	way, inTheWay := errors.AsType[*dest.InTheWay](err)
 	if !inTheWay || way.Blocked || !slices.ContainsFunc(r.earlier, func(e *earlier) bool { return e.inPlace }) {
@@ -197,8 +200,8 @@ func (r *reception) judgeCut(ctx context.Context) error {
 	return nil
 }
 
-// hashCut sets e.cut for the files that still have the bytes which were delivered. It seals their pieces
-// again, and compares them with the marks that the home keeps. The hashes are kept for a rerun.
+// hashCut sets e.cut for the files that still have the bytes which were delivered. It encrypts their pieces again,
+// and compares them with the marks that the home keeps. The hashes are kept for a rerun.
 func (r *reception) hashCut(ctx context.Context, e *earlier, cut []int) error {
 	e.cut = e.memo.FileHashes()
 	layout, hashes := e.listing.Layout(), map[int]digest.Hash{}
@@ -245,13 +248,14 @@ func (r *reception) hashCut(ctx context.Context, e *earlier, cut []int) error {
 	return nil
 }
 
-// chained adds to a file's hash its part in one more piece.
+// chained extends a file's hash by the file's part of one more piece.
 func chained(before digest.Hash, part []byte) digest.Hash {
 	hash := merkle.Piece(part)
 	return digest.Sum("cut file", before[:], hash[:])
 }
 
-// removeCut follows the commit, and comes before the receipt.
+// removeCut deletes the unchanged files that this version no longer has. It runs after the commit, and before the
+// receipt.
 func (r *reception) removeCut(ctx context.Context) error {
 	for _, e := range r.earlier {
 		if e.cut == nil {
@@ -277,8 +281,8 @@ func (r *reception) removeCut(ctx context.Context) error {
 	return nil
 }
 
-// changes returns nil unless the user has an earlier version and all of this one. Where it had no earlier
-// file in place to compare with, a file of the same size counts as changed if its time has.
+// changes returns nil unless the user has an earlier version and all of this one. Where it had no earlier file in
+// place to compare with, a file of the same size counts as changed if its time has changed.
 func (r *reception) changes() *Changes {
 	if len(r.earlier) == 0 || !r.pkg.only.All() {
 		return nil

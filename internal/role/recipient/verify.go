@@ -11,14 +11,14 @@ import (
 	"baton/internal/core/merkle"
 )
 
-// A verifier checks files against the root, by sealing them again. A lot that is
-// all there needs only its root. Any other needs its piece hashes from a holder.
+// A verifier checks files on disk against the root, by encrypting them again. A lot that is all on disk needs only
+// its root. Any other lot needs its piece hashes from a holder.
 type verifier struct {
 	*transfer
 	marks     marks
 	has       func(index int) bool // the pieces of the contents to check
 	read      func(index int)      // is told of each as it is read back
-	passed    func(index int)      // and when it has passed
+	passed    func(index int)      // is told of each that has passed
 	repairing bool                 // a piece that the disk has lost is wrong, and no error
 	ledger    *ledger              // has the witnesses, if some of the pieces are not whole
 
@@ -40,7 +40,7 @@ func (f findings) failed() []int {
 	return slices.Concat(f.wrong, f.unproven, slices.Concat(f.mixed...))
 }
 
-// A resealed is what is kept of a piece that was sealed again.
+// A resealed is what is kept of a piece that was encrypted again.
 type resealed struct {
 	hash digest.Hash
 	mark [markBytes]byte
@@ -85,7 +85,7 @@ func (v *verifier) checkStripe(ctx context.Context, stripe int) error {
 
 // reseal reads in order, which a spinning disk needs, and hashes side by side.
 func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error) {
-	if _, err := v.pkg.key(ctx, v.geometry.Span(from)); err != nil { // no other reads shall wait for it
+	if _, err := v.pkg.key(ctx, v.geometry.Span(from)); err != nil { // fetch the key first, so that no read waits for it
 		return nil, err
 	}
 	pieces := make([]resealed, to-from)
@@ -157,8 +157,8 @@ func (v *verifier) checkLot(ctx context.Context, lot int, rows []resealed) error
 	return nil
 }
 
-// judgeBlind sorts the pieces of a lot whose piece hashes can't be had. If it is
-// whole, it has missed its root, and the marks may tell where.
+// judgeBlind classifies the pieces of a lot whose piece hashes can't be had. If the lot is whole, it has failed to
+// match its root, and the marks may tell where.
 func (v *verifier) judgeBlind(lot int, asked []int, rows []resealed, whole bool) {
 	var rest, changed []int
 	for _, row := range asked {
