@@ -10,7 +10,8 @@ import (
 // MaxAbsences is how many relays an answer to [AttendanceWithin] names.
 const MaxAbsences = 16
 
-// AttendanceWithin returns the relays that a filter allows, that last left a record node's view, and may come back. It is for members only.
+// AttendanceWithin returns the relays that most recently left a record node's view and may come back, among those
+// that a filter allows. It is for members only.
 var AttendanceWithin = Call[Allowed, Absences]{"/v2/roster/attendance-within", 4 << 10, MaxAbsences * 1024}
 
 // Allowed is a [roster.Filter] as a request.
@@ -20,7 +21,7 @@ type Allowed struct {
 
 // Absences are the relays that are away. All times are Unix milliseconds.
 type Absences struct {
-	Since  int64               // one that left before may be missing from the list
+	Since  int64               // a relay that left before this time may be missing from the list
 	Latest codec.List[Absence] // the earliest first
 }
 
@@ -51,7 +52,7 @@ func (a *Absence) UnmarshalCBOR(data []byte) error {
 	return codec.DecodeEither(data, (*plain)(a), func(old pair) plain { return plain{Relay: old.Relay, At: old.At} })
 }
 
-// Cut keeps only the latest most.
+// Cut drops all but the latest absences, so that at most the given number remain.
 func (a *Absences) Cut(most int) {
 	if over := len(a.Latest) - most; over > 0 {
 		a.Since, a.Latest = max(a.Since, a.Latest[over-1].At), a.Latest[over:]

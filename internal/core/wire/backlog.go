@@ -7,12 +7,12 @@ type Backlog struct {
 	_          struct{} `cbor:",toarray"`
 	Lots       int
 	Endangered int // of those, the ones close to loss
-	Lost       int // beside those: lots that can be neither copied nor rebuilt just now
+	Lost       int // not counted in Endangered: lots that can be neither copied nor rebuilt just now
 
 	// Each delivery is in one of these at most.
 	EndangeredDeliveries, LostDeliveries int
 
-	// These repeat Lost and LostDeliveries, in the word of the deliveries' second keepers.
+	// These are Lost and LostDeliveries as the deliveries' second keepers report them.
 	SecondLost, SecondLostDeliveries int
 
 	// These count relays: those that keep a delivery, and those that find repair behind.
@@ -26,7 +26,7 @@ func (b *Backlog) figures() []*int {
 	}
 }
 
-// Plus returns b with times of other added.
+// Plus returns b + other*times.
 func (b Backlog) Plus(other Backlog, times int) Backlog {
 	added := other.figures()
 	for i, figure := range b.figures() {
@@ -35,7 +35,7 @@ func (b Backlog) Plus(other Backlog, times int) Backlog {
 	return b
 }
 
-// Each returns the backlog that has f of each of b's figures.
+// Each returns b with f applied to each figure.
 func (b Backlog) Each(f func(int) int) Backlog {
 	for _, figure := range b.figures() {
 		*figure = f(*figure)
@@ -43,8 +43,8 @@ func (b Backlog) Each(f func(int) int) Backlog {
 	return b
 }
 
-// Worst returns a sum over all relays with the losses of the first or the second
-// keepers, whichever are more. So no keeper can hide one alone.
+// Worst returns b, a sum over all relays, with the losses that the first or the second keepers report, whichever
+// are higher. So no single keeper can hide a loss.
 func (b Backlog) Worst() Backlog {
 	b.Lost, b.LostDeliveries = max(b.Lost, b.SecondLost), max(b.LostDeliveries, b.SecondLostDeliveries)
 	return b

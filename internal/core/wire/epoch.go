@@ -18,13 +18,14 @@ import (
 var (
 	// FirstEpoch asks for the network's file without its later epochs. Record nodes and relays answer anyone.
 	FirstEpoch = Call[None, []byte]{"/v2/network", 16, network.MaxEpochCertificateBytes}
-	// Epochs asks for the first few epochs after one. Record nodes and relays answer anyone.
+	// Epochs asks for the first few epochs after the given one. Record nodes and relays answer anyone.
 	Epochs = Call[epoch.Number, Chain]{"/v2/epochs", 16, (MaxEpochCertificates + 1) * network.MaxEpochCertificateBytes}
 	// RecordEpoch gives a record node up to one epoch, which may come from anyone, and asks which is its newest.
 	RecordEpoch = Call[Chain, epoch.Number]{"/v2/record/epoch", network.MaxEpochCertificateBytes + 1<<10, 16}
 	// RecordState asks what a record node is doing. It is for members.
 	RecordState = Call[None, NodeState]{"/v2/record/state", 16, 2 * network.MaxEpochCertificateBytes}
-	// MergePledges asks what the next epoch must honour. To know that epoch is to have left the last.
+	// MergePledges asks for the votes that the next epoch must honour. A node that knows the next epoch has
+	// stopped voting in the last one.
 	MergePledges = Call[None, Pledges]{"/v2/merge/pledges", 16, 16 << 20}
 )
 
@@ -43,12 +44,12 @@ func (c Call[Request, Reply]) In(number epoch.Number) Call[Request, Reply] {
 // MaxEpochCertificates is the most epochs in one [Chain].
 const MaxEpochCertificates = 8
 
-// A Chain is the last page if it is shorter than [MaxEpochCertificates].
+// A Chain is one page of epoch certificates. It is the last page if it is shorter than [MaxEpochCertificates].
 type Chain struct {
 	Certificates codec.List[network.EpochCertificate] `cbor:"Links"`
 }
 
-// A Stage is where a record node stands in the newest epoch that it knows.
+// A Stage is a record node's state in the newest epoch that it knows.
 type Stage string
 
 // The stages.
@@ -61,7 +62,7 @@ const (
 	Retired  Stage = "retired"
 )
 
-// A NodeState is a record node's account of itself.
+// A NodeState is what a record node reports about itself.
 type NodeState struct {
 	Version string
 	Epoch   epoch.Number
@@ -69,30 +70,30 @@ type NodeState struct {
 	Draft   *signed.Message `cbor:",omitempty"` // that its operator has approved
 	Closing *signed.Message `cbor:",omitempty"`
 	Trouble string          `cbor:",omitempty"` // why it could store no vote or statement
-	// Unreached says that its peers answer it, and their own calls don't arrive.
+	// Unreached says that the node's peers answer its calls, but that their own calls don't reach it.
 	Unreached bool `cbor:",omitempty"`
-	// Unproven says, to the node's own key only, that it is too early to tell that.
+	// Unproven says that it is too early to tell whether the peers reach the node. Only the node's own key is told.
 	Unproven bool `cbor:",omitempty"`
-	// Lacking says that it has not yet merged the record, and so could not hand it over.
+	// Lacking says that the node has not yet merged the record, and so could not hand it over.
 	Lacking bool `cbor:",omitempty"`
 	// Rescue names the draft that its operator has approved as a rescue.
 	Rescue digest.Hash `cbor:",omitzero"`
-	// KeyErased says that it has retired, and has erased its key from its disk.
+	// KeyErased says that the node has retired, and has erased its key from its disk.
 	KeyErased bool `cbor:",omitempty"`
 }
 
 // CanHandOver reports whether the next epoch could take the record from a node in this state.
 func (s NodeState) CanHandOver() bool { return s.Stage != "" && s.Trouble == "" && !s.Lacking }
 
-// Pledges are the votes that a node has given or inherited, of which it knows no outcome.
+// Pledges are the votes that a node has given or inherited, and whose outcome it does not know.
 type Pledges struct {
 	Taken    epoch.Number                   // the last epoch for which it has merged all that came before
 	Ending   codec.List[delivery.ID]        `cbor:",omitempty"`
-	PreVotes codec.List[statement.PreVotes] `cbor:"Soundings,omitempty"` // of those
+	PreVotes codec.List[statement.PreVotes] `cbor:"Soundings,omitempty"` // the pre-vote certificates of the deliveries in Ending
 	Claims   codec.List[Claim]              `cbor:",omitempty"`
 	Draws    codec.List[record.RankQuorum]  `cbor:",omitempty"`
 	Rescue   digest.Hash                    `cbor:",omitzero"`  // as in [NodeState]
-	Next     []byte                         `cbor:",omitempty"` // where they go on, unless this is the last page
+	Next     []byte                         `cbor:",omitempty"` // where the next page starts, unless this is the last page
 }
 
 // A Claim is a vote to spend an invite on one identity.

@@ -19,10 +19,10 @@ type GatewayNews struct {
 	List *signed.Message `cbor:",omitempty"`
 }
 
-// A Caller is a key that has been proved to a gateway.
+// A Caller is a key whose holder has authenticated to a gateway.
 type Caller struct {
 	Key identity.ID
-	// Delivery is set for the key of an unused link, which record nodes find only by that.
+	// Delivery is set if Key is an unused link's, since record nodes can find such a key only by its delivery.
 	Delivery delivery.ID `cbor:",omitzero"`
 }
 

@@ -5,8 +5,8 @@ import (
 	"baton/internal/core/statement"
 )
 
-// Grant is a keeper's call for a holder that has lots of a delivery, and has lost
-// the grant with their headers.
+// Grant is served by a keeper. A holder calls it when it has lots of a delivery, but has lost the grant along with
+// the lots' headers.
 var Grant = Call[GrantRequest, GrantReply]{"/v2/grant", 1 << 10, 256 << 10}
 
 // A GrantRequest names a delivery.

@@ -14,17 +14,17 @@ import (
 
 // The calls that a relay serves as a keeper.
 var (
-	// Announce is a holder's. It brings the holder's own records.
+	// Announce is called by a holder, and carries the holder's own custody records.
 	Announce = Call[AnnounceRequest, AnnounceReply]{"/v2/announce", 4 << 20, 1 << 20}
-	// Publish is the sender's. It brings a whole roll call, which fills the keeper up.
+	// Publish is called by the sender. It carries a whole roll call, which tells the keeper of all holders.
 	Publish = Call[PublishRequest, None]{"/v2/publish", 8 << 20, 1 << 10}
-	// Lookup is for the sender, its recipients and relays. A keeper that has not
-	// filled up refuses with [Unavailable].
+	// Lookup asks who holds a delivery's lots. It is for the sender, its recipients and relays. A keeper that has
+	// not yet learned the holders refuses with [Unavailable].
 	Lookup = Call[LookupRequest, LookupReply]{"/v2/lookup", 256 << 10, 16 << 20}
-	// Remind is a record node's, to a delivery's first keeper. Without it, a
-	// delivery with no holder left would have nobody to report it.
+	// Remind is called by a record node on a delivery's first keeper. Without it, a delivery with no holder left
+	// would have nobody to report it.
 	Remind = Call[RemindRequest, RemindReply]{"/v2/remind", 1 << 20, 16 << 10}
-	// Complain is a recipient's, about a holder that has refused its download for long.
+	// Complain is called by a recipient, about a holder that has refused its download for a long time.
 	Complain = Call[Complaint, None]{"/v2/complain", 1 << 10, 1 << 10}
 )
 
@@ -57,8 +57,8 @@ type AnnounceReply struct {
 	Results codec.List[AnnounceResult]
 }
 
-// An AnnounceResult is a refusal, or else the keeper's word that it will probe
-// the holder once in every Watch. [Unknown] asks for the grant.
+// An AnnounceResult is a refusal, or else the keeper's promise to probe the holder once in every Watch. The
+// refusal [Unknown] asks for the grant.
 type AnnounceResult struct {
 	Watch   time.Duration `cbor:",omitempty"`
 	Refusal *Refusal      `cbor:",omitempty"`
@@ -88,7 +88,7 @@ type LookupRequest struct {
 	Delivery   delivery.ID
 	Ticket     identity.Signature // a recipient's; zero from the sender or a relay
 	Lots       delivery.LotSet
-	Placements bool `cbor:",omitempty"` // a new keeper wants those too, and so does a record node
+	Placements bool `cbor:",omitempty"` // also return the placements, which a new keeper and a record node want
 }
 
 // A LookupReply is a list of hints. Only the records and placements are signed.

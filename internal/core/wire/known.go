@@ -16,10 +16,10 @@ func (p Parts) Has(id delivery.ID) bool { return p>>partOf(id)&1 == 1 }
 
 func partOf(id delivery.ID) int { return int(id[0]) * ListParts >> 8 }
 
-// ListSums name the ids and versions in each part of a list.
+// ListSums hold a hash of the ids and versions in each part of a list.
 type ListSums [ListParts]digest.Hash
 
-// SumList needs the deliveries in the order of their ids.
+// SumList computes a list's [ListSums]. The deliveries must come in the order of their ids.
 func SumList(versions func(yield func(delivery.ID, digest.Hash) bool)) *ListSums {
 	var rows [ListParts][]byte
 	for id, version := range versions {

@@ -8,9 +8,9 @@ import (
 	"baton/internal/core/signed"
 )
 
-// The calls of one who has a link, and has not used it.
+// The calls for someone who has a link, and has not used it.
 var (
-	// RecordLook asks a record node for what it takes to read a listing.
+	// RecordLook asks a record node for what is needed to read a listing.
 	RecordLook = Call[LookRequest, LookReply]{"/v2/record/look", 2 << 10, record.MaxAttachmentBytes + 64<<10 + MaxLookWidenings*(4<<10)}
 	// ListingPiece asks a relay for a piece of a listing.
 	ListingPiece = Call[ListingRequest, ListingReply]{"/v2/listing", 2 << 10, 5 << 20}
@@ -25,7 +25,7 @@ const MaxLookWidenings = 64
 // A LookRequest has a statement.Look of the link's key.
 type LookRequest struct {
 	Look     signed.Message
-	LotRoots bool `cbor:",omitempty"` // are wanted too
+	LotRoots bool `cbor:",omitempty"` // also return the lot roots
 }
 
 // A LookReply leaves out the link's naming, whose ticket would open all of the package's ciphertext.
@@ -46,20 +46,21 @@ type ListingRequest struct {
 	Index int
 }
 
-// A ListingReply has the piece, or else a keeper's word on who holds it.
+// A ListingReply has the piece, or else the holders to which a keeper refers the caller.
 type ListingReply struct {
 	Lead    []byte                   `cbor:",omitempty"` // the sealed piece without its padding and its tag
 	Hashes  codec.List[digest.Hash]  `cbor:",omitempty"` // of its lot's pieces
 	Holders codec.List[network.Peer] `cbor:",omitempty"`
 }
 
-// RecordAboutLinks asks a record node what a sender of links must know. A node that answers lets links lapse.
+// RecordAboutLinks asks a record node what a sender of links must know. A node that answers this call supports
+// links that lapse.
 var RecordAboutLinks = Call[None, AboutLinks]{"/v2/record/about-links", 16, 1 << 10}
 
-// AboutLinks is one node's word.
+// AboutLinks is one node's unverified reply to [RecordAboutLinks].
 type AboutLinks struct {
 	ProgramURL string `cbor:",omitempty"` // where the operator offers the program
 }
 
-// RecordKnowsVersions is answered by the record nodes that take the statements about versions.
+// RecordKnowsVersions is answered by the record nodes that accept the statements about versions.
 var RecordKnowsVersions = Call[None, None]{"/v2/record/knows-versions", 16, 16}

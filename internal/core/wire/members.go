@@ -6,8 +6,8 @@ import (
 	"baton/internal/core/network"
 )
 
-// RecordMembers lists a part of the members for whose invites the caller answers, and of the invites
-// that were withdrawn unused. It is for the root key and the invite keys.
+// RecordMembers lists one part of the members whose invites the caller is responsible for, and of the invites that
+// were withdrawn unused. It is for the root key and the invite keys.
 var RecordMembers = Call[MemberPart, codec.List[Joined]]{"/v2/record/members", 16, 16 << 20}
 
 // RecordMembersOf is like [RecordMembers], for up to [MaxSerials] invites.
@@ -16,10 +16,11 @@ var RecordMembersOf = Call[codec.List[network.Serial], codec.List[Joined]]{"/v2/
 // RecordMembersWith is like [RecordMembers], for those who have a label.
 var RecordMembersWith = Call[Label, codec.List[Joined]]{"/v2/record/members-with", 64, 16 << 20}
 
-// A Label is what some members have in common, by which an issuer finds those of whom it has no note.
+// A Label is a search key that some members share. An issuer uses it to find members that are missing from its own notes.
 type Label digest.Hash
 
-// Elsewhere labels the members whose invites the asking folder may have no note of: all but those that an earlier version signed with the root key.
+// Elsewhere labels the members whose invites may be missing from the notes in the caller's folder. That is all
+// members but those whom an earlier version invited with the root key.
 var Elsewhere = Label(digest.Sum("signed elsewhere"))
 
 // Named returns the label of the members whose invites have a name.

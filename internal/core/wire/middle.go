@@ -10,15 +10,15 @@ import (
 	"baton/internal/core/roster"
 )
 
-// Attach makes the callee a middle relay of the caller, for as long as the caller
-// repeats it. The reply is held until somebody rings. [Unknown] asks for Member.
+// Attach makes the callee a middle relay of the caller, for as long as the caller repeats it. The reply is held
+// until somebody asks for a callback. [Unknown] asks for Member.
 var Attach = Call[AttachRequest, codec.List[CallbackRequest]]{"/v2/middle/attach", 4 << 10, 16 << 10}
 
 // A Way is what a relay has arranged so that it can be called.
 type Way struct {
 	Mapped  uint16                          `cbor:",omitempty"` // the port that its router forwards
 	Middles [roster.MiddleCount]identity.ID `cbor:",omitzero"`  // the relays to which it is attached
-	Attempt uint32                          `cbor:",omitempty"` // a new one asks for a new dial-back
+	Attempt uint32                          `cbor:",omitempty"` // a changed value asks for a new dial-back
 }
 
 // MiddleCount returns how many middle relays w names.
@@ -50,7 +50,7 @@ const (
 	OutboundOnly ReachKind = "outbound-only"
 )
 
-// A ReachStatus is a relay's account of how it is called, and of its work as a middle relay.
+// A ReachStatus is a relay's report on how it can be called, and on its work as a middle relay.
 type ReachStatus struct {
 	Kind   ReachKind `json:"kind"` // empty while it is not listed
 	Addr   string    `json:"addr"`

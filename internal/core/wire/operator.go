@@ -2,14 +2,14 @@ package wire
 
 import "baton/internal/core/identity"
 
-// The calls of a relay's operator, who proves the relay's own key.
+// The calls for a relay's operator, who authenticates with the relay's own key.
 var (
 	Status = Call[None, RelayStatus]{"/v2/status", 16, 16 << 10}
 	// Drain starts a drain, if none is running.
 	Drain = Call[None, RelayStatus]{"/v2/drain", 16, 16 << 10}
 )
 
-// A RelayStatus is a relay's account of itself. Sizes are in bytes.
+// A RelayStatus is what a relay reports about itself. Sizes are in bytes.
 type RelayStatus struct {
 	ID       identity.ID `json:"id"`
 	Capacity int64       `json:"capacity"`
@@ -19,7 +19,7 @@ type RelayStatus struct {
 	Deliveries int `json:"deliveries"`
 	Lots       int `json:"lots"` // signed for
 	Filling    int `json:"filling"`
-	Damaged    int `json:"damaged"` // withdrawn and not healed yet, or missing
+	Damaged    int `json:"damaged"` // withdrawn and not repaired yet, or missing
 	Missing    int `json:"missing"` // signed for, and not in the store
 	Lost       int `json:"lost"`    // found deleted or damaged since the start
 	Repairing  int `json:"mending"`
@@ -31,7 +31,7 @@ type RelayStatus struct {
 
 	Trouble     string `json:"trouble,omitempty"`     // why its disk takes no lots
 	Unreachable string `json:"unreachable,omitempty"` // why it is not on the roster
-	Refused     bool   `json:"refused,omitempty"`     // that is for its invite, and not for the way to it
+	Refused     bool   `json:"refused,omitempty"`     // the cause of Unreachable is its invite, and not its network
 
 	Hours   string `json:"hours,omitempty"`   // in which it works, with their time zone
 	Resting string `json:"resting,omitempty"` // why it is off the network, and until when

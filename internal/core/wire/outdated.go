@@ -2,8 +2,8 @@ package wire
 
 import "strings"
 
-// Outdated returns the refusal of a call that only earlier programs make, or nil for any other path.
-// They take it for an outage, so they wait and delete nothing.
+// Outdated returns the refusal for a call that only earlier versions make, or nil for any other path. Those
+// versions treat the refusal as an outage, so they wait and delete nothing.
 func Outdated(path string) *Refusal {
 	const reason = "this network runs a newer baton: upgrade yours, and run the same command again"
 	switch {

@@ -1,6 +1,6 @@
 package wire
 
-// A Priority orders the work of a busy relay, most pressing last.
+// A Priority orders the work of a busy relay. A higher value is more urgent.
 type Priority int
 
 // The priorities.
@@ -17,7 +17,7 @@ func (p Priority) Repairs() bool {
 	return p == Wave || p == Repair || p == Endangered
 }
 
-// Priority returns that of the order's pulls.
+// Priority returns the priority at which the order's pieces are fetched.
 func (o RepairOrder) Priority() Priority {
 	switch {
 	case o.Endangered:
@@ -29,6 +29,6 @@ func (o RepairOrder) Priority() Priority {
 	}
 }
 
-// Yields reports whether the order leaves its place in a relay's queue to those outside a wave.
-// An endangered rebuild does not, since it would then keep them waiting for the link.
+// Yields reports whether the order leaves its place in a relay's queue to those outside a wave. An endangered
+// rebuild does not, since it would then keep them waiting for bandwidth.
 func (o RepairOrder) Yields() bool { return o.InWave && (!o.Endangered || len(o.Peers) > 0) }

@@ -12,7 +12,7 @@ var Punch = Call[PunchRequest, PunchReply]{"/v2/middle/punch", 1 << 10, 1 << 10}
 // not secret: it leads only to the address for which it was given.
 type Permit [32]byte
 
-// A PunchRequest comes from one who may fetch a delivery.
+// A PunchRequest comes from someone who may fetch a delivery.
 type PunchRequest struct {
 	Delivery delivery.ID
 	Ticket   identity.Signature
@@ -20,7 +20,7 @@ type PunchRequest struct {
 	Steady   bool     // the caller's router keeps a port, whoever is called
 }
 
-// A PunchReply holds while the relay runs and the caller may fetch.
+// A PunchReply stays valid while the relay runs and the caller may fetch.
 type PunchReply struct {
 	Permit Permit
 	IP     [16]byte // the relay's, as others see it
@@ -38,7 +38,7 @@ const (
 	PunchImpossible PunchState = "impossible" // its router changes ports
 )
 
-// A PunchStatus is an outbound-only relay's account of punching, since its start.
+// A PunchStatus is an outbound-only relay's report on hole punching since it started.
 type PunchStatus struct {
 	State  PunchState `json:"state"`
 	Tried  int64      `json:"tried"`

@@ -24,6 +24,7 @@ type ReadersRequest struct {
 // A ReadersReply has one answer for each delivery, in order.
 type ReadersReply struct {
 	Readers codec.List[record.Readers]
-	// MostCopies, in the answer about no delivery, is the most that any one in custody has asked for. No answer is not zero.
+	// MostCopies is set in the reply to a request that names no delivery. It is the most copies that any delivery
+	// in custody has asked for. Nil means unknown, not zero.
 	MostCopies *int `cbor:",omitempty"`
 }

@@ -21,7 +21,7 @@ var (
 	RecordAdmit = Call[AdmitRequest, Votes]{"/v2/record/admit", 8 << 10, 4 << 10}
 	// RecordVote asks for votes on the sender's later statements.
 	RecordVote = Call[VoteRequest, Votes]{"/v2/record/vote", record.MaxProofBytes, 256 << 10}
-	// RecordGather asks one node to get a quorum's votes, so that large attachments cross the sender's link once.
+	// RecordGather asks one node to get a quorum's votes, so that large attachments cross the sender's uplink once.
 	RecordGather = Call[VoteRequest, Gathered]{"/v2/record/gather", record.MaxProofBytes, 2 << 20}
 	// RecordLink asks for a vote on a claim to a link.
 	RecordLink = Call[LinkRequest, LinkReply]{"/v2/record/link", 32 << 10, 32 << 10}
@@ -66,7 +66,7 @@ const (
 // An AdmitRequest carries an offer.
 type AdmitRequest struct {
 	Offer signed.Message
-	Yield bool `cbor:",omitempty"` // the offer found no quorum: free its space, and keep its turn
+	Yield bool `cbor:",omitempty"` // the offer found no quorum: free its space, but keep its place in line
 }
 
 // Votes are one node's votes, in the order asked.
@@ -91,14 +91,13 @@ type LinkRequest struct {
 	Lock  *record.Entry `cbor:",omitempty"` // stored first
 }
 
-// A LinkReply has a vote, or else what stands in its way.
+// A LinkReply has a vote, or else the claims that prevent one.
 type LinkReply struct {
 	Votes
 	Contest record.Contest
 }
 
-// A WriteRequest is stored whole or not at all. A node that lacks what an entry
-// rests on refuses with [Unknown].
+// A WriteRequest is stored whole or not at all. A node that lacks what an entry depends on refuses with [Unknown].
 type WriteRequest struct {
 	Delivery delivery.ID
 	Entries  codec.List[record.Entry]
@@ -116,14 +115,14 @@ type WriteReply struct {
 type ReadRequest struct {
 	Delivery delivery.ID
 	Nonce    custody.Nonce
-	Brief    bool `cbor:",omitempty"` // of a view: [record.Set.Brief] will do
-	// Have names the entries that a view need only name.
+	Brief    bool `cbor:",omitempty"` // a view may be [record.Set.Brief]
+	// Have lists the entries that the caller already has. The view need only name those.
 	Have codec.List[EntryName] `cbor:",omitempty"`
-	// Share has the node give only its [EntryName.Share] of the others, if the view is large.
+	// Share asks the node to send only its [EntryName.Share] of the other entries, if the view is large.
 	Share bool `cbor:",omitempty"`
-	// Check has the node ask a quorum for the state that goes with a slice.
+	// Check asks the node to read from a quorum before it states the delivery's state with a slice.
 	Check bool `cbor:",omitempty"`
-	// Open has the node tell a sender of its edits that are not on record.
+	// Open asks the node to include a sender's edits that are not yet on record.
 	Open bool `cbor:",omitempty"`
 	// For is the user whose view a record node asks for.
 	For identity.ID `cbor:",omitzero"`
@@ -159,12 +158,12 @@ type AttachmentRequest struct {
 // An Attachment is to be checked against its hash.
 type Attachment struct{ Data []byte }
 
-// A ListRequest asks for the deliveries after an id, in the order of their ids.
+// A ListRequest asks for the deliveries after the id in After, in the order of their ids.
 type ListRequest struct {
 	After  delivery.ID
 	Prefix string `cbor:",omitempty"` // only those whose id or root starts so, in hex
-	// Show, if not nil, asks for a brief view under this nonce, should there be one match.
-	// Of a large view, the node gives its [EntryName.Share] and names the rest.
+	// Show, if not nil, asks for a brief view under this nonce if exactly one delivery matches. Of a large view,
+	// the node sends its [EntryName.Share] and only names the rest.
 	Show     *custody.Nonce `cbor:",omitempty"`
 	Versions bool           `cbor:",omitempty"`
 	Known    *ListSums      `cbor:",omitempty"` // of the list that the caller has
@@ -174,7 +173,7 @@ type ListRequest struct {
 type ListReply struct {
 	Deliveries codec.List[delivery.ID]
 	Versions   codec.List[digest.Hash] `cbor:",omitempty"` // if asked for: the digest of each one's set
-	Same       Parts                   `cbor:",omitempty"` // those that are left out, as they are known
+	Same       Parts                   `cbor:",omitempty"` // the parts that are left out, since the caller has them
 	Shown      *ViewReply              `cbor:",omitempty"`
 	// A recipient also gets the shown delivery's lot roots if they are few, and the signers for its first stripe.
 	LotRoots []byte           `cbor:",omitempty"`

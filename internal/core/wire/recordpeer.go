@@ -9,28 +9,27 @@ import (
 	"baton/internal/core/statement"
 )
 
-// The calls between record nodes. A node serves all but the first also while it
-// is starting.
+// The calls between record nodes. A node serves all but the first even while it is starting.
 var (
-	// RecordRelease asks for a [statement.Due], or for the vote. [Busy] means that it is not.
+	// RecordRelease asks for a pre-vote ([statement.Due]), or for the vote to release. [Busy] means that the
+	// release is not due.
 	RecordRelease = Call[ReleaseRequest, Votes]{"/v2/record/release", 16 << 10, 4 << 10}
-	// MergeSums finds the shelves on which two nodes differ.
+	// MergeSums finds the hash buckets in which two nodes differ.
 	MergeSums = Call[SumsRequest, SumsReply]{"/v2/merge/sums", 4 << 10, 4 << 20}
-	// MergeIndex lists shelves.
+	// MergeIndex lists the items in some hash buckets.
 	MergeIndex = Call[IndexRequest, IndexReply]{"/v2/merge/index", 32 << 10, 1 << 20}
-	// MergeItems fetches the first of some items, as many as make a reply.
+	// MergeItems fetches the requested items in order, as many as fit in one reply.
 	MergeItems = Call[ItemsRequest, ItemsReply]{"/v2/merge/items", 16 << 10, 2 * record.MaxProofBytes}
 	// MergeMorePledges asks for the page at a [Pledges.Next].
 	MergeMorePledges = Call[[]byte, Pledges]{"/v2/merge/more-pledges", 128, 16 << 20}
-	// MergePrints asks what another node holds of some items, to the last byte.
+	// MergePrints asks for byte-exact fingerprints of another node's copies of some items.
 	MergePrints = Call[ItemsRequest, PrintsReply]{"/v2/merge/prints", 16 << 10, 16 << 10}
-	// MergeAttachments fetches the first of some attachments, as many as make a reply.
+	// MergeAttachments fetches the requested attachments in order, as many as fit in one reply.
 	MergeAttachments = Call[AttachmentsRequest, AttachmentsReply]{"/v2/merge/attachments", 64 << 10, 2 * record.MaxAttachmentBytes}
 )
 
-// A node's items, which are deliveries and invites, stand on shelves by the
-// first 12 bits of their keys. A shelf's sum covers its items' keys and digests,
-// and a rack's sum covers its shelves.
+// A node's items, such as deliveries and invites, are sorted into hash buckets by the first 12 bits of their keys.
+// A bucket's sum covers its items' keys and digests, and a group's sum covers its buckets.
 const (
 	BucketGroups    = 64
 	BucketsPerGroup = 64
@@ -45,11 +44,11 @@ const (
 	MaxAttachedBytes = 256 << 10
 )
 
-// A ReleaseRequest without Vote changes nothing.
+// A ReleaseRequest asks for a pre-vote, which changes nothing, or with Vote for the vote itself.
 type ReleaseRequest struct {
 	Delivery delivery.ID
 	Vote     bool               `cbor:",omitempty"`
-	PreVotes statement.PreVotes `cbor:"Sounding,omitempty"` // which a vote needs
+	PreVotes statement.PreVotes `cbor:"Sounding,omitempty"` // needed if Vote is set
 }
 
 // A SumsRequest has the caller's sums.
@@ -58,20 +57,20 @@ type SumsRequest struct {
 	Starting bool                      `cbor:",omitempty"`
 }
 
-// A SumsReply has the racks that differ.
+// A SumsReply has the groups of buckets that differ.
 type SumsReply struct {
 	Groups codec.List[BucketGroup] `cbor:"Racks,omitempty"`
 	Open   codec.List[digest.Hash] `cbor:",omitempty"` // for a starting caller: deliveries with open proposals
 }
 
-// A BucketGroup is the sums of a rack's shelves.
+// A BucketGroup has the sums of one group's buckets.
 type BucketGroup struct {
 	_       struct{} `cbor:",toarray"`
 	Group   int
 	Buckets [BucketsPerGroup]digest.Hash
 }
 
-// An IndexRequest asks for the items after a key on some shelves, in rising order.
+// An IndexRequest asks for the items in some buckets whose keys come after After, in rising order.
 type IndexRequest struct {
 	Buckets []int `cbor:"Shelves"`
 	After   digest.Hash
@@ -112,11 +111,11 @@ type Item struct {
 	Deputation *signed.Message `cbor:",omitempty"`
 	// Attachments may be some of the delivery's.
 	Attachments codec.List[[]byte] `cbor:",omitempty"`
-	// Next is where a delivery's entries go on, if this is not their last page. Only that has Open.
+	// Next is where a delivery's entries continue, unless this is their last page. Only the last page has Open.
 	Next *record.Place `cbor:",omitempty"`
 }
 
-// Bytes returns about the size of its encoding. It may be nil.
+// Bytes returns the approximate size of the item's encoding. i may be nil.
 func (i *Item) Bytes() int {
 	if i == nil {
 		return 0

@@ -17,9 +17,9 @@ import (
 var (
 	// Custody is a probe and an audit.
 	Custody = Call[CustodyRequest, CustodyReply]{"/v2/custody", 4 << 10, 1 << 20}
-	// PassCustody has a relay make that call for another, which can't reach the holder.
+	// PassCustody asks a relay to make a [Custody] call on behalf of a caller that can't reach the holder.
 	PassCustody = Call[PassRequest, CustodyReply]{"/v2/pass-custody", 4 << 10, 1 << 20}
-	// OrderRepair is a keeper's request to become a holder of lots that are short.
+	// OrderRepair is called by a keeper. It asks the relay to become a holder of lots that lack copies.
 	OrderRepair = Call[RepairRequest, RepairReply]{"/v2/mend", 1 << 20, 1 << 20}
 )
 
@@ -70,11 +70,12 @@ type CustodyReply struct {
 	Remnants  codec.List[custody.Remnant] `cbor:",omitempty"` // at most MaxRemnants
 	// Unread says that the disk is slow, and the relay will check more of its lots if the user asks again.
 	Unread bool `cbor:",omitempty"`
-	// ReadAge is how long ago the relay last read in full the one of these lots that has waited longest, if it knows.
+	// ReadAge is the longest time since the relay last read any of these lots in full, if it knows.
 	ReadAge *time.Duration `cbor:",omitempty"`
-	// Overdue says that its scrub is far behind. It then sets Draining too, which every release takes for a source that is no copy.
+	// Overdue says that the relay's scrub is far behind. The relay then sets Draining too, which every version of
+	// baton treats as a source whose copies don't count.
 	Overdue bool `cbor:",omitempty"`
-	// Placements are those of [Announcement]. Only the sender gets them, so that its next one can name all their lots.
+	// Placements are those of [Announcement]. Only the sender gets them, so that its next placement can name all their lots.
 	Placements codec.List[custody.Placement] `cbor:",omitempty"`
 }
 
@@ -88,7 +89,7 @@ type RepairRequest struct {
 type RepairReply struct {
 	Boot     roster.Boot
 	Accepted delivery.LotSet
-	Refusal  *Refusal `cbor:",omitempty"` // why not the others
+	Refusal  *Refusal `cbor:",omitempty"` // why the other lots were not accepted
 }
 
 // A RepairOrder asks for a copy of Lot from Peers or, with no peer left, for a
@@ -97,6 +98,6 @@ type RepairOrder struct {
 	LotOrder
 	Stripe     codec.List[LotOrder] `cbor:",omitempty"`
 	Endangered bool                 `cbor:",omitempty"`
-	// InWave says that many holders have gone at once. The lot gives way to those that lose one meanwhile.
+	// InWave says that many holders have left at once. The lot gives way to lots that lose a holder meanwhile.
 	InWave bool `cbor:",omitempty"`
 }

@@ -24,6 +24,6 @@ type Filed struct {
 	Spent delivery.ID `cbor:",omitzero"`
 	// Uploads are its deliveries that are neither handed off nor ended.
 	Uploads codec.List[delivery.ID] `cbor:",omitempty"`
-	// Closing says that the node has voted for the handoff of one of those.
+	// Closing says that the node has voted for the handoff of one of Uploads.
 	Closing bool `cbor:",omitempty"`
 }

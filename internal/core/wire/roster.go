@@ -28,7 +28,8 @@ var (
 	Clock = Call[None, int64]{"/v2/roster/clock", 64, 64}
 	// DialBack is served by a relay. It shows that the relay can be called.
 	DialBack = Call[None, roster.Boot]{"/v2/roster/dial-back", 64, 64}
-	// Twin is served by a relay, to its own key. Two processes that run from copies of one folder meet by it.
+	// Twin is served by a relay, only to its own key. Two processes that run from copies of one folder detect each
+	// other through it.
 	Twin = Call[Process, Process]{"/v2/roster/twin", 64, 64}
 )
 
@@ -81,7 +82,7 @@ type WatchReply struct {
 	Interval time.Duration           // the longest that the next reply is held
 	Backlog  Backlog                 // of all relays in the view
 	Unknown  int                     `cbor:",omitempty"` // deliveries in custody that may be lost, since holders are silent
-	Checked  *custody.Overview       `cbor:",omitempty"` // what the node's verdicts rest on
+	Checked  *custody.Overview       `cbor:",omitempty"` // the evidence for the node's verdicts
 	Gateways *signed.Message         `cbor:",omitempty"` // a network.GatewayList, for all but relays
 	Time     int64                   // the node's clock, in Unix seconds; only ever warned about
 }

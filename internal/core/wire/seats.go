@@ -8,10 +8,10 @@ const SeatWindow = 256
 // RecordSeats returns which seats of a shared invite a node has voted on.
 var RecordSeats = Call[SeatsRequest, Seats]{"/v2/record/seats", 128, 2 * SeatWindow}
 
-// RecordRelayInvite asks, for a member, whether an invite is good and was spent on that relay.
+// RecordRelayInvite asks whether an invite is valid and was spent on the given relay. It is for members.
 var RecordRelayInvite = Call[network.Issued, None]{"/v2/record/relay-invite", 256, 1 << 10}
 
-// ErrSpent refuses an invite, or a seat of one.
+// ErrSpent is the refusal for an invite, or a seat of a shared invite, that someone else has used.
 var ErrSpent = &Refusal{Code: Conflict, Reason: "the invite was already used by someone else", Spent: true}
 
 // A SeatsRequest names the first of some seats.

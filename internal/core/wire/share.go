@@ -16,8 +16,8 @@ const (
 	MaxEnclosedBytes = 16 << 10
 )
 
-// An EntryName stands for an entry with its votes. It proves nothing, since the view's
-// signature covers the entries. It is long enough that no node can spoil another's view.
+// An EntryName is a short hash of an entry with its votes. It need not prove anything, since the view's signature
+// covers the entries. It is long enough that no node can spoil another's view with a collision.
 type EntryName [12]byte
 
 // NameOf returns an entry's name.
@@ -26,7 +26,7 @@ func NameOf(e record.Entry) EntryName {
 	return EntryName(sum[:])
 }
 
-// Share returns which of so many record nodes gives the entry in full, when all are asked at once.
+// Share returns the index of the record node that sends the entry in full, when all nodes are asked at once.
 func (n EntryName) Share(nodes int) int { return int(binary.BigEndian.Uint32(n[:]) % uint32(nodes)) }
 
 // Abridge replaces the entries that the reader can do without by their names.

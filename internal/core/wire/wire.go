@@ -1,5 +1,7 @@
-// Package wire lists the calls between baton's programs, with their messages
-// and size limits. Messages are CBOR maps, so a later version can add fields.
+// Package wire lists the calls between baton's programs, with their messages and size limits.
+//
+// Messages are CBOR maps, so a later version can add fields. A field's Go name is its key on the wire, unless a
+// cbor tag gives another. So a field that is renamed must keep its old key in a tag.
 package wire
 
 import (

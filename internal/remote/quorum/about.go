@@ -7,8 +7,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// AboutLinks returns where the operator offers the program, or "". Strangers will run what they find there,
-// so it takes the word of more nodes than may lie. With no error, a quorum of the nodes lets links lapse.
+// AboutLinks returns the URL at which the operator offers the program, or "". Strangers will run what they find
+// there, so more than f nodes must agree on it. A nil error also means that a quorum supports links that lapse.
 func (c *Client) AboutLinks(ctx context.Context) (programURL string, _ error) {
 	c = c.now()
 	stated := map[string]int{}

@@ -19,8 +19,8 @@ import (
 const (
 	// attachmentTimeout leaves a node the time to read from a quorum first.
 	attachmentTimeout = 3 * roundTimeout
-	// firstHedge is the wait before more nodes are asked than may lie. It doubles for
-	// each further one, so that a slow link is not filled with copies.
+	// firstHedge is the wait before more than f nodes are asked. It doubles for each further node, so that a slow
+	// connection is not filled with copies.
 	firstHedge = 500 * time.Millisecond
 )
 
@@ -52,7 +52,7 @@ func (c *Client) Collect(ctx context.Context, id delivery.ID, collected signed.M
 	if o := <-key; o.err == nil {
 		return o.reply, nil
 	}
-	return c.Attachment(ctx, id, hash) // nodes that lagged have been taught by now
+	return c.Attachment(ctx, id, hash) // nodes that lagged have been given the record by now
 }
 
 func (c *Client) attachment(ctx context.Context, request wire.AttachmentRequest) ([]byte, error) {

@@ -12,10 +12,9 @@ import (
 // LongCatalog is the length from which a list's sums are much less to send than the list.
 const LongCatalog = 2 * wire.ListParts
 
-// A Catalog is a list of deliveries. Those on which a quorum agrees have a version,
-// and the others zero.
-// A record that was read after one catalog is still the latest when a later catalog
-// gives the same version, if [record.Record.HoldsAt] says so.
+// A Catalog is a list of deliveries. A delivery has a version if a quorum agrees on one, and otherwise zero. A
+// record that was read after one catalog is still current if a later catalog gives the same version, provided that
+// [record.Record.HoldsAt] is true.
 type Catalog struct {
 	IDs      []delivery.ID
 	Versions map[delivery.ID]digest.Hash
@@ -37,7 +36,7 @@ func (c Catalog) Bytes() (data []byte) {
 	return data
 }
 
-// ParseCatalog takes any bytes, since a wrong catalog only differs from the nodes' lists.
+// ParseCatalog decodes a catalog. It accepts any bytes, since a wrong catalog merely differs from the nodes' lists.
 func ParseCatalog(data []byte) Catalog {
 	const row = 2 * digest.Size
 	c := Catalog{Versions: make(map[delivery.ID]digest.Hash, len(data)/row)}
@@ -51,7 +50,7 @@ func ParseCatalog(data []byte) Catalog {
 // Catalog is like [Client.List], with versions.
 func (c *Client) Catalog(ctx context.Context) (Catalog, error) { return c.CatalogSince(ctx, Catalog{}) }
 
-// CatalogSince is like [Client.Catalog], for which a node may say that parts of its list are as in last.
+// CatalogSince is like [Client.Catalog], but a node may leave out the parts of its list that are the same as in last.
 func (c *Client) CatalogSince(ctx context.Context, last Catalog) (Catalog, error) {
 	c = c.now()
 	request := wire.ListRequest{Versions: true}

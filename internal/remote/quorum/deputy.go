@@ -14,8 +14,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Deputations returns the last word on each deputy whom member has ever named.
-// A client other than member is told only of itself, and nothing once it is voided.
+// Deputations returns the latest deputation of each deputy whom member has ever named. A client other than member
+// gets only its own, and none once that is voided.
 func (c *Client) Deputations(ctx context.Context, member identity.ID) (map[identity.ID]record.Deputation, error) {
 	c = c.now()
 	all := map[identity.ID]record.Deputation{}
@@ -46,12 +46,13 @@ func (c *Client) Deputations(ctx context.Context, member identity.ID) (map[ident
 	return all, err
 }
 
-// Depute puts the client's word on one of its deputies on record.
+// Depute puts the client's deputation on record.
 func (c *Client) Depute(ctx context.Context, d statement.Deputation) error {
 	return c.depute(ctx, signed.Sign(c.key, c.net.ID, d))
 }
 
-// VoidDeputies ends all deputies of an invite's member, once that is withdrawn. The client's key must be the network's.
+// VoidDeputies ends all deputies of an invite's member, once that member is withdrawn. The client's key must be
+// the network's.
 func (c *Client) VoidDeputies(ctx context.Context, invite network.Serial) error {
 	return c.depute(ctx, signed.Sign(c.key, c.net.ID, statement.Voiding{Invite: invite}))
 }

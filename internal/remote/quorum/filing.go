@@ -23,7 +23,7 @@ type filings struct {
 	words map[word]int
 }
 
-// A word is what a node says of a link's delivery, and can't prove.
+// A word is a node's claim about a link's delivery, which the node can't prove.
 type word struct {
 	link, delivery delivery.ID
 	spent          bool
@@ -73,7 +73,7 @@ func (f *filings) take(reply ...wire.Filed) error {
 	return nil
 }
 
-// about returns a round's take for replies about one link.
+// about returns the take function of a [round] whose replies are about one link.
 func (f *filings) about(id delivery.ID) func(network.Peer, wire.Filed) error {
 	return func(_ network.Peer, reply wire.Filed) error {
 		if reply.Filing.ID() != id {
@@ -110,8 +110,8 @@ func (c *Client) Filings(ctx context.Context) (links []wire.Filed, _ error) {
 	return links, nil
 }
 
-// Filing shows an upload link to one who has it, and writes nothing. Its errors are those
-// of [Client.Claim], but the link's maker and its owner are shown it in any state.
+// Filing shows an upload link to someone who has its key, and writes nothing. Its errors are those of
+// [Client.Claim], but the link's maker and its owner are shown it in any state.
 func (c *Client) Filing(ctx context.Context, id delivery.ID, link *identity.Key) (wire.Filed, error) {
 	c = c.now()
 	all, look := c.newFilings(), signed.Sign(link, c.net.ID, statement.Look{Delivery: id, Link: link.ID(), Looker: c.key.ID()})

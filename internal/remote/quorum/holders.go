@@ -17,7 +17,8 @@ func (c *Client) Holders(ctx context.Context, a *statement.Admitted) (roster.Fil
 	return widenings.Apply(a.Holders), err
 }
 
-// Widenings returns what a delivery's sender has added. They hold even with an error, though too few nodes have answered.
+// Widenings returns the holders that a delivery's sender has added. If too few nodes answer, it returns an error
+// along with the valid widenings that it did get.
 func (c *Client) Widenings(ctx context.Context, a *statement.Admitted) (statement.Widenings, error) {
 	c, widenings := c.now(), statement.Widenings{}
 	err := gather(ctx, c, round[codec.List[signed.Message]]{

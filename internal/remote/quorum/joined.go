@@ -11,8 +11,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Joined returns a part of the members for whom the client's key answers, and of the invites
-// that were withdrawn unused.
+// Joined returns a part of the members for whom the client's key is responsible, and of the invites that were
+// withdrawn unused.
 func (c *Client) Joined(ctx context.Context, part wire.MemberPart) ([]wire.Joined, error) {
 	return joined(ctx, c, wire.RecordMembers, part)
 }
@@ -27,7 +27,7 @@ func (c *Client) JoinedWith(ctx context.Context, label wire.Label) ([]wire.Joine
 	return joined(ctx, c, wire.RecordMembersWith, label)
 }
 
-// joined believes what more nodes say than may lie, which they do of every join that is done.
+// joined returns the members that more than f nodes report. That is true of every completed join.
 func joined[Request any](ctx context.Context, c *Client, call wire.Call[Request, codec.List[wire.Joined]], request Request) (members []wire.Joined, err error) {
 	c = c.now()
 	said, withdrawn := map[wire.Joined]int{}, map[network.Serial]int{}

@@ -21,9 +21,9 @@ const maxBids = 6
 
 var errTaken = fault.NotFound.Errorf("the link was already used by someone else")
 
-// Claim makes the client's identity the owner of a link, unless another is or was
-// about to be. member may be nil. The error is of class [fault.NotFound] if the link
-// is another's, revoked, or of a delivery that has ended.
+// Claim makes the client's identity the owner of a link, unless someone else owns it or was about to. member may
+// be nil. The error is of class [fault.NotFound] if the link is another's, revoked, or of a delivery that has
+// ended.
 func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, member *network.Membership) (err error) {
 	c = c.now()
 	b := &claimant{client: c, link: link, bid: statement.LinkClaim{Delivery: id, Round: 1, Owner: c.key.Public(), Member: member}}
@@ -32,7 +32,7 @@ func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, 
 		if err = b.try(ctx); err == nil || !fault.Later.Has(err) || b.bid.Round == round {
 			break
 		}
-		// Two who bid in step would overtake each other for good.
+		// Two clients that bid in step would keep overtaking each other, so the pause is random.
 		if stopped := wait.Sleep(ctx, rand.N(min(time.Since(began), grace)<<bids+1)); stopped != nil {
 			return stopped
 		}
@@ -43,8 +43,8 @@ func (c *Client) Claim(ctx context.Context, id delivery.ID, link *identity.Key, 
 	return unusable(err)
 }
 
-// A claimant bids for its own client, until it sees that another's bid has had a
-// quorum. It then finishes that one's claim, which may have been final already.
+// A claimant bids for its own client, until it sees that someone else's bid has had a quorum. It then finishes
+// that other claim, which may already be final.
 type claimant struct {
 	client    *Client
 	link      *identity.Key
@@ -76,8 +76,8 @@ func (b *claimant) try(ctx context.Context) error {
 	})
 }
 
-// lagging keeps the word of a few nodes that they know no such link from being final.
-// One who does not own it yet can't read the record, and so can't teach them.
+// lagging makes it a temporary error if a few nodes don't know the link. A client that does not own the link yet
+// can't read the record, and so can't bring those nodes up to date.
 func lagging(err error) error {
 	if wire.Unknown.Has(err) {
 		return fault.Later.Errorf("%s", err.Error())
@@ -105,7 +105,8 @@ func (b *claimant) vote(ctx context.Context, claim statement.LinkClaim) (record.
 	return decided, err
 }
 
-// learn takes what the link's key has signed, so no node can invent a round.
+// learn updates the claimant from a node's reply. It accepts only what the link's key has signed, so no node can
+// invent a round.
 func (b *claimant) learn(contest record.Contest) {
 	net, link := b.client.net, b.link.ID()
 	if contest.Bid != nil {

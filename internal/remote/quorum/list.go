@@ -26,7 +26,7 @@ const ColdCallTrips = 3
 const (
 	// maxPages bounds one user's list at a million deliveries.
 	maxPages = 256
-	// maxDoubted bounds the reads that one node's word can cause.
+	// maxDoubted bounds the reads that one node's list can cause.
 	maxDoubted = 8
 	// mostHeadStart bounds the wait for the last lists before such reads.
 	mostHeadStart = 50 * time.Millisecond
@@ -47,7 +47,8 @@ func (c *Client) Resolve(ctx context.Context, prefix string) (*record.Record, er
 	return c.ResolveShowing(ctx, prefix, nil)
 }
 
-// ResolveShowing is [Client.Resolve], which meanwhile offers seen the first answers, if it is not nil.
+// ResolveShowing is like [Client.Resolve]. If seen is not nil, it is offered the first nodes' answers while the
+// quorum is still awaited.
 func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- SingleNodeRead) (*record.Record, error) {
 	c = c.now()
 	prefix = strings.ToLower(strings.TrimSpace(prefix))
@@ -84,7 +85,7 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 	})
 }
 
-// A list is one node's.
+// A list is one node's list of the caller's deliveries.
 type list struct {
 	ids      []delivery.ID // sorted, and none twice
 	versions map[delivery.ID]digest.Hash
@@ -146,9 +147,9 @@ func (l *lists) gather(ctx context.Context) ([]delivery.ID, error) {
 	return o.reply, o.err
 }
 
-// count judges the lists that have come, which are a quorum or more. It believes
-// an id that more nodes list than may lie. Of m lists, at least m-q+1 have a
-// delivery that is on record; ids in between are doubted, and returned by list.
+// count judges the lists that have arrived, which are at least a quorum. It believes an id that more than f nodes
+// list. A delivery that is on record is in at least m-q+1 of m lists. Ids that reach that number but are not
+// believed are doubted, and are returned grouped by list.
 func (l *lists) count() (found []delivery.ID, doubted [][]delivery.ID) {
 	var given [][]delivery.ID
 	listers := map[delivery.ID]int{}

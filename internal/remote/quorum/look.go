@@ -22,14 +22,15 @@ import (
 	"baton/internal/remote/chain"
 )
 
-// A Cover is what the record nodes show to one who has an unused link. All but its keepers and its time is checked.
+// A Cover is what the record nodes show to someone who has an unused link. All of it is verified, except the
+// keepers and the time at which the link lapses.
 type Cover struct {
 	Admitted   *statement.Admitted
 	Root       digest.Hash
 	LotRoots   []digest.Hash
 	SenderName string
 	Lineage    record.Lineage
-	Lapses     time.Time // the median of the nodes' words; zero is never
+	Lapses     time.Time // the median of the nodes' answers; zero is never
 	Keepers    []network.Peer
 	Holders    roster.Filter    // with the widenings
 	Passes     []signed.Message // for relays; any one will do
@@ -96,8 +97,8 @@ func (c *Client) openCover(node network.Peer, look statement.Look, reply wire.Lo
 	return r, r.Admitted.Member.Terms().CheckName(reply.From)
 }
 
-// gatherForLink is like [gather], for one who does not own a link yet, and so can't read the record or teach
-// a node that lags. Only a quorum's word that it knows no such link is final.
+// gatherForLink is like [gather], for a client that does not own a link yet, and so can't read the record or
+// update a node that lags. That the link is unknown is final only if a quorum says so.
 func gatherForLink[T any](ctx context.Context, c *Client, r round[T]) error {
 	var unknown atomic.Int32
 	ask := r.ask

@@ -95,7 +95,7 @@ func (c *Client) User(ctx context.Context, id identity.ID) (User, error) {
 					if _, err := reply.Member.Check(c.net, id, network.User); err != nil {
 						return err
 					}
-					// A former key can sign another name for a liar to show, so most nodes' word counts.
+					// A former key can sign another name for a lying node to show, so the name that most nodes give counts.
 					invite := reply.Member.Invite.Hash()
 					if named[invite]++; member == nil || named[invite] > named[member.Invite.Hash()] {
 						member = reply.Member

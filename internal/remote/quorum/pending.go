@@ -17,8 +17,8 @@ type pending[T any] struct {
 	err   error
 }
 
-// begin starts one call for each node, which ctx's end does not cut short. Calls
-// that are under way get a moment after stop, which keeps their connections.
+// begin starts one call to each node. The end of ctx does not cancel the calls. After stop, running calls get a
+// moment to finish, so that their connections are kept.
 func begin[T any](ctx context.Context, c *Client, ask func(context.Context, network.Peer) (T, error)) (calls map[identity.ID]*pending[T], stop func()) {
 	ctx, cancel := transport.WhileMoving(context.WithoutCancel(ctx), roundTimeout)
 	calls = make(map[identity.ID]*pending[T], len(c.net.Records))

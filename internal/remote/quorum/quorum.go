@@ -31,13 +31,13 @@ var (
 	ErrRefused = errors.New("the record nodes refused")
 	// ErrReleased means that the delivery has ended. It implies [ErrRefused].
 	ErrReleased = fmt.Errorf("%w: the delivery has ended", ErrRefused)
-	// ErrEnding is [ErrRefused] where some record nodes have voted to release the data.
+	// ErrEnding means that some record nodes have voted to release the data. It wraps [ErrRefused].
 	ErrEnding = fmt.Errorf("%w", ErrRefused)
 	// ErrSplit means that some record nodes will never vote for a statement, and the others
 	// make a quorum only with nodes that don't answer. It is of class [fault.Later].
 	ErrSplit = errors.New("the record nodes are split")
-	// ErrUnsettled comes with the temporary trouble of a statement that had its votes, and may be
-	// stored by some nodes. It may be in effect, and the delivery may be released all the same.
+	// ErrUnsettled accompanies a temporary failure to write a statement that already had its votes, and that some
+	// nodes may have stored. The statement may be in effect, and the delivery may be released all the same.
 	ErrUnsettled = errors.New("some record nodes may have stored it")
 	// ErrShort means that a certificate's roll call credits too few copies by the
 	// record nodes' rosters. It is of class [fault.Later]: hold another roll call.
@@ -51,10 +51,10 @@ var (
 )
 
 const (
-	// roundTimeout is for a handshake and a call over a long, lossy link. The time
-	// for the call's bytes is added; see [transport.WhileMoving].
+	// roundTimeout is for a handshake and a call over a long, lossy connection. The time for the call's bytes is
+	// added; see [transport.WhileMoving].
 	roundTimeout = 12 * time.Second
-	// grace is how long the last nodes get once the others have had their say.
+	// grace is how long the remaining nodes get once the others have answered.
 	grace = 2 * time.Second
 	// maxCalls bounds the calls in flight to one node. Rounds don't wait for a slow
 	// node, so without it each would open one more connection to it.
@@ -68,7 +68,7 @@ type Client struct {
 	net      *network.Network
 	calls    map[identity.ID]chan struct{} // in flight, by node
 	answered atomic.Pointer[[]int]         // the last quorum, quickest first
-	took     atomic.Int64                  // how long that round did
+	took     atomic.Int64                  // how long that round took
 	gaveUp   atomic.Int32                  // rounds that left a silent node behind since then
 }
 
@@ -84,7 +84,7 @@ type common struct {
 	shown    *cache.Map[delivery.ID, lastRead]
 }
 
-// New returns a client. client must prove key.
+// New returns a client. client must authenticate with key.
 func New(net *network.Network, key *identity.Key, client *transport.Client) *Client {
 	shared := &common{
 		key: key, client: client,
@@ -143,7 +143,7 @@ type outcome[T any] struct {
 // gather returns nil once a quorum's replies are taken.
 func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	nodes, need := c.net.Records, c.net.Quorum()
-	// The slower nodes still get what the quorum got, which spares later reads a write-back.
+	// The slower nodes still get what the quorum got, which saves later reads a write-back.
 	calls, cancel := transport.WhileMoving(context.WithoutCancel(ctx), roundTimeout)
 	defer func() { time.AfterFunc(grace, cancel) }()
 	outcomes := make(chan outcome[T], len(nodes))
@@ -163,7 +163,7 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	silence := time.After(chain.Timeout)
 	seek := func() { // an honest node that answers would know of a later epoch
 		if t.good+len(t.refusals) <= c.net.Faulty {
-			c.seeker.StartAt(ctx, c.client, c.net, t.unreached) // a second connection would only add to the load of one that is slow
+			c.seeker.StartAt(ctx, c.client, c.net, t.unreached) // a second connection would only add to the load of a slow node
 		}
 	}
 	defer func() {
@@ -208,16 +208,15 @@ func gather[T any](ctx context.Context, c *Client, r round[T]) error {
 	return t.failure(r.what)
 }
 
-// excused checks a reply. That takes seconds for a large record, which count against no limit of the command's.
+// excused runs check on a reply. For a large record that takes seconds, which don't count against the command's timeout.
 func excused(ctx context.Context, check func() error) error {
 	began := time.Now()
 	defer func() { progress.From(ctx).Excuse(began, time.Since(began)) }()
 	return check()
 }
 
-// timeout returns how long the silent nodes get once others have refused. While
-// they could still make a quorum it doubles with each failure, or one liar's
-// refusal would cut off a slow node every time.
+// timeout returns how long the silent nodes get once others have refused. While they could still make a quorum it
+// doubles with each failure. Otherwise one liar's refusal would cut off a slow node every time.
 func (c *Client) timeout(hopeless bool) time.Duration {
 	if hopeless {
 		return grace
@@ -225,7 +224,7 @@ func (c *Client) timeout(hopeless bool) time.Duration {
 	return grace << min(c.gaveUp.Load(), 3)
 }
 
-// calling returns a round's ask for a request that is the same for all nodes.
+// calling returns the ask function of a [round] that sends the same request to all nodes.
 func calling[Request, Reply any](c *Client, call wire.Call[Request, Reply], request Request) func(context.Context, network.Peer) (Reply, error) {
 	return func(ctx context.Context, node network.Peer) (Reply, error) {
 		return do(ctx, c, node, call, request)

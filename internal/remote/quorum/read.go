@@ -17,18 +17,17 @@ import (
 	"baton/internal/remote/chain"
 )
 
-// Read returns a delivery's record. It holds every write that was done before
-// the call, and no later read returns an older one. The error is of class
-// [fault.NotFound] if a quorum knows no such delivery of the caller's.
+// Read returns a delivery's record. It holds every write that was done before the call, and no later read returns
+// an older one. The error is of class [fault.NotFound] if a quorum knows no such delivery of the caller's.
 //
-// What it or [Client.Resolve] was last shown does not cross the link again.
+// Entries that Read or [Client.Resolve] got last time are not downloaded again.
 func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
 	last := c.lastRead(id)
 	return c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: true})
 }
 
-// A lastRead spares the next read of a delivery the bytes and the signatures that it has seen.
+// A lastRead caches a read's entries, so that the next read of the delivery need not download or verify them again.
 type lastRead struct {
 	have    named
 	checked *record.Set
@@ -47,8 +46,8 @@ func (c *Client) Refresh(ctx context.Context, checked *record.Set) (*record.Reco
 	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true})
 }
 
-// RefreshFor is a record node's [Client.Refresh] of what user may see. The state of
-// a slice may be short of [record.Delivered].
+// RefreshFor is like [Client.Refresh], for a record node that reads what user may see. A slice may not show as
+// [record.Delivered] even if the delivery is.
 func (c *Client) RefreshFor(ctx context.Context, checked *record.Set, user identity.ID) (*record.Record, error) {
 	c = c.now()
 	return c.readBrief(ctx, question{checked: checked, nonce: newNonce(), brief: true, behalf: user, rough: true})
@@ -169,7 +168,8 @@ func (c *Client) readWhole(ctx context.Context, last lastRead, nonce custody.Non
 	return reading, c.writeBack(ctx, reading)
 }
 
-// date gets the timestamps that reading lacks. Those on a claim may first show that the others are due.
+// date fetches the timestamps that reading lacks. That can take two rounds, since some timestamps on a claim may
+// show that more are needed.
 func (v *views) date(ctx context.Context, reading *record.Reading) error {
 	for round := 0; round < 2 && len(reading.Union().ToDate()) > 0; round++ {
 		if err := v.spread(ctx, reading); err != nil {

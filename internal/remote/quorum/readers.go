@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Readers returns whom a relay must not serve each of ids. Those that it has learnt are returned also with an error.
-// Less than a quorum can only add to those whom the caller knows to be barred.
+// Readers returns, for each of ids, whom a relay must not serve. With an error, it still returns what it has
+// learned. Fewer answers than a quorum can only add to the keys that known already bars.
 func (c *Client) Readers(ctx context.Context, ids []delivery.ID, known func(delivery.ID) record.Readers) (map[delivery.ID]record.Readers, error) {
 	c, readers := c.now(), map[delivery.ID]record.Readers{}
 	var failed error
@@ -43,7 +43,8 @@ func (c *Client) Readers(ctx context.Context, ids []delivery.ID, known func(deli
 	return readers, failed
 }
 
-// alsoBarring bars whom either bars. It takes no closed list from heard, since that would also let keys in that have no ticket.
+// alsoBarring returns readers that bar everyone whom known or heard bars. It ignores an allow list in heard, since
+// that would also admit keys that have no ticket.
 func alsoBarring(known, heard record.Readers) record.Readers {
 	if heard.Closed {
 		return known
@@ -51,7 +52,7 @@ func alsoBarring(known, heard record.Readers) record.Readers {
 	return record.AgreedReaders([]record.Readers{known, heard}, 0)
 }
 
-// MostCopies returns the most copies that a delivery in custody has asked for, by the word of at least one honest node.
+// MostCopies returns the most copies that a delivery in custody has asked for, according to at least one honest node.
 func (c *Client) MostCopies(ctx context.Context) (int, error) {
 	c = c.now()
 	var answers []int

@@ -9,8 +9,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// maxLostBids ends a call to [Client.JoinAsRelay], so that the caller's pause can
-// part two relays that keep outbidding each other.
+// maxLostBids ends a call to [Client.JoinAsRelay], so that the caller's pause can separate two relays that keep
+// outbidding each other.
 const maxLostBids = 3
 
 // JoinAsRelay is like [Client.Join], for a relay. It also has the record nodes fix its

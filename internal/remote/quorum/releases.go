@@ -14,12 +14,11 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Survey returns the checked releases of those of ids that have ended. A release
-// proves itself, so those that were found are returned also with an error.
+// Survey returns the checked releases of those of ids that have ended. A release can be verified by itself, so
+// those that were found are returned even with an error.
 //
-// It also returns the deliveries that some record node has never heard of. Whoever
-// holds their lots passes their grants to [Client.Confirm]: a delivery that is not
-// on record is never released.
+// It also returns the deliveries that some record node has never heard of. Whoever holds their lots passes their
+// grants to [Client.Confirm]: a delivery that is not on record is never released.
 func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[delivery.ID]statement.Release, unrecorded []delivery.ID, err error) {
 	c = c.now()
 	released = map[delivery.ID]statement.Release{}
@@ -62,8 +61,8 @@ func (c *Client) Survey(ctx context.Context, ids []delivery.ID) (released map[de
 	return released, unrecorded, nil
 }
 
-// Release is a record node's call to end a delivery that is due. No node votes
-// until a quorum finds it due, so one that is cut off or misled can't split the vote.
+// Release releases a delivery that is due, and is called by a record node. It first gathers a quorum of pre-votes,
+// so a node that is cut off or misled can't split the vote.
 func (c *Client) Release(ctx context.Context, id delivery.ID) error {
 	c = c.now()
 	preVotes, err := c.askToRelease(ctx, "sound out a release", wire.ReleaseRequest{Delivery: id}, func(m signed.Message, node identity.ID) error {

@@ -15,8 +15,8 @@ import (
 // returnEvery is how often a round that waits for silent nodes looks whether one that was away is back.
 const returnEvery = time.Second
 
-// away reports whether a call has failed because its node is down or starting. One that
-// fails it for another reason, such as a full disk, would seem to be back and fail the next too.
+// away reports whether a call has failed because its node is down or starting. A node that fails for another
+// reason, such as a full disk, would seem to be back and then fail the next call too.
 func away(failure error) bool {
 	if refusal, refused := errors.AsType[*wire.Refusal](failure); refused {
 		return refusal.Starting

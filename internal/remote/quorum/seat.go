@@ -16,15 +16,15 @@ import (
 	"baton/internal/system/wait"
 )
 
-// Take spends a token on the client's identity. Of a shared invite it finds a free
-// seat, or the one that it took before. Errors are those of [Client.Join].
+// Take spends a token on the client's identity. For a shared invite it finds a free seat, or the seat that it took
+// before. Its errors are those of [Client.Join].
 func (c *Client) Take(ctx context.Context, token network.Token) (network.Membership, error) {
 	c = c.now()
 	id, invite := c.key.ID(), token.Terms()
 	if !invite.Shared() {
 		return token.Claim(id), c.Join(ctx, token.Claim(id))
 	}
-	turns, passedOver := map[int]int{}, false // for each seat, that of the usher to ask next
+	turns, passedOver := map[int]int{}, false // for each seat, the turn of the usher to ask next
 	allowed := func(member network.Membership, index int) bool {
 		refuser, refused := c.askUsher(ctx, member, index, turns[index])
 		if refused {
@@ -33,7 +33,7 @@ func (c *Client) Take(ctx context.Context, token network.Token) (network.Members
 		return !refused
 	}
 	member, err := c.takeSeat(ctx, token, allowed)
-	// An usher may lie. If it did not, whoever it let in has the seat by then.
+	// An usher (see [Client.askUsher]) may lie. If it told the truth, whoever it admitted has the seat after this pause.
 	for liars := 0; liars < c.net.Faulty && errors.Is(err, errNoSeat) && passedOver; liars++ {
 		if err := wait.Sleep(ctx, chain.Timeout); err != nil {
 			return member, fault.Later.Wrap(err)
@@ -75,9 +75,9 @@ func (c *Client) takeSeat(ctx context.Context, token network.Token, allowed func
 // errSpent is like [ErrRefused], for a seat that is someone else's.
 var errSpent = fmt.Errorf("%w", ErrRefused)
 
-// askUsher asks one node for a seat before the others. So two who want the same
-// one don't split the vote, which would spoil it for both. If that node does not
-// answer, all turn to the same next one. It begins at a turn, and returns that of a node which refuses.
+// askUsher asks one node, the seat's usher, before the others. So two clients that want the same seat don't split
+// the vote, which would spoil it for both. If the usher does not answer, every client turns to the same next node.
+// askUsher begins at the turn first, and returns the turn of a node that refuses.
 func (c *Client) askUsher(ctx context.Context, member network.Membership, index, first int) (turn int, taken bool) {
 	nodes := c.net.Records
 	for turn = first; turn <= first+len(nodes)-c.net.Quorum(); turn++ {

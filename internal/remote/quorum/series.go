@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// CheckVersions returns nil if a quorum of the nodes takes the statements about versions.
+// CheckVersions returns nil if a quorum of the nodes accepts the statements about versions.
 func (c *Client) CheckVersions(ctx context.Context) error {
 	c = c.now()
 	return gather(ctx, c, round[wire.None]{

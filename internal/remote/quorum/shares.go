@@ -17,8 +17,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// shares puts together the nodes' first replies to one question. Of a large record each node
-// gives one share and names the rest, so that the record crosses the reader's link once.
+// shares puts together the nodes' first replies to one question. Of a large record each node gives one share and
+// names the rest, so that the reader downloads the record only once.
 type shares struct {
 	first map[identity.ID]*pending[wire.ViewReply]
 	// given returns what the reader has, once the last shares have had their time.
@@ -108,7 +108,8 @@ func namesIn(views ...*wire.ViewReply) named {
 	return all
 }
 
-// unabridged takes each name once, so that a short lie can't stand for a huge view.
+// unabridged replaces the names in a view with the entries in given. It accepts each name once, so that a short
+// false reply can't expand to a huge view.
 func unabridged(view wire.ViewReply, given named) (wire.ViewReply, bool) {
 	entries, taken := slices.Clone(view.Entries), map[wire.EntryName]bool{}
 	for _, name := range view.Named {
@@ -122,7 +123,7 @@ func unabridged(view wire.ViewReply, given named) (wire.ViewReply, bool) {
 	return view, true
 }
 
-// keepHints keeps those that more nodes give than may lie.
+// keepHints caches the hints that more than f nodes give.
 func (l *lists) keepHints(id delivery.ID) {
 	givers := map[string]int{}
 	for _, call := range l.calls {

@@ -9,8 +9,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// A SingleNodeRead is one node's word on a delivery that has been handed off. Its statements
-// are checked, but later ones may be missing, and its hints may be false.
+// A SingleNodeRead is one node's record of a delivery that has been handed off. Its statements are verified, but
+// later ones may be missing, and its hints may be false.
 type SingleNodeRead struct {
 	Record *record.Record
 	Hints  []wire.Hint

@@ -26,7 +26,7 @@ type tally struct {
 	back      int // of those that failed, how many serve again, so that the next try can do without a silent one
 	heard     []identity.ID
 	errs      []error
-	unreached []network.Peer  // those whose calls failed with no word from them
+	unreached []network.Peer  // the nodes whose calls failed with no reply
 	refusals  []*wire.Refusal // those that are more than temporary trouble
 	released  bool            // a refusal proved it
 }
@@ -86,8 +86,8 @@ func (t *tally) verdict() error {
 	return nil
 }
 
-// joined returns refusal with each reason that was given for its code, so that a
-// liar's never stands alone.
+// joined returns refusal with all the reasons that nodes gave for its code, so that a liar's reason is never the
+// only one shown.
 func (t *tally) joined(refusal *wire.Refusal) *wire.Refusal {
 	var reasons []string
 	all := *refusal
@@ -177,7 +177,7 @@ func (t *tally) failure(what string) error {
 	if t.split() {
 		return fault.Later.Errorf("%w: %s", ErrSplit, t.shortfall(what))
 	}
-	// The causes are shown, not wrapped: one node's word must not class the error.
+	// The causes are shown but not wrapped, so that a single node can't decide the error's class.
 	err := fault.WithHint(fault.Later.Errorf("%s", t.shortfall(what)), t.sharedHint())
 	if t.good == 0 && !slices.ContainsFunc(t.errs, func(err error) bool { return !chain.Unanswered(err) }) {
 		return chain.CutOff(err)

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// withTurn adds to err where an offer stands in line, by the median of the nodes that tell.
+// withTurn adds an offer's place in line to err. It takes the median of the nodes that report one.
 func withTurn(err error, refusals []*wire.Refusal) error {
 	var turns []fault.Turn
 	for _, refusal := range refusals {

@@ -23,13 +23,13 @@ type question struct {
 	brief   bool
 	// behalf, if not zero, is the user whose view a record node asks for.
 	behalf identity.ID
-	// rough spares a slice the work of being sure that its delivery is not delivered.
+	// rough skips the extra work of making sure that a slice's delivery is not delivered.
 	rough bool
 	check bool // see [wire.ReadRequest]
 	// have has entries that views need only name, and remember keeps those shown for the next read.
 	have     named
 	remember bool
-	open     *openEdits // if not nil, gets what the views show of those
+	open     *openEdits // if not nil, collects the open edits that the views show
 	// early, if not nil, returns the view that a node gave in another call, or nil.
 	early func(context.Context, network.Peer) *wire.ViewReply
 	began time.Time // of that call
@@ -46,7 +46,7 @@ type views struct {
 func (c *Client) askViews(ctx context.Context, q question) *views {
 	v := &views{question: q, client: c}
 	request := v.request()
-	request.Have, request.Share = q.have.largest(), !c.net.IsRecordNode(c.key.ID()) // whose link is fast
+	request.Have, request.Share = q.have.largest(), !c.net.IsRecordNode(c.key.ID()) // a record node's connection is fast enough without shares
 	first, stopFirst := begin(ctx, c, func(ctx context.Context, node network.Peer) (wire.ViewReply, error) {
 		if q.early != nil {
 			if reply := q.early(ctx, node); reply != nil {
@@ -106,10 +106,10 @@ func (v *views) gatherOnce(ctx context.Context) (*record.Reading, error) {
 	return reading, err
 }
 
-// spread gives each node the statements and timestamps that it lacks, until a quorum has them all,
-// and takes the timestamps on those that too few had stored. It needs no signature for
-// them, so a node that turns out to lack none counts at once, however late its
-// view: one stale or lying node among a healthy quorum costs no round trip.
+// spread writes back to each node the statements and timestamps that it lacks, until a quorum has them all. It
+// also collects timestamps for the statements that too few nodes had stored. It needs no signed acknowledgement,
+// so a node that turns out to lack nothing counts at once, however late its view. So one stale or lying node
+// beside a healthy quorum costs no round trip.
 func (v *views) spread(ctx context.Context, reading *record.Reading) error {
 	id, undated := reading.Union().ID(), reading.Union().ToDate()
 	union := reading.Union()
@@ -142,8 +142,8 @@ func (c *Client) Held(ctx context.Context, id delivery.ID) (longest time.Duratio
 	return longest, err
 }
 
-// take returns the first quorum of views. Given what is known of the record, it
-// teaches a node that shows nothing, and counts no empty view.
+// take returns the first quorum of views. If known has entries, take writes them to any node that shows nothing,
+// and counts no empty view.
 func (v *views) take(ctx context.Context, checked *record.Set, known []record.Entry) (*record.Reading, error) {
 	reading, sliced, err := v.takeAs(ctx, checked, known, false)
 	if err != nil && sliced {
@@ -154,7 +154,8 @@ func (v *views) take(ctx context.Context, checked *record.Set, known []record.En
 	return reading, err
 }
 
-// takeAs is take for a reader who is a former deputy, or is none. sliced says that some node took her for one.
+// takeAs is like [views.take], and former says whether the reader is a former deputy. sliced reports that some
+// node treated her as one.
 func (v *views) takeAs(ctx context.Context, checked *record.Set, known []record.Entry, former bool) (_ *record.Reading, sliced bool, _ error) {
 	c, id := v.client, checked.ID()
 	reading := record.NewReading(c.net, id, v.nonce)

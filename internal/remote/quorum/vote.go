@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// firstWindowBytes leave at once on an idle connection. More wait a round trip.
+// firstWindowBytes is how much an idle connection can send at once. More has to wait a round trip.
 const firstWindowBytes = 14 << 10
 
 // vote returns the request's proposals with a quorum's votes.
@@ -49,8 +49,8 @@ func attachedBytes(request wire.VoteRequest) (bytes int) {
 	return bytes
 }
 
-// voteThroughNearest leaves a large request to the node that last answered first. Its refusal
-// proves nothing, and its silence is borne only as long as an honest node would need.
+// voteThroughNearest sends a large request only to the node that answered first last time, which gathers the
+// votes. That node's refusal proves nothing, and the client waits only as long as an honest node would need.
 func (c *Client) voteThroughNearest(ctx context.Context, request wire.VoteRequest) (gathered wire.Gathered, ok bool) {
 	bytes, took := attachedBytes(request), time.Duration(c.took.Load())
 	if bytes <= firstWindowBytes || took == 0 {

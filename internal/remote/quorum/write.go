@@ -17,12 +17,10 @@ import (
 	"baton/internal/system/wait"
 )
 
-// Admit asks the record nodes to admit offer, in one round trip. An error of
-// class fault.Later says why they won't yet; asking again keeps the offer's
-// turn. The caller must pass the grant to [Client.Confirm].
+// Admit asks the record nodes to admit offer, in one round trip. An error of class fault.Later says why they won't
+// yet; asking again keeps the offer's place in line. The caller must pass the grant to [Client.Confirm].
 //
-// Once the offer is admitted, Admit is the sender's sign of life. It returns
-// [ErrReleased] when the delivery has ended.
+// Once the offer is admitted, Admit is the sender's sign of life. It returns [ErrReleased] when the delivery has ended.
 func (c *Client) Admit(ctx context.Context, offer signed.Message) (statement.Grant, error) {
 	c = c.now()
 	grant := statement.Grant{Offer: offer}
@@ -132,8 +130,7 @@ func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, e
 	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: id, Digest: record.Digest(entries), Epoch: c.net.Epoch}))
 }
 
-// A teacher gives the record to a node that lags. It reports false if a quorum
-// shows no record.
+// A teacher writes the record to a node that lags behind. It reports false if a quorum shows no record.
 type teacher func(context.Context, network.Peer) (bool, error)
 
 // teacher reads the record at most once, and only if it is needed.
@@ -154,8 +151,8 @@ func (c *Client) teacher(ctx context.Context, id delivery.ID) teacher {
 	}
 }
 
-// taught repeats a call once node has been given the record that it lacked. If that
-// fails, its ignorance is temporary trouble, and no word that there is no record.
+// taught makes a call, and if node lacks the record, gives it the record and calls again. If that fails, the error
+// is temporary, and does not mean that there is no record.
 func taught[T any](ctx context.Context, teach teacher, node network.Peer, call func() (T, error)) (T, error) {
 	reply, err := call()
 	if !wire.Unknown.Has(err) {

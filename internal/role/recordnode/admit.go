@@ -67,7 +67,7 @@ func (n *node) heartbeat(ctx context.Context, r *record.Record, invite network.I
 		return released(r)
 	case r.Certificate != nil:
 		return nil
-	case n.store.isWithdrawn(invite.Serial): // or its sender could hold the space for good
+	case n.store.isWithdrawn(invite.Serial): // otherwise its sender could hold the space forever
 		return errWithdrawn
 	}
 	if err := n.store.checkUpload(r.Admitted); err != nil {
@@ -97,8 +97,8 @@ func (n *node) consider(offer admission.Offer) error {
 	return refusalOf(n.live.hold(offer, n.registry.Roster(), n.registry.Behind(), max(n.net.Timers.OfferHold, leastHold)))
 }
 
-// checkProposals reports whether the sender's invite allows what it puts to the
-// vote. b has the proposals open, and they are borne out by the attachments.
+// checkProposals checks that the sender's invite allows what the sender puts to the vote. rs already has the
+// proposals open, and their attachments have been checked.
 func (n *node) checkProposals(rs record.ReplicaState, request wire.VoteRequest) error {
 	offer := toAdmit(rs.Set.ID(), rs.Set.Admitted().Offer)
 	if n.store.isWithdrawn(offer.Invite) && !deputyCancels(rs.Set, request) {
@@ -141,9 +141,8 @@ func refusalOf(err error) error {
 	return refusal
 }
 
-// hold sets space aside for an offer, or says why not. Repeating an offer
-// decides it afresh, so one that never finds a quorum can't sit on its space.
-// Holds are in memory only: relays' reservations are the hard limit.
+// hold sets space aside for an offer, or says why not. Repeating an offer decides it afresh, so one that never
+// finds a quorum can't keep its space forever. Holds are in memory only: relays' reservations are the hard limit.
 func (l *liveTable) hold(offer admission.Offer, relays *roster.Roster, behind bool, holdFor time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -183,7 +182,7 @@ func (l *liveTable) finish(offer admission.Offer, relays *roster.Roster) error {
 	return l.gate.Finish(offer, relays, time.Now())
 }
 
-// judged returns b, unwanted if its grant came late and has not fitted since.
+// judged returns rs, marked as unwanted if its grant came late and has not fitted since.
 func (l *liveTable) judged(rs record.ReplicaState) record.ReplicaState {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -11,23 +11,24 @@ import (
 	"baton/internal/core/identity"
 )
 
-// evictAfter is how long a request waits for room before it takes that of a caller who has more.
+// evictAfter is how long a request waits for memory before it evicts a request of a caller who holds more.
 const evictAfter = 2 * time.Second
 
-// A budget bounds the bytes that all callers hold, and those of each share. Once either is spent, whoever holds
-// most of it gives way. So a few who declare requests and never send them keep nobody else out.
+// A budget bounds the bytes of requests in memory, in total and for each share. When either limit is reached,
+// whoever holds the most is evicted. So a few callers who announce requests and never send them can't keep others
+// out.
 type budget struct {
 	all, each int64
 
 	mu    sync.Mutex
 	held  []*portion
-	freed chan struct{} // closed and replaced when one ends
+	freed chan struct{} // closed and replaced when a request ends
 }
 
-// A portion is one request's.
+// A portion is the part of a budget that one request holds.
 type portion struct {
 	from  identity.ID
-	share identity.ID // from, or zero for the one that several keys have
+	share identity.ID // equal to from, or zero for the share that several keys have in common
 	size  int64
 	evict func() // ends the request
 }

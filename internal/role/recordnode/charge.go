@@ -33,9 +33,9 @@ func (n *node) recordBytes(invite network.Serial) (int64, error) {
 	return kept + n.live.recordBytes(invite), err
 }
 
-// checkGrant refuses a grant that is news, once its invite has no room on record.
-// Grants can be saved up, and each leaves a trace even if it is released at once.
-// A relay may still write one, or it could never delete the lots.
+// checkGrant refuses a new grant whose invite has used up its room on record. Grants can be saved up, and each
+// takes space even if it is released at once. A relay may still write such a grant, since it could otherwise never
+// delete the lots.
 func (n *node) checkGrant(from identity.ID, own, verified *record.Set) error {
 	if own.Len() > 0 || verified.Len() == 0 || n.now().IsRecordNode(from) {
 		return nil
@@ -80,8 +80,7 @@ func liveBytes(tx *bolt.Tx, rs record.ReplicaState) int64 {
 	return storedBytes(tx, rs.Set) + int64(len(codec.Encode(rs.Notes))+len(rs.Set.Parties())*admission.ReceiptBytes)
 }
 
-// end does what follows from a commit to a released delivery: it drops what nobody
-// needs any more, and charges the rest to the invite.
+// end finishes a commit to a released delivery: it drops what nobody needs any more, and charges the rest to the invite.
 func (t *txn) end(before, rs record.ReplicaState, r *record.Record) {
 	if r.Certificate != nil && before.Set.Summary().Release != nil && !before.Set.Certified() {
 		t.untrim(rs.Set, r)
@@ -107,7 +106,8 @@ func (t *txn) end(before, rs record.ReplicaState, r *record.Record) {
 	}
 }
 
-// setAside returns the room that an ended delivery keeps for what its recipients may still sign, and no node refuses.
+// setAside returns the room that an ended delivery reserves for the statements that its recipients may still sign,
+// and that no node refuses.
 func setAside(r *record.Record) (bytes int64) {
 	const collectedBytes, timestampedReceiptBytes = 512, 3 << 10
 	for _, recipient := range mayFinish(r) {
@@ -129,7 +129,7 @@ func mayFinish(r *record.Record) []record.Recipient {
 	})
 }
 
-// untrim undoes the end of a delivery whose certificate the node has learned only after its release.
+// untrim undoes [txn.trim] for a delivery whose certificate reached the node only after its release.
 func (t *txn) untrim(set *record.Set, r *record.Record) {
 	t.want(r.ID, set.Attachments(record.NewSet(t.store.net, r.ID)))
 	for _, party := range set.Parties() {

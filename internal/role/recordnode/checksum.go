@@ -19,7 +19,7 @@ var checksBucket = []byte("checks")
 // A tally has changes to checksums, by their keys: the rows' first byte, and their bucket's name.
 type tally map[string]uint64
 
-// flip adds a row, or takes it out.
+// flip adds a row to its checksum, or takes it out, which with XOR is the same.
 func (c tally) flip(name, key, value []byte) {
 	if len(value) > 0 {
 		c[string(key[:1])+string(name)] ^= rowSum(key, value)
@@ -85,7 +85,8 @@ func checkRows(tx *bolt.Tx, first byte) error {
 	return nil
 }
 
-// damaged keeps only the text of cause: the fault is this node's, whatever its class.
+// damaged returns an error about damage to the store. It keeps only the text of cause, since the fault is this
+// node's whatever the cause's class.
 func damaged(what string, cause error) error {
 	return fmt.Errorf("%w: %s: %s", errDamaged, what, cause.Error())
 }

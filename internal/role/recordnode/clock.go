@@ -22,9 +22,9 @@ const (
 	leastMemory = 30 * time.Second
 )
 
-// A clock counts how long the node has run, over all its starts. It never reads
-// the date, which only timestamps show, so a wrong or jumping date can't bring a release forward. Time that
-// the node is down, frozen or deaf only delays its votes.
+// A clock counts how long the node has run, over all its starts. Only timestamps use the date. The clock never
+// reads it, so a wrong or jumping date can't bring a release forward. Time that the node is down, frozen or unable
+// to hear others (see [node.deaf]) only delays its votes.
 type clock struct {
 	mu      sync.Mutex
 	elapsed time.Duration
@@ -47,7 +47,7 @@ func (c *clock) now() time.Duration {
 	return c.elapsed
 }
 
-// stop says whether the time since the last reading counts, and all until the next call.
+// stop sets whether the clock is stopped. That applies from the last reading until the next call.
 func (c *clock) stop(stopped bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -61,8 +61,8 @@ func (n *node) deaf() bool {
 	return !t.isReady() || !t.open() || n.trouble() != nil || n.cutOff(t)
 }
 
-// cutOff reports whether the node and those that last answered it are no majority. If the
-// nodes fall into parts of which none is a quorum, every quorum has such a node, whose vote then waits.
+// cutOff reports whether the node and the peers that last answered it are less than a majority. If a partition
+// leaves no side with a quorum, every quorum includes such a node, and that node's vote waits.
 func (n *node) cutOff(t *tenure) bool {
 	n.silent.mu.Lock()
 	defer n.silent.mu.Unlock()
@@ -102,9 +102,8 @@ func (n *node) keepTime(ctx context.Context) {
 	}
 }
 
-// recentRelays are the relays that are on the node's roster, or were a moment
-// ago. A roll call that was whole when it was held still counts when a holder
-// leaves before the votes: from then on, that is for repair to mend.
+// recentRelays are the relays that are on the node's roster, or were a moment ago. A roll call that was whole when
+// it was held still counts when a holder leaves before the votes: from then on, the loss is repair's job.
 type recentRelays struct {
 	clock  *clock
 	net    *network.Network

@@ -15,18 +15,19 @@ import (
 )
 
 const (
-	// stateEvery is how often the nodes ask each other while a draft is approved. It is most of the pause.
+	// stateEvery is how often the nodes poll each other while a draft is approved. It makes up most of the pause
+	// in a change of epoch.
 	stateEvery   = 100 * time.Millisecond
 	stateTimeout = 3 * time.Second
 )
 
-// A caucus is what the nodes of an epoch and of its draft last said of themselves.
+// A caucus holds the latest states that the nodes of an epoch, and those of its draft, have reported.
 type caucus struct {
 	net   *network.Network
 	draft *draft
 
 	mu       sync.Mutex
-	states   map[network.Peer]wire.NodeState // by the address at which each was said
+	states   map[network.Peer]wire.NodeState // by the address that was asked
 	closings map[identity.ID]signed.Message  // checked, and kept if the node falls silent
 }
 
@@ -43,8 +44,9 @@ func (c *caucus) hear(peer network.Peer, state wire.NodeState, err error) {
 	}
 }
 
-// ripe reports whether the pause would be short: enough operators have approved, enough nodes can hand the record over,
-// and the next epoch's nodes answer at its addresses. One that can't write counts for none of these. Once an honest node has found so, all follow.
+// ripe reports whether a change of epoch would now pause the network only briefly: enough operators have approved,
+// enough nodes can hand the record over, and the next epoch's nodes answer at their new addresses. A node that
+// can't write counts toward none of these. Once an honest node has found the change ripe, all nodes follow.
 func (c *caucus) ripe() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -63,7 +65,7 @@ func (c *caucus) ripe() bool {
 		prepared && handsOver && approvals >= size.Closers(c.draft.Rival) && present >= c.draft.Size().Quorum()
 }
 
-// count returns of how many of the epoch's nodes something holds, at any of their addresses.
+// count returns how many of the epoch's nodes have reported a state for which holds is true, at any of their addresses.
 func (c *caucus) count(holds func(wire.NodeState) bool) int {
 	nodes := map[identity.ID]bool{}
 	for node, state := range c.states {
@@ -74,7 +76,7 @@ func (c *caucus) count(holds func(wire.NodeState) bool) int {
 	return len(nodes)
 }
 
-// certificate returns the next epoch, once enough have closed for it.
+// certificate returns the next epoch's certificate. whole is true once enough nodes have closed for it.
 func (c *caucus) certificate() (cert network.EpochCertificate, whole bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -99,7 +101,7 @@ func (n *node) steward(ctx context.Context, t *tenure) {
 	}
 }
 
-// convene returns when ctx ends, or the operator has approved another draft.
+// convene runs the change of epoch for one draft. It returns when ctx ends, or when the operator has approved another draft.
 func (n *node) convene(ctx context.Context, t *tenure, d *draft) {
 	n.log.Info("the operator has approved a draft", "epoch", d.Number, "draft", d.signed.Hash().String())
 	ctx, cancel := context.WithCancel(ctx)
@@ -184,9 +186,9 @@ func addresses(present, next []network.Peer) []network.Peer {
 	return slices.Concat(present, slices.DeleteFunc(slices.Clone(next), func(p network.Peer) bool { return slices.Contains(present, p) }))
 }
 
-// standBy is the term of a node that is not among the epoch's. One that a draft brings
-// in copies the record, so that the pause need not wait for that. Any other only tells
-// those who still call it where the network has gone.
+// standBy runs the tenure of a node that is not in the epoch. A node that a draft adds copies the record, so that
+// the change of epoch need not wait for the copy. Any other node only tells remaining callers where the network
+// has gone.
 func (n *node) standBy(ctx context.Context, t *tenure) {
 	var group sync.WaitGroup
 	defer group.Wait()

@@ -19,7 +19,7 @@ import (
 
 const damagedHint = "if the file is damaged, move it away: the node then starts empty and catches up"
 
-// checkedBytes take a slow disk a few seconds to read.
+// checkedBytes is the largest store that is checked in full at the start. A slow disk reads it in a few seconds.
 const checkedBytes = 256 << 20
 
 var errDamaged = errors.New("the file is damaged")
@@ -28,9 +28,9 @@ func storeFailure(path string, err error) error {
 	return fault.WithHint(fault.Local.Errorf("%s: %w", path, err), damagedHint)
 }
 
-// openDatabase opens what the device holds. After a failed commit the cache holds
-// more: a state that a power cut takes back, and whose next commit writes over
-// pages that the device's state still needs.
+// openDatabase opens the store as it is on the device, bypassing the page cache. After a failed commit the cache
+// may hold a newer state. A power cut would undo that state, and its next commit would overwrite pages that the
+// device's state still needs.
 func openDatabase(path string) (db *bolt.DB, err error) {
 	if err := disk.UncachePath(path); err != nil {
 		return nil, err
@@ -52,8 +52,7 @@ func openDatabase(path string) (db *bolt.DB, err error) {
 	return db, nil
 }
 
-// guard returns as an error what bbolt does on a damaged file: a panic, or a
-// fault in its memory map.
+// guard runs use. It turns a panic or a fault in the memory map, which is how bbolt reacts to a damaged file, into an error.
 func guard(use func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -64,8 +63,8 @@ func guard(use func() error) (err error) {
 	return use()
 }
 
-// checkPages finds a broken structure before bbolt meets it. In a file of over checkedBytes
-// it leaves the leaves, which lead nowhere, to the scrub.
+// checkPages finds a broken structure before bbolt meets it. In a file larger than checkedBytes it skips the leaf
+// pages, which point to no others. The scrub checks those.
 func checkPages(path string) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -78,7 +77,7 @@ func checkPages(path string) error {
 	if err != nil || info.Size() == 0 {
 		return err
 	}
-	db, err := bolt.Open(path, 0, &bolt.Options{Timeout: time.Second, ReadOnly: true}) // which reads no list of free pages
+	db, err := bolt.Open(path, 0, &bolt.Options{Timeout: time.Second, ReadOnly: true}) // a read-only open does not read the list of free pages
 	if err != nil {
 		return err
 	}
@@ -117,8 +116,8 @@ func checkDatabase(db *bolt.DB) error {
 	})
 }
 
-// transact commits what change does, or else leaves the store as the device has
-// it. s.syncing is held for writing.
+// transact commits what change does, or else leaves the store as it is on the device. The caller holds s.syncing
+// for writing.
 func (s *store) transact(change func(*bolt.Tx) error) error {
 	var id int
 	var changeErr error
@@ -144,7 +143,7 @@ func (s *store) transact(change func(*bolt.Tx) error) error {
 	}
 	s.db = db
 	return db.View(func(tx *bolt.Tx) error {
-		if tx.ID() == id { // it has landed after all
+		if tx.ID() == id { // the commit has reached the device after all
 			return nil
 		}
 		return err

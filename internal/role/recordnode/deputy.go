@@ -22,7 +22,7 @@ import (
 
 // A delivery's record says who was ever appointed its deputy. This file keeps who is a member's deputy now.
 
-// These are made by the first commit that needs them.
+// These buckets are created by the first commit that needs them.
 var (
 	deputationsBucket = []byte("deputations")
 	deputiesBucket    = []byte("deputies")  // each member's deputations
@@ -180,7 +180,7 @@ func (s *store) checkDeputysKey(r *record.Record, reader identity.ID, hash diges
 }
 
 // checkDeputies refuses the proposals of a former deputy. It runs in the commit of the vote, so a removal comes
-// wholly before it or after it. Only the sender may still bring them, to settle what she had begun.
+// wholly before it or after it. Only the sender may still submit her proposals, to settle what she had begun.
 func (t *txn) checkDeputies(set *record.Set, from identity.ID, proposals []signed.Message) error {
 	former := func(m signed.Message) bool { return isFormerDeputy(t.tx, set, m.Author.ID()) }
 	if from != set.Admitted().Sender && slices.ContainsFunc(proposals, former) {

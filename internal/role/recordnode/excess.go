@@ -13,8 +13,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// chargeExcess counts, again and again, the copies that each sender with a quota has placed.
-// A relay sees only its own share of a delivery, so it can't tell that there are too many in all.
+// chargeExcess periodically counts the copies that each sender with a quota has placed. A relay sees only its own
+// share of a delivery, so it can't tell that there are too many in all.
 func (n *node) chargeExcess(ctx context.Context) {
 	client := transport.NewClient(n.key, n.client.Link())
 	client.KeepIdle(maxCensusAsks)
@@ -32,7 +32,7 @@ func (n *node) chargeExcess(ctx context.Context) {
 	}
 }
 
-// countPlaced leaves the last count standing if no keeper answers.
+// countPlaced counts one delivery's placed copies. If no keeper answers, the last count stays.
 func (n *node) countPlaced(ctx context.Context, client *transport.Client, offer admission.Offer) {
 	rs, err := n.store.replicaState(offer.ID)
 	if err != nil || rs.Set.Len() == 0 || placement.TermsOf(rs.Set.Admitted()).Unplaced {

@@ -7,14 +7,15 @@ import (
 	"baton/internal/core/wire"
 )
 
-// fetching has the items that some peer is being asked for. The other merges put those
-// off, so that a node fetches little twice, and ask for them in the end if they still differ.
+// fetching is the set of items that some peer is being asked for. Other merges postpone those items, so that
+// little is fetched twice, and ask for them at the end if they still differ.
 type fetching struct {
 	mu   sync.Mutex
 	keys map[digest.Hash]bool
 }
 
-// take returns the keys that are now the caller's to fetch and [fetching.drop], and the other rows.
+// take returns the keys that the caller must now fetch and then pass to [fetching.drop]. It also returns the rows
+// that another merge is fetching.
 func (f *fetching) take(rows []wire.IndexRow) (keys []digest.Hash, others []wire.IndexRow) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

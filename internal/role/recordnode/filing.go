@@ -20,7 +20,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// These are made by the first commit that needs them.
+// These buckets are created by the first commit that needs them.
 var (
 	filingsBucket = []byte("filings")
 	filersBucket  = []byte("filers") // the maker and the owner of each filing
@@ -94,8 +94,8 @@ func (t *txn) file(news record.Filing) (record.Filing, error) {
 	return f, nil
 }
 
-// file takes a member's own link. Its reply is from the commit that stores it, so it
-// tells of every handoff for which the node has voted before a retraction.
+// file stores an upload link that the calling member has made. The reply is computed in the commit that stores it,
+// so it shows every handoff for which the node voted before a retraction.
 func (n *node) file(ctx context.Context, from identity.ID, f record.Filing) (wire.Filed, error) {
 	if err := f.Check(n.net); err != nil {
 		return wire.Filed{}, err
@@ -152,7 +152,7 @@ func (n *node) filings(_ context.Context, from identity.ID, _ wire.None) (codec.
 	})
 }
 
-// showFiling shows a link that is of no more use only to its maker and its owner.
+// showFiling returns an upload link's state. A link that can no longer be used is shown only to its maker and its owner.
 func (n *node) showFiling(_ context.Context, from identity.ID, request signed.Message) (wire.Filed, error) {
 	look, err := n.openLook(from, request)
 	if err != nil {
@@ -190,7 +190,7 @@ func (n *node) voteForOwner(ctx context.Context, from identity.ID, f record.Fili
 		f, err = old.Merge(shown).VoteForClaim(n.net, request.Claim, from, time.Now())
 		return err
 	}
-	err := cast(f) // a trial, so that no refusal waits for the disk
+	err := cast(f) // a dry run, so that no refusal waits for the disk
 	if err == nil {
 		err = n.store.update(ctx, func(t *txn) error {
 			old, err := filingIn(t.tx, id)

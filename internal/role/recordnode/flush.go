@@ -17,14 +17,14 @@ import (
 	"baton/internal/core/statement"
 )
 
-// A commit of bulkRecords is a merge's, whose keys come in order. It fills its pages, where
-// others leave half free.
+// A commit of at least bulkRecords records comes from a merge, whose keys are in order. It fills its pages
+// completely, while other commits leave them half free.
 const bulkRecords = 64
 
-// derived is what follows from a delivery's set, and needs no look at the store.
+// derived holds what can be computed from a delivery's set without reading the store.
 type derived struct {
 	record.Summary
-	record   func() *record.Record // which costs as much as it has recipients
+	record   func() *record.Record // lazy, since its cost grows with the recipients
 	digest   digest.Hash
 	versions versions
 	print    digest.Hash // once it is released
@@ -92,7 +92,7 @@ func (t *txn) flush() error {
 	return cmp.Or(t.err, t.putChecks())
 }
 
-// touch has the commit write a live delivery's replica state again.
+// touch makes the commit rewrite a live delivery's replica state.
 func (t *txn) touch(id delivery.ID) {
 	if get(t.tx, liveBucket, id[:]) != nil {
 		t.err = cmp.Or(t.err, t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) { return rs, nil }))

@@ -17,17 +17,17 @@ const (
 	commitRoom = 256 << 10
 	// stalledAfter is longer than any caller waits for a commit.
 	stalledAfter = 15 * time.Second
-	// recheckEvery is how often a store that has failed to write is tried again.
+	// recheckEvery is how often a store that has failed to write is tested again.
 	recheckEvery = time.Second
 )
 
-// health is how a store's commits go. It is safe for concurrent use.
+// health tracks whether a store's commits succeed and finish. It is safe for concurrent use.
 type health struct {
 	began   atomic.Pointer[time.Time] // of the commit under way
 	failure atomic.Pointer[error]     // of a commit, until the store has passed a trial
 }
 
-// commit notes the start of a commit, and returns what notes its end.
+// commit notes the start of a commit, and returns a function that notes its end.
 func (h *health) commit() (end func(error)) {
 	h.began.Store(new(time.Now()))
 	return func(err error) {

@@ -14,7 +14,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// hintsKept is for how many roll calls the hints stay in memory, so that a crowd has its own decoded once.
+// hintsKept is the number of roll calls whose hints stay in memory, so that a crowd of recipients costs only one decoding.
 const hintsKept = 256
 
 type hintCache = lru.Cache[digest.Hash, []wire.Hint]

@@ -19,7 +19,7 @@ var (
 	errRelayTerms = wire.Conflict.Refuse("another invite for the same place is on record; ask for a new one")
 )
 
-// lacking returns refusal, unless the node may only be on an old disk.
+// lacking returns refusal. While the node is still catching up, its data may be stale, so it returns errCatchingUp instead.
 func (n *node) lacking(refusal error) error {
 	if !n.isReady() {
 		return errCatchingUp
@@ -27,7 +27,7 @@ func (n *node) lacking(refusal error) error {
 	return refusal
 }
 
-// joinedRelay returns the state of a relay's invite, if it is good and a quorum has spent it on id.
+// joinedRelay returns the state of a relay's invite, if it is valid and a quorum has spent it on id.
 func (n *node) joinedRelay(serial network.Serial, id identity.ID) (record.InviteState, error) {
 	inviteState, err := n.store.inviteState(serial)
 	switch {
@@ -52,7 +52,7 @@ func (n *node) confirmRelay(invite network.Issued) (record.InviteState, error) {
 	return inviteState, err
 }
 
-// relayInvite answers a middle relay, to which a relay comes that is not on the roster.
+// relayInvite answers a middle relay that checks the invite of a relay which is not on the roster.
 func (n *node) relayInvite(_ context.Context, from identity.ID, invite network.Issued) (wire.None, error) {
 	if err := n.checkInvited(from); err != nil {
 		return wire.None{}, err
@@ -89,7 +89,7 @@ func (n *node) Insider(id identity.ID) error {
 	return err
 }
 
-// checkInvited refuses all but the network's key, its record nodes and those with a good invite.
+// checkInvited refuses all but the network's key, its record nodes and those with a valid invite.
 func (n *node) checkInvited(id identity.ID) error {
 	if now := n.now(); n.keyring().has(id) || id == now.Spare() || now.IsRecordNode(id) || id == n.key.ID() {
 		return nil

@@ -27,7 +27,8 @@ func (n *node) joinedBy(_ context.Context, from identity.ID, serials codec.List[
 	return n.listJoined(from, keys...)
 }
 
-// listJoined gives an invite key its own members, and the root key all, of the invite states whose keys begin so.
+// listJoined lists the members whose invite states have keys with one of prefixes. An invite key gets only its own
+// members, and the root key gets all.
 func (n *node) listJoined(from identity.ID, prefixes ...[]byte) (codec.List[wire.Joined], error) {
 	if !n.keyring().has(from) {
 		return nil, wire.Forbidden.Refuse("that is for the network's key and its invite keys, unless they are replaced, withdrawn or past their term")

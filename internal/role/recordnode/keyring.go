@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// maxUnconfirmed bounds the withdrawals that wait on one peer's word alone.
+// maxUnconfirmed bounds the withdrawals that one peer has reported, and that still wait for confirmation.
 const maxUnconfirmed = 1 << 16
 
 var (
@@ -23,7 +23,7 @@ var (
 	errUnconfirmed = errors.New("it shows too many withdrawals that no other node has shown yet")
 )
 
-// A keyring is what the keys of one epoch may do, by the withdrawals that the store has.
+// A keyring says what the keys of one epoch may do, given the withdrawals in the store.
 type keyring struct {
 	net   *network.Network
 	store *store
@@ -31,7 +31,7 @@ type keyring struct {
 
 func (n *node) keyring() keyring { return keyring{n.now(), n.store} }
 
-// has reports whether id is the root key, or an invite key that is good.
+// has reports whether id is the root key, or an invite key that is still valid.
 func (k keyring) has(id identity.ID) bool {
 	inviter, named := k.net.Inviter(id)
 	return id == k.net.Root() || named && !k.store.isWithdrawn(inviter.Serial) && !inviter.Expired(time.Now())
@@ -42,8 +42,8 @@ func (k keyring) MayInvite(invite network.Invite) bool {
 	return k.net.MayInvite(invite) && k.net.MayPlace(invite) && !k.store.isWithdrawn(invite.Serial)
 }
 
-// MayWithdraw implements [record.Authority]. An invite key that is good answers for every seat that it has had,
-// also from before it was removed and allowed again.
+// MayWithdraw implements [record.Authority]. A valid invite key may withdraw every seat that it has ever had, even
+// from before it was removed and allowed again.
 func (k keyring) MayWithdraw(m signed.Message, serial network.Serial) bool {
 	author := m.Author.ID()
 	return k.has(author) && k.net.Ever(func(n *network.Network) bool {
@@ -51,14 +51,14 @@ func (k keyring) MayWithdraw(m signed.Message, serial network.Serial) bool {
 	})
 }
 
-// nobody is the authority while a node is catching up, and can't tell which keys are still good.
+// nobody is the authority while a node is catching up, and can't tell which keys are still valid.
 type nobody struct{}
 
 func (nobody) MayInvite(network.Invite) bool                   { return false }
 func (nobody) MayWithdraw(signed.Message, network.Serial) bool { return false }
 
-// witnessed is the authority for a withdrawal that an honest node has shown. That node
-// took it while its key was good.
+// witnessed is the authority for a withdrawal that an honest node has shown. That node accepted it while the
+// signing key was valid.
 type witnessed struct{ nobody }
 
 func (witnessed) MayWithdraw(signed.Message, network.Serial) bool { return true }
@@ -79,15 +79,15 @@ func (s *store) inviteState(serial network.Serial) (record.InviteState, error) {
 	return query(s, func(tx *bolt.Tx) (record.InviteState, error) { return inviteStateIn(tx, serial) })
 }
 
-// unconfirmed has the withdrawals that peers have shown, and that the node could not
-// take on their signatures. The zero value is ready.
+// unconfirmed holds the withdrawals that peers have shown, and whose signatures alone were not enough for the
+// node. The zero value is ready to use.
 type unconfirmed struct {
 	mu     sync.Mutex
 	byPeer map[identity.ID]map[network.Serial]record.Report
 }
 
-// show notes peer's word, and reports whether more nodes of net or of the epoch
-// before have now shown the invite withdrawn than may lie.
+// show notes that peer has shown a withdrawal. It reports whether more than f nodes of net, or of the epoch
+// before, have now shown the invite as withdrawn.
 func (u *unconfirmed) show(net *network.Network, peer identity.ID, serial network.Serial, withdrawal record.Report) (sure bool, _ error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -138,8 +138,8 @@ func (u *unconfirmed) all() (reports []record.Report) {
 	return reports
 }
 
-// weigh returns the write that merges what is valid now of an invite state that peer has shown.
-// One liar's word is not enough for a withdrawal by a key that is no longer good.
+// weigh returns a write that merges the still valid part of an invite state that peer has shown. One peer is not
+// enough to confirm a withdrawal by a key that is no longer valid.
 func (n *node) weigh(peer identity.ID, report record.Report) (func(*txn) error, error) {
 	var keys record.Authority = nobody{}
 	if n.isReady() {
@@ -164,8 +164,8 @@ func (n *node) weigh(peer identity.ID, report record.Report) (func(*txn) error, 
 	return func(t *txn) error { return t.stand(news) }, nil
 }
 
-// takeUnconfirmed stores the withdrawals that had to wait for the end of a catch-up, if their
-// keys are good in net. The root key's go first, since they may withdraw an invite key.
+// takeUnconfirmed stores the withdrawals that had to wait for the end of a catch-up, if their keys are valid in
+// net. The root key's go first, since they may withdraw an invite key.
 func (n *node) takeUnconfirmed(ctx context.Context, net *network.Network) error {
 	for _, byRoot := range []bool{true, false} {
 		var writes []func(*txn) error

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// labelsBucket has the serials of the members with each label. Its first write makes it.
+// labelsBucket has the serials of the members with each label. The first write creates it.
 var labelsBucket = []byte("labels")
 
 // labelRows returns the keys of an invite state's rows.
@@ -30,7 +30,7 @@ func labelRows(s record.InviteState) (keys [][]byte) {
 	return keys
 }
 
-// labelMembers labels those whom another program has stored.
+// labelMembers adds labels for the members that another program has stored.
 func (s *store) labelMembers(ctx context.Context) error {
 	var writes []func(*txn) error
 	err := s.eachRow(ctx, inviteStatesBucket, func(tx *bolt.Tx, _, value []byte) error {

@@ -21,11 +21,13 @@ import (
 	"baton/internal/system/turns"
 )
 
-// turnTimeout leaves a caller whose turn comes 3 s of its query's time, and tells the others before they give up.
+// turnTimeout is the longest wait for a turn. A caller who gets its turn still has 3 s of its query's time, and
+// the others are told that the node is busy before they give up.
 const turnTimeout = 8 * time.Second
 
-// lines keep a node that is short of CPU from working on all its callers at once, and so finishing none.
-// Handshakes have a line of their own, which moves only as fast as the node gets through its other work.
+// lines are the queues that keep a node which is short of CPU from working on all its callers at once, and so
+// finishing none. Handshakes have a queue of their own, which moves only as fast as the node gets through its
+// other work.
 type lines struct {
 	isPeer, isRelay   func(identity.ID) bool
 	busy              *prometheus.CounterVec
@@ -43,7 +45,7 @@ func newLines(timeout time.Duration, isPeer, isRelay func(identity.ID) bool, bus
 	}
 }
 
-// greet waits for a handshake's turn. No key is proved yet, so the record nodes' addresses get every other turn.
+// greet waits for a handshake's turn. No key is authenticated yet, so the record nodes' addresses get every second turn.
 func (l *lines) greet(ctx context.Context, source netip.Prefix) error {
 	l.mu.Lock()
 	ofPeer := slices.Contains(slices.Collect(maps.Values(l.sources)), source)

@@ -48,7 +48,7 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 		return rs, err
 	}
 	if err == nil {
-		_, err = cast(rs, 0) // a trial, so that no refusal waits for the disk
+		_, err = cast(rs, 0) // a dry run, so that no refusal waits for the disk
 	}
 	if err == nil {
 		err = cmp.Or(n.checkClaim(rs.Set.Record(), link, claim.OwnerID()), n.checkLapse(ctx, rs.Set, link))
@@ -69,7 +69,7 @@ func (n *node) voteForClaim(ctx context.Context, from identity.ID, request wire.
 	return wire.LinkReply{}, err
 }
 
-// checkLapse refuses a bid for a link whose time is over, unless one has had its quorum.
+// checkLapse refuses a bid for a link that has lapsed, unless a bid for that link has already had a quorum.
 func (n *node) checkLapse(ctx context.Context, set *record.Set, link identity.ID) (err error) {
 	r := set.Record()
 	line, _ := r.Line(link)
@@ -93,7 +93,7 @@ func (n *node) aboutLinks(context.Context, identity.ID, wire.None) (wire.AboutLi
 	return wire.AboutLinks{ProgramURL: n.dir.ProgramURL}, nil
 }
 
-// putGuest keeps the keys of a link's owner, if e makes one.
+// putGuest stores the keys of a link's owner, if e is a final claim.
 func (t *txn) putGuest(e record.Entry) {
 	if e.Statement.Kind != (statement.LinkClaim{}).Kind() {
 		return

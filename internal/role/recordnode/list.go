@@ -14,8 +14,9 @@ import (
 	"baton/internal/core/wire"
 )
 
-// At a release, a party's row gains the start of the root and the party's version. A user's
-// list or search then reads its own rows in order, and not a page for each delivery of ten years.
+// When a delivery is released, each party's row gains a summary: the start of the root, and the party's version of
+// the record. A user's list or search then reads only its own rows, in order, instead of one page for every old
+// delivery.
 const (
 	rootStart    = 8
 	summaryBytes = 1 + rootStart + digest.Size
@@ -78,7 +79,7 @@ func listed(tx *bolt.Tx, party identity.ID, request wire.ListRequest) iter.Seq2[
 			} else if request.Versions {
 				version = versionIn(tx, id, party)
 			}
-			if removed { // what she has kept of the whole record is not her slice
+			if removed { // her cached copy of the whole record must not pass for her slice
 				version = digest.Sum("former deputy", version[:])
 			}
 			if !yield(delivery.ID(id), version) {

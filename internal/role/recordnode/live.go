@@ -20,14 +20,14 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A liveRow is all of an unreleased delivery that stays in memory.
+// A liveRow is the part of an unreleased delivery's state that stays in memory.
 type liveRow struct {
 	Offer       admission.Offer
 	HandedOff   bool
 	RecordBytes int64
-	Wake        time.Duration // record.Ballot.Wake
+	Wake        time.Duration // see [record.ReplicaState.Wake]
 	Open        bool          // it has open proposals, which a starting node must adopt
-	Unpledged   bool          // it is known not to be record.Ballot.Ending
+	Unpledged   bool          // it is known not to be [record.ReplicaState.Ending]
 	Readers     *record.Readers
 	Expected    int // recipients
 }
@@ -50,7 +50,7 @@ func newLiveRow(tx *bolt.Tx, rs record.ReplicaState, r *record.Record) *liveRow 
 	}
 }
 
-// next returns the row of b, which has the outline and the attachments of before.
+// next returns the row for rs, which must have the same outline and attachments as before.
 func (row liveRow) next(before, rs record.ReplicaState) *liveRow {
 	row.RecordBytes += int64(rs.Set.Bytes() - before.Set.Bytes() + len(codec.Encode(rs.Notes)) - len(codec.Encode(before.Notes)))
 	row.Wake, row.Open, row.Unpledged = rs.Wake(), len(rs.Open) > 0, !rs.Ending()
@@ -114,9 +114,9 @@ func newLiveTable(s *store) (*liveTable, error) {
 	})
 }
 
-// apply reports whether c ended a delivery that was live. A grant whose hold has
-// lapsed is decided afresh on relays, and is due for release if it no longer fits.
-// With nil, as at a start, every grant stands.
+// apply updates the table for c, and reports whether c ended a live delivery. A grant whose hold has lapsed is
+// judged again against relays, and becomes due for release if it no longer fits. If relays is nil, as at a start,
+// every grant is kept.
 func (l *liveTable) apply(c change, relays *roster.Roster) (ended bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -168,7 +168,7 @@ func (l *liveTable) recordBytes(invite network.Serial) int64 {
 	return l.records[invite]
 }
 
-// open returns the deliveries of whose notes a starting node must adopt some.
+// open returns the deliveries that have open proposals, which a starting node must adopt.
 func (l *liveTable) open() (keys []digest.Hash) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

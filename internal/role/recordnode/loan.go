@@ -16,8 +16,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// checkLoans lets a delivery that is handed off lend only to an upload of the same sender's.
-// So no loan outlasts all that its sender can cancel, and no two deliveries keep each other.
+// checkLoans allows a loan only from a delivery that is handed off, to an upload by the same sender. So the sender
+// can end every loan by cancelling, and no two deliveries keep each other alive.
 func (n *node) checkLoans(rs record.ReplicaState, proposals []signed.Message) error {
 	for _, m := range proposals {
 		loan, err := signed.Decode[statement.Loan](m)
@@ -38,7 +38,7 @@ func (n *node) checkLoans(rs record.ReplicaState, proposals []signed.Message) er
 	return nil
 }
 
-// withRepaid returns b, knowing which of its borrowers are released. They stay so for good.
+// withRepaid returns rs with Repaid set to the borrowers that are released. A release is never undone.
 func (n *node) withRepaid(rs record.ReplicaState, err error) (record.ReplicaState, error) {
 	if err != nil || len(rs.Borrowers()) == 0 {
 		return rs, err
@@ -54,7 +54,7 @@ func (n *node) withRepaid(rs record.ReplicaState, err error) (record.ReplicaStat
 	return rs, nil
 }
 
-// expire signs that a lent delivery's time is up. Reads and merges bring the nodes' words together.
+// expire signs the expiry of a lent delivery. Reads and merges bring the nodes' expiries together.
 func (n *node) expire(ctx context.Context, id delivery.ID) error {
 	tenure := n.tenure.Load()
 	return n.store.update(ctx, func(t *txn) error {
@@ -67,7 +67,7 @@ func (n *node) expire(ctx context.Context, id delivery.ID) error {
 	})
 }
 
-// reviewLenders has the commit look again at the lenders of the patches whose readers it may change.
+// reviewLenders makes the commit recompute the lenders of the patches whose readers it may change.
 func (t *txn) reviewLenders() {
 	for _, id := range slices.Collect(maps.Keys(t.after)) {
 		set := t.after[id].Set
@@ -78,7 +78,8 @@ func (t *txn) reviewLenders() {
 	}
 }
 
-// withBorrowers returns r, or for a delivery that is lent [record.Record.WithBorrowers], as the commit leaves them.
+// withBorrowers returns r or, if the delivery is lent, [record.Record.WithBorrowers] with the borrowers as they
+// are after this commit.
 func (t *txn) withBorrowers(r *record.Record) *record.Record {
 	if len(r.LentTo) == 0 {
 		return r

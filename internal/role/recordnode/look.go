@@ -71,7 +71,7 @@ func (n *node) unused(r *record.Record, look statement.Look) (record.Recipient, 
 // refresh reads the whole record from a quorum.
 func (n *node) refresh(ctx context.Context, own *record.Set) (*record.Record, error) {
 	r, err := n.quorum.Refresh(ctx, own)
-	if err != nil { // its text may be about other recipients
+	if err != nil { // the error's text may mention other recipients
 		return nil, wire.Unavailable.Refuse("the record node can't reach a quorum")
 	}
 	return r, nil

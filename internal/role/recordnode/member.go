@@ -34,7 +34,7 @@ func (n *node) join(ctx context.Context, from identity.ID, member record.Member)
 	return wire.Votes{Votes: []signed.Message{signed.Sign(n.key, n.net.ID, welcome)}}, nil
 }
 
-// claim returns nil once the invite is good, and durably tied to member.
+// claim returns nil once the invite is valid, and durably tied to member.
 func (n *node) claim(ctx context.Context, membership network.Membership, member identity.ID) error {
 	invite, serial := membership.Signed(), membership.Terms().Serial
 	if n.store.isWithdrawn(serial) {
@@ -60,7 +60,7 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 		return wire.Conflict.Refuse("the network's operator has withdrawn the key that signed the invite")
 	case n.isClosed(invite):
 		return noPlace(invite)
-	case !n.now().MayInvite(invite) && (invite.Issuer != identity.ID{} || !n.registry.ClaimedBy(serial, member)): // which spent it under format 1
+	case !n.now().MayInvite(invite) && (invite.Issuer != identity.ID{} || !n.registry.ClaimedBy(serial, member)): // ClaimedBy: the member spent the invite under format 1
 		return wire.Conflict.Refuse("the key that signed the invite has since been replaced; ask for a new one")
 	case !n.now().MayPlace(invite):
 		return errRegion

@@ -32,8 +32,8 @@ const (
 
 var errNoProgress = errors.New("the reply answers nothing that was asked, or more")
 
-// follow merges from one peer until ctx ends, and reports each merge until the node has
-// caught up. A node of the epoch before is followed only until then.
+// follow keeps merging from one peer until ctx ends, and reports each merge until the node has caught up. A node
+// of the previous epoch is followed only until then.
 func (n *node) follow(ctx context.Context, t *tenure, peer network.Peer, merged chan<- merge) {
 	gossip := max(n.net.Timers.Gossip, leastGossip)
 	warnings := rate.NewLimiter(rate.Every(warnEvery), 1)
@@ -58,7 +58,7 @@ func (n *node) follow(ctx context.Context, t *tenure, peer network.Peer, merged 
 		next := gossip/2 + rand.N(gossip)
 		if !t.isReady() && (err != nil || n.badItems.Load() > skipped || n.mustTakeOver(t) || !t.net.IsRecordNode(n.key.ID())) {
 			next = pause
-		} else if err != nil && n.cutOff(t) { // its clock stands meanwhile
+		} else if err != nil && n.cutOff(t) { // the node's clock is stopped meanwhile
 			next = min(next, pause)
 		}
 		if wait.Sleep(ctx, next) != nil {
@@ -67,7 +67,7 @@ func (n *node) follow(ctx context.Context, t *tenure, peer network.Peer, merged 
 	}
 }
 
-// tellIfBehind gives the epochs to a peer that has refused a merge as one does that lacks them.
+// tellIfBehind sends the epochs to a peer whose refusal of a merge suggests that it lacks them.
 func (n *node) tellIfBehind(ctx context.Context, t *tenure, peer network.Peer, err error) {
 	if refusal, ok := errors.AsType[*wire.Refusal](err); ok && refusal.Starting && t.net.IsRecordNode(peer.ID) {
 		ctx, cancel := transport.WhileMoving(ctx, sumsTimeout)
@@ -76,7 +76,8 @@ func (n *node) tellIfBehind(ctx context.Context, t *tenure, peer network.Peer, e
 	}
 }
 
-// mergeAll asks for the pledges first: one that is settled meanwhile is then among the items.
+// mergeAll merges everything from peer. It asks for the pledges first, so a pledge that is settled meanwhile shows
+// up among the items.
 func (n *node) mergeAll(ctx context.Context, t *tenure, peer network.Peer) (merge, error) {
 	m := merge{from: peer.ID}
 	if n.mustTakeOver(t) {
@@ -162,9 +163,9 @@ func (n *node) mergeHashBuckets(ctx context.Context, net *network.Network, peer 
 	return n.mergeItems(ctx, net, peer, keys, false)
 }
 
-// mergeAttachments asks peer for each attachment that the node lacks. One that
-// peer lacks too stays wanted: the nodes that voted have it. Each peer is first
-// asked from a place of its own, so that an empty node fetches little twice.
+// mergeAttachments asks peer for each attachment that the node lacks. An attachment that peer also lacks stays
+// wanted, since the nodes that voted have it. The node starts at a different id with each peer, so that an empty
+// node fetches little twice.
 func (n *node) mergeAttachments(ctx context.Context, peer network.Peer) error {
 	records := n.now().Records
 	place := delivery.ID{byte(max(slices.Index(records, peer), 0) * 256 / len(records))}
@@ -174,7 +175,7 @@ func (n *node) mergeAttachments(ctx context.Context, peer network.Peer) error {
 	return n.fetchAttachments(ctx, peer, delivery.ID{}, place)
 }
 
-// fetchAttachments covers the deliveries in a range of ids. A zero end is none.
+// fetchAttachments fetches the wanted attachments of the deliveries in a range of ids. A zero end means no upper bound.
 func (n *node) fetchAttachments(ctx context.Context, peer network.Peer, start, end delivery.ID) error {
 	for after := (wire.AttachmentRequest{Delivery: start}); ; {
 		wanted, err := n.store.wanted(after)

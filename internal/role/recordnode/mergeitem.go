@@ -21,7 +21,7 @@ import (
 // may leave out what they like. So the merge goes on without the item.
 var errBadItem = errors.New("the item is invalid")
 
-// bad blames the peer for err, unless it only knows a later epoch.
+// bad blames the peer for err, unless the cause is only that the peer knows a later epoch.
 func bad(err error) error {
 	if errors.Is(err, network.ErrUnknownEpoch) {
 		return err
@@ -105,8 +105,8 @@ func (n *node) storeItems(ctx context.Context, net *network.Network, peer networ
 	return nil
 }
 
-// mergePages fetches one delivery to its end. A later page can rest on what the peer has learned
-// since the first, so after a bad one the merge starts anew.
+// mergePages fetches all remaining pages of one delivery. A later page can depend on something that the peer has
+// learned since the first, so after an invalid page the merge starts again.
 func (n *node) mergePages(ctx context.Context, net *network.Network, peer network.Peer, request wire.ItemsRequest, adopt bool) error {
 	for {
 		reply, err := transport.Do(ctx, n.client, peer, wire.MergeItems, request)
@@ -167,7 +167,7 @@ func (n *node) checkInviteState(peer network.Peer, key digest.Hash, encoded []by
 	return n.unverified.noting(inviteState.Serial, write), err
 }
 
-// checkDelivery takes no release of an epoch before since.
+// checkDelivery is like [node.checkItem], for a delivery. It accepts no release of an epoch before since.
 func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, since epoch.Number) (func(*txn) error, error) {
 	var verified *record.Set
 	if vouched { // before the look at the store, which waits for any commit
@@ -212,7 +212,7 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 	}, nil
 }
 
-// adopt returns b with the open proposals of a peer's item.
+// adopt returns rs with the open proposals of a peer's item.
 func (t *txn) adopt(rs record.ReplicaState, item *wire.Item) record.ReplicaState {
 	if len(item.Open) > 0 {
 		rs = rs.Adopt(item.Open, t.now)

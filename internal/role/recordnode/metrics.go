@@ -65,7 +65,7 @@ func (m *metrics) noteCall(name string, err error) {
 	m.calls.WithLabelValues(name, outcome).Inc()
 }
 
-// reached reports whether the node is called, or its term has only just begun.
+// reached reports whether the node's peers call it, or its tenure has only just begun.
 func (n *node) reached() bool {
 	t := n.tenure.Load()
 	return t.began.After(n.lately()) || n.called(t)

@@ -57,7 +57,7 @@ type Config struct {
 type node struct {
 	dir        *nodedir.Node
 	version    string
-	net        *network.Network // as it was at the start; see now
+	net        *network.Network // the epoch at the node's start; see [node.now]
 	tenure     atomic.Pointer[tenure]
 	seeker     chain.Seeker
 	renewals   chan delivery.ID
@@ -137,11 +137,11 @@ func (n *node) start(ctx context.Context, config Config) (err error) {
 	return n.run(ctx, config)
 }
 
-// successors returns the nodes of the draft that the operator has approved. They may
-// have taken over while this one was down, and be all that is left to ask.
+// successors returns the nodes of the draft that the operator has approved. They may have taken over while this
+// node was down, and may be the only nodes left to ask.
 func (n *node) successors() []network.Peer {
 	t := n.tenure.Load()
-	if t == nil { // a search has come before the first term
+	if t == nil { // a search for epochs has come before the first tenure
 		return nil
 	}
 	if d := t.draft.Load(); d != nil {

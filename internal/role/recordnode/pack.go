@@ -14,9 +14,9 @@ import (
 	"baton/internal/core/record"
 )
 
-// packsBucket has the entries that a delivery of format 2 had at its release, in one
-// compressed row: they repeat a few keys and one id. Later ones get rows of their own, so
-// nothing is packed twice. Its first write makes it.
+// packsBucket holds, in one compressed row, the entries that a delivery of format 2 had at its release. They
+// compress well, since they repeat a few keys and one id. Later entries get rows of their own, so nothing is
+// packed twice. The first write creates the bucket.
 var packsBucket = []byte("packs")
 
 var (

@@ -11,10 +11,10 @@ import (
 
 // The layout of bbolt's pages, which are in the machine's byte order.
 const (
-	pageHeadBytes   = 16 // its number, kind, count of elements and count of further pages
+	pageHeadBytes   = 16 // its number, kind, count of elements and count of overflow pages
 	elementBytes    = 16
 	bucketHeadBytes = 16                 // its root, and a counter
-	freeListAt      = pageHeadBytes + 32 // in the first two pages, of which commits take turns
+	freeListAt      = pageHeadBytes + 32 // in the two meta pages, which commits use in turn
 	longCount       = 0xffff             // the free list's first element has its count
 	branchPage      = 1
 	leafPage        = 2
@@ -66,7 +66,7 @@ func (w *walk) mark(number uint64) error {
 	return nil
 }
 
-// read returns a page with its further ones.
+// read returns a page with its overflow pages.
 func (w *walk) read(number uint64) ([]byte, error) {
 	page := make([]byte, w.size)
 	if err := w.mark(number); err != nil {
@@ -88,7 +88,8 @@ func (w *walk) read(number uint64) ([]byte, error) {
 	return page, err
 }
 
-// filled returns the most bytes that a page may have, by its start. No more than a few elements share one with further pages.
+// filled returns the most bytes that a page may have, judging by its start. A page with overflow pages holds only
+// a few elements.
 func (w *walk) filled(start []byte) uint64 {
 	kind, count := headOf(start)
 	if kind == freeListPage {

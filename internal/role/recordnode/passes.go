@@ -5,18 +5,19 @@ import "time"
 const (
 	// rechecks is how many passes may come in one period, while something is wrong.
 	rechecks = 10
-	// An early pass waits until the last has taken no more than one part in this many of the time.
+	// An early pass waits until the last pass has taken at most 1/dutyParts of the time since it began.
 	dutyParts = 5
 )
 
 // An alarm counts the deliveries in trouble.
 type alarm struct {
-	warned int // by the keepers' word
+	warned int // as the keepers report
 	found  int // by the node's own verdicts
 }
 
-// passes says when a judge passes over which deliveries. It takes all once in a period. In between it
-// takes those in trouble, or all if there is more trouble than at the last pass, or than it has found.
+// passes schedules a judge's passes over the deliveries. Once in each period, a pass covers all deliveries. In
+// between, a pass covers those in trouble. It covers all if the keepers report more trouble than at the last pass,
+// or more than the judge has found.
 type passes struct {
 	period     time.Duration
 	last, full time.Time     // when the last pass began, and the last over all

@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// payer tells a gateway whose share a key may use: a member's own, or that of whoever gave it a good link.
+// payer tells a gateway whose share a key may use: a member's own, or that of whoever gave the key a valid link.
 func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (wire.Payer, error) {
 	key := caller.Key
 	if !n.net.IsGateway(from) {

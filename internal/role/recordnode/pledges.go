@@ -19,14 +19,14 @@ import (
 )
 
 const (
-	// pledgePageBytes are read quickly, since commits wait meanwhile.
+	// pledgePageBytes keeps a page of pledges quick to read, since commits wait meanwhile.
 	pledgePageBytes = 1 << 20
 	// maxPledgePages bound what a liar can make a node hold. They have room for five million claims.
 	maxPledgePages = 256
 )
 
-// These list what is still open among the claims and the draws, which grow with the
-// network's age. Their first writes make them.
+// These buckets index the claims and the draws that are still open, since the full lists grow with the network's
+// age. Each is created by its first write.
 var (
 	unspentBucket   = []byte("unspent")
 	undecidedBucket = []byte("undecided")
@@ -86,7 +86,7 @@ func (n *node) morePledges(_ context.Context, _ identity.ID, from []byte) (wire.
 	})
 }
 
-// fillPledges goes on from a place, which is the number of a bucket and a key in it.
+// fillPledges fills p, starting at from, which is the number of a bucket followed by a key in it.
 func fillPledges(tx *bolt.Tx, p *wire.Pledges, from []byte) error {
 	const claimBytes = 64
 	names, size := [][]byte{inheritedBucket, unspentBucket, undecidedBucket}, 0
@@ -119,7 +119,7 @@ func fillPledges(tx *bolt.Tx, p *wire.Pledges, from []byte) error {
 	return nil
 }
 
-// allPledges joins the pages that ask gives. It is asked for the first with nil.
+// allPledges joins the pages that ask returns. It calls ask with nil for the first page.
 func allPledges(ask func(from []byte) (wire.Pledges, error)) (wire.Pledges, error) {
 	all, err := ask(nil)
 	for pages := 1; err == nil && len(all.Next) > 0; pages++ {

@@ -32,7 +32,7 @@ func query[T any](s *store, read func(*bolt.Tx) (T, error)) (result T, err error
 	return result, err
 }
 
-// get returns nil also if no commit has made the bucket yet.
+// get returns a row's value, or nil. The bucket need not exist yet.
 func get(tx *bolt.Tx, name, key []byte) []byte {
 	if bucket := tx.Bucket(name); bucket != nil {
 		return bucket.Get(key)
@@ -137,7 +137,7 @@ func inviteStateIn(tx *bolt.Tx, serial network.Serial) (record.InviteState, erro
 	return inviteState, nil
 }
 
-// member returns a user's keys if any of its invites is good.
+// member returns a user's keys if any of its invites is valid.
 func (s *store) member(id identity.ID) (wire.KeyReply, error) {
 	return query(s, func(tx *bolt.Tx) (reply wire.KeyReply, _ error) {
 		for serial := range scan(tx.Bucket(membersBucket), id[:], nil) {

@@ -52,8 +52,8 @@ func (n *node) attachment(ctx context.Context, from identity.ID, request wire.At
 	r := own.Record()
 	if from != r.Sender && !r.Shared(request.Hash) {
 		r, err = n.recordForKey(ctx, from, own)
-		// That read may only just have put the signature for the key on a quorum. A revocation that
-		// a second one misses is done later, so its sender is told that the key is collected.
+		// That read may only just have put the recipient's Collected statement on a quorum. If a second read
+		// misses a revocation, that revocation finishes later, so its sender is told that the key was collected.
 		if err == nil && r.MayFetch(from, request.Hash) == nil && r.IsPackageKey(request.Hash) {
 			r, err = n.recordForKey(ctx, from, own)
 		}
@@ -90,9 +90,9 @@ func (n *node) collect(ctx context.Context, from identity.ID, request wire.Attac
 	return key, err
 }
 
-// recordForKey returns the record by which a key is handed out. The node's own
-// copy won't do: the signature for the key must be on a quorum, and a revocation
-// may be on a quorum without this node.
+// recordForKey reads from a quorum the record that decides whether a key is handed out. The node's own copy is not
+// enough: the recipient's Collected statement must be on a quorum, and a revocation may be on a quorum without
+// this node.
 func (n *node) recordForKey(ctx context.Context, recipient identity.ID, own *record.Set) (*record.Record, error) {
 	r, err := n.quorum.RefreshFor(ctx, own, recipient)
 	if fault.NotFound.Has(err) {

@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// readers answers only relays, since a recipient could test its guesses at the others.
+// readers answers only relays, since a recipient could use it to test guesses about who the other recipients are.
 func (n *node) readers(_ context.Context, from identity.ID, request wire.ReadersRequest) (reply wire.ReadersReply, _ error) {
 	if _, listed := n.registry.Roster().Get(from); !listed {
 		return reply, wire.Unavailable.Refuse("that is for the relays on the roster")

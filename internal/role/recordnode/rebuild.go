@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/record"
 )
 
-// A derivedRow is one that only repeats what signed rows say.
+// A derivedRow is a row that can be recomputed from the signed rows.
 type derivedRow struct {
 	bucket, key, value []byte
 	sound              func(stored []byte) bool // if nil, any value will do
@@ -47,7 +47,7 @@ func (t *txn) rebuild(item []byte) error {
 	return err
 }
 
-// unsoundRows returns those of an item's that the store lacks, or has otherwise.
+// unsoundRows returns an item's derived rows that are missing from the store, or wrong there.
 func (s *store) unsoundRows(tx *bolt.Tx, item []byte) (unsound []derivedRow, _ error) {
 	var rows []derivedRow
 	if value := tx.Bucket(inviteStatesBucket).Get(item); value != nil {

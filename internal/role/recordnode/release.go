@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// releaseTurn is how long each node leaves a due release to the one before it.
+	// releaseTurn is how long each node waits for the node before it to lead a release that is due.
 	releaseTurn = 150 * time.Millisecond
-	// firstRetry doubles up to Timers.Gossip while the others don't find it due.
+	// firstRetry is the first pause before a release is tried again. It doubles up to Timers.Gossip while the
+	// other nodes don't find the release due.
 	firstRetry = 50 * time.Millisecond
 	// maxReleasing bounds the releases that a node leads at once.
 	maxReleasing = 32
@@ -56,8 +57,8 @@ func (l *liveTable) wakeBy(at time.Duration) {
 	}
 }
 
-// due returns the deliveries to look at, and how long it is until the next.
-// Each must be passed to again.
+// due returns the deliveries to look at, and how long it is until the next. Each must be passed to
+// [liveTable.again] afterwards.
 func (l *liveTable) due() (ids []delivery.ID, pause time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -117,7 +118,7 @@ func (n *node) turn(id delivery.ID) int {
 	return (own + int(id[0])) % nodes
 }
 
-// place returns the node's among the record nodes, and how many those are.
+// place returns the node's index among the record nodes, and their number.
 func (n *node) place() (own, nodes int) {
 	records := n.now().Records
 	return max(slices.IndexFunc(records, func(p network.Peer) bool { return p.ID == n.key.ID() }), 0), len(records)
@@ -189,7 +190,7 @@ func (n *node) voteRelease(ctx context.Context, _ identity.ID, request wire.Rele
 	return wire.Votes{Votes: []signed.Message{*rs.ReleaseVote()}}, nil
 }
 
-// widenings is for members: they say no more than the offer, which relays show each other.
+// widenings returns a delivery's widenings to any member. They reveal no more than the offer, which relays show each other.
 func (n *node) widenings(_ context.Context, from identity.ID, id delivery.ID) (codec.List[signed.Message], error) {
 	if err := n.checkInvited(from); err != nil {
 		return nil, err

@@ -10,8 +10,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// renewStale takes the releases of earlier epochs out of reply, since no relay deletes
-// on those, and has them voted anew. Only the few that a relay has missed ever are.
+// renewStale removes the releases of earlier epochs from reply, since no relay deletes data on those, and has the
+// current epoch vote on them again. So only the few releases that some relay has missed are ever renewed.
 func (n *node) renewStale(reply *wire.ReleasesReply) {
 	now := n.now().Epoch
 	reply.Released = slices.DeleteFunc(reply.Released, func(ended wire.Ended) bool {

@@ -83,7 +83,7 @@ func (u uses) filed(f record.Filing) wire.Filed {
 	return filed
 }
 
-// checkAlone refuses a delivery unless all the link's others have ended without a handoff. Any two
+// checkAlone refuses a delivery unless all other deliveries by its link have ended without a handoff. Any two
 // quorums share an honest node, which knew of the first delivery when it was asked to hand off the second.
 func (u uses) checkAlone(id delivery.ID) error {
 	switch filed := u.filed(record.Filing{}); {
@@ -95,7 +95,7 @@ func (u uses) checkAlone(id delivery.ID) error {
 	return nil
 }
 
-// checkOwner refuses a sender who does not own a link that is good at a time.
+// checkOwner refuses a sender unless it owns the link, and the link is valid at the given time.
 func checkOwner(tx *bolt.Tx, request delivery.ID, sender identity.ID, at time.Time) error {
 	f, err := filingIn(tx, request)
 	if f == nil {
@@ -106,7 +106,8 @@ func checkOwner(tx *bolt.Tx, request delivery.ID, sender identity.ID, at time.Ti
 	return errNoOwnerYet
 }
 
-// uploadCutoff returns the time by which an upload that is under way is judged: one that began in time has that much longer.
+// uploadCutoff returns the time at which a running upload's link must have been valid. It lies Timers.Abandon in
+// the past, so an upload that began in time gets that long to finish.
 func (s *store) uploadCutoff() time.Time { return time.Now().Add(-s.net.Timers.Abandon) }
 
 // checkNewUse refuses a new offer that its upload link, if it has one, does not allow now.
@@ -129,7 +130,7 @@ func (s *store) checkNewUse(id delivery.ID, offer statement.Offer, sender identi
 	return err
 }
 
-// checkUpload refuses to wait for an upload whose link, if it has one, is revoked or long over.
+// checkUpload refuses to wait for an upload whose link, if it has one, is revoked or lapsed long ago.
 func (s *store) checkUpload(a *statement.Admitted) (err error) {
 	if asked := a.Requested(); asked != nil {
 		_, err = query(s, func(tx *bolt.Tx) (none struct{}, _ error) {

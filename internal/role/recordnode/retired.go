@@ -39,16 +39,17 @@ func (n *node) retire(ctx context.Context, t *tenure) {
 	}
 }
 
-// The keys of an epoch's nodes may be stolen once it is over, as from a backup, and sign a release for it.
-// The present nodes would then vote for that anew. So one counts only if those before it handed it over.
+// Once an epoch is over, its nodes' keys may be stolen, for example from a backup, and used to sign a release. The
+// current nodes would then renew that release. So an earlier epoch's release counts only if that epoch handed it
+// over.
 
 var (
 	errForged      = wire.Forbidden.Refuse("the release was signed after its epoch had ended")
 	errLoneRelease = errors.New("too few record nodes have the release of an earlier epoch that it shows")
 )
 
-// checkForged refuses a release of an epoch that the node has taken over from, and that has not announced it.
-// A commit checks again, since its votes may come apart.
+// checkForged refuses a release by an epoch that the node has taken over from, if that epoch did not announce it.
+// The commit checks again, since the release's votes may arrive separately.
 func (n *node) checkForged(own record.ReplicaState, verified *record.Set) error {
 	if own.Epoch = n.store.taken(); own.Forges(verified) {
 		return errForged
@@ -56,7 +57,8 @@ func (n *node) checkForged(own record.ReplicaState, verified *record.Set) error 
 	return nil
 }
 
-// horizon returns the earliest epoch on whose release a node takes one peer's word: the one that it copies, or takes over from.
+// horizon returns the earliest epoch whose releases the node accepts from a single peer. That is the epoch that it
+// copies, or takes over from.
 func (n *node) horizon(net *network.Network) epoch.Number {
 	if net.Previous() != nil && net.IsRecordNode(n.key.ID()) && n.store.taken() < net.Epoch {
 		return net.Epoch - 1
@@ -64,8 +66,9 @@ func (n *node) horizon(net *network.Network) epoch.Number {
 	return net.Epoch
 }
 
-// releasedSince returns for each of source's items the earliest epoch whose release counts in it. That is any if it is vouched for,
-// or if more nodes of one epoch have a release than may lie. Only a node that has missed epochs has to ask.
+// releasedSince returns, for each of source's items, the earliest epoch whose release counts in it. Any epoch
+// counts if the item is vouched for, or if more than f nodes of one epoch have a release. Only a node that has
+// missed epochs has to ask.
 func (n *node) releasedSince(ctx context.Context, net *network.Network, source network.Peer, keys []digest.Hash, items []*wire.Item, vouched []bool) []epoch.Number {
 	horizon, since := n.horizon(net), make([]epoch.Number, len(items))
 	var doubted []int

@@ -15,11 +15,12 @@ import (
 	"baton/internal/system/wait"
 )
 
-// The votes for a member don't cover its invite's terms, so a key that was good once can sign
-// others for it. A node that lacks the member may hear those from a liar first, and no merge
-// replaces them. So it asks all its peers about each such member once, and follows their majority.
+// The votes for a member don't cover its invite's terms, so a key that was once valid can sign other terms for
+// that member. A node that lacks the member may get those from a liar first, and no merge replaces them. So the
+// node asks all its peers once about each such member, and follows their majority.
 
-// unverifiedMembers has the members that the node has from merges, and has not asked about. The zero value is ready.
+// unverifiedMembers are the members that the node has learned from merges, and has not yet asked its peers about.
+// The zero value is ready to use.
 type unverifiedMembers struct {
 	mu      sync.Mutex
 	serials map[network.Serial]bool
@@ -44,7 +45,7 @@ func (h *unverifiedMembers) take() []network.Serial {
 	return serials
 }
 
-// noting returns write, which also notes a member that is new to the store.
+// noting wraps write, so that it also notes a member who is new to the store.
 func (h *unverifiedMembers) noting(serial network.Serial, write func(*txn) error) func(*txn) error {
 	return func(t *txn) error {
 		if old, err := inviteStateIn(t.tx, serial); err == nil && old.Member == nil {
@@ -57,7 +58,7 @@ func (h *unverifiedMembers) noting(serial network.Serial, write func(*txn) error
 // confirmTerms asks about the members from merges until ctx ends.
 func (n *node) confirmTerms(ctx context.Context) {
 	for wait.Sleep(ctx, max(n.net.Timers.Gossip, leastGossip)) == nil {
-		if !n.isReady() { // it can't yet tell which keys are good
+		if !n.isReady() { // the node can't yet tell which keys are valid
 			continue
 		}
 		for batch := range slices.Chunk(slices.DeleteFunc(n.unverified.take(), n.hasSureTerms), wire.MaxFetched) {
@@ -66,7 +67,7 @@ func (n *node) confirmTerms(ctx context.Context) {
 	}
 }
 
-// hasSureTerms reports whether an invite has no member, or one whose terms are by a key that is good.
+// hasSureTerms reports whether an invite has no member, or one whose terms are by a key that is still valid.
 func (n *node) hasSureTerms(serial network.Serial) bool {
 	own, err := n.store.inviteState(serial)
 	return err == nil && (own.Member == nil || n.keyring().MayInvite(own.Member.Membership.Signed()))
@@ -137,7 +138,7 @@ func (n *node) takeMajority(ctx context.Context, serial network.Serial, shown []
 	return nil
 }
 
-// reseat gives an invite the member of news, whatever terms it has now.
+// reseat replaces an invite's member with the one in news, whatever terms the stored member has.
 func (t *txn) reseat(news record.News) error {
 	old, err := inviteStateIn(t.tx, news.Serial)
 	if err != nil {

@@ -18,15 +18,15 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A survey is how far a node has come with a store that was last written by another
-// program, such as an earlier version.
+// A survey is how far a node has got with checking and upgrading a store that was last written by another program,
+// such as an earlier version.
 type survey int32
 
 const (
 	foreign  survey = iota
 	indexed         // the open claims and draws are listed
 	summed          // the checksums are right
-	verified        // and are not of rows that were damaged before
+	verified        // the rows were not already damaged when they were summed
 	renewed         // the versions, and what follows from withdrawals, are by today's rules
 	labelled        // the members are found by their labels
 )
@@ -34,13 +34,14 @@ const (
 const (
 	// groups is how many first bytes a key can have.
 	groups = 256
-	// longestRead is for how long a pass through a bucket keeps one view of the store, and so its pages from reuse.
+	// longestRead limits how long a scan of a bucket keeps one read transaction open, since that keeps pages from
+	// being reused.
 	longestRead = 100 * time.Millisecond
 )
 
 func (s *store) surveyed() survey { return survey(s.survey.Load()) }
 
-// keepSound surveys the store if need be, and then scrubs it until ctx ends. Damage stops the node.
+// keepSound runs the [survey] if the store needs one, and then scrubs the store until ctx ends. Damage stops the node.
 func (n *node) keepSound(ctx context.Context) {
 	s := n.store
 	steps := [labelled]func(context.Context) error{
@@ -194,7 +195,7 @@ func (s *store) signedIn(tx *bolt.Tx, key []byte) (messages []signed.Message, _ 
 	return messages, nil
 }
 
-// checkAttachment takes nil for one that the node lacks.
+// checkAttachment checks an attachment against the hash in its key. data is nil if the node lacks the attachment.
 func checkAttachment(key, data []byte) error {
 	if hash := statement.AttachmentHash(data); data != nil && !bytes.Equal(key[digest.Size:], hash[:]) {
 		return damaged("delivery "+delivery.ID(key).Short(), errors.New("an attachment does not have its hash"))

@@ -115,7 +115,7 @@ func (n *node) reserve(ctx context.Context, p *portion) (release func(), err err
 	if !known && !n.now().IsRecordNode(p.from) {
 		return nil, wire.Unknown.Refuse("only members may send large requests")
 	}
-	if n.now().IsRecordNode(p.from) || n.store.hasJoined(p.from) { // a sender can name any number of other keys, so all those have one share
+	if n.now().IsRecordNode(p.from) || n.store.hasJoined(p.from) { // a sender can name any number of other keys, so all other keys have one share in common
 		p.share = p.from
 	}
 	ctx, cancel := context.WithTimeout(ctx, largeRequestWait)

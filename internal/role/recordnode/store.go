@@ -65,8 +65,8 @@ type head struct {
 	Format        int
 	Network, Node identity.ID
 	Clock         time.Duration
-	// Commit is the number of the commit that wrote it. If that was not the last one,
-	// another program has written since, and Survey no longer holds.
+	// Commit is the number of the commit that wrote the head. If that was not the store's last commit, another
+	// program has written since, and Survey is out of date.
 	Commit int    `cbor:",omitempty"`
 	Survey survey `cbor:",omitempty"`
 }
@@ -132,7 +132,7 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 	return s, nil
 }
 
-// create writes only to a new store, so that a node starts also on a full disk.
+// create initializes a new store. It writes nothing to an existing one, so that a node can start on a full disk.
 func (s *store) create() error {
 	var made bool
 	if err := s.db.View(func(tx *bolt.Tx) error { made = tx.Bucket(metaBucket) != nil; return nil }); err != nil || made {
@@ -203,9 +203,8 @@ func (s *store) close() error {
 	return s.db.Close()
 }
 
-// update runs apply in the next commit, and returns nil once that is synced.
-// apply returns its errors before it changes anything. After any other error
-// the change may still land.
+// update runs apply in the next commit, and returns nil once that is synced. apply must return its errors before
+// it changes anything. After any other error the change may still land.
 func (s *store) update(ctx context.Context, apply func(*txn) error) error {
 	w := write{apply, make(chan error, 1)}
 	select {

@@ -23,18 +23,19 @@ import (
 )
 
 const (
-	// lastPeersWait is how long a node that has the least merges waits for those that it wants.
+	// lastPeersWait is how long a node that has merged from the minimum number of peers waits for the further
+	// merges that it would like.
 	lastPeersWait = 3 * time.Second
 	stillStarting = 30 * time.Second
-	// blank is what a store has taken over until it first catches up.
+	// blank is the value of [store.taken] until the store first catches up.
 	blank epoch.Number = -1
 )
 
 var (
 	takenKey = []byte("taken")
-	// copiedKey has the epoch whose record a node copied before it was one of the next.
+	// copiedKey holds the epoch whose record a node copied before it joined the next epoch.
 	copiedKey = []byte("copied")
-	// inheritedBucket has the claims that an earlier epoch may have granted. Its first write makes it.
+	// inheritedBucket has the claims that an earlier epoch may have granted. The first write creates it.
 	inheritedBucket = []byte("inherited")
 )
 
@@ -64,7 +65,8 @@ func (s *store) noteCopied(ctx context.Context, number epoch.Number) error {
 	})
 }
 
-// copiedFor reports whether the store was filled for its node to join an epoch, and so is no lost disk's successor.
+// copiedFor reports whether the store was filled by copying, for its node to join the given epoch. If so, it does
+// not replace a lost disk.
 func (s *store) copiedFor(number epoch.Number) bool {
 	copied, err := query(s, func(tx *bolt.Tx) (bool, error) {
 		return bytes.Equal(tx.Bucket(metaBucket).Get(copiedKey), binary.AppendVarint(nil, int64(number-1))), nil
@@ -77,7 +79,7 @@ func (n *node) mustTakeOver(t *tenure) bool {
 	return t.net.Previous() != nil && t.net.IsRecordNode(n.key.ID()) && n.store.taken() < t.net.Epoch
 }
 
-// peers returns those from whom a member merges.
+// peers returns the nodes from which a node of t's epoch merges.
 func (n *node) peers(t *tenure) []network.Peer {
 	if n.mustTakeOver(t) {
 		return n.others(t.net.Records, t.net.Previous().Records)
@@ -85,12 +87,12 @@ func (n *node) peers(t *tenure) []network.Peer {
 	return n.others(t.net.Records)
 }
 
-// A start is what a node has merged so far in a term.
+// A start tracks what a node has merged so far while it catches up in a tenure.
 type start struct {
 	need    epoch.Need // of its peers
 	peers   map[identity.ID]bool
 	pledges map[identity.ID]wire.Pledges
-	timeout <-chan time.Time // set once it has the least of something
+	timeout <-chan time.Time // set once the node has a minimum number of merges
 	hasty   bool
 }
 
@@ -101,8 +103,8 @@ func (s *start) enough(need epoch.Need, have int) bool {
 	return have >= need.Wanted || s.hasty && have >= need.Least
 }
 
-// catchUp waits until the node has taken over from the epoch before, and has merged from
-// enough peers that an honest one had each write that is done. It reports false if ctx ended first.
+// catchUp waits until the node has taken over from the epoch before, and has merged from enough peers that every
+// completed write was on an honest one among them. It reports false if ctx ended first.
 func (n *node) catchUp(ctx context.Context, t *tenure, seasoned bool, merged <-chan merge) bool {
 	s := &start{need: t.net.Size().CatchUp(), peers: map[identity.ID]bool{}, pledges: map[identity.ID]wire.Pledges{}}
 	if seasoned {
@@ -132,14 +134,14 @@ func (n *node) catchUp(ctx context.Context, t *tenure, seasoned bool, merged <-c
 		}
 	}
 	err := n.takeUnconfirmed(ctx, t.net)
-	if seasoned && t.net.Previous() != nil { // those keys were good a moment ago
+	if seasoned && t.net.Previous() != nil { // those keys were valid a moment ago
 		err = cmp.Or(err, n.takeUnconfirmed(ctx, t.net.Previous()))
 	}
 	if err != nil && ctx.Err() == nil {
 		n.log.Error("can't write to the store", "err", err)
 	}
 	if n.store.taken() == blank {
-		_ = n.store.update(ctx, func(x *txn) error { x.setTaken(t.net.Epoch); return nil }) // with a full disk it only starts as strictly again
+		_ = n.store.update(ctx, func(x *txn) error { x.setTaken(t.net.Epoch); return nil }) // if the disk is full, the next start is just as strict as this one
 	}
 	close(t.ready)
 	n.log.Info("caught up", "epoch", t.net.Epoch)
@@ -179,7 +181,7 @@ func takenBy(net *network.Network, pledges map[identity.ID]wire.Pledges) (of []w
 	return of
 }
 
-// counted returns how many of pledges have each vote. Each node has one say.
+// counted returns how many of pledges have each vote. Each node counts once.
 func counted[T comparable](pledges []wire.Pledges, votes func(wire.Pledges) []T) map[T]int {
 	counts := map[T]int{}
 	for _, p := range pledges {
@@ -194,7 +196,7 @@ func counted[T comparable](pledges []wire.Pledges, votes func(wire.Pledges) []T)
 	return counts
 }
 
-// preVotesIn returns the latest true one among pledges for each delivery.
+// preVotesIn returns the latest valid pre-vote certificate among pledges for each delivery.
 func preVotesIn(net *network.Network, pledges []wire.Pledges) map[delivery.ID]statement.PreVotes {
 	latest := map[delivery.ID]statement.PreVotes{}
 	for _, p := range pledges {
@@ -256,8 +258,8 @@ func (n *node) takeOver(ctx context.Context, t *tenure, pledges []wire.Pledges, 
 	})
 }
 
-// mayBeEnding returns the live deliveries that are among others, or may be pledged already.
-// It spares the pause the loading of all the rest.
+// mayBeEnding returns the live deliveries that are among others, or may be pledged already. The rest then need not
+// be loaded during the pause of a change of epoch.
 func mayBeEnding(tx *bolt.Tx, others map[delivery.ID]int) (ids []delivery.ID) {
 	for id, value := range scan(tx.Bucket(liveBucket), nil, nil) {
 		if row, err := codec.Decode[liveRow](value); err != nil || !row.Unpledged || others[delivery.ID(id)] > 0 {
@@ -288,7 +290,7 @@ func spentIn(tx *bolt.Tx, serial, holder []byte) bool {
 	return holder != nil && tx.Bucket(membersBucket).Get(join(holder, serial)) != nil
 }
 
-// rivalled reports whether an earlier epoch may have spent an invite on another than member.
+// rivalled reports whether an earlier epoch may have spent an invite on someone other than member.
 func (s *store) rivalled(serial network.Serial, member identity.ID) (bool, error) {
 	return query(s, func(tx *bolt.Tx) (bool, error) {
 		if spentIn(tx, serial[:], tx.Bucket(claimsBucket).Get(serial[:])) {

@@ -26,7 +26,7 @@ var (
 	errMoved      = wire.Moved.Refuse("the network has a later epoch")
 )
 
-// A tenure is the node's part in one epoch.
+// A tenure is the node's state during one epoch.
 type tenure struct {
 	net   *network.Network
 	began time.Time
@@ -63,7 +63,7 @@ func (n *node) isReady() bool { return n.tenure.Load().isReady() }
 // open reports whether the node still votes and acknowledges in t.
 func (t *tenure) open() bool { return !t.mute.Load() && t.net.Newest() == t.net }
 
-// beginTenure makes the newest epoch the node's. It ends with ctx.
+// beginTenure starts the node's tenure in the newest epoch. The tenure ends with ctx at the latest.
 func (n *node) beginTenure(ctx context.Context) *tenure {
 	closedFor := n.dir.ClosedFor() // first, since its file may bring epochs
 	t := &tenure{net: n.now(), began: time.Now(), ready: make(chan struct{})}
@@ -78,7 +78,7 @@ func (n *node) beginTenure(ctx context.Context) *tenure {
 	return t
 }
 
-// adopt reports whether m is a draft that is fit to follow t, and so is t's now.
+// adopt makes m the tenure's draft if it is a valid successor of t's epoch, and reports whether it did.
 func (t *tenure) adopt(m *signed.Message) bool {
 	if m == nil {
 		return false
@@ -90,7 +90,7 @@ func (t *tenure) adopt(m *signed.Message) bool {
 	return err == nil
 }
 
-// serveTenures runs one term after another until ctx ends. ready is called in the first that catches up.
+// serveTenures runs one tenure after another until ctx ends. ready is called when the node first catches up.
 func (n *node) serveTenures(ctx context.Context, ready func()) {
 	ready = sync.OnceFunc(ready)
 	for t, seasoned := n.tenure.Load(), false; ; t = n.beginTenure(ctx) {
@@ -170,7 +170,8 @@ func (n *node) stateIn(t *tenure) wire.NodeState {
 	return state
 }
 
-// admits reports whether id may merge from the node: a draft's nodes only by its operator's word.
+// admits reports whether id may merge from the node. A draft's nodes may do so only if this node's operator has
+// approved the draft.
 func (t *tenure) admits(id identity.ID) bool {
 	d := t.draft.Load()
 	return t.net.Newest().IsRecordNode(id) || d != nil && t.net.Newest() == t.net && network.Lists(d.Records, id)

@@ -18,7 +18,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// marked is the value of a row whose key says it all.
+// marked is the value of a row whose key holds all its information.
 var marked = []byte{1}
 
 // A txn is one commit in the making. Its writes see each other's changes.
@@ -29,7 +29,7 @@ type txn struct {
 	err   error // the first failed put, which fails the whole commit
 
 	before, after map[delivery.ID]record.ReplicaState
-	recount       map[delivery.ID]bool // those whose attachments or parties' invite states change
+	recount       map[delivery.ID]bool // the deliveries whose attachments, or whose parties' invite states, change
 	sums          map[int]digest.Hash
 	withdrawn     map[network.Serial]bool
 	taken         *epoch.Number // if it changes
@@ -52,7 +52,7 @@ func newTxn(s *store) *txn {
 	}
 }
 
-// put makes the bucket if the store is older than it.
+// put writes a row, and creates the bucket if the store does not have it yet.
 func (t *txn) put(name, key, value []byte) {
 	bucket := t.tx.Bucket(name)
 	var err error
@@ -101,7 +101,7 @@ func (t *txn) attach(id delivery.ID, hash digest.Hash, data []byte) {
 	}
 }
 
-// index sets the digest of an item, and the sum of its shelf.
+// index sets the digest of an item, and the sum of its hash bucket.
 func (t *txn) index(key, content digest.Hash) {
 	hashBucket := hashBucketOf(key[:])
 	sumKey := hashBucketStart(hashBucket)
@@ -120,14 +120,14 @@ func (t *txn) index(key, content digest.Hash) {
 
 func hashBucketOf(key []byte) int { return int(binary.BigEndian.Uint16(key)) * hashBuckets >> 16 }
 
-// hashBucketStart returns the first two bytes of the lowest key on a shelf.
+// hashBucketStart returns the first two bytes of the lowest key in a hash bucket.
 func hashBucketStart(hashBucket int) []byte {
 	return binary.BigEndian.AppendUint16(nil, uint16(hashBucket<<16/hashBuckets))
 }
 
 func inviteStateKey(serial network.Serial) digest.Hash { return wire.InviteStateKey(serial) }
 
-// stand merges news of an invite.
+// stand merges news into an invite's state.
 func (t *txn) stand(news record.News) error {
 	key := inviteStateKey(news.Serial)
 	old, err := inviteStateIn(t.tx, news.Serial)

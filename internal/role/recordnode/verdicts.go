@@ -27,7 +27,8 @@ const (
 	censusTrip = 300 * time.Millisecond
 )
 
-// A judge gives the operator the verdicts that the senders get, so that no relay's word hides a loss or invents one.
+// A judge computes for the operator the same verdicts that senders get, so that no relay's report can hide a loss
+// or invent one.
 type judge struct {
 	*node
 	client *transport.Client
@@ -40,7 +41,7 @@ type judge struct {
 type finding struct {
 	verdict  placement.Verdict
 	lostLots int
-	passing  bool // it is unknown for the first time, as whenever a holder has just died
+	passing  bool // the verdict is unknown for the first time, as happens whenever a holder has just died
 	checks   custody.Checks
 	at       time.Time
 	claims   lookup.Checked
@@ -86,7 +87,7 @@ func (j *judge) pass(ctx context.Context, ids []delivery.ID) {
 	_ = group.Wait() // nothing fails
 }
 
-// sample notes a new verdict, unless the delivery has ended or the node does.
+// sample computes and notes a new verdict, unless the delivery has ended or the node is stopping.
 func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Window) {
 	rs, err := j.store.replicaState(id)
 	if err != nil || rs.Set.Len() == 0 || ctx.Err() != nil {

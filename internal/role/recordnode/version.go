@@ -14,11 +14,12 @@ import (
 	"baton/internal/core/record"
 )
 
-// versionsBucket has the versions of slices, and is made by the first commit that needs it.
-// That of a whole record is its digest in the index.
+// versionsBucket has the versions of slices, and is made by the first commit that needs it. The version of a whole
+// record is its digest in the index.
 var versionsBucket = []byte("versions")
 
-// versions are a delivery's rows. A recipient's version is of two: that of the zero id, which all share, and its own.
+// versions are a delivery's rows in versionsBucket. A recipient's version is computed from two rows: the zero
+// id's, which all recipients share, and its own.
 type versions map[identity.ID]digest.Hash
 
 func versionsOf(set, before *record.Set, state record.State) versions {
@@ -52,8 +53,8 @@ func versionIn(tx *bolt.Tx, id []byte, reader identity.ID) (version digest.Hash)
 // renewedAtOnce keeps a commit of renewed versions short, since others wait for it.
 const renewedAtOnce = 32
 
-// renewVersions replaces those that an earlier version stored, which leave out the timestamps.
-// Nodes that differ in a version have its record read for every list.
+// renewVersions recomputes the slices' versions that an earlier program stored, which leave out the timestamps.
+// While nodes disagree on a version, every list has to read that record.
 func (s *store) renewVersions(ctx context.Context) error {
 	var ids []delivery.ID
 	err := s.eachRow(ctx, notesBucket, func(_ *bolt.Tx, key, _ []byte) error {
@@ -74,7 +75,7 @@ func (s *store) renewVersions(ctx context.Context) error {
 	return err
 }
 
-// renewVersions goes by the stored set. An edit in the same commit is written afterwards.
+// renewVersions recomputes one delivery's versions from its stored set. An edit in the same commit is written afterwards.
 func (t *txn) renewVersions(id delivery.ID) error {
 	rs, err := t.store.replicaStateIn(t.tx, id)
 	if err != nil || rs.Set.Len() == 0 {

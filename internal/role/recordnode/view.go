@@ -17,8 +17,8 @@ import (
 const (
 	// viewsBytes ends a reply of several views. The caller asks for the rest one by one.
 	viewsBytes = 2 << 20
-	// A view of up to wholeViewBytes is never cut into shares. All nodes' copies then take
-	// a quarter of a second of a slow link, and no silent node costs a round trip.
+	// A view of up to wholeViewBytes is never cut into shares. All nodes' copies then take a quarter of a second
+	// on a slow connection, and no silent node costs a round trip.
 	wholeViewBytes = 12 << 10
 )
 
@@ -83,7 +83,7 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 	return reply, set, nil
 }
 
-// delivered says whether the whole record is, by the node's own copy or by a quorum's.
+// delivered reports whether the whole delivery is delivered, by the node's own copy or, with check, by a quorum's.
 func (n *node) delivered(ctx context.Context, whole, slice *record.Set, check bool) (bool, error) {
 	if !check {
 		return slice.Record().Done() && whole.Summary().State == record.Delivered, nil

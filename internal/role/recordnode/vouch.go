@@ -16,16 +16,16 @@ import (
 )
 
 const (
-	// fewItems take less time to verify than to ask about.
+	// fewItems is the number of items up to which verifying them is quicker than asking peers about them.
 	fewItems = 16
 	// vouchTimeout bounds what a silent peer can cost a reply.
 	vouchTimeout = time.Second
 )
 
-// printsBucket has the fingerprint of each delivery that is released. Its first write makes it.
+// printsBucket has the fingerprint of each delivery that is released. The first write creates it.
 var printsBucket = []byte("prints")
 
-// fingerprint names encoded entries to the last byte. A set's digest leaves out signatures and votes.
+// fingerprint hashes every byte of encoded entries. A set's digest, in contrast, leaves out signatures and votes.
 func fingerprint(encoded []byte) digest.Hash { return digest.Sum("entries", encoded) }
 
 func isReleaseVote(e record.Entry) bool { return e.Statement.Kind == statement.ReleaseVote{}.Kind() }
@@ -42,9 +42,9 @@ func (n *node) servePrints(_ context.Context, _ identity.ID, request wire.ItemsR
 	})
 }
 
-// vouched reports which of the items that source sent need no check of their signatures: those
-// that more nodes hold byte for byte than may lie, and never fewer than two. An honest one has then
-// verified them, or had them vouched for in turn. A zero print is none.
+// vouched reports which of source's items need no signature check, because more nodes hold them byte for byte than
+// may lie, and at least two do. An honest node has then verified them, or has had them vouched for in turn. A zero
+// fingerprint means none.
 func (n *node) vouched(ctx context.Context, net *network.Network, source network.Peer, keys, prints []digest.Hash) []bool {
 	sure, holders, doubted := make([]bool, len(prints)), make([]int, len(prints)), 0
 	need := max(net.Size().Witnesses(), 2)

@@ -43,7 +43,7 @@ func (n *node) refuseWithdrawn(refusal error, users ...identity.ID) error {
 	return err
 }
 
-// unlessWithdrawn gives a withdrawn key nothing: it may be a thief's.
+// unlessWithdrawn wraps serve so that it refuses a withdrawn key, which may have been stolen.
 func unlessWithdrawn[Request, Reply any](n *node, serve handler[Request, Reply]) handler[Request, Reply] {
 	return whenReady(n, func(ctx context.Context, from identity.ID, request Request) (none Reply, _ error) {
 		if err := n.refuseWithdrawn(errKeyWithdrawn, from); err != nil {
@@ -53,8 +53,9 @@ func unlessWithdrawn[Request, Reply any](n *node, serve handler[Request, Reply])
 	})
 }
 
-// checkAuthors refuses what a withdrawn key sends under another, such as a receipt. What it had signed
-// before still comes from the node's peers, and from the parties that read it and write it back.
+// checkAuthors refuses a withdrawn key's statement, such as a receipt, that is submitted under another key.
+// Statements that it signed before the withdrawal still arrive from the node's peers, and from the parties that
+// read them and write them back.
 func (n *node) checkAuthors(from identity.ID, own, verified *record.Set) error {
 	if verified == own || verified.Readable(from) {
 		return nil
@@ -80,7 +81,7 @@ func (n *node) checkClaim(r *record.Record, link, owner identity.ID) error {
 	return n.refuseWithdrawn(errKeyWithdrawn, owner)
 }
 
-// noteWithdrawals returns b, knowing whose invites are withdrawn.
+// noteWithdrawals returns rs, updated with whose invites are withdrawn.
 func (t *txn) noteWithdrawals(rs record.ReplicaState, r *record.Record) record.ReplicaState {
 	if first, _ := t.tx.Bucket(withdrawnBucket).Cursor().First(); first == nil {
 		return rs
@@ -97,7 +98,7 @@ func (t *txn) noteWithdrawals(rs record.ReplicaState, r *record.Record) record.R
 	return rs.Excuse(excused, t.now)
 }
 
-// review has the commit look again at the live deliveries of an invite's user.
+// review makes the commit recompute the live deliveries of an invite's user.
 func (t *txn) review(invite []byte) {
 	if user := t.tx.Bucket(claimsBucket).Get(invite); user != nil {
 		t.reviewUser(user)
@@ -128,8 +129,8 @@ func (n *node) reviewWithdrawn(ctx context.Context) error {
 	return n.store.updateAll(ctx, reviews)
 }
 
-// checkCancel refuses a cancel of format 1 that is news, from a sender whose invite is
-// withdrawn. One from before the withdrawal still comes from the node's peers.
+// checkCancel refuses a new cancellation of format 1 from a sender whose invite is withdrawn. A cancellation from
+// before the withdrawal still arrives from the node's peers.
 func (n *node) checkCancel(from identity.ID, own, verified *record.Set) error {
 	if verified == own || n.now().IsRecordNode(from) || !n.store.isWithdrawn(inviteOf(verified.Admitted().Offer).Serial) {
 		return nil

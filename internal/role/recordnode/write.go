@@ -17,7 +17,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// write takes entries from anyone: they prove themselves.
+// write accepts entries from anyone, since they carry their own signatures and votes.
 func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRequest) (wire.WriteReply, error) {
 	id := request.Delivery
 	if filing, err := n.store.filing(id); err != nil {
@@ -65,8 +65,8 @@ func (n *node) signStored(request wire.WriteRequest) signed.Message {
 	return signed.Sign(n.key, n.net.ID, record.Stored{Delivery: request.Delivery, Digest: record.Digest(request.Entries), Epoch: n.now().Epoch})
 }
 
-// checkSigned keeps one who may not see all of a record from learning, by which
-// forgeries are refused and how, who is named in it and who has signed.
+// checkSigned verifies all signatures up front for a caller who may not see the whole record. From the way in
+// which forgeries are refused, such a caller could otherwise learn who is named and who has signed.
 func (n *node) checkSigned(from identity.ID, id delivery.ID, entries []record.Entry) error {
 	rs, err := n.store.replicaState(id)
 	if err != nil || rs.Set.Readable(from) && rs.Set.SliceOf(from) == (identity.ID{}) && !rs.Set.Appointed(from) {
@@ -87,18 +87,20 @@ func (n *node) verify(id delivery.ID, entries []record.Entry) (record.ReplicaSta
 		return rs, nil, err
 	} else if err := n.checkForged(rs, verified); err != nil {
 		return rs, nil, err
-	} else if rs.Set.Backdates(verified) || rs.Revives(verified) { // if it is true, a peer has it, and the next merge brings it
+	} else if rs.Set.Backdates(verified) || rs.Revives(verified) { // if it is genuine, a peer has it, and the next merge brings it
 		return rs, nil, wire.Unavailable.Refuse("what a former record node has signed is taken only from the present ones")
 	}
 	return rs, verified, nil
 }
 
-// learn returns b with the entries of verified, and the node's timestamps on them and on those that are asked.
+// learn returns rs with the entries of verified, and with the node's timestamps on those entries and on the
+// statements in asked.
 func (n *node) learn(rs record.ReplicaState, verified *record.Set, now time.Duration, asked ...digest.Hash) record.ReplicaState {
 	return rs.Merge(rs.Set.Learn(verified, asked, n.key, time.Now()), now)
 }
 
-// gather votes first, so that only a sound request of the sender's sets the other nodes to work.
+// gather collects a quorum's votes for the sender. The node votes first itself, so that only a valid request sets
+// the other nodes to work.
 func (n *node) gather(ctx context.Context, from identity.ID, request wire.VoteRequest) (wire.Gathered, error) {
 	if n.now().IsRecordNode(from) {
 		return wire.Gathered{}, errNotYours
@@ -113,8 +115,8 @@ func (n *node) gather(ctx context.Context, from identity.ID, request wire.VoteRe
 	return gathered, nil
 }
 
-// vote takes the sender's request, also from a node that passes it on. That node can
-// do no more than the network can: give late what the sender has signed and sent.
+// vote handles the sender's request for votes, even if another node passes it on. Such a node can do no more than
+// the network could: deliver late what the sender has signed and sent.
 func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequest) (wire.Votes, error) {
 	if len(request.Proposals) > wire.MaxProposals {
 		return wire.Votes{}, wire.Malformed.Refuse(fmt.Sprintf("at most %d statements are put to the vote at once", wire.MaxProposals))
@@ -138,7 +140,7 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		}
 		return rs, err
 	}
-	if rs, err = cast(rs, 0); err != nil { // a trial, which also gives a certificate its seal
+	if rs, err = cast(rs, 0); err != nil { // a dry run, which also gives a certificate its seal
 		return wire.Votes{}, err
 	}
 	attachments, err := n.checkAttachments(rs, request)
