@@ -21,7 +21,8 @@ func (l *Listing) Counterparts(other *Listing) []int {
 	return same
 }
 
-// Changes say how a version differs from an earlier one. They name files and links, by their paths below the package's name.
+// Changes say how a version differs from an earlier one. They name files and symlinks, by their paths below the
+// package's name.
 type Changes struct{ Added, Changed, Removed []string }
 
 // Since returns how l differs from earlier. otherBytes is asked about each file that has kept its path and

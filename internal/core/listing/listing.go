@@ -1,9 +1,8 @@
 // Package listing describes the files of a package.
 //
-// A package is its encoded listing followed by its contents: the bytes of all
-// regular files, end to end, in the listing's order. Names, link targets, the
-// title and the note are raw bytes chosen by the sender; pass them through
-// printable.Text before showing them.
+// A package is its encoded listing followed by its contents: the bytes of all regular files, end to end, in the
+// listing's order. Names, symlink targets, the title and the note are raw bytes chosen by the sender; pass them
+// through printable.Text before showing them.
 package listing
 
 import (
@@ -19,7 +18,7 @@ const (
 	MaxNameBytes    = 765 // 255 UTF-16 units, the most on NTFS and APFS, as UTF-8
 	MaxPathBytes    = 4095
 	MaxDepth        = 255
-	MaxTextBytes    = 256 << 20 // all names and link targets together
+	MaxTextBytes    = 256 << 20 // all names and symlink targets together
 	MaxTitleBytes   = 1 << 10
 	MaxNoteBytes    = 64 << 10
 )
@@ -49,7 +48,7 @@ func (k Kind) String() string {
 // An Entry is a file, a folder or a symbolic link.
 type Entry struct {
 	Name    string // the last element of its path; "" for entry 0
-	Target  string // links only
+	Target  string // symlinks only
 	Size    int64  // files only
 	ModTime int64  // files only: nanoseconds since 1970
 	Parent  int32  // the index of its folder; 0 for entry 0

@@ -136,7 +136,8 @@ func (p Pattern) Covers(path string) bool {
 	return p.Matches(path) || doublestar.MatchUnvalidated(p.glob+"/**", norm.NFC.String(path))
 }
 
-// Below returns the patterns that pick inside a folder what p picks there. If it is a link, ** does not stand for it, as in a shell.
+// Below returns the patterns that pick inside a folder what p picks there. If the folder is a symlink, ** does not
+// stand for it, as in a shell.
 func (p Pattern) Below(folder string, isSymlink bool) (rests []Pattern) {
 	for i, last := range p.steps[:len(p.steps)-1] {
 		if last.glob != anyFolders && patternOf(p.steps[:i+1]).Matches(folder) {

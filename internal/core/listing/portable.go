@@ -18,9 +18,9 @@ import (
 // maxWarnings keeps a flaw that every frame's name shares from filling the screen.
 const maxWarnings = 100
 
-// Warnings returns a printable line for each name that some common file
-// system refuses, each pair of names that one takes for the same, and each
-// link that leaves the package. Past 100, a last line counts the rest.
+// Warnings returns a printable line for each name that some common file system refuses, each pair of names that
+// such a file system takes for the same, and each symlink that leaves the package. Past 100, a last line counts
+// the rest.
 func (l *Listing) Warnings() []string {
 	var (
 		lines []string
@@ -127,7 +127,7 @@ func IsASCII(name string) bool {
 	return !strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf })
 }
 
-// Leaves reports whether entry i is a link that may lead out of the package.
+// Leaves reports whether entry i is a symlink that may lead out of the package.
 func (l *Listing) Leaves(i int) bool {
 	e := l.Entries[i]
 	return e.Kind == Symlink && Climbs(e.Target, l.Depth(i))
@@ -141,8 +141,8 @@ func (l *Listing) Depth(i int) (depth int) {
 	return depth
 }
 
-// Climbs reports whether a link's target may lead up by more than depth folders.
-// A ".." after a name counts, since that name can be a link too.
+// Climbs reports whether a symlink's target may lead up by more than depth folders. A ".." after a name counts,
+// since that name can be a symlink too.
 func Climbs(target string, depth int) bool {
 	target = strings.ReplaceAll(target, `\`, "/")
 	if path.IsAbs(target) || len(target) > 1 && target[1] == ':' {

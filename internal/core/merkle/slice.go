@@ -13,8 +13,8 @@ const (
 	// SliceBytes is how much of a piece an audit asks for.
 	SliceBytes = ChunkBytes << sliceGroup
 	sliceGroup = 4
-	// ChunkBytes is the least that can be proved. A sender's audit asks for that,
-	// since it audits every holder over one link.
+	// ChunkBytes is the least that can be proved. A sender's audit asks for that, since it audits every holder
+	// over one line.
 	ChunkBytes = 1024
 )
 

@@ -14,10 +14,10 @@ const (
 	anchorBytes = 16
 )
 
-// A Print lets a sender recognize the plain bytes of a piece that it has sent, when it may no longer have them.
-// A send computes the sum and the nonce anyway. The zero value fits no bytes.
+// A Print is a piece's fingerprint. It lets a sender recognize the plain bytes of a piece that it has sent, when
+// it may no longer have them. A send computes the sum and the nonce anyway. The zero value fits no bytes.
 type Print struct {
-	Anchor uint64                    // of a few bytes in the middle, which is cheap enough to try at every offset
+	Anchor uint64                    // hash of a few bytes in the middle, which is cheap enough to try at every offset
 	Sum    uint64                    // see [opening.PieceSum]
 	Nonce  [geometry.NonceBytes]byte // a keyed hash, which leaves no doubt
 }
@@ -39,7 +39,7 @@ func anchor(data []byte) uint64 {
 // An Index is the encoded prints of consecutive pieces.
 type Index []byte
 
-// NewIndex returns one of so many zero prints.
+// NewIndex returns an index of so many zero prints.
 func NewIndex(pieces int) Index { return make(Index, pieces*PrintBytes) }
 
 // Fits reports whether x has a print for each data piece of a package, padding included.
@@ -59,7 +59,7 @@ func (x Index) Set(n int, p Print) {
 	copy(at[16:], p.Nonce[:])
 }
 
-// Sums returns those of the prints from first up to end.
+// Sums returns the Sum of each print from first up to end.
 func (x Index) Sums(first, end int) []uint64 {
 	sums := make([]uint64, end-first)
 	for i := range sums {

@@ -16,7 +16,7 @@ type Layout struct {
 	NewBytes int64
 }
 
-// NewLayout returns that of a version with these extents.
+// NewLayout returns the layout of a version with these extents.
 func NewLayout(extents []Extent) Layout {
 	y := Layout{extents: extents, ends: make(listing.Layout, len(extents))}
 	var end int64
@@ -70,7 +70,7 @@ func (y Layout) Map(shared bool) (m Map) {
 	return m
 }
 
-// Identity returns where a base of so many bytes has its own.
+// Identity returns the map of a base of so many bytes onto itself.
 func Identity(bytes int64) Map { return NewLayout([]Extent{{Shared: true, Length: bytes}}).Map(true) }
 
 // Within yields the parts that lie in a range of the source, cut to it, by rising offset. They may overlap.

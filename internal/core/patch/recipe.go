@@ -80,10 +80,10 @@ func (r Recipe) check(whole geometry.Geometry) error {
 	return nil
 }
 
-// Hash returns that of the whole version's sealed piece at index.
+// Hash returns the hash of the whole version's sealed piece at index.
 func (p *Patch) Hash(index int) digest.Hash { return digest.Hash(p.Hashes[index*digest.Size:]) }
 
-// LotHashes returns those of a data lot's pieces.
+// LotHashes returns the hashes of a data lot's pieces.
 func (p *Patch) LotHashes(lot int) []digest.Hash {
 	hashes := make([]digest.Hash, p.Whole.LotRows(lot))
 	for row := range hashes {
@@ -92,7 +92,7 @@ func (p *Patch) LotHashes(lot int) []digest.Hash {
 	return hashes
 }
 
-// LotRoots returns those of the whole version. It has no parity, so those lots' are zero.
+// LotRoots returns the lot roots of the whole version. It has no parity, so the parity lots' roots are zero.
 func (p *Patch) LotRoots(id delivery.ID) []digest.Hash {
 	roots := make([]digest.Hash, p.Whole.Lots())
 	for lot := range roots {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// After patientPieces of new bytes in a row, only one piece's length in sparseEvery is searched at every offset.
-	// That still finds any longer run, and misses at most its first few pieces.
+	// After fullSearchPieces of new bytes in a row, only one piece's length in sparseEvery is searched at every
+	// offset. That still finds any longer run, and misses at most its first few pieces.
 	fullSearchPieces, sparseEvery = 256, 4
 	// mostTries bounds the pieces that are summed in vain within one piece's length.
 	mostTries = 16
@@ -42,7 +42,7 @@ func (b Base) Confirms(m Match, data []byte) bool {
 	return b.Key.Nonce(data, m.Piece) == b.Index.At(m.Piece).Nonce
 }
 
-// Extents returns those of a version of so many bytes, from its confirmed matches in order.
+// Extents returns the extents of a version of so many bytes, from its confirmed matches in order.
 func (b Base) Extents(matches []Match, bytes int64) (extents []Extent) {
 	var end, carried int64
 	add := func(e Extent) {
@@ -80,7 +80,7 @@ type anchored struct {
 	piece  int
 }
 
-// NewSearch returns one that stands at the start of the version.
+// NewSearch returns a search that begins at the start of the version.
 func NewSearch(b Base) *Search {
 	g := b.Geometry
 	s := &Search{Base: b, next: g.ListingPieces(), filter: make([]uint64, max(1<<bits.Len(uint(g.Pieces()/2)), leastFilterWords))}

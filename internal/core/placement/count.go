@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/geometry"
 )
 
-// A State is how a relay stands to one lot.
+// A State is the state of one relay's copy of a lot.
 type State uint8
 
 // The states.
@@ -28,10 +28,10 @@ type Copy struct {
 
 // A Count is what one lot has. Each figure counts a volunteer once.
 type Count struct {
-	Copies   int // that count: no strays, and within their volunteers' shares
-	Anywhere int // those, and the ones that don't count but mean to stay
+	Copies   int // the copies that count: no strays, and within their volunteers' shares
+	Anywhere int // those copies, and copies that don't count but are not leaving
 	Sure     int // sources that are no strays
-	Sources  int // to copy it from
+	Sources  int // the volunteers to copy it from
 	// Unreached says that some copies count, and all that mean to stay are on outbound-only relays.
 	// A stray will do for that, since a lot's window may have no open port.
 	Unreached bool
@@ -68,7 +68,7 @@ type Tallies struct {
 	top   int32 // no load is higher
 }
 
-// NewTallies returns those of so many lots, with no copies.
+// NewTallies returns the tallies of so many lots, with no copies.
 func NewTallies(lots int, upTo State) *Tallies {
 	const usual = 3
 	t, room := &Tallies{upTo: upTo, counts: make([]Count, lots), counted: make([][]string, lots)}, make([]string, lots*usual)
@@ -112,7 +112,7 @@ func (t *Tallies) load(volunteers, except []string, by int32) {
 	}
 }
 
-// Counts returns the count of each lot. They hold until the next [Tallies.Set].
+// Counts returns the count of each lot. The counts are valid until the next [Tallies.Set].
 func (t *Tallies) Counts(g geometry.Geometry, share int) []Count {
 	if int(t.top) > share {
 		t.top = slices.Max(t.loads[:])
@@ -191,7 +191,7 @@ func Judge(g geometry.Geometry, copies int, counts []Count) (h Health) {
 	return h
 }
 
-// Verdict returns that of the worst lot.
+// Verdict returns the verdict on the worst lot.
 func (h Health) Verdict() Verdict {
 	switch {
 	case h.Lost > 0:

@@ -62,8 +62,9 @@ func (c *Counter) SetRoster(r *roster.Roster) (fallen []int) {
 	return fallen
 }
 
-// Indirect reports whether a lot that only such relays hold is short of a reachable one.
-// Where open ports are too few for every lot to have one, none is: they serve as middle relays.
+// Indirect reports whether relay is outbound-only, so that a lot held only by such relays lacks a reachable
+// holder. Where open ports are too few for every lot to have one, it is always false: those ports then serve as
+// middle relays.
 func (c *Counter) Indirect(relay *roster.Relay) bool { return c.direct && relay.OutboundOnly() }
 
 // Stray reports whether a relay's copy of lot is one that it may have chosen for
@@ -121,8 +122,8 @@ func (c *Counter) count(holdings []Holding, first, lots int) []Count {
 	return Tally(c.Geometry, c.Share, copies, Held)
 }
 
-// Lacks reports whether another copy of lot on relay is of use, if others give
-// the lot count n. A stray one is only while there are too few of any kind, or none is reachable.
+// Lacks reports whether another copy of lot on relay is of use, if others give the lot count n. A stray copy is of
+// use only while there are too few copies of any kind, or none is reachable.
 func (c *Counter) Lacks(lot int, n Count, relay *roster.Relay) bool {
 	return n.Unreached && !relay.OutboundOnly() || n.Copies < c.Copies && (n.Anywhere < c.Copies || !c.Stray(lot, relay, delivery.LotSet{}))
 }

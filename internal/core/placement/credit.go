@@ -61,14 +61,12 @@ func shareOf(g geometry.Geometry, want int, r *roster.Roster) int {
 	})
 }
 
-// Credit returns the copies that count for each lot. holders names the
-// volunteer of each holder, by lot, for one or more whole stripes; the caller
-// leaves out the copies that don't count, as [Tally] does.
+// Credit returns the copies that count for each lot. holders names the volunteer of each holder, by lot, for one
+// or more whole stripes; the caller leaves out the copies that don't count, as [Tally] does.
 //
-// A volunteer counts once for a lot, and for at most share lots of a stripe.
-// One that holds more counts where it is needed most, so a further holder never
-// spoils a stripe that had enough. The order of a lot's holders doesn't matter.
-// A lot may be credited with no copy and still have holders to read it from.
+// A volunteer counts once for a lot, and for at most share lots of a stripe. A volunteer that holds more counts
+// where it is needed most, so a further holder never spoils a stripe that had enough. The order of a lot's holders
+// doesn't matter. A lot may be credited with no copy and still have holders to read it from.
 func Credit(g geometry.Geometry, share int, holders [][]string) []int {
 	copies := make([]int, len(holders))
 	for first := 0; first < len(holders); first += g.Width() {

@@ -12,7 +12,7 @@ import (
 // Every byte that a recipient gets passes an open port: its holder's, or a middle relay's. An outbound-only
 // holder replaces middle relays that fail, so its copy is cut off only with the network's last open port.
 
-// countVolunteers counts those of r that have a relay which fits, up to most.
+// countVolunteers counts the volunteers of r who have a relay which fits, up to most.
 func countVolunteers(r *roster.Roster, most int, fits func(*roster.Relay) bool) int {
 	relays, found := r.Relays(), make([]string, 0, most)
 	for i := 0; i < len(relays) && len(found) < most; i++ {
@@ -49,8 +49,8 @@ func CheckAnsweringPorts(copies int, r *roster.Roster, silent func(identity.ID) 
 		"try again when more volunteers have opened a port, or ask for fewer --copies")
 }
 
-// Exposed returns counts as recipients stand to them: no lot has more copies than there are
-// volunteers with an open port. Repair goes by the plain counts, since no further copy helps.
+// Exposed returns counts as recipients see them: no lot has more copies than there are volunteers with an open
+// port. Repair goes by the plain counts, since no further copy helps.
 func (c *Counter) Exposed(counts []Count, silent func(identity.ID) bool) []Count {
 	open := countVolunteers(c.whole, c.Copies, answering((*roster.Relay).Reachable, silent))
 	if open == c.Copies {

@@ -78,8 +78,9 @@ func HandoffSpread(g geometry.Geometry, copies int) int {
 // package for a crowd lies on more relays than its handoff needs, and on more that they can call.
 func ForUpload(g geometry.Geometry, copies, recipients int) Config {
 	const (
-		// For each recipient, whose link is taken to be a few relays' spare uplink. Twice as many leave room
-		// for other crowds, but the sender can't keep connections to them all.
+		// relaysEach is the number of relays for each recipient, whose downlink is assumed to equal a few relays'
+		// spare uplink. Twice as many leave room for other crowds, but the sender can't keep connections to them
+		// all.
 		relaysEach = 8
 		// What a further relay must serve to be worth the sender's handshake, and its turns on the connections.
 		bytesForAHandshake, bytesForTurns = 256 << 20, 2 << 30

@@ -85,7 +85,7 @@ func (h *Holders) remove(at int) {
 	h.held, h.columns, h.tags = slices.Delete(h.held, at, at+1), slices.Delete(h.columns, at, at+1), slices.Delete(h.tags, at, at+1)
 }
 
-// A stripe is a placer's view of one.
+// A stripe is a placer's view of one stripe of the delivery.
 type stripe struct {
 	*Holders
 	// recalled has what an upload took back. Its signed placements still stand.

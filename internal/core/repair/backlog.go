@@ -63,8 +63,8 @@ func (d *Duty) SeemsLost(now time.Time) bool {
 	return d.Keeping() && d.self < Reporters && d.lost() > 0
 }
 
-// verdict takes silence for no evidence of a loss. A relay that does not answer may hold
-// anything, unless a fresh roster has dropped it.
+// verdict judges the delivery, and does not treat silence as evidence of a loss. A relay that does not answer may
+// hold anything, unless a fresh roster has dropped it.
 func (d *Duty) verdict(shown placement.Health) placement.Verdict {
 	possible := shown
 	for _, c := range d.down {

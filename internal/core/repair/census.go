@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// A Census is a relay's own count of a lot that it has been ordered to mend.
+// A Census is a relay's own count of a lot that it has been ordered to repair.
 type Census struct {
 	placement.Terms
 	Roster *roster.Roster
@@ -19,9 +19,9 @@ type Census struct {
 	Placed bool // the sender chose this relay for the lot, so it counts wherever it ranks
 }
 
-// Witnesses returns the peers whose copies can show the order to be needless: the named
-// ones and the lot's in stripe, which has the holders by column. It leaves out those whose
-// volunteer has more of the stripe than its share, since keepers may not credit them with this lot.
+// Witnesses returns the peers whose copies can show the order to be needless: the named peers, and the lot's
+// holders in stripe, which lists holders by column. It leaves out peers whose volunteer has more of the stripe
+// than its share, since keepers may not credit them with this lot.
 func (c Census) Witnesses(named []network.Peer, stripe [][]network.Peer) (witnesses []network.Peer) {
 	volunteer := func(peer network.Peer) string {
 		listed, _ := c.Roster.Get(peer.ID)

@@ -10,20 +10,20 @@ import (
 // A column is the keeper's view of one lot. It is worked out again only after
 // news of that lot, or while the lot is short.
 type column struct {
-	parts []part    // of the contacts that have one in it, and of some that had one
+	parts []part    // of the contacts that have a part in the lot, and of some that had one
 	short *shortage // nil while it has its copies
 	// These are followed until the stripe has had all its copies.
-	sure    uint8 // its sure sources at the last count
-	hasLost bool  // they have ever become fewer
+	sure    uint8 // the lot's sure sources at the last count
+	hasLost bool  // its sure sources have ever become fewer
 }
 
-// A part is how one contact stood to a lot at the last review.
+// A part is one contact's relation to a lot, as of the last review.
 type part struct {
 	contact  *contact
 	holder   placement.Holder
 	copy     placement.Copy
 	counts   bool // the lot has that copy, counts on it, or has just lost it
-	refusing bool // it is no copy on a recipient's word, and its volunteer must not get the next one
+	refusing bool // a recipient has reported the holder, so its copy does not count, and its volunteer must not get the next copy
 	settled  bool // only news of the contact or of the lot's window can change it
 }
 
@@ -55,7 +55,7 @@ func (d *Duty) touchLot(lot int, c *contact) {
 	d.touch(s)
 }
 
-// touch has s judged again.
+// touch marks s to be judged again.
 func (d *Duty) touch(s *stripe) {
 	if s != nil && !s.dirty {
 		s.dirty, d.dirty = true, append(d.dirty, s)
@@ -139,8 +139,7 @@ func (d *Duty) partOf(c *contact, lot int, l *shortage, now time.Time) part {
 	}
 }
 
-// stateOf returns how c stands to the lots that it has signed for, or false if
-// they are nothing to the keeper.
+// stateOf returns the state of the copies that c has signed for, or false if the keeper ignores them.
 func (d *Duty) stateOf(c *contact, now time.Time) (placement.State, bool) {
 	switch {
 	case c.distrusted():

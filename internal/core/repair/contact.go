@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/roster"
 )
 
-// A contact is a relay that the keeper watches: a holder, a mender or a fellow keeper.
+// A contact is a relay that the keeper watches: a holder, a relay that is fetching a new copy, or a fellow keeper.
 type contact struct {
 	relay    roster.Relay // as last listed
 	holder   placement.Holder
@@ -25,11 +25,12 @@ type contact struct {
 	news     int // counts what was heard outside probes, so that a slow answer can't undo it
 	draining bool
 	placed   delivery.LotSet // by the sender's signed word
-	// dropped has the lots that it has withdrawn. Should it claim one again, that
-	// counts only once it has been proved. restored has those that it has proved
-	// so, and forfeited those that it then withdrew again, which are strays until forfeitEnds.
+	// dropped has the lots that the relay has withdrawn. If it claims such a lot again, the copy counts only once
+	// it is proved. restored has the lots that were proved in that way. forfeited has the restored lots that it
+	// withdrew again, which are strays until forfeitEnds.
 	dropped, restored, forfeited delivery.LotSet
-	// forfeitEnds is when it will have had those without a break for as long as a liar is distrusted, or zero.
+	// forfeitEnds is when the relay will have held the forfeited lots, without a break, for as long as a liar is
+	// distrusted. It may be zero.
 	forfeitEnds time.Time
 
 	// refusing has the lots for which it counts as no copy until refusalEnds, which is set only once; see [Duty.Refused].
@@ -43,9 +44,9 @@ type contact struct {
 	repairing bool // a keeper is waiting for it
 
 	strikes       int
-	struckAt      time.Time // of the first of them
+	struckAt      time.Time // when the first strike came
 	downAt        time.Time // zero while it answers
-	secondedAt    time.Time // when the fellows spoke for it, while that stands
+	secondedAt    time.Time // when the other keepers vouched for it, while that holds
 	distrustUntil time.Time // zero while it passes its audits
 	shunnedUntil  time.Time // before which it is given no order that is as pressing as refused, or less
 	refused       urgency
@@ -69,7 +70,7 @@ func (c *contact) distrusted() bool { return !c.distrustUntil.IsZero() }
 
 func (c *contact) unproved() delivery.LotSet { return c.dropped.Intersect(c.lots) }
 
-// contactStatus is all about a contact that bears on each of its lots.
+// contactStatus is everything about a contact that affects all of its lots.
 type contactStatus struct{ down, away, draining, distrusted bool }
 
 func (c *contact) contactStatus() contactStatus {
@@ -160,7 +161,8 @@ func (c *contact) withdraw(lots delivery.LotSet) {
 	}
 }
 
-// forgive takes an answer of c's. A disk may fail twice, and menders count the healed copy, so no order would ever replace it.
+// forgive handles an answer from c, and ends its forfeit when that is due. A disk may fail twice, and relays that
+// are ordered to repair the lot count c's repaired copy, so no order would ever replace it.
 func (d *Duty) forgive(c *contact, now time.Time) {
 	switch back := c.forfeited.Intersect(c.lots).Without(c.dropped); {
 	case back.Len() == 0:

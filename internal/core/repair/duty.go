@@ -47,9 +47,9 @@ type Duty struct {
 	stripes     []*stripe // nil until a lot of it is heard of
 	dirty       []*stripe
 	troubled    map[int]*stripe // with short lots
-	seen        int             // stripes that were signed for
+	seen        int             // the number of stripes that were signed for
 	seenAt      time.Time       // when the last of them was
-	reviewAt    time.Time       // the earliest of the troubled stripes', or zero
+	reviewAt    time.Time       // the earliest review of a troubled stripe, or zero
 	whole       int             // stripes that once had all their copies
 	uploaded    bool
 	attended    bool      // some holder has had the sender at work since this keeper began
@@ -72,9 +72,8 @@ func NewDuty(cfg Config, r *roster.Roster, fresh bool, rng *rand.Rand, now time.
 	return d
 }
 
-// SetRoster takes a new roster; fresh says that the record nodes answer. The
-// roster moves the lots' windows, but takes no holder for gone: one that has
-// left it, restarted or begun to drain is probed at once.
+// SetRoster takes a new roster; fresh says that the record nodes answer. The roster moves the lots' windows, but
+// does not prove a holder gone: a holder that has left it, restarted or begun to drain is probed at once.
 func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	blinded := d.fresh && !fresh
 	if d.fresh = fresh; blinded {
@@ -158,7 +157,7 @@ func (d *Duty) mayKeep(r *roster.Relay) bool {
 		r.KeeperRank(d.cfg.Delivery) >= d.keepers[roster.KeeperCount-1].KeeperRank(d.cfg.Delivery)
 }
 
-// rank picks the keepers anew, passing over those that fail this one's probes.
+// rank picks the keepers anew, passing over those that fail this keeper's probes.
 func (d *Duty) rank(now time.Time) {
 	if !d.rerank {
 		return
@@ -190,8 +189,8 @@ func (d *Duty) Fellows() []roster.Relay {
 // that starts late still gives the others their time.
 func (d *Duty) Start(now time.Time) { d.activeAt, d.nextCheck = now, time.Time{} }
 
-// NoteSender says that a holder has the sender at work. Without such word no lot
-// is left to the sender, so keepers that have all lost their memory mend at once.
+// NoteSender records that a holder has seen the sender uploading. Without such a report no lot is left to the
+// sender, so keepers that have all lost their memory repair at once.
 func (d *Duty) NoteSender() {
 	if !d.attended {
 		d.attended = true
@@ -241,7 +240,7 @@ func (d *Duty) Repairers(lots delivery.LotSet) []identity.ID {
 	return d.named(lots, func(c *contact) delivery.LotSet { return c.filling })
 }
 
-// named returns the relays in good standing for which own has one of lots, by id.
+// named returns, sorted by id, the relays that pass their probes and audits and for which own has one of lots.
 func (d *Duty) named(lots delivery.LotSet, own func(*contact) delivery.LotSet) (ids []identity.ID) {
 	name := func(c *contact, has bool) {
 		if has && !c.isDown() && !c.distrusted() {

@@ -2,8 +2,8 @@ package repair
 
 import "time"
 
-// Ready reports whether the keeper has filled up, and so may answer lookups and order
-// copies. It has once it knows enough holders of every lot, whatever else it may have missed.
+// Ready reports whether the keeper has learnt enough to answer lookups and order copies. That is so once it knows
+// enough holders of every lot, whatever else it may have missed.
 func (d *Duty) Ready(now time.Time) bool {
 	if !d.filled && d.Complete(now) {
 		d.MarkFilled(now)

@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-// leastSuspicious holders must fail together before a keeper doubts its own link.
+// leastSuspicious holders must fail together before a keeper doubts its own line.
 const leastSuspicious = 3
 
-// A ownLine is what a keeper knows of its own connection. When that breaks, every
-// holder looks dead. Relays can feign the same by falling silent together, so
-// each doubt holds repair back only once in a [Policy.Distrust].
+// An ownLine is what a keeper knows of its own internet connection. When that breaks, every holder looks dead.
+// Relays can feign the same by falling silent together, so each kind of doubt holds repair back only once in a
+// [Policy.Distrust].
 type ownLine struct {
 	heardAt time.Time // when another relay last answered
 	fallen  int       // relays that have gone down with no answer from any since they first failed
@@ -27,8 +27,8 @@ func (l *ownLine) fell(c *contact) {
 	}
 }
 
-// heard notes an answer from another relay. If most have gone down since the last
-// one, the keeper's link was probably at fault, so it asks them again before it acts.
+// heard notes an answer from another relay. If most have gone down since the last answer, the keeper's own line
+// was probably at fault, so it asks them again before it acts.
 func (d *Duty) heard(now time.Time) {
 	if 2*d.ownLine.fallen > len(d.contacts) {
 		for _, c := range slices.SortedFunc(maps.Values(d.down), byID) {
@@ -56,7 +56,7 @@ func (d *Duty) doubtsOwnLine(now time.Time) bool {
 		d.Start(now)
 		return true
 	}
-	if d.ownLine.fallen > 0 { // a broken link looks like one dead holder at first
+	if d.ownLine.fallen > 0 { // a broken line looks like one dead holder at first
 		for _, fellow := range d.Fellows() {
 			if c := d.contact(fellow.ID, now); c.place >= 0 {
 				d.hurry(c)

@@ -11,8 +11,8 @@ import (
 const (
 	// checkShare is the most of a holder's uplink that all keepers' routine audits take together, and likewise their probes.
 	checkShare = 0.02
-	// longestPeriod has one keeper audit a holder each hour, however slow a link the holder declares
-	// and however many deliveries there are. It is not scaled with the timers, since links are not.
+	// longestPeriod has one keeper audit a holder each hour, however slow an uplink the holder declares and
+	// however many deliveries there are. It is not scaled with the timers, since bandwidth is not.
 	longestPeriod = 30 * time.Minute
 	// probeBytes is what an answer takes without its proofs, with its share of a handshake.
 	probeBytes = 3 << 10
@@ -26,7 +26,8 @@ func (d *Duty) SetDuties(duties int) { d.duties = duties }
 // held returns about how many bytes of the delivery c holds.
 func (d *Duty) held(c *contact) int64 { return int64(c.lots.Len()) * d.cfg.Geometry.LotBytes(0) }
 
-// spots returns how many of c's lots a routine audit tries: one, and more as far as c's bytes earn them and its link affords them.
+// spots returns how many of c's lots a routine audit tries: one, and more as far as c's bytes earn them and its
+// uplink affords them.
 func (d *Duty) spots(c *contact) int {
 	spots := min(1+int(d.held(c)/bytesPerSpot), d.cfg.Policy.Spots(len(d.contacts)), c.lots.Len())
 	for spots > 1 && d.affordable(c, spots) > d.cfg.Policy.Audit {

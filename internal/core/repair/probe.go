@@ -136,8 +136,9 @@ func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	return taken
 }
 
-// staysUnlisted takes an answer of c's. Recipients look for holders on the roster, so one that stays off it is no
-// copy. One that has just come back is listed within a call's time, unless the record nodes are down.
+// staysUnlisted handles an answer from c, and reports whether c remains off the roster. Recipients look for
+// holders on the roster, so a holder that stays off it is no copy. A relay that has just come back is listed
+// within a call's time, unless the record nodes are down.
 func (d *Duty) staysUnlisted(c *contact, now time.Time) bool {
 	if c.listed || !d.fresh {
 		c.shutOutAt = time.Time{}
@@ -149,8 +150,8 @@ func (d *Duty) staysUnlisted(c *contact, now time.Time) bool {
 	return now.Sub(c.shutOutAt) >= d.cfg.Policy.Call
 }
 
-// noteDropped takes the audited lots that c still claims for proved, and the
-// others for withdrawn. [Duty.audited] deals with proofs that failed.
+// noteDropped treats the audited lots that c still claims as proved, and the others as withdrawn. [Duty.audited]
+// deals with proofs that failed.
 func (d *Duty) noteDropped(c *contact, p Probe, a Answer) {
 	audited, before := delivery.Lots(p.Audit...), c.dropped
 	proved := audited.Intersect(a.Record.Lots).Intersect(c.dropped)
@@ -161,8 +162,8 @@ func (d *Duty) noteDropped(c *contact, p Probe, a Answer) {
 	d.touchChanges(c, before, c.dropped)
 }
 
-// audited distrusts a relay that claims a lot and won't prove it. One that
-// withdraws the lot instead is honest, and is only audited more.
+// audited distrusts a relay that claims a lot and won't prove it. A relay that withdraws the lot instead is
+// honest, and is only audited more.
 func (d *Duty) audited(c *contact, p Probe, a Answer, now time.Time) {
 	if len(p.Audit) > 0 {
 		c.auditAt, c.sweep = now.Add(d.auditPeriod(c)), max(0, c.sweep-len(p.Audit))
@@ -181,8 +182,8 @@ func (d *Duty) audited(c *contact, p Probe, a Answer, now time.Time) {
 	}
 }
 
-// Failed takes a probe that got no answer. One is enough for a relay that the
-// roster has dropped too, or whose proof is overdue.
+// Failed takes a probe that got no answer. One failure is enough for a relay that the roster has dropped too, or
+// whose proof is overdue.
 func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 	c := d.contacts[p.Peer.ID]
 	if c == nil {

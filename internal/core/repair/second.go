@@ -22,8 +22,8 @@ func (d *Duty) silent() []*contact {
 	return silent
 }
 
-// takesWord reports whether the keeper is partly cut off, and has been for less than one
-// [Policy.Distrust]. Its fellows may lie, so from then on it goes by its own count.
+// takesWord reports whether the keeper is partly cut off, and has been for less than one [Policy.Distrust]. For
+// that long it believes the other keepers. They may lie, so from then on it goes by its own count.
 func (d *Duty) takesWord(now time.Time) bool {
 	if d.silent() == nil {
 		return false
@@ -41,9 +41,9 @@ func (d *Duty) NeedsSeconding(now time.Time) bool {
 	return now.Sub(d.ownLine.secondedAt) > d.cfg.Policy.Probe && d.takesWord(now)
 }
 
-// Seconded takes the holders that each fellow named in answer to a lookup of all lots. A keeper
-// that is partly cut off counts those that most answers name, for one [Policy.Young] or
-// until the roster drops them. It never names them itself, so the word can't go round.
+// Seconded takes the holders that each other keeper named in answer to a lookup of all lots. A keeper that is
+// partly cut off counts the holders that most answers name, for one [Policy.Young] or until the roster drops them.
+// It never names them itself, so that an unverified claim can't circulate.
 func (d *Duty) Seconded(answers [][]identity.ID, now time.Time) {
 	if !d.takesWord(now) {
 		return

@@ -13,18 +13,18 @@ const maxRebuilds = 3
 type shortage struct {
 	lot   int
 	turns *wait // nil while no copy is to be ordered
-	// ahead is how many keepers come before this one, as of the ranking numbered ranked.
+	// ahead is how many keepers come before this keeper, as of the ranking numbered ranked.
 	ahead, ranked int
 
-	// Relays' word that they are fetching the lot is believed until trustUntil. The
-	// first such word sets it. Only a count below worst, the least so far, clears it, or one above
-	// best, the most since then. So a holder that comes and goes can't renew it without end.
+	// Relays' claims to be fetching the lot are believed until trustUntil, which the first such claim sets. It is
+	// cleared only by a count below worst, the least so far, or above best, the most since then. So a holder that
+	// comes and goes can't renew it without end.
 	trustUntil  time.Time
 	best, worst int
 
 	sources int     // at the last count
 	waved   bool    // an earlier cohort of it was a wave
-	cohort  *cohort // in which it last lost one
+	cohort  *cohort // the cohort in which the lot last lost a holder
 
 	orders    []*order  // this keeper's, under way
 	tried     int       // how often this keeper has looked for a relay for a routine copy
@@ -49,9 +49,9 @@ type order struct {
 	budgeted bool
 	urgency  urgency
 	from     time.Time // of the lot's turns
-	until    time.Time // for which the target is believed
+	until    time.Time // until when the target is believed
 	over     bool
-	// restUntil keeps the place of one that was refused in a wave, or the keeper would ask without end.
+	// restUntil keeps the place of an order that was refused in a wave, or the keeper would ask without end.
 	restUntil time.Time
 }
 

@@ -1,11 +1,12 @@
-// Package repair decides which lots of a delivery need another copy, who orders
-// it and when. It does no I/O and reads no clock.
+// Package repair decides which lots of a delivery need another copy, who orders it and when. It does no I/O and
+// reads no clock.
 //
-// The rules are functions of one stripe: [Assess], [Turn] and those of [Policy].
-// A [Duty] applies them to what one keeper learns of one delivery.
+// The rules are functions of one stripe: [Assess], [Turn] and the methods of [Policy]. A [Duty] applies them to
+// what one keeper learns of one delivery. A keeper's fellows are the delivery's other keepers, and a stray is a
+// copy that does not count: see [placement.Counter.Stray].
 //
-// A relay's word may start work. It may delay it by one fixed period, which no
-// later word renews.
+// A relay's claim may start a repair. It may also delay a repair, but only by one fixed period, which no later
+// claim renews.
 package repair
 
 import (
@@ -25,7 +26,7 @@ type Gap struct {
 	Missing    int  // copies to order, beyond those on their way
 	Homeless   int  // of those, the ones that are worth having even where they don't count
 	Sources    int  // volunteers to copy it from; with none it is rebuilt from its stripe
-	Sure       int  // those of them that are no strays
+	Sure       int  // the sources that are not strays
 	Endangered bool // see [placement.Count.Endangered]
 	Leaving    bool // a draining holder explains it
 	MayWait    bool // it may wait out the grace for a holder that is away
@@ -42,7 +43,7 @@ type Assessment struct {
 	Gone   int               // lots with no sure source
 }
 
-// Danger orders stripes: the endangered lots of the one with the highest are mended first.
+// Danger orders stripes: the endangered lots of the stripe with the highest value are repaired first.
 func (a Assessment) Danger() int { return a.Gone*(geometry.MaxWidth+1) + a.Endangered }
 
 // A View is the copies of each lot of one stripe.
@@ -55,7 +56,7 @@ type View struct {
 // states says in which states a lot has a copy.
 type states [placement.Away + 1]bool
 
-// NewView returns that of a stripe with no copies.
+// NewView returns the view of a stripe with no copies.
 func NewView(g geometry.Geometry) *View {
 	return &View{placement.NewTallies(g.Width(), placement.Held), placement.NewTallies(g.Width(), placement.Filling), make([]states, g.Width()), nil}
 }

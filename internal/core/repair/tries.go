@@ -2,8 +2,8 @@ package repair
 
 import "time"
 
-// Tries limit a keeper's routine orders while most of them are refused. Once all links are busy,
-// eight keepers would otherwise offer each short lot to every relay, again and again.
+// Tries limit a keeper's routine orders while most of them are refused. Once all uplinks are busy, eight keepers
+// would otherwise offer each short lot to every relay, again and again.
 const (
 	// A keeper regains all its tries in this many turns.
 	triesTurns = 8

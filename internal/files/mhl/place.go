@@ -59,7 +59,7 @@ func wrote(file, comment string) bool {
 	return strings.HasPrefix(string(start), opening) && strings.Contains(string(start), "<comment>"+comment+"</comment>")
 }
 
-// realPath returns path from the root and through no link, as far as it exists.
+// realPath returns path from the root and through no symlink, as far as it exists.
 func realPath(path string) (string, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {

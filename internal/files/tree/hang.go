@@ -14,9 +14,9 @@ import (
 // stopTime is how long a transfer gets to clean up once it is told to stop.
 const stopTime = 3 * time.Second
 
-// Abandonable returns what work does, which is a transfer of the files at path that
-// ends with ctx. Nothing can end a system call on a share that has stopped answering.
-// So if work outlasts ctx, it is left behind with its locks, and the user is told.
+// Abandonable runs work, a transfer of the files at path that should end with ctx, and returns its result. Nothing
+// can end a system call on a share that has stopped answering. So if work outlasts ctx, it is left behind with its
+// locks, and the user is told.
 func Abandonable[T any](ctx context.Context, tracker *progress.Tracker, path string, work func() (T, error)) (none T, _ error) {
 	var result T
 	var err error

@@ -35,8 +35,8 @@ const (
 // taken a file's place.
 const ReadOnly = os.O_RDONLY | syscall.O_NONBLOCK
 
-// A Parent is the folder around an entry. For all entries but the first and
-// grafts it is an [os.Root], so a link can't lead out of it.
+// A Parent is the folder around an entry. For all entries but the first and grafts it is an [os.Root], so a
+// symlink can't lead out of it.
 type Parent interface {
 	Lstat(name string) (fs.FileInfo, error)
 	OpenFile(name string, flag int, perm fs.FileMode) (*os.File, error)
@@ -90,7 +90,7 @@ func (t *Tree) belowGraft(i int32) (graft, inner string) {
 	return t.grafts[int(i)], inner
 }
 
-// RealPath is [Tree.Path] from the nearest graft, and so through no followed link.
+// RealPath is [Tree.Path] from the nearest graft, and so through no followed symlink.
 func (t *Tree) RealPath(i int) string {
 	graft, inner := t.belowGraft(int32(i))
 	return filepath.Join(graft, inner)
@@ -195,13 +195,13 @@ func (t *Tree) Names(i, limit int) ([]string, error) {
 	return names, err
 }
 
-// Readlink returns the target of the link that is entry i, with slashes.
+// Readlink returns the target of the symlink that is entry i, with slashes.
 func (t *Tree) Readlink(i int) (string, error) {
 	target, err := t.StoredTarget(i)
 	return filepath.ToSlash(target), err
 }
 
-// StoredTarget is [Tree.Readlink] with the separators that the link really has.
+// StoredTarget is [Tree.Readlink] with the separators that the symlink really has.
 func (t *Tree) StoredTarget(i int) (target string, err error) {
 	err = t.At(i, func(parent Parent, name string) error {
 		target, err = parent.Readlink(name)

@@ -1,4 +1,5 @@
-// Package holder audits what a relay says that it holds.
+// Package holder makes a user's or a relay's calls to one holder: it audits what the holder claims, tries a fetch
+// from it, and asks it to copy lots.
 package holder
 
 import (

@@ -27,9 +27,10 @@ type excerpt struct {
 	data []byte
 }
 
-// Fetch takes a kilobyte of one of answer's lots from peer, in the way of a download or a repair, since an audit shows only
-// that it has them. After an audit that passed, the bytes must be the proof's. Any error is of class [fault.Later], and
-// says nothing of what the relay holds; of its refusals only [wire.Busy] shows. There is none for a relay that has no lot to its credit.
+// Fetch takes a kilobyte of one of answer's lots from peer, in the way of a download or a repair, since an audit
+// shows only that it has them. After an audit that passed, the bytes must be the proof's. Any error is of class
+// [fault.Later], and says nothing of what the relay holds; of its refusals only [wire.Busy] shows. Fetch returns
+// nil for a relay that is credited with no lot.
 func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) error {
 	if answer.Lots.Len() == 0 || len(answer.Failed) > 0 {
 		return nil

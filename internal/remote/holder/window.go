@@ -11,14 +11,14 @@ import (
 const (
 	// leastWindow audits with their proofs take a second at 2 Mbit/s.
 	leastWindow = 8
-	// A link that has carried less than idleBytes for idleTime and three round trips is idle.
+	// A line that has carried less than idleBytes for idleTime and three round trips is idle.
 	idleBytes, idleTime = 2 << 10, 250 * time.Millisecond
 	// busyBytes is a few proofs.
 	busyBytes = 48 << 10
 )
 
-// A Window keeps a user's audits to as many at a time as the link carries, so that none is late for the
-// others' sake. It grows while answers are quick or the link is idle. It is safe for concurrent use.
+// A Window keeps a user's audits to as many at a time as the user's line carries, so that none times out because
+// of the others. It grows while answers are quick or the line is idle. It is safe for concurrent use.
 type Window struct {
 	line meter
 	free chan struct{}
@@ -51,8 +51,9 @@ func (w *Window) Age() time.Duration {
 	return time.Since(w.began)
 }
 
-// Do waits for a place, and makes calls in turn that may each stand still for patience. Each reports whether it
-// got an answer, and Do whether all did. They are timed apart, or their round trips would add up to look like a full link.
+// Do waits for a place, and makes calls in turn that may each stall for up to timeout. Each reports whether it got
+// an answer, and Do whether all did. They are timed apart, or their round trips would add up to look like a full
+// line.
 func (w *Window) Do(ctx context.Context, timeout, roundTrip time.Duration, asks ...func(context.Context) bool) bool {
 	w.Age()
 	select {
@@ -82,7 +83,7 @@ func (w *Window) Do(ctx context.Context, timeout, roundTrip time.Duration, asks 
 	return true
 }
 
-// try also reports whether the link was still busy in the second half of the patience.
+// try makes one call, and also reports whether the line was still busy in the second half of the timeout.
 func (w *Window) try(ctx context.Context, timeout, roundTrip time.Duration, ask func(context.Context) bool) (answered, crowded bool) {
 	ctx, cancel := transport.WhileMoving(ctx, timeout)
 	defer cancel()

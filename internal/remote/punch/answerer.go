@@ -72,7 +72,7 @@ type rateKey struct {
 	account share.Account
 }
 
-// NewAnswerer returns one that gives no permit until [Answerer.SetOutside].
+// NewAnswerer returns an Answerer that gives no permit until [Answerer.SetOutside].
 func NewAnswerer(config Config) *Answerer {
 	return &Answerer{
 		config: config, secret: rand.Text(),
@@ -110,12 +110,12 @@ func (a *Answerer) Serve(ctx context.Context, from identity.ID, request wire.Pun
 	return wire.PunchReply{Permit: permit, IP: a.outside.IP.As16()}, nil
 }
 
-// Granted reports whether a ring asks for a punch, by a permit of this relay.
+// Granted reports whether a callback request asks for a punch, by a permit of this relay.
 func (a *Answerer) Granted(callback wire.CallbackRequest) (Grant, bool) {
 	return a.permits.Get(wire.Permit(callback.Caller))
 }
 
-// Answer punches for a ring that came through a middle relay, if its caller may still fetch.
+// Answer punches for a callback request that came through a middle relay, if its caller may still fetch.
 func (a *Answerer) Answer(ctx context.Context, middle string, callback wire.CallbackRequest, grant Grant) error {
 	if _, err := a.config.Admit(ctx, grant.caller, grant.request); err != nil {
 		return err

@@ -38,7 +38,7 @@ type Caller struct {
 	permits  *cache.Map[identity.ID, wire.PunchReply]
 }
 
-// NewCaller returns one that shows ticket, which must be for the key of client.
+// NewCaller returns a Caller that shows ticket, which must be for the key of client.
 func NewCaller(net *network.Network, client *transport.Client, id delivery.ID, ticket identity.Signature) *Caller {
 	return &Caller{net, client.Fleeting(), id, ticket, cache.New[identity.ID, wire.PunchReply](maxPermits)}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// trialTimeout is for a call to itself: four round trips of a long link, with losses.
+	// trialTimeout is for a call to itself: four round trips over a long distance, with losses.
 	trialTimeout = 8 * time.Second
 	// maxAnswers are being dialled at once for one middle relay.
 	maxAnswers = 128
@@ -25,7 +25,7 @@ const (
 	leastPollGap = 2 * time.Millisecond
 )
 
-// An attachment is an outbound-only relay's line to one middle relay.
+// An attachment is an outbound-only relay's connection to one middle relay.
 type attachment struct {
 	*Service
 	middle roster.Relay
@@ -102,7 +102,8 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 // trialPause lies between two checks of what a relay can do through its middle relays.
 func (s *Service) trialPause() time.Duration { return max(s.node.Network.Timers.Grace, pollSlack) }
 
-// answerTo returns what a ring asks for, and who pays. Callers that have no permit and are not on the roster share one account.
+// answerTo returns what a callback request asks for, and who pays. Callers that have no permit and are not on the
+// roster share one account.
 func (a *attachment) answerTo(callback wire.CallbackRequest) (payer share.Account, answer func(context.Context)) {
 	if grant, punches := a.punches.Granted(callback); punches {
 		return grant.Payer, func(ctx context.Context) {

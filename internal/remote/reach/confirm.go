@@ -17,8 +17,8 @@ const (
 	confirmTimeout = pollSlack - time.Second
 )
 
-// A confirmer asks the record nodes about relays that are not on the roster. An
-// outbound-only one gets there only once it has middle relays.
+// A confirmer asks the record nodes about relays that are not on the roster. An outbound-only relay gets onto it
+// only once it has middle relays.
 type confirmer struct {
 	net    *network.Network
 	client *transport.Client

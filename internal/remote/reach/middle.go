@@ -80,8 +80,7 @@ func (m *middle) attach(ctx context.Context, from identity.ID, member network.Me
 	return m.admit(invite, good)
 }
 
-// review takes its place from a relay whose invite has been withdrawn. While the record
-// nodes are silent it stays.
+// review detaches a relay whose invite has been withdrawn. While the record nodes are silent, the relay stays attached.
 func (m *middle) review(ctx context.Context, id identity.ID) {
 	m.mu.Lock()
 	g := m.attached[id]
@@ -158,7 +157,7 @@ func (m *middle) detach(id identity.ID) {
 
 func (g *attachedRelay) present() bool { return g != nil && time.Now().Before(g.until) }
 
-// poll has rung signalled at the next ring for id, and returns nil if id is not attached.
+// poll arranges for wake to be signalled at the next callback request for id. It returns nil if id is not attached.
 func (m *middle) poll(id identity.ID, hold time.Duration, wake wait.Signal) *attachedRelay {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -18,8 +18,8 @@ type middles struct {
 	rng         *rand.Rand
 }
 
-// keepMiddles attaches to as many as are lacking, and returns those that work. One
-// that is to be replaced stays until the next works, so that callers always have three.
+// keepMiddles attaches to as many middle relays as are lacking, and returns those that work. A middle relay that
+// is to be replaced stays until the next works, so that callers always have three.
 func (s *Service) keepMiddles(ctx context.Context, agreed roster.Reach) (working [roster.MiddleCount]identity.ID) {
 	s.forgetLost()
 	var keep, retiring []*attachment
@@ -65,9 +65,8 @@ func (s *Service) forgetLost() {
 	}
 }
 
-// sound reports whether an attachment needs no successor. One that the record nodes
-// don't list may let only the relay's own calls through. While they are down, no
-// successor could be made known.
+// sound reports whether an attachment needs no successor. A middle relay that the record nodes don't list may let
+// only the relay's own calls through. While they are down, no successor could be made known.
 func (s *Service) sound(a *attachment, agreed roster.Reach) bool {
 	now, listed := s.follower.Roster().Get(a.middle.ID)
 	unlisted := !slices.Contains(agreed.Middles[:], a.middle.Reach().Main) && time.Since(a.began) > 2*s.follower.Pace().Down
@@ -98,7 +97,7 @@ func (s *Service) pick() (roster.Relay, bool) {
 }
 
 func (s *Service) attach(ctx context.Context, middle roster.Relay) *attachment {
-	// Without an end to each, middle relays that collude would stay while honest ones leave.
+	// If attachments never expired, middle relays that collude would stay while honest ones leave.
 	tenure := max(s.node.Network.Timers.Scrub/4, minTenure)
 	ctx, stop := context.WithCancel(ctx)
 	a := &attachment{

@@ -48,7 +48,7 @@ type Service struct {
 	status wire.ReachStatus
 }
 
-// New has client called back by outbound-only relays. Call it before any request.
+// New returns a relay's service, and lets outbound-only relays call client back. Call it before any request.
 func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower, mayPunch punch.Admit, log *slog.Logger) *Service {
 	s := &Service{
 		Board: transport.NewBoard(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),

@@ -116,9 +116,9 @@ func (k *keys) mayAsk(from netip.Prefix) bool {
 	return limiter.Allow()
 }
 
-// review ends the connections of keys that are no longer good, until ctx ends. While the
-// record nodes are silent a key stays good, so that their outage stops no transfer.
-// They answer no gateway that has been taken off the list, so that one ends all.
+// review ends the connections of keys that are no longer good, until ctx ends. While the record nodes are silent a
+// key stays good, so that their outage stops no transfer. They answer no gateway that has been taken off the list,
+// so such a gateway ends all its connections.
 func (k *keys) review(ctx context.Context, every time.Duration) {
 	for wait.Sleep(ctx, every) == nil {
 		var group errgroup.Group

@@ -9,8 +9,8 @@ import (
 
 const paceBytes = 16 << 10
 
-// paced limits all replies of next together to so many bytes a second. Anyone may ask a
-// gateway for the network's file, and that must not take the link from its users.
+// paced limits all replies of next together to so many bytes a second. Anyone may ask a gateway for the network's
+// file, and that must not take the bandwidth from its users.
 func paced(next http.Handler, limit int64) http.Handler {
 	limiter := rate.NewLimiter(rate.Limit(limit), paceBytes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -52,7 +52,7 @@ func forget(path string) error {
 	return disk.SyncDir(filepath.Dir(path))
 }
 
-// checkSymlink fails if path is a link to nothing, as one into an unmounted disk is.
+// checkSymlink fails if path is a symlink to nothing, as one into an unmounted disk is.
 func checkSymlink(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -46,8 +46,8 @@ func uncache(f *os.File, size int64) error {
 	})
 }
 
-// writeOut sends pending writes to the device. It also collects the error that the system keeps
-// from an earlier failed write, which would otherwise fail the sync after the file is mended.
+// writeOut sends pending writes to the device. It also collects the error that the system keeps from an earlier
+// failed write, which would otherwise fail the sync after the file is repaired.
 func writeOut(f *os.File) {
 	var stat unix.Statfs_t
 	if unix.Fstatfs(int(f.Fd()), &stat) == nil && uint32(stat.Type) == unix.OVERLAYFS_SUPER_MAGIC {

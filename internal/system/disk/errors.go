@@ -7,17 +7,16 @@ import (
 	"syscall"
 )
 
-// Passing reports whether err is known to say nothing of a file or its disk: the
-// process or the system was short of something, and the call may be repeated.
-// Disks fail with too many errors to list those, so every other one is to be distrusted.
+// Passing reports whether err is transient, and so says nothing of a file or its disk: the process or the system
+// was short of something, and the call may be repeated. Disks fail with too many errors to list those, so every
+// other error is to be distrusted.
 func Passing(err error) bool { return isAny(err, passingErrors) }
 
 // Full reports whether err says that a disk, or its user's quota, has no room.
 func Full(err error) bool { return isAny(err, fullErrors) }
 
-// Lost reports whether err, from a read, may mean that the device does not have those
-// bytes. That is a bad sector, and on ext4 also a block whose write has failed.
-// Writing them again can mend both.
+// Lost reports whether err, from a read, may mean that the device does not have those bytes. That is a bad sector,
+// and on ext4 also a block whose write has failed. Writing them again can repair both.
 func Lost(err error) bool {
 	_, isSystems := errors.AsType[syscall.Errno](err)
 	return isSystems && !Passing(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission)

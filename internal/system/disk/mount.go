@@ -12,8 +12,8 @@ func HasDrive(folder string) bool {
 	return err == nil && mount == folder
 }
 
-// Locate returns the absolute path, without links, that path has or would get,
-// and the mount point of the file system that it is or would be on.
+// Locate returns the absolute path, without symlinks, that path has or would get, and the mount point of the file
+// system that it is or would be on.
 func Locate(path string) (resolved, mount string, err error) {
 	if path, err = filepath.Abs(path); err != nil {
 		return "", "", err

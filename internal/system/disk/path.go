@@ -25,11 +25,10 @@ func RefuseURL(path string) error {
 		"name a place on a disk or a mounted share, and copy to or from the URL with that service's own tool")
 }
 
-// ResolveParents returns a path with no ".." that leads where path leads. To
-// the system, ".." after a link is the folder around the link's target, while
-// package filepath just drops the link's name; the result is safe to give to it.
-// Other links stay, and so does a path with no "..". Every path that a user gives
-// passes through here, so it also applies [RefuseURL].
+// ResolveParents returns a path with no ".." that leads where path leads. To the system, ".." after a symlink is
+// the folder around the symlink's target, while package filepath just drops the symlink's name; the result is safe
+// to give to it. Other symlinks stay, and so does a path with no "..". Every path that a user gives passes through
+// here, so it also applies [RefuseURL].
 func ResolveParents(path string) (string, error) {
 	if err := RefuseURL(path); err != nil {
 		return "", err
@@ -54,7 +53,7 @@ func ResolveParents(path string) (string, error) {
 	return filepath.Join(slices.Insert(names[last:], 0, dir)...), fault.Local.Wrap(err)
 }
 
-// RealPath returns the full path, through no link, of what is at path.
+// RealPath returns the full path, through no symlink, of what is at path.
 func RealPath(path string) (string, error) {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil || filepath.IsAbs(path) {
