@@ -42,6 +42,8 @@ type Config struct {
 
 	// BufferBytes is the machine's budget. Up to this much is kept for reuse.
 	BufferBytes int
+	// LongTurns, if not 0, is how many connections at a time may read [tuning.TurnBytes]. The others read less.
+	LongTurns int
 	// AlignedAt is the offset in each buffer that lies at the start of a page.
 	AlignedAt int
 }
@@ -50,6 +52,7 @@ type Config struct {
 type Host struct {
 	config  Config
 	buffers *buffers
+	turns   turns
 	inbox   inbox
 	started chan struct{}
 	tasks   sync.WaitGroup // grows only under mu, while running
@@ -82,7 +85,7 @@ const (
 func New(config Config) *Host {
 	return &Host{
 		config: config, buffers: newBuffers(config.BufferBytes, config.AlignedAt), started: make(chan struct{}),
-		lanes: make([]lane, len(config.Workers)), conns: map[machine.Conn]*conn{}, clock: newClock(),
+		lanes: make([]lane, len(config.Workers)), conns: map[machine.Conn]*conn{}, clock: newClock(), turns: turns{mostLong: int64(config.LongTurns)},
 	}
 }
 

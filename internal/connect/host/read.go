@@ -5,29 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/wire"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
-	"baton/internal/engine/tuning"
 )
-
-// A turn is the memory for what one read brings. A connection that waits has none.
-type turn struct {
-	bytes    [tuning.TurnBytes]byte
-	arrivals [64]arrival // stepped under one hold of the lock
-}
-
-type arrival struct {
-	frame frame.Frame
-	data  []byte
-	more  bool
-	bytes int
-}
-
-var turns = sync.Pool{New: func() any { return new(turn) }}
 
 // A reader takes frames from a stream.
 type reader struct {
@@ -57,11 +40,10 @@ func (c *conn) read(r *reader) {
 	for err == nil {
 		r.stream.Expect(r.decoder.Due())
 		if _, err = r.stream.Read(r.first[:]); err == nil {
-			t := turns.Get().(*turn)
+			t := c.host.turns.take()
 			t.bytes[0] = r.first[0]
 			err = c.decode(&r.decoder, t.bytes[:1+r.stream.ReadReady(t.bytes[1:])], t.arrivals[:0])
-			clear(t.arrivals[:])
-			turns.Put(t)
+			c.host.turns.giveBack(t)
 		}
 	}
 	c.host.Inspect(func() { c.failToRead(err) })

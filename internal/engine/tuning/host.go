@@ -12,6 +12,8 @@ const (
 	// TurnBytes is the most that one read gives a machine. It fits a core's cache
 	// beside the ciphertext, and holds a fast flow's whole frame: four steps for a piece, not 64.
 	TurnBytes = 272 << 10
+	// RelayTurns is how many of those a relay has at a time: four for each of its threads, and 9 MB in all.
+	RelayTurns = 32
 	// Round is how often a host looks for connections that have moved no piece, which
 	// may then be closed to make room, and for signs that the computer has slept.
 	// A busy flow on a slow link moves something in far less.

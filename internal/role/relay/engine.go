@@ -34,7 +34,7 @@ func (r *relay) startMachine() {
 	r.machine = hold.New(config)
 	r.host = host.New(host.Config{
 		Machine: r.machine, Client: r.client, Do: r.do, Lane: laneOf, Workers: workers[:],
-		BufferBytes: tuning.IntakeBytes + tuning.PullBytes + tuning.ServeBytes,
+		BufferBytes: tuning.IntakeBytes + tuning.PullBytes + tuning.ServeBytes, LongTurns: tuning.RelayTurns,
 	})
 }
 
