@@ -129,7 +129,7 @@ func New(config Config) *Builder {
 		// Each input comes from another relay, and memory bounds them already.
 		sched: sched.New(sched.Config{
 			Budget: config.Budget, Limit: config.Limit, CalledBack: config.CalledBack,
-			MaxConns: tuning.MostFlows, FirstConn: firstConn, LeastPlaces: 8 * tuning.LeastFlows,
+			MaxConns: tuning.MostFlows, FurtherFlows: tuning.FurtherFlows, FirstConn: firstConn, LeastPlaces: 8 * tuning.LeastFlows,
 		}),
 	}
 }

@@ -15,11 +15,27 @@ type routing struct {
 	passedAt  time.Time // when the newest connection that has opened was dialled
 	foundAt   time.Time // or zero
 	wayConns  int       // the limit while it gives way to calls, or 0
+	connected int       // peers that have a flow
 	evictions []eviction
 }
 
 func (s *Scheduler) maxConns() int {
 	return min(s.config.MaxConns, cmp.Or(s.wayConns, s.config.MaxConns))
+}
+
+// makeFurtherRoom reports whether another flow to p is within [Config.FurtherFlows], if need be in place of an idle one.
+func (s *Scheduler) makeFurtherRoom(p *peer) bool {
+	if most := s.config.FurtherFlows; most == 0 || len(p.flows) == 0 || len(s.flows)-s.connected < most {
+		return true
+	}
+	return s.closeIdle(func(f *flow) bool {
+		return len(f.peer.flows) > 1 && (len(p.flows) < tuning.LeastFlows/2 || s.isDueTo(f, p))
+	})
+}
+
+// isDueTo reports whether the idle flow f should give way to one for p.
+func (s *Scheduler) isDueTo(f *flow, p *peer) bool {
+	return len(f.peer.flows) > len(p.flows)+1 || s.now.Sub(f.used) > tuning.Lately
 }
 
 // GiveWay says whether the program's calls fail. While they do, it leaves them room in a router that

@@ -153,6 +153,15 @@ func TestIdleFlowsDoNotFillTheBound(t *testing.T) {
 	}
 }
 
+func TestFurtherFlowsKeepToTheirBound(t *testing.T) {
+	t.Parallel()
+	const relays, further, gauges = 16, 40, 3
+	r := newRig(t, 2, trial{bytes: 300e6, link: link(1000), relays: relays, further: further, relayOf: alike})
+	if r.run(); r.node.PeakConns < relays+further || r.node.PeakConns > relays+further+gauges {
+		t.Errorf("it had %d connections to %d relays", r.node.PeakConns, relays)
+	}
+}
+
 func alike(*world.World, int) world.Link { return world.Link{Region: 1, Up: 300e6, Down: 300e6} }
 
 func TestAQueueThatWasTakenForALongerRouteIsFoundOut(t *testing.T) {
