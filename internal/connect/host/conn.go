@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/merkle"
 	"baton/internal/engine/frame"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
@@ -28,6 +29,7 @@ type conn struct {
 	outbox
 	partial      int  // bytes of a frame that has partly come
 	busy, worked bool // the server is told so; it moved a piece since the last round
+	flow         bool // see [conn.carry]
 }
 
 func (h *Host) add(number machine.Conn) *conn {
@@ -162,6 +164,14 @@ func (c *conn) work() {
 	if c.worked = true; !c.busy && c.number < 0 {
 		c.busy = true
 		c.stream.SetBusy(true)
+	}
+}
+
+// carry is work with so many bytes of a piece. An auditor takes only a chunk, and must not be turned away as one more flow.
+func (c *conn) carry(bytes int) {
+	if c.work(); !c.flow && c.number < 0 && bytes > merkle.ChunkBytes {
+		c.flow = true
+		c.stream.Flow()
 	}
 }
 

@@ -172,7 +172,7 @@ func (h *Host) carryOut(effect machine.Effect, from *conn, data []byte) {
 		kept, into := data[e.Skip:], h.buffers.lookUp(e.Into)
 		into.expect(e.At, kept[:min(len(kept), e.Length)])
 		from.filling = append(from.filling, into)
-		from.work()
+		from.carry(len(data))
 	case machine.Send:
 		if c := h.conns[e.Conn]; c != nil {
 			c.send(e.Frame)

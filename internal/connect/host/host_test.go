@@ -54,21 +54,23 @@ func serve(t testing.TB, maxConns int, m script) (*Host, network.Peer) {
 
 // source answers pings, and wants from one piece of random bytes.
 func source(t testing.TB, maxConns int) (piece []byte, _ network.Peer) {
-	h, peer := serve(t, maxConns, func(_ time.Time, event machine.Event, out *machine.Effects) {
-		switch e := event.(type) {
-		case machine.Tick:
-			out.Add(machine.Lend{Buffer: 1, Bytes: pieceBytes})
-		case machine.Got:
-			switch f := e.Frame.(type) {
-			case frame.Want:
-				out.Add(machine.SendData{Conn: e.Conn, Range: f.Range, From: 1, At: f.Range.Offset})
-			case frame.Ping:
-				out.Add(machine.Send{Conn: e.Conn, Frame: frame.Pong(f)})
-			}
-		}
-	})
+	h, peer := serve(t, maxConns, answer)
 	h.Inspect(func() { piece = h.Bytes(1); rand.Read(piece) })
 	return piece, peer
+}
+
+func answer(_ time.Time, event machine.Event, out *machine.Effects) {
+	switch e := event.(type) {
+	case machine.Tick:
+		out.Add(machine.Lend{Buffer: 1, Bytes: pieceBytes})
+	case machine.Got:
+		switch f := e.Frame.(type) {
+		case frame.Want:
+			out.Add(machine.SendData{Conn: e.Conn, Range: f.Range, From: 1, At: f.Range.Offset})
+		case frame.Ping:
+			out.Add(machine.Send{Conn: e.Conn, Frame: frame.Pong(f)})
+		}
+	}
 }
 
 // puller fetches a piece over and over, in ranges, on several flows.

@@ -63,7 +63,7 @@ func (c *conn) sendData(e machine.SendData) {
 	c.send(frame.Data{Range: e.Range})
 	c.chunks = append(c.chunks, chunk{head: c.tail, data: l.bytes[e.At:][:e.Range.Length], loan: l})
 	c.tail = c.tail[len(c.tail):]
-	c.work()
+	c.carry(e.Range.Length)
 }
 
 // discard drops all that the writer does not have in hand.

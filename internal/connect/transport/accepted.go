@@ -31,6 +31,7 @@ const handshakeTime = 2 * time.Second
 type accepted struct {
 	limit, share int
 	idle         int // if not 0, more spare connections than this are surplus
+	few          int // if not 0, see [accepted.ration]
 
 	mu      sync.Mutex
 	open    map[net.Conn]*inbound
@@ -48,13 +49,14 @@ type origin struct {
 }
 
 type inbound struct {
-	conn      net.Conn
-	origin    *origin
-	key       identity.ID // zero until the handshake has ended
-	rested    time.Time
-	all, same *list.Element // its places in the two lists; nil while a request is served
-	spare     *list.Element // likewise, but always nil if it is standing
-	standing  bool
+	conn          net.Conn
+	origin        *origin
+	key           identity.ID // zero until the handshake has ended
+	rested        time.Time
+	all, same     *list.Element // its places in the two lists; nil while a request is served
+	spare         *list.Element // likewise, but always nil if it is standing
+	standing      bool
+	spliced, flow bool
 }
 
 func newAccepted(limit, share int) *accepted {
@@ -162,18 +164,16 @@ func (c *accepted) makeRoom() {
 
 // closeHeaviest closes one of those that have been idle for age: of the source that has most
 // idle ones, and there of the key that has most. Up to the share all are equal. Among equals a
-// spare one goes first, unless it may still be in its handshake, and then the longest idle one.
+// spare one goes first, and then a splice, which has other middle relays to go to, unless either may
+// still be in its handshake. After that it is the longest idle one.
 func (c *accepted) closeHeaviest(quiet *list.List, age time.Duration) {
 	now := time.Now()
 	weight := func(g *inbound) [3]int {
-		ofKey, spare := 0, 0
+		ofKey := 0
 		if g.key != (identity.ID{}) {
 			ofKey = g.origin.keys[g.key]
 		}
-		if !g.standing && now.Sub(g.rested) >= handshakeTime {
-			spare = 1
-		}
-		return [3]int{max(g.origin.quiet.Len(), c.share), max(ofKey, c.share), spare}
+		return [3]int{max(g.origin.quiet.Len(), c.share), max(ofKey, c.share), g.dispensable(now)}
 	}
 	worst := quiet.Front().Value.(*inbound)
 	most := weight(worst)
@@ -182,8 +182,50 @@ func (c *accepted) closeHeaviest(quiet *list.List, age time.Duration) {
 			worst, most = e.Value.(*inbound), w
 		}
 	}
-	c.forget(worst)
-	_ = worst.conn.Close()
+	c.close(worst)
+}
+
+func (c *accepted) close(g *inbound) {
+	c.forget(g)
+	_ = g.conn.Close()
+}
+
+// dispensable is the higher, the less g's caller would miss it.
+func (g *inbound) dispensable(now time.Time) int {
+	switch {
+	case now.Sub(g.rested) < handshakeTime:
+	case !g.standing:
+		return 2
+	case g.spliced:
+		return 1
+	}
+	return 0
+}
+
+// ration notes that conn has become a flow. Once three quarters of the limit are standing or at work, a key that has a few
+// flows gets no more: its longest idle spare one is closed, or else conn. Flows at work can't be closed to
+// make room, so without this a few callers' further ones would push out the only connections of all others.
+func (c *accepted) ration(conn net.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	newest := c.open[conn]
+	if newest == nil {
+		return
+	}
+	if newest.flow = true; c.few == 0 || newest.standing || len(c.open)-c.spare.Len() <= c.limit-c.limit/4 {
+		return
+	}
+	flows, worst := 0, newest
+	for _, g := range c.open {
+		if g.flow && g.key == newest.key {
+			if flows++; g.spare != nil && (worst == newest || g.rested.Before(worst.rested)) {
+				worst = g
+			}
+		}
+	}
+	if flows > c.few {
+		c.close(worst)
+	}
 }
 
 // identify notes the key that conn has proved.
@@ -205,6 +247,16 @@ func (c *accepted) stand(conn net.Conn) {
 		if g.standing = true; g.spare != nil {
 			c.rest(g)
 		}
+	}
+}
+
+// splice notes that conn is passed on to another relay. Its ends know whether it is spare, and close it then.
+func (c *accepted) splice(conn net.Conn) {
+	c.stand(conn)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.open[conn]; g != nil {
+		g.spliced = true
 	}
 }
 

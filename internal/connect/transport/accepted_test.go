@@ -173,3 +173,54 @@ func TestStandingConnectionsPushOutNoLighterCaller(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdedServerGivesAKeyOnlyAFewFlows(t *testing.T) {
+	c := newAccepted(16, 0)
+	c.few = 2
+	flow := func(key byte, standing bool) *fakeConn {
+		conn := &fakeConn{from: "192.0.2.1"}
+		c.note(conn, http.StateNew)
+		if c.identify(conn, identity.ID{key}); standing {
+			c.stand(conn)
+		}
+		c.note(conn, http.StateActive)
+		c.ration(conn)
+		return conn
+	}
+	first := flow(1, false)
+	for range 20 {
+		flow(1, false)
+	}
+	if len(c.open) != 12 || first.closed {
+		t.Fatalf("one key has %d flows, and its first is closed: %t", len(c.open), first.closed)
+	}
+	if flow(2, false).closed || flow(2, false).closed || !flow(2, false).closed {
+		t.Fatal("another key did not get just its two flows")
+	}
+	if c.note(first, http.StateIdle); flow(1, false).closed || !first.closed {
+		t.Fatal("a new flow did not take the place of its key's idle one")
+	}
+	if flow(1, true).closed {
+		t.Fatal("the connection on which a caller waits for news was closed")
+	}
+}
+
+func TestASpliceGoesAfterSpareConnectionsAndBeforeStandingOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newAccepted(4, 0)
+		connect := func(becomes func(net.Conn)) *fakeConn {
+			conn := &fakeConn{from: "192.0.2.1"}
+			c.note(conn, http.StateNew)
+			becomes(conn)
+			time.Sleep(handshakeTime)
+			return conn
+		}
+		conns := []*fakeConn{connect(c.stand), connect(c.splice), connect(c.touch)}
+		for next := 2; next >= 0; next-- {
+			connect(c.stand)
+			if got := slices.IndexFunc(conns, func(conn *fakeConn) bool { return conn.closed }); got != next {
+				t.Fatalf("connection %d is closed, when it is the turn of %d", got, next)
+			}
+		}
+	})
+}

@@ -195,7 +195,7 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 		})
 		if err == nil {
 			_ = conn.SetDeadline(time.Time{})
-			d.accepted.stand(conn) // its ends know whether it is spare, and close it then
+			d.accepted.splice(conn)
 			b.splices.join(conn.socket, attached, func() { d.accepted.touch(conn) }, payer{account: share.Address(from)})
 		}
 	}

@@ -90,5 +90,12 @@ func (s *Stream) Stand() {
 	}
 }
 
+// Flow says that an accepted stream begins to move pieces. A crowded [Server] closes it if its caller has enough such.
+func (s *Stream) Flow() {
+	if s.accepted != nil {
+		s.accepted.ration(s.conn)
+	}
+}
+
 // Close ends the stream after what the socket has taken.
 func (s *Stream) Close() error { return s.conn.Close() }

@@ -30,6 +30,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/engine/hold"
+	"baton/internal/engine/tuning"
 	"baton/internal/remote/announce"
 	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
@@ -58,7 +59,6 @@ const (
 	auditBytes = 8 << 20
 	// A repair in place and a rebuild each read one piece at a time.
 	poolBytes = auditBytes + scrubBytes + 2*(geometry.MaxPieceBytes+buffer.PageBytes)
-	maxConns  = 1024
 	// The last quarter of the connections is closed to an address that has this many.
 	addressConns = 16
 	// An idle connection takes about 60 KB, and saves a handshake.
@@ -142,7 +142,10 @@ func (r *relay) serve(ctx context.Context) error {
 	if r.node.Relay.OutboundOnly {
 		listener = localListener{listener}
 	}
-	server := transport.Server{Key: r.node.Key, Link: r.line, Handler: r.routes(), MaxConns: maxConns, MaxIdle: idleInbound, Share: addressConns, Streams: r.host.Accept, Board: r.reach.Board, Log: r.log}
+	server := transport.Server{
+		Key: r.node.Key, Link: r.line, Handler: r.routes(), Streams: r.host.Accept, Board: r.reach.Board, Log: r.log,
+		MaxConns: tuning.RelayConns, MaxIdle: idleInbound, Share: addressConns, FewFlows: tuning.FewFlows,
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	for _, duty := range []func(context.Context) error{
