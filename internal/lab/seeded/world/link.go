@@ -19,7 +19,7 @@ type Link struct {
 	Cubic       bool          // the node's sockets have CUBIC, and not BBR
 	Limit       float64       // bytes a second that the program lets itself move each way; no limit if zero
 	MaxConns    int           // beyond which its router drops the connections that it dials; no limit if zero
-	MaxAccepted int           // beyond which the node closes an idle connection of a caller; no limit if zero. A divided world can't have one
+	MaxAccepted int           // beyond which the node closes an idle connection of a caller, or a splice; no limit if zero
 	CutAfter    int64         // bytes after which a proxy resets each connection that the node dials; never if zero
 }
 
