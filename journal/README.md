@@ -70,6 +70,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [wake-ups](wake-ups.md): raw socket calls, the kernel's round trip and long windows, needless dials and the timers' slack, with the trials that failed.
 - [rush-on-real-processes](rush-on-real-processes.md): a send to 717 holders and its crowd, beside the model's prediction.
 - [busy-uplinks](busy-uplinks.md): nearly full uplinks on real processes, and a collapse when relays ran out of connections.
+- [relay-connections](relay-connections.md): who takes a relay's connections and memory, and the bounds on further flows and on readers.
 - [crowds](crowds.md): wider pools, and enough flows among busy holders and at 10 Gbit/s.
 - [neighbours](neighbours.md): five ways to leave room for another connection, none of them free, and a queue that passed for a route.
 - [cached-copies](cached-copies.md): no extra copies for a crowd of recipients.

@@ -80,7 +80,7 @@ To repeat it on one machine, trial builds had lower limits. Each row below is on
 I had expected the first two to be enough. They put the trouble off, but at the limit only callers that ask for less can end it. Their gains were not measured apart.
 A higher limit was not tried, since relays are already over their memory there.
 
-The model can now limit a node's callers, and `TestSendsEndAmongRelaysThatAreShortOfConnections` uses that. Without the senders' rule, 18 and 19 of its 20 sends hang on two seeds. The workloads don't set the limit, because the model does not count splices against it.
+The model can now limit a node's callers, and `TestSendsEndAmongRelaysThatAreShortOfConnections` uses that. Without the senders' rule, 18 and 19 of its 20 sends hang on two seeds. The workloads did not yet set the limit, because the model did not count splices against it.
 
 ## The second run
 
@@ -90,12 +90,8 @@ All 300 sends ended. In the first three minutes, closings made holders fall out 
 The send of 20 GB had put 96% after about four minutes, and needed six more for the rest.
 
 **So the question is still open.** The crowd came late, when the uplinks were half busy. Its receives took 1.017 to 1.056, where 1.019 to 1.033 were predicted for the peak.
-More machines would not lift the relays' limit, so there was no third run. These are the next steps:
-
-- A slow send of a small package should use fewer holders, so that it needs fewer connections.
-- Relays should back off among themselves. With 30 senders on one machine, about two thirds of a relay's inbound sockets came from other relays.
-- The model should count splices, and give every relay the true limit.
-- A run with a third of the senders would answer the question about uplinks alone.
+More machines would not lift the relays' limit, so there was no third run. A run with a third of the senders would answer the question about uplinks alone.
+With 30 senders on one machine, about two thirds of a relay's inbound sockets came from other relays. [A later entry](relay-connections.md) follows that up.
 
 ## A slow status
 
