@@ -41,9 +41,22 @@ So a stream counts as a flow only when it moves more than that, and a standing o
 
 Fewer holders for a small package would save connections too, but would cost durability. A full middle relay that refuses splices would let anyone who fills it drive its attached relays away. Neither was built.
 
+## What they cost elsewhere
+
+The differences are small, and go both ways. The runs include the bound on readers below. The real ones ran three times on a quiet 32-core machine, and the modelled ones had the seeds 8801 to 8803.
+
+| | Before | After |
+|---|---|---|
+| `long-short`, p99 of sends; of receives | 1.031; 1.028 | 1.031; 1.027 |
+| `small-homes`, the same for transfers of a minute or more | 1.162; 1.034 | 1.170; 1.036 |
+| A real handoff of 2 GB on loopback | 2.47 to 2.59 s | 2.18 to 2.36 s |
+| Eight real sends of 200 MB at 100 Mbit/s, to 16 relays at three sites | 18.9 to 20.1 s | 18.8 to 20.4 s |
+
+`long-double`, `jam`, `rush` and `mission` were not compared.
+
 ## What the model still does not show
 
-It now runs out of connections at the same load as the real run did, from about 150 sends. **It does not show the real slowdown.** Before the changes, the 90 long sends that had ended by 345 s had a median stretch of 1.10, where the real one was 1.99. With them, all 100 had 1.07.
+Without these changes it begins to run out of connections at about 150 sends, as the real run did. **It does not show the real slowdown.** Before the changes, the 90 long sends that had ended by 345 s had a median stretch of 1.10, where the real one was 1.99. With them, all 100 had 1.07.
 The real machines were short of processor time, and up to 31 hosts shared an address, which closed the last quarter of each relay to them. The model has neither, so only another real run can show how much of that slowdown is gone.
 
 A limit remains. Where every send uses every relay and half of those are outbound-only, each send takes two places on the average reachable relay, and more on a popular middle relay. So about 400 sends at once would fill them all.

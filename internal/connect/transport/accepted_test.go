@@ -194,8 +194,10 @@ func TestACrowdedServerGivesAKeyOnlyAFewFlows(t *testing.T) {
 	if len(c.open) != 12 || first.closed {
 		t.Fatalf("one key has %d flows, and its first is closed: %t", len(c.open), first.closed)
 	}
-	if flow(2, false).closed || flow(2, false).closed || !flow(2, false).closed {
-		t.Fatal("another key did not get just its two flows")
+	for i := range 3 {
+		if closed := flow(2, false).closed; closed != (i == c.few) {
+			t.Fatalf("flow %d of another key is closed: %t", i, closed)
+		}
 	}
 	if c.note(first, http.StateIdle); flow(1, false).closed || !first.closed {
 		t.Fatal("a new flow did not take the place of its key's idle one")
