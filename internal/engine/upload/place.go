@@ -274,7 +274,7 @@ func (m *Machine) surplus(l *lot) *holding {
 			rows = rows.Union(l.out()) // or nothing would show that the fault is not its own
 		}
 		ahead := l.count(func(other *holding) bool {
-			return other != h && other.reliable() && !other.wasLate && rows.Without(other.has()) == delivery.RowSet{}
+			return other != h && other.reliable() && !other.wasLate && rows.Without(other.surelyHas()) == delivery.RowSet{}
 		})
 		if h.state < whole && (done || ahead >= l.wanted && (!h.working() || m.sched.Putting(l.name, h.relay.ID).Len() == 0) || !h.present() && h.has().Len() == 0) {
 			return h

@@ -177,6 +177,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // on a slow link they come in bursts
 		r.wait.note(d.age(m.now), m.now, tuning.Stall+min(row, 2*tuning.LongestQueue))
 	}
+	h.missed = h.missed.Union(h.rows.Without(rows))
 	h.taken, h.alone, h.rooted = h.taken.Without(rows), f.Alone, h.rooted || f.Rooted
 	if h.rows, h.state = rows, state; state == whole {
 		m.touchRelay(r)

@@ -107,9 +107,11 @@ func (m *Machine) holdUp(h *holding) (row int, wait time.Duration) {
 
 // farBehind reports whether h lacks several of the rows that others have got, and most of them. Only that
 // counts in a jam, where any relay holds a row up now and then, and its lots would be moved for nothing.
+// A holder that got its lot late or has restarted begins with no rows, so it only has to gain as many as have been sent since.
 func (h *holding) farBehind() bool {
 	passed := h.lot.spread[passedOn]
-	return passed.Without(h.has()).Len() >= max(tuning.FarBehind, (passed.Len()+1)/2)
+	due := passed.Without(h.missed).Len()
+	return due-passed.Intersect(h.has()).Len() >= max(tuning.FarBehind, (due+1)/2)
 }
 
 // lacked returns for how long h has lacked a row since that reached a stage.
