@@ -55,6 +55,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [long-sends](long-sends.md): where a send of hours lost its last 6%, and sending with few connections.
 - [slow-holders](slow-holders.md): relieving a holder that falls behind, and sending at 10 Gbit/s.
 - [slow-relays](slow-relays.md): moving all the lots of a relay that holds rows up.
+- [double-load](double-load.md): the bound of `long-double`, and how one reboot jams nearly full relays.
 - [late-holders-excuse-each-other](late-holders-excuse-each-other.md): a send that stood still under those rules, and a check of the tests that changed with them.
 - [one-clock](one-clock.md): how a sender judges slow holders without feeding a jam.
 - [engine-hold](engine-hold.md): the relay as a state machine that slows down rather than refuse.

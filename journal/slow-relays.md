@@ -91,7 +91,7 @@ I took that for the cause of their stretch, since a spare is always a reachable 
 | `slow-holders-long`: median and worst overrun | 10.7, 12.7 | 14.5, 17.6 |
 | `jam-throttled`: median and worst stretch; drops | 1.30, 4.01; 3.7 | 1.37, 3.70; 3.3 |
 
-**That guess was wrong twice.** The stricter rule hardly lowered the moves, so sound holders do fall that far behind, or another of this page's changes moves them. I did not find out which.
+**That guess was wrong twice.** The stricter rule hardly lowered the moves, so sound holders do fall that far behind, or another of this page's changes moves them. [A later trace](double-load.md#where-the-seconds-went) found the cause.
 Nor do the moves explain the stretch. The commit before all this work moved no copy on seed 9201, and had a worst send of 1.051 and a worst receive of 1.057.
 So `long-double` has gained nothing. Its faster senders lose 18 to 46 s to their own parity, 13 to 32 s to other bytes and 14 to 21 s to an idle link, where the goal allows 27 s in all.
 Its work needs about 83% of the reachable uplink before any relay leaves. Relays resend what recipients' full links lose, which may be most of the rest.
