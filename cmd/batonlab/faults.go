@@ -60,7 +60,7 @@ func init() {
 	flags.DurationVar(&f.Duration, "for", 20*time.Second, "how long the faults of a run go on")
 	flags.BoolVar(&f.Replace, "replace", false, "replace every record node in turn meanwhile; best with --for 60s")
 	flags.BoolVar(&f.Gateways, "gateways", false, "put the users behind a proxy that allows only three gateways, and strike those too")
-	flags.DurationVar(&f.Patience, "patience", 90*time.Second, "how long after them the work may take before it counts as hung")
+	flags.DurationVar(&f.Timeout, "patience", 90*time.Second, "how long after them the work may take before it counts as hung")
 	flags.StringVar(&f.Baton, "baton", "", "the `PROGRAM` to test (default: a build of this checkout whose clock can jump)")
 	flags.BoolVar(&f.Clocks, "clocks", false, "--baton is such a build, as an earlier run left in its --dir")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` for histories and logs (default: a new temporary one)")
@@ -140,13 +140,13 @@ func (f *faultsFlags) runSeed(ctx context.Context, seed uint64, dir string) (che
 	if f.Deliveries > 0 {
 		group.Go(func() (err error) {
 			scheduled, err = f.runChild(ctx, seed, dir, "--deliveries", strconv.Itoa(f.Deliveries),
-				"--replace="+strconv.FormatBool(f.Replace), "--gateways="+strconv.FormatBool(f.Gateways), "--for", f.Duration.String(), "--patience", f.Patience.String())
+				"--replace="+strconv.FormatBool(f.Replace), "--gateways="+strconv.FormatBool(f.Gateways), "--for", f.Duration.String(), "--patience", f.Timeout.String())
 			return err
 		})
 	}
 	stage := func(report *checker.Report, folder string, scenes ...string) {
 		group.Go(func() (err error) {
-			*report, err = f.runChild(ctx, seed, filepath.Join(dir, folder), "--scenes", strings.Join(scenes, ","), "--patience", (f.Patience / 3).String())
+			*report, err = f.runChild(ctx, seed, filepath.Join(dir, folder), "--scenes", strings.Join(scenes, ","), "--patience", (f.Timeout / 3).String())
 			for i := range report.Violations {
 				report.Violations[i].Text = "in " + folder + "/, " + report.Violations[i].Text
 			}

@@ -23,8 +23,8 @@ type loadFlags struct {
 
 func init() {
 	f := loadFlags{Config: load.Config{
-		Traffic:  load.Traffic{Seed: 1, Deliveries: 30, Over: time.Minute, Largest: 100e6, Copies: 3, Kills: 0.2},
-		Patience: 3 * time.Minute,
+		Traffic: load.Traffic{Seed: 1, Deliveries: 30, Over: time.Minute, Largest: 100e6, Copies: 3, Kills: 0.2},
+		Timeout: 3 * time.Minute,
 	}}
 	cmd := &cobra.Command{
 		Use:   "load --users FILE --history FILE HOME...",
@@ -50,7 +50,7 @@ func init() {
 	flags.Float64Var(&f.Kills, "kills", f.Kills, "the share of transfers that are killed and run again")
 	flags.BoolVar(&f.Slow, "slow", false, "limit large transfers so that they take a few seconds")
 	flags.BoolVar(&f.Overloaded, "overloaded", false, "more is sent than fits, so a refused send may give up")
-	flags.Var((*units.Duration)(&f.Patience), "patience", "how long after --for the work may take before it counts as hung")
+	flags.Var((*units.Duration)(&f.Timeout), "patience", "how long after --for the work may take before it counts as hung")
 	_ = errors.Join(cmd.MarkFlagRequired("users"), cmd.MarkFlagRequired("history")) // both exist
 	root.AddCommand(cmd)
 }

@@ -31,7 +31,7 @@ func simCommand() *cobra.Command {
 		},
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for i := range s.Classes {
-				s.Classes[i].Link = int64(float64(s.Classes[i].Link) * bandwidthScale)
+				s.Classes[i].Bandwidth = int64(float64(s.Classes[i].Bandwidth) * bandwidthScale)
 			}
 			if outages {
 				s.Outages = []sim.Outage{{At: s.Duration / 7 * 2, Share: 0.1}, {At: s.Duration / 7 * 3}}

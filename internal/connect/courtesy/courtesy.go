@@ -1,6 +1,6 @@
-// Package courtesy has a relay's repair give way to the other traffic on its link. While it
+// Package courtesy has a relay's repair give way to the other traffic on its line. While it
 // repairs, the relay asks a few peers the time. A delay that all their answers share is
-// a queue on its own link, and it slows down in that direction until the queue is gone.
+// a queue on its own line, and it slows down in that direction until the queue is gone.
 package courtesy
 
 import (
@@ -79,7 +79,7 @@ func (w *watch) fill(ctx context.Context, seat int) {
 	}
 }
 
-// witness draws another volunteer's relay that is reached over the link. No two seats share one.
+// witness draws another volunteer's relay that is reached over the line. No two seats share one.
 func (w *watch) witness(seat int) (network.Peer, bool) {
 	relays := w.Roster()
 	self, _ := relays.Get(w.Self)

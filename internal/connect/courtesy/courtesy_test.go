@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// play runs a governor for two minutes on a link with a bottomless queue, which the
+// play runs a governor for two minutes on a line with a bottomless queue, which the
 // household fills at a rate of its own. It returns repair's mean rate and the queue's p99.
 func play(declared, line, household float64) (rate float64, queue time.Duration) {
 	const steps, late = 1200, 2

@@ -12,7 +12,7 @@ const (
 	kept, leastKept = 0.88, 0.5
 	// recovery is how long the rate takes to return to where the queue began.
 	recovery = 2 * time.Second
-	// mostShare of the declared uplink is what repair gets on an idle link, each way. Finding
+	// mostShare of the declared uplink is what repair gets on an idle line, each way. Finding
 	// out whether there is more would mean filling the queue.
 	mostShare = 0.8
 	// leastPart of the declared uplink is kept whatever others do, or a download in the
@@ -20,7 +20,7 @@ const (
 	leastPart = 16
 )
 
-// A governor finds the rate that one direction of the link has to spare. It cuts at a
+// A governor finds the rate that one direction of the line has to spare. It cuts at a
 // queue, comes back to just under the rate that caused it, lingers, and then climbs ever faster.
 type governor struct {
 	rate, floor, ceiling float64

@@ -27,7 +27,7 @@ func TestCopiesComeBeforeRebuilds(t *testing.T) {
 	}
 }
 
-// Urgent orders go before all others on every link, so each that could wait delays one that can't.
+// Urgent orders go before all others on every line, so each that could wait delays one that can't.
 func TestOnlyWhatCannotWaitIsUrgent(t *testing.T) {
 	for _, c := range []struct{ lots, holdersLeft, ordered, urgent int }{{1, 1, 1, 1}, {1, 0, 1, 0}, {5, 0, 5, 5}} {
 		w := newWorld(t, 2000, stripes(1), 1).handOff()
@@ -60,7 +60,7 @@ func TestOutsideAWaveAStripeIsLeftWithoutAThirdOfItsParityAtMost(t *testing.T) {
 	}
 }
 
-// Each mender takes half as long again as a keeper waits for it.
+// Each repairer takes half as long again as a keeper waits for it.
 func TestALateCopyIsNotOrderedByEveryKeeper(t *testing.T) {
 	w := newWorld(t, 2000, stripes(1), 1).handOff()
 	w.copyTime = 3 * w.policy.FetchTimeout(w.g) / 2

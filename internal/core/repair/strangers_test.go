@@ -104,7 +104,7 @@ func TestAnnouncingAndWithdrawingInTurnStopsCounting(t *testing.T) {
 	}
 }
 
-// A mender finds such a lot's copies all there, so orders for it would never end.
+// A repairer finds such a lot's copies all there, so orders for it would never end.
 func TestAHolderThatHasHealedALotTwiceCountsAgain(t *testing.T) {
 	w := newWorld(t, 5, stripes(1), 2).handOff()
 	for _, r := range w.relays {

@@ -38,7 +38,7 @@ type world struct {
 	roster   *roster.Roster
 	unplaced bool          // the delivery is of format 1
 	frozen   bool          // the record nodes are down
-	copyTime time.Duration // that a mender takes
+	copyTime time.Duration // that a repairer takes
 
 	ordered, refused, urgent, rebuilt, probes, checkBytes int
 	duties                                                int                     // that each keeper has

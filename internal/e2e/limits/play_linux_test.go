@@ -13,7 +13,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/kit/farlink"
+	"baton/internal/lab/kit/farline"
 )
 
 // A play is one telling of a story, by a sender and a recipient of its own.
@@ -22,7 +22,7 @@ type play struct {
 	t                 *testing.T
 	size              int
 	sender, recipient *cluster.User
-	link              farlink.Shape
+	link              farline.Shape
 	alone             bool // nothing else uses the network, so the nodes' work is the command's
 	costs             map[string]cost
 	remapped          bool // a node mapped its store anew during a command, so its work is missing from a cost
@@ -32,7 +32,7 @@ type play struct {
 const mostPlays = 8
 
 // play returns a story's costs. It tells the story again until every node's work was measured in one telling.
-func (n *network) play(t *testing.T, s story, size int, link farlink.Shape, alone bool) map[string]cost {
+func (n *network) play(t *testing.T, s story, size int, link farline.Shape, alone bool) map[string]cost {
 	tell := func() *play {
 		p := &play{network: n, t: t, size: size, sender: n.newUser(t), recipient: n.newUser(t), link: link, alone: alone, costs: map[string]cost{}}
 		s.tell(p)
@@ -65,7 +65,7 @@ func (p *play) prepare(user *cluster.User, args ...string) cluster.Result {
 // run runs a command over the play's link, with its default patience. It must succeed.
 func (p *play) run(name string, user *cluster.User, args ...string) (result cluster.Result) {
 	p.t.Helper()
-	link := farlink.Open(p.link, func(addr string) bool {
+	link := farline.Open(p.link, func(addr string) bool {
 		return slices.ContainsFunc(p.Nodes(), func(node *cluster.Node) bool { return node.Addr == addr })
 	})
 	defer link.Close()

@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/statement"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/kit/farlink"
+	"baton/internal/lab/kit/farline"
 )
 
 var (
@@ -30,7 +30,7 @@ var (
 // A scale is how far the search goes.
 type scale struct {
 	sizes map[measure]int
-	link  farlink.Shape
+	link  farline.Shape
 	age   age
 }
 
@@ -40,12 +40,12 @@ func chooseScale() scale {
 	if !*full {
 		return scale{
 			map[measure]int{recipients: 156, packageEntries: 2000, liveDeliveries: 8},
-			farlink.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1200, deliveries: 20},
+			farline.Shape{Rate: 75_000, RoundTrip: 250 * time.Millisecond}, age{joins: 1200, deliveries: 20},
 		}
 	}
 	return scale{
 		map[measure]int{recipients: statement.MaxRecipients, packageEntries: *entries, liveDeliveries: *live},
-		farlink.Shape{Rate: 250_000, RoundTrip: 250 * time.Millisecond}, age{int(876_000 * *years), int(100_000 * *years), *epochs},
+		farline.Shape{Rate: 250_000, RoundTrip: 250 * time.Millisecond}, age{int(876_000 * *years), int(100_000 * *years), *epochs},
 	}
 }
 
@@ -110,18 +110,18 @@ func together(t *testing.T, tests map[string]func(*testing.T)) {
 func (n *network) playSmall(t *testing.T, stories []story) map[string]cost {
 	costs := map[string]cost{}
 	for _, story := range stories {
-		for command, c := range n.play(t, story, smallest, farlink.Shape{}, true) {
+		for command, c := range n.play(t, story, smallest, farline.Shape{}, true) {
 			costs[story.name+": "+command] = c
 		}
 	}
 	return costs
 }
 
-func (n *network) playLarge(t *testing.T, story story, size int, link farlink.Shape) {
+func (n *network) playLarge(t *testing.T, story story, size int, link farline.Shape) {
 	var quarter, whole, far map[string]cost
 	together(t, map[string]func(*testing.T){
 		"near": func(t *testing.T) {
-			quarter, whole = n.play(t, story, size/4, farlink.Shape{}, false), n.play(t, story, size, farlink.Shape{}, false)
+			quarter, whole = n.play(t, story, size/4, farline.Shape{}, false), n.play(t, story, size, farline.Shape{}, false)
 		},
 		"far": func(t *testing.T) { far = n.play(t, story, size, link, false) },
 	})
@@ -180,7 +180,7 @@ func judgeSize(t *testing.T, command string, quarter, whole cost) {
 }
 
 // judgeLink takes more bytes for a sign that a deadline cut a message off.
-func judgeLink(t *testing.T, command string, near, far cost, link farlink.Shape) {
+func judgeLink(t *testing.T, command string, near, far cost, link farline.Shape) {
 	if !within(far.bytes, near.bytes, 2, chanceBytes) {
 		t.Errorf("%q moves more on a slow link: %s, against %s", command, far, near)
 	}

@@ -15,7 +15,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/rig/hosted"
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 )
 
 // punchable reports whether a recipient reaches a relay directly, by their routers.
@@ -86,10 +86,10 @@ func TestPunchesThroughEveryKindOfRouter(t *testing.T) {
 		return
 	}
 	ctx := t.Context()
-	paths := &links.Net{RoundTrips: [][]time.Duration{{10 * time.Millisecond}}, Congestion: "cubic"}
-	server := func() *hosted.Host { return paths.Add(links.Place{}, 400, time.Second, 16000).Host }
+	paths := &lines.Net{RoundTrips: [][]time.Duration{{10 * time.Millisecond}}, Congestion: "cubic"}
+	server := func() *hosted.Host { return paths.Add(lines.Place{}, 400, time.Second, 16000).Host }
 	behind := func(router hosted.Router) *hosted.Host {
-		h := paths.Add(links.Place{Trip: 40 * time.Millisecond}, 400, time.Second, 16000).Host
+		h := paths.Add(lines.Place{Trip: 40 * time.Millisecond}, 400, time.Second, 16000).Host
 		h.OutboundOnly, h.Router = true, router
 		return h
 	}

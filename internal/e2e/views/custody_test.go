@@ -8,12 +8,12 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
-	"baton/internal/lab/kit/farlink"
+	"baton/internal/lab/kit/farline"
 )
 
 // behindFirewall returns user on a machine that can reach only those nodes.
 func behindFirewall(t *testing.T, user *cluster.User, open []*cluster.Node) *cluster.User {
-	link := farlink.Open(farlink.Shape{}, func(addr string) bool {
+	link := farline.Open(farline.Shape{}, func(addr string) bool {
 		return slices.ContainsFunc(open, func(n *cluster.Node) bool { return n.Addr == addr })
 	})
 	t.Cleanup(link.Close)

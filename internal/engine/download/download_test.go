@@ -251,7 +251,7 @@ func TestAFullOwnLinkCausesNoWaste(t *testing.T) {
 	r.fetch(time.Hour).mustSucceed(t, 145*time.Second, 0.01)
 }
 
-// A link that takes seconds for a piece keeps what it gets, and shows progress all the while.
+// A line that takes seconds for a piece keeps what it gets, and shows progress all the while.
 func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
 	long.Only(t)
 	lines := map[string]world.Link{

@@ -69,7 +69,7 @@ func (m *Machine) pressForHashes(l *lot) {
 			h.denied = true
 		}
 		l.hashless, l.urgent, l.askAgain = true, time.Time{}, time.Time{}
-		l.stripe.troubled, m.stirred = true, true
+		l.stripe.troubled, m.changed = true, true
 		m.offerAll(l)
 		m.answer(l)
 		m.pull(l, m.discard(l, l.inHand).Intersect(l.need))
@@ -139,7 +139,7 @@ func (m *Machine) learn(l *lot, hashes []digest.Hash) {
 			m.finish(badParity(l))
 		}
 	}
-	m.stirred = m.stirred || l.unsure != nil || l.stripe.troubled
+	m.changed = m.changed || l.unsure != nil || l.stripe.troubled
 	l.hashes, l.hashless, l.urgent, l.unsure, l.seen = hashes, false, time.Time{}, nil, delivery.RowSet{}
 	for row := range l.probes.Without(l.inHand).All() {
 		m.drop(l, row)

@@ -90,7 +90,7 @@ func (m *Machine) found(holders []Holder) {
 	for l := range m.openLots() {
 		m.offerAll(l)
 	}
-	m.search.answered, m.stirred = true, true
+	m.search.answered, m.changed = true, true
 }
 
 // offerAll brings the scheduler's sources of a lot up to date.

@@ -100,7 +100,7 @@ func (r *rig) reads(rows int) (times float64) {
 	return times
 }
 
-// BenchmarkHaul gives, in modelled time, what the order of a download costs the link, the user's
+// BenchmarkHaul gives, in modelled time, what the order of a download costs the line, the user's
 // disk and the relays' disks. Each iteration is another seed.
 func BenchmarkHaul(b *testing.B) {
 	for _, h := range hauls {

@@ -37,11 +37,11 @@ func (m *Machine) startRebuild(s *stripe, row int, unread []int) bool {
 		return true
 	}
 	dear := m.step == listing || fetched > len(wanted)+len(unread)
-	if dear && !slices.ContainsFunc(wanted, func(column int) bool { return m.despairs(s.lots[column], row) }) {
+	if dear && !slices.ContainsFunc(wanted, func(column int) bool { return m.isWorthRebuilding(s.lots[column], row) }) {
 		return true
 	}
 	if m.step == listing && m.dropEarly(Pieces{}) { // early contents would wait for the key, and the listing would wait for them
-		m.stirred = true
+		m.changed = true
 		return true
 	}
 	wanted = wanted[:min(len(wanted), rebuildBytes/m.g.SealedBytes())]
@@ -224,5 +224,5 @@ func (m *Machine) endRebuild(r *rowRebuild) {
 	m.pulse.void += int64(len(r.fetched) * m.g.SealedBytes())
 	m.sums -= len(r.Recipe().Wanted)
 	delete(m.rebuilds, r.Row)
-	r.stripe.rebuilds[r.row], r.stripe.troubled, m.stirred = nil, true, true
+	r.stripe.rebuilds[r.row], r.stripe.troubled, m.changed = nil, true, true
 }

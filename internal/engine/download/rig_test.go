@@ -55,7 +55,7 @@ type rig struct {
 	falseParity bool
 	unheard     bool
 	writeTime   time.Duration
-	readTime    time.Duration // for each input of a mend, one after another
+	readTime    time.Duration // for each input of a rebuild, one after another
 	diskFreeAt  time.Duration
 	refuse      error           // the destination's
 	kept        download.Pieces // by an earlier run

@@ -65,7 +65,7 @@ func (m *Machine) startSearch() {
 
 func (m *Machine) searched(e Searched) {
 	s := &m.search
-	s.running, s.answered, m.stirred = false, true, true
+	s.running, s.answered, m.changed = false, true, true
 	if e.Released != nil && m.needed > 0 {
 		m.finish(e.Released)
 	}
@@ -129,7 +129,7 @@ func (m *Machine) unblock() {
 		l.blocked = delivery.RowSet{}
 	}
 	s := &m.search
-	s.blocked, s.waitedSince, s.inVain, s.lost, m.stirred = false, time.Time{}, 0, 0, true
+	s.blocked, s.waitedSince, s.inVain, s.lost, m.changed = false, time.Time{}, 0, 0, true
 	if soon := m.now.Add(tuning.SearchPause); soon.Before(s.notBefore) {
 		s.notBefore = soon
 	}

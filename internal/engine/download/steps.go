@@ -90,7 +90,7 @@ func (m *Machine) dropEarly(keep Pieces) bool {
 }
 
 func (m *Machine) collected() {
-	m.keyed, m.stirred = true, true
+	m.keyed, m.changed = true, true
 	for l := range m.openLots() {
 		m.useArrivals(l)
 	}

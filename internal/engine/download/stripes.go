@@ -110,7 +110,7 @@ func (m *Machine) want(pieces Pieces) {
 	for _, s := range m.stripes {
 		m.admit(s, s.index >= m.first)
 	}
-	m.unasked, m.stirred = m.wanted.Len(), true
+	m.unasked, m.changed = m.wanted.Len(), true
 	m.expect()
 }
 
@@ -227,7 +227,7 @@ func (m *Machine) satisfy(l *lot, row int) {
 	l.blocked.Remove(row)
 	l.stripe.needed--
 	m.needed--
-	m.stirred = m.stirred || l.stripe.needed == 0 || m.step == listing
+	m.changed = m.changed || l.stripe.needed == 0 || m.step == listing
 }
 
 // closeStripes forgets the stripes that are finished, once their unproven lots are proven.

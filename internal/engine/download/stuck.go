@@ -85,10 +85,10 @@ func (m *Machine) missing(s *stripe, row int) (columns []int) {
 	return columns
 }
 
-// despairs reports whether a stuck piece is worth many pieces of traffic: the keepers
+// isWorthRebuilding reports whether a stuck piece is worth many pieces of traffic: the keepers
 // know no holder that works, or its holders have been late for long. A refusal that is not fresh
 // is about to be tried again, and the overload behind it may have ended.
-func (m *Machine) despairs(l *lot, row int) bool {
+func (m *Machine) isWorthRebuilding(l *lot, row int) bool {
 	if age := m.now.Sub(l.refusedAt); age > 2*tuning.SearchPause && age < tuning.LongWait && m.mayGive(l, row) {
 		return false
 	}

@@ -56,19 +56,19 @@ func (v *View) readBack(ctx context.Context, files []int, check Check) error {
 	for i, certain := range v.suspects(differences) {
 		problems.Add(v.tree.Path(i), map[bool]string{true: "changed", false: "may have changed"}[certain]+" after it was verified")
 	}
-	return &Changed{meddled(&problems), wrong}
+	return &Changed{errChangedByOthers(&problems), wrong}
 }
 
-// refuseRestless returns the error for entries that were touched after each of their reads.
-func (d *Dest) refuseRestless(entries []int) error {
+// errKeepsChanging returns the error for entries that were touched after each of their reads.
+func (d *Dest) errKeepsChanging(entries []int) error {
 	var problems tree.Problems
 	for _, i := range entries {
 		problems.Add(d.final.tree.Path(i), "is touched again each time that it is verified")
 	}
-	return meddled(&problems)
+	return errChangedByOthers(&problems)
 }
 
-func meddled(problems *tree.Problems) error {
+func errChangedByOthers(problems *tree.Problems) error {
 	return fault.WithHint(problems.Err("another program changes the files, or the disk loses what is written"),
 		"keep taggers and sync tools out of that folder, and run the same command again")
 }
@@ -94,11 +94,11 @@ func (d *Dest) confirm(ctx context.Context, check Check) error {
 		}
 		switch d.prints = prints; {
 		case !found.complete():
-			return meddled(&problems)
+			return errChangedByOthers(&problems)
 		case len(doubtful) == 0:
 			return nil
 		case reads == maxReads:
-			return d.refuseRestless(doubtful)
+			return d.errKeepsChanging(doubtful)
 		}
 		if err := d.readyToRead(ctx, doubtful, false); err != nil {
 			return err

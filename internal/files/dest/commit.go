@@ -39,7 +39,7 @@ func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error)
 		err = d.commitStage(ctx, check)
 	}
 	if err == nil {
-		err = d.dressEqual(ctx)
+		err = d.setMetadataOfEqual(ctx)
 	}
 	if err != nil {
 		return "", err
@@ -99,7 +99,7 @@ func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err erro
 		case reads > 0 && len(staged)+len(inPlace) == 0:
 			return plan, d.area.checkInPlace()
 		case reads == maxReads:
-			return nil, d.refuseRestless(append(staged, inPlace...))
+			return nil, d.errKeepsChanging(append(staged, inPlace...))
 		case reads == maxReads-1:
 			d.clock.lax = true
 		}

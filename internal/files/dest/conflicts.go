@@ -72,7 +72,7 @@ func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared b
 		problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
 	}
 	conflicts := problems.Err("these are in the way, and nothing was changed")
-	extra, err := d.strangers(ctx, found)
+	extra, err := d.foreignFiles(ctx, found)
 	if err != nil {
 		return err
 	}
@@ -121,9 +121,9 @@ func (d *Dest) doubts(found findings) (doubtful []int, _ error) {
 	return doubtful, doubts.Err("these are in the way too if their content differs")
 }
 
-// strangers returns the foreign files that keep a package from being merged into an existing folder, which may be
+// foreignFiles returns the foreign files that keep a package from being merged into an existing folder, which may be
 // something else by the same name. The sender picks that name, and it could be ".ssh", or last week's "reel1".
-func (d *Dest) strangers(ctx context.Context, found findings) ([]string, error) {
+func (d *Dest) foreignFiles(ctx context.Context, found findings) ([]string, error) {
 	if d.consent.AddBeside || d.consent.ReplacesAny() || found[0] != alike || d.listing.Entries[0].Kind != listing.Folder || found.complete() {
 		return nil, nil
 	}

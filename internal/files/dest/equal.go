@@ -12,9 +12,9 @@ import (
 	"baton/internal/files/tree"
 )
 
-// dressEqual gives the package's permissions and times to the files that may be replaced, and were
+// setMetadataOfEqual gives the package's permissions and times to the files that may be replaced, and were
 // left in place for having the right bytes.
-func (d *Dest) dressEqual(ctx context.Context) error {
+func (d *Dest) setMetadataOfEqual(ctx context.Context) error {
 	if !d.consent.ReplacesAny() || d.present[0] != alike {
 		return nil
 	}

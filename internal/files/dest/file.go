@@ -22,7 +22,7 @@ func (s *stage) open(i int) (*stagedFile, error) {
 	if err := s.takeOver(i); err != nil {
 		return nil, err
 	}
-	if s.dressed[i].Swap(false) {
+	if s.hasMetadata[i].Swap(false) {
 		if err := s.reopenLeaf(i); err != nil {
 			return nil, err
 		}

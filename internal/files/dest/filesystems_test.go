@@ -16,7 +16,7 @@ import (
 )
 
 // fat treats names as FAT does: it ignores case, drops dots and spaces at the
-// end, and refuses some characters. It has no links.
+// end, and refuses some characters. It has no symlinks.
 type fat struct {
 	disk
 	mu sync.Mutex
@@ -193,7 +193,7 @@ func TestAFileThatFitsArrivesOnZFS(t *testing.T) {
 	}
 }
 
-// twoKinds notes which links were made for a folder, as Windows must know.
+// twoKinds notes which symlinks were made for a folder, as Windows must know.
 type twoKinds struct {
 	disk
 	toFolder *sync.Map

@@ -158,7 +158,7 @@ func (s *shape) judge(t *tree.Tree, i int, info fs.FileInfo) (finding, error) {
 	case kind == listing.File && info.Size() != e.Size:
 		return otherSize, nil
 	case kind == listing.Symlink:
-		// On Windows a link works only with backslashes, and only if it is of its target's kind.
+		// On Windows a symlink works only with backslashes, and only if it is of its target's kind.
 		if target, err := t.StoredTarget(i); err != nil || target != filepath.FromSlash(e.Target) || isFileSymlink(info) && s.leadsToFolder(i) {
 			return otherTarget, err
 		}

@@ -140,11 +140,11 @@ func (s *stage) finishFile(i int) error {
 		return s.failure("finish", i, err)
 	}
 	held := s.guards.of(i)
-	if s.dressed[i].Store(true); held != nil {
+	if s.hasMetadata[i].Store(true); held != nil {
 		s.guards.sentry.rest(held, time.Unix(0, e.ModTime))
 	}
 	return s.failure("finish", i, s.at(i, func(folder *os.Root, name string) error {
-		info, err := s.dress(folder, name, e)
+		info, err := s.setMetadata(folder, name, e)
 		if err == nil && s.syncAllReports {
 			s.prints[i] = s.clock.printOf(folder, name, info)
 		}
@@ -188,9 +188,9 @@ func (s *stage) remake(i int) error {
 	return cmp.Or(s.volume.resize(f, s.listing.Entries[i].Size), f.Close())
 }
 
-// dress sets a file's modification time, removes the permissions that the package does not give, and returns the
+// setMetadata sets a file's modification time, removes the permissions that the package does not give, and returns the
 // file's info.
-func (s *stage) dress(folder *os.Root, name string, e *listing.Entry) (fs.FileInfo, error) {
+func (s *stage) setMetadata(folder *os.Root, name string, e *listing.Entry) (fs.FileInfo, error) {
 	mode, modTime := fs.FileMode(e.Mode), time.Unix(0, e.ModTime)
 	timeErr := s.volume.chtimes(folder, name, modTime)
 	info, err := folder.Lstat(name)

@@ -223,7 +223,7 @@ func (s *stage) checkSpace(kept usage) error {
 // often a megabyte, as their block size.
 const maxBlockBytes = 128 << 10
 
-// Unfit is the error of a package with names or links that the file system can't hold.
+// Unfit is the error of a package with names or symlinks that the file system can't hold.
 type Unfit struct{ error }
 
 func (e Unfit) Unwrap() error { return e.error }

@@ -59,12 +59,12 @@ type stage struct {
 
 	// made says which files this run has seen. They are not created again, so
 	// that one that is deleted meanwhile can't come back with holes.
-	made      []atomic.Bool
-	used      []atomic.Bool // by this run, so that it is too late for a guard
-	dressed   []atomic.Bool // the file has its final mode, and so may be read-only
-	inherited []atomic.Bool // see [stage.takeOver]
-	direct    atomic.Bool   // the file system takes direct writes
-	fast      atomic.Bool   // direct writes are the better choice
+	made        []atomic.Bool
+	used        []atomic.Bool // by this run, so that it is too late for a guard
+	hasMetadata []atomic.Bool // the file has its final mode, and so may be read-only
+	inherited   []atomic.Bool // see [stage.takeOver]
+	direct      atomic.Bool   // the file system takes direct writes
+	fast        atomic.Bool   // direct writes are the better choice
 
 	creating, writing turns                    // by folder, and by file
 	makers            [makers]*tree.Neighbours // by folder
@@ -100,7 +100,7 @@ func newStage(d *Dest) *stage {
 	s := &stage{
 		shape: d.shape, area: d.area, volume: d.volume, warn: d.warn, final: d.final.tree, pins: &d.pins,
 		clock: d.clock, consent: d.consent, present: d.present, tree: d.stagedTree(), newTree: d.stagedTree,
-		made: make([]atomic.Bool, entries), used: make([]atomic.Bool, entries), dressed: make([]atomic.Bool, entries), inherited: make([]atomic.Bool, entries),
+		made: make([]atomic.Bool, entries), used: make([]atomic.Bool, entries), hasMetadata: make([]atomic.Bool, entries), inherited: make([]atomic.Bool, entries),
 		creating: newTurns(), writing: newTurns(),
 		prints: make([]fingerprint, entries), hadBytes: make([]bool, entries), firstOwn: map[int]int64{}, follower: follower{gates: make([]gate, entries)},
 		syncAllReports: d.volume.syncAllReports(d.area.dirPath),

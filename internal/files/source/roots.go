@@ -1,6 +1,6 @@
 package source
 
-// Roots returns the real paths that the user named, and those of the files and folders that followed links lead to.
+// Roots returns the real paths that the user named, and those of the files and folders that followed symlinks lead to.
 func (s *Source) Roots() (paths []string) {
 	for i := range s.listing.Entries {
 		if path := s.tree.Grafted(i); path != "" {

@@ -48,7 +48,7 @@ type Parent interface {
 type Tree struct {
 	listing *listing.Listing
 	grafts  map[int]string // the entries that are reached by a path of their own, as entry 0 is
-	root    *os.Root       // if not nil, no link leads out of it
+	root    *os.Root       // if not nil, no symlink leads out of it
 	around  Parent         // of entry 0, if that is not reached by its path
 	top     string         // entry 0's path in both
 	folders *Pool[int32, *os.Root]

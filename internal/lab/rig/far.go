@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/lab/workload"
 )
 
@@ -19,7 +19,7 @@ var farTrips = [][]time.Duration{
 	{160 * time.Millisecond, 250 * time.Millisecond, 0},
 }
 
-// Far is like deliveries at once over long, lossy or broken links.
+// Far is like deliveries at once over long, lossy or broken lines.
 type Far struct {
 	Seed                uint64
 	Bytes               int64
@@ -33,7 +33,7 @@ type Far struct {
 	Mbit        float64 // of each user
 	LossPercent float64
 
-	Queue      time.Duration // of every link
+	Queue      time.Duration // of every line
 	Congestion string        // of every host
 
 	Relays        int
@@ -55,26 +55,26 @@ func (f Far) Plan() Plan {
 	if p.Users.Loss = f.LossPercent / 100; f.Kill > 0 {
 		p.TimeScale = workload.TimeScale
 	}
-	sites, rates := 1, []float64{links.FastMbit}
+	sites, rates := 1, []float64{lines.FastMbit}
 	if f.Sites {
 		sites, rates = len(farTrips), []float64{250, 100, 600, 250, 100, 250, 600, 250, 100, 250}
 	}
-	link := func(site int, mbit float64) workload.Link {
+	line := func(site int, mbit float64) workload.Link {
 		return workload.Link{Region: site % sites, Mbit: mbit, Queue: f.Queue}
 	}
 	for i := range workload.RecordNodes {
-		p.Records = append(p.Records, link(i, links.FastMbit))
+		p.Records = append(p.Records, line(i, lines.FastMbit))
 	}
 	for i, rank := range rand.New(rand.NewPCG(f.Seed, 0)).Perm(f.Relays) {
-		p.Relays = append(p.Relays, workload.Relay{Link: link(i, cmp.Or(f.RelayMbit, rates[i%len(rates)])), OutboundOnly: i >= f.Relays-f.Outbound})
+		p.Relays = append(p.Relays, workload.Relay{Link: line(i, cmp.Or(f.RelayMbit, rates[i%len(rates)])), OutboundOnly: i >= f.Relays-f.Outbound})
 		if rank < int(math.Ceil(float64(f.Relays)*f.BrokenPercent/100)) {
 			p.Broken[i] = true
 		}
 	}
 	for i := range f.Senders {
-		d := workload.Delivery{Bytes: f.Bytes, Sender: workload.Trip{Link: link(i, f.Mbit)}}
+		d := workload.Delivery{Bytes: f.Bytes, Sender: workload.Trip{Link: line(i, f.Mbit)}}
 		for user := range f.Recipients {
-			d.Recipients = append(d.Recipients, workload.Trip{Link: link(i+1+user, f.Mbit)})
+			d.Recipients = append(d.Recipients, workload.Trip{Link: line(i+1+user, f.Mbit)})
 		}
 		p.Deliveries = append(p.Deliveries, d)
 	}
@@ -86,14 +86,14 @@ type FarTransfer struct {
 	Host    string  `json:"host"`
 	Site    int     `json:"site"`
 	Seconds float64 `json:"seconds"`
-	// Stretch is the time over what plain TCP needs for the package on a full link.
+	// Stretch is the time over what plain TCP needs for the package on a full line.
 	Stretch float64 `json:"stretch"`
-	// Trips is the time in round trips of the user's link, or 0 if that has no delay.
+	// Trips is the time in round trips of the user's line, or 0 if that has no delay.
 	Trips float64 `json:"round_trips"`
 	Moved float64 `json:"moved"` // through the command's sockets
-	Wire  float64 `json:"wire"`  // over its link, with headers and what TCP sent again
-	Usual float64 `json:"usual"` // the share of the link that its median second filled
-	// Neighbour is the Mbit/s of one other connection on its link.
+	Wire  float64 `json:"wire"`  // over its line, with headers and what TCP sent again
+	Usual float64 `json:"usual"` // the share of the line that its median second filled
+	// Neighbour is the Mbit/s of one other connection on its line.
 	Neighbour float64 `json:"neighbour,omitempty"`
 	// Direct is the share of Wire that came straight from outbound-only relays.
 	Direct float64 `json:"direct,omitempty"`

@@ -9,7 +9,7 @@ import (
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/hosted"
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/lab/workload"
 )
 
@@ -27,7 +27,7 @@ func (r *run) strike(ctx context.Context) {
 	}
 }
 
-func (r *run) hit(ctx context.Context, fault workload.Fault, at *links.Port, n *hosted.Node) error {
+func (r *run) hit(ctx context.Context, fault workload.Fault, at *lines.Port, n *hosted.Node) error {
 	switch {
 	case fault.Destroys():
 		return errors.Join(at.Cut(ctx, true), r.kill(n))

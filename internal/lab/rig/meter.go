@@ -13,7 +13,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	"baton/internal/lab/rig/hosted"
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/lab/workload"
 	"baton/internal/system/wait"
 )
@@ -87,7 +87,7 @@ func (r *run) watchIdle(ctx context.Context) {
 	r.note(func(p *Played) { p.Idle = idle })
 }
 
-func (r *run) kindOf(p *links.Port) string {
+func (r *run) kindOf(p *lines.Port) string {
 	switch {
 	case p.Host == r.network.Desk:
 		return "the operator"

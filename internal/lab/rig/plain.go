@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/lab/workload"
 	"baton/internal/system/wait"
 )
 
-// Plain TCP shows what the links and the machines allow. Some users move 20 s of bytes at once,
+// Plain TCP shows what the lines and the machines allow. Some users move 20 s of bytes at once,
 // senders up and recipients down, over new connections to the hosts of random reachable relays.
 const (
 	plainOneIn = 3 // of the senders and of the recipients, which asks the relays for less than the peak does
@@ -28,7 +28,7 @@ const (
 
 func (r *run) timePlainTCP(ctx context.Context) error {
 	r.say("timing plain TCP")
-	peers := slices.DeleteFunc(slices.Clone(r.relays), func(p *links.Port) bool { return p.OutboundOnly })
+	peers := slices.DeleteFunc(slices.Clone(r.relays), func(p *lines.Port) bool { return p.OutboundOnly })
 	for _, p := range peers {
 		if p.Remote {
 			continue
@@ -86,7 +86,7 @@ func pour(conn net.Conn) {
 	}
 }
 
-func (r *run) movePlain(ctx context.Context, t *traveller, peers []*links.Port) workload.Outcome {
+func (r *run) movePlain(ctx context.Context, t *traveller, peers []*lines.Port) workload.Outcome {
 	o := r.tripOf(t, "").Outcome
 	o.Started, o.Bytes = 0, int64(t.PayloadRate()*workload.LeastNeed.Seconds())
 	start := time.Now()

@@ -1,5 +1,5 @@
 // Package rig plays a workload on real processes, on one machine or a thousand, and with any
-// build of baton. Package hosted starts the network, links shapes what joins its hosts, client runs
+// build of baton. Package hosted starts the network, lines shapes what joins its hosts, client runs
 // the users' commands into a history, and checker judges that.
 //
 // Beside it, chaos and load draw faults and commands of every kind for the same judge, and books
@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"baton/internal/lab/rig/hosted"
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/lab/workload"
 )
 
@@ -21,13 +21,13 @@ type Stage struct {
 	Logs string            // a folder for every process's log, the history and the result, if they are wanted
 	Say  func(step string) // if set, is told how far the run is
 
-	// Loopback has no links, and needs no root. Any other run needs network and mount namespaces of its own.
+	// Loopback has no lines, and needs no root. Any other run needs network and mount namespaces of its own.
 	Loopback bool
 	// Machines has the address of each machine that shares the hosts, and Self is this one's
 	// place among them. Each makes the same call. None means one machine.
 	Machines   []string
 	Self       int
-	OwnNetwork bool // see [links.Net]
+	OwnNetwork bool // see [lines.Net]
 }
 
 // A Plan is a workload, and what only real processes need to know of it.
@@ -49,19 +49,19 @@ type Plan struct {
 	InStages    bool
 	Rest        time.Duration // for which idle relays are watched between the stages, after twice as long
 	Kill        int           // so many of the fullest relays die between the stages
-	WatchRepair bool          // and the receives wait for their lots to be mended
+	WatchRepair bool          // and the receives wait for their lots to be repaired
 	SendOnly    bool
 
-	PlainTCP bool // is timed on some users' links first
+	PlainTCP bool // is timed on some users' lines first
 	Mend     bool // the run goes on until what is kept has all its copies again
 }
 
-// Users is what all users' hosts have beside a workload's link.
+// Users is what all users' hosts have beside a workload's line.
 type Users struct {
-	// Neighbour has one plain TCP connection fill the link beside each transfer. It needs a single machine.
+	// Neighbour has one plain TCP connection fill the line beside each transfer. It needs a single machine.
 	Neighbour bool
 
-	Trip  time.Duration // that the link adds to a round trip
+	Trip  time.Duration // that the line adds to a round trip
 	Loss  float64       // the share of packets, each way
 	MTU   int
 	Cores int // to which each is held, or 0
@@ -80,18 +80,18 @@ func PlanOf(w workload.Workload) Plan {
 
 // cast gives every node and user a host, and every host a machine.
 func (r *run) cast() {
-	r.links = &links.Net{Seed: r.Seed, RoundTrips: r.RoundTrips, Congestion: r.Congestion, Machines: r.Machines, Self: r.Self, Own: r.OwnNetwork}
-	add := func(link workload.Link, at links.Place, mtu int) *links.Port {
-		at.Region = link.Region
-		r.ports = append(r.ports, r.links.Add(at, link.Mbit, link.Queue, mtu))
+	r.lines = &lines.Net{Seed: r.Seed, RoundTrips: r.RoundTrips, Congestion: r.Congestion, Machines: r.Machines, Self: r.Self, Own: r.OwnNetwork}
+	add := func(line workload.Link, at lines.Place, mtu int) *lines.Port {
+		at.Region = line.Region
+		r.ports = append(r.ports, r.lines.Add(at, line.Mbit, line.Queue, mtu))
 		return r.ports[len(r.ports)-1]
 	}
-	r.network.Desk = add(r.Records[0], links.Place{Sound: true}, r.NodeMTU).Host
-	for _, link := range r.Records {
-		r.records = append(r.records, add(link, links.Place{Sound: true}, r.NodeMTU))
+	r.network.Desk = add(r.Records[0], lines.Place{Sound: true}, r.NodeMTU).Host
+	for _, line := range r.Records {
+		r.records = append(r.records, add(line, lines.Place{Sound: true}, r.NodeMTU))
 	}
 	for i, relay := range r.Relays {
-		at := add(relay.Link, links.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
+		at := add(relay.Link, lines.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
 		at.SetRates(r.Directions(relay.Mbit, false))
 		at.DiskBytes, at.OutboundOnly, r.relays = relay.DiskBytes, relay.OutboundOnly, append(r.relays, at)
 		if r.NoPunches {
@@ -102,7 +102,7 @@ func (r *run) cast() {
 	for i, d := range r.Deliveries {
 		p := r.newParcel(i)
 		for user, trip := range append([]workload.Trip{d.Sender}, d.Recipients...) {
-			at := add(trip.Link, links.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
+			at := add(trip.Link, lines.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
 			at.SetRates(r.Directions(trip.Mbit, user > 0))
 			at.Cores, fastest = r.Users.Cores, max(fastest, trip.Mbit)
 			if r.Users.Router != nil {
@@ -113,13 +113,13 @@ func (r *run) cast() {
 		p.users = r.users[len(r.users)-1-len(d.Recipients):]
 	}
 	if fault, planned := r.Replaced(); planned {
-		r.successor = add(r.Records[fault.Node], links.Place{Sound: true}, r.NodeMTU)
+		r.successor = add(r.Records[fault.Node], lines.Place{Sound: true}, r.NodeMTU)
 	}
-	r.links.Bundling = fastest > links.FastMbit && len(r.Machines) == 0 && r.Users.Loss == 0 && len(r.Broken) == 0 // a loss would take a whole bundle
-	r.links.Deal()
+	r.lines.Bundling = fastest > lines.FastMbit && len(r.Machines) == 0 && r.Users.Loss == 0 && len(r.Broken) == 0 // a loss would take a whole bundle
+	r.lines.Deal()
 }
 
-func hostsOf(ports []*links.Port) (hosts []*hosted.Host) {
+func hostsOf(ports []*lines.Port) (hosts []*hosted.Host) {
 	for _, p := range ports {
 		hosts = append(hosts, p.Host)
 	}

@@ -16,7 +16,7 @@ import (
 	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/hosted"
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/system/wait"
 )
 
@@ -28,13 +28,13 @@ type run struct {
 	Stage
 	Plan
 	network hosted.Network
-	links   *links.Net
+	lines   *lines.Net
 	clients client.Recorder
 	began   time.Time
 
-	ports           []*links.Port
-	records, relays []*links.Port
-	successor       *links.Port // of a record node
+	ports           []*lines.Port
+	records, relays []*lines.Port
+	successor       *lines.Port // of a record node
 	users           []*traveller
 
 	rebooting sync.WaitGroup
@@ -49,10 +49,10 @@ type run struct {
 func Play(ctx context.Context, stage Stage, plan Plan) (_ Played, err error) {
 	r := &run{Stage: stage, Plan: plan}
 	r.network.Config, r.network.TimeScale = stage.Config, plan.TimeScale
-	r.network.Board.Machines, r.network.Board.Self = stage.Machines, stage.Self
+	r.network.Rendezvous.Machines, r.network.Rendezvous.Self = stage.Machines, stage.Self
 	r.cast()
 	r.network.InGroups = len(r.ports) > manyHosts
-	leave, err := r.network.Board.Open(ctx)
+	leave, err := r.network.Rendezvous.Open(ctx)
 	if err != nil {
 		return Played{}, err
 	}
@@ -97,7 +97,7 @@ func (r *run) check(err error) {
 
 // meet waits for the other machines, and returns a moment by which all will know that.
 func (r *run) meet(ctx context.Context, name string) (time.Time, error) {
-	at, err := r.network.Board.Meet(ctx, name)
+	at, err := r.network.Rendezvous.Meet(ctx, name)
 	return at.Add(time.Duration(len(r.Machines)) * 5 * time.Millisecond), err
 }
 
@@ -108,7 +108,7 @@ func (r *run) await(ctx context.Context, at time.Duration) error {
 func (r *run) play(ctx context.Context) (err error) {
 	r.say("starting the network")
 	if !r.Loopback {
-		stop, err := r.links.Start(ctx)
+		stop, err := r.lines.Start(ctx)
 		if err != nil {
 			return err
 		}
@@ -225,7 +225,7 @@ func (r *run) gather(ctx context.Context) (all Played, _ error) {
 	if err != nil {
 		return all, err
 	}
-	texts, lost, err := r.network.Board.Gather(ctx, "played", string(own))
+	texts, lost, err := r.network.Rendezvous.Gather(ctx, "played", string(own))
 	if err != nil || r.Self > 0 {
 		return all, err
 	}

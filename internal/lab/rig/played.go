@@ -27,10 +27,10 @@ type Trip struct {
 	Cost
 	Host    string  `json:"host"`
 	Machine int     `json:"machine"`
-	Wire    int64   `json:"wire"`  // bytes over its link, with headers and what TCP sent again
+	Wire    int64   `json:"wire"`  // bytes over its line, with headers and what TCP sent again
 	Usual   int64   `json:"usual"` // of those, in its median second
 	Traffic Traffic `json:"traffic"`
-	// Neighbour is the bytes that one other connection moved on its link meanwhile.
+	// Neighbour is the bytes that one other connection moved on its line meanwhile.
 	Neighbour int64 `json:"neighbour,omitempty"`
 	Direct    int64 `json:"direct"` // of those, straight from outbound-only relays
 	// ID is its delivery's, and Stranded says that too few copies of that were in reach during a cut.

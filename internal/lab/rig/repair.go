@@ -9,17 +9,17 @@ import (
 	"time"
 
 	"baton/internal/lab/cluster"
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/lab/workload"
 	"baton/internal/system/wait"
 )
 
-// A Repair is how the relays made good the loss of some, and what that did to their links.
+// A Repair is how the relays made good the loss of some, and what that did to their lines.
 type Repair struct {
 	Seconds float64 `json:"seconds"` // from its first packets
-	// Busy is the share of the fuller direction of a link that was used, on average over the relays.
+	// Busy is the share of the fuller direction of a line that was used, on average over the relays.
 	Busy float64 `json:"busy"`
-	// What the queues of a relay's link added to a ping, in milliseconds.
+	// What the queues of a relay's line added to a ping, in milliseconds.
 	Median float64 `json:"ping_median"`
 	P95    float64 `json:"ping_p95"`
 	P99    float64 `json:"ping_p99"`
@@ -31,12 +31,12 @@ func (r Repair) String() string {
 		r.Seconds, 100*r.Busy, r.Median, r.P95, r.P99, r.Most)
 }
 
-// watchRepair kills the fullest relays, and watches the others' links until every lot of one delivery has its copies again.
+// watchRepair kills the fullest relays, and watches the others' lines until every lot of one delivery has its copies again.
 func (r *run) watchRepair(ctx context.Context) error {
 	const every, begunBytes = 10 * time.Millisecond, 1 << 20
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	live, before := r.relays, map[*links.Port][2]int64{}
+	live, before := r.relays, map[*lines.Port][2]int64{}
 	mark := func() {
 		for _, p := range live {
 			sent, received := p.Moved()
@@ -55,7 +55,7 @@ func (r *run) watchRepair(ctx context.Context) error {
 		_ = wait.Sleep(ctx, time.Second)
 	}
 	r.killFullest()
-	live = slices.DeleteFunc(slices.Clone(live), func(p *links.Port) bool { return !r.network.Relays[slices.Index(r.relays, p)].Alive() })
+	live = slices.DeleteFunc(slices.Clone(live), func(p *lines.Port) bool { return !r.network.Relays[slices.Index(r.relays, p)].Alive() })
 	short := func() bool {
 		held := map[int]int{}
 		for _, n := range cluster.Live(processes(r.network.Relays)) {

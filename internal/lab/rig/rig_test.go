@@ -30,7 +30,7 @@ func TestLargeFleetsHaveOneHostOnEachMachineOfItsRegion(t *testing.T) {
 			r.cast()
 			used := map[int]bool{}
 			for _, p := range r.ports {
-				if used[p.Machine] || r.links.RegionOf(p.Machine) != p.Region {
+				if used[p.Machine] || r.lines.RegionOf(p.Machine) != p.Region {
 					t.Fatalf("%s, seed %d: %s, of region %d, is on machine %d", w.Name, seed, p.Name, p.Region, p.Machine)
 				}
 				used[p.Machine] = true
@@ -83,11 +83,11 @@ func TestARunOnAMachinesOwnNetworkDestroysAndReplaces(t *testing.T) {
 		return
 	}
 	ct.Check(t, hosted.Script(t.Context(), "ip link set lo up; ip address add 192.0.2.1/32 dev lo"))
-	link := workload.Link{Mbit: 20, Queue: 50 * time.Millisecond}
+	line := workload.Link{Mbit: 20, Queue: 50 * time.Millisecond}
 	plan := PlanOf(workload.Workload{
-		Keep: 24 * time.Hour, Records: slices.Repeat([]workload.Link{link}, workload.RecordNodes),
-		Relays:     append(slices.Repeat([]workload.Relay{{Link: link}}, 5), workload.Relay{Link: link, OutboundOnly: true}),
-		Deliveries: []workload.Delivery{{Bytes: 3e6, Sender: workload.Trip{Link: link}, Recipients: []workload.Trip{{Link: link}}}},
+		Keep: 24 * time.Hour, Records: slices.Repeat([]workload.Link{line}, workload.RecordNodes),
+		Relays:     append(slices.Repeat([]workload.Relay{{Link: line}}, 5), workload.Relay{Link: line, OutboundOnly: true}),
+		Deliveries: []workload.Delivery{{Bytes: 3e6, Sender: workload.Trip{Link: line}, Recipients: []workload.Trip{{Link: line}}}},
 		Faults:     []workload.Fault{{Kind: workload.CutOff, For: workload.ForGood}, {Kind: workload.RecordDies, Node: 2, For: time.Second}},
 	})
 	stage := stageOf(t)
@@ -99,7 +99,7 @@ func TestARunOnAMachinesOwnNetworkDestroysAndReplaces(t *testing.T) {
 		ct.Check(t, ct.Want(count, kept.Counts[count], want))
 	}
 	for _, trip := range played.Trips {
-		if least := float64(trip.Bytes) / link.PayloadRate(); trip.Wait.Seconds() < least || trip.Wire < trip.Bytes {
+		if least := float64(trip.Bytes) / line.PayloadRate(); trip.Wait.Seconds() < least || trip.Wire < trip.Bytes {
 			t.Errorf("%+v has not passed its link, which needs %.1f s", trip, least)
 		}
 	}

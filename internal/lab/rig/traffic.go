@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// Traffic is the bytes that crossed a user's link in each second of a transfer, in the package's
+// Traffic is the bytes that crossed a user's line in each second of a transfer, in the package's
 // direction. They include headers and what TCP sent again. The last second is only a part of one.
-// On the machines' own network, a recipient's also include what its link then drops.
+// On the machines' own network, a recipient's also include what its line then drops.
 type Traffic []int64
 
-// watchLink follows t's link until the result is called.
-func watchLink(t *traveller) func() Traffic {
+// watchLine follows t's line until the result is called.
+func watchLine(t *traveller) func() Traffic {
 	count := func() int64 {
 		sent, received := t.port.Moved()
 		if t.sends() {
@@ -52,7 +52,7 @@ func (t Traffic) median() int64 { return slices.Sorted(slices.Values(t))[len(t)/
 // edgeSeconds is how long a transfer's start lasts, and its end.
 const edgeSeconds = 8
 
-// idle returns how many seconds the link stood still at the start of a transfer, in
+// idle returns how many seconds the line stood still at the start of a transfer, in
 // its middle and at its end. It takes the median second for a full one.
 func (t Traffic) idle(wait time.Duration) (start, middle, end float64) {
 	edge := min(edgeSeconds, len(t)/2)

@@ -19,12 +19,12 @@ import (
 	"baton/internal/lab/rig/client"
 	"baton/internal/lab/rig/history"
 	"baton/internal/lab/rig/hosted"
-	"baton/internal/lab/rig/links"
+	"baton/internal/lab/rig/lines"
 	"baton/internal/lab/workload"
 )
 
-// lastPatience is for each user's questions after the transfers.
-const lastPatience = 2 * time.Minute
+// lastTimeout is for each user's questions after the transfers.
+const lastTimeout = 2 * time.Minute
 
 // A parcel is one delivery. Its first user sends.
 type parcel struct {
@@ -41,7 +41,7 @@ type traveller struct {
 	workload.Trip
 	*parcel
 	recipient int // or [workload.Sender]
-	port      *links.Port
+	port      *lines.Port
 	user      *cluster.User // on its own machine
 	delivery  string        // once the transfer has succeeded
 }
@@ -158,8 +158,8 @@ func (r *run) travelAll(ctx context.Context, users []*traveller) {
 			}
 			if _ = r.await(due, t.At); t.sends() {
 				r.send(due, t, settle)
-				r.check(r.network.Board.Post(ctx, t.handoff(), t.delivery))
-			} else if delivery, _ := r.network.Board.Read(ctx, t.users[0].port.Machine, t.handoff()); delivery != "" {
+				r.check(r.network.Rendezvous.Post(ctx, t.handoff(), t.delivery))
+			} else if delivery, _ := r.network.Rendezvous.Read(ctx, t.users[0].port.Machine, t.handoff()); delivery != "" {
 				r.receive(due, t, delivery, settle)
 			} else {
 				r.note(func(p *Played) { p.Trips = append(p.Trips, r.tripOf(t, "it was never handed off")) })
@@ -201,7 +201,7 @@ func (r *run) tripOf(t *traveller, failure string) Trip {
 
 // time runs a transfer, and notes how it went.
 func (r *run) time(ctx context.Context, t *traveller, c client.Call, then func(*history.Command)) {
-	trip, watched := r.tripOf(t, ""), watchLink(t)
+	trip, watched := r.tripOf(t, ""), watchLine(t)
 	endNeighbour := func() int64 { return 0 }
 	if r.Users.Neighbour {
 		endNeighbour = r.neighbour(ctx, t)
@@ -232,7 +232,7 @@ func (r *run) conclude(ctx context.Context) {
 	_ = hosted.Each(len(users), func(i int) error {
 		t := users[i]
 		ask := func(verb string, args ...string) {
-			ctx, cancel := context.WithTimeout(ctx, lastPatience)
+			ctx, cancel := context.WithTimeout(ctx, lastTimeout)
 			defer cancel()
 			if c := t.call(verb, t.delivery, args...); verb == history.Custody {
 				r.clients.AwaitCopies(ctx, c, r.Copies)

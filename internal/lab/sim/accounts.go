@@ -39,11 +39,11 @@ func (w *world) reserve(f *fill) bool {
 	case r.offers() < f.stripe.lotBytes:
 		return false
 	case f.ordered:
-		if !r.orders.Take(&f.mend, r.Free, w.clock()) {
+		if !r.orders.Take(&f.repairTask, r.Free, w.clock()) {
 			return false
 		}
 		r.queue = append(r.queue, f)
-		w.startMends(r)
+		w.startRepairs(r)
 	default:
 		if r.spaceTurn != w.turn {
 			r.space, r.spaceTurn = w.newSpace(f.target), w.turn
@@ -57,9 +57,9 @@ func (w *world) reserve(f *fill) bool {
 	return true
 }
 
-func (w *world) startMends(r *relay) {
+func (w *world) startRepairs(r *relay) {
 	for m := r.orders.Start(w.clock()); m != nil; m = r.orders.Start(w.clock()) {
-		if at := slices.IndexFunc(r.queue, func(f *fill) bool { return &f.mend == m }); at >= 0 {
+		if at := slices.IndexFunc(r.queue, func(f *fill) bool { return &f.repairTask == m }); at >= 0 {
 			r.queue[at].running = true
 			r.queue = slices.Delete(r.queue, at, at+1)
 		}
@@ -119,11 +119,11 @@ func (w *world) unreserve(f *fill) {
 	}
 	isThis := func(other *fill) bool { return other == f }
 	if r.reserved, r.queue = slices.DeleteFunc(r.reserved, isThis), slices.DeleteFunc(r.queue, isThis); f.ordered {
-		r.orders.End(&f.mend, share.Outcome{Stored: stored, Read: f.moved}, w.clock())
-		w.startMends(r)
+		r.orders.End(&f.repairTask, share.Outcome{Stored: stored, Read: f.moved}, w.clock())
+		w.startRepairs(r)
 	}
 }
 
 func newAccounts(c RelayClass, timeScale int) accounts {
-	return accounts{orders: share.NewOrders(c.Disk, c.Link, time.Hour/time.Duration(timeScale))}
+	return accounts{orders: share.NewOrders(c.Disk, c.Bandwidth, time.Hour/time.Duration(timeScale))}
 }

@@ -36,8 +36,8 @@ const (
 	renewEvery = 12 * time.Hour
 	// The hostile members visit every relay this often.
 	besiegeEvery = 10 * time.Minute
-	// floodLink is each hostile user's link.
-	floodLink = 10_000 * mbit
+	// floodBandwidth is each hostile user's line.
+	floodBandwidth = 10_000 * mbit
 )
 
 // idleTactics are those that make offers, in the order in which they spend a quota.
@@ -155,7 +155,7 @@ func (w *world) besiege() {
 }
 
 // squat reserves lots of the idle offers until the relay refuses. With [Flood],
-// each user first uploads what its link can keep on every relay.
+// each user first uploads what its line can keep on every relay.
 func (w *world) squat(index relayIndex, idle []*job) {
 	r := &w.all[index]
 	for _, h := range r.squats {
@@ -167,7 +167,7 @@ func (w *world) squat(index relayIndex, idle []*job) {
 		w.take(index, idle, func(d *job, h *share.Holding) bool {
 			h.Filling, h.Rows = 0, 0
 			sent[d.user] += d.g.LotBytes(0)
-			return sent[d.user] < floodLink*int64(placement.MeanLife/time.Second)/int64(w.Relays)
+			return sent[d.user] < floodBandwidth*int64(placement.MeanLife/time.Second)/int64(w.Relays)
 		})
 	}
 	w.take(index, idle, func(*job, *share.Holding) bool { return true })
@@ -198,7 +198,7 @@ func (w *world) take(index relayIndex, offers []*job, took func(*job, *share.Hol
 
 // pester has each colluder end its urgent orders at r, and give new ones. Those
 // that pester give all that r takes, and sit on them. Those that trickle feed r
-// one lot of a hostile user, which on every relay is about what their links carry.
+// one lot of a hostile user, which on every relay is about what their lines carry.
 func (w *world) pester(r *relay) {
 	const lotBytes = delivery.MaxRows << 20
 	for _, p := range r.pests {
@@ -215,10 +215,10 @@ func (w *world) pester(r *relay) {
 			r.pests = append(r.pests, p)
 		}
 	}
-	w.startMends(r)
+	w.startRepairs(r)
 }
 
-// trickle gives the trickled lots their part of each relay's link, before all others.
+// trickle gives the trickled lots their part of each relay's line, before all others.
 func (w *world) trickle() {
 	if !w.tries(Trickle) {
 		return

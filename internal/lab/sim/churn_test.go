@@ -7,7 +7,7 @@ import (
 	"baton/internal/lab/kit/long"
 )
 
-// restless is a new network of 150 relays with slow links, which is offered far more than it can keep.
+// restless is a new network of 150 relays with slow lines, which is offered far more than it can keep.
 // One keeper stands in for all, since these runs test admission.
 func restless(churn float64) Scenario {
 	s := Peak(150)

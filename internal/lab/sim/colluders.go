@@ -113,7 +113,7 @@ func (d *job) shirks(f *fill) bool {
 }
 
 // feignProgress has each colluder withdraw a lot and announce it again. It also
-// drops the claims on lots that were mended in spite of them.
+// drops the claims on lots that were repaired in spite of them.
 func (d *job) feignProgress() {
 	for i := range relayIndex(d.w.Colluders) {
 		if d.holding(i).lots.Len() == 0 {
@@ -137,9 +137,9 @@ func (d *job) feignProgress() {
 	d.claimed = delivery.Lots(short...)
 }
 
-// falseMenders returns those that a colluding keeper names for the lots that a
+// falseRepairers returns those that a colluding keeper names for the lots that a
 // fellow is about to order. They are taken to have a seat at all times.
-func (d *job) falseMenders(due delivery.LotSet) (named []identity.ID) {
+func (d *job) falseRepairers(due delivery.LotSet) (named []identity.ID) {
 	if !d.Target || !d.w.tries(Stall) {
 		return nil
 	}

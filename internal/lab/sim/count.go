@@ -8,7 +8,7 @@ func (d *job) terms() placement.Terms {
 	return placement.Terms{Delivery: d.id, Geometry: d.g, Copies: d.copies()}
 }
 
-// counter returns the one that the sender and the menders use, on today's roster.
+// counter returns the one that the sender and the repairers use, on today's roster.
 func (d *job) counter() *placement.Counter {
 	if d.counting == nil {
 		d.counting = placement.NewCounter(d.terms(), d.w.roster)
@@ -37,7 +37,7 @@ func (d *job) appendShown(shown []placement.Copy, s *stripe, c lotCopy) []placem
 	return append(shown, placement.Copy{Volunteer: r.Volunteer, Stray: stray, OutboundOnly: r.outbound})
 }
 
-// needless is the mender's own check that the lot lacks its copy.
+// needless is the repairer's own check that the lot lacks its copy.
 func (d *job) needless(f *fill) bool {
 	holders := 0
 	for _, c := range f.stripe.copies {

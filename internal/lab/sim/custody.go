@@ -41,7 +41,7 @@ type lotState struct {
 	shortAt, loneAt time.Duration
 }
 
-// neglect is how long a short lot may have a live holder and not be mended.
+// neglect is how long a short lot may have a live holder and not be repaired.
 const neglect = time.Hour
 
 func (d *job) cut() {

@@ -20,7 +20,7 @@ func (d *job) describeHandoff() *Handoff {
 		Job: d.Job, Queued: d.tally.admitted - d.offered, Wait: w.now - d.offered,
 		RollCall: w.now - d.upload.sentAt, Rounds: d.upload.rounds, Lots: d.g.Lots(), Pieces: d.pieces(),
 	}
-	h.Stretch = stretch(h.Wait, d.Bytes, d.Link)
+	h.Stretch = stretch(h.Wait, d.Bytes, d.Bandwidth)
 	lotsOf := map[relayIndex][]int{}
 	for i := range d.stripes {
 		volunteers, first := make([][]string, d.g.Width()), make([]int, d.g.Width())

@@ -9,7 +9,7 @@ import (
 )
 
 // Hostility says who works against the network, and how. They act as one, see
-// everything, and have all the disk and link that they want.
+// everything, and have all the disk and bandwidth that they want.
 type Hostility struct {
 	// Colluders are relays, each of its own volunteer. They stay while others leave.
 	Colluders int `json:"colluders"`
@@ -80,8 +80,8 @@ func (h Hostility) tries(t Tactic) bool { return slices.Contains(h.Tactics, t) }
 
 // The size that colluders declare.
 const (
-	boastedDisk = 1000 * tb
-	boastedLink = 100_000 * mbit
+	boastedDisk      = 1000 * tb
+	boastedBandwidth = 100_000 * mbit
 )
 
 // declare returns the roster entry that r checks in with.
@@ -94,7 +94,7 @@ func (h Hostility) declare(index relayIndex, r *relay) roster.Relay {
 		return entry
 	}
 	if boast, full := h.tries(Boast), h.tries(SayFull); boast || full {
-		entry.Capacity, entry.Free, entry.Uplink = boastedDisk, boastedDisk, boastedLink
+		entry.Capacity, entry.Free, entry.Uplink = boastedDisk, boastedDisk, boastedBandwidth
 		if full && (!boast || index%2 == 1) {
 			entry.Free = 0
 		}

@@ -12,7 +12,7 @@ import (
 func smallCollusion(seed uint64, tactics ...Tactic) Scenario {
 	s := Collusion(400, gb)
 	s.Seed, s.Colluders, s.Hold, s.Duration = seed, 8, 3*day, 4*day
-	s.Jobs[0].Link, s.Tick = 10*mbit, 2*time.Minute
+	s.Jobs[0].Bandwidth, s.Tick = 10*mbit, 2*time.Minute
 	if len(tactics) > 0 {
 		s.Tactics = tactics
 	}

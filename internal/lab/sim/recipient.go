@@ -6,7 +6,7 @@ import (
 )
 
 type recipient struct {
-	link   int64
+	line   int64
 	start  time.Duration
 	stripe int
 	got    int64 // of that stripe
@@ -25,7 +25,7 @@ func (d *job) serveRecipients() {
 
 func (d *job) serve(r *recipient) {
 	w := d.w
-	perTick := int64(float64(r.link) * w.Tick.Seconds())
+	perTick := int64(float64(r.line) * w.Tick.Seconds())
 	left := perTick
 	for r.stripe < len(d.stripes) && left > 0 {
 		s := &d.stripes[r.stripe]
@@ -38,15 +38,15 @@ func (d *job) serve(r *recipient) {
 	}
 	w.totals.servedBytes += perTick - left
 	if r.stripe == len(d.stripes) {
-		wait := w.now - r.start + seconds(perTick-left, r.link)
-		w.totals.recipientStretch = append(w.totals.recipientStretch, stretch(wait, d.Bytes, r.link))
+		wait := w.now - r.start + seconds(perTick-left, r.line)
+		w.totals.recipientStretch = append(w.totals.recipientStretch, stretch(wait, d.Bytes, r.line))
 	}
 }
 
 // leastWait keeps a short transfer from having a huge stretch.
 const leastWait = 20 * time.Second
 
-// stretch divides a wait by the time that the bytes need on the user's own link.
-func stretch(wait time.Duration, bytes, link int64) float64 {
-	return wait.Seconds() / max(seconds(bytes, link), leastWait).Seconds()
+// stretch divides a wait by the time that the bytes need on the user's own line.
+func stretch(wait time.Duration, bytes, line int64) float64 {
+	return wait.Seconds() / max(seconds(bytes, line), leastWait).Seconds()
 }

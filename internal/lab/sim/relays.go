@@ -31,7 +31,7 @@ type relay struct {
 	returns                 bool // it is away
 	outbound                bool // see [roster.Relay.OutboundOnly], which is too slow to ask for each byte
 	roster.Relay
-	up, down link
+	up, down line
 	// noticeAt is when the roster and the keepers learn that it is gone.
 	noticeAt  time.Duration
 	backAt    time.Duration // when it returns
@@ -76,7 +76,7 @@ func (f *fleet) join() {
 	index, class := relayIndex(len(f.all)), f.drawClass()
 	r := relay{accounts: newAccounts(class, f.scenario.TimeScale), Relay: roster.Relay{
 		Volunteer: f.drawVolunteer(index), Region: fmt.Sprint(f.rng.IntN(regions)),
-		Capacity: class.Disk, Free: class.Disk, Uplink: class.Link,
+		Capacity: class.Disk, Free: class.Disk, Uplink: class.Bandwidth,
 	}}
 	if r.colludes = int(index) < f.scenario.Colluders; r.colludes {
 		r.Volunteer = fmt.Sprint("colluder-", index)
@@ -85,7 +85,7 @@ func (f *fleet) join() {
 	fillRandom(r.ID[:], f.rng)
 	fillRandom(r.Serial[:], f.rng)
 	binary.BigEndian.PutUint32(r.ID[len(r.ID)-4:], uint32(index))
-	r.up = link{perTick: int64(float64(class.Link) * f.scenario.Tick.Seconds())}
+	r.up = line{perTick: int64(float64(class.Bandwidth) * f.scenario.Tick.Seconds())}
 	r.down = r.up
 	if share := f.scenario.Limited; share > 0 && !r.colludes && f.rng.Float64() < share {
 		f.limit(&r)

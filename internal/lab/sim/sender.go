@@ -70,10 +70,10 @@ func (d *job) send() {
 	}
 }
 
-// openStripes opens those that the sender's link will reach in this tick.
+// openStripes opens those that the sender's line will reach in this tick.
 func (d *job) openStripes() {
 	u, width := d.upload, int64(d.g.Width())
-	ahead := d.linkPerTick()
+	ahead := d.bytesPerTick()
 	for _, s := range u.open {
 		ahead -= (s.lotBytes - s.seeded) * width
 	}
@@ -86,7 +86,7 @@ func (d *job) openStripes() {
 	}
 }
 
-func (d *job) linkPerTick() int64 { return int64(float64(d.Link) * d.w.Tick.Seconds()) }
+func (d *job) bytesPerTick() int64 { return int64(float64(d.Bandwidth) * d.w.Tick.Seconds()) }
 
 // place finds the holders that s lacks, and tells them their peers.
 func (d *job) place(s *openStripe) {
@@ -127,7 +127,7 @@ func (d *job) seed() {
 	if d.upload == nil {
 		return
 	}
-	each := d.linkPerTick() / int64(d.g.Width())
+	each := d.bytesPerTick() / int64(d.g.Width())
 	for _, s := range d.upload.open {
 		if s.seeded == s.lotBytes {
 			continue
@@ -204,12 +204,12 @@ func (d *job) handOff(hold time.Duration) {
 		d.judge(&d.stripes[i])
 	}
 	for range d.Recipients {
-		link := cmp.Or(d.RecipientLink, clientLink(d.Bytes, d.rng))
+		line := cmp.Or(d.RecipientBandwidth, clientBandwidth(d.Bytes, d.rng))
 		// A delivery that was there before the run has had some of its recipients.
-		latest := max(0, d.w.Hold-seconds(d.Bytes, link)*5/4)
+		latest := max(0, d.w.Hold-seconds(d.Bytes, line)*5/4)
 		after := cmp.Or(d.CollectAfter, time.Duration(d.rng.Float64()*float64(latest)))
 		if start := d.releaseAt - d.w.Hold + after; start >= d.w.now {
-			d.recipients = append(d.recipients, recipient{link: link, start: start.Truncate(d.w.Tick) + d.w.Tick})
+			d.recipients = append(d.recipients, recipient{line: line, start: start.Truncate(d.w.Tick) + d.w.Tick})
 		}
 	}
 }

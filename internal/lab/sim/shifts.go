@@ -13,7 +13,7 @@ import (
 type shift struct {
 	terms    allowance.Terms
 	zone     *time.Location
-	link     int64 // bytes a second
+	line     int64 // bytes a second
 	ledger   allowance.Ledger
 	standing allowance.Status
 }
@@ -22,14 +22,14 @@ var zones = []*time.Location{time.FixedZone("west", -7*3600), time.FixedZone("mi
 
 // limit gives a new relay a monthly limit of 0.5 to 10 TB, or 8 to 16 hours around its night.
 func (f *fleet) limit(r *relay) {
-	s := &shift{zone: zones[f.rng.IntN(len(zones))], link: r.Uplink}
+	s := &shift{zone: zones[f.rng.IntN(len(zones))], line: r.Uplink}
 	if hours := 8 + f.rng.IntN(9); f.rng.IntN(2) == 0 {
 		s.terms.MonthlyLimit = int64(0.5 * tb * math.Pow(20, f.rng.Float64()))
 	} else if err := s.terms.Hours.Set(fmt.Sprintf("%d-%d", (32-hours)%24, 8)); err != nil {
 		panic(err)
 	}
-	r.shift, r.Uplink = s, s.terms.Sustained(s.link)
-	r.Away = s.terms.Away(epoch.Add(f.at).In(s.zone), placement.Usable(&r.Relay), s.link)
+	r.shift, r.Uplink = s, s.terms.Sustained(s.line)
+	r.Away = s.terms.Away(epoch.Add(f.at).In(s.zone), placement.Usable(&r.Relay), s.line)
 }
 
 // keepTerms charges the last tick's traffic, and has each limited relay do as its terms say.
@@ -42,7 +42,7 @@ func (w *world) keepTerms() {
 		}
 		s.ledger.Date(now)
 		if !r.Draining || !s.standing.Lasts(now) || s.terms.MonthlyLimit > 0 && s.ledger.Month() >= s.terms.Ceiling() {
-			s.standing = s.terms.Judge(&s.ledger, now.In(s.zone), r.Capacity-r.Free, s.link)
+			s.standing = s.terms.Judge(&s.ledger, now.In(s.zone), r.Capacity-r.Free, s.line)
 		}
 		if r.Draining = s.standing.State == allowance.Leaving; s.standing.State == allowance.Resting {
 			w.sendAway(place, w.now, s.standing.Until.Sub(now))

@@ -35,7 +35,7 @@ func TestSmallNetworkLosesNothingAndRepeats(t *testing.T) {
 		t.Errorf("report:\n%s", r)
 	}
 	for _, h := range r.Handoffs {
-		if h.Gaps > 0 || h.Wait < seconds(h.Bytes*70/64, h.Link) {
+		if h.Gaps > 0 || h.Wait < seconds(h.Bytes*70/64, h.Bandwidth) {
 			t.Errorf("handoff with gaps, or faster than its link: %+v", h)
 		}
 	}
@@ -95,7 +95,7 @@ func TestBadScenario(t *testing.T) {
 		func(s *Scenario) { s.Tick = 0 }, func(s *Scenario) { s.Relays = 2 }, func(s *Scenario) { s.Churn = math.NaN() },
 		func(s *Scenario) { s.Deliveries = 0 }, func(s *Scenario) { s.Keepers = 9 }, func(s *Scenario) { s.Coarse = 0 },
 		func(s *Scenario) { s.Outbound = 1 }, func(s *Scenario) { s.Surge = 3 },
-		func(s *Scenario) { s.Colluders = s.Relays }, func(s *Scenario) { s.Tactics = []Tactic{"sulk"} }, func(s *Scenario) { s.Classes[0].Link = 0 },
+		func(s *Scenario) { s.Colluders = s.Relays }, func(s *Scenario) { s.Tactics = []Tactic{"sulk"} }, func(s *Scenario) { s.Classes[0].Bandwidth = 0 },
 	} {
 		s := small()
 		spoil(&s)

@@ -15,7 +15,7 @@ func Collusion(relays int, bytes int64) Scenario {
 	s := Peak(relays)
 	s.Tick, s.Largest = time.Minute, 0
 	const upload = 48_000 * time.Second
-	s.Jobs = []Job{{Bytes: bytes, Link: max(1, bytes/int64(upload/time.Second)), Target: true}}
+	s.Jobs = []Job{{Bytes: bytes, Bandwidth: max(1, bytes/int64(upload/time.Second)), Target: true}}
 	s.Duration = s.Hold + upload*5/4
 	s.Hostility = Hostility{Colluders: relays / 100, Tactics: []Tactic{Boast, Hoard, Creep, Shirk, Stall, Withhold}}
 	return s

@@ -52,7 +52,7 @@ func (r *Report) handoffRows(row rowFunc) {
 		if h.Recipients == 40 && h.Bytes >= r.Scenario.Biggest/4*3 && !shown[h.Job] {
 			shown[h.Job] = true
 			row("handoff", "%s at %s: stretch %.3f, roll call %s in %d rounds, %d holders, record of %s for %d recipients",
-				size(h.Bytes), rate(float64(h.Link)), h.Stretch, h.RollCall, h.Rounds, h.Holders, size(int64(h.RecordBytes)), h.Recipients)
+				size(h.Bytes), rate(float64(h.Bandwidth)), h.Stretch, h.RollCall, h.Rounds, h.Holders, size(int64(h.RecordBytes)), h.Recipients)
 		}
 	}
 	row("handoffs", "%d; longest wait for admission %s, longest roll call %s", len(r.Handoffs), sum.Queued, sum.RollCall)

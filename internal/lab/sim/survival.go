@@ -15,11 +15,11 @@ type Odds struct {
 }
 
 // Churn returns the chance of a loss within hold, if the share churn of the
-// relays leaves in an hour, a copy is back after mend, and a lot that lost all
+// relays leaves in an hour, a copy is back after recopy, and a lot that lost all
 // its copies after rebuild.
-func (o Odds) Churn(churn float64, hold, mend, rebuild time.Duration) float64 {
+func (o Odds) Churn(churn float64, hold, recopy, rebuild time.Duration) float64 {
 	g, k := o.Geometry, float64(o.Copies)
-	lotRate := k * churn * math.Pow(-math.Expm1(-churn*mend.Hours()), k-1)
+	lotRate := k * churn * math.Pow(-math.Expm1(-churn*recopy.Hours()), k-1)
 	stripeRate := float64(g.Width()) * lotRate * choose(g.Width()-1, g.Parity) * math.Pow(lotRate*rebuild.Hours(), float64(g.Parity))
 	return -math.Expm1(-stripeRate * float64(g.Stripes()) * hold.Hours())
 }

@@ -32,9 +32,9 @@ type Outcome struct {
 }
 
 const (
-	trialCopies   = 3
-	trialDisk     = 10 * gb
-	trialPatience = 10 * time.Minute
+	trialCopies  = 3
+	trialDisk    = 10 * gb
+	trialTimeout = 10 * time.Minute
 )
 
 // Simulate runs t in the simulator.
@@ -42,15 +42,15 @@ func (t Trial) Simulate(ctx context.Context, seed uint64) (Outcome, error) {
 	r, err := Run(ctx, Scenario{
 		Seed: seed, Duration: 3 * time.Hour, Tick: 100 * time.Millisecond, TimeScale: t.TimeScale,
 		Relays: t.Relays, Classes: []RelayClass{{1, t.RelayLink, trialDisk}},
-		Outages: []Outage{{At: trialPatience, Share: float64(t.Killed) / float64(t.Relays)}},
+		Outages: []Outage{{At: trialTimeout, Share: float64(t.Killed) / float64(t.Relays)}},
 		Keepers: roster.KeeperCount, Copies: trialCopies, Hold: 2 * time.Hour, Coarse: 1,
-		Jobs: []Job{{Bytes: t.Bytes, Link: t.ClientLink, Recipients: 1, RecipientLink: t.ClientLink, CollectAfter: time.Hour}},
+		Jobs: []Job{{Bytes: t.Bytes, Bandwidth: t.ClientLink, Recipients: 1, RecipientBandwidth: t.ClientLink, CollectAfter: time.Hour}},
 	}, nil)
 	if err != nil {
 		return Outcome{}, err
 	}
-	if len(r.Handoffs) == 0 || r.Handoffs[0].Wait > trialPatience || r.RecipientStretch.Count == 0 {
-		return Outcome{}, fmt.Errorf("the simulated package was not handed off in %s, or did not arrive", trialPatience)
+	if len(r.Handoffs) == 0 || r.Handoffs[0].Wait > trialTimeout || r.RecipientStretch.Count == 0 {
+		return Outcome{}, fmt.Errorf("the simulated package was not handed off in %s, or did not arrive", trialTimeout)
 	}
 	alone := max(seconds(t.Bytes, t.ClientLink), leastWait)
 	return Outcome{r.Handoffs[0].Wait, r.Outages[0].Recovery, r.RepairBytes, time.Duration(r.RecipientStretch.Max * float64(alone))}, nil
@@ -63,7 +63,7 @@ func (t Trial) Enact(ctx context.Context, binary string, seed uint64) (o Outcome
 		return o, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	ctx, cancel := context.WithTimeout(ctx, 3*trialPatience)
+	ctx, cancel := context.WithTimeout(ctx, 3*trialTimeout)
 	defer cancel()
 	c, err := cluster.Start(ctx, cluster.Options{
 		Binary: binary, Dir: filepath.Join(dir, "cluster"), Relays: t.Relays, Capacity: trialDisk, TimeScale: t.TimeScale,
@@ -88,13 +88,13 @@ func (t Trial) Enact(ctx context.Context, binary string, seed uint64) (o Outcome
 	return o, err
 }
 
-// limitRelays restarts each relay with its link, and waits until the roster shows that.
+// limitRelays restarts each relay with its line, and waits until the roster shows that.
 func (t Trial) limitRelays(ctx context.Context, c *cluster.Cluster) error {
-	link := strconv.FormatInt(t.RelayLink, 10) + "B"
+	line := strconv.FormatInt(t.RelayLink, 10) + "B"
 	for _, relay := range c.Relays() {
 		err := errors.Join(
 			relay.Kill(),
-			c.Operator().Run(ctx, "relay", "set", "--dir", relay.Dir, "--upload-limit", link, "--download-limit", link).Err(),
+			c.Operator().Run(ctx, "relay", "set", "--dir", relay.Dir, "--upload-limit", line, "--download-limit", line).Err(),
 			relay.Restart(ctx))
 		if err != nil {
 			return err

@@ -7,7 +7,7 @@ import "time"
 type busyRush struct {
 	name string
 	fleet
-	slower float64 // divides the relays' links
+	slower float64 // divides the relays' lines
 }
 
 // The first has true rates and needs many machines. The second is for a few cores.

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A fleet is the recipe for a workload on machines of one core each. Times are in seconds and links in Mbit/s.
+// A fleet is the recipe for a workload on machines of one core each. Times are in seconds and bandwidths in Mbit/s.
 //
 // The two largest have a host for each machine, and a third of them in each region: the users, the
 // relays, the record nodes, a successor to one of these, and the operator.
@@ -24,7 +24,7 @@ type fleet struct {
 	sender, recipient float64
 }
 
-// A class is deliveries to one recipient each, whose link is like the sender's.
+// A class is deliveries to one recipient each, whose line is like the sender's.
 type class struct {
 	count  int
 	links  []float64
@@ -33,7 +33,7 @@ type class struct {
 }
 
 var (
-	// No link is over 100 Mbit/s, which is about what such a core carries with room to spare.
+	// No line is over 100 Mbit/s, which is about what such a core carries with room to spare.
 	shortLinks  = []float64{20, 5, 100, 2, 10, 50, 5, 20, 2, 10}
 	mediumLinks = []float64{10, 2, 20, 5, 50, 2, 10, 5}
 	longLinks   = []float64{5, 2, 10, 20}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// ideal returns the outcomes if every transfer filled its link.
+// ideal returns the outcomes if every transfer filled its line.
 func ideal(w Workload) (outcomes []Outcome) {
 	for i, d := range w.Deliveries {
 		for user, t := range append([]Trip{d.Sender}, d.Recipients...) {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Under returns w with a multiple of its load: the relays' links are divided by it.
+// Under returns w with a multiple of its load: the relays' lines are divided by it.
 func (w Workload) Under(load float64) Workload {
 	w.Relays = slices.Clone(w.Relays)
 	for i := range w.Relays {
@@ -14,7 +14,7 @@ func (w Workload) Under(load float64) Workload {
 	return w
 }
 
-// A Demand is the transfers that would run in one second if each filled its link, and those links in Mbit/s.
+// A Demand is the transfers that would run in one second if each filled its line, and those lines in Mbit/s.
 type Demand struct {
 	Transfers          int
 	Sending, Receiving float64
@@ -58,7 +58,7 @@ func Rush(demands []Demand) []bool {
 	return rush
 }
 
-// A Bound has the multiples of a workload's load that would fill each kind of link in the
+// A Bound has the multiples of a workload's load that would fill each kind of line in the
 // [Rush], if the work were spread perfectly and no byte moved twice. The load held can't pass the least.
 type Bound struct {
 	// Uplink is that of all relays. It carries what recipients get, every copy but the sender's, and the builders' inputs.

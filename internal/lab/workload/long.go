@@ -13,9 +13,9 @@ const MainJob = 30 * time.Minute
 // A lasting is the recipe for a workload with true timers and the churn that the network is built for.
 type lasting struct {
 	name string
-	// needs is each measured transfer's time on its own link.
+	// needs is each measured transfer's time on its own line.
 	needs time.Duration
-	// load multiplies the demand on the relays, by dividing their links.
+	// load multiplies the demand on the relays, by dividing their lines.
 	load float64
 }
 

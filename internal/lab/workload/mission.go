@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A job is one delivery of the mission. Its sender and recipients have like links.
+// A job is one delivery of the mission. Its sender and recipients have like lines.
 type job struct {
 	bytes, mbit float64
 	recipients  int

@@ -29,7 +29,7 @@ type Outcome struct {
 // Sends reports whether the trip was a sender's.
 func (o Outcome) Sends() bool { return o.Recipient == Sender }
 
-// Needs returns the time that the package needs on the user's link.
+// Needs returns the time that the package needs on the user's line.
 func (o Outcome) Needs() time.Duration { return o.Link.Needs(o.Bytes) }
 
 // Stretch returns the wait over the need. It is infinite for a trip that failed.

@@ -21,7 +21,7 @@ var smallRushes = []smallRush{{1500, 4e9, 400, 6, 200}, {24, 100e6, 6, 3, 20}}
 
 func (s smallRush) name() string { return fmt.Sprint("rush-", s.relays) }
 
-// draw gives the relays a twentieth of a premiere's links. A third of the way through
+// draw gives the relays a twentieth of a premiere's lines. A third of the way through
 // the receives, a twentieth of the relays vanish and a record node dies.
 func (s smallRush) draw(seed uint64) Workload {
 	const slower = 20

@@ -5,13 +5,13 @@ import (
 	"time"
 )
 
-// A slowing is the recipe for sends during which a twentieth of the relays slow to a tenth of their links.
-// Its timers are the true ones. Times are in seconds and links in Mbit/s.
+// A slowing is the recipe for sends during which a twentieth of the relays slow to a tenth of their lines.
+// Its timers are the true ones. Times are in seconds and bandwidths in Mbit/s.
 type slowing struct {
 	name     string
 	sends    int
 	links    []float64  // of the senders, in turn
-	needs    [2]float64 // on the sender's link: the least and the most
+	needs    [2]float64 // on the sender's line: the least and the most
 	startsBy float64
 	slowsAt  float64
 }

@@ -31,7 +31,7 @@ type Window struct {
 // A meter counts what arrives, as [transport.Link] does.
 type meter interface{ Received() int64 }
 
-// NewWindow returns one for the calls over link.
+// NewWindow returns one for the calls over line.
 func NewWindow(line meter) *Window { return NewWindowOf(line, transport.MaxFlows()) }
 
 // NewWindowOf is [NewWindow] for at most so many calls at a time.

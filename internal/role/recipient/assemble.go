@@ -24,9 +24,9 @@ import (
 // An assembly builds some pieces of the whole version, and gives each to the reception.
 type assembly struct {
 	*patching
-	into   *reception
-	copies []localCopy
-	bench  *bench
+	into      *reception
+	copies    []localCopy
+	spillFile *spillFile
 
 	mu    sync.Mutex
 	lacks []lack // by piece; zero for a piece that is done, or is not wanted
@@ -67,8 +67,8 @@ func (p *patching) assemble(ctx context.Context, into *reception, pieces downloa
 		return ended(p.record)
 	}
 	g := p.geometry
-	a := &assembly{patching: p, into: into, lacks: make([]lack, g.Pieces()), bench: newBench(filepath.Join(into.dest.PartialPath(), "parts"), g.PieceBytes)}
-	defer a.bench.close()
+	a := &assembly{patching: p, into: into, lacks: make([]lack, g.Pieces()), spillFile: newSpillFile(filepath.Join(into.dest.PartialPath(), "parts"), g.PieceBytes)}
+	defer a.spillFile.close()
 	defer a.openCopies()() // before the commit, since Windows replaces no file that is open
 	for index := range filter(between(0, g.Pieces()), pieces.Has) {
 		for part := range p.recipe.Parts(rangeOf(g, index)) {
@@ -118,7 +118,7 @@ func (a *assembly) openCopies() (closeAll func()) {
 func (a *assembly) takeLocal(ctx context.Context) error {
 	onlyShared := func(index int) bool { return a.lacks[index].shared > 0 && a.lacks[index].fresh == 0 }
 	return a.pkg.sums.each(ctx, slices.Collect(filter(between(0, len(a.lacks)), onlyShared)), func(index int, sealed []byte, hasRead func()) error {
-		a.stirs.Add(1)
+		a.activity.Add(1)
 		a.Progress.Advance(0)
 		return a.tryCopies(ctx, index, sealed, hasRead)
 	})
@@ -129,7 +129,7 @@ func (a *assembly) tryCopies(ctx context.Context, index int, sealed []byte, hasR
 	whole := rangeOf(a.geometry, index)
 	for _, c := range a.copies {
 		plain, found := crypt.Plain(sealed)[:whole.Length], true
-		if err := a.bench.read(index, plain); err != nil {
+		if err := a.spillFile.read(index, plain); err != nil {
 			return err
 		}
 		for part := range a.recipe.Parts(whole) {
@@ -154,7 +154,7 @@ func (a *assembly) seals(index int, sealed []byte) bool {
 }
 
 func (a *assembly) finish(ctx context.Context, index int, sealed []byte) error {
-	a.bench.free(index)
+	a.spillFile.free(index)
 	a.mu.Lock()
 	a.lacks[index] = lack{}
 	a.mu.Unlock()
@@ -243,7 +243,7 @@ func (a *assembly) lay(ctx context.Context, index int, shared bool, data []byte,
 	}
 	if left := count(0); *left.of(shared) == 0 {
 		return nil
-	} else if err := a.bench.write(index, data, off); err != nil {
+	} else if err := a.spillFile.write(index, data, off); err != nil {
 		return err
 	}
 	left := count(len(data))
@@ -254,7 +254,7 @@ func (a *assembly) lay(ctx context.Context, index int, shared bool, data []byte,
 	defer a.scratch.Put(room)
 	if left.shared > 0 {
 		return a.tryCopies(ctx, index, *room, func() {})
-	} else if err := a.bench.read(index, crypt.Plain(*room)); err != nil {
+	} else if err := a.spillFile.read(index, crypt.Plain(*room)); err != nil {
 		return err
 	} else if !a.seals(index, *room) {
 		return errWrongRecipe

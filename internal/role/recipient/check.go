@@ -49,7 +49,7 @@ func (s *session) loadCollected(ctx context.Context) error {
 	return nil
 }
 
-// An inspection is the errand of [Check].
+// An inspection is the operation of [Check].
 type inspection struct {
 	*transfer
 	path    string

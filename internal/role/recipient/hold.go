@@ -49,7 +49,7 @@ func (h *holding) renew(ctx context.Context) (err error) {
 		return err
 	} else if h.me, err = h.ownEntry(h.record); err != nil || h.me.Revoked || h.released() {
 		return err
-	} else if time.Since(h.began) < firstLook && !h.keptBriefly() && !h.releaseNear(ctx) {
+	} else if time.Since(h.began) < firstLook && !h.keptBriefly() && !h.deletionNear(ctx) {
 		return nil
 	}
 	ago := time.Since(h.began)
@@ -67,9 +67,9 @@ func (s *session) agreed() *record.Record {
 	return s.record
 }
 
-// releaseNear reports whether the data may be deleted within one lease's time, unless progress is signed. The
+// deletionNear reports whether the data may be deleted within one lease's time, unless progress is signed. The
 // session must be confirmed.
-func (s *session) releaseNear(ctx context.Context) bool {
+func (s *session) deletionNear(ctx context.Context) bool {
 	r, timeout := s.agreed(), record.LeaseDuration(s.Home.Network)
 	awaited := s.me.Pending() && s.me.Team == ""
 	if !awaited && r.Keep < timeout { // another's receipt may be the last
@@ -103,7 +103,7 @@ func (s *session) keptBriefly() bool { return s.agreed().Keep < record.LeaseDura
 // the user's own receipt could cause that, it first gives a tiny package the time to arrive, which then needs no
 // lease.
 func (r *reception) holdAtOnce(ctx context.Context) {
-	for due := r.releaseNear(ctx) || r.keptBriefly() && wait.Sleep(ctx, reportEvery) == nil; due; {
+	for due := r.deletionNear(ctx) || r.keptBriefly() && wait.Sleep(ctx, reportEvery) == nil; due; {
 		due = fault.Later.Has(r.signHold(ctx, 0)) && wait.Sleep(ctx, reportEvery) == nil
 	}
 }

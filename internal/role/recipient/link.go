@@ -31,7 +31,7 @@ func (s *session) actAs(ctx context.Context, me record.Recipient) error {
 }
 
 // senderWithdrawn reports whether the sender's invite is withdrawn. Relays then serve a link's owner instead of
-// the link, whose key derives from the sender's. If the record nodes don't answer, the lookout asks again.
+// the link, whose key derives from the sender's. If the record nodes don't answer, the record watcher asks again.
 func (s *session) senderWithdrawn(ctx context.Context) bool {
 	if s.released() {
 		return false

@@ -33,7 +33,7 @@ func (s *session) preview(ctx context.Context) (*listing.Listing, error) {
 	return t.pkg.listing, nil
 }
 
-// A preview is the errand of [Preview]. It ends at its first step.
+// A preview is the operation of [Preview]. It ends at its first step.
 type preview struct{}
 
 func (preview) step(context.Context, machine.Job) (machine.Event, error) {

@@ -1,7 +1,7 @@
 package recipient
 
-// A patch carries only a part of its package: see package patch. An errand sees it as the whole package all the
-// same. This file takes the errand through its steps, as the download machine does for any other delivery.
+// A patch carries only a part of its package: see package patch. An operation sees it as the whole package all the
+// same. This file takes the operation through its steps, as the download machine does for any other delivery.
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 	"baton/internal/engine/machine"
 )
 
-// A patching is the run of an errand on a patch. Its transfer has the geometry and the lot roots of the whole version.
+// A patching is the run of an operation on a patch. Its transfer has the geometry and the lot roots of the whole version.
 type patching struct {
 	*transfer
 	carrier  *session                  // the session for the pieces that the patch carries itself
@@ -27,7 +27,7 @@ func (t *transfer) runPatch(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	p := &patching{transfer: t, carrier: t.beside(t.record, t.lotRoots, t.me.Ticket)}
-	defer t.startLookout(ctx, func(event machine.Event) {
+	defer t.startRecordWatcher(ctx, func(event machine.Event) {
 		if end, ends := event.(download.Ended); ends {
 			cancel(end.Err)
 		} else if h := p.fetching.Load(); h != nil {
@@ -65,10 +65,10 @@ func (p *patching) run(ctx context.Context) error {
 	}
 }
 
-// follow carries out a plan, and returns what the errand's next step gives. It checks
+// follow carries out a plan, and returns what the operation's next step gives. It checks
 // first where it may, so that all that is lacking is fetched, or named, at once.
 func (p *patching) follow(ctx context.Context, plan download.Plan) machine.Event {
-	r, receives := p.errand.(*reception)
+	r, receives := p.operation.(*reception)
 	if checksLast := receives && r.filling != nil && r.filling.mayCheck != nil; plan.Check && !checksLast {
 		event := p.do(ctx, download.Check{})
 		more, planned := event.(download.Plan)
@@ -94,7 +94,7 @@ func (p *patching) loadRecipe(ctx context.Context) (err error) {
 	if p.pkg.packageKey, err = p.collect(ctx); err != nil {
 		return err
 	}
-	_, forPieces := p.errand.(*reception)
+	_, forPieces := p.operation.(*reception)
 	kept, stated := p.pkg.memo, p.record.Patch()
 	if p.lotRoots, err = p.record.OpenWholeRoots(kept.WholeRoots()); err == nil && (!forPieces || p.released()) {
 		return nil
@@ -135,7 +135,7 @@ func (p *patching) fetchCarried(ctx context.Context, pieces download.Pieces, use
 
 func (p *patching) fetch(ctx context.Context, from *transfer, plan download.Plan, use pieceUser) error {
 	f := &fetch{transfer: from, whole: p.transfer, plan: plan, use: use, taken: make([]atomic.Bool, from.geometry.Pieces())}
-	from.errand = f
+	from.operation = f
 	from.newHost(f.do, false)
 	p.fetching.Store(from.host)
 	defer p.fetching.Store(nil)
@@ -143,7 +143,7 @@ func (p *patching) fetch(ctx context.Context, from *transfer, plan download.Plan
 	return from.host.Run(ctx)
 }
 
-// A fetch is the errand that downloads some pieces of a patch, or of the delivery that it borrows from.
+// A fetch is the operation that downloads some pieces of a patch, or of the delivery that it borrows from.
 type fetch struct {
 	*transfer
 	whole *transfer // the transfer of the whole version, for which the fetch works
@@ -169,7 +169,7 @@ func (*fetch) step(context.Context, machine.Job) (machine.Event, error) { return
 func (f *fetch) store(ctx context.Context, index int, sealed []byte) (bool, error) {
 	f.whole.storing.Add(1)
 	defer f.whole.storing.Add(-1)
-	defer f.whole.stirs.Add(1)
+	defer f.whole.activity.Add(1)
 	plain, off, err := f.pkg.open(ctx, index, sealed)
 	if err != nil || f.taken[index].Swap(true) {
 		return false, err

@@ -61,7 +61,7 @@ type vetoError struct{ error }
 
 func (e vetoError) Unwrap() error { return e.error }
 
-// A reception is the errand of [Receive]. It either fills the destination, or
+// A reception is the operation of [Receive]. It either fills the destination, or
 // compares what is there already, and may then fill it after all.
 type reception struct {
 	*transfer
@@ -184,7 +184,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Consent: r.updateConsent(), Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.lookout.glance}
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.updateConsent(), Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.recordWatcher.lookIfStale}
 	options.Staging = func(folder string) { _ = places.Note(folder) } // in case of a kill; a failure shows below
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
@@ -247,7 +247,7 @@ func (r *reception) checkAgain(changed *dest.Changed) download.Plan {
 }
 
 func (r *reception) hasRead(bytes int64) {
-	r.stirs.Add(1)
+	r.activity.Add(1)
 	r.Progress.HasRead(bytes)
 }
 
@@ -276,9 +276,9 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	if err := r.removeCut(ctx); err != nil {
 		return err
 	}
-	r.lookout.stop()
+	r.recordWatcher.stop()
 	if r.pkg.only.All() && r.me.State != record.Complete { // in an outage, the wait for the receipt begins here
 		r.Progress.Phase(signing, 0)
 	}
-	return r.lookout.glance(ctx)
+	return r.recordWatcher.lookIfStale(ctx)
 }

@@ -24,9 +24,9 @@ type tally struct {
 }
 
 // A motion is a snapshot of the progress counters. Two motions differ if the work has advanced between them.
-type motion struct{ stirs, done int64 }
+type motion struct{ activity, done int64 }
 
-func (r *reception) motion() motion { return motion{r.stirs.Load(), r.Progress.Snapshot().Done} }
+func (r *reception) motion() motion { return motion{r.activity.Load(), r.Progress.Snapshot().Done} }
 
 // report signs progress until ctx ends: as soon as the work advances, at each step, and again while a long step
 // advances, in whatever phase. That renews the lease, which keeps the data from being deleted, and shows that the

@@ -40,8 +40,8 @@ type session struct {
 	lotRoots  []digest.Hash // set by loadLotRoots
 	published string        // where a reception has given the files their final names
 
-	stirs atomic.Int64                     // counts the progress that no meter shows
-	seen  atomic.Pointer[record.Recipient] // see lastSeen
+	activity atomic.Int64                     // counts the progress that no meter shows
+	seen     atomic.Pointer[record.Recipient] // see lastSeen
 }
 
 // plainSession returns a session that calls only record nodes, and runs no tasks.
@@ -84,7 +84,7 @@ func (s *session) localWork(ctx context.Context) (done func()) {
 	pulse.spawn(func(ctx context.Context) {
 		for disk := (dest.Pulse{Dir: s.Out}); wait.Sleep(ctx, reportEvery) == nil; {
 			if disk.Beats() && s.Progress.Snapshot().Waiting == "" {
-				s.stirs.Add(1)
+				s.activity.Add(1)
 				s.Progress.Advance(0)
 			}
 		}

@@ -23,8 +23,8 @@ import (
 // signing is the phase that begins when all files are verified, synced and named. The web page matches its text.
 const signing = "signing the receipt"
 
-// farewellTimeout bounds the calls of a run that has failed.
-const farewellTimeout = 10 * time.Second
+// lastCallsTimeout bounds the calls of a run that has failed.
+const lastCallsTimeout = 10 * time.Second
 
 func sign[T signed.Body](s *session, body T) signed.Message {
 	return signed.Sign(s.Home.Key, s.Home.Network.ID, body)
@@ -88,7 +88,7 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 		off += entry.Size
 	}
 	if step := r.stepOf(bytes); step > r.me.Step || r.me.State == record.Failed {
-		ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
+		ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
 		defer cancel()
 		if err := r.signProgress(ctx, step, delivery.LotSet{}, 0); err != nil {
 			r.Progress.Warn("how much you have received is not on record: " + err.Error())
@@ -123,7 +123,7 @@ func (s *session) explain(ctx context.Context, cause error) error {
 	if !failed && !fault.NotFound.Has(cause) {
 		return cause
 	}
-	ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
 	defer cancel()
 	if !fault.Local.Has(cause) {
 		if err := s.whyEnded(ctx, cause); err != nil {

@@ -38,8 +38,8 @@ const (
 // laneWorkers lets a search run beside a step, and keeps a fast disk's queue full.
 var laneWorkers = []int{stepLane: 3, pieceLane: 32, foldLane: min(runtime.GOMAXPROCS(0), 8)}
 
-// An errand is what a command does with a delivery once its listing is known: receive it, check it or preview it.
-type errand interface {
+// An operation is what a command does with a delivery once its listing is known: receive it, check it or preview it.
+type operation interface {
 	// step does a [download.Prepare], [download.Check], [download.Commit] or [download.Sign].
 	step(ctx context.Context, job machine.Job) (machine.Event, error)
 	// store takes a checked piece of the contents, which it may overwrite. It reports
@@ -50,16 +50,16 @@ type errand interface {
 // A transfer performs the jobs of a [download.Machine] on real keys, files and peers.
 type transfer struct {
 	*session
-	errand  errand
-	pkg     *knownPackage
-	host    *host.Host
-	lookout *lookout
-	recipe  *patch.Patch // of a patch, once it is fetched
-	locked  bool         // see [transfer.keepLock]
-	answers sync.Map     // by lot, a channel for the hashes that were asked for
-	scratch sync.Pool
-	storing atomic.Int32 // pieces that the errand is storing now
-	waiting atomic.Bool  // the download waits for a holder
+	operation     operation
+	pkg           *knownPackage
+	host          *host.Host
+	recordWatcher *recordWatcher
+	recipe        *patch.Patch // of a patch, once it is fetched
+	locked        bool         // see [transfer.keepLock]
+	answers       sync.Map     // by lot, a channel for the hashes that were asked for
+	scratch       sync.Pool
+	storing       atomic.Int32 // pieces that the operation is storing now
+	waiting       atomic.Bool  // the download waits for a holder
 }
 
 // newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
@@ -87,16 +87,16 @@ func (s *session) transferOf(p *knownPackage) *transfer {
 	return t
 }
 
-// run returns when the errand has ended. With whole, it expects to need all the contents.
-func (t *transfer) run(ctx context.Context, e errand, whole bool) error {
+// run returns when the operation has ended. With whole, it expects to need all the contents.
+func (t *transfer) run(ctx context.Context, e operation, whole bool) error {
 	if !t.pkg.kept {
 		t.Progress.Phase("reading the file list", 0)
 	}
-	if t.errand = e; t.record.Patch() != nil {
+	if t.operation = e; t.record.Patch() != nil {
 		return t.runPatch(ctx)
 	}
 	t.newHost(t.do, whole)
-	defer t.startLookout(ctx, t.host.Post)()
+	defer t.startRecordWatcher(ctx, t.host.Post)()
 	return t.host.Run(ctx)
 }
 
@@ -113,12 +113,12 @@ func (t *transfer) newHost(do func(context.Context, machine.Job) machine.Event, 
 	})
 }
 
-func (t *transfer) startLookout(ctx context.Context, post func(machine.Event)) (stop func()) {
-	t.lookout = newLookout(ctx, t, post)
-	if _, checks := t.errand.(*inspection); !checks || !t.pkg.kept { // a revoked user may still check the files that they have
-		t.lookout.start()
+func (t *transfer) startRecordWatcher(ctx context.Context, post func(machine.Event)) (stop func()) {
+	t.recordWatcher = newRecordWatcher(ctx, t, post)
+	if _, checks := t.operation.(*inspection); !checks || !t.pkg.kept { // a revoked user may still check the files that they have
+		t.recordWatcher.start()
 	}
-	return t.lookout.stop
+	return t.recordWatcher.stop
 }
 
 // useFiles says where the package's bytes are.
@@ -158,7 +158,7 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 			err = t.pkg.readListing(j.Proven)
 		}
 		if err == nil {
-			event, err = t.errand.step(ctx, j)
+			event, err = t.operation.step(ctx, j)
 		}
 	case download.Collect:
 		t.pkg.packageKey, err = t.collect(ctx)
@@ -178,7 +178,7 @@ func (t *transfer) do(ctx context.Context, job machine.Job) (event machine.Event
 			t.Progress.Advance(0)
 		}
 	default:
-		event, err = t.errand.step(ctx, job)
+		event, err = t.operation.step(ctx, job)
 	}
 	if err != nil {
 		return download.Ended{Err: err}
@@ -198,13 +198,13 @@ func (t *transfer) take(ctx context.Context, job download.Take) (taken download.
 	case job.Discard || job.Hash != nil && *job.Hash != taken.Hash:
 	case job.Index < t.geometry.ListingPieces():
 		taken.Held, err = true, p.storeListing(ctx, job.Index, sealed)
-		t.stirs.Add(1)
+		t.activity.Add(1)
 		t.Progress.Advance(0)
 	default:
 		t.storing.Add(1)
-		taken.Held, err = t.errand.store(ctx, job.Index, sealed)
+		taken.Held, err = t.operation.store(ctx, job.Index, sealed)
 		t.storing.Add(-1)
-		t.stirs.Add(1)
+		t.activity.Add(1)
 	}
 	return taken, err
 }

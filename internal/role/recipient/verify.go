@@ -100,7 +100,7 @@ func (v *verifier) reseal(ctx context.Context, from, to int) ([]resealed, error)
 			return err
 		}
 		if v.wants(index) {
-			v.stirs.Add(1)
+			v.activity.Add(1)
 			v.read(index)
 		}
 		return nil

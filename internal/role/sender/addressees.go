@@ -48,7 +48,7 @@ func (a Addressees) people() (people []person) {
 
 // Distinct returns a without duplicates, or an error if a is not a valid set of recipients.
 func (a Addressees) Distinct() (d Addressees, _ error) {
-	houses := map[identity.ID]string{}
+	groups := map[identity.ID]string{}
 	for _, team := range a.Teams {
 		if len(team.Members) == 0 {
 			return d, fault.Usage.Errorf("the team \"%s\" has no members", printable.Text(team.Name))
@@ -58,9 +58,9 @@ func (a Addressees) Distinct() (d Addressees, _ error) {
 	}
 	for _, p := range a.people() {
 		p.team = norm.NFC.String(p.team)
-		if team, seen := houses[p.id]; seen && team != p.team {
-			return d, twoHouses(p, team)
-		} else if houses[p.id] = p.team; !seen {
+		if team, seen := groups[p.id]; seen && team != p.team {
+			return d, errNamedTwice(p, team)
+		} else if groups[p.id] = p.team; !seen {
 			d.add(p)
 		}
 	}
@@ -74,7 +74,7 @@ func (a Addressees) Distinct() (d Addressees, _ error) {
 			d.Links = append(d.Links, name)
 		}
 	}
-	if count := len(houses) + len(d.Links); count == 0 || count > statement.MaxRecipients {
+	if count := len(groups) + len(d.Links); count == 0 || count > statement.MaxRecipients {
 		return d, fault.Usage.Errorf("%d recipients were named; 1 to %d are possible", count, statement.MaxRecipients)
 	}
 	return d, nil
@@ -97,9 +97,9 @@ func (a *Addressees) add(p person) {
 	}
 }
 
-// twoHouses is the error for a person who is named in two teams, or in a team and alone. Each of the two
+// errNamedTwice is the error for a person who is named in two teams, or in a team and alone. Each of the two
 // recipients would see what the other has signed.
-func twoHouses(p person, otherTeam string) error {
+func errNamedTwice(p person, otherTeam string) error {
 	as := func(team string) string {
 		if team == "" {
 			return "alone"
@@ -197,23 +197,23 @@ func (a Addressees) with(others Addressees) (all Addressees) {
 	return all
 }
 
-// withoutOutcasts removes from a's teams the members who were revoked individually, and returns them as out. A
+// withoutRevokedAlone removes from a's teams the members who were revoked individually, and returns them as out. A
 // person who is given as a team's only member stays, since the user then clearly means that person.
-func (a Addressees) withoutOutcasts(known *record.Record) (rest Addressees, out []person) {
+func (a Addressees) withoutRevokedAlone(known *record.Record) (rest Addressees, out []person) {
 	rest = Addressees{To: a.To, Links: a.Links}
 	for _, team := range a.Teams {
 		lines := slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Team != team.Name })
-		outcast := map[identity.ID]bool{}
+		revokedAlone := map[identity.ID]bool{}
 		for _, line := range lines {
-			outcast[line.ID] = known.RevokedAlone(line.ID) ||
+			revokedAlone[line.ID] = known.RevokedAlone(line.ID) ||
 				line.Revoked && slices.ContainsFunc(lines, func(other record.Recipient) bool { return !other.Revoked || other.RevokedAt > line.RevokedAt })
 		}
 		for _, id := range team.Members {
 			if _, own := known.Line(id); !own { // the member may have received by a link
 				line, _ := known.Recipient(id)
-				outcast[id] = line.Revoked
+				revokedAlone[id] = line.Revoked
 			}
-			if outcast[id] && len(team.Members) > 1 {
+			if revokedAlone[id] && len(team.Members) > 1 {
 				out = append(out, person{id, team.Name})
 			} else {
 				rest.add(person{id, team.Name})
@@ -241,7 +241,7 @@ func (a Addressees) fits(known *record.Record) error {
 	}
 	for _, p := range a.people() {
 		if team, named := teams[p.id]; named && team != p.team {
-			return twoHouses(p, team)
+			return errNamedTwice(p, team)
 		}
 	}
 	return nil

@@ -173,7 +173,7 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	if err := cmp.Or(e.LinkTerms.Check(to.Links), to.fits(known.Record), e.checkLinks(known.Record, to.Links), e.checkLapsing(ctx)); err != nil {
 		return nil, err
 	}
-	to, out := to.withoutOutcasts(known.Record)
+	to, out := to.withoutRevokedAlone(known.Record)
 	for _, p := range out {
 		e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
 	}

@@ -45,12 +45,12 @@ func (o *Options) pathsAndPeople() (what, to []byte) {
 		o = &Options{Path: o.Path, Parts: o.Parts, Replaces: o.Replaces, ChangesOnly: o.ChangesOnly}
 	}
 	to = codec.Encode(slices.SortedFunc(slices.Values(o.To), identity.Compare))
-	var houses []string
+	var groups []string
 	for _, p := range (Addressees{Teams: o.Teams}).people() {
-		houses = append(houses, p.team+","+p.id.String())
+		groups = append(groups, p.team+","+p.id.String())
 	}
-	if houses = append(houses, o.ToLinks...); len(houses) > 0 {
-		to = append(to, codec.Encode(slices.Sorted(slices.Values(houses)))...)
+	if groups = append(groups, o.ToLinks...); len(groups) > 0 {
+		to = append(to, codec.Encode(slices.Sorted(slices.Values(groups)))...)
 	}
 	if o.link != nil {
 		to = append(to, o.link.ID().String()...)

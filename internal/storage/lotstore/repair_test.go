@@ -16,7 +16,7 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// repairInPlace mends a lot from others who have its stripe's roots, and perhaps its rows.
+// repairInPlace repairs a lot from others who have its stripe's roots, and perhaps its rows.
 func repairInPlace(d *lotkit.Delivery, lot *lotstore.Lot, haveRows bool) (fetched []int, err error) {
 	sealed := buffer.New(d.Geometry.SealedBytes())
 	err = lot.RepairInPlace(sealed, lotstore.Source{

@@ -59,7 +59,7 @@ func RealPath(path string) (string, error) {
 	if err != nil || filepath.IsAbs(path) {
 		return path, err
 	}
-	here, err := os.Getwd() // which may name a link
+	here, err := os.Getwd() // which may name a symlink
 	if err == nil {
 		here, err = filepath.EvalSymlinks(here)
 	}

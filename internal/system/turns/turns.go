@@ -38,7 +38,7 @@ type Line struct {
 	waiting group
 }
 
-// NewLine returns a line in which nobody waits longer than patience. It has up to most
+// NewLine returns a line in which nobody waits longer than timeout. It has up to most
 // turns at once while they end on time, and one while they are late.
 func NewLine(most int, timeout time.Duration) *Line {
 	return &Line{most: most, width: 1, timeout: timeout}

@@ -158,7 +158,7 @@ func (d *Disk) Unplug() {
 	}
 }
 
-// Plug mounts the disk again, mended.
+// Plug mounts the disk again, no longer failing.
 func (d *Disk) Plug() {
 	d.t.Helper()
 	d.StopFailing()

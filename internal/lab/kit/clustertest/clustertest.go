@@ -46,17 +46,17 @@ var (
 		if binary := os.Getenv("BATON_TEST_BINARY"); binary != "" {
 			return filepath.Abs(binary)
 		}
-		return link("baton")
+		return buildProgram("baton")
 	})
-	buildLab = sync.OnceValues(func() (string, error) { return link("batonlab") })
+	buildLab = sync.OnceValues(func() (string, error) { return buildProgram("batonlab") })
 	confine  = sync.OnceValues(func() ([]string, error) { return unitfilter.Prefix(buildDir) })
 
 	quick sync.Map // the names of the tests that called [Quick]
 )
 
-// link puts one of the module's programs in buildDir. Unlike `go build`, `go run`
+// buildProgram puts one of the module's programs in buildDir. Unlike `go build`, `go run`
 // keeps what it links in the build cache, so only the first package waits for that.
-func link(program string) (string, error) {
+func buildProgram(program string) (string, error) {
 	file := filepath.Join(buildDir, program)
 	if out, err := exec.CommandContext(context.Background(), "go", "run", "-exec", "cp", "baton/cmd/"+program, file).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", program, err, out)

@@ -262,7 +262,7 @@ func (d *Delivery) Complete(r *Member) signed.Message {
 	return d.Sign(r.Key, statement.Complete{Delivery: d.ID, Root: d.Root})
 }
 
-// Timestamp signs the stamp of the ith record node on m.
+// Timestamp signs the timestamp of the ith record node on m.
 func (d *Delivery) Timestamp(i int, m signed.Message, at time.Time) signed.Message {
 	return d.Sign(d.Nodes[i], statement.Timestamp{Delivery: d.ID, For: m.Hash(), Time: at.UnixMilli(), Epoch: d.Net.Epoch})
 }

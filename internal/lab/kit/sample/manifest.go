@@ -13,7 +13,7 @@ import (
 
 // A Manifest describes a file or a tree so that it can be compared after the
 // original is gone. It maps each inner path to the entry's type and mode, and
-// to a file's size, time and SHA-256 or a link's target. It shares no code with
+// to a file's size, time and SHA-256 or a symlink's target. It shares no code with
 // baton's own listing.
 type Manifest map[string]string
 

@@ -14,7 +14,7 @@ import (
 	"baton/internal/core/fault"
 )
 
-// Files maps a path to a file's content, to [Folder] or to a [Link].
+// Files maps a path to a file's content, to [Folder] or to a [Symlink].
 type Files map[string]string
 
 // Folder stands for a folder in [Files].
@@ -22,7 +22,7 @@ const Folder = "<folder>"
 
 const symlinkPrefix = "<link>"
 
-// Symlink stands for a symbolic link in [Files].
+// Symlink stands for a symlink in [Files].
 func Symlink(target string) string { return symlinkPrefix + target }
 
 // Must ends the test if err is not nil.

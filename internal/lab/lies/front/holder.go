@@ -78,7 +78,7 @@ func (f *Front) ReportLotsSigned() {
 	f.hooks.boast = true
 }
 
-// OnOrder has take answer every order to mend, and keeps it from the node. It
+// OnOrder has take answer every order to repair, and keeps it from the node. It
 // returns the lots that it says it will fetch.
 func (f *Front) OnOrder(take func(from identity.ID, grant statement.Grant, lots delivery.LotSet) delivery.LotSet) {
 	Handle(f, wire.OrderRepair, func(_ context.Context, from identity.ID, request wire.RepairRequest) (wire.RepairReply, error) {

@@ -46,15 +46,15 @@ var cheats = map[string]func(*plot){
 	"dots":     func(p *plot) { p.inFolder(p.file("../../escaped", 0)) },
 	"root":     func(p *plot) { p.listing.Name = "../escaped" },
 	"sizes":    func(p *plot) { p.listing.Entries[0].Size *= 2 },
-	"via-link": func(p *plot) { p.inFolder(linkOut, p.file("escaped", 1)) },
+	"via-link": func(p *plot) { p.inFolder(symlinkOut, p.file("escaped", 1)) },
 	"twins": func(p *plot) {
-		p.inFolder(linkOut, listing.Entry{Name: linkOut.Name, Kind: listing.Folder, Mode: 0o755}, p.file("escaped", 2))
+		p.inFolder(symlinkOut, listing.Entry{Name: symlinkOut.Name, Kind: listing.Folder, Mode: 0o755}, p.file("escaped", 2))
 	},
 	"flood":  func(p *plot) { p.floods = true },
 	"setuid": func(p *plot) { p.listing.Entries[0].Mode = 0o4755 },
 }
 
-var linkOut = listing.Entry{Name: "out", Kind: listing.Symlink, Target: "../.."}
+var symlinkOut = listing.Entry{Name: "out", Kind: listing.Symlink, Target: "../.."}
 
 // Cheats returns the ways in which [Send] can cheat, in order.
 func Cheats() []string { return slices.Sorted(maps.Keys(cheats)) }

@@ -45,7 +45,7 @@ func swallow(_ identity.ID, request wire.AnnounceRequest) wire.AnnounceReply {
 
 // mislead holds its lots truly. As a keeper it orders needless copies of all,
 // and none that is needed. It answers lookups with the holders of the handoff,
-// forged records, and menders that mend nothing, or with a forged release.
+// forged records, and repairers that repair nothing, or with a forged release.
 func mislead(l *liar) {
 	var rollCalls memory[delivery.ID, []signed.Message]
 	invent(l, wire.Announce, swallow)

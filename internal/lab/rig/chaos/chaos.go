@@ -35,7 +35,7 @@ type Config struct {
 	Baton, Lab string // the two programs
 	Clocks     bool   // Baton is a build of [BuildWithClock]
 	// Isolated says that this process has network and mount namespaces of its
-	// own, as hosted.Isolate gives it. Without them no link or disk is touched.
+	// own, as hosted.Isolate gives it. Without them no line or disk is touched.
 	Isolated   bool
 	Dir        string // gets the history and the nodes' logs
 	Deliveries int
@@ -44,7 +44,7 @@ type Config struct {
 	Replace  bool          // every record node, in turn, during the faults
 	Gateways bool          // the users reach the network only through gateways, which fail too
 	Duration time.Duration // of the faults
-	Patience time.Duration // for the work to end after them
+	Timeout  time.Duration // for the work to end after them
 }
 
 // farSeeds has the congestion control of the runs whose clients are far away, by their seed modulo 5.
@@ -86,7 +86,7 @@ type lab struct {
 	relays, records []*machine
 	gateways        []*machine
 	users, studio   []*cluster.User // see [load.Config]
-	links           *links          // nil without the rights
+	shaper          *shaper         // nil without the rights
 	downloads       *disk           // the recipients' disk; nil without the rights
 	clientClock     *Clock
 	load            *load.Run // the latest of loads
@@ -124,8 +124,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if l.staged() {
 		return l.playScenes(ctx)
 	}
-	if congestion, far := farSeeds[l.Seed%5]; far && l.links != nil {
-		stop, err := l.links.moveClientsAway(ctx, congestion)
+	if congestion, far := farSeeds[l.Seed%5]; far && l.shaper != nil {
+		stop, err := l.shaper.moveClientsAway(ctx, congestion)
 		if err != nil {
 			return err
 		}
@@ -140,8 +140,8 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (l *lab) notePunched(ctx context.Context) {
-	if l.links != nil {
-		bytes, err := l.links.punchedBytes(ctx)
+	if l.shaper != nil {
+		bytes, err := l.shaper.punchedBytes(ctx)
 		l.check(err)
 		l.history.Add(history.Event{Punched: &bytes})
 	}
@@ -222,20 +222,20 @@ func (l *lab) build(ctx context.Context, random *rand.Rand) error {
 
 // equip sets up what needs rights, and notes what can't be had.
 func (l *lab) equip(ctx context.Context) error {
-	const linkFaults, diskFaults = "partitions and slow links", "power loss, and slow and full disks"
+	const lineFaults, diskFaults = "partitions and slow links", "power loss, and slow and full disks"
 	if !l.Clocks {
 		l.leftOut = append(l.leftOut, "clock jumps: baton was not built with the lab's clock")
 	}
 	if !l.Isolated {
-		l.leftOut = append(l.leftOut, linkFaults+", "+diskFaults+": they need root on Linux")
+		l.leftOut = append(l.leftOut, lineFaults+", "+diskFaults+": they need root on Linux")
 		return nil
 	}
 	if err := errors.Join(run(ctx, "", "ip", "link", "set", "lo", "up"), mountMemory(l.work)); err != nil {
 		return err
 	}
 	var err error
-	if l.links, err = newLinks(ctx); err != nil {
-		l.leftOut = append(l.leftOut, fmt.Sprintf("%s: %v", linkFaults, err))
+	if l.shaper, err = newShaper(ctx); err != nil {
+		l.leftOut = append(l.leftOut, fmt.Sprintf("%s: %v", lineFaults, err))
 	}
 	if l.downloads, err = newDisk(ctx, filepath.Join(l.work, "downloads"), 1<<30); err != nil {
 		l.leftOut = append(l.leftOut, fmt.Sprintf("%s: %v", diskFaults, err))
@@ -289,7 +289,7 @@ func (l *lab) newLoad(traffic load.Traffic, restriction load.Restriction, calm <
 	}
 	l.load, err = load.New(load.Config{
 		Traffic: traffic, Homes: l.users, Studio: l.studio, Lab: l.Lab, Dir: sources, Out: filepath.Join(l.work, "downloads"), Guests: front.HomesDir(l.netDir()),
-		Start: time.Now(), Patience: l.Patience, History: l.history, KeepReceived: true, Succeeded: l.succeeded, Calm: calm, Restriction: restriction,
+		Start: time.Now(), Timeout: l.Timeout, History: l.history, KeepReceived: true, Succeeded: l.succeeded, Calm: calm, Restriction: restriction,
 	})
 	l.loads = append(l.loads, l.load)
 	return err

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	tunnels "baton/internal/lab/rig/links"
+	tunnels "baton/internal/lab/rig/lines"
 )
 
 const (
@@ -20,8 +20,8 @@ const (
 )
 
 // moveClientsAway delays every packet of the clients' connections, except on a slow
-// link. They are routed into a device, and written back to it when they are due.
-func (*links) moveClientsAway(ctx context.Context, congestion string) (stop func() error, err error) {
+// line. They are routed into a device, and written back to it when they are due.
+func (*shaper) moveClientsAway(ctx context.Context, congestion string) (stop func() error, err error) {
 	device, err := tunnels.OpenTunnel("far")
 	if err != nil {
 		return nil, err

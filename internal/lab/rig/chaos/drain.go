@@ -12,7 +12,7 @@ import (
 )
 
 // drainOne has a relay drain amid the faults. If that ends, the lab takes it at its word: it
-// wipes the disk, which excuses no missing copy, and counts the others' before more can be mended.
+// wipes the disk, which excuses no missing copy, and counts the others' before more can be repaired.
 func (l *lab) drainOne(ctx context.Context, random *rand.Rand) {
 	m := l.relays[leastAllowed] // no restriction allows it, so none is left too few relays
 	if m.lie != "" {

@@ -18,20 +18,20 @@ type kind struct {
 	do     func(*blow, context.Context)
 }
 
-func anyNode(*machine) bool    { return true }
-func hasLinks(m *machine) bool { return m.lab.links != nil }
-func hasDisk(m *machine) bool  { return m.disk != nil }
-func hasClock(m *machine) bool { return m.lab.Clocks && m.lie == "" }
+func anyNode(*machine) bool     { return true }
+func hasShaper(m *machine) bool { return m.lab.shaper != nil }
+func hasDisk(m *machine) bool   { return m.disk != nil }
+func hasClock(m *machine) bool  { return m.lab.Clocks && m.lie == "" }
 
 var kinds = []kind{
 	{"kill", 12, anyNode, false, (*blow).kill},
 	{"pause", 10, anyNode, false, (*blow).pause},
-	{"two-way partition", 9, hasLinks, false, (*blow).partition},
-	{"one-way partition", 9, hasLinks, false, (*blow).partitionOneWay},
-	{"split network", 2, hasLinks, false, (*blow).split},
-	{"left behind", 12, func(m *machine) bool { return hasLinks(m) && !m.isRelay() }, false, (*blow).leaveBehind},
-	{"slow link", 7, hasLinks, false, (*blow).slowLink},
-	{"lossy link", 4, hasLinks, false, (*blow).lossyLink},
+	{"two-way partition", 9, hasShaper, false, (*blow).partition},
+	{"one-way partition", 9, hasShaper, false, (*blow).partitionOneWay},
+	{"split network", 2, hasShaper, false, (*blow).split},
+	{"left behind", 12, func(m *machine) bool { return hasShaper(m) && !m.isRelay() }, false, (*blow).leaveBehind},
+	{"slow link", 7, hasShaper, false, (*blow).slowLine},
+	{"lossy link", 4, hasShaper, false, (*blow).lossyLine},
 	{"slow disk", 7, hasDisk, false, (*blow).slowDisk},
 	{"full disk", 7, hasDisk, false, (*blow).fullDisk},
 	{"power loss", 12, hasDisk, false, (*blow).powerLoss},
@@ -104,7 +104,7 @@ func (b *blow) parties() []int {
 	return parties
 }
 
-// lasting returns what keeps a fault of the links in force for the blow's length.
+// lasting returns what keeps a fault of the lines in force for the blow's length.
 func (b *blow) lasting(ctx context.Context) func(undo func() error, err error) {
 	return func(undo func() error, err error) {
 		b.check(err)
@@ -115,7 +115,7 @@ func (b *blow) lasting(ctx context.Context) func(undo func() error, err error) {
 
 func (b *blow) partition(ctx context.Context) {
 	out := b.outward()
-	b.lasting(ctx)(b.links.drop(ctx, 100, out, out.back()))
+	b.lasting(ctx)(b.shaper.drop(ctx, 100, out, out.back()))
 }
 
 func (b *blow) partitionOneWay(ctx context.Context) {
@@ -123,14 +123,14 @@ func (b *blow) partitionOneWay(ctx context.Context) {
 	if b.random.IntN(2) == 0 {
 		lost, b.Detail = lost.back(), b.Detail+", inward"
 	}
-	b.lasting(ctx)(b.links.drop(ctx, 100, lost))
+	b.lasting(ctx)(b.shaper.drop(ctx, 100, lost))
 }
 
 func (b *blow) split(ctx context.Context) {
 	parties := b.parties()
 	across := flow{parties[:len(parties)/2], parties[len(parties)/2:]}
 	b.Detail, b.Splits = fmt.Sprint(across), true
-	b.lasting(ctx)(b.links.drop(ctx, 100, across, across.back()))
+	b.lasting(ctx)(b.shaper.drop(ctx, 100, across, across.back()))
 }
 
 // leaveBehind cuts a record node off until a recipient has completed without it.
@@ -140,9 +140,9 @@ func (b *blow) leaveBehind(ctx context.Context) {
 	for _, m := range b.records {
 		toPeers.to = append(toPeers.to, m.port)
 	}
-	rejoinPeers, err := b.links.drop(ctx, 100, toPeers, toPeers.back())
+	rejoinPeers, err := b.shaper.drop(ctx, 100, toPeers, toPeers.back())
 	b.check(err)
-	rejoinClients, err := b.links.drop(ctx, 100, toClients, toClients.back())
+	rejoinClients, err := b.shaper.drop(ctx, 100, toClients, toClients.back())
 	b.check(err)
 	before, until := len(b.load.Received()), time.Now().Add(3*time.Second)
 	for len(b.load.Received()) == before && time.Now().Before(until) && ctx.Err() == nil {
@@ -154,14 +154,14 @@ func (b *blow) leaveBehind(ctx context.Context) {
 	b.check(rejoinPeers())
 }
 
-func (b *blow) slowLink(ctx context.Context) {
+func (b *blow) slowLine(ctx context.Context) {
 	out := b.outward()
-	b.lasting(ctx)(b.links.slow(ctx, 100<<b.random.IntN(6), out, out.back()))
+	b.lasting(ctx)(b.shaper.slow(ctx, 100<<b.random.IntN(6), out, out.back()))
 }
 
-func (b *blow) lossyLink(ctx context.Context) {
+func (b *blow) lossyLine(ctx context.Context) {
 	out := b.outward()
-	b.lasting(ctx)(b.links.drop(ctx, 5+b.random.IntN(30), out, out.back()))
+	b.lasting(ctx)(b.shaper.drop(ctx, 5+b.random.IntN(30), out, out.back()))
 }
 
 func (b *blow) slowDisk(ctx context.Context) {

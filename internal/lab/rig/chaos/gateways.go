@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/lab/kit/farlink"
+	"baton/internal/lab/kit/farline"
 	"baton/internal/lab/rig/history"
 	"baton/internal/system/wait"
 )
@@ -21,7 +21,7 @@ func (l *lab) gatewayAddrs() []string {
 
 // shutUsersIn puts every user behind a proxy that allows only the gateways.
 func (l *lab) shutUsersIn() (release func()) {
-	proxy := farlink.Open(farlink.Shape{}, func(addr string) bool {
+	proxy := farline.Open(farline.Shape{}, func(addr string) bool {
 		return slices.ContainsFunc(l.gateways, func(m *machine) bool { return m.addr == addr })
 	})
 	for _, user := range slices.Concat(l.users, l.studio) {

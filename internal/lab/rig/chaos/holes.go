@@ -23,24 +23,24 @@ func (s *stage) holesFail(ctx context.Context) {
 	for i := range recipients {
 		s.order.To[recipient+i] = load.Ways[i%len(load.Ways)]
 	}
-	if s.links == nil || !s.write() {
+	if s.shaper == nil || !s.write() {
 		return
 	}
-	overdue := time.AfterFunc(2*s.Patience, s.calm)
+	overdue := time.AfterFunc(2*s.Timeout, s.calm)
 	id := s.HandOff(ctx)
 	if overdue.Stop(); id == "" {
 		return
 	}
 	homes := slices.DeleteFunc(slices.Clone(s.relays), func(m *machine) bool { return !m.outboundOnly })
 	open := slices.DeleteFunc(slices.Clone(s.relays), func(m *machine) bool { return m.outboundOnly })
-	defer s.onLinksToUsers(ctx, "slow link", open, throttle)()
-	if s.StartReceives(ctx); !s.holesCarry(ctx, s.Patience) {
+	defer s.onLinesToUsers(ctx, "slow link", open, throttle)()
+	if s.StartReceives(ctx); !s.holesCarry(ctx, s.Timeout) {
 		s.check(errors.New("the recipients fetch nothing over punched connections"))
 		return
 	}
 	oneOf := func(relays []*machine) []*machine { return relays[s.random.IntN(len(relays)):][:1] }
-	cut := func(action string) func() { return s.onLinksToUsers(ctx, "holes close", oneOf(homes), action) }
-	blows := []func() (heal func()){
+	cut := func(action string) func() { return s.onLinesToUsers(ctx, "holes close", oneOf(homes), action) }
+	blows := []func() (restore func()){
 		func() func() { return s.kill(oneOf(homes)) },
 		func() func() { return s.kill(oneOf(open)) },
 		func() func() { return s.pause(oneOf(homes)) },
@@ -49,22 +49,22 @@ func (s *stage) holesFail(ctx context.Context) {
 		func() func() { s.Revoke(ctx, recipient+s.random.IntN(recipients)); return func() {} },
 	}
 	for _, i := range s.random.Perm(len(blows)) {
-		start, heal := time.Now(), blows[i]()
+		start, restore := time.Now(), blows[i]()
 		sleep(ctx, between(s.random, moment/6, moment/2))
-		if heal(); s.holesCarry(ctx, moment) {
+		if restore(); s.holesCarry(ctx, moment) {
 			s.history.Add(history.Event{Start: start, Fault: &history.Fault{Kind: "any, amid punched traffic"}})
 		}
 	}
 }
 
-// onLinksToUsers subjects the packets between some relays and the users to an action.
-func (s *stage) onLinksToUsers(ctx context.Context, kind string, relays []*machine, action string) (heal func()) {
+// onLinesToUsers subjects the packets between some relays and the users to an action.
+func (s *stage) onLinesToUsers(ctx context.Context, kind string, relays []*machine, action string) (restore func()) {
 	toUsers := flow{to: []int{clients}}
 	for _, m := range relays {
 		toUsers.from = append(toUsers.from, m.port)
 	}
 	noted := s.during(history.Fault{Kind: kind, Detail: action, OnlyUsers: true}, relays, func(*machine) {}, func(*machine) {})
-	undo, err := s.links.apply(ctx, "input", action, []flow{toUsers, toUsers.back()})
+	undo, err := s.shaper.apply(ctx, "input", action, []flow{toUsers, toUsers.back()})
 	s.check(err)
 	return func() { s.check(undo()); noted() }
 }
@@ -72,7 +72,7 @@ func (s *stage) onLinksToUsers(ctx context.Context, kind string, relays []*machi
 // holesCarry waits so long at most for punched connections to carry another megabyte.
 func (s *stage) holesCarry(ctx context.Context, limit time.Duration) bool {
 	carried := func() int64 {
-		bytes, err := s.links.punchedBytes(ctx)
+		bytes, err := s.shaper.punchedBytes(ctx)
 		s.check(err)
 		return bytes
 	}

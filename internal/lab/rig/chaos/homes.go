@@ -33,15 +33,15 @@ func (m *machine) moveHome() error {
 	return node.Save()
 }
 
-func atHome(m *machine) bool { return hasLinks(m) && (m.mapped || m.outboundOnly) }
+func atHome(m *machine) bool { return hasShaper(m) && (m.mapped || m.outboundOnly) }
 
 // routerForgets cuts the target's connections, and refuses its callers for the blow's
 // length. A relay that starts meanwhile becomes outbound-only, and reachable again later.
 func (b *blow) routerForgets(ctx context.Context) {
 	out := flow{[]int{b.target.port}, slices.DeleteFunc(b.parties(), func(party int) bool { return party == b.target.port })}
-	reconnect, err := b.links.apply(ctx, "input", "reject with tcp reset", []flow{out, out.back()})
+	reconnect, err := b.shaper.apply(ctx, "input", "reject with tcp reset", []flow{out, out.back()})
 	b.check(err)
-	remap, err := b.links.apply(ctx, "input", "ct state new reject with tcp reset", []flow{out.back()})
+	remap, err := b.shaper.apply(ctx, "input", "ct state new reject with tcp reset", []flow{out.back()})
 	b.check(err)
 	sleep(ctx, b.length/4)
 	if b.check(reconnect()); b.random.IntN(2) == 0 {

@@ -54,7 +54,7 @@ type machine struct {
 	honest  bool          // though it is a liar
 	ended   chan struct{} // closed when the process has
 	full    bool
-	lots    shelf
+	lots    diskSnapshot
 	wasFull atomic.Bool // since the process started
 }
 
@@ -67,13 +67,13 @@ func (l *lab) newMachine(ctx context.Context, node *cluster.Node) (*machine, err
 	m := &machine{
 		lab: l, name: node.Name, role: node.Role, dir: node.Dir, id: node.ID, addr: node.Addr, port: int(addr.Port()),
 		command: node.Command, store: filepath.Join(node.Dir, "store"), holds: 1, outboundOnly: node.OutboundOnly,
-		lots: shelf{time.Now(), map[string][]int{}},
+		lots: diskSnapshot{time.Now(), map[string][]int{}},
 	}
 	if m.clock, err = NewClock(filepath.Join(l.work, m.name+".clock")); err != nil {
 		return nil, err
 	}
-	if l.links != nil {
-		l.check(l.links.enrol(ctx, m.port))
+	if l.shaper != nil {
+		l.check(l.shaper.enrol(ctx, m.port))
 	}
 	if err := m.backUp(); err != nil || l.downloads == nil {
 		return m, err
@@ -142,7 +142,7 @@ func (m *machine) start() error {
 	line := m.commandLine()
 	cmd := exec.Command(line[0], line[1:]...) //nolint:noctx // hold ends it
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), m.clock.env()...), log, log
-	cmd.SysProcAttr = nodeAttributes(m.lab.links != nil, m.port)
+	cmd.SysProcAttr = nodeAttributes(m.lab.shaper != nil, m.port)
 	if err := cmd.Start(); err != nil {
 		return err
 	}

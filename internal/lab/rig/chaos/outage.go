@@ -55,12 +55,12 @@ func (l *lab) open(ctx, until context.Context, random *rand.Rand) {
 // They may come after the other faults, which on a slow machine let little succeed.
 func (l *lab) strikeAll(ctx, until context.Context, random *rand.Rand) {
 	planned := []outage{outages[1], outages[2+random.IntN(3)]}
-	overtime, cancel := context.WithTimeout(ctx, 2*l.Duration)
+	leaseExtension, cancel := context.WithTimeout(ctx, 2*l.Duration)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for <-until.Done(); overtime.Err() == nil && l.load.Busy(); {
-			sleep(overtime, 100*time.Millisecond)
+		for <-until.Done(); leaseExtension.Err() == nil && l.load.Busy(); {
+			sleep(leaseExtension, 100*time.Millisecond)
 		}
 	}()
 	for _, i := range random.Perm(len(planned)) {
@@ -73,7 +73,7 @@ func (l *lab) strikeAll(ctx, until context.Context, random *rand.Rand) {
 			targets = append(targets, l.relays...)
 		}
 		sleep(until, between(random, l.Duration/8, l.Duration/3))
-		if l.lieInWait(overtime, o.after, targets) {
+		if l.lieInWait(leaseExtension, o.after, targets) {
 			l.cutAll(ctx, random, o, targets)
 		}
 	}

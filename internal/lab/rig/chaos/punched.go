@@ -50,7 +50,7 @@ func (f flow) punchedRules(action string) (rules string) {
 }
 
 // punchedBytes returns what the relays have sent on punched connections.
-func (*links) punchedBytes(ctx context.Context) (bytes int64, _ error) {
+func (*shaper) punchedBytes(ctx context.Context) (bytes int64, _ error) {
 	listed, err := exec.CommandContext(ctx, "nft", "list counter ip mark_connections punched").Output()
 	if _, count, _ := strings.Cut(string(listed), "bytes"); err == nil {
 		_, err = fmt.Sscan(count, &bytes)

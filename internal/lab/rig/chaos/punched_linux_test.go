@@ -49,7 +49,7 @@ func TestFaultsStrikePunchedConnections(t *testing.T) {
 	}
 	ctx := t.Context()
 	must(t, run(ctx, "", "ip", "link", "set", "lo", "up"))
-	l, err := newLinks(ctx)
+	l, err := newShaper(ctx)
 	if err != nil {
 		t.Skip(err)
 	}

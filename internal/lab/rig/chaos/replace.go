@@ -94,9 +94,9 @@ func (l *lab) replace(ctx context.Context, number epoch.Number, present []*machi
 // errStuck ends the changes, and is for the checker to report.
 var errStuck = errors.New("a change did not end")
 
-// awaitEpoch reports whether a quorum came to serve in an epoch, within the run's patience.
+// awaitEpoch reports whether a quorum came to serve in an epoch, within the run's timeout.
 func (l *lab) awaitEpoch(ctx context.Context, number epoch.Number) bool {
-	ctx, cancel := context.WithTimeout(ctx, l.Duration+l.Patience)
+	ctx, cancel := context.WithTimeout(ctx, l.Duration+l.Timeout)
 	defer cancel()
 	return l.operator.AwaitEpoch(ctx, l.netDir(), int(number))
 }
@@ -128,8 +128,8 @@ func epochsOf(n *network.Network) (epochs []history.Epoch) {
 	for _, peer := range n.Records {
 		e.Nodes = append(e.Nodes, peer.ID.String())
 	}
-	for _, link := range n.EpochCertificates(n.Epoch - 1) {
-		for _, closing := range link.Closings {
+	for _, certificate := range n.EpochCertificates(n.Epoch - 1) {
+		for _, closing := range certificate.Closings {
 			e.Closers = append(e.Closers, closing.Author.ID().String())
 		}
 	}

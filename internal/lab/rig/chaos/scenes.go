@@ -9,7 +9,7 @@ import (
 
 // A scene brings one fault at the moment at which a wrong answer is likeliest. Random faults
 // rarely meet such a moment, and leave too much in doubt to call a gloomy verdict wrong.
-// It heals what it has done. The package is then received, as any other.
+// It undoes what it has done. The package is then received, as any other.
 type scene struct {
 	name string
 	// parity is that of the seeds that play it, or always.
@@ -81,7 +81,7 @@ func (s *stage) wrongSigner(ctx context.Context) {
 
 // askerCutOff has the users reach the record nodes and no relay. They ask, send again and receive.
 func (s *stage) askerCutOff(ctx context.Context) {
-	if s.handOff(ctx) == "" || s.links == nil {
+	if s.handOff(ctx) == "" || s.shaper == nil {
 		return
 	}
 	s.AskAll(ctx)
@@ -91,7 +91,7 @@ func (s *stage) askerCutOff(ctx context.Context) {
 	}
 	action := []string{"drop", "reject with tcp reset"}[s.random.IntN(2)]
 	noted := s.during(history.Fault{Kind: "users cut off from all relays", Detail: action, OnlyUsers: true}, s.relays, func(*machine) {}, func(*machine) {})
-	reconnect, err := s.links.apply(ctx, "input", action, []flow{out})
+	reconnect, err := s.shaper.apply(ctx, "input", action, []flow{out})
 	s.check(err)
 	s.Follow(ctx)
 	s.Repeat(ctx)

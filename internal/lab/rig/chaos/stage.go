@@ -24,7 +24,7 @@ type stage struct {
 	random *rand.Rand
 	// order has the draws that all scenes share.
 	order load.Order
-	// calm says that the network now allows the work to end, from when its patience counts.
+	// calm says that the network now allows the work to end, from when its timeout counts.
 	calm func()
 }
 
@@ -81,7 +81,7 @@ func (s *stage) handOff(ctx context.Context) string {
 		return ""
 	}
 	// A send that can't end must become overdue here too.
-	defer time.AfterFunc(s.Patience, s.calm).Stop()
+	defer time.AfterFunc(s.Timeout, s.calm).Stop()
 	return s.HandOff(ctx)
 }
 
@@ -127,7 +127,7 @@ func (s *stage) files(counts func(lotFile) bool) map[string]int {
 
 // until waits for a step of the send. It gives up when that has ended, or is long overdue.
 func (s *stage) until(ctx context.Context, reached func() bool) {
-	for start := time.Now(); !reached() && time.Since(start) < s.Patience && !s.sentWithin(ctx, watchEvery); {
+	for start := time.Now(); !reached() && time.Since(start) < s.Timeout && !s.sentWithin(ctx, watchEvery); {
 	}
 }
 
@@ -157,7 +157,7 @@ func (s *stage) beyondSpare() []*machine {
 }
 
 // during does something to some machines, and returns what undoes that and notes the fault.
-func (s *stage) during(fault history.Fault, targets []*machine, do, undo func(*machine)) (heal func()) {
+func (s *stage) during(fault history.Fault, targets []*machine, do, undo func(*machine)) (restore func()) {
 	start := time.Now()
 	for _, m := range targets {
 		fault.Nodes, fault.Live = append(fault.Nodes, m.name), true

@@ -61,7 +61,7 @@ func TestLinksTellThePartiesApart(t *testing.T) {
 	}
 	ctx := t.Context()
 	must(t, run(ctx, "", "ip", "link", "set", "lo", "up"))
-	l, err := newLinks(ctx)
+	l, err := newShaper(ctx)
 	if err != nil {
 		t.Skip(err)
 	}

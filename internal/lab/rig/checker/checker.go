@@ -18,37 +18,37 @@ type Rule string
 
 // The rules. docs/promises.md ties each to its promise.
 const (
-	Lost      Rule = "lost"       // a handed-off delivery did not reach a recipient
-	Copies    Rule = "copies"     // the disks held fewer copies than were promised
-	Dropped   Rule = "dropped"    // a relay deleted a signed lot before the release, and not as surplus
-	Unmended  Rule = "unmended"   // copies stayed short after the faults
-	Share     Rule = "share"      // mended copies rested on a volunteer beyond its share
-	Strayed   Rule = "strayed"    // a relay had a lot of a delivery that was restricted to others
-	Silent    Rule = "silent"     // a query got no answer though a quorum was up
-	WrongByte Rule = "wrong-byte" // what stood under a final name was not the source
-	Stale     Rule = "stale"      // no order of the writes explains the reads of a record
-	Record    Rule = "record"     // a record said what can't be true
-	Stamp     Rule = "stamp"      // a time on record was missing, outside the true moments, or later than before
-	Grace     Rule = "grace"      // the data did not stay for the time to keep
-	Edit      Rule = "edit"       // an edit that exited with 0 was not in effect
-	Verdict   Rule = "verdict"    // a verdict was better or worse than the disks allow
-	Handoff   Rule = "handoff"    // a send claimed copies that the disks lacked
-	Repeat    Rule = "repeat"     // a repeated send made a second delivery beside a sound one, or for someone who is revoked
-	Standing  Rule = "standing"   // a status, a CSV or the page's count was wrong about who has signed
-	Event     Rule = "event"      // a hook was told what was not so
-	Untold    Rule = "untold"     // a hook or a verdict never told what was so
-	Grudge    Rule = "grudge"     // after the faults a command went on waiting, and a rerun finished
-	Revoked   Rule = "revoked"    // a recipient got a package after being revoked
-	Deputy    Rule = "deputy"     // a deputy's edit took effect after her removal
-	Privacy   Rule = "privacy"    // a recipient was shown another
-	Link      Rule = "link"       // a link served two homes, or the record shows another owner; an upload link gave two deliveries, or one once revoked
-	Proof     Rule = "proof"      // a true proof failed, or an altered one passed
-	Epoch     Rule = "epoch"      // a change hung, the chain forked or lacked closers, or a past epoch signed a proof
-	Leak      Rule = "leak"       // a node wrote plaintext, a name or a key
-	Capacity  Rule = "capacity"   // a relay stored more than it offered
-	ExitCode  Rule = "exit-code"  // a command failed in a way that nothing excuses
-	Hang      Rule = "hang"       // a command did not end in time
-	Crash     Rule = "crash"      // a node ended by itself
+	Lost       Rule = "lost"       // a handed-off delivery did not reach a recipient
+	Copies     Rule = "copies"     // the disks held fewer copies than were promised
+	Dropped    Rule = "dropped"    // a relay deleted a signed lot before the release, and not as surplus
+	Unrepaired Rule = "unmended"   // copies stayed short after the faults
+	Share      Rule = "share"      // repaired copies rested on a volunteer beyond its share
+	Strayed    Rule = "strayed"    // a relay had a lot of a delivery that was restricted to others
+	Silent     Rule = "silent"     // a query got no answer though a quorum was up
+	WrongByte  Rule = "wrong-byte" // what stood under a final name was not the source
+	Stale      Rule = "stale"      // no order of the writes explains the reads of a record
+	Record     Rule = "record"     // a record said what can't be true
+	Timestamp  Rule = "stamp"      // a time on record was missing, outside the true moments, or later than before
+	Grace      Rule = "grace"      // the data did not stay for the time to keep
+	Edit       Rule = "edit"       // an edit that exited with 0 was not in effect
+	Verdict    Rule = "verdict"    // a verdict was better or worse than the disks allow
+	Handoff    Rule = "handoff"    // a send claimed copies that the disks lacked
+	Repeat     Rule = "repeat"     // a repeated send made a second delivery beside a sound one, or for someone who is revoked
+	Standing   Rule = "standing"   // a status, a CSV or the page's count was wrong about who has signed
+	Event      Rule = "event"      // a hook was told what was not so
+	Untold     Rule = "untold"     // a hook or a verdict never told what was so
+	Grudge     Rule = "grudge"     // after the faults a command went on waiting, and a rerun finished
+	Revoked    Rule = "revoked"    // a recipient got a package after being revoked
+	Deputy     Rule = "deputy"     // a deputy's edit took effect after her removal
+	Privacy    Rule = "privacy"    // a recipient was shown another
+	Link       Rule = "link"       // a link served two homes, or the record shows another owner; an upload link gave two deliveries, or one once revoked
+	Proof      Rule = "proof"      // a true proof failed, or an altered one passed
+	Epoch      Rule = "epoch"      // a change hung, the chain forked or lacked closers, or a past epoch signed a proof
+	Leak       Rule = "leak"       // a node wrote plaintext, a name or a key
+	Capacity   Rule = "capacity"   // a relay stored more than it offered
+	ExitCode   Rule = "exit-code"  // a command failed in a way that nothing excuses
+	Hang       Rule = "hang"       // a command did not end in time
+	Crash      Rule = "crash"      // a node ended by itself
 )
 
 // A Violation is one broken rule.
@@ -114,7 +114,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkLinks(d)
 		c.checkOrder(d)
 		c.checkProof(d)
-		c.checkStamps(d)
+		c.checkTimestamps(d)
 		c.checkGrace(d)
 		c.checkEdits(d)
 		c.checkRegrants(d)
@@ -123,7 +123,7 @@ func Check(events []history.Event, skew time.Duration) Report {
 		c.checkStandings(d)
 		c.checkEvents(d)
 		c.checkCustody(d)
-		c.checkMended(d)
+		c.checkRepaired(d)
 		c.checkRestriction(d)
 	}
 	c.checkRequests()

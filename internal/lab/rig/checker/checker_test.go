@@ -127,10 +127,10 @@ func TestEachRuleCanFail(t *testing.T) {
 			lose(s, "census", 0)
 			lose(s, "second census", 0)
 		}, []Rule{Copies}},
-		"no repair":                    {func(s story) { s["custody"].Command.Results[0].MinCopies = 2 }, []Rule{Unmended}},
+		"no repair":                    {func(s story) { s["custody"].Command.Results[0].MinCopies = 2 }, []Rule{Unrepaired}},
 		"one volunteer has two copies": {func(s story) { s["census"].Census.Disks[1].Volunteer = "relay-0" }, []Rule{Copies}},
-		"custody never answers":        {func(s story) { s["custody"].Command.Code, s["custody"].Command.Results = 75, nil }, []Rule{Unmended}},
-		"nobody asks after a kept one": {func(s story) { s["job"].Job.Keep = time.Hour; delete(s, "custody") }, []Rule{Unmended}},
+		"custody never answers":        {func(s story) { s["custody"].Command.Code, s["custody"].Command.Results = 75, nil }, []Rule{Unrepaired}},
+		"nobody asks after a kept one": {func(s story) { s["job"].Job.Keep = time.Hour; delete(s, "custody") }, []Rule{Unrepaired}},
 		"past the capacity":            {func(s story) { s["census"].Census.Disks[0].Bytes++ }, []Rule{Capacity}},
 		"wrong bytes":                  {func(s story) { s["receive"].Command.Tree = "other" }, []Rule{WrongByte}},
 		"half a package is named":      {func(s story) { s["killed"].Command.Tree = "half" }, []Rule{WrongByte}},
@@ -147,7 +147,7 @@ func TestEachRuleCanFail(t *testing.T) {
 			s.run("add", 90, history.Command{Verb: history.Add, User: "ana", Target: "bo", Code: 1})
 		}, []Rule{Record}},
 		"progress goes back":       {func(s story) { s["during"].Command.Results[0].Recipients[0].Percent = 5 }, []Rule{Stale}},
-		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale, Stamp, Standing}},
+		"complete with no package": {func(s story) { s["halfway"].Command.Results = record("delivered", "complete") }, []Rule{Record, Stale, Timestamp, Standing}},
 		"released early":           {func(s story) { s["early"].Command.Results[0].Released = true }, []Rule{Record, Stale}},
 		"another root":             {func(s story) { s["late"].Command.Results[0].Root = "other" }, []Rule{Record}},
 		"missing from the inbox":   {func(s story) { s.run("inbox", 10, history.Command{Verb: history.Inbox, User: "bo"}) }, []Rule{Stale}},

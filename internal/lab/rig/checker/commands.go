@@ -26,15 +26,15 @@ func (c command) isQuery() bool {
 	return slices.Contains([]string{history.Status, history.Inbox, history.Custody, history.Proof, history.Report, history.Verdict}, c.Verb)
 }
 
-// relaysPatience is how long a verdict waits for relays that are silent.
-const relaysPatience = 9 * time.Second
+// relaysTimeout is how long a verdict waits for relays that are silent.
+const relaysTimeout = 9 * time.Second
 
 // limit returns how long a query may take. A program has its own timeout for each step, and asks the relays in one
 // that follows whatever time the record nodes have taken to come back.
 func (c *checker) limit(query command) time.Duration {
 	asksRelays := query.Verb == history.Custody || query.Verb == history.Verdict || query.Verb == history.Status
 	if query.Way == history.ByPackage && asksRelays && c.hindered(query) {
-		return queryLimit + relaysPatience
+		return queryLimit + relaysTimeout
 	}
 	return queryLimit
 }

@@ -12,7 +12,7 @@ import (
 // Changes counts the changes of epoch that ended.
 const Changes = "changes of epoch"
 
-// gossip is the longest that record nodes take to share their stamps.
+// gossip is the longest that record nodes take to share their timestamps.
 const gossip = 15 * time.Second
 
 type change struct {
@@ -89,7 +89,7 @@ func (c *checker) absent(cmd command) bool {
 	})
 }
 
-// redated reports whether a change can have left a statement, which was written then, for the next epoch to stamp.
+// redated reports whether a change can have left a statement, which was written then, for the next epoch to timestamp.
 func (c *checker) redated(written span) bool {
 	return slices.ContainsFunc(c.changes, func(ch change) bool { return ch.end.After(written.start) && ch.start.Before(written.end.Add(gossip)) })
 }

@@ -65,7 +65,7 @@ func (c *checker) shows(r read, edit command) bool {
 		return r.KeepSeconds == edit.Keep.Seconds()
 	}
 	expires, err := time.Parse(time.RFC3339, r.Expires)
-	return err == nil && c.stampBounds(edit.span, r.end).holds(expires.Add(-edit.Expires))
+	return err == nil && c.timestampBounds(edit.span, r.end).holds(expires.Add(-edit.Expires))
 }
 
 func includes(all, some []string) bool {

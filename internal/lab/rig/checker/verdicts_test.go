@@ -23,7 +23,7 @@ func TestNoVerdictIsFalselySafe(t *testing.T) {
 		"safe before a loss":           {safeAround(16), nil},
 		"safe after a loss":            {safeAround(8), []Rule{Verdict}},
 		"safe with a flipped bit":      {func(s story) { safeAround(8)(s); s["third census"].Census.Disks[0].Lots["d"] = map[int]uint32{0: 8} }, []Rule{Verdict}},
-		"safe with a lot short":        {func(s story) { s.result("custody").Verdict, s.result("custody").MinCopies = "safe", 2 }, []Rule{Unmended, Verdict}},
+		"safe with a lot short":        {func(s story) { s.result("custody").Verdict, s.result("custody").MinCopies = "safe", 2 }, []Rule{Unrepaired, Verdict}},
 		"released before its end":      {func(s story) { s.result("custody").Verdict = "released" }, []Rule{Verdict}},
 		"uploading after handoff":      {func(s story) { s.result("custody").Verdict = "uploading" }, []Rule{Verdict}},
 		"safe with every copy damaged": {func(s story) { s.result("custody").Verdict = "safe"; ruinAt(s, 6) }, []Rule{Verdict}},

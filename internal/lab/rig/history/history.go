@@ -246,9 +246,9 @@ type Fault struct {
 	Kind   string   `json:"kind"`
 	Nodes  []string `json:"nodes"` // the names of relays start with "relay"
 	Detail string   `json:"detail,omitempty"`
-	// Splits means that it cut the links between other nodes too.
+	// Splits means that it cut the paths between other nodes too.
 	Splits bool `json:"splits,omitempty"`
-	// OnlyUsers means that it cut no link but those to the users.
+	// OnlyUsers means that it cut no path but those to the users.
 	OnlyUsers bool `json:"only_users,omitempty"`
 	// Live means that a node held lots, or was a record node while clients ran.
 	Live bool `json:"live,omitempty"`

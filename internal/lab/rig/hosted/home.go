@@ -21,7 +21,7 @@ const (
 )
 
 // MakeHome turns h's namespace into its [Router], with the host's programs on a private
-// network behind it. h's link must be a device of its name. route is options for their route.
+// network behind it. h's line must be a device of its name. route is options for their route.
 func (h *Host) MakeHome(ctx context.Context, route string) error {
 	if h.OutboundOnly = true; h.Router == NoRouter {
 		return h.onRouter(ctx, fmt.Sprintf(`nft "table inet filter { chain input { type filter hook input priority 0; iifname != lo tcp dport %d drop; }; }"`, nodePort))

@@ -1,6 +1,6 @@
 // Package hosted sets a baton network up as its operators would, with every
 // process on a host of its own. A host is a network namespace, and the caller
-// links them. It needs root on Linux, in network and mount namespaces of its own.
+// lines them. It needs root on Linux, in network and mount namespaces of its own.
 package hosted
 
 import (
@@ -24,7 +24,7 @@ const (
 type Host struct {
 	Name, Addr   string
 	Public       netip.AddrPort // where its node is called
-	Mbit         float64        // the rate of its link
+	Mbit         float64        // the rate of its line
 	DiskBytes    int64          // a relay's; 0 is 20 GB
 	Cores        int            // to which baton is held, or 0
 	Machine      int            // that runs it
@@ -50,7 +50,7 @@ func NewHost(n int, mbit float64) *Host {
 // Spare returns a second port at which h can be called.
 func (h *Host) Spare() netip.AddrPort { return netip.AddrPortFrom(h.Public.Addr(), h.Public.Port()+1) }
 
-// Make makes h's namespace, with no link yet.
+// Make makes h's namespace, with no line yet.
 func (h *Host) Make(ctx context.Context) error {
 	return Script(ctx, fmt.Sprintf("ip netns add %[1]s; ip -n %[1]s link set lo up", h.Name))
 }
@@ -69,7 +69,7 @@ func enter(namespace string) []string {
 	return []string{"nsenter", "--net=" + filepath.Join(namespaceDir, namespace)}
 }
 
-// Script runs shell commands that set up links, and stops at the first that fails.
+// Script runs shell commands that set up lines, and stops at the first that fails.
 func Script(ctx context.Context, text string) error {
 	if out, err := exec.CommandContext(ctx, "sh", "-ec", text).CombinedOutput(); err != nil {
 		return fmt.Errorf("set up the links: %w: %s", err, strings.TrimSpace(string(out)))

@@ -38,9 +38,9 @@ type Config struct {
 // A Network is record nodes and relays. Its caller stops it, even if it failed to start.
 type Network struct {
 	Config
-	TimeScale int
-	Desk      *Host // where the operator's commands run, on the first machine; nil is this process's own namespace
-	Board     Board // every machine makes the same calls, and each does the part of its own hosts
+	TimeScale  int
+	Desk       *Host      // where the operator's commands run, on the first machine; nil is this process's own namespace
+	Rendezvous Rendezvous // every machine makes the same calls, and each does the part of its own hosts
 	// InGroups has the users share one invite, and the relays of each region another, which is quicker. Builds before 2609d00 can't make such.
 	InGroups bool
 
@@ -89,14 +89,14 @@ func (w *Network) File() string {
 
 // share has one machine produce a text, and returns it on any.
 func (w *Network) share(ctx context.Context, machine int, name string, produce func() (string, error)) (string, error) {
-	if machine != w.Board.Self {
-		return w.Board.Read(ctx, machine, name)
+	if machine != w.Rendezvous.Self {
+		return w.Rendezvous.Read(ctx, machine, name)
 	}
 	text, err := produce()
 	if err != nil {
 		return "", err
 	}
-	return text, w.Board.Post(ctx, name, text)
+	return text, w.Rendezvous.Post(ctx, name, text)
 }
 
 // shareFile runs an operator's command, and copies a file that it has written to path, on every machine.
@@ -115,7 +115,7 @@ func said(result cluster.Result) (string, error) {
 
 // invite returns h's invite on h's machine.
 func (w *Network) invite(ctx context.Context, h *Host, args ...string) (string, error) {
-	if h.Remote && w.Board.Self > 0 {
+	if h.Remote && w.Rendezvous.Self > 0 {
 		return "", nil
 	}
 	return w.share(ctx, 0, "the invite of "+h.Name, func() (string, error) {
@@ -160,7 +160,7 @@ func (w *Network) Start(ctx context.Context, records, relays []*Host) error {
 	if err != nil {
 		return err
 	}
-	counts, _, err := w.Board.Gather(ctx, "relays started", strings.Repeat("r", int(started.Load())))
+	counts, _, err := w.Rendezvous.Gather(ctx, "relays started", strings.Repeat("r", int(started.Load())))
 	if err != nil {
 		return err
 	}
@@ -188,7 +188,7 @@ func (w *Network) StartOnLoopback(ctx context.Context, records, relays, users []
 	return nil
 }
 
-// awaitRelays does without a hundredth of them after a while, since of many machines some have bad links.
+// awaitRelays does without a hundredth of them after a while, since of many machines some have bad lines.
 func (w *Network) awaitRelays(ctx context.Context, due int) error {
 	for began := time.Now(); ; {
 		status, err := cluster.Last[struct {
@@ -212,7 +212,7 @@ func (w *Network) card(ctx context.Context, n *Node) (string, error) {
 func (w *Network) startRecords(ctx context.Context) (err error) {
 	args := []string{"init", "--private", "--time-scale", strconv.Itoa(w.TimeScale)}
 	for _, n := range w.Records {
-		if !n.Host.Remote || w.Board.Self == 0 {
+		if !n.Host.Remote || w.Rendezvous.Self == 0 {
 			card, err := w.card(ctx, n)
 			if args = append(args, card); err != nil {
 				return err
@@ -270,7 +270,7 @@ func (w *Network) startRelay(ctx context.Context, i int, token string) (err erro
 func (w *Network) Replace(ctx context.Context, dead *Node, h *Host) error {
 	fresh, draft := w.nodes("record", len(w.Records), h)[0], filepath.Join(w.Dir, "draft.json")
 	others := slices.DeleteFunc(slices.Clone(w.Records), func(n *Node) bool { return n == dead || n.Host.Remote })
-	if w.Records = append(w.Records, fresh); len(others) == 0 && h.Remote && w.Board.Self > 0 {
+	if w.Records = append(w.Records, fresh); len(others) == 0 && h.Remote && w.Rendezvous.Self > 0 {
 		return nil
 	}
 	card, err := w.card(ctx, fresh)
@@ -285,7 +285,7 @@ func (w *Network) Replace(ctx context.Context, dead *Node, h *Host) error {
 			err = w.on(n.Host).Run(ctx, "record", "approve", "--dir", n.Dir, draft).Err()
 		}
 	}
-	if err == nil && w.Board.Self == 0 && !w.operator().AwaitEpoch(ctx, w.networkDir(), 1) {
+	if err == nil && w.Rendezvous.Self == 0 && !w.operator().AwaitEpoch(ctx, w.networkDir(), 1) {
 		return ctx.Err()
 	}
 	return err
@@ -315,7 +315,7 @@ func (w *Network) Join(ctx context.Context, h *Host) (user *cluster.User, err er
 			return nil, err
 		}
 	}
-	return user, w.Board.Post(ctx, "the id of "+h.Name, user.ID)
+	return user, w.Rendezvous.Post(ctx, "the id of "+h.Name, user.ID)
 }
 
 // JoinMany makes count more users on h, and returns their ids if that is local. They can be named, but run nothing.
@@ -337,7 +337,7 @@ func (w *Network) JoinMany(ctx context.Context, h *Host, count int) ([]string, e
 
 // IDOf waits for the user on h to have joined.
 func (w *Network) IDOf(ctx context.Context, h *Host) (string, error) {
-	return w.Board.Read(ctx, h.Machine, "the id of "+h.Name)
+	return w.Rendezvous.Read(ctx, h.Machine, "the id of "+h.Name)
 }
 
 // Local returns this machine's nodes that were started.

@@ -15,7 +15,7 @@ import (
 
 const (
 	unrecoverable = 4
-	rerunPatience = 20 * time.Second
+	rerunTimeout  = 20 * time.Second
 )
 
 func (r *Run) call(user, verb string, args ...string) client.Call {
@@ -39,16 +39,16 @@ func (r *Run) ended(c history.Command, result cluster.Result) {
 	}
 }
 
-// insist is [client.Recorder.Insist] within the run's patience. A command that outlasts
+// insist is [client.Recorder.Insist] within the run's timeout. A command that outlasts
 // that is started afresh, to see whether it had anything to wait for.
 func (r *Run) insist(ctx context.Context, c client.Call, kills []time.Duration, giveUp time.Time) history.Command {
-	patient, cancel := r.patiently(ctx)
+	patient, cancel := r.withTimeout(ctx)
 	defer cancel()
 	done := r.clients.Insist(patient, c, kills, giveUp)
 	if done.Signal != history.Overdue || done.Code == 0 || ctx.Err() != nil {
 		return done
 	}
-	brief, cancel := context.WithTimeout(ctx, rerunPatience)
+	brief, cancel := context.WithTimeout(ctx, rerunTimeout)
 	defer cancel()
 	c.Rerun = true
 	done, _ = r.clients.Once(brief, c)

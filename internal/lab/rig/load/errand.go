@@ -135,7 +135,7 @@ func (e *Errand) AwaitVerdict(ctx context.Context, verb, verdict string) {
 
 func (e *Errand) await(ctx context.Context, what string, told func() bool) {
 	for start := time.Now(); !told() && wait.Sleep(ctx, 500*time.Millisecond) == nil; {
-		if time.Since(start) > e.run.Patience {
+		if time.Since(start) > e.run.Timeout {
 			e.run.History.Add(history.Event{Start: start, Untold: &history.Untold{Delivery: e.first.id, What: what}})
 			return
 		}

@@ -22,7 +22,7 @@ const (
 
 // watchInbox returns when user has heard of every delivery that is planned for it.
 func (r *Run) watchInbox(ctx context.Context, user string) {
-	watching, cancel := r.patiently(ctx)
+	watching, cancel := r.withTimeout(ctx)
 	defer cancel()
 	for r.await(ctx, 0); wait.Sleep(watching, inboxEvery/2+rand.N(inboxEvery)) == nil; {
 		awaited, due := r.awaited(user)
@@ -78,7 +78,7 @@ func (r *Run) receive(ctx context.Context, d *delivery, user string) {
 	first.Stop = d.stranded
 	done := r.insist(ctx, first, turn.kills, time.Time{})
 	if done.Code != 0 && first.Stopped() {
-		c.Args = append(c.Args, "--timeout", (r.Patience * 3 / 4).String())
+		c.Args = append(c.Args, "--timeout", (r.Timeout * 3 / 4).String())
 		done = r.insist(ctx, c, nil, r.Start)
 	}
 	stop()

@@ -29,9 +29,9 @@ type Config struct {
 	Guests   string          // for the homes that links make; Dir if empty
 	Logs     string          // a folder for all that each transfer logs, if that is wanted
 	Start    time.Time
-	// Patience is how long a transfer may take, from its start or the plan's end if that is later.
-	Patience time.Duration
-	History  *history.Writer
+	// Timeout is how long a transfer may take, from its start or the plan's end if that is later.
+	Timeout time.Duration
+	History *history.Writer
 
 	// Restriction is that of the restricted deliveries.
 	Restriction Restriction
@@ -39,7 +39,7 @@ type Config struct {
 	KeepReceived bool
 	// Succeeded, if set, is called the moment that a command has exited with 0.
 	Succeeded func(verb string)
-	// Calm, if set, is closed when the faults are over. Patience counts from then,
+	// Calm, if set, is closed when the faults are over. Timeout counts from then,
 	// and the recipients who come last wait for it.
 	Calm <-chan struct{}
 }
@@ -173,13 +173,13 @@ func (r *Run) await(ctx context.Context, at time.Duration) {
 	}
 }
 
-// patiently returns a context that ends when work that starts now is overdue.
-func (r *Run) patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+// withTimeout returns a context that ends when work that starts now is overdue.
+func (r *Run) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
 		r.await(ctx, r.Over)
-		_ = wait.Sleep(ctx, r.Patience)
+		_ = wait.Sleep(ctx, r.Timeout)
 	}()
 	return ctx, cancel
 }
@@ -220,7 +220,7 @@ func (r *Run) Unfetched() string {
 }
 
 // Strand says that a delivery from [Run.Unfetched] may wait for a holder that will
-// never return. Its receives are run once more, with a timeout within the patience.
+// never return. Its receives are run once more, with a timeout within the run's.
 func (r *Run) Strand(id string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

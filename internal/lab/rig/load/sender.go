@@ -15,8 +15,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// refusalPatience is how long a sender waits its turn in an overloaded network before it starts over.
-const refusalPatience = "5s"
+// refusalTimeout is how long a sender waits its turn in an overloaded network before it starts over.
+const refusalTimeout = "5s"
 
 // interimAsks is how often a sender asks for a kept delivery's custody after the handoff.
 const interimAsks = 3
@@ -91,7 +91,7 @@ func (r *Run) sendCall(j *job) client.Call {
 		"--copies", strconv.Itoa(r.Copies), "--keep", j.keep.String(), "--expires", j.expires.String())
 	c.Job, c.Args = j.bytes, slices.Concat(c.Args, j.toFlags(), j.limitFlags(), r.restriction(j).Flags)
 	if r.Overloaded {
-		c.Args = append(c.Args, "--timeout", refusalPatience)
+		c.Args = append(c.Args, "--timeout", refusalTimeout)
 	}
 	if j.striped {
 		lab := *c.As
@@ -158,7 +158,7 @@ func (r *Run) conclude(ctx context.Context, d *delivery) {
 		r.verify(ctx, d, file, true)
 	}
 	if d.job.outlasts() && !r.Overloaded {
-		ctx, cancel := r.patiently(ctx)
+		ctx, cancel := r.withTimeout(ctx)
 		defer cancel()
 		r.clients.AwaitCopies(ctx, r.about(d, from, history.Custody), r.Copies)
 	}

@@ -1,4 +1,4 @@
-package links
+package lines
 
 import "encoding/binary"
 
@@ -8,7 +8,7 @@ const (
 	bundleBytes = prefixBytes + 1<<16
 )
 
-// wireBytes returns what the packets of a bundle take of a link, each with its headers.
+// wireBytes returns what the packets of a bundle take of a line, each with its headers.
 func wireBytes(bundle []byte) int {
 	packet := bundle[prefixBytes:]
 	if bundle[1] == 0 { // it is not to be cut

@@ -24,15 +24,15 @@ func (s story) strike(node string, from, to int, f history.Fault) {
 func TestTimesLieBetweenTheTrueMoments(t *testing.T) {
 	behind := history.Fault{Clock: new(-time.Hour)}
 	wantCaught(t, map[string]plant{
-		"a backdated receipt":       {func(s story) { s.signedAt(date(38), "late") }, []Rule{Stamp}},
-		"dated after it was signed": {func(s story) { s.signedAt(date(48), "late") }, []Rule{Stamp}},
-		"a backdated handoff":       {func(s story) { s.result("early").HandedOff = date(-3) }, []Rule{Stamp}},
-		"a proof without the time":  {func(s story) { s.signedAt("", "proof", "verify") }, []Rule{Stamp}},
+		"a backdated receipt":       {func(s story) { s.signedAt(date(38), "late") }, []Rule{Timestamp}},
+		"dated after it was signed": {func(s story) { s.signedAt(date(48), "late") }, []Rule{Timestamp}},
+		"a backdated handoff":       {func(s story) { s.result("early").HandedOff = date(-3) }, []Rule{Timestamp}},
+		"a proof without the time":  {func(s story) { s.signedAt("", "proof", "verify") }, []Rule{Timestamp}},
 		"verify shows another time": {func(s story) { s.signedAt(date(43), "verify") }, []Rule{Proof}},
 		"one wrong clock decides": {func(s story) {
 			s.strike("record-0", 30, 31, behind)
 			s.signedAt(date(44-3600), "late")
-		}, []Rule{Stamp}},
+		}, []Rule{Timestamp}},
 		"a wrong clock and a liar decide": {func(s story) {
 			s.strike("record-0", 30, 31, behind)
 			s.strike("record-1", 0, 99, history.Fault{Liar: "there", Loses: true})
@@ -43,7 +43,7 @@ func TestTimesLieBetweenTheTrueMoments(t *testing.T) {
 			s.strike("record-1", 30, 31, behind)
 			s.strike("record-1", 35, 36, history.Fault{Clock: new(time.Duration(0))})
 			s.signedAt(date(44-3600), "late")
-		}, []Rule{Stamp}},
+		}, []Rule{Timestamp}},
 		"stamped anew after two lost disks": {func(s story) {
 			s.strike("record-0", 46, 47, history.Fault{Loses: true})
 			s.strike("record-1", 47, 48, history.Fault{Loses: true})
@@ -52,7 +52,7 @@ func TestTimesLieBetweenTheTrueMoments(t *testing.T) {
 		"later in a later proof": {func(s story) {
 			s.run("first proof", 50, history.Command{Verb: history.Proof, User: "bo", Results: record("delivered", "complete")})
 			s.signedAt(date(43), "first proof")
-		}, []Rule{Stamp}},
+		}, []Rule{Timestamp}},
 		"earlier in a later proof": {func(s story) {
 			s.run("first proof", 50, history.Command{Verb: history.Proof, User: "bo", Results: record("delivered", "complete")})
 			s.signedAt(date(45), "first proof")

@@ -1,4 +1,4 @@
-package links
+package lines
 
 import (
 	"context"
@@ -18,7 +18,7 @@ import (
 )
 
 // On the machines' own network a host is called at its machine's address, which translates.
-// Between the two is a namespace that only forwards, at the link's rate. A queue in the
+// Between the two is a namespace that only forwards, at the line's rate. A queue in the
 // host itself would hold its sockets back rather than drop.
 
 const (
@@ -67,7 +67,7 @@ func resolve(ctx context.Context, machine string) (netip.Addr, error) {
 	return addrs[0].Unmap(), nil
 }
 
-// wire links the hosts to the machine's network. stop leaves that as it was.
+// wire connects the hosts to the machine's network. stop leaves that as it was.
 func (n *Net) wire(ctx context.Context) (stop func() error, err error) {
 	self, err := resolve(ctx, n.Machines[n.Self])
 	if err != nil {
@@ -92,7 +92,7 @@ func (n *Net) wire(ctx context.Context) (stop func() error, err error) {
 	return stop, nil
 }
 
-// packetBytes is p's largest packet. One that is larger than usual lasts a millisecond on the link at most.
+// packetBytes is p's largest packet. One that is larger than usual lasts a millisecond on the line at most.
 func (p *Port) packetBytes() int { return min(p.mtu, max(workload.PacketBytes, int(p.Mbit*125))) }
 
 func (p *Port) wire(ctx context.Context) error {
@@ -130,7 +130,7 @@ func (p *Port) forwarding(on bool) string {
 	return fmt.Sprintf("nsenter --net=/run/netns/%s-line sh -c 'echo %d > %s'", p.Name, map[bool]int{true: 1}[on], switches[0])
 }
 
-// counted reads the machine's end of the link. That counts one header for a batch of packets, so up to 4% too little.
+// counted reads the machine's end of the line. That counts one header for a batch of packets, so up to 4% too little.
 func (p *Port) counted() (sent, received int64) {
 	system, err := procfs.NewDefaultFS()
 	if err != nil {

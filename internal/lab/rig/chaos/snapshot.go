@@ -12,8 +12,8 @@ import (
 // watchEvery is shorter than it takes to fill a lot and give it up.
 const watchEvery = 25 * time.Millisecond
 
-// A shelf is what a relay's disk held at the last look.
-type shelf struct {
+// A diskSnapshot is what a relay's disk held at the last look.
+type diskSnapshot struct {
 	looked time.Time
 	// signed has the lots of each delivery of which the relay has ever had a file.
 	signed map[string][]int

@@ -9,10 +9,10 @@ import (
 	"baton/internal/files/tree"
 )
 
-// A bench is a scratch file for pieces of which only some bytes have come. A slow holder can leave gigabytes of
+// A spillFile is a scratch file for pieces of which only some bytes have come. A slow holder can leave gigabytes of
 // them waiting, too much for memory. Its slots are reused, and so mostly stay in the page cache. It is safe for
 // concurrent use.
-type bench struct {
+type spillFile struct {
 	path      string
 	slotBytes int64
 
@@ -22,12 +22,12 @@ type bench struct {
 	spare []int64
 }
 
-func newBench(path string, pieceBytes int) *bench {
-	return &bench{path: path, slotBytes: int64(pieceBytes), slots: map[int]int64{}}
+func newSpillFile(path string, pieceBytes int) *spillFile {
+	return &spillFile{path: path, slotBytes: int64(pieceBytes), slots: map[int]int64{}}
 }
 
 // take returns where a piece lies, and gives it a place if it has none.
-func (b *bench) take(index int) (at int64, err error) {
+func (b *spillFile) take(index int) (at int64, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.file == nil {
@@ -46,7 +46,7 @@ func (b *bench) take(index int) (at int64, err error) {
 	return at, nil
 }
 
-func (b *bench) write(index int, data []byte, off int64) error {
+func (b *spillFile) write(index int, data []byte, off int64) error {
 	at, err := b.take(index)
 	if err == nil {
 		_, err = b.file.WriteAt(data, at+off)
@@ -55,7 +55,7 @@ func (b *bench) write(index int, data []byte, off int64) error {
 }
 
 // read fills in the bytes of a piece that were written. The other bytes may be anything.
-func (b *bench) read(index int, plain []byte) error {
+func (b *spillFile) read(index int, plain []byte) error {
 	b.mu.Lock()
 	at, has := b.slots[index]
 	if b.mu.Unlock(); !has {
@@ -67,7 +67,7 @@ func (b *bench) read(index int, plain []byte) error {
 	return nil
 }
 
-func (b *bench) free(index int) {
+func (b *spillFile) free(index int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if at, has := b.slots[index]; has {
@@ -76,7 +76,7 @@ func (b *bench) free(index int) {
 	}
 }
 
-func (b *bench) close() {
+func (b *spillFile) close() {
 	if b.file != nil {
 		_, _ = b.file.Close(), os.Remove(b.path) // a leftover file is deleted with the partial data
 	}

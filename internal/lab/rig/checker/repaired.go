@@ -6,9 +6,9 @@ import (
 	"baton/internal/lab/rig/history"
 )
 
-// checkMended wants a kept delivery to have all its copies again after the faults.
-// The load asks until it has, or its patience is over.
-func (c *checker) checkMended(d *delivery) {
+// checkRepaired wants a kept delivery to have all its copies again after the faults.
+// The load asks until it has, or its timeout is over.
+func (c *checker) checkRepaired(d *delivery) {
 	asked := slices.DeleteFunc(d.runs(history.Custody, ""), func(run command) bool { return run.Interim })
 	due := d.outlasts() && !c.overloaded && !c.unwatched
 	if d.ruined || len(asked) == 0 && !due {
@@ -16,12 +16,12 @@ func (c *checker) checkMended(d *delivery) {
 	}
 	answered := slices.DeleteFunc(slices.Clone(asked), func(run command) bool { return len(run.Results) == 0 })
 	if len(answered) == 0 {
-		c.broke(Unmended, "%.12s is kept, and none of %d questions about its copies was answered", d.id, len(asked))
+		c.broke(Unrepaired, "%.12s is kept, and none of %d questions about its copies was answered", d.id, len(asked))
 		return
 	}
 	last := answered[len(answered)-1]
 	if found := last.Results[0].MinCopies; found < d.Copies {
-		c.broke(Unmended, "%s still found a lot with %d copies, in the last of %d tries", last, found, len(answered))
+		c.broke(Unrepaired, "%s still found a lot with %d copies, in the last of %d tries", last, found, len(answered))
 	} else if i := slices.IndexFunc(c.censuses, func(now census) bool { return now.start.After(last.end) }); i >= 0 {
 		c.checkShares(d, last.Results[0].Holders, c.censuses[i])
 	}

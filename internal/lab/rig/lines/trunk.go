@@ -1,4 +1,4 @@
-package links
+package lines
 
 import (
 	"bufio"
@@ -30,7 +30,7 @@ type trunk struct {
 	writing sync.Mutex
 }
 
-// joinMachines calls the later machines and is called by the earlier, which leaves the first one's port to the board.
+// joinMachines calls the later machines and is called by the earlier, which leaves the first one's port to the rendezvous.
 func (n *Net) joinMachines(ctx context.Context) error {
 	if n.trunks = make([]*trunk, len(n.Machines)); len(n.Machines) < 2 {
 		return nil
@@ -77,7 +77,7 @@ func (n *Net) acceptEarlier(ctx context.Context) error {
 	return nil
 }
 
-// addTrunk takes what another machine sends. The board tells if that one is lost.
+// addTrunk takes what another machine sends. The rendezvous tells if that one is lost.
 func (n *Net) addTrunk(machine int, conn net.Conn) {
 	n.trunks[machine] = &trunk{conn: conn}
 	go func() {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// rounding is by how much a time on record may differ from its stamp.
+	// rounding is by how much a time on record may differ from its timestamp.
 	rounding = time.Second
 	// anyOffset is how wrong a liar's date may be.
 	anyOffset = 100 * 365 * 24 * time.Hour
@@ -17,15 +17,15 @@ const (
 	shared = 3
 )
 
-// checkStamps wants the record nodes' times to lie between the true moments, to be in
+// checkTimestamps wants the record nodes' times to lie between the true moments, to be in
 // every proof, and never to be later than in an earlier proof.
-func (c *checker) checkStamps(d *delivery) {
-	c.checkStamp(d, "the handoff", span{began(d.sends), d.handedOff()}, func(r read) (string, bool) {
+func (c *checker) checkTimestamps(d *delivery) {
+	c.checkTimestamp(d, "the handoff", span{began(d.sends), d.handedOff()}, func(r read) (string, bool) {
 		return r.HandedOff, r.State == "in_custody" || r.State == "delivered"
 	})
 	for _, who := range d.promised() {
 		signing := d.finishing(who)
-		c.checkStamp(d, "the receipt of "+who, span{began(signing), succeeded(signing)}, func(r read) (string, bool) {
+		c.checkTimestamp(d, "the receipt of "+who, span{began(signing), succeeded(signing)}, func(r read) (string, bool) {
 			if line := r.line(who); line.State == "complete" {
 				return line.Time, true
 			}
@@ -42,9 +42,9 @@ func (r read) line(who string) history.Recipient {
 	return history.Recipient{}
 }
 
-// checkStamp judges the time of one statement, which was written during written.
+// checkTimestamp judges the time of one statement, which was written during written.
 // shown gives that time in a read, and whether the read shows the statement.
-func (c *checker) checkStamp(d *delivery, what string, written span, shown func(read) (string, bool)) {
+func (c *checker) checkTimestamp(d *delivery, what string, written span, shown func(read) (string, bool)) {
 	type proved struct{ at, by time.Time }
 	var proofs []proved
 	for _, r := range d.reads {
@@ -52,13 +52,13 @@ func (c *checker) checkStamp(d *delivery, what string, written span, shown func(
 		at, err := time.Parse(time.RFC3339, text)
 		if err != nil {
 			if due && r.Verb == history.Proof {
-				c.broke(Stamp, "%s has no time for %.25s", r.command, what)
+				c.broke(Timestamp, "%s has no time for %.25s", r.command, what)
 			}
 			continue
 		}
 		c.Counts["times checked"]++
-		if bounds := c.stampBounds(written, r.end); !bounds.holds(at) {
-			c.broke(Stamp, "%s dates %.25s at %s, outside %s to %s", r.command, what, text, bounds.start.UTC(), bounds.end.UTC())
+		if bounds := c.timestampBounds(written, r.end); !bounds.holds(at) {
+			c.broke(Timestamp, "%s dates %.25s at %s, outside %s to %s", r.command, what, text, bounds.start.UTC(), bounds.end.UTC())
 			return
 		}
 		if r.Verb != history.Proof {
@@ -69,7 +69,7 @@ func (c *checker) checkStamp(d *delivery, what string, written span, shown func(
 				continue
 			}
 			if c.Counts["times compared between proofs"]++; at.After(before.at) {
-				c.broke(Stamp, "%s dates %.25s at %s, and an earlier proof at %s", r.command, what, text, before.at.UTC())
+				c.broke(Timestamp, "%s dates %.25s at %s, and an earlier proof at %s", r.command, what, text, before.at.UTC())
 			} else if at.Before(before.at) {
 				c.Counts["times compared between proofs, that moved earlier"]++
 			}
@@ -80,15 +80,15 @@ func (c *checker) checkStamp(d *delivery, what string, written span, shown func(
 
 func (s span) holds(at time.Time) bool { return !at.Before(s.start) && !at.After(s.end) }
 
-// stampBounds returns the times that a read which ended at seen may show for a statement.
-// It shows the (f+1)th earliest of at least 2f+1 stamps, so f clocks on each side don't count.
-func (c *checker) stampBounds(written span, seen time.Time) span {
+// timestampBounds returns the times that a read which ended at seen may show for a statement.
+// It shows the (f+1)th earliest of at least 2f+1 timestamps, so f clocks on each side don't count.
+func (c *checker) timestampBounds(written span, seen time.Time) span {
 	f, stamping := c.spare, span{written.start, seen}
 	least, most := c.offsets(stamping)
 	bounds := span{written.start.Add(least[f]), seen.Add(most[f])}
 
-	// A quorum had stamped it when the write ended. If the read met f+1 of those that
-	// neither lied nor forgot, later stamps don't count.
+	// A quorum had timestamped it when the write ended. If the read met f+1 of those that
+	// neither lied nor forgot, later timestamps don't count.
 	if len(slices.DeleteFunc(c.lostData(stamping), isRelay))+f+1 <= shared && written.end.Before(seen) && !c.redated(written) {
 		_, most = c.offsets(written)
 		bounds.end = earlier(bounds.end, written.end.Add(most[0]))

@@ -9,26 +9,26 @@ import (
 	"sync/atomic"
 )
 
-// links shapes the loopback traffic of the run's own network namespace.
+// shaper shapes the loopback traffic of the run's own network namespace.
 //
 // A party is known by one number: a node's port, which is also its group id, or
 // 0 for all clients. Each connection is marked with the group that opened it, so
 // every packet shows both of its parties.
-type links struct{ faults atomic.Int32 }
+type shaper struct{ faults atomic.Int32 }
 
 const clients = 0
 
-func newLinks(ctx context.Context) (*links, error) {
+func newShaper(ctx context.Context) (*shaper, error) {
 	const marking = `table ip mark_connections { chain out { type filter hook output priority 0; }; }`
 	err := errors.Join(run(ctx, marking+"\n"+punchRules, "nft", "-f", "-"), run(ctx, "", "tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb"))
 	if err != nil {
 		return nil, err
 	}
-	return new(links), nil
+	return new(shaper), nil
 }
 
 // enrol marks the connections that a node opens.
-func (*links) enrol(ctx context.Context, party int) error {
+func (*shaper) enrol(ctx context.Context, party int) error {
 	return run(ctx, fmt.Sprintf("add rule ip mark_connections out ct state new meta skgid %[1]d ct mark set %[1]d", party)+punchMarks(party), "nft", "-f", "-")
 }
 
@@ -52,7 +52,7 @@ func (f flow) rules(action string) string {
 }
 
 // apply subjects flows to an action at a hook, until undo.
-func (l *links) apply(ctx context.Context, hook, action string, flows []flow) (undo func() error, err error) {
+func (l *shaper) apply(ctx context.Context, hook, action string, flows []flow) (undo func() error, err error) {
 	table := fmt.Sprint("fault", l.faults.Add(1))
 	var rules strings.Builder
 	for _, f := range flows {
@@ -63,7 +63,7 @@ func (l *links) apply(ctx context.Context, hook, action string, flows []flow) (u
 }
 
 // drop loses a share of the packets on arrival, so that their sender can't tell.
-func (l *links) drop(ctx context.Context, percent int, flows ...flow) (undo func() error, err error) {
+func (l *shaper) drop(ctx context.Context, percent int, flows ...flow) (undo func() error, err error) {
 	action := "drop"
 	if percent < 100 {
 		action = fmt.Sprintf("numgen random mod 100 < %d drop", percent)
@@ -72,7 +72,7 @@ func (l *links) drop(ctx context.Context, percent int, flows ...flow) (undo func
 }
 
 // slow queues flows behind one rate.
-func (l *links) slow(ctx context.Context, kbit int, flows ...flow) (undo func() error, err error) {
+func (l *shaper) slow(ctx context.Context, kbit int, flows ...flow) (undo func() error, err error) {
 	class := fmt.Sprintf("1:%x", l.faults.Add(1))
 	added := run(ctx, "", "tc", "class", "add", "dev", "lo", "parent", "1:", "classid", class, "htb", "rate", fmt.Sprint(kbit, "kbit"), "quantum", "65536")
 	unmark, err := l.apply(ctx, "output", "meta priority set "+strconv.Quote(class), flows)

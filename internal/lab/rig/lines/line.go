@@ -1,4 +1,4 @@
-package links
+package lines
 
 import (
 	"math/rand/v2"
@@ -9,7 +9,7 @@ import (
 // leastQueueBytes lets a slow line hold a few of the largest packets.
 const leastQueueBytes = 72_000
 
-// A line is one direction of a host's link. It sends at its rate, and drops what
+// A line is one direction of a host's line. It sends at its rate, and drops what
 // would wait longer than its queue. Times count from the start of the run.
 type line struct {
 	bytesPerSecond float64
@@ -47,8 +47,8 @@ func (l *line) backlog(at time.Duration) time.Duration {
 type Place struct {
 	number int
 	Region int
-	Trip   time.Duration // that its own link adds to a round trip
-	Loss   float64       // the share of the packets that its own link loses, each way
+	Trip   time.Duration // that its own line adds to a round trip
+	Loss   float64       // the share of the packets that its own line loses, each way
 	Broken bool          // half of its paths are dead or very lossy
 	Hidden bool          // half of its paths are dead
 	Sound  bool          // no broken host has trouble with it

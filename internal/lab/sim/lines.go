@@ -7,8 +7,8 @@ import (
 	"baton/internal/core/share"
 )
 
-// A link is one direction of a relay's connection.
-type link struct {
+// A line is one direction of a relay's connection.
+type line struct {
 	perTick int64
 	left    int64 // of perTick, in the tick numbered turn
 	turn    int
@@ -16,14 +16,14 @@ type link struct {
 
 // room returns the bytes that l can still carry in this tick, without touching
 // the last spare halves of them.
-func (l *link) room(turn int, spareHalves int64) int64 {
+func (l *line) room(turn int, spareHalves int64) int64 {
 	if l.turn != turn {
 		l.turn, l.left = turn, l.perTick
 	}
 	return max(0, l.left-l.perTick*spareHalves/2)
 }
 
-// A class is a fill's priority on a busy link.
+// A class is a fill's priority on a busy line.
 type class uint8
 
 const (
@@ -61,7 +61,7 @@ type fill struct {
 	rebuild     bool
 	moved, need int64
 	began       time.Duration
-	mend        share.Repair // if it is ordered
+	repairTask  share.Repair // if it is ordered
 	running     bool         // its target has begun with it
 	// It is refused, or found needless, by its target, or abandoned for want of a source.
 	refused, needless, abandoned bool
@@ -86,13 +86,13 @@ func (w *world) serves(r *relay) bool { return r.alive && (!r.colludes || !w.tri
 func (f *fill) turnToRebuild() {
 	data := int64(f.delivery.g.Data)
 	f.rebuild, f.moved, f.need = true, f.moved*data, f.need*data
-	f.mend.TurnToRebuild(int(data))
+	f.repairTask.TurnToRebuild(int(data))
 }
 
 func (f *fill) copyIfPossible() {
 	if f.findSources(); f.nSources > 0 {
 		f.rebuild, f.moved, f.need = false, f.moved/int64(f.delivery.g.Data), f.stripe.lotBytes
-		f.mend.Fetch = f.need
+		f.repairTask.Fetch = f.need
 	}
 }
 
@@ -115,7 +115,7 @@ func (w *world) accept(d *job) {
 }
 
 // carry moves one tick's bytes. Each class takes what the ones before it left,
-// oldest first, except that rebuilds and routine repair leave handoffs half of a link.
+// oldest first, except that rebuilds and routine repair leave handoffs half of a line.
 func (w *world) carry() {
 	w.trickle()
 	w.recount()
@@ -132,17 +132,17 @@ func (w *world) carry() {
 	w.move(wave, 0)
 }
 
-// recount has the menders count their lots' holders by the roster, and moves each fill to the class that follows.
+// recount has the repairers count their lots' holders by the roster, and moves each fill to the class that follows.
 func (w *world) recount() {
 	for c := range classes {
 		w.fills[c] = slices.DeleteFunc(w.fills[c], func(f *fill) bool {
 			if !f.ordered {
 				return false
 			}
-			f.mend.Recount(f.listedHolders(), f.delivery.copies())
-			if f.class = classOf(&f.mend); f.class != c {
+			f.repairTask.Recount(f.listedHolders(), f.delivery.copies())
+			if f.class = classOf(&f.repairTask); f.class != c {
 				w.fills[f.class] = append(w.fills[f.class], f)
-				w.startMends(&w.all[f.target])
+				w.startRepairs(&w.all[f.target])
 			}
 			return f.class != c
 		})

@@ -1,4 +1,4 @@
-package links
+package lines
 
 import (
 	"container/heap"
@@ -25,7 +25,7 @@ const (
 // A packet passes its sender's uplink, the path's delay and loss, and its receiver's downlink.
 type packet struct {
 	data   []byte
-	extra  int // bytes that it takes of a link beyond those
+	extra  int // bytes that it takes of a line beyond those
 	due    time.Duration
 	passed bool // the downlink
 	home   bool // an outbound-only host of this machine has sent it
@@ -37,7 +37,7 @@ func (n *Net) addressee(packet []byte) *Port {
 	return n.byAddr[netip.AddrFrom4([4]byte(packet[16:]))]
 }
 
-// pass takes a packet through one direction of p's link.
+// pass takes a packet through one direction of p's line.
 func (p *Port) pass(l *line, at time.Duration, bytes int) (time.Duration, bool) {
 	if p.cutOff.Load() {
 		return 0, false

@@ -22,9 +22,9 @@ var ErrLost = errors.New("the machine has left the run")
 // silence is how long a machine may give no sign, also at the start, before it is lost.
 const silence = 90 * time.Second
 
-// A Board holds what machines tell each other, such as invites and ids. The first machine
+// A Rendezvous holds what machines tell each other, such as invites and ids. The first machine
 // keeps it, and the others call that one. The zero value serves a run on one machine.
-type Board struct {
+type Rendezvous struct {
 	Machines []string // each one's HOST:PORT
 	Self     int
 
@@ -39,7 +39,7 @@ type title struct {
 	name    string
 }
 
-// These two names are the board's own.
+// These two names are the rendezvous's own.
 const alive, lost = "alive", "lost"
 
 type note struct {
@@ -48,18 +48,18 @@ type note struct {
 	posted chan struct{}
 }
 
-func (b *Board) note(t title) *note {
+func (b *Rendezvous) note(t title) *note {
 	n, _ := b.notes.LoadOrStore(t, &note{posted: make(chan struct{})})
 	return n.(*note)
 }
 
-func (b *Board) keep(t title, text string) {
+func (b *Rendezvous) keep(t title, text string) {
 	n := b.note(t)
 	n.once.Do(func() { n.text = text; close(n.posted) })
 }
 
 // Open joins the machines until leave is called, which tells the others of an error.
-func (b *Board) Open(ctx context.Context) (leave func(error), err error) {
+func (b *Rendezvous) Open(ctx context.Context) (leave func(error), err error) {
 	if b.silence = silence; len(b.Machines) < 2 {
 		return func(error) {}, nil
 	} else if b.Self > 0 {
@@ -77,7 +77,7 @@ func (b *Board) Open(ctx context.Context) (leave func(error), err error) {
 }
 
 // attend gives the first machine signs of life.
-func (b *Board) attend(ctx context.Context) (leave func(error)) {
+func (b *Rendezvous) attend(ctx context.Context) (leave func(error)) {
 	b.client = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: b.silence / 9}).DialContext}}
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
@@ -95,7 +95,7 @@ func (b *Board) attend(ctx context.Context) (leave func(error)) {
 	}
 }
 
-func (b *Board) serve(ctx context.Context, listener net.Listener) (stop func(error)) {
+func (b *Rendezvous) serve(ctx context.Context, listener net.Listener) (stop func(error)) {
 	watches := make([]*time.Timer, len(b.Machines))
 	for machine := 1; machine < len(watches); machine++ {
 		watches[machine] = time.AfterFunc(b.silence, func() { b.keep(title{machine, lost}, "it gave no sign for "+b.silence.String()) })
@@ -126,7 +126,7 @@ func (b *Board) serve(ctx context.Context, listener net.Listener) (stop func(err
 }
 
 // call asks the first machine, until that has been out of reach for too long.
-func (b *Board) call(ctx context.Context, method string, t title, text string) (string, error) {
+func (b *Rendezvous) call(ctx context.Context, method string, t title, text string) (string, error) {
 	query := url.Values{"machine": {strconv.Itoa(t.machine)}, "name": {t.name}}
 	for failing := (time.Time{}); ; {
 		began := time.Now()
@@ -147,7 +147,7 @@ func (b *Board) call(ctx context.Context, method string, t title, text string) (
 	}
 }
 
-func (b *Board) ask(ctx context.Context, method, url, text string) (status int, answer string, err error) {
+func (b *Rendezvous) ask(ctx context.Context, method, url, text string) (status int, answer string, err error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(text))
 	if err != nil {
 		return 0, "", err
@@ -166,7 +166,7 @@ func (t title) missed() error {
 }
 
 // Post puts up text under a name of this machine's.
-func (b *Board) Post(ctx context.Context, name, text string) (err error) {
+func (b *Rendezvous) Post(ctx context.Context, name, text string) (err error) {
 	if b.keep(title{b.Self, name}, text); b.Self > 0 {
 		_, err = b.call(ctx, http.MethodPut, title{b.Self, name}, text)
 	}
@@ -174,7 +174,7 @@ func (b *Board) Post(ctx context.Context, name, text string) (err error) {
 }
 
 // Read waits for a machine's post, or fails with [ErrLost].
-func (b *Board) Read(ctx context.Context, machine int, name string) (string, error) {
+func (b *Rendezvous) Read(ctx context.Context, machine int, name string) (string, error) {
 	t := title{machine, name}
 	if b.Self > 0 && machine != b.Self {
 		return b.call(ctx, http.MethodGet, t, "")
@@ -195,7 +195,7 @@ func (b *Board) Read(ctx context.Context, machine int, name string) (string, err
 }
 
 // Gather posts text. On the first machine it returns each machine's post of that name, and why others are lost.
-func (b *Board) Gather(ctx context.Context, name, text string) (texts []string, missing map[int]string, _ error) {
+func (b *Rendezvous) Gather(ctx context.Context, name, text string) (texts []string, missing map[int]string, _ error) {
 	if err := b.Post(ctx, name, text); err != nil || b.Self > 0 {
 		return nil, nil, err
 	}
@@ -214,7 +214,7 @@ func (b *Board) Gather(ctx context.Context, name, text string) (texts []string, 
 }
 
 // Meet waits for all machines that are not lost. It returns when the last came, by the first machine's clock.
-func (b *Board) Meet(ctx context.Context, name string) (time.Time, error) {
+func (b *Rendezvous) Meet(ctx context.Context, name string) (time.Time, error) {
 	if _, _, err := b.Gather(ctx, name, ""); err != nil {
 		return time.Time{}, err
 	}

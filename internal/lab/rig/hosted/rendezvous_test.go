@@ -10,14 +10,14 @@ import (
 	"time"
 )
 
-// boards opens those of the first so many of a run's machines.
-func boards(t *testing.T, open, machines int, silence time.Duration) (all []*Board, leave []func(error)) {
+// rendezvousOf opens those of the first so many of a run's machines.
+func rendezvousOf(t *testing.T, open, machines int, silence time.Duration) (all []*Rendezvous, leave []func(error)) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for self := range open {
-		b := &Board{Machines: slices.Repeat([]string{free.Addr().String()}, machines), Self: self, silence: silence}
+		b := &Rendezvous{Machines: slices.Repeat([]string{free.Addr().String()}, machines), Self: self, silence: silence}
 		if self == 0 {
 			leave = append(leave, b.serve(t.Context(), free))
 		} else {
@@ -31,7 +31,7 @@ func boards(t *testing.T, open, machines int, silence time.Duration) (all []*Boa
 
 func TestMachinesMeetAndGoOnWithoutOneThatFails(t *testing.T) {
 	const machines, failing = 30, 7
-	all, leave := boards(t, machines, machines, time.Hour)
+	all, leave := rendezvousOf(t, machines, machines, time.Hour)
 	leave[failing](errors.New("its disk is full"))
 	var group sync.WaitGroup
 	times := make([]time.Time, machines)
@@ -62,7 +62,7 @@ func TestMachinesMeetAndGoOnWithoutOneThatFails(t *testing.T) {
 }
 
 func TestAMachineThatNeverComesIsLost(t *testing.T) {
-	all, _ := boards(t, 1, 2, 10*time.Millisecond)
+	all, _ := rendezvousOf(t, 1, 2, 10*time.Millisecond)
 	if _, err := all[0].Read(t.Context(), 1, "id"); !errors.Is(err, ErrLost) {
 		t.Errorf("the wait for it ends with %v", err)
 	}

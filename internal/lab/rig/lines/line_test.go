@@ -1,4 +1,4 @@
-package links
+package lines
 
 import (
 	"testing"

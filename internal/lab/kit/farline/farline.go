@@ -1,6 +1,6 @@
-// Package farlink puts a command behind a slow, long link, and counts what crosses it.
-// The link is a proxy on loopback, so it needs no root and no namespace.
-package farlink
+// Package farline puts a command behind a slow, long line, and counts what crosses it.
+// The line is a proxy on loopback, so it needs no root and no namespace.
+package farline
 
 import (
 	"context"
@@ -18,18 +18,18 @@ import (
 
 const (
 	packetBytes = 4096
-	// queueBytes is what the kernel may hold of one connection before the link.
+	// queueBytes is what the kernel may hold of one connection before the line.
 	queueBytes = 32 << 10
 )
 
-// A Shape is a link's rate each way, in bytes a second, and its round trip. The zero value is no limit.
+// A Shape is a line's rate each way, in bytes a second, and its round trip. The zero value is no limit.
 type Shape struct {
 	Rate      int64
 	RoundTrip time.Duration
 }
 
-// A Link is shared by all the connections through it.
-type Link struct {
+// A Line is shared by all the connections through it.
+type Line struct {
 	// Bytes counts both ways. Turns counts how often a caller spoke after a node had.
 	Bytes, Turns atomic.Int64
 
@@ -39,26 +39,26 @@ type Link struct {
 	server   *httptest.Server
 }
 
-// Open returns a link to the addresses that are allowed.
-func Open(shape Shape, allowed func(addr string) bool) *Link {
+// Open returns a line to the addresses that are allowed.
+func Open(shape Shape, allowed func(addr string) bool) *Line {
 	limit := rate.Inf
 	if shape.Rate > 0 {
 		limit = rate.Limit(shape.Rate)
 	}
-	l := &Link{shape: shape, allowed: allowed, up: rate.NewLimiter(limit, packetBytes), down: rate.NewLimiter(limit, packetBytes)}
+	l := &Line{shape: shape, allowed: allowed, up: rate.NewLimiter(limit, packetBytes), down: rate.NewLimiter(limit, packetBytes)}
 	l.server = httptest.NewServer(http.HandlerFunc(l.tunnel))
 	return l
 }
 
 // Env has the variables that send a command through l.
-func (l *Link) Env() []string {
+func (l *Line) Env() []string {
 	return []string{"HTTPS_PROXY=" + l.server.URL, "NO_PROXY=", "no_proxy="}
 }
 
 // Close takes no more connections. Each one ends with its caller.
-func (l *Link) Close() { l.server.Close() }
+func (l *Line) Close() { l.server.Close() }
 
-func (l *Link) tunnel(w http.ResponseWriter, r *http.Request) {
+func (l *Line) tunnel(w http.ResponseWriter, r *http.Request) {
 	if r.Method != http.MethodConnect || !l.allowed(r.Host) {
 		w.WriteHeader(http.StatusForbidden)
 		return
@@ -100,7 +100,7 @@ type packet struct {
 }
 
 // carry returns once all that from has sent is delivered, or either end has failed.
-func (l *Link) carry(ctx context.Context, to, from net.Conn, pace *rate.Limiter, sent func()) {
+func (l *Line) carry(ctx context.Context, to, from net.Conn, pace *rate.Limiter, sent func()) {
 	if l.shape.Rate > 0 {
 		_ = from.(*net.TCPConn).SetReadBuffer(queueBytes)
 	}

@@ -16,23 +16,23 @@ import (
 // end. So a quick download pays nothing, and a long download pays one read a minute.
 const firstLook, longestLook = 5 * time.Second, time.Minute
 
-// A lookout rereads the record during a download, and ends the download if its recipient has been revoked or
-// withdrawn. Relays learn of that later, and their refusals prove nothing. The lookout also notices if the
+// A recordWatcher rereads the record during a download, and ends the download if its recipient has been revoked or
+// withdrawn. Relays learn of that later, and their refusals prove nothing. The watcher also notices if the
 // download's own connections crowd out the calls to the record nodes, well before the lease would lapse.
-type lookout struct {
+type recordWatcher struct {
 	*tasks
 	transfer *transfer
 	post     func(machine.Event)
 	looked   atomic.Pointer[time.Time]
 }
 
-func newLookout(ctx context.Context, t *transfer, post func(machine.Event)) *lookout {
-	l := &lookout{tasks: newTasks(ctx), transfer: t, post: post}
+func newRecordWatcher(ctx context.Context, t *transfer, post func(machine.Event)) *recordWatcher {
+	l := &recordWatcher{tasks: newTasks(ctx), transfer: t, post: post}
 	l.looked.Store(new(time.Now()))
 	return l
 }
 
-func (l *lookout) start() {
+func (l *recordWatcher) start() {
 	l.spawn(func(ctx context.Context) {
 		began, before := time.Now(), l.transfer.Progress.Snapshot()
 		tried, longest := began, min(longestLook, record.LeaseDuration(l.transfer.Home.Network)/6)
@@ -57,8 +57,8 @@ func (l *lookout) start() {
 	})
 }
 
-// glance is [lookout.look], unless the record has just been read.
-func (l *lookout) glance(ctx context.Context) error {
+// lookIfStale is [recordWatcher.look], unless the record has just been read.
+func (l *recordWatcher) lookIfStale(ctx context.Context) error {
 	if time.Since(*l.looked.Load()) < firstLook {
 		return nil
 	}
@@ -66,7 +66,7 @@ func (l *lookout) glance(ctx context.Context) error {
 }
 
 // look reads the record, and returns why the download must end, or nil. Unreachable record nodes end no download.
-func (l *lookout) look(ctx context.Context) error {
+func (l *recordWatcher) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, firstLook)
 	defer cancel()
 	rec, err := l.transfer.Records.Read(ctx, l.transfer.Delivery)

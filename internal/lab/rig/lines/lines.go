@@ -1,10 +1,10 @@
-// Package links puts each host behind a link of its own, with a rate and a queue.
+// Package lines puts each host behind a line of its own, with a rate and a queue.
 //
-// Between the links, packets pass through this process, which adds the paths' delay and
+// Between the lines, packets pass through this process, which adds the paths' delay and
 // loss, and hands them to other machines' processes. That costs more than baton does. So a
 // run on many small machines uses their own network, whose delays are set outside, and
 // leaves the rates to the kernel.
-package links
+package lines
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ import (
 	"baton/internal/lab/workload"
 )
 
-// A Net is the links of all hosts of a run. Every machine adds the same ones.
+// A Net is the lines of all hosts of a run. Every machine adds the same ones.
 type Net struct {
 	Seed       uint64            // of the broken paths
 	RoundTrips [][]time.Duration // between regions
@@ -39,7 +39,7 @@ type Net struct {
 	workers sync.WaitGroup
 }
 
-// A Port is a host with its link.
+// A Port is a host with its line.
 type Port struct {
 	*hosted.Host
 	Place
@@ -74,7 +74,7 @@ func (n *Net) Add(at Place, mbit float64, queue time.Duration, mtu int) *Port {
 	return p
 }
 
-// SetRates gives the two directions of p's link rates of their own, in Mbit/s. It comes before [Net.Start].
+// SetRates gives the two directions of p's line rates of their own, in Mbit/s. It comes before [Net.Start].
 func (p *Port) SetRates(up, down float64) {
 	p.up, p.down = newLine(up*1e6/8, p.queue), newLine(down*1e6/8, p.queue)
 }
@@ -99,7 +99,7 @@ func (n *Net) Deal() {
 	}
 }
 
-// Start follows [Net.Deal]. It makes this machine's hosts, and links them until stop is called.
+// Start follows [Net.Deal]. It makes this machine's hosts, and connects them until stop is called.
 func (n *Net) Start(ctx context.Context) (stop func() error, err error) {
 	carry := n.tunnel
 	if n.Own {
@@ -118,7 +118,7 @@ func (n *Net) Start(ctx context.Context) (stop func() error, err error) {
 	return carry(ctx)
 }
 
-// Moved returns the bytes that have crossed p's link, with IP headers.
+// Moved returns the bytes that have crossed p's line, with IP headers.
 func (p *Port) Moved() (sent, received int64) {
 	if p.net.Own {
 		return p.counted()
@@ -129,7 +129,7 @@ func (p *Port) Moved() (sent, received int64) {
 // FromHomes returns the bytes that outbound-only hosts have sent straight to p. It is 0 on the machines' own network.
 func (p *Port) FromHomes() int64 { return p.fromHomes.Load() }
 
-// Backlog returns what the queues of p's link would add to a ping now. It is 0 on the machines' own network.
+// Backlog returns what the queues of p's line would add to a ping now. It is 0 on the machines' own network.
 func (p *Port) Backlog() time.Duration {
 	return p.up.backlog(p.net.now()) + p.down.backlog(p.net.now())
 }
@@ -161,7 +161,7 @@ func (p *Port) share(l *line) float64 {
 	return 1
 }
 
-// Cut has p's link lose all packets without a word, or no longer.
+// Cut has p's line lose all packets without a word, or no longer.
 func (p *Port) Cut(ctx context.Context, cut bool) error {
 	if p.cutOff.Store(cut); p.net.Own {
 		return hosted.Script(ctx, p.forwarding(!cut))
