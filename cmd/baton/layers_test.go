@@ -198,7 +198,7 @@ func TestLiesAndStoriesReachTheWireOnlyThroughTheFront(t *testing.T) {
 	for _, file := range parseAll(t, "internal/lab/lies/front") {
 		inFront = append(inFront, wireKnowledge(file, names)...)
 	}
-	if !slices.Contains(inFront, "wire.Mend") || !slices.Contains(inFront, "baton/internal/connect/transport") {
+	if !slices.Contains(inFront, "wire.OrderRepair") || !slices.Contains(inFront, "baton/internal/connect/transport") {
 		t.Fatalf("in the front itself the check finds only %q", inFront)
 	}
 	for path, file := range parseAll(t, "internal/lab/lies/liar", "internal/lab/kit/clustertest", "internal/e2e") {
