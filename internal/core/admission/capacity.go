@@ -14,13 +14,14 @@ import (
 )
 
 const (
-	// This much of the usable capacity may be promised on any network, and never more; see [fillable].
+	// The share of the usable capacity that may be promised: at least fillPercent, and at most mostFillPercent.
+	// See [fillable].
 	fillPercent, mostFillPercent = 90, 95
 	// A repair needs room on a volunteer that lacks the lot, so the largest few
 	// volunteers count for at most this many times the next one.
 	outsize = 2
-	// Sizes are declared, so this share of the relays, and then of the volunteers,
-	// the largest, count for no more than the next one.
+	// Relays declare their own sizes. So the largest doubtedPercent of the relays, and then of the volunteers,
+	// count for no more than the next largest.
 	doubtedPercent = 2
 	// Reachable relays carry most of the repair, also for outbound-only ones. So the space that counts is at most
 	// this much of what they could repair alone. journal/doubled-churn.md has the other rules that were tried.
@@ -31,12 +32,12 @@ const (
 type Capacity struct {
 	Usable int64 // the sum of the relays' usable capacities, as they declare them
 	Limit  int64 // of Usable, what may be promised
-	Hour   int   // in which that is least, in UTC
+	Hour   int   // the hour, in UTC, in which the limit is lowest
 }
 
-// Measure returns r's capacity for lots of lotBytes, with copies of each, in the hour
-// of the day that has least, if relays stay for life.
-// What relays say that they have in use plays no part.
+// Measure returns r's capacity in the hour of the day that has least. It assumes lots of lotBytes, the given
+// number of copies of each, and relays that stay for the time life. It ignores how much space the relays say is in
+// use.
 func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) Capacity {
 	var c Capacity
 	var volunteers []string
@@ -77,7 +78,8 @@ func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) C
 	return c
 }
 
-// checkHours is for an offer that r is too small for. It says so if that is for the hours which volunteers keep.
+// checkHours is called for an offer that r is too small for. It returns an error if the cause is the volunteers'
+// limited hours.
 func checkHours(o Offer, r *roster.Roster, life time.Duration) error {
 	always := slices.Clone(r.Relays())
 	for i := range always {
@@ -113,7 +115,7 @@ func leanestHour(sizes []int64, aways []roster.HourSet) int {
 	return slices.Index(away[:], slices.Max(away[:]))
 }
 
-// believed cuts the largest of some declared sizes down to the next one, in place.
+// believed caps the largest of some declared sizes at the next largest, in place.
 func believed(sizes []int64) []int64 {
 	rising := slices.Sorted(slices.Values(sizes))
 	for i := range sizes {

@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/roster"
 )
 
-// DefaultQuota is a user's unless its invite names another. The largest package fits it.
+// DefaultQuota is a user's quota unless the invite sets another. The largest package fits in it.
 const DefaultQuota = geometry.MaxContentBytes
 
 const (
@@ -21,8 +21,7 @@ const (
 	// uncharged covers the larger overhead of a few small packages.
 	uncharged = 6_000_000
 
-	// A relay keeps track of so many deliveries and lots, whatever their size. One
-	// invite may take a slotShare-th of them.
+	// A relay can track this many deliveries and lots, whatever their size. One invite may take 1/slotShare of them.
 	relayDeliveries, relayLots, slotShare = 1 << 13, 1 << 17, 8
 	// mostSmallLots bounds an invite's small lots on a network of any size.
 	mostSmallLots = 1 << 20
@@ -54,15 +53,15 @@ func Stored(g geometry.Geometry, copies int) int64 {
 	return deliveryCost + int64(copies)*(g.UploadBytes()+int64(g.Rows()*g.Width())*padding+lots*lotCost)
 }
 
-// quota returns how much of a quota c takes: the packages' bytes, unless their
-// shape or copies make them dearer than a default send.
+// quota returns how much of a quota c takes: the packages' bytes, unless their shape or copies make them more
+// expensive than a default send.
 func (c charge) quota() int64 { return max(c.content, (c.stored-uncharged)*10/tenthsPerQuotaByte) }
 
 // CheckAlone returns why o's invite could not have o even if it had no other delivery.
 func CheckAlone(o Offer, r *roster.Roster) error { return checkLimits(o, charge{}, 0, len(r.Relays())) }
 
-// checkLimits reports whether an invite that has held, and is charged so much more for
-// copies beyond its offers, may also have o on a network of so many relays.
+// checkLimits checks that an invite may have o in addition to held, on a network with the given number of relays.
+// excess is what the invite is charged for copies beyond its offers.
 func checkLimits(o Offer, held charge, excess int64, relays int) error {
 	alone := chargeOf(o)
 	all, smallLots := held.plus(alone, 1), min(int64(relays)*relayLots/slotShare, mostSmallLots)

@@ -12,28 +12,27 @@ import (
 
 const (
 	dayHours, monthHours = 24, 30 * 24
-	// A large network is taken to be this restless until it has been watched for an hour, and gets no
-	// benefit of the doubt for a day. Else it would promise in its first minute what it can't keep.
-	// An hour says nothing of a small one.
+	// A large network's relays are assumed to stay only for unwatchedLife until it has been watched for an hour,
+	// and it gets no benefit of the doubt for a day. Otherwise it would promise in its first minute what it can't
+	// keep. For a small network, one hour is too little evidence.
 	unwatchedLife, largeNetwork = 3 * time.Hour, 100
 	shortestLife                = time.Hour
-	// lag is about what passes before a departure is noticed, ordered and copied. Where stays are
-	// short, lots lose further holders in that time, and rebuilding them takes more link.
+	// lag is about what passes before a departure is noticed, ordered and copied. Where stays are short, lots lose
+	// further holders in that time, and rebuilding them takes more bandwidth.
 	lag = 15 * time.Minute
 	// Of a count of departures, this many standard deviations are put down to chance.
 	byChance = 2
 )
 
-// Churn measures, from one record node's rosters, how much of what the relays hold leaves with
-// them. It takes no relay's word for what it holds: one weighs as its usable capacity, and
-// less until it has stayed long enough to fill that. The zero value has seen nothing. Its
-// fields are what a node saves.
+// Churn measures, from one record node's rosters, how much of what the relays hold leaves with them. It does not
+// trust what a relay says it holds. A relay's weight is its usable capacity, or less until it has stayed long
+// enough to fill that. The zero value has seen nothing. Its fields are what a node saves.
 type Churn struct {
-	Hours []Hour               // the last month's, the one that has begun last
+	Hours []Hour               // the last month's hours, ending with the current one
 	Stays map[identity.ID]Stay // of the relays that count
 }
 
-// An Hour is what was seen in one, or in several together.
+// An Hour is what was observed in one hour, or the sum of several.
 type Hour struct {
 	Watched time.Duration
 	Present float64 // weight times hours
@@ -64,7 +63,7 @@ func (c *Churn) Observe(r *roster.Roster, span time.Duration) {
 			left, squares, gone = left+weight, squares+weight*weight, gone+1
 		}
 	}
-	if hour.Watched += span; 2*gone <= int64(len(before)) { // or else the node's own link has failed
+	if hour.Watched += span; 2*gone <= int64(len(before)) { // otherwise the node's own connection has failed
 		*hour = hour.plus(Hour{Present: float64(present) * span.Hours(), Left: float64(left), Squares: float64(squares)}, 1)
 	}
 }
@@ -134,7 +133,7 @@ func (c *Churn) Life() time.Duration {
 	return life
 }
 
-// Heed has offers decided for relays that stay as long as life says; see [Churn.Life].
+// Heed makes the gate decide on offers as if relays stay for as long as life returns; see [Churn.Life].
 func (g *Gate) Heed(life func() time.Duration) { g.life = life }
 
 func meanLife() time.Duration { return placement.MeanLife }

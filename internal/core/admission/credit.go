@@ -5,9 +5,8 @@ import "time"
 // A debt is forgotten once it has not grown for this many leases.
 const leasesToForget = 30
 
-// A credit lets an invite hold room that it has not filled, for one lease in all.
-// It goes by the invite, so a new offer in an old one's place renews nothing.
-// Only a handoff does.
+// A credit lets an invite reserve room that it has not filled, for one lease in total. It belongs to the invite,
+// so replacing an offer with a new one renews nothing. Only a handoff renews it.
 type credit struct {
 	held  int64     // the bytes that the invite wants held
 	debt  float64   // bytes times leases, held so far and not paid for
@@ -15,7 +14,7 @@ type credit struct {
 	grew  time.Time
 }
 
-// hold reckons up to now, and goes on with bytes.
+// hold updates the debt up to now, and then reserves the given bytes.
 func (c *credit) hold(bytes int64, now time.Time, lease time.Duration) {
 	if c.good() && c.held > 0 {
 		c.debt = min(float64(c.held), c.debt+float64(c.held)*now.Sub(c.since).Seconds()/lease.Seconds())

@@ -29,9 +29,8 @@ type Offer struct {
 	Time     int64 // the one in the signed offer; it only orders the line
 }
 
-// A Gate decides on offers, and keeps the books of what each invite has. It is
-// not safe for concurrent use. After a restart, [Gate.Enter] and [Gate.HandedOff]
-// give it all that it needs.
+// A Gate decides on offers, and tracks what each invite has. It is not safe for concurrent use. After a restart,
+// [Gate.Enter] and [Gate.HandedOff] give it all that it needs.
 type Gate struct {
 	lease    time.Duration
 	offers   map[delivery.ID]entry
@@ -62,8 +61,8 @@ type entry struct {
 	stage   stage
 	holders roster.Filter
 	shape   shape
-	limit   int64       // when it was decided, or 0 if that was before a restart
-	passed  delivery.ID // the offer for which room was held then, if it went ahead of that
+	limit   int64       // the limit when the offer was decided, or 0 if that was before a restart
+	passed  delivery.ID // the offer for which room was reserved then, if this one overtook it
 }
 
 type account struct {
@@ -73,13 +72,14 @@ type account struct {
 	queued  credit // for the room that is held while it is first in line
 	line    map[delivery.ID]waiter
 	excess  excess
-	// Of the uplink that its live and its ended deliveries take, debt is what there has been no time for yet.
+	// demand and ended are the uplink bytes that the invite's live and ended deliveries take. debt is the part
+	// that the relays have not yet had time to send.
 	demand, ended, debt float64
 }
 
 // NewGate returns the gate of an empty network.
 func NewGate(timers network.Timers) *Gate {
-	// A day at the default timers, in which a gigabit link uploads 9 TB.
+	// A day at the default timers, in which a gigabit uplink uploads 9 TB.
 	return &Gate{lease: timers.Abandon / 3, life: meanLife, offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}, demands: map[delivery.ID]demand{}}
 }
 
@@ -124,7 +124,7 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 	}
 	if err != nil {
 		if senders := g.senders(); !own.earns(me, limit/int64(senders), g.mostGathered(limit, senders)) {
-			return fault.WithTurn(err, fault.Turn{Place: ahead + 1}) // others pass it, so their pace says nothing
+			return fault.WithTurn(err, fault.Turn{Place: ahead + 1}) // other offers overtake this one, so their pace says nothing
 		}
 		return g.turn(err, ahead, 0, now)
 	}
@@ -162,9 +162,9 @@ func (g *Gate) checkRoom(own *account, me waiter, held, limit int64) error {
 	return nil
 }
 
-// Brake reports whether a new offer may be decided while repair is behind. It may
-// up to half of the limit: on an emptier network the lack is not of room or uplink,
-// and a few members could be most of those who say so.
+// Brake checks whether a new offer may be decided while repair is behind. It may while at most half of the limit
+// is promised. On such an empty network, repair does not lack room or uplink, and a few members could be most of
+// those who report that it is behind.
 func (g *Gate) Brake(o Offer, r *roster.Roster) error {
 	if g.promises() <= g.limitFor(o, r)/2 {
 		return nil
@@ -246,9 +246,9 @@ func (g *Gate) taken(own *account, limit int64) (bytes int64) {
 	return bytes
 }
 
-// Finish reports whether an admitted offer, whose lots are all signed for, may be
-// handed off. It may, unless the room has gone to others, because its invite ran out
-// of credit or other nodes admitted those. It then waits for room before all new offers.
+// Finish checks whether an admitted offer, whose lots are all signed for, may be handed off. It may, unless its
+// room has gone to other offers, because its invite ran out of credit or because other nodes admitted them. It
+// then waits for room, ahead of all new offers.
 func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	if err := g.Decide(o, r, now); err != nil {
 		return err
@@ -273,9 +273,11 @@ func (g *Gate) Finish(o Offer, r *roster.Roster, now time.Time) error {
 	return nil
 }
 
-// overbooked reports whether e's handoff would pass a limit. Each node admits by itself, and a quorum is not all
-// of them, so a burst can be granted more. Each shape has its own limit, under which it is admitted beside all others.
-// So the promises whose limit is at most one of them fit the greatest under which any such offer was admitted.
+// overbooked reports whether e's handoff would exceed a limit. Each node admits offers by itself, and a quorum is
+// not all nodes, so a burst of offers can be granted too much.
+//
+// Each shape has its own limit, under which it is admitted beside all others. So for each limit, the promises
+// whose own limit is no higher must together fit the highest limit under which any of them was admitted.
 func (g *Gate) overbooked(e entry, r *roster.Roster) bool {
 	own := g.limitOf(e.shape, r)
 	if e.limit == 0 || g.promises()+e.charge.stored <= max(e.limit, own) {
@@ -376,7 +378,7 @@ func (g *Gate) account(invite network.Serial) *account {
 	return g.accounts[invite]
 }
 
-// reckon brings the accounts up to now, and closes those that say nothing.
+// reckon updates the accounts up to now, and deletes those that are empty.
 func (g *Gate) reckon(now time.Time) {
 	for invite, a := range g.accounts {
 		a.uploads.hold(a.uploads.held, now, g.lease)

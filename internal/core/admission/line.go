@@ -15,8 +15,8 @@ const (
 	QueueTimeout = time.Minute
 	// mostPlaces bounds one invite's part of the line. Its further offers wait behind all others.
 	mostPlaces = 64
-	// mostShares, in even shares of the limit, is what any invite may gather by having room held.
-	// So on a full network one user in a hundred keeps a twentieth of it from the others that way.
+	// mostShares is how many even shares of the limit any invite may gain by having room reserved. So on a full
+	// network, one user in a hundred can keep a twentieth of it from the others in that way.
 	mostShares = 5
 )
 
@@ -38,8 +38,8 @@ func (w waiter) before(other waiter) bool {
 	return cmp.Or(cmp.Compare(w.turn, other.turn), bytes.Compare(w.id[:], other.id[:])) < 0
 }
 
-// stand returns o's place. Its turn is the time in the offer, on which all record
-// nodes agree, as far as that is near the time at which it came.
+// stand returns o's place in line. Its turn is the time in the offer, on which all record nodes agree, but is kept
+// near the time at which the offer arrived.
 func (a *account) stand(o Offer, stored, allowed int64, now time.Time) waiter {
 	w, known := a.line[o.ID]
 	if !known {
@@ -81,8 +81,9 @@ func (g *Gate) head(me waiter, limit int64, now time.Time) (ahead int, first wai
 	return ahead, first, held
 }
 
-// passers returns what the offers take that have gone ahead of one for which most of the network is held. They may have half
-// of what it must leave to others anyway, and it leaves that much less. So its wait does not close an empty network.
+// passers returns the bytes of the offers that have overtaken a large offer, for which most of the network is
+// reserved. They may take half of what the large offer must leave to others anyway, and it then leaves that much
+// less. So its wait does not block an empty network.
 func (g *Gate) passers(of delivery.ID) (bytes int64) {
 	for _, e := range g.offers {
 		if e.passed == of && of != (delivery.ID{}) {
@@ -95,9 +96,9 @@ func (g *Gate) passers(of delivery.ID) (bytes int64) {
 // MostHeld returns what an invite may always come to have on relays through room that is held for it.
 func MostHeld(limit int64, senders int) int64 { return min(limit, limit/int64(senders)*mostShares) }
 
-// mostGathered returns what an invite may come to have just now. Larger packages than [MostHeld]
-// take turns, since whoever gathers room may keep it for good: none gathers while
-// invites have over a twentieth of the limit beyond that.
+// mostGathered returns the most that an invite may reach through reserved room just now. Packages larger than
+// [MostHeld] take turns, since whoever gains room may keep it forever. None gains any while the invites together
+// have over a twentieth of the limit beyond MostHeld.
 func (g *Gate) mostGathered(limit int64, senders int) int64 {
 	most, beyond := MostHeld(limit, senders), int64(0)
 	for _, a := range g.accounts {

@@ -12,8 +12,8 @@ import (
 // Deliveries that wait days for their recipients are far below it.
 const uploadsPart = 4
 
-// quickSpace returns what may be promised before half of all links are behind full disks,
-// if each relay fills at the pace of its link. Where disks match links, that is all.
+// quickSpace returns how much may be promised before half of all bandwidth belongs to relays with full disks, if
+// each relay fills as fast as its bandwidth allows. Where disks match bandwidth, that is all the space.
 func quickSpace(r *roster.Roster) int64 {
 	var sizes, uplinks []int64
 	relays := r.Relays()
@@ -38,8 +38,8 @@ func quickSpace(r *roster.Roster) int64 {
 	return 0
 }
 
-// crowds reports whether need more would go mostly to slow relays, while other uploads keep
-// them busy. It counts for no more than those do, so that a small one holds up no large one.
+// crowds reports whether need more bytes would go mostly to slow relays, while other uploads keep those busy. need
+// counts for no more than those uploads do, so that a small upload holds up no large one.
 func (g *Gate) crowds(own *account, need, limit int64) bool {
 	var uploads int64
 	for _, a := range g.accounts {

@@ -31,8 +31,8 @@ func checkRecord(bytes, limit int64) error {
 		"wait until live deliveries have ended, or ask the network's operator for a new invite")
 }
 
-// Kept returns what an ended delivery's record costs its invite for good. That of
-// a large package in custody is free.
+// Kept returns what an ended delivery's record costs its invite from then on. The record of a large package that
+// was handed off is free.
 func Kept(recordBytes int64, g geometry.Geometry, handedOff bool) int64 {
 	if handedOff {
 		recordBytes -= g.ContentBytes / bytesPerRecordByte

@@ -14,8 +14,8 @@ func (g *Gate) noteTurn(now time.Time) {
 	g.turns = append(g.turns[max(0, len(g.turns)+1-paceSamples):], now)
 }
 
-// turn goes by how fast the line has moved up to now, so the guess grows while it stands
-// still. least is what the offer is known to wait.
+// turn adds an offer's place in line and its expected wait to the error why. The estimate goes by how fast the
+// line has moved so far, so it grows while the line stands still. least is a known lower bound on the wait.
 func (g *Gate) turn(why error, ahead int, least time.Duration, now time.Time) error {
 	t := fault.Turn{Place: ahead + 1, Wait: least}
 	if len(g.turns) > 1 {

@@ -10,9 +10,9 @@ import (
 	"baton/internal/core/roster"
 )
 
-// The uplink is a rate, and nobody knows when a recipient will come. So naming one adds to its
-// sender's debt, and all debts are paid off in even shares at the rate that repair leaves. New
-// offers wait while too much is owed. journal/admission.md has the designs that lost.
+// Uplink is a rate, and nobody knows when a recipient will download. So each recipient adds to its sender's debt,
+// and all debts are paid off in even shares, at the rate that repair leaves free. New offers wait while too much
+// is owed. journal/admission.md has the designs that were rejected.
 const (
 	// A recipient takes this much of a package: some is spliced, and some lost at its own queue.
 	recipientPercent = 134
@@ -22,8 +22,8 @@ const (
 	leastRepairBorne = 2.0 / 3
 	// mostOwed is how much of the reachable uplink's time may be owed.
 	mostOwed = 8 * time.Hour
-	// A package under one part in this many of that never waits for the uplink: with as many
-	// recipients as it can have, it is still a thousandth.
+	// A package smaller than 1/triflePart of what may be owed never waits for uplink. Even with the most
+	// recipients that it can have, it takes only a thousandth.
 	triflePart = 1_000_000
 )
 

@@ -59,7 +59,7 @@ const (
 // A Status is what follows from the terms at one moment.
 type Status struct {
 	State State
-	// ForLimit says that the state is for lack of traffic, and not for the hour.
+	// ForLimit says that the state is due to the monthly limit, and not to the hours.
 	ForLimit bool
 	// Until is when it next has more time or traffic, if it is not working.
 	Until time.Time
@@ -70,8 +70,8 @@ type Status struct {
 // Lasts reports whether now is before s.Until. It is not if the clock has since been put back by days.
 func (s Status) Lasts(now time.Time) bool { return now.Before(s.Until) && s.Until.Sub(now) < 2*day }
 
-// Judge returns the standing of a relay that holds some bytes behind an uplink. now
-// is in the volunteer's time zone.
+// Judge returns the status of a relay that holds the given bytes and has the given uplink. now is in the
+// volunteer's time zone.
 func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64) Status {
 	byLimit, byHours := t.judgeLimit(l, now, held), t.judgeHours(now, held, uplink)
 	if byHours.State > byLimit.State {

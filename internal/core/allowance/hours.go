@@ -67,7 +67,7 @@ func (h Hours) AllDay() bool { return h.from == h.to }
 
 func (h Hours) length() time.Duration { return day - (h.from-h.to+day)%day }
 
-// next returns the stretch that now is in, or else the coming one, in now's time zone.
+// next returns the working period that now is in, or else the coming one, in now's time zone.
 func (h Hours) next(now time.Time) (opens, closes time.Time) {
 	at := func(days int, d time.Duration) time.Time {
 		return onTheWall(time.Date(now.Year(), now.Month(), now.Day()+days, 0, 0, int(d.Seconds()), 0, time.UTC), now.Location())
@@ -78,7 +78,8 @@ func (h Hours) next(now time.Time) (opens, closes time.Time) {
 	return opens, closes
 }
 
-// onTheWall returns when a zone's clocks show what wall does in UTC, or skip it for summer time.
+// onTheWall returns the moment at which the clocks in zone show the time that wall shows in UTC, or at which they
+// skip that time for daylight saving.
 func onTheWall(wall time.Time, zone *time.Location) time.Time {
 	t := time.Date(wall.Year(), wall.Month(), wall.Day(), wall.Hour(), wall.Minute(), wall.Second(), 0, zone)
 	_, offset := t.Zone()

@@ -8,7 +8,7 @@ const monthDays = 31
 
 // A Ledger is a relay's traffic of the last month, in both directions together.
 type Ledger struct {
-	// Time is known to have come. No clock that may be fast ever sets it.
+	// Time is a time that has certainly passed. It is never set from a clock that may be fast.
 	Time time.Time `json:"time"`
 	// Days has the bytes of Time's day in UTC, and of each day before it.
 	Days [monthDays + 1]int64 `json:"days"`
@@ -29,7 +29,7 @@ func (l *Ledger) Spend(bytes int64) { l.Undated += bytes }
 // Pass says that at least this much more time has gone by.
 func (l *Ledger) Pass(d time.Duration) { l.advance(l.Time.Add(d)) }
 
-// Date gives the true time.
+// Date tells the ledger the true time.
 func (l *Ledger) Date(now time.Time) {
 	l.advance(now)
 	l.Days[0], l.Undated = l.Days[0]+l.Undated, 0

@@ -5,9 +5,8 @@ import (
 	"reflect"
 )
 
-// A List is a slice for large messages from peers. Decoding it takes at most a
-// few times its encoded size. A plain slice of structs can take a whole struct
-// for each byte, which CBOR's null is.
+// A List is a slice for large messages from peers. Decoding it takes at most a few times its encoded size. A plain
+// slice of structs can take a whole struct for each byte, since CBOR's null is one byte long.
 type List[T any] []T
 
 // UnmarshalCBOR implements cbor.Unmarshaler.

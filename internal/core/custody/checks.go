@@ -7,18 +7,19 @@ import (
 	"time"
 )
 
-// Checks says what a verdict rests on. No query can read terabytes, so damage that is younger
-// than the holders' last full read may be unseen, and so may a holder that would refuse a download.
+// Checks describes the evidence for a verdict. No query can read terabytes. So a check may miss damage that
+// happened after the holders last read all their data, and it may miss a holder that would refuse a download.
 type Checks struct {
-	Copies  int `json:"copies_signed"`   // that count, of the lot that has fewest
-	Holders int `json:"holders"`         // that the asker knows of
-	Sampled int `json:"sampled_holders"` // of those, that have answered the asker themselves; the keepers speak for the others
-	// Dated of the sampled holders say when they last read all their lots. OldestReadSeconds is the age of the oldest such read.
+	Copies  int `json:"copies_signed"`   // the counted copies of the lot that has fewest
+	Holders int `json:"holders"`         // the holders that the asker knows of
+	Sampled int `json:"sampled_holders"` // the holders that have answered the asker directly; the keepers speak for the others
+	// Dated is how many of the sampled holders reported when they last read all their lots. OldestReadSeconds is
+	// the age of the oldest such read.
 	Dated             int `json:"dated_holders"`
 	OldestReadSeconds int `json:"oldest_read_seconds"`
-	// These holders are sources, and count as no copy.
-	Overdue  int `json:"overdue_holders"`  // by their own word, their scrub is far behind
-	Refusing int `json:"refusing_holders"` // a recipient has lately told the keepers that they refuse downloads
+	// The holders counted below can be downloaded from, but their copies don't count.
+	Overdue  int `json:"overdue_holders"`  // holders that report that their scrub is far behind
+	Refusing int `json:"refusing_holders"` // holders that refuse downloads, as a recipient has recently told the keepers
 }
 
 // Plus returns the checks of two sets of deliveries together. Neither may be empty.

@@ -8,7 +8,8 @@ import (
 	"baton/internal/core/placement"
 )
 
-// A Remnant is a lot that its holder has withdrawn as damaged. It is no copy, and its rows may be the last.
+// A Remnant is a lot that its holder has withdrawn as damaged. It does not count as a copy, but its good rows may
+// be the last that exist.
 type Remnant struct {
 	_    struct{} `cbor:",toarray"`
 	Lot  int
@@ -18,14 +19,15 @@ type Remnant struct {
 // Remnants has, by lot, the rows that some relay's remnant may give.
 type Remnants map[int]delivery.RowSet
 
-// Add takes one relay's.
+// Add adds one relay's remnants.
 func (r Remnants) Add(remnants []Remnant) {
 	for _, remnant := range remnants {
 		r[remnant.Lot] = r[remnant.Lot].Union(remnant.Rows)
 	}
 }
 
-// Save reports whether, with r, every row of a stripe has enough pieces. counts has the stripe's, by column.
+// Save reports whether every row of a stripe has enough pieces if the remnants are used too. counts has the counts
+// of the stripe's lots, by column.
 func (r Remnants) Save(g geometry.Geometry, stripe int, counts []placement.Count) bool {
 	for row := range g.RowsIn(stripe) {
 		lacking := 0

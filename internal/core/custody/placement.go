@@ -8,10 +8,9 @@ import (
 	"baton/internal/core/statement"
 )
 
-// A Placement is the sender's word that it chose Relay to hold Lots. Those copies
-// count wherever the relay ranks. The sender signs a new one whenever the lots
-// change, and the relay keeps one and shows it with its [Record]. The zero value
-// places nothing.
+// A Placement is the sender's signed statement that it chose Relay to hold Lots. Those copies count wherever the
+// relay ranks. The sender signs a new one whenever the lots change, and the relay keeps one and shows it with its
+// [Record]. The zero value places nothing.
 type Placement struct {
 	Relay     identity.ID        `cbor:"1,keyasint"`
 	Lots      delivery.LotSet    `cbor:"2,keyasint"`
@@ -35,7 +34,7 @@ func Place(key *identity.Key, network identity.ID, id delivery.ID, relay identit
 // IsZero reports whether p places nothing.
 func (p Placement) IsZero() bool { return p.Lots.Len() == 0 }
 
-// Check reports whether p is zero, or the word of a's sender on relay.
+// Check checks that p is zero, or is signed by a's sender for relay.
 func (p Placement) Check(network identity.ID, a *statement.Admitted, relay identity.ID) error {
 	if p.IsZero() {
 		return nil
@@ -46,9 +45,9 @@ func (p Placement) Check(network identity.ID, a *statement.Admitted, relay ident
 	return signed.Attach(a.Grant.Offer.Author, placed{a.ID, relay, p.Lots}, p.Signature).Verify(network)
 }
 
-// Outdated reports whether, of two placements for a relay that holds some lots,
-// the one with the lots next should give way to the one with the lots known. So
-// placements need no number, and a replayed one can take no credit away.
+// Outdated reports whether a placement of the lots next must not replace a placement of the lots known, for a
+// relay that holds the lots held. So placements need no sequence number, and a replayed placement can take no
+// credit away.
 func Outdated(next, known, held delivery.LotSet) bool {
 	return held.Intersect(next).Len() < held.Intersect(known).Len()
 }

@@ -13,9 +13,9 @@ const Unknown placement.Verdict = "unknown"
 
 // Evidence is what one asker has learned of a delivery's holders.
 //
-// A copy counts only if its holder shows it. It is gone only on someone else's word: its
-// holder answers without it, or the record nodes have dropped that holder from the roster.
-// Silence is neither, since the fault may be the asker's own.
+// A copy counts only if its holder shows it. It counts as gone only if someone else says so: its holder answers
+// without it, or the record nodes have dropped that holder from the roster. Silence is neither, since the fault
+// may be the asker's own.
 type Evidence struct {
 	// Only, unless it is empty, has the lots of the stripes that matter.
 	Only  delivery.LotSet
@@ -23,13 +23,13 @@ type Evidence struct {
 	// Unsure has the relays that may hold lots and have shown none, with any lots that they
 	// are said to hold. Each relay on a fresh roster that gave no answer belongs here.
 	Unsure map[identity.ID]delivery.LotSet
-	// Remnants are only their holders' word, so they can leave a loss in doubt, and no more.
+	// Remnants are only claimed by their holders, so they can make a loss uncertain, but can't disprove it.
 	Remnants Remnants
 	// Unsettled says that the roster may lack relays that are up, as just after the record nodes restart.
 	Unsettled bool
 }
 
-// A Finding is what [Evidence] adds up to.
+// A Finding is the conclusion from some [Evidence].
 type Finding struct {
 	Verdict placement.Verdict
 	Counts  []placement.Count // by lot, of what was shown
@@ -69,8 +69,8 @@ func (e Evidence) mattering(c *placement.Counter, counts []placement.Count) []pl
 	return counts
 }
 
-// Verdict is that of [Judge], for a caller that keeps its own counts. shown is the health by
-// the copies that were shown, and possible is that if every silent holder has its copies too.
+// Verdict returns the verdict that [Judge] would, for a caller that keeps its own counts. shown is the health by
+// the copies that were shown, and possible is the health if every silent holder has its copies too.
 func Verdict(shown, possible placement.Health) placement.Verdict {
 	if shown.Lost > 0 && possible.Lost == 0 || shown.Lost == 0 && shown.Endangered > 0 && possible.Endangered == 0 {
 		return Unknown

@@ -19,13 +19,13 @@ type Size struct{ Nodes, Faulty int }
 // quorums share an honest node.
 func (s Size) Quorum() int { return (s.Nodes + s.Faulty + 2) / 2 }
 
-// Witnesses returns among how many nodes there is an honest one of every quorum.
-// So many end an epoch, and the next one merges the states of so many.
+// Witnesses returns the smallest number of nodes that is sure to include an honest member of every quorum. That
+// many nodes end an epoch, and the next epoch merges the states of that many.
 func (s Size) Witnesses() int { return s.Nodes - s.Quorum() + s.Faulty + 1 }
 
-// Closers returns how many nodes must close for a draft of the next epoch. A
-// rival is one for which the root key has signed another before: it needs an
-// honest node of those that could make the other one count.
+// Closers returns how many nodes must close for a draft of the next epoch. A draft is a rival if the root key has
+// signed another draft for the same epoch before. A rival needs an honest node from every group that could make
+// the other draft take effect.
 func (s Size) Closers(rival bool) int {
 	if rival {
 		return max(s.Witnesses(), s.Nodes-s.Witnesses()+s.Faulty+1)
@@ -33,21 +33,21 @@ func (s Size) Closers(rival bool) int {
 	return s.Witnesses()
 }
 
-// A Need is from how many nodes a node merges before it answers. It waits a moment
-// for Wanted, which also makes up for a lost disk, and then makes do with Least.
+// A Need is the number of nodes from which a node merges before it answers. It waits a moment for Wanted, which
+// also makes up for a lost disk, and then settles for Least.
 type Need struct{ Wanted, Least int }
 
-// CatchUp returns what a starting node needs of its peers. The least make a quorum with it.
+// CatchUp returns from how many peers a starting node must merge. The node and Least peers together make a quorum.
 func (s Size) CatchUp() Need {
 	return Need{min(s.Witnesses(), s.Nodes-1), min(s.Witnesses(), s.Quorum()-1)}
 }
 
-// Handover returns what a node of the next epoch needs of this one's, once they are
-// closed. With all that it wants, the liars' word alone binds it to nothing.
+// Handover returns from how many of this epoch's nodes a node of the next epoch must merge, once they are closed.
+// With Wanted nodes, the liars alone can't bind it to any vote.
 //
-// The least is one more than [Size.Witnesses], so that the liars and a node on an old disk can't hide
-// a write. It never takes every node, since a dead one must be replaceable.
-// In a rescue, the operators accept that risk to go on with fewer nodes.
+// The least is one more than [Size.Witnesses], so that the liars and a node on an old disk can't hide a write. It
+// never takes every node, since a dead one must be replaceable. In a rescue, the operators accept that risk to go
+// on with fewer nodes.
 func (s Size) Handover(rescue bool) Need {
 	least := s.Witnesses()
 	if !rescue && least < s.Nodes-1 {
@@ -59,11 +59,12 @@ func (s Size) Handover(rescue bool) Need {
 // IsRescue reports whether a change is a rescue, if so many of the nodes say that their operators want one.
 func (s Size) IsRescue(wanting int) bool { return wanting > s.Faulty }
 
-// Latecomer returns what a node needs instead of those of its own epoch that have taken over.
+// Latecomer is like [Size.Handover], for a node that comes late, and merges from the nodes of its own epoch that
+// have already taken over.
 func (s Size) Latecomer() Need { return Need{2*s.Faulty + 1, s.Faulty + 1} }
 
-// MayHaveQuorum reports whether a quorum may have given a vote that pledged of the
-// asked nodes report, since liars may deny theirs. The next epoch must then honour it.
+// MayHaveQuorum reports whether a vote may have had a quorum, if only pledged of the asked nodes report it. Liars
+// may deny their votes. If it may, the next epoch must honour it.
 func (s Size) MayHaveQuorum(pledged, asked int) bool { return s.mayReach(s.Faulty, pledged, asked) }
 
 func (s Size) mayReach(deniers, pledged, asked int) bool {
@@ -81,8 +82,8 @@ type Ending struct {
 	Fresh          bool // those are of the epoch that hands over, or a later one
 }
 
-// MayBeReleased reports whether the next epoch must honour the votes to release. No liar can make up
-// fresh signatures, so beside those it can allow for a node that has forgotten its vote, too.
+// MayBeReleased reports whether the next epoch must honour the votes to release. No liar can forge fresh
+// signatures, so if there are some, the rule can also allow for a node that has forgotten its vote.
 func (s Size) MayBeReleased(e Ending) bool {
 	if e.Fresh {
 		return s.mayReach(s.Faulty+1, e.Pledged, e.Asked)
@@ -95,7 +96,7 @@ func (s Size) MayInheritRelease(e Ending) bool {
 	return s.credible(e) && s.MayBeInherited(e.Pledged, e.Asked)
 }
 
-// credible reports whether e rests on more than the liars' word.
+// credible reports whether e has more support than the liars alone could give.
 func (s Size) credible(e Ending) bool { return e.Shown || e.Pledged > s.Faulty }
 
 // Timestamps returns how many timestamps date a statement.

@@ -6,7 +6,7 @@ type lackOfRelays struct{ error }
 
 func (e lackOfRelays) Unwrap() error { return e.error }
 
-// ForLackOfRelays marks err as one that more relays, or fewer copies, would end.
+// ForLackOfRelays marks err as a problem that more relays, or fewer copies, would solve.
 func ForLackOfRelays(err error) error { return lackOfRelays{err} }
 
 // LacksRelays reports whether err's chain has that mark.

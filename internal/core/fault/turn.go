@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A Turn is where a refused request stands in line. The zero value is in none.
+// A Turn is a refused request's place in line. The zero value means that it is not in line.
 type Turn struct {
 	Place int           // 1 is the first
 	Wait  time.Duration // a guess, or 0 if there is nothing to go by

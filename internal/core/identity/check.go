@@ -11,8 +11,8 @@ import (
 	"baton/internal/core/fault"
 )
 
-// Verify reports whether sig is c's on hash. It takes any key, since what format 1
-// stored must stay valid. [Card.Check] guards each way by which a key gets in.
+// Verify reports whether sig is c's signature on hash. It accepts any key, since what format 1 stored must stay
+// valid. [Card.Check] guards each place where a new key is accepted.
 func (c Card) Verify(hash digest.Hash, sig Signature) bool {
 	return ed25519.Verify(c.Signing[:], hash[:], sig[:])
 }

@@ -39,7 +39,7 @@ func (p Public) Card() Card {
 // KEM is the key encapsulation of every identity: ML-KEM-768 with X25519.
 func KEM() hpke.KEM { return hpke.MLKEM768X25519() }
 
-// A Seed is the one secret from which all of an identity's keys derive.
+// A Seed is the single secret from which all of an identity's keys derive.
 type Seed [32]byte
 
 // A Key is an identity's secret keys. It prints as its id, never as a secret,

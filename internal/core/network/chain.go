@@ -14,7 +14,7 @@ import (
 // ErrUnknownEpoch means that something was signed in an epoch that this program has not heard of.
 var ErrUnknownEpoch = errors.New("it is of an epoch that is not known here yet")
 
-// A place is where an epoch stands in its network's chain, which only grows.
+// A place is an epoch's position in its network's chain. The chain only grows.
 type place struct {
 	previous *Network
 	body     Epoch // zero in the first
@@ -25,20 +25,20 @@ type place struct {
 	retired chan struct{}
 	made    sync.Once // of retired
 
-	// These are set only in the first.
+	// These are set only in the first epoch.
 	holder   atomic.Pointer[Holder]
 	gateways atomic.Pointer[signedGateways]
 }
 
 // A Holder is where a program keeps its network's file.
 type Holder interface {
-	// Keep stores the file with a new epoch or list of gateways. After an error that is not taken up.
+	// Keep stores the file with a new epoch or list of gateways. If it fails, the program does not adopt them.
 	Keep(newest *Network) error
 	// Others returns whom to ask for epochs when the record nodes are all gone.
 	Others() []Peer
 }
 
-// Hold has h keep every epoch that follows.
+// Hold makes h store every later epoch.
 func (n *Network) Hold(h Holder) { n.First().holder.Store(&h) }
 
 // Others is [Holder.Others], or nil.
@@ -90,7 +90,7 @@ func (n *Network) retiring() chan struct{} {
 	return n.retired
 }
 
-// EpochCertificates returns the chain that leads from the epoch after to n.
+// EpochCertificates returns the certificates of the epochs that come after the given one, up to n's.
 func (n *Network) EpochCertificates(after epoch.Number) (certs []EpochCertificate) {
 	for ; n.previous != nil && n.Epoch > after; n = n.previous {
 		certs = append(certs, n.cert)
@@ -99,8 +99,8 @@ func (n *Network) EpochCertificates(after epoch.Number) (certs []EpochCertificat
 	return certs
 }
 
-// Follow takes up, in order, those of links that are new and valid. They prove
-// themselves, so they may come from anyone. It is safe for concurrent use.
+// Follow adopts, in order, the certificates that are new and valid. They can be verified by themselves, so they
+// may come from anyone. It is safe for concurrent use.
 func (n *Network) Follow(certs ...EpochCertificate) error {
 	for _, cert := range certs {
 		body, err := signed.Decode[Epoch](cert.Epoch)
@@ -142,8 +142,8 @@ func (n *Network) checkSame(cert EpochCertificate) error {
 	return nil
 }
 
-// Along checks a whole chain, which must agree with all that n knows, and returns
-// its last epoch. That knows no later one, and n learns nothing.
+// Along verifies a whole chain, which must agree with all that n knows, and returns the chain's last epoch. The
+// result knows no later epoch, and n is not changed.
 func (n *Network) Along(certs []EpochCertificate) (*Network, error) {
 	last := n.First().withoutChain()
 	for _, cert := range certs {

@@ -23,7 +23,7 @@ const (
 const (
 	// MaxLinkChars bounds a link, unless every record node has a name of more than 90 characters.
 	MaxLinkChars = 300
-	// LinkLockBytes of that are left for encrypting the link.
+	// LinkLockBytes is the room that is left in a link for encrypting it.
 	LinkLockBytes = lockNonceBytes + aes.BlockSize
 
 	maxLinkRelays = 16
@@ -62,7 +62,7 @@ func ParseDeliveryLink(text string) (DeliveryLink, error) {
 	return ParseLink(text)
 }
 
-// ParseLink is [ParseDeliveryLink] that also takes an upload link, for a caller that needs only the network.
+// ParseLink is like [ParseDeliveryLink], but also accepts an upload link. It is for a caller that needs only the network.
 func ParseLink(text string) (DeliveryLink, error) {
 	format, body, err := linkForm.read(text)
 	if err != nil {

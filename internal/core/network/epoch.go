@@ -42,7 +42,7 @@ func (Epoch) Extensible() {}
 // Size returns the numbers from which the epoch's rules follow.
 func (e Epoch) Size() epoch.Size { return epoch.Size{Nodes: len(e.Records), Faulty: e.Faulty} }
 
-// A Closing is a record node's last word in its epoch: it votes and acknowledges no more.
+// A Closing is a record node's last statement in its epoch. After it, the node votes for and acknowledges nothing more.
 type Closing struct {
 	Next digest.Hash `cbor:"1,keyasint"` // of the signed [Epoch]
 }
@@ -57,8 +57,7 @@ type EpochCertificate struct {
 	Closings codec.List[signed.Message]
 }
 
-// Hash names the epoch. That of the first leaves out the addresses and timers,
-// which nobody has signed.
+// Hash identifies the epoch. The first epoch's hash leaves out the addresses and timers, which nobody has signed.
 func (n *Network) Hash() digest.Hash {
 	if n.previous != nil {
 		return n.cert.Epoch.Hash()
@@ -128,7 +127,7 @@ func (n *Network) CheckClosing(m signed.Message, draft digest.Hash) error {
 	return err
 }
 
-// then returns the epoch that link makes of n.
+// then verifies cert, and returns the epoch that follows n.
 func (n *Network) then(cert EpochCertificate) (*Network, error) {
 	draft, err := n.OpenDraft(cert.Epoch)
 	if err != nil {

@@ -26,7 +26,7 @@ const (
 // only the first would miss.
 const plainFormat, chainFormat = 1, 2
 
-// A file has the first epoch in plain, and each later one as its encoded [EpochCertificate].
+// A file has the first epoch in plain text, and each later one as its encoded [EpochCertificate].
 type file struct {
 	Format int `json:"format"`
 	*Network
@@ -124,7 +124,7 @@ func (n *Network) MarshalWithDraft(draft *signed.Message) []byte {
 	return append(data, '\n')
 }
 
-// A chained is the file as an invite carries it.
+// A chained is the network's file in the form in which an invite carries it.
 type chained struct {
 	*bare
 	Epochs codec.List[EpochCertificate] `cbor:"epochs,omitempty"`

@@ -98,7 +98,7 @@ func CheckGatewayAddr(addr string) error {
 // ErrFormerRoot means that a list of gateways is signed by a root key that has been replaced.
 var ErrFormerRoot = errors.New("the list of gateways is not signed by the network's present root key")
 
-// TakePresentGateways is like [Network.TakeGateways], for a node, which takes no news from a replaced root key.
+// TakePresentGateways is like [Network.TakeGateways], but refuses a list that a replaced root key has signed. Nodes use it.
 func (n *Network) TakePresentGateways(m *signed.Message) error {
 	if m != nil && m.Author.ID() != n.Newest().Root() {
 		return ErrFormerRoot
@@ -106,8 +106,8 @@ func (n *Network) TakePresentGateways(m *signed.Message) error {
 	return n.TakeGateways(m)
 }
 
-// TakeGateways takes up the list in m if it follows the known one. A list proves itself,
-// so it may come from anyone. m may be nil. It is safe for concurrent use.
+// TakeGateways adopts the list in m if it is later than the known one. The list is signed, so it may come from
+// anyone. m may be nil. It is safe for concurrent use.
 func (n *Network) TakeGateways(m *signed.Message) error {
 	if known := n.SignedGateways(); m == nil || known != nil && known.Hash() == m.Hash() {
 		return nil
@@ -127,7 +127,8 @@ func (n *Network) TakeGateways(m *signed.Message) error {
 	return n.keepGateways(&signedGateways{list, m})
 }
 
-// keepGateways holds the last epoch's lock, or the file that it stores could replace that of a later epoch.
+// keepGateways stores a list. It holds the last epoch's lock, since the file that it stores could otherwise
+// replace a later epoch's.
 func (n *Network) keepGateways(list *signedGateways) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -148,7 +149,7 @@ func (n *Network) keepGateways(list *signedGateways) error {
 	return nil
 }
 
-// Learn takes up the epochs and the gateways that another copy of the network knows.
+// Learn adopts the epochs and the gateways that another copy of the network knows.
 func (n *Network) Learn(other *Network) error {
 	if err := n.Follow(other.Newest().EpochCertificates(epoch.First)...); err != nil {
 		return err

@@ -35,7 +35,7 @@ type Invite struct {
 	Issuer    identity.ID `cbor:"7,keyasint,omitzero"`
 	NameHash  digest.Hash `cbor:"8,keyasint,omitzero"` // of a user's [Name]
 	Expires   int64       `cbor:"9,keyasint,omitzero"` // in Unix seconds, unless it is spent by then; 0 is never
-	// If it has Seats, it admits that many members, and they are the seats of Serial from First on.
+	// An invite with Seats admits that many members. They take the seats of Serial, starting at First.
 	First   int    `cbor:"10,keyasint,omitzero"`
 	Seats   int    `cbor:"11,keyasint,omitzero"`
 	Apart   bool   `cbor:"12,keyasint,omitzero"` // the issuer vouches that each seat is another volunteer's
@@ -74,7 +74,7 @@ func (i *Invite) UnmarshalCBOR(data []byte) error {
 	})
 }
 
-// Expired reports whether it is too late to spend i. Only a record node's clock may give now.
+// Expired reports whether it is too late to spend i. now must come from a record node's clock.
 func (i Invite) Expired(now time.Time) bool { return i.Expires != 0 && now.Unix() >= i.Expires }
 
 func (i Invite) issuer(n *Network) identity.ID {

@@ -25,7 +25,7 @@ type Inviter struct {
 	Regions []string    `cbor:"8,keyasint,omitempty"` // in which it may put relays
 }
 
-// Expired reports whether the key's term is over. Only a record node's clock may give now.
+// Expired reports whether the key has expired. now must come from a record node's clock.
 func (i Inviter) Expired(now time.Time) bool { return i.Expires != 0 && now.Unix() >= i.Expires }
 
 // MayGive reports whether i may put a relay in a region. "" is none.
@@ -33,7 +33,7 @@ func (i Inviter) MayGive(region string) bool {
 	return region == "" || slices.Contains(i.Regions, region)
 }
 
-// Equal reports whether two inviters agree in all.
+// Equal reports whether two inviters agree in all fields.
 func (i Inviter) Equal(other Inviter) bool { return bytes.Equal(codec.Encode(i), codec.Encode(other)) }
 
 // allows checks the limits that one invite can show.
@@ -60,8 +60,7 @@ func (n *Network) Inviter(key identity.ID) (Inviter, bool) {
 	return n.body.Inviters[at], true
 }
 
-// MayInvite reports whether an invite can be spent in n's own epoch. One that
-// was spent earlier stays good without.
+// MayInvite reports whether an invite can be spent in n's epoch. An invite that was spent earlier stays valid either way.
 func (n *Network) MayInvite(invite Invite) bool {
 	issuer := invite.issuer(n)
 	inviter, named := n.Inviter(issuer)

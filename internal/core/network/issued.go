@@ -7,9 +7,9 @@ import (
 	"baton/internal/core/signed"
 )
 
-// Issued is an invite that was valid once: its issuer could give it in some epoch. It may
-// have expired unused, be another member's or be withdrawn, and a key that was replaced
-// long ago can still sign new ones. So it shows no terms until it is confirmed.
+// Issued is an invite that was valid at some time: its issuer was allowed to give it in some epoch. It may have
+// expired unused, belong to another member or be withdrawn, and a key that was replaced long ago can still sign
+// new invites. So its terms are only available through [Issued.Confirm].
 type Issued struct {
 	Serial Serial      `cbor:"1,keyasint"`
 	Member identity.ID `cbor:"2,keyasint"`
@@ -18,7 +18,7 @@ type Issued struct {
 	terms Invite
 }
 
-// Good is an invite that is valid now, as it holds for its seat.
+// Good is an invite that is valid now, with the terms that apply to its seat.
 type Good struct{ Invite }
 
 // Confirm returns the terms if inForce has no objection. Only the record nodes can

@@ -41,7 +41,7 @@ func NewPassphrase(secret digest.Hash) string {
 	return strings.Join(groups, "-")
 }
 
-// lockOf ignores case and what parts the groups.
+// lockOf returns the cipher for a passphrase. It ignores case, and the separators between the groups.
 func lockOf(passphrase string, nonce []byte) cipher.AEAD {
 	plain := lookAlikes.Replace(notAlphanumeric.ReplaceAllString(strings.ToLower(norm.NFKC.String(passphrase)), ""))
 	key := digest.Sum("link lock", nonce, []byte(plain))

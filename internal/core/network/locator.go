@@ -12,8 +12,8 @@ import (
 	"baton/internal/core/digest"
 )
 
-// A FileHash names all that a network's file says of its first epoch, with the addresses
-// and timers that nobody has signed. Later epochs prove themselves.
+// A FileHash is a hash of all that a network's file says about its first epoch, including the addresses and
+// timers, which nobody has signed. Later epochs are signed.
 type FileHash [20]byte
 
 // FileHash returns that of n's file. Links carry it, so it must never change.
@@ -31,9 +31,9 @@ type Locator struct {
 const (
 	// maxLocatorBytes is what a link of [MaxLinkChars] has room for.
 	maxLocatorBytes = (MaxLinkChars-len("baton-link-2."))*3/4 - checksumBytes - 2 - LinkLockBytes - 2*digest.Size
-	// mostLocated is how many record nodes a locator has before relays get their turn.
+	// mostLocated is how many record nodes a locator lists before it lists relays.
 	mostLocated = 5
-	// mostGateways is how many gateways it has.
+	// mostGateways is the most gateways that a locator lists.
 	mostGateways = 2
 	portBytes    = 2
 )

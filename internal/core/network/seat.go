@@ -19,7 +19,8 @@ func (s Serial) Seat(index int) Serial {
 	return Serial(hash[:len(s)])
 }
 
-// copyMark ends the serials that a copy of the network's folder gives. Every folder counts as one: only earlier versions gave no mark.
+// copyMark ends the serials that a copy of the network's folder issues. Every folder now counts as a copy, so only
+// earlier versions issued serials without the mark.
 const copyMark = "copy"
 
 // FromCopy returns s as a copy of the network's folder gives it.
@@ -92,7 +93,7 @@ func (m Membership) Signed() Invite {
 	return invite
 }
 
-// Terms returns what the invite says for its seat, which is no word on whether it is valid.
+// Terms returns what the invite says for m's seat. It does not check that the invite is valid.
 func (m Membership) Terms() Invite {
 	claim, _ := signed.Decode[Claim](m.Payer().Claim)
 	return m.Signed().seated(claim.Seat)

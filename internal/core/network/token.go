@@ -20,14 +20,14 @@ type Token struct {
 	Bearer  identity.Seed  `cbor:"3,keyasint"`
 	Name    string         `cbor:"4,keyasint"` // of which the invite has the hash
 
-	// A short one says where its network is, and in which epoch it was signed.
+	// A short token says where its network is, and in which epoch it was signed.
 	Locator Locator      `cbor:"-"`
 	Epoch   epoch.Number `cbor:"-"`
 }
 
-// shortInvite is the format of a network that has changed, since its file grows with each change.
-// Until then an invite has the file, so that relays can be set up before any node runs.
-// A user's is also short if the network has gateways, since a locator names them.
+// shortInvite is the format of an invite to a network that has changed its epoch, since the network's file grows
+// with each change. Until then an invite contains the file, so that relays can be set up before any node runs. A
+// user's invite is also short if the network has gateways, since a locator names them.
 const shortInvite = "3"
 
 type shortInviteBody struct {

@@ -22,7 +22,7 @@ const (
 // PieceSum returns the checksum of a piece's part of the contents.
 func PieceSum(plain []byte) uint64 { return xxhash.Sum64(plain) }
 
-// A Lock is a secret of those who have all of the files. One with only a Sample is of format 1.
+// A Lock is a secret that only someone with all of the files can compute. A Lock with only a Sample is of format 1.
 type Lock struct {
 	Sample digest.Hash
 	Whole  digest.Hash // of the sample and every piece's sum

@@ -99,11 +99,12 @@ func outlineOf(encoded []byte) ([]byte, error) {
 // ErrLocked means that the files are not those that an opening was made for.
 var ErrLocked = fault.Integrity.Errorf("the files have other content than was sent")
 
-// CoversAll reports whether o needs a lock that does.
+// CoversAll reports whether o needs a lock that covers all of the files; see [Lock.CoversAll].
 func (o *Opening) CoversAll() bool { return len(o.Clues) > 0 }
 
-// Compare is for an opening that covers all. It gives the entries of its outline their times, and returns a function for the
-// data lots in which a lock's files differ, counted without parity. That misses one of 65,536.
+// Compare needs an opening that covers all of the files. It fills in the times of outline's entries. It returns a
+// function that lists the data lots in which a lock's files differ, numbered without the parity lots. That
+// function misses one differing lot in 65,536.
 func (o *Opening) Compare(sample digest.Hash, outline *listing.Listing) (differing func(Lock) []int, err error) {
 	plain, err := open(crypt.Key(sample), o.Clues, 1)
 	if err != nil {
@@ -176,8 +177,8 @@ func (o *Opening) Proof(r *record.Record, party *identity.Key, network identity.
 	return append([]byte(o.header()), codec.Encode(opened{Proof: r.Proof(), Opening: signed.Sign(party, network, *o)})...)
 }
 
-// VerifyProof is like [record.VerifyProof], for a proof that may have an opening. That is nil if it
-// has none. Its outline is only its maker's word, until the files have given the root.
+// VerifyProof is like [record.VerifyProof], and also returns the proof's opening, or nil if it has none. The
+// opening's outline is unverified until the files have been found to give the root.
 func VerifyProof(data []byte, net *network.Network) (*record.Record, *Opening, error) {
 	header := headerOf(data)
 	body := data[len(header):]

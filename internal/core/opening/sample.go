@@ -15,8 +15,8 @@ type Contents interface {
 	ReadAt(p []byte, off int64) error
 }
 
-// Sample returns a secret of those who have much the same files: a hash of ranges from all over
-// them, the first and the last bytes included.
+// Sample returns a secret that only someone with nearly the same files can compute: a hash of ranges from all over
+// them, including the first and the last bytes.
 func Sample(id delivery.ID, contents Contents, size int64) (digest.Hash, error) {
 	s := NewSampler(size)
 	for off, part := range s.ranges() {

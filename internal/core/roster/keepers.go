@@ -12,8 +12,8 @@ import (
 // KeeperCount is how many keepers a delivery has, where there are that many volunteers.
 const KeeperCount = 8
 
-// FirstKeepers is how many of them a sender gives its roll call, and a lookup asks. Two that
-// lie or lag then hide nothing. The others hear from the holders and from their fellows.
+// FirstKeepers is how many keepers get a sender's roll call, and are asked in a lookup. Two that lie or lag can
+// then hide nothing. The other keepers hear from the holders and from each other.
 const FirstKeepers = 3
 
 // Rank returns a key's score for a delivery in rendezvous hashing. Keys and ids
@@ -26,8 +26,8 @@ func Rank(id delivery.ID, key [16]byte) uint64 {
 	return x ^ x>>32
 }
 
-// KeeperRank returns r's score as a keeper of a delivery. The rank key orders the
-// volunteers. The serial, which an inviter can choose, only picks among one's relays.
+// KeeperRank returns r's score as a keeper of a delivery. The rank key orders the volunteers. The serial, which an
+// inviter can choose, only picks among one volunteer's relays.
 func (r *Relay) KeeperRank(id delivery.ID) uint64 {
 	return Rank(id, r.RankKey)&^math.MaxUint32 | Rank(id, r.Serial)>>32
 }

@@ -66,7 +66,7 @@ func (l *Ledger) View() View { return l.view }
 // Cursor names the current state.
 func (l *Ledger) Cursor() Cursor { return l.at }
 
-// Put lists relay. It is no change if relay is listed just so.
+// Put lists relay. If it is already listed with the same entry, no change is recorded.
 func (l *Ledger) Put(relay Relay) {
 	old, listed := l.view[relay.ID]
 	l.view[relay.ID] = relay
@@ -114,8 +114,8 @@ func (l *Ledger) Behind(from Cursor) int {
 	return int(l.at.Version - from.Version)
 }
 
-// Rewind returns from, or a state a little before it that is the same for many
-// cursors. What changed since then also fits from, and is at most a quarter more.
+// Rewind returns from, or a slightly earlier cursor that many followers share. The changes since that cursor also
+// bring from up to date, and are at most a quarter more.
 func (l *Ledger) Rewind(from Cursor) Cursor {
 	if !l.Covers(from) {
 		return Cursor{}

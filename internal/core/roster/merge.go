@@ -49,9 +49,9 @@ func Merge(last *Roster, opinions []Opinion, faulty int) *Roster {
 	return merged
 }
 
-// Remerge is [Merge] at the cost of a copy, where little has changed. last must
-// be what one of the two returned for the views of the same nodes, as settled as
-// now, which differed from these only in the changed relays.
+// Remerge is like [Merge], but costs only a copy if little has changed. last must be an earlier result of Merge or
+// Remerge. It must come from the same nodes' views, each as settled as it is now, which differed from the present
+// views only in the changed relays.
 func Remerge(last *Roster, opinions []Opinion, faulty int, changed map[identity.ID]bool) *Roster {
 	if len(opinions) <= 2*faulty || last.contested {
 		return Merge(last, opinions, faulty)

@@ -23,17 +23,16 @@ func PaceFor(timers network.Timers, relays int) Pace {
 		pushPerRelay = 2 * time.Millisecond
 		leastPush    = 20 * time.Millisecond
 		leastCheckIn = 500 * time.Millisecond
-		roundTrips   = 3 * time.Second // for a relay to connect again over a long, lossy link
+		roundTrips   = 3 * time.Second // for a relay to connect again over a long, lossy path
 	)
 	push := max(time.Duration(relays)*pushPerRelay, leastPush)
 	checkIn := min(max(timers.CheckIn, leastCheckIn, 4*push), MaxCheckIn)
 	return Pace{Push: min(push, checkIn), CheckIn: checkIn, Down: max(timers.RelayDown, 2*checkIn+roundTrips)}
 }
 
-// SpaceMoved reports whether a relay that last reported told bytes free should
-// now report free. Every relay hears of every report, so they come in steps,
-// which shrink as the relay fills. Once free is resting, a small network can
-// afford a finer one.
+// SpaceMoved reports whether a relay should report its free space again, when it last reported told and now has
+// free. Every relay hears of every report, so reports come in steps, which shrink as the relay fills. Once the
+// free space has stopped changing (resting), a small network can afford a finer step.
 func SpaceMoved(told, free, capacity int64, relays int, resting bool) bool {
 	const largeNetwork = 256
 	step := max(min(capacity/16, told/4), capacity/256)

@@ -15,7 +15,7 @@ const MiddleCount = 3
 type Reach struct {
 	Main  string // of the family that every recipient has
 	Other string
-	// Middles has the addresses of the relays through which it answered, for want of Main.
+	// Middles has the addresses of the middle relays through which the relay answered, if it has no Main.
 	Middles [MiddleCount]string
 }
 

@@ -31,8 +31,8 @@ type Relay struct {
 	OutOfReach bool
 	// Away has the hours in which its volunteer does not let it work.
 	Away HourSet
-	// Withheld is what its volunteer gave beyond Capacity, and its disk or its monthly limit
-	// has no room for just now. It travels in a [Withheld].
+	// Withheld is space that the volunteer gave beyond Capacity, but that the disk or the monthly limit does not
+	// allow just now. It is sent in a [Withheld].
 	Withheld int64 `cbor:"-"`
 }
 
@@ -48,7 +48,7 @@ func (r Relay) Peer() network.Peer { return network.Peer{ID: r.ID, Addr: r.Addr}
 type Roster struct {
 	relays []Relay
 	index  map[identity.ID]int
-	// contested says that the merge left out a relay for another with its invite.
+	// contested says that the merge left out a relay in favour of another with the same invite.
 	contested  bool
 	volunteers lazyVolunteers
 	parts      parts

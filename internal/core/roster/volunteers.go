@@ -16,8 +16,8 @@ type Volunteers struct {
 // RankWord returns the part of r's rank key by which lots rank its volunteer.
 func (r *Relay) RankWord() uint64 { return binary.BigEndian.Uint64(r.RankKey[:]) }
 
-// Volunteers returns them. They are worked out once, for all deliveries, so the
-// caller must not change them.
+// Volunteers returns the roster's [Volunteers]. They are computed once for all deliveries, so the caller must not
+// change them.
 func (r *Roster) Volunteers() Volunteers {
 	r.volunteers.once.Do(func() { r.volunteers.Volunteers = groupVolunteers(r.relays) })
 	return r.volunteers.Volunteers

@@ -1,7 +1,7 @@
 package roster
 
-// Withheld has the Withheld of each entry in a list, in their order. It goes beside the
-// list, where an earlier release ignores it: an entry has a fixed number of fields.
+// Withheld holds the [Relay.Withheld] of each entry in a list, in the same order. An entry has a fixed number of
+// fields, so the figures are sent beside the list, where an earlier version ignores them.
 type Withheld []int64
 
 // WithheldOf returns nil if no relay withholds anything.

@@ -1,5 +1,5 @@
 // Package share charges what a relay has to whoever uses it: lots and space to
-// the sender's invite, and mends to the volunteer who orders them. Nobody gets more
+// the sender's invite, and repairs to the volunteer who orders them. Nobody gets more
 // than a share, and repair keeps a part that nobody else can take.
 //
 // Nothing here has a clock or does I/O, and nothing is safe for concurrent use.

@@ -7,16 +7,16 @@ type Repair struct {
 	By    Account
 	Bytes int64 // of the lot
 	Fetch int64 // to download: for a rebuild, a whole stripe. The relay keeps it up to date.
-	// Endangered is the orderer's word, until the relay has counted; see [Repair.Recount].
+	// Endangered is what the orderer claims, until the relay has counted the holders itself; see [Repair.Recount].
 	Endangered bool
-	InWave     bool // it is ahead of no mend that is not
+	InWave     bool // it never goes ahead of a repair that is not in a wave
 
 	taken   time.Time
-	due     time.Time // by when it ends, if its sources keep the link half busy
+	due     time.Time // by when it ends, if its sources keep the downlink half busy
 	started time.Time
 }
 
-// A Precedence orders the mends on a relay's downlink, the most pressing last.
+// A Precedence orders the repairs on a relay's downlink, the most pressing last.
 type Precedence int
 
 // The precedences. A last copy goes before a rebuild, since a lot that loses it needs a rebuild too.
@@ -26,7 +26,7 @@ const (
 	LastCopy // and the rebuilds of a stripe that is close to loss
 )
 
-// Precedence returns m's place on the link.
+// Precedence returns m's place on the downlink.
 func (m *Repair) Precedence() Precedence {
 	switch {
 	case m.Endangered:
@@ -57,7 +57,7 @@ func (m *Repair) TurnToRebuild(inputs int) {
 	m.Fetch = m.Bytes * int64(inputs)
 }
 
-// before reports whether m starts before other, of the same volunteer's mends.
+// before reports whether m starts before other, of the same volunteer's repairs.
 func (m *Repair) before(other *Repair) bool {
 	if m.InWave != other.InWave {
 		return other.InWave

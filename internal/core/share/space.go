@@ -139,8 +139,8 @@ func (s *Space) Reserve(id delivery.ID, o Offer, lot int, evict Evictor) error {
 	return nil
 }
 
-// makeWay evicts a lot of the invite that has most, if it then still has load or
-// more. So two invites never take a place from each other in turn.
+// makeWay evicts a lot of the invite that has most, if that invite then still has at least load. So two invites
+// never keep evicting each other.
 func (s *Space) makeWay(load int, evict Evictor) bool {
 	var most *invite
 	for _, in := range s.order {

@@ -7,7 +7,7 @@ type Backlog struct {
 	_          struct{} `cbor:",toarray"`
 	Lots       int
 	Endangered int // of those, the ones close to loss
-	Lost       int // not counted in Endangered: lots that can be neither copied nor rebuilt just now
+	Lost       int // counted separately: lots that can be neither copied nor rebuilt just now
 
 	// Each delivery is in one of these at most.
 	EndangeredDeliveries, LostDeliveries int

@@ -83,7 +83,7 @@ type holding struct {
 	told      map[identity.ID]*telling
 }
 
-// A telling is what one keeper has of a holding.
+// A telling is what one keeper has been told of a holding.
 type telling struct {
 	keeper   *keeper
 	version  uint64 // 0: it needs the grant too

@@ -108,9 +108,9 @@ func (a *Announcer) pick(due map[*keeper][]item) (batches []batch) {
 	return batches
 }
 
-// forgive is for a relay that hears from a keeper again while it has given up
-// most. Its own link was probably at fault. Were the others left to return one
-// by one, the first would stand in for them all, and be sent every delivery.
+// forgive is called when the relay hears from a keeper again after it has given up on most keepers. Its own
+// connection was probably at fault. If the others were left to return one by one, the first would stand in for
+// them all, and would be sent every delivery.
 func (a *Announcer) forgive() {
 	givenUp := 0
 	for _, k := range a.keepers {
@@ -147,8 +147,8 @@ func (a *Announcer) follow(r *roster.Roster) {
 	}
 }
 
-// rank picks h's keepers. One that was given up stays among them, to be tried
-// now and then, beside the relay that stands in for it.
+// rank picks h's keepers. A keeper that was given up stays among them, and is tried now and then, beside the relay
+// that stands in for it.
 func (a *Announcer) rank(h *holding) {
 	var passed []roster.Relay
 	chosen := a.roster.Ranked(h.id, roster.KeeperCount, func(relay roster.Relay) bool {

@@ -45,7 +45,7 @@ func (a *Announcer) send(ctx context.Context, b batch) {
 	a.wake.Raise()
 }
 
-// build returns a request for the first of the items, and those that it has.
+// build returns a request for as many of the due items as fit, and those items.
 func (a *Announcer) build(due []item) (request wire.AnnounceRequest, items []item) {
 	size := 0
 	for _, it := range due {

@@ -32,11 +32,11 @@ const (
 type Config struct {
 	Finder    lookup.Finder
 	Terms     placement.Terms
-	Only      delivery.LotSet // the lots that a report is about; none are all
+	Only      delivery.LotSet // the lots that a report is about; empty means all
 	Roster    *roster.Roster
 	Settled   bool // see [custody.Evidence.Unsettled]
 	RoundTrip time.Duration
-	Window    *holder.Window // which censuses at once share
+	Window    *holder.Window // shared by censuses that run at the same time
 	// Routine is for a record node, which asks about every delivery again and again, and is given no pieces.
 	Routine bool
 	// Checked is that of an earlier routine census of the delivery, if any. Each lookup replaces it.
@@ -60,7 +60,7 @@ type Census struct {
 	asked   map[identity.ID]bool
 	named   map[identity.ID]lookup.Holder // by the roll call or the keepers, with the lots of both
 	answers map[identity.ID]holder.Answer // of those that have said what they hold
-	// cutShort has those of the asked whose time ran out with that of the census, so that their silence says nothing.
+	// cutShort lists the relays that were still being asked when the census ran out of time. Their silence says nothing.
 	cutShort []identity.ID
 }
 
@@ -173,9 +173,10 @@ func (c *Census) afterReading(ctx context.Context, relay network.Peer, answer ho
 	return answer
 }
 
-// audit returns an answer that names all the lots which were audited, or none. A holder withdraws a lot in which the audit
-// finds damage, and must then prove several others, or it could go on withdrawing until it is asked for one that it has.
-// One that is vouched for need prove none, while it has just those lots.
+// audit returns an answer that names all the lots which were audited, or none. A holder withdraws a lot in which
+// the audit finds damage, and must then prove several others, or it could go on withdrawing until it is asked for
+// one that it has. A holder for which the keepers vouch need prove nothing, as long as it has just the vouched
+// lots.
 func (c *Census) audit(ctx context.Context, relay network.Peer, claimed delivery.LotSet) (holder.Answer, error) {
 	vouched := c.vouched[relay.ID]
 	if vouched.Len() > 0 {
@@ -203,7 +204,7 @@ func (c *Census) fetch(ctx context.Context, relay network.Peer, answer holder.An
 	if c.Routine || c.vouched[relay.ID].Len() > 0 && c.Window.Age() > spareTime {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*c.timeout) // it takes a connection of its own, and a turn on the relay's link
+	ctx, cancel := context.WithTimeout(ctx, 2*c.timeout) // it takes a connection of its own, and a turn on the relay's uplink
 	defer cancel()
 	return holder.Auditor(c.Finder).Fetch(ctx, relay, answer)
 }

@@ -9,7 +9,7 @@ import (
 	"baton/internal/core/placement"
 )
 
-// Plus returns the report of a patch, given that of its own lots and that of those which it borrows. The latter come last.
+// Plus returns a patch's report: r for its own lots, followed by lent for the lots that it borrows.
 func (r Report) Plus(lent Report) Report {
 	r.Lent = &lent
 	refused := slices.Collect(r.Refused.All())

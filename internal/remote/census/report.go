@@ -21,8 +21,8 @@ type Report struct {
 	Verdict   placement.Verdict // by [custody.Judge]
 	Silent    int               // relays on the roster that are said to hold lots, and gave no answer
 	Checks    custody.Checks
-	// Refused has the lots that have their copies only if those count which a recipient says it was refused.
-	// Verdict leaves that claim out, so that it can't hold up a sender.
+	// Refused has the lots that are short unless the copies count which a recipient says it was refused. Verdict
+	// ignores such claims, so that they can't hold up a sender.
 	Refused delivery.LotSet
 	// Evidence and Roster are what was judged. They keep the delivery's own numbers of lots.
 	Evidence custody.Evidence

@@ -16,10 +16,10 @@ import (
 const (
 	// sampleSize holders take about 60 KB to ask.
 	sampleSize = 12
-	// Among more than smallRoster relays, churn endangers a lot of some large delivery at any time.
-	// So there a routine census takes the keepers' word that no other relay has it.
+	// Among more than smallRoster relays, churn endangers a lot of some large delivery at any time. So there a
+	// routine census believes the keepers that no other relay has it.
 	smallRoster = 128
-	// routineLookupTime is how long it waits for that word.
+	// routineLookupTime is how long a routine census waits for the keepers.
 	routineLookupTime = 15 * time.Second
 	// sampleTime is how much of a query's 15 s a user's sample and the closer look after it may take.
 	sampleTime = 8 * time.Second
@@ -76,8 +76,8 @@ func (c *Census) bearsOut(id identity.ID) bool {
 
 func (c *Census) reliesOnKeepers() bool { return c.Routine && len(c.Roster.Relays()) > smallRoster }
 
-// compareKeepers is [Census.askKeepers] that waits for a second keeper's word. It also reports whether
-// the time ran out before any had named a holder.
+// compareKeepers is like [Census.askKeepers], but waits for a second keeper's answer. It also reports whether the
+// time ran out before any keeper had named a holder.
 func (c *Census) compareKeepers(ctx context.Context) (holders lookup.Holders, silent bool) {
 	timeout := c.timeout
 	if c.reliesOnKeepers() {
@@ -92,13 +92,15 @@ func (c *Census) compareKeepers(ctx context.Context) (holders lookup.Holders, si
 	return holders, err != nil && ctx.Err() != nil
 }
 
-// portsInDoubt reports whether a short delivery may only lack word from open ports that hold none of it.
+// portsInDoubt reports whether a delivery may seem short only because reachable relays that hold none of it have
+// not answered.
 func (c *Census) portsInDoubt(report Report) bool {
 	unheard := func(id identity.ID) bool { _, heard := c.answers[id]; return !heard && c.vouched[id].Len() == 0 }
 	return report.Verdict != placement.Safe && placement.CheckAnsweringPorts(report.Wanted, c.Roster, unheard) != nil
 }
 
-// sample reports whether the holders that it asks bear the keepers out. The rest then count on the keepers' word.
+// sample reports whether the holders that it asks confirm what the keepers say. If so, the keepers are believed
+// about the rest.
 func (c *Census) sample(ctx context.Context, holders lookup.Holders) bool {
 	var vouched, disputed []roster.Relay
 	c.vouched = map[identity.ID]delivery.LotSet{}

@@ -1,6 +1,6 @@
-// Package chain follows a network from epoch to epoch. Calls to record nodes name
-// their epoch, so a node that is further on says so. An epoch proves itself, so when
-// no record node answers, anyone may be asked for it.
+// Package chain follows a network from epoch to epoch. Calls to record nodes name their epoch, so a node that
+// knows a later one says so. An epoch's certificate can be verified by itself, so when no record node answers,
+// anyone may be asked for it.
 package chain
 
 import (
@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// Timeout is for how long a caller hears nothing from the record nodes before it seeks.
+	// Timeout is how long a caller waits for the record nodes before it searches for a later epoch.
 	Timeout     = 2 * time.Second
 	seekTimeout = 10 * time.Second
-	// While the record nodes are down, seeks come ever more seldom and ask more relays.
+	// While the record nodes are down, searches become rarer and ask more relays.
 	firstGap, longestGap   = 250 * time.Millisecond, time.Minute
 	fewestAsked, mostAsked = 4, 32
 )
@@ -45,7 +45,7 @@ func Do[Request, Reply any](ctx context.Context, client *transport.Client, net *
 	return reply, transport.Blame(node, ErrMoved)
 }
 
-// Ask takes up the epochs that peer knows and net does not.
+// Ask adopts the epochs that peer knows and net does not.
 func Ask(ctx context.Context, client *transport.Client, net *network.Network, peer network.Peer) error {
 	for {
 		known := net.Newest()
@@ -85,8 +85,8 @@ func Serve(mux *http.ServeMux, net *network.Network) {
 	})
 }
 
-// Seek asks whoever is at the record nodes' and gateways' addresses, and some relays, for later
-// epochs. It returns once it has one, or all have had their say.
+// Seek asks whoever is at the record nodes' and gateways' addresses, and some relays, for later epochs. It returns
+// once it has one, or all have answered or failed.
 func Seek(ctx context.Context, client *transport.Client, net *network.Network) {
 	net = net.Newest()
 	seek(ctx, client, net, net.Records, mostAsked)
@@ -130,8 +130,8 @@ func seek(ctx context.Context, client *transport.Client, net *network.Network, n
 	group.Wait()
 }
 
-// A Seeker does [Seek] in the background, as seldom as a long outage calls for. The
-// zero value is ready, and safe for concurrent use.
+// A Seeker runs [Seek] in the background, less and less often during a long outage. The zero value is ready to
+// use, and safe for concurrent use.
 type Seeker struct {
 	mu    sync.Mutex
 	from  *network.Network

@@ -12,14 +12,15 @@ import (
 // MovedHint is for a member who may know no address at which the network still is.
 const MovedHint = "the network may have moved to other record nodes: get its present file from the operator, and run `baton network update FILE`, for a node with its --dir"
 
-// Unanswered reports whether a call failed with no word from the node or from a proxy, as it does if the node has moved.
+// Unanswered reports whether a call failed with no reply from the node or from a proxy, as it does if the node has moved.
 func Unanswered(err error) bool {
 	_, refused := errors.AsType[*wire.Refusal](err)
 	_, byProxy := errors.AsType[*transport.ProxyError](err)
 	return err != nil && !refused && !byProxy && !errors.Is(err, transport.ErrBusy)
 }
 
-// CutOff adds [MovedHint] to the error of one whom no record node answers, so that none can tell of a later epoch.
+// CutOff adds [MovedHint] to err. It is for a caller whom no record node answers, and who therefore can't learn of
+// a later epoch.
 func CutOff(err error) error {
 	return fault.WithHint(err, cmp.Or(fault.Hint(err), fault.LaterHint)+"; or "+MovedHint)
 }

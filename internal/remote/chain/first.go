@@ -23,9 +23,9 @@ const (
 	askTimeout = 12 * time.Second
 )
 
-// FirstOf returns the first good answer of peers, for a question whose answer proves itself. ask may refer
-// to further peers, who are then asked next. The error is of class [fault.Later], and
-// wraps [transport.ErrOlder] if that is what one peer said.
+// FirstOf returns the first good answer of peers, for a question whose answer can be verified by itself. ask may
+// refer to further peers, who are then asked next. The error is of class [fault.Later], and wraps
+// [transport.ErrOlder] if that is what one peer said.
 func FirstOf[T any](ctx context.Context, peers []network.Peer, ask func(ctx context.Context, peer network.Peer, refer func(...network.Peer)) (T, error)) (none T, _ error) {
 	type outcome struct {
 		answer   T
@@ -64,7 +64,7 @@ func FirstOf[T any](ctx context.Context, peers []network.Peer, ask func(ctx cont
 			if open, queue = open-1, append(o.referred, queue...); errors.Is(o.err, transport.ErrOlder) || errors.Is(o.err, transport.ErrProxyRefused) {
 				failure = o.err
 			} else if !errors.Is(failure, transport.ErrOlder) {
-				failure = fault.WithHint(fault.Later.Errorf("%s", o.err.Error()), fault.Hint(o.err)) // one peer's word must not class the error
+				failure = fault.WithHint(fault.Later.Errorf("%s", o.err.Error()), fault.Hint(o.err)) // a single peer must not decide the error's class
 			}
 		}
 	}

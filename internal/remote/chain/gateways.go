@@ -18,7 +18,7 @@ func serveGateways(net *network.Network, news wire.GatewayNews) (wire.GatewayNew
 	return wire.GatewayNews{List: net.SignedGateways()}, nil
 }
 
-// askAll is [Ask] that also takes up the gateways that peer knows. A released program knows none.
+// askAll is like [Ask], but also adopts the gateways that peer knows. An earlier version of baton knows none.
 func askAll(ctx context.Context, client *transport.Client, net *network.Network, peer network.Peer) error {
 	if err := Ask(ctx, client, net, peer); err != nil {
 		return err

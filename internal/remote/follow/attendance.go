@@ -12,8 +12,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// AskAbsences returns the relays that are away, as far as that is the word of an honest record node.
-// It takes a quorum, since a node on an old disk knows of none until it has asked the others.
+// AskAbsences returns the relays that are away, as far as at least one honest record node says so. It takes a
+// quorum, since a node on an old disk knows of none until it has asked the others.
 func AskAbsences(ctx context.Context, net *network.Network, client *transport.Client) (all wire.Absences, ok bool) {
 	return AskAbsencesWithin(ctx, net, client, roster.Filter{})
 }
@@ -37,7 +37,8 @@ func AskAbsencesWithin(ctx context.Context, net *network.Network, client *transp
 	return agreed(lists, net.Faulty), true
 }
 
-// agreed lists the relays that more than faulty nodes name. A node's list is then whole only since the last other one.
+// agreed lists the relays that more than faulty nodes name. A node's list then counts as complete only from its
+// last entry that was left out.
 func agreed(lists []wire.Absences, faulty int) (all wire.Absences) {
 	horizons := make([]int64, len(lists))
 	for i, list := range lists {

@@ -48,7 +48,7 @@ func (f *Follower) reportLoop(ctx context.Context) {
 	}
 }
 
-// tell makes now the report that check-ins carry, if it is news.
+// tell makes now the report that check-ins carry, if it has changed enough.
 func (f *Follower) tell(now Report, first bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -65,7 +65,7 @@ func (f *Follower) tell(now Report, first bool) bool {
 	return true
 }
 
-// backlogMoved takes any change in the deliveries for news.
+// backlogMoved reports whether a backlog has changed enough to report. Any change in a count of deliveries is enough.
 func backlogMoved(told, now wire.Backlog) bool {
 	return countMoved(told.Lots, now.Lots) || countMoved(told.Endangered, now.Endangered) || countMoved(told.Lost, now.Lost) ||
 		told.EndangeredDeliveries != now.EndangeredDeliveries || told.LostDeliveries != now.LostDeliveries ||
@@ -87,7 +87,7 @@ func (f *Follower) checkInLoop(ctx context.Context, l *connection) {
 			if wire.Unknown.Has(err) {
 				f.join.Raise()
 			} else if refused(err) || wire.Full.Has(err) {
-				pace.Push = pace.CheckIn / 2 // a person has to mend this
+				pace.Push = pace.CheckIn / 2 // a person has to fix this
 			}
 			select {
 			case <-time.After(backoff(failures, pace)):

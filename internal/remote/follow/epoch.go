@@ -24,7 +24,7 @@ func Holder(save func(*network.Network) error, relays func() *roster.Roster) net
 	}
 }
 
-// connect gives the follower a line to each of its sources.
+// connect gives the follower a connection to each of its sources.
 func (f *Follower) connect() {
 	f.connections = nil
 	for _, s := range f.views.sources {
@@ -33,7 +33,7 @@ func (f *Follower) connect() {
 	}
 }
 
-// moveOn turns to the newest epoch's record nodes. No loop of the follower runs.
+// moveOn switches to the newest epoch's record nodes. None of the follower's loops may be running.
 func (f *Follower) moveOn() {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// askTimeout is the patience with a call for a view, whose bytes take their own time.
+	// askTimeout is the timeout of a call for a view, not counting the time that its bytes take.
 	askTimeout = time.Minute
 	// linger is how long a fetch waits for more views once it has enough that
 	// leave a doubt.
@@ -64,7 +64,7 @@ func Fetch(ctx context.Context, net *network.Network, client *transport.Client, 
 	return survey.Roster, nil
 }
 
-// Ask is like [Fetch], with all that was learned on the way, also beside an error.
+// Ask is like [Fetch], but returns all that was learned, even with an error.
 func Ask(ctx context.Context, net *network.Network, client *transport.Client, cacheFile string) (Survey, error) {
 	survey, cache, err := AskFirst(ctx, net, client, cacheFile)
 	cache()

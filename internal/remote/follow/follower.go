@@ -30,7 +30,7 @@ type Config struct {
 	Node   *nodedir.Node
 	Client *transport.Client
 	Boot   roster.Boot
-	// Started is when the process did, which may have had several boots.
+	// Started is when the process started. One process may have had several boots.
 	Started time.Time
 	Away    roster.HourSet
 	Log     *slog.Logger
@@ -158,8 +158,7 @@ func (f *Follower) follow(ctx context.Context) {
 // the last one that they agreed on.
 func (f *Follower) Roster() *roster.Roster { return f.current.Load() }
 
-// Fresh reports whether enough record nodes answer. If not, this relay's own
-// link may be at fault.
+// Fresh reports whether enough record nodes answer. If not, this relay's own connection may be at fault.
 func (f *Follower) Fresh() bool { return f.fresh.Load() }
 
 // Changed returns a channel that is closed at the next change of

@@ -22,7 +22,7 @@ func (f *Follower) joinLoop(ctx context.Context) {
 			}
 			pace := f.pace()
 			if errors.Is(err, quorum.ErrRefused) {
-				pace.Push = pace.CheckIn / 2 // a person has to mend this
+				pace.Push = pace.CheckIn / 2 // a person has to fix this
 			}
 			_ = wait.Sleep(ctx, backoff(failures, pace))
 		}

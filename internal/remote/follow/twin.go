@@ -15,12 +15,12 @@ import (
 	"baton/internal/system/wait"
 )
 
-// ErrTwin is what [Follower.Run] returns once an older process has proved the relay's own key.
+// ErrTwin is what [Follower.Run] returns once an older process has authenticated with the relay's own key.
 var ErrTwin = errors.New("a copy of this relay is already running")
 
-// twinLoop calls whatever the roster lists under this relay's id and another start. After a
-// restart or a move, that is nothing or this process. Only an answer under the relay's own
-// key counts, so no record node can make it stop.
+// twinLoop calls the address that the roster lists for this relay's id, if the entry is from another boot. After a
+// restart or a move, that reaches nothing, or this process. Only an answer under the relay's own key counts, so no
+// record node can make the relay stop.
 func (f *Follower) twinLoop(ctx context.Context) {
 	for tries := 0; ctx.Err() == nil; {
 		changed := f.Changed()

@@ -22,7 +22,7 @@ const (
 	leastRefreshGap = 250 * time.Millisecond
 )
 
-// A connection is a relay's line to one record node. [Follower.mu] guards what changes.
+// A connection is the follower's state for one record node. [Follower.mu] guards the fields that change.
 type connection struct {
 	*nodeView
 	net        *network.Network

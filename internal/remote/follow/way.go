@@ -43,7 +43,7 @@ func (f *Follower) ownAddr() string {
 	return network.AddrList(f.config.Node.Relay.Addr, f.located[network.IPv4], f.located[network.IPv6])
 }
 
-// hasFixedAddr reports whether only its volunteer can mend a failed dial-back.
+// hasFixedAddr reports whether only its volunteer can fix a failed dial-back.
 func (f *Follower) hasFixedAddr() bool {
 	return !f.config.Node.Relay.OutboundOnly && !strings.HasPrefix(f.config.Node.Relay.Addr, ":")
 }
@@ -55,7 +55,7 @@ type Verdict struct {
 	Shut bool
 }
 
-// Verdict returns the latest.
+// Verdict returns the outcome of the latest dial-backs.
 func (f *Follower) Verdict() Verdict {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -27,7 +27,8 @@ func (f Finder) AskAll(ctx context.Context, r *roster.Roster) (Holders, error) {
 	return holders, err
 }
 
-// Canvass is [Finder.AskAll] that also returns the relays that did not say what they hold. One that forges its answer has had its say.
+// Canvass is like [Finder.AskAll], but also returns the relays that did not say what they hold. A relay that
+// forges its answer does not count as silent.
 func (f Finder) Canvass(ctx context.Context, r *roster.Roster) (_ Holders, silent []network.Peer, _ error) {
 	auditor, nonce := holder.Auditor(f), holder.NewNonce()
 	var mu sync.Mutex

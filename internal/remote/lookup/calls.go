@@ -69,8 +69,8 @@ func (c *calls[Reply]) launch(n int) {
 	}
 }
 
-// allowFor gives a slow link the time to send so many bytes, before its silence counts.
-// More calls would only slow it further.
+// allowFor gives a slow connection the time to send so many bytes, before its silence counts. More calls would
+// only slow it further.
 func (c *calls[Reply]) allowFor(bytes int) {
 	const slowLink = 120e3 // 1 Mbit/s
 	rate := min(cmp.Or(c.finder.Client.Link().UpLimit(), slowLink), slowLink)

@@ -11,9 +11,9 @@ import (
 	"baton/internal/core/signed"
 )
 
-// Checked names the claims on one delivery that a lookup has found signed. A holder signs its claim
-// anew for each probe, under a nonce that means nothing to those who ask a keeper. So a keeper
-// that forges a signature on one of these gains no more than by showing the old signature again.
+// Checked is the set of claims on one delivery whose signatures a lookup has verified. A holder signs its claim
+// again for each probe, under a nonce that means nothing to those who ask a keeper. So a keeper gains no more by
+// forging a signature on one of these claims than by showing the old signature again.
 type Checked map[digest.Hash]struct{}
 
 func (c Checked) has(h Holder) bool {
@@ -30,9 +30,9 @@ func (h Holder) claim() digest.Hash {
 	return signed.Attach(h.Signed.Author, h.Record, identity.Signature{}).Hash()
 }
 
-// FindAgain is [Finder.Find] that checks only the claims that have changed since an earlier call, whose
-// result is before. The holders come without their signed records, since those may be unchecked.
-// It waits longer for a second keeper, without which no holder is [Holder.Agreed].
+// FindAgain is like [Finder.Find], but checks only the claims that have changed since an earlier call, whose
+// result is before. The holders come without their signed records, since those may be unchecked. It waits longer
+// for a second keeper, without which no holder is [Holder.Agreed].
 func (f Finder) FindAgain(ctx context.Context, r *roster.Roster, before Checked) (Holders, Checked, error) {
 	holders, err := f.find(ctx, r, delivery.LotSet{}, before, 2)
 	now := make(Checked, len(holders.all))

@@ -19,8 +19,8 @@ func (f Finder) Complain(ctx context.Context, r *roster.Roster, holder identity.
 	}
 }
 
-// Refuser returns a holder of lot that refuses downloads by most keepers' word. It names only one, so
-// that a claim makes a lot short of one copy at most.
+// Refuser returns a holder of lot that refuses downloads according to most keepers. It names only one, so that a
+// claim makes a lot short of one copy at most.
 func (h Holders) Refuser(lot int) (id identity.ID, ok bool) {
 	for _, at := range h.byLot[lot] {
 		if h.all[at].Refusing {

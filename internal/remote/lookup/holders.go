@@ -22,7 +22,7 @@ type Holder struct {
 	Current bool
 	// Agreed says that more than one keeper answered, and that each named it with just these lots.
 	Agreed bool
-	// Refusing says that most keepers who answered have lately had a recipient's word that it refuses downloads.
+	// Refusing says that most keepers who answered have recently heard from a recipient that the holder refuses downloads.
 	Refusing bool
 	// Placement is set only by [Finder.AskAll].
 	Placement custody.Placement
@@ -101,9 +101,8 @@ func (c claims) holders() Holders {
 	return h
 }
 
-// take adds m if it is a true record on the delivery. The relay is called at
-// its address on the roster, or else at addr if that is not empty.
-// It returns the lots that m names, whether or not it is true.
+// take adds m if it is a genuine record on the delivery. The relay is called at its address on the roster, or else
+// at addr if that is not empty. It returns the lots that m names, whether or not it is genuine.
 func (f Finder) take(found claims, r *roster.Roster, m signed.Message, addr string, checked Checked) (said delivery.LotSet) {
 	id := m.Author.ID()
 	relay, listed := r.Get(id)

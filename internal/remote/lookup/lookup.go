@@ -106,7 +106,7 @@ func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet
 		h := &holders.all[i]
 		h.Refusing = 2*refusers[h.ID] > answers
 		h.Agreed = answers > 1 && !slices.ContainsFunc(said, func(records map[identity.ID]delivery.LotSet) bool {
-			lots, named := records[h.ID] // unchecked, since it is only the keeper's word that counts
+			lots, named := records[h.ID] // unchecked, since only what the keeper says matters here
 			return !named || !lots.Equal(h.Record.Lots)
 		})
 	}
@@ -156,8 +156,7 @@ func ReleaseIn(err error, net *network.Network, id delivery.ID) (statement.Relea
 	return refusal.Release, true
 }
 
-// passing reports trouble whose cause is only quoted, since a peer's refusal
-// must not decide what the caller does.
+// passing returns a temporary error that only quotes its cause, since a peer's refusal must not decide what the caller does.
 func passing(what string, cause error) error {
 	if cause == nil {
 		return fault.Later.Errorf("%s", what)

@@ -16,10 +16,9 @@ func (k *Keeper) fillTime() time.Duration {
 	return max(2*t.CheckIn+3*t.Debounce, 2*time.Second)
 }
 
-// fill takes one of two steps for a keeper that is new to a delivery. It copies
-// what its fellows know, soon after the first announcement and again when the
-// holders have had time to announce. With a frozen roster they may not know of
-// this keeper, so if its fellows leave a lot short, it asks every relay.
+// fill takes one of two steps for a keeper that is new to a delivery. It copies what the other keepers know, soon
+// after the first announcement and again when the holders have had time to announce. With a frozen roster the
+// holders may not know of this keeper, so if a lot still seems short, it asks every relay.
 func (k *Keeper) fill(ctx context.Context, d *duty) {
 	last := false
 	k.locked(func(now time.Time) { last, d.fillAt = !now.Before(d.fillBy), d.fillBy })

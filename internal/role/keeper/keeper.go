@@ -1,7 +1,6 @@
-// Package keeper is a relay's duty to the deliveries for which it ranks high: it
-// gathers their holders' records, answers lookups, probes and audits the holders,
-// and orders the copies that are missing. All its state is soft. The decisions
-// are those of package repair.
+// Package keeper is the role in which a relay tracks the deliveries for which it ranks high, and coordinates their
+// repair. It gathers the holders' custody records, answers lookups, probes and audits the holders, and orders the
+// copies that are missing. Its state is in memory, and can be rebuilt. Package repair makes the decisions.
 package keeper
 
 import (
@@ -55,7 +54,8 @@ type Config struct {
 	Client   *transport.Client
 	Follower Follower
 	Log      *slog.Logger
-	// Terms returns those of a delivery that restricts its holders, and must not block. It is called with the lock held.
+	// Terms returns the placement terms of a delivery that restricts its holders. It is called with the lock held,
+	// and must not block.
 	Terms func(a *statement.Admitted, short bool) placement.Terms
 	// Vouches reports whether the record lets in a key whose ticket is not its own. If nil, it lets in none.
 	Vouches func(delivery.ID, identity.ID) bool
@@ -79,7 +79,7 @@ type Keeper struct {
 	watched int // relays to probe, over all duties
 }
 
-// A duty is one delivery. The keeper's lock guards all but admitted.
+// A duty is the keeper's state for one delivery. The keeper's lock guards all fields but admitted.
 type duty struct {
 	*repair.Duty
 	account    share.Account
@@ -211,13 +211,13 @@ func (k *Keeper) nextRound(d *duty, now time.Time) func(context.Context) {
 	return nil
 }
 
-// expired reports whether no holder or record node has turned to this relay for the
-// delivery, nor a holder answered it, for so long that it has ended or has other keepers.
+// expired reports whether the delivery must have ended or have other keepers, because for a long time no holder or
+// record node has called this relay about it, and no holder has answered.
 func (k *Keeper) expired(d *duty, now time.Time) bool {
 	return now.Sub(d.neededAt) > k.policy.Linger+max(4*k.watch(d), 2*k.Node.Network.Timers.Announce)
 }
 
-// watch returns the time within which each holder of d is probed, if its link affords that.
+// watch returns the time within which each holder of d is probed, if the keeper's bandwidth allows.
 func (k *Keeper) watch(d *duty) time.Duration {
 	_, period := d.Watched()
 	return max(period, time.Duration(k.watched)*time.Second/probesPerSecond)

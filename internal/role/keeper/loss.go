@@ -7,8 +7,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// A lossInquiry is a keeper's asking of every relay, without which it calls nothing lost.
-// A holder that it can't reach has never announced to it, and so is not even known to be silent.
+// A lossInquiry is a keeper's poll of every relay, which it makes before it reports anything as lost. A holder
+// that the keeper can't reach has never announced to it, and so is not even known to be silent.
 type lossInquiry struct {
 	next     time.Time
 	heardAll bool

@@ -6,7 +6,7 @@ import (
 	"baton/internal/core/custody"
 )
 
-// placed takes those of some placements that are true, and for relays that claim lots.
+// placed stores the placements that are genuine, and are for relays that claim lots.
 func (k *Keeper) placed(d *duty, placements ...custody.Placement) {
 	for _, p := range placements[:min(len(placements), 2*len(k.Follower.Roster().Relays()))] {
 		news := false

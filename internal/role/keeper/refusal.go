@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// complain takes a recipient's word that a holder refuses downloads. [repair.Duty.Refused] bounds what follows.
+// complain records a recipient's complaint that a holder refuses downloads. [repair.Duty.Refused] bounds what follows.
 func (k *Keeper) complain(ctx context.Context, from identity.ID, request wire.Complaint) (wire.None, error) {
 	a, err := k.admitted(request.Delivery, nil)
 	if err != nil {

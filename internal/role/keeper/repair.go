@@ -16,7 +16,7 @@ import (
 	"baton/internal/remote/holder"
 )
 
-// maxNamed bounds the relays that one fellow's answer can have probed in a round.
+// maxNamed bounds the relays that another keeper's answer can have probed in a round.
 const maxNamed = 3 * repair.MaxDue
 
 // probe makes one probe, and tells the duty how it went.
@@ -61,8 +61,8 @@ func (k *Keeper) probe(ctx context.Context, d *duty, p repair.Probe) {
 	})
 }
 
-// repairLots orders copies of the lots that are due, unless a fellow knows of a relay
-// that turns out to hold or fetch them.
+// repairLots orders copies of the lots that are due, unless another keeper knows of a relay that turns out to hold
+// or fetch them.
 func (k *Keeper) repairLots(ctx context.Context, d *duty, lots delivery.LotSet) {
 	replies := k.askFellows(ctx, d, lots)
 	var probes []repair.Probe
@@ -83,8 +83,8 @@ func (k *Keeper) repairLots(ctx context.Context, d *duty, lots delivery.LotSet) 
 	each(orders, func(o repair.Order) { k.order(ctx, d, o) })
 }
 
-// named returns the relays that fellows name for lots, with those that each is
-// said to hold. It checks no signature, since a relay is only probed for it.
+// named returns the relays that other keepers name for lots, with those that each is said to hold. It checks no
+// signature, since a relay is only probed for it.
 func named(replies []wire.LookupReply, lots delivery.LotSet) map[identity.ID]delivery.LotSet {
 	said := map[identity.ID]delivery.LotSet{}
 	for _, reply := range replies {

@@ -147,7 +147,7 @@ func (k *Keeper) takeOn(a *statement.Admitted) (d *duty) {
 	return d
 }
 
-// remind keeps deliveries of which no holder may be left to speak.
+// remind takes on the deliveries that a record node names, which may have no holder left to announce them.
 func (k *Keeper) remind(_ context.Context, from identity.ID, request wire.RemindRequest) (reply wire.RemindReply, _ error) {
 	if !k.Node.Network.Newest().IsRecordNode(from) {
 		return reply, wire.Forbidden.Refuse("only record nodes remind keepers")
@@ -178,7 +178,7 @@ func (k *Keeper) takeOnUploaded(a *statement.Admitted) {
 	}
 }
 
-// relayed takes the true ones of records that did not come from their authors.
+// relayed stores the genuine records among some that did not come directly from their authors.
 func (k *Keeper) relayed(d *duty, records []signed.Message) {
 	r := k.Follower.Roster()
 	for _, m := range records[:min(len(records), 2*len(r.Relays()))] {

@@ -87,8 +87,8 @@ func (s *Service) update(entry roster.Relay, request wire.CheckInRequest, source
 	return true
 }
 
-// beginCheckIn takes the invite's one turn to be dialled, which endCheckIn gives back.
-// It returns the addresses of the relay's middle relays.
+// beginCheckIn takes the invite's single slot for a dial-back, which endCheckIn gives back. It returns the
+// addresses of the relay's middle relays.
 func (s *Service) beginCheckIn(entry roster.Relay, way wire.Way) (middles []string, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

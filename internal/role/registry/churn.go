@@ -38,8 +38,8 @@ func (s *Service) loadChurn() {
 	s.life.Store(int64(s.churn.Life()))
 }
 
-// churnLoop counts time in rounds, as [Service.sweepLoop] does. Those that a node finds gone
-// while it starts may have left at any time since it stopped.
+// churnLoop measures churn. It counts time in rounds, as [Service.sweepLoop] does. Relays that a starting node
+// finds gone may have left at any time since it stopped.
 func (s *Service) churnLoop(ctx context.Context) {
 	scale := max(s.config.Node.Network.TimeScale, 1)
 	round := max(measureEvery/time.Duration(scale), sweepEvery)

@@ -22,7 +22,7 @@ const (
 	// MaxDialBacks are under way at once, and a check-in takes one for each family and middle relay.
 	// Further check-ins are told "busy".
 	MaxDialBacks    = 1024
-	dialBackTimeout = 8 * time.Second // four round trips of a long link, with losses
+	dialBackTimeout = 8 * time.Second // four round trips of a long path, with losses
 	maxTargets      = 4               // addresses of one family that are tried
 )
 

@@ -72,7 +72,7 @@ type Service struct {
 	news       chan struct{} // closed at the next such wake
 	snapshot   *roster.Roster
 	snapshotV  uint64
-	backlog    wire.Backlog // the keepers' word
+	backlog    wire.Backlog // as the keepers report it
 	verdicts   Verdicts
 	warmUp     time.Duration // left until every live relay has had time to check in
 	suspicion  bool          // most relays are silent at once
@@ -87,7 +87,7 @@ type member struct {
 	asked   string // the address as the relay gave it
 	way     wire.Way
 	lacking bool          // its last dial-back failed in part
-	source  netip.Addr    // whence it checked in
+	source  netip.Addr    // the address from which it checked in
 	proven  time.Time     // its last good dial-back; zero if it is only known from the disk
 	failing bool          // its last dial-back failed, so its polls are no sign of life
 	silence time.Duration // counted only while this node runs
@@ -163,8 +163,8 @@ func (s *Service) Roster() *roster.Roster {
 	return s.snapshot
 }
 
-// Behind reports whether most of the volunteers who keep a delivery find repair
-// behind. Each has one say, however many relays it runs.
+// Behind reports whether most of the volunteers who keep a delivery find repair behind. Each volunteer counts
+// once, however many relays it runs.
 func (s *Service) Behind() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -43,9 +43,9 @@ func (s *Service) sweep() {
 	s.checkClock()
 }
 
-// suspect notes whether most relays are silent at once. The likeliest cause is
-// this node's own link, so it waits longer before it drops them, and tells
-// followers not to rely on what it leaves out until all could have come back.
+// suspect notes whether most relays are silent at once. The likeliest cause is this node's own connection, so it
+// waits longer before it drops them, and tells followers not to rely on what it leaves out until all could have
+// come back.
 func (s *Service) suspect(now bool) bool {
 	if now && !s.suspicion {
 		s.config.Log.Warn("most relays fell silent at once; this node's own link may be at fault", "relays", len(s.members))
