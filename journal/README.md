@@ -156,6 +156,7 @@ These are gone, but their lessons shaped the present one.
 
 ## What users see
 
+- [users-manual](users-manual.md): a page for each reader, and where the figures for volunteers come from.
 - [studio-workflow](studio-workflow.md): lists, unattended receiving, hooks, hash lists and key backups.
 - [web-page](web-page.md): who can drive the page, and keeping it quick.
 - [public-package](public-package.md): one Go package under the commands and the page.
