@@ -49,7 +49,8 @@ func networkOf(ctx context.Context, link network.DeliveryLink, known *network.Ne
 	return chain.Fetch(ctx, link.Locator, epoch.First)
 }
 
-// Heed refuses a link of another network. Otherwise it takes up what the link says of later epochs, and of whom to ask for them.
+// Heed refuses a link of another network. Otherwise it adopts what the link says of later epochs, and of whom to
+// ask for them.
 func (h *Home) Heed(ctx context.Context, link network.DeliveryLink) error {
 	net, err := networkOf(ctx, link, h.Network)
 	if err != nil {

@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/fault"
 )
 
-// Import adds the people who have a name as contacts, and returns those that
-// are new. A name loses its commas, which part recipients.
+// Import adds the people who have a name as contacts, and returns those that are new. A name loses its commas,
+// which separate recipients.
 func (c Contacts) Import(people []Listed) (added []Listed, err error) {
 	lines := map[string]int{}
 	for _, person := range people {

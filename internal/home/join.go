@@ -23,9 +23,8 @@ import (
 
 const rosterTime = 2 * time.Second
 
-// Join makes an identity in dir and spends token on it, waiting out passing
-// trouble. The key is on disk before the network hears of it, so a join that
-// was cut short resumes, and one that is repeated changes nothing.
+// Join makes an identity in dir and spends token on it, waiting out temporary trouble. The key is on disk before
+// the network hears of it, so a join that was cut short resumes, and one that is repeated changes nothing.
 func Join(ctx context.Context, dir string, token network.Token, tracker *progress.Tracker) (*Home, error) {
 	return JoinOn(ctx, disk.Disk{}, dir, token, tracker)
 }

@@ -56,7 +56,7 @@ func (h *Home) Protect(passphrase string) error {
 		}
 		stored = text.Bytes()
 	}
-	path, err := filepath.EvalSymlinks(h.path(keyFile)) // to replace a link would leave the key as it was
+	path, err := filepath.EvalSymlinks(h.path(keyFile)) // replacing a symlink would leave the key as it was
 	if err != nil {
 		return fault.Local.Wrap(err)
 	}

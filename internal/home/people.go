@@ -16,8 +16,8 @@ func Words(who []string) (words []string) {
 	return words
 }
 
-// People returns the distinct ids that who and the lists in files stand for.
-// who has contacts, ids and @groups, several to an element if commas part them.
+// People returns the distinct ids that who and the lists in files stand for. who has contacts, ids and @groups,
+// and an element may hold several, separated by commas.
 func (h *Home) People(who []string, files ...string) (ids []identity.ID, err error) {
 	book, err := h.Book()
 	if err != nil {

@@ -30,7 +30,7 @@ type Places struct {
 	prefix  string // of the notes' names
 }
 
-// Places returns those that are noted in that [Home.WorkDir]. It creates nothing.
+// Places returns the places that are noted in the [Home.WorkDir] for kind and key. It creates nothing.
 func (h *Home) Places(kind, key string) Places {
 	return Places{dir: h.WorkPath(kind, key), prefix: placePrefix}
 }

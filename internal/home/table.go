@@ -98,7 +98,7 @@ func readTable(lines []string) (t table, err error) {
 	return t, err
 }
 
-// headings returns the cells of a header and what parts them, or nil if the line is no header.
+// headings returns the cells of a header and their separator, or nil if the line is no header.
 func headings(line string) (cells []string, separator rune) {
 	for _, candidate := range separators {
 		if r := (row{cells: splitLine(line, candidate)}); len(r.cells) > len(cells) && r.column(idHeadings...) >= 0 && !hasID(line) {

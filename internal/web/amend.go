@@ -86,8 +86,8 @@ func (s *sendJob) planIn(status baton.Status) plan {
 	return plan{terms{seconds(status.ExpiresSeconds), seconds(status.KeepSeconds)}, to, status.Holders, s.LinkTerms}
 }
 
-// An amendment is what the user has changed in a form. It leaves all else as the record has it,
-// so a form that has been open for long undoes no revocation or term that was given meanwhile.
+// An amendment is what the user has changed in a form. It leaves all else as the record has it, so a form that has
+// been open for long undoes no revocation or change of terms that was made meanwhile.
 type amendment struct{ from, to plan }
 
 func (a amendment) added() []naming   { return without(a.to.To.namings(), a.from.To.namings()) }
@@ -162,9 +162,10 @@ func changed(from, to seconds) *time.Duration {
 	return new(to.duration())
 }
 
-// carryOver gives a delivery that j has had to begin anew the changes that its form made to the first one.
-// What the user has done to the new one meanwhile stands. Nobody is added whom a send would refuse, nor anyone
-// who came onto the first one in another way than by the form: the send has warned that the new one is not for those.
+// carryOver applies the changes that j's form made to its first delivery to a delivery that j had to begin again.
+// Whatever the user has done to the new delivery meanwhile stays. It adds nobody whom a send would refuse, and
+// nobody who was added to the first delivery in another way than by the form: the send has warned that the new
+// delivery is not for those.
 func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.DeliveryID) error {
 	s := j.Send
 	if s.Amended == "" || s.Amended == id.String() {

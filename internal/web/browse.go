@@ -126,7 +126,7 @@ func makeFolder(_ context.Context, f newFolder) (localEntry, error) {
 	return describe(path), fault.Local.Wrap(err)
 }
 
-// describe follows a link, so that a linked drive can be entered.
+// describe follows a symlink, so that a drive behind one can be entered.
 func describe(path string) localEntry {
 	e := localEntry{Name: printable.Text(filepath.Base(path)), Place: placeOf(path)}
 	if info, err := os.Stat(path); err == nil {

@@ -12,14 +12,15 @@ import (
 
 const socketTable = "/proc/net/tcp"
 
-// loginURLsAreSafe reports whether a link is of no use to another user who reads it on a command line.
+// loginURLsAreSafe reports whether a login URL is of no use to another user who reads it on a command line.
 func loginURLsAreSafe() bool {
 	_, err := os.ReadFile(socketTable)
 	return err == nil
 }
 
 // fromOwner reports whether the connection from caller to the page was made by whoever runs baton. Root counts,
-// since it can read the home anyway, and so does the user who has logged in or called sudo, whose terminal has the link.
+// since it can read the home anyway, and so does the user who has logged in or called sudo, whose terminal has the
+// login URL.
 func fromOwner(caller, page netip.AddrPort) bool {
 	login, _ := os.ReadFile("/proc/self/loginuid")
 	owners := []string{"0", strconv.Itoa(os.Geteuid()), string(login), os.Getenv("SUDO_UID")}

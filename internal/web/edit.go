@@ -65,7 +65,7 @@ func (s *seconds) optional() *time.Duration {
 	return new(s.duration())
 }
 
-// links returns a delivery's good links, or those of them that the body names. It issues none.
+// links returns a delivery's valid links, or those of them that the body names. It issues none.
 func (s *server) links(ctx context.Context, id baton.DeliveryID, r *http.Request) ([]baton.Link, error) {
 	asked, err := body[houses](r)
 	if err != nil {

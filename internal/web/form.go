@@ -35,7 +35,7 @@ type earlierForm struct {
 	Place place `json:"place"`
 }
 
-// formOf returns how a transfer stands, for the user to edit.
+// formOf returns a transfer's current settings, for the user to edit.
 func (s *server) formOf(r *http.Request) (earlierForm, error) {
 	t, err := s.transfers.atRest(transferNumber(r))
 	f := earlierForm{Place: placeOf(string(t.Job.Path))}

@@ -23,19 +23,19 @@ type secret [sha256.Size]byte
 
 func hashed(text string) secret { return sha256.Sum256([]byte(text)) }
 
-// A gate admits the browsers that were given a link.
+// A gate admits the browsers that were given a login URL.
 //
-// A link's key works once, and buys a session. A terminal that opens a link puts
-// it in the process list, so it is taken from no other user. Where the system can't
-// tell, a second use of a key ends the session that it bought: one of the two was
-// not the owner. No cookie is set, because a browser sends cookies to every port of a host.
+// The URL's key works once, and is exchanged for a session. A terminal that opens the URL puts it in the process
+// list, so the key is accepted from no other user. Where the system can't tell users apart, a second use of a key
+// ends that key's session, since one of the two was not the owner. No cookie is set, because a browser sends
+// cookies to every port of a host.
 type gate struct {
 	host     string
 	announce func(url string)
 
 	mu       sync.Mutex
 	key      secret
-	spent    map[secret]secret // the session that each used key bought
+	spent    map[secret]secret // the session for which each used key was exchanged
 	sessions map[secret]bool
 }
 

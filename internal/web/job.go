@@ -34,7 +34,7 @@ type sendJob struct {
 	Teams     []team     `json:"teams,omitempty"`
 	ToLinks   []string   `json:"to_links,omitempty"` // their names: a link itself is never stored
 	LinkTerms linkTerms  `json:"link_terms,omitzero"`
-	// Request is an upload link that this home owns, and that is so of no use to anyone else.
+	// Request is an upload link that this home already owns, so that nobody else can use it.
 	Request string `json:"request,omitempty"`
 	// Earlier is the delivery of which this is the next version. That gives it its recipients and its terms.
 	Earlier     string `json:"earlier,omitempty"`
@@ -49,7 +49,7 @@ type sendJob struct {
 	Expires time.Duration `json:"expires"`
 	Keep    time.Duration `json:"keep"`
 	Again   bool          `json:"again,omitempty"`
-	// Second lets it go beside a delivery with other terms. Unlike Again, it overrides no revocation.
+	// Second allows the send beside a delivery with other terms. Unlike Again, it overrides no revocation.
 	Second bool `json:"second,omitempty"`
 	// Amended is the delivery that its form has changed since this request.
 	Amended string `json:"amended,omitempty"`

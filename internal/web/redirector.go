@@ -8,11 +8,12 @@ import (
 	"path/filepath"
 )
 
-// A Redirector keeps a link's key off the command line on which a terminal passes a clicked link, where other users
-// could read it there and use it. The user then gets the address of a private file that leads to the link.
+// A Redirector keeps a login URL's key off the command line. A terminal passes a clicked URL to the browser there,
+// where other users could read and use it. The user instead gets the address of a private file that redirects to
+// the login URL.
 type Redirector struct{ dir string }
 
-// Show returns what to print for link. With an error, that is link itself.
+// Show returns what to print for loginURL. With an error, that is loginURL itself.
 func (d *Redirector) Show(loginURL string) (_ string, err error) {
 	if loginURLsAreSafe() {
 		return loginURL, nil

@@ -34,7 +34,7 @@ func (s *server) makeRequest(ctx context.Context, f requestForm) (baton.Request,
 	})
 }
 
-// revokeRequest returns its warnings.
+// revokeRequest revokes an upload link, and returns the warnings.
 func (s *server) revokeRequest(ctx context.Context, f requestForm) (warnings []string, _ error) {
 	_, err := observed(ctx, func(message string) { warnings = append(warnings, message) }, func(ctx context.Context) (baton.Request, error) {
 		return s.client().RevokeRequest(ctx, f.Name)

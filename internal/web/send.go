@@ -77,7 +77,7 @@ func (s *server) preview(ctx context.Context, c contents) (tally, error) {
 	return tally{all.Files, all.Bytes, warnings[:min(len(warnings), maxWarnings)]}, nil
 }
 
-// seconds are a term as the page counts it.
+// seconds are a period as the page counts it.
 type seconds float64
 
 func (s seconds) duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }

@@ -99,13 +99,13 @@ func (t *transfer) view() transferView {
 	return v
 }
 
-// cut ends t's run. Until that is over, the user may say otherwise what follows it.
+// cut cancels t's run, after which t gets the state then. Until the run is over, the user may choose another state.
 func (t *transfer) cut(then state) {
 	t.then = then
 	t.cancel()
 }
 
-// change gives t a job that does the same work.
+// change replaces t's job with one that does the same work.
 func (t *transfer) change(j job) {
 	if t.State == running && j.Limit != t.Job.Limit {
 		t.cut(cmp.Or(t.then, queued))

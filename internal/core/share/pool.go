@@ -77,7 +77,7 @@ func (p *Pool) Used() int64 { return p.used }
 // Size returns what there is.
 func (p *Pool) Size() int64 { return p.size }
 
-// repairPart is the part of a table, a link or a buffer that only repair may take.
+// repairPart says that one part in so many of a table, of bandwidth or of a buffer is reserved for repair.
 const repairPart = 8
 
 func forUsers(size int64) int64 { return size - size/repairPart }

@@ -37,34 +37,34 @@ func (m *Memo) KeepFileHashes(hashes map[int]digest.Hash) error {
 // Index returns what the sender knows of the delivery's pieces, or nil.
 func (m *Memo) Index() patch.Index { return m.read("index", statement.MaxRecipeBytes) }
 
-// KeepIndex stores that, so that a later version need not upload them again.
+// KeepIndex stores the index, so that a later version need not upload the same pieces again.
 func (m *Memo) KeepIndex(index patch.Index) error { return m.keep("index", index) }
 
-// Recipe returns that of a patch which the home has sent, without its keys, or nil.
+// Recipe returns the recipe of a patch which the home has sent, without its keys, or nil.
 func (m *Memo) Recipe() []byte { return m.read("recipe", statement.MaxRecipeBytes) }
 
-// KeepRecipe stores that.
+// KeepRecipe stores what [Memo.Recipe] returns.
 func (m *Memo) KeepRecipe(encoded []byte) error { return m.keep("recipe", encoded) }
 
 // Lender returns the attachment of a patch which the home has sent, or nil.
 func (m *Memo) Lender() []byte { return m.read("lender", record.MaxAttachmentBytes) }
 
-// KeepLender stores that.
+// KeepLender stores what [Memo.Lender] returns.
 func (m *Memo) KeepLender(encoded []byte) error { return m.keep("lender", encoded) }
 
 // WholeRoots returns the lot roots of a patch's whole version, end to end, or nil.
 func (m *Memo) WholeRoots() []byte { return m.read("roots", record.MaxAttachmentBytes) }
 
-// KeepWholeRoots stores those.
+// KeepWholeRoots stores what [Memo.WholeRoots] returns.
 func (m *Memo) KeepWholeRoots(joined []byte) error { return m.keep("roots", joined) }
 
-// Extents returns those of a patch that the home has received, or none.
+// Extents returns the extents of a patch that the home has received, or none.
 func (m *Memo) Extents() []patch.Extent {
 	extents, _ := codec.Decode[[]patch.Extent](m.read("extents", statement.MaxRecipeBytes)) // a missing file gives none
 	return extents
 }
 
-// KeepExtents stores those.
+// KeepExtents stores what [Memo.Extents] returns.
 func (m *Memo) KeepExtents(extents []patch.Extent) error {
 	return m.keep("extents", codec.Encode(extents))
 }

@@ -1,5 +1,6 @@
-// Package notify tells commands, webhooks and mail servers of events. An event goes into the home's
-// log, in which each hook has a cursor. So each hears of it at least once, and first in order, across restarts.
+// Package notify tells commands, webhooks and mail servers of events. An event goes into the home's log, in which
+// each hook has a cursor. So each hook gets every event at least once, even across restarts, and first attempts
+// are made in order.
 package notify
 
 import (
@@ -37,7 +38,7 @@ const (
 // for the next run, or a later hour of this one, and holds up no other.
 var errRetryable = errors.New("it is tried again later")
 
-// Retryable returns a hook's failure as one after which its message is repeated.
+// Retryable marks a hook's failure as one after which the message is tried again.
 func Retryable(err error) error { return fmt.Errorf("%w; %w", err, errRetryable) }
 
 // A Message is one event.
@@ -47,8 +48,9 @@ type Message struct {
 	Env  [][]byte `json:",omitempty"` // NAME=value, for a command
 	// About is the kind of hook whose [Setback] this tells of, if it does. That hook does not get it.
 	About string `json:",omitempty"`
-	// Undoes has the topics of the subject's earlier messages that this one makes untrue. If such a
-	// one is repeated after the hook has taken this, this follows it again, so that the last word is true.
+	// Undoes lists the topics of the subject's earlier messages that this message supersedes. If such a message is
+	// retried after the hook has accepted this one, this one is sent again after it, so that the hook's last
+	// message is true.
 	Topic  string   `json:",omitempty"`
 	Undoes []string `json:",omitempty"`
 
@@ -86,8 +88,9 @@ func Open(ctx context.Context, log eventlog.Log, dir, what string, tracker *prog
 	return OpenAsHeir(ctx, log, dir, what, "", tracker, setback, hooks...)
 }
 
-// OpenAsHeir is like [Open], for an outbox that first takes over the messages that wait in the closed ones beside it, if those were
-// last used for the same owner, which stands for the hooks. It warns of those that it leaves. With no owner it takes none.
+// OpenAsHeir is like [Open], but the outbox first takes over the messages that wait in the closed outboxes beside
+// it, if those were last used for the same owner. The owner identifies the hooks. OpenAsHeir warns of the messages
+// that it leaves, and with no owner it takes none.
 func OpenAsHeir(ctx context.Context, log eventlog.Log, dir, what, owner string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
 	unlock, err := disk.Lock(filepath.Join(dir, lockName), what)
 	if err != nil {
@@ -215,7 +218,7 @@ func (o *Outbox) save() (err error) {
 	return err
 }
 
-// saveOrWarn warns once for each spell in which the disk refuses.
+// saveOrWarn warns once for each period in which the disk refuses.
 func (o *Outbox) saveOrWarn() {
 	err := o.save()
 	if err != nil && !o.refused {

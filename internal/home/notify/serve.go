@@ -54,8 +54,8 @@ func (o *Outbox) serve(ctx context.Context, q *queue) {
 	}
 }
 
-// await returns when the next message may go. A call that takes very long is not
-// ended, since copying terabytes does, but it no longer holds up the others.
+// await returns when the next message may go. A call that takes very long is not ended, since copying terabytes
+// takes long, but it no longer holds up the others.
 func (o *Outbox) await(q *queue, t *telling) {
 	looks := time.NewTicker(lateAfter)
 	defer looks.Stop()

@@ -22,7 +22,8 @@ type entry struct {
 	Number int64    // counts the stream's entries, from 1
 	For    []string `json:",omitempty"` // the kinds of hook that are to get it
 	Message
-	// Origin is set in one that was taken over from another outbox. It is where that one's ends in the log.
+	// Origin is set in an entry that was taken over from another outbox. It is the offset in the log at which the
+	// original entry ends.
 	Origin int64 `json:",omitempty"`
 	// Taken says that the hook has had it, and that it is kept only to follow a repeat.
 	Taken bool `json:",omitempty"`

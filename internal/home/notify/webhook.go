@@ -51,7 +51,7 @@ func Webhook(address, secret string) (Hook, error) {
 	return hook, nil
 }
 
-// sign dates each try anew, since receivers refuse old signatures. Dots part the signed fields, so the id may have none.
+// sign dates each try anew, since receivers refuse old signatures. Dots separate the signed fields, so the id may have none.
 func (w webhook) sign(header http.Header, m Message) error {
 	if w.signer == nil {
 		return nil

@@ -11,7 +11,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// failuresToGiveUp in a row make the next in rank a keeper too.
+// failuresToGiveUp is the number of failures in a row after which the next relay in rank is used as a keeper too.
 const failuresToGiveUp = 2
 
 // A keeper is a relay that gets announcements.

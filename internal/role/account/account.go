@@ -1,6 +1,5 @@
-// Package account is a user's view of the network: the deliveries that concern
-// the user, and what their records say. The public package
-// stands on it. Its calls wait out temporary trouble until their context ends.
+// Package account is a user's view of the network: the deliveries that concern the user, and what their records
+// say. The public package is built on it. Its calls wait out temporary trouble until their context ends.
 package account
 
 import (

@@ -12,8 +12,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// ahead is what a command has fetched while it found its delivery. Each thing is
-// handed over once, so that nothing later is served a stale one.
+// ahead holds what a command has prefetched while it found its delivery. Each item is handed over only once, so
+// that no later step gets a stale one.
 type ahead struct {
 	mu         sync.Mutex
 	record     *record.Record

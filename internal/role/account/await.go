@@ -15,9 +15,9 @@ import (
 	"baton/internal/system/wait"
 )
 
-// AwaitDelivered returns the status once every recipient has signed. It fails if the delivery
-// ends in another way. A recipient's step counts as progress. see gets each status that it
-// reads, with the latest verdict that is worth telling after h, if there is one.
+// AwaitDelivered returns the status once every recipient has signed. It fails if the delivery ends in another way.
+// A recipient's step counts as progress. see is called with each status that is read, which includes the latest
+// verdict if that is worth reporting after the events in h.
 func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, h History, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
@@ -53,7 +53,7 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 	}
 }
 
-// A lookout follows the verdict on a delivery for one who waits for its receipts.
+// A lookout follows a delivery's verdict for a user who waits for its receipts.
 type lookout struct {
 	told   placement.Verdict
 	latest placement.Verdict
@@ -64,8 +64,9 @@ type lookout struct {
 // Lookouts follow the verdicts on several deliveries.
 type Lookouts map[delivery.ID]*lookout
 
-// Judge gives each of statuses that awaits receipts the latest verdict that is worth telling after its history. It asks
-// once in each of the keepers' rounds, since they learn nothing sooner. It warns of danger, and of its end.
+// Judge sets, in each status that awaits receipts, the latest verdict that is worth reporting after its history.
+// It asks once in each of the keepers' rounds, since they learn nothing sooner. It warns when a delivery is in
+// danger, and when the danger is over.
 func (all Lookouts) Judge(ctx context.Context, a *Account, statuses []Status, history func(delivery.ID) History) {
 	awaited := func(s Status) bool { return s.held() && !s.Arrived() }
 	var due []Status
@@ -108,8 +109,8 @@ func (l *lookout) take(a *Account, judged Status) {
 	}
 }
 
-// note takes a verdict. A relay that reboots makes a safe delivery short, and one that leaves is
-// silent until the roster drops it. Those verdicts are told only if they last well beyond such causes.
+// note records a verdict. A relay that reboots makes a safe delivery short, and a relay that leaves is silent
+// until the roster drops it. So those verdicts are reported only if they last well beyond such causes.
 func (l *lookout) note(verdict placement.Verdict, now time.Time, timers network.Timers) {
 	if verdict != l.latest {
 		l.latest, l.since = verdict, now

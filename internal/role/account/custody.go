@@ -15,16 +15,16 @@ import (
 // Custody is what a delivery's holders said just now.
 type Custody struct {
 	Delivery       delivery.ID       `json:"delivery"`
-	Verdict        placement.Verdict `json:"verdict"` // or [Uploading] or [Released]
+	Verdict        placement.Verdict `json:"verdict"` // may also be [Uploading] or [Released]
 	Text           string            `json:"text"`    // what the verdict means
 	Checked        Checked           `json:"checked,omitzero"`
 	Lots           int               `json:"lots"`
-	Copies         int               `json:"copies"` // that the sender asked for
+	Copies         int               `json:"copies"` // the number that the sender asked for
 	MinCopies      int               `json:"min_copies"`
-	ShortLots      int               `json:"short_lots"`      // with fewer than Copies
-	EndangeredLots int               `json:"endangered_lots"` // of those, with one sure source or none
-	LostLots       int               `json:"lost_lots"`       // of those, that can be neither copied nor rebuilt just now
-	SilentHolders  int               `json:"silent_holders"`  // that the network lists as up, and that gave no answer
+	ShortLots      int               `json:"short_lots"`      // lots with fewer copies than Copies
+	EndangeredLots int               `json:"endangered_lots"` // short lots with at most one reliable source
+	LostLots       int               `json:"lost_lots"`       // endangered lots that can be neither copied nor rebuilt just now
+	SilentHolders  int               `json:"silent_holders"`  // holders that the network lists as up, and that gave no answer
 	Holders        []Holder          `json:"holders"`
 	ByLot          []int             `json:"-"` // each lot's copies
 }
@@ -77,7 +77,7 @@ type Holder struct {
 // Custody asks a delivery's holders what they hold. Short copies are no error.
 func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) {
 	report, err := recipient.Custody(ctx, a.Receiving(id))
-	if late := report.Lots > 0 && fault.Later.Has(err); err != nil && !late { // those that the time has cut off are silent
+	if late := report.Lots > 0 && fault.Later.Has(err); err != nil && !late { // holders that ran out of time count as silent
 		return Custody{}, err
 	}
 	return custodyOf(id, report), nil

@@ -94,7 +94,7 @@ func (a *Account) oneColleague(who string) (identity.ID, error) {
 	return identity.ID{}, err
 }
 
-// depute puts a word on a deputy on record.
+// depute puts a deputation on record.
 func (a *Account) depute(ctx context.Context, word statement.Deputation) error {
 	word.Member = a.Home.Member.Unnamed()
 	if err := a.Progress.Retry(ctx, func() error { return a.Records.Depute(ctx, word) }); err != nil {
@@ -170,7 +170,7 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 		return Party{}, nil, err
 	}
 	added, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) {
-		// Once a removal is settled, an edit that a node shows as begun can only be a new one, and that node a liar.
+		// Once a removal is settled, any edit that a node shows as begun must be new, and that node must be lying.
 		if !word.Settled {
 			if err := a.Editor().Settle(ctx, live, id); err != nil {
 				return nil, err

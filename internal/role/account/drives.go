@@ -20,7 +20,8 @@ func (a *Account) Receive(ctx context.Context, options recipient.Options) (recip
 	return recipient.Receive(ctx, options)
 }
 
-// UseDrive makes that check of a folder, and notes its drive for later transfers.
+// UseDrive fails if a drive that an earlier transfer found at folder is not mounted. Otherwise it notes the
+// folder's drive for later transfers.
 func (a *Account) UseDrive(folder string) error {
 	if err := a.drives().CheckMounted(folder); err != nil {
 		return err

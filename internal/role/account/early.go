@@ -10,9 +10,9 @@ import (
 	"baton/internal/role/recipient"
 )
 
-// FindEarly is [Account.Find] and then receive, which begins on the first record node's word.
-// A quorum is often most of a second further away. If it says otherwise, receive is
-// cancelled before it has written or signed anything, and is called again.
+// FindEarly runs [Account.Find] and then receive, but starts receive as soon as the first record node answers. A
+// quorum often takes most of a second longer. If the quorum disagrees, receive is cancelled before it has written
+// or signed anything, and is called again.
 func (a *Account) FindEarly(ctx context.Context, text string, receive func(context.Context, delivery.ID) error) error {
 	var found *record.Record
 	var err error
@@ -52,7 +52,7 @@ func (a *Account) FindEarly(ctx context.Context, text string, receive func(conte
 	return receive(ctx, found.ID)
 }
 
-// confirms reports whether a glimpse had all that a receive takes from the record.
+// confirms reports whether a single node's read had all that a receive takes from the record.
 func (a *Account) confirms(found *record.Record, singleRead quorum.SingleNodeRead) bool {
 	type basis struct {
 		record record.Record

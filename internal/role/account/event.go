@@ -13,7 +13,7 @@ import (
 // An EventKind says what has happened to a delivery.
 type EventKind string
 
-// What a record shows, for a sender. Each verdict on its custody is a kind too.
+// The events that a record shows to a sender. Each verdict on the delivery's custody is a kind of event too.
 const (
 	HandedOff       EventKind = "handed_off"
 	Collected       EventKind = "collected"
@@ -31,8 +31,8 @@ type Event struct {
 	Status Status
 	About  *Recipient  // if it concerns one of several
 	Late   []Recipient // those that are overdue
-	Turn   string      // tells it from others of its kind, if that can happen again
-	again  int         // how often it has been told before, and been undone
+	Turn   string      // distinguishes it from other events of its kind, if that can happen again
+	again  int         // how often it has been reported before, and then undone
 }
 
 // ID is the same whenever, and in whichever run, the event is noticed.
@@ -50,8 +50,8 @@ func (e Event) ID() string {
 	return id
 }
 
-// Events returns what s shows v to have happened and h has not told, with causes before effects.
-// It includes what has become true again since h told otherwise.
+// Events returns the events that s shows to v and that are not yet in h, with causes before effects. It includes
+// what has become true again since h reported the opposite.
 func (v Viewer) Events(s Status, h History) (events []Event) {
 	h = slices.Clip(h)
 	add := func(happened bool, e Event, undoneBy func(Told) bool) {
@@ -62,8 +62,8 @@ func (v Viewer) Events(s Status, h History) (events []Event) {
 			events, h = append(events, e), append(h, e.ID())
 		}
 	}
-	// A certificate can reach the record after its holders have gone. While that is all
-	// there is to tell, the handoff waits for the relays.
+	// A certificate can reach the record after its holders have gone. While there is nothing else to report, the
+	// handoff's event waits until the relays confirm it.
 	relied := s.Custody == placement.Safe || s.Custody == placement.Short
 	stirred := slices.ContainsFunc(s.Recipients, func(r Recipient) bool {
 		return r.Collected || r.Standing != record.Waiting && r.Standing != record.Receiving
@@ -82,7 +82,7 @@ func (v Viewer) Events(s Status, h History) (events []Event) {
 	return events
 }
 
-// signedSecond reports whether h had told of a teammate's signature before that of t.
+// signedSecond reports whether h has a teammate's signature before t's.
 func (s Status) signedSecond(t Told, h History) bool {
 	return slices.ContainsFunc(s.Recipients, func(house Recipient) bool {
 		first := slices.IndexFunc(h, func(id string) bool { return parseID(id).Kind == Signed && parseID(id).isAbout(house.Team, "") })
@@ -102,10 +102,10 @@ const ofMember = "team"
 // OfMember reports whether e is such a revocation.
 func (e Event) OfMember() bool { return e.Turn == ofMember }
 
-// ends are the events that are called as a delivery's standing.
+// ends are the kinds of events that have the same name as a delivery's final standing.
 var ends = []EventKind{Delivered, Cancelled, Expired}
 
-// eventsOf passes on those of one line of s. A team has them for each member.
+// eventsOf passes the events of one line of s to add. A team has events for each member.
 func (v Viewer) eventsOf(s Status, line int, h History, add func(bool, Event, func(Told) bool)) {
 	house, link := s.Recipients[line], ""
 	if house.Link { // one key may own several
@@ -141,7 +141,7 @@ func (v Viewer) eventsOf(s Status, line int, h History, add func(bool, Event, fu
 	add(house.Standing == record.Revoked, event(Revoked, house), undoneBy(Signed, RecipientFailed))
 }
 
-// signedLast reports whether h has told of a member's signature since any revocation of that member, or of the whole team.
+// signedLast reports whether h has a member's signature since any revocation of that member, or of the whole team.
 func signedLast(h History, team, member Recipient) bool {
 	for _, id := range slices.Backward(h) {
 		t := parseID(id)
@@ -163,7 +163,8 @@ func (s Status) verdictEvent(v placement.Verdict, turns int) Event {
 	return e
 }
 
-// lastVerdict follows the changes that have been told. Before any, a delivery is taken for safe.
+// lastVerdict returns the last verdict that h has reported, and the number of changes. Before any change, a
+// delivery counts as safe.
 func (s Status) lastVerdict(h History) (last placement.Verdict, turns int) {
 	verdicts := []placement.Verdict{placement.Lost, placement.Endangered, placement.Short, placement.Safe, Unknown}
 	for last = placement.Safe; ; turns++ {

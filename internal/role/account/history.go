@@ -5,10 +5,10 @@ import (
 	"strings"
 )
 
-// againMark parts an event's id from the count of its earlier comings.
+// againMark separates an event's id from the number of times that it has happened before.
 const againMark = ".again"
 
-// A History is the ids of the events that have been told of one delivery, oldest first.
+// A History is the ids of the events that have been reported for one delivery, oldest first.
 type History []string
 
 // A Told is an event as far as its id shows it. about and turn are those of an event about a recipient.
@@ -28,8 +28,8 @@ func (h History) Has(kind EventKind) bool {
 	return slices.ContainsFunc(h, func(id string) bool { return parseID(id).Kind == kind })
 }
 
-// Anew reports whether e is news: it was never told, or something that undoes it has been told since.
-// It then returns e with an id that has not been used. undoes may be nil.
+// Anew reports whether e is new: it was never reported, or something that undoes it has been reported since. If
+// so, it returns e with an unused id. undoes may be nil.
 func (h History) Anew(e Event, undoes func(Told) bool) (_ Event, news bool) {
 	first, since := e.ID(), 0
 	for i, id := range h {

@@ -48,8 +48,8 @@ func signedForAnother(r *record.Record, line record.Recipient) bool {
 	})
 }
 
-// teamLine gives a team the line of the member who is furthest: the first to sign, if any has.
-// One who is revoked stands for it only if all are.
+// teamLine gives a team the line of the member who is furthest: the first to sign, if any has. A revoked member
+// stands for the team only if all members are revoked.
 func teamLine(name string, members []Recipient) Recipient {
 	order := []record.RecipientState{record.Complete, record.Receiving, record.Failed, record.Waiting, record.Revoked}
 	rank := func(r Recipient) int { return slices.Index(order, r.Standing) }

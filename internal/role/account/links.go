@@ -41,9 +41,9 @@ func withLinkHint(err error) error {
 	return fault.WithHint(err, "tell the sender, who can give you a new link; one that you have used yourself works only where you used it")
 }
 
-// beforeClaim refuses the sender, who would use up a house's link. It also says
-// that one who has signed already is about to fetch the package again. Its
-// receipt counts for the link too, so the claim alone could have the data released.
+// beforeClaim refuses the sender, who would use up a recipient's link. If the user has already signed, it also
+// puts on record that the user is about to fetch the package again. The earlier receipt counts for the link too,
+// so the claim alone could get the data released.
 func (a *Account) beforeClaim(ctx context.Context, id delivery.ID, link identity.ID) error {
 	r, err := a.Records.Read(ctx, id)
 	if fault.NotFound.Has(err) {

@@ -96,7 +96,7 @@ func (a *Account) statuses(ctx context.Context, catalog quorum.Catalog, persist 
 				}
 				return err
 			})
-			if fault.NotFound.Has(err) { // one node's word can list an offer that never took effect
+			if fault.NotFound.Has(err) { // a single node can list an offer that never took effect
 				return nil
 			}
 			return err

@@ -29,7 +29,7 @@ const (
 	Replaced      EventKind = "replaced"
 )
 
-// A Clock says whose word a time is.
+// A Clock says whose clock a time comes from.
 type Clock string
 
 // The clocks.
@@ -159,7 +159,8 @@ type chronicle struct {
 	appointed map[identity.ID]time.Time
 }
 
-// date returns act's signer and times. Clocks disagree, so its Order is never before that of what it rests on.
+// date returns act's signer and times. Clocks disagree, so its Order is never before that of the statements that
+// it depends on.
 func (s *chronicle) date(act record.Act, noted time.Time) Action {
 	a, earliest := Action{Clock: SignerClock, By: s.party(act.Author)}, s.after[act.Author]
 	_, appoints := act.Body.(statement.Appointment) // only the deputy's own edits rest on that

@@ -11,8 +11,8 @@ import (
 	"baton/internal/home"
 )
 
-// withoutOutcasts returns who's people, but for those who were revoked alone and come only
-// with a group or a list. As in a team, those come back who were revoked last, and together.
+// withoutOutcasts returns who's people, except those who were revoked individually and are named only through a
+// group or a list. As in a team, the people who were revoked last and together do come back.
 func (a *Account) withoutOutcasts(ctx context.Context, id delivery.ID, who Who) (meant []identity.ID, _ error) {
 	crowds, err := a.crowds(who)
 	if err != nil || !slices.ContainsFunc(crowds, func(crowd []identity.ID) bool { return len(crowd) > 1 }) {
@@ -60,8 +60,9 @@ func (a *Account) crowds(who Who) (crowds [][]identity.ID, _ error) {
 	return crowds, nil
 }
 
-// welcome returns those of crowd who are not revoked in known. If all whom it names are revoked, it also returns
-// those who were revoked last, unless that is one beside newcomers. One who was revoked alone needs a crowd of one.
+// welcome returns the people in crowd who are not revoked in known. If everyone in crowd who is on record is
+// revoked, it also returns those who were revoked last, unless that is a single person beside newcomers. Someone
+// who was revoked individually comes back only if named alone.
 func welcome(known *record.Record, crowd []identity.ID) []identity.ID {
 	var newcomers, latest []identity.ID
 	last := 0

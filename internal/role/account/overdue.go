@@ -22,8 +22,8 @@ func (s Status) Unsigned() []Recipient {
 	})
 }
 
-// Overdue returns the event that names all who have been awaited for allowed or longer. It is news
-// unless h has told of it since the last of them became late.
+// Overdue returns the event that names all who have been awaited for allowed or longer. The event is new unless h
+// has reported it since the last of them became late.
 func (s Status) Overdue(h History, allowed time.Duration, now time.Time) (_ Event, news bool) {
 	e := Event{Kind: Overdue, Status: s}
 	if allowed <= 0 || !s.held() {

@@ -28,7 +28,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A RequestState is where an upload link stands.
+// A RequestState is the state of an upload link.
 type RequestState string
 
 // The states of an upload link.
@@ -130,7 +130,8 @@ func (a *Account) writeOut(ctx context.Context, all []Request) {
 	}
 }
 
-// Request makes an upload link on the terms in asked. It returns the one that stands under that name, if it has the same.
+// Request makes an upload link with the terms in asked. If a valid link with that name and the same terms exists,
+// it returns that link.
 func (a *Account) Request(ctx context.Context, name string, asked statement.Request) (Request, error) {
 	if a.Home.Guest() {
 		return Request{}, fault.WithHint(errors.New("this home has no invite, and so no quota to lend"), "ask the network's operator for an invite, and run `baton join`")
@@ -157,7 +158,7 @@ func (a *Account) Request(ctx context.Context, name string, asked statement.Requ
 	if quota := a.Home.Member.Terms().Quota; quota > 0 && asked.MaxBytes > quota {
 		a.Progress.Warn("your quota is " + humanize.Bytes(uint64(quota)) + ", so nothing larger can come by the link")
 	}
-	made, err := a.file(ctx, filing) // also one that stands, which an interrupted run may have left on too few nodes
+	made, err := a.file(ctx, filing) // an existing link too, which an interrupted run may have left on too few nodes
 	all := []Request{made}
 	a.writeOut(ctx, all)
 	return all[0], err

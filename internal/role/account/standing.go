@@ -7,15 +7,15 @@ import (
 	"baton/internal/core/record"
 )
 
-// A recipient's state says what is signed, and a receipt stays on record when its signer is
-// revoked. That signer may be a stranger with a misdirected link. So every count, list, report
-// and event goes by the standings below, for which such a receipt is nobody's.
+// A recipient's state says what is signed, and a receipt stays on record when its signer is revoked. That signer
+// may be a stranger with a misdirected link. So every count, list, report and event goes by the standing, which is
+// the effective state, with such receipts left out.
 
 // RevokedReader is the standing of a delivery that the record calls delivered, for a reader who
 // is revoked. Its part of the record does not show whether the right people have signed.
 const RevokedReader record.State = "revoked"
 
-// standingOf is the one rule for how a recipient stands.
+// standingOf returns a recipient's effective state. No other code decides that.
 func standingOf(r record.Recipient) record.RecipientState {
 	if r.Revoked {
 		return record.Revoked
@@ -23,7 +23,7 @@ func standingOf(r record.Recipient) record.RecipientState {
 	return r.State
 }
 
-// standing is the one rule for how a delivery stands.
+// standing returns a delivery's effective state. No other code decides that.
 func standing(r *record.Record) record.State {
 	if r.State == record.Delivered && !r.Arrived() {
 		return RevokedReader
@@ -31,8 +31,9 @@ func standing(r *record.Record) record.State {
 	return r.State
 }
 
-// endsByCancel reports whether r was cancelled before it could expire. Nobody cancels what
-// is known to be released, so that holds of a delivered one too, whose votes give only that as their reason.
+// endsByCancel reports whether r was cancelled before it could expire. Nobody cancels a delivery that is known to
+// be released, so this also holds for a delivered one, although its votes to release give "delivered" as their
+// reason.
 func endsByCancel(r *record.Record) bool { return r.Cancelled && r.State != record.Expired }
 
 // Signed counts the recipients that have signed, and all that must. Revoked ones are in neither.
@@ -48,7 +49,7 @@ func (s Status) Signed() (complete, named int) {
 	return complete, named
 }
 
-// Arrived reports whether every recipient who is not revoked has signed, and there is one.
+// Arrived reports whether every recipient who is not revoked has signed. It is false if all are revoked.
 func (s Status) Arrived() bool { return s.Standing == record.Delivered }
 
 // Takers returns the members of a team who have collected the key or signed, and so may have the files.

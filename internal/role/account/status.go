@@ -41,11 +41,13 @@ type Status struct {
 	Custody placement.Verdict `json:"custody,omitempty"`
 	// Checked says what Custody rests on, if the relays could be asked.
 	Checked Checked `json:"checked,omitzero"`
-	// Standing is State without the receipts of revoked recipients. It is the one to show and act on.
+	// Standing is the effective state: State, with the receipts of revoked recipients left out. Show it and act on
+	// it, rather than State.
 	Standing record.State `json:"standing"`
-	// Cancelled says that it was cancelled before any release. If it was delivered it stays so, and only the data goes.
+	// Cancelled says that the delivery was cancelled before it was released. If it was already delivered, it keeps
+	// that state, and only its data is deleted.
 	Cancelled bool `json:"cancelled,omitempty"`
-	// Declined says that the maker of its upload link has done that. Otherwise the sender or a deputy has.
+	// Declined says that the maker of the upload link cancelled the delivery, rather than the sender or a deputy.
 	Declined bool `json:"declined,omitempty"`
 	// AsDeputy says that the viewer is a deputy of the sender, and may change it.
 	AsDeputy bool `json:"as_deputy,omitempty"`
@@ -56,15 +58,16 @@ type Status struct {
 	Offered        time.Time `json:"offered"`
 	HandedOff      time.Time `json:"handed_off,omitzero"`
 	Expires        time.Time `json:"expires,omitzero"`
-	ExpiresSeconds float64   `json:"expires_seconds,omitempty"` // the term that gives Expires, also before the handoff
+	ExpiresSeconds float64   `json:"expires_seconds,omitempty"` // the period from which Expires is computed; known even before the handoff
 	KeepSeconds    float64   `json:"keep_seconds"`
 	KeepFrom       time.Time `json:"keep_from,omitzero"`      // once it is delivered: the last receipt, naming or revocation
 	KeptUntil      time.Time `json:"kept_until,omitzero"`     // KeepSeconds after that, or Expires if that is sooner
-	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no stamps
+	TimesClaimed   bool      `json:"times_claimed,omitempty"` // a delivery of format 1, which has no timestamps
 
 	Lineage
-	// Versions are all of its package's that the reader may see, the oldest first. Others have signed for one of those, and are
-	// not among Recipients. Only [Viewer.Among] sets these two, and [Recipient.HasVersion].
+	// Versions are the versions of the package that the reader may see, the oldest first. Others are people who
+	// have signed for one of those, and are not among Recipients. Only [Viewer.Among] sets these two, and
+	// [Recipient.HasVersion].
 	Versions []Edition   `json:"versions,omitempty"`
 	Others   []Recipient `json:"others,omitempty"`
 
@@ -75,8 +78,8 @@ type Status struct {
 	MyStanding record.RecipientState `json:"my_standing,omitempty"`
 }
 
-// A Recipient is one line of a [Status]: a person, a link or a team. A team's is that
-// of its member who is furthest, and a link's is that of its owner once it has one.
+// A Recipient is one line of a [Status]: a person, a link or a team. A team shows the state of the member who has
+// got furthest. A link shows the state of its owner, once it has one.
 type Recipient struct {
 	ID        identity.ID           `json:"id"`
 	Name      string                `json:"name,omitempty"`
@@ -91,12 +94,14 @@ type Recipient struct {
 	// AddedBy and RevokedBy are the deputies who did that. Each is zero for the sender.
 	AddedBy   Party `json:"added_by,omitzero"`
 	RevokedBy Party `json:"revoked_by,omitzero"`
-	// Standing is State, but revoked also if it has signed. It is the one to show and act on.
+	// Standing is the effective state: like State, except that a revoked recipient shows as revoked even if it has
+	// signed. Show it and act on it, rather than State.
 	Standing record.RecipientState `json:"standing"`
-	// Reason says why one who has failed did so, and ReasonText says that in words.
+	// Reason says why the recipient's receive failed, and ReasonText says that in words.
 	Reason     statement.Cause `json:"reason,omitempty"`
 	ReasonText string          `json:"reason_text,omitempty"`
-	// Stalled says that one who is receiving has signed no progress for long: half an hour, on most networks.
+	// Stalled says that the recipient is receiving, but has reported no progress for a long time: half an hour, on
+	// most networks.
 	Stalled bool `json:"stalled,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no valid invite left.
 	Withdrawn bool `json:"withdrawn,omitempty"`
@@ -168,7 +173,7 @@ func (a *Account) Status(ctx context.Context, id delivery.ID, node string) (Stat
 // Now returns the record nodes' time, or this machine's if they don't answer.
 func (a *Account) Now(ctx context.Context) time.Time { return a.clock.Now(ctx) }
 
-// markStalled sets Stalled and Lapsed as of now. A download that advances signs several times in a patience,
+// markStalled sets Stalled and Lapsed as of now. A download that advances signs several times within one lease,
 // and dates that by the record nodes' time.
 func (a *Account) markStalled(ctx context.Context, statuses ...Status) {
 	timeout := record.LeaseDuration(a.Home.Network)

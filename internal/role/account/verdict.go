@@ -27,7 +27,7 @@ const (
 	judgeTime = 9 * time.Second
 	// judgeGap lets a long list go on while its verdicts keep coming.
 	judgeGap = 3 * time.Second
-	// judgedAtOnce deliveries share the user's link.
+	// judgedAtOnce is how many deliveries are judged at the same time. They share the user's bandwidth.
 	judgedAtOnce = 16
 )
 

@@ -10,7 +10,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A Lineage says how a delivery stands to the other versions of its package. It is zero for one that has none.
+// A Lineage relates a delivery to the other versions of its package. It is zero if there are no other versions.
 type Lineage struct {
 	Version    int         `json:"version,omitempty"` // from 1
 	Replaces   delivery.ID `json:"replaces,omitzero"`

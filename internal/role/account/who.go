@@ -19,7 +19,7 @@ import (
 
 // Who names recipients in the user's words.
 type Who struct {
-	People []string // contacts, ids and @groups, several to an element if commas part them
+	People []string // contacts, ids and @groups; an element may hold several, separated by commas
 	Lists  []string // text or CSV files that list people
 	Teams  []Team
 	Links  []string // a name for each house that has not joined
@@ -64,8 +64,8 @@ func (a *Account) Address(who Who) (to sender.Addressees, err error) {
 	return to, nil
 }
 
-// Add names more recipients, or revoked ones again, and returns who's links. One whose link
-// is revoked or has lapsed gets a new one, and one whose link is good gets that again.
+// Add adds recipients, or restores revoked ones, and returns a link for each name in who.Links: the existing link
+// if it is still valid, and otherwise a new one.
 func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Link, error) {
 	to, err := a.Address(Who{Teams: who.Teams, Links: who.Links})
 	if err == nil {
@@ -73,7 +73,7 @@ func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Li
 	}
 	if err != nil {
 		return nil, err
-	} else if len(to.To)+len(to.Teams)+len(to.Links) == 0 && len(home.Words(who.People))+len(who.Lists) > 0 { // all stay out, as it has said
+	} else if len(to.To)+len(to.Teams)+len(to.Links) == 0 && len(home.Words(who.People))+len(who.Lists) > 0 { // all were left out, and the user has been warned
 		return nil, a.Editor().CheckOpen(ctx, id)
 	}
 	editor := a.Editor()

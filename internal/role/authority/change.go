@@ -20,7 +20,7 @@ import (
 const (
 	// DraftFile is the network's file with the last draft that was signed in the folder.
 	DraftFile = "next.json"
-	// refreshTimeout is all that a machine which is offline loses.
+	// refreshTimeout is the longest that a machine which is offline waits for the network.
 	refreshTimeout = 3 * time.Second
 )
 
@@ -38,7 +38,7 @@ func ReadDraft(file string) (*network.Network, *signed.Message, error) {
 	return n, draft, nil
 }
 
-// Adopt has n take up the epochs in a file of the same network, and returns the file's.
+// Adopt makes n adopt the epochs in a file of the same network, and returns the file's.
 func Adopt(n *network.Network, file string) (*network.Network, *signed.Message, error) {
 	given, draft, err := ReadDraft(file)
 	if err != nil {

@@ -155,7 +155,7 @@ func (a *Authority) CheckAllowable(ctx context.Context, inviter network.Inviter)
 	return err
 }
 
-// delegate puts terms within an inviter's limits, or says which they pass. It returns name as the inviter gives it.
+// delegate puts terms within an inviter's limits, or says which limit they exceed. It returns name as the inviter gives it.
 func delegate(inviter network.Inviter, terms *network.Invite, name string) (string, error) {
 	terms.Serial, terms.Seats, terms.Inviter = inviter.Serial, max(terms.Seats, 1), inviter.Name
 	if name = inviter.Scope(name); terms.Role == network.Relay {

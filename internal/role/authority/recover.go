@@ -28,13 +28,14 @@ import (
 	"baton/internal/system/progress"
 )
 
-// partsAtOnce hide the round trips of a long link.
+// partsAtOnce is how many parts are read at once, to hide the round trips of a long path.
 const partsAtOnce = 8
 
-// mostAsked invites and seats are asked for by name. Of so many, most may be free, and the whole roll is likely less.
+// mostAsked is the most invites and seats that are asked for by serial. Beyond that, most of them may be unused,
+// and the whole roll is probably smaller.
 const mostAsked = 32 * wire.MaxSerials
 
-// mostLabelled members come in one reply. A folder with more invites and seats reads the roll in its parts.
+// mostLabelled is the most members that come in one reply. A folder with more invites and seats reads the roll in parts.
 const mostLabelled = 4 * wire.MaxSerials
 
 // A roll is what the record says of the invites that are spent or withdrawn, by serial.

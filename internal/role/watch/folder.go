@@ -15,8 +15,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A Folder is where a watch puts deliveries. It may be a share that stops answering, and nothing
-// can end a system call there. So each use has a limit, and at most one is ever left behind.
+// A Folder is where a watch puts deliveries. It may be a share that stops answering, and nothing can end a system
+// call there. So each use has a timeout, and at most one hung call is ever left behind.
 type Folder struct {
 	lock
 	timeout time.Duration // 0 or less is for ever
@@ -74,9 +74,9 @@ func (f *Folder) enter(ctx context.Context, s account.Status, label string) (str
 	})
 }
 
-// placeOf gives each delivery a place of its own, so that no sender chooses a
-// name in the folder, and two packages of one name never meet. One that is begun stays,
-// though a late stamp may move the date of the handoff.
+// placeOf gives each delivery a place of its own, so that no sender chooses a name in the folder, and two packages
+// of one name never meet. A place that is already in use stays, although a late timestamp may move the date of the
+// handoff.
 func (f *Folder) placeOf(s account.Status, label string) (string, error) {
 	suffix := "_" + label
 	entries, err := os.ReadDir(f.dir)

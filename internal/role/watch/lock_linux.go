@@ -12,8 +12,9 @@ import (
 	"baton/internal/system/disk"
 )
 
-// lockFolder leaves no file on a local disk, since other programs take what they find there. If that is served
-// to others and one has made the file, it is locked too, in both ways in which their locks may arrive.
+// lockFolder locks dir. It leaves no lock file on a local disk, since other programs pick up what they find there.
+// If the disk is shared with other machines and one of them has made the file, the file is locked too, in both
+// ways in which their locks may arrive.
 func lockFolder(dir string) (unlock func(), _ error) {
 	path := filepath.Join(dir, lockName)
 	if !isLocal(dir) {

@@ -17,7 +17,7 @@ import (
 	"baton/internal/role/recipient"
 )
 
-// look reads the records that may have changed, and tells of what is new.
+// look reads the records that may have changed, and reports what is new.
 func (w *watch) look(ctx context.Context) error {
 	trusted, err := w.Trusted()
 	if err != nil {
@@ -104,8 +104,8 @@ func (w *watch) mayBeHere(ctx context.Context, s account.Status) bool {
 	return path != "" || err != nil // the fetch says what is wrong
 }
 
-// end tells why a delivery will not be received, and deletes its partial data once it is over.
-// One who is revoked may be named again, so the delivery's own end is another event.
+// end reports why a delivery will not be received, and deletes its partial data once it is over. A revoked user
+// may be named again, so the delivery's own end is a separate event.
 func (w *watch) end(ctx context.Context, e *entry) error {
 	s, event := e.status, Event{}
 	switch {
@@ -161,7 +161,7 @@ func (w *watch) label(id delivery.ID) string {
 	return id.Short()
 }
 
-// undoneBy has the kinds after which an event is told again, if it is so again.
+// undoneBy lists, for each kind of event, the kinds after which it is reported again if it is true again.
 var undoneBy = map[account.EventKind][]account.EventKind{
 	Arrived: {Untrusted, Ended}, Untrusted: {Arrived, Ended}, Failed: {Arrived}, Ended: {Arrived, Untrusted, Failed},
 }
@@ -190,8 +190,8 @@ type trouble struct {
 	warned fault.Class
 }
 
-// note takes the outcome of a look. It warns of trouble when that starts, and tells the hooks
-// once it needs a person: at once if waiting can't mend it, and otherwise when it has lasted.
+// note records the outcome of a poll. It warns when trouble starts, and tells the hooks once the trouble needs a
+// person: at once if waiting can't fix it, and otherwise when it has lasted for a while.
 func (w *watch) note(ctx context.Context, err error) {
 	if ctx.Err() != nil {
 		return
@@ -213,7 +213,8 @@ func (w *watch) note(ctx context.Context, err error) {
 	}
 }
 
-// openSpell returns the turn of the present spell of trouble, or of the next. An earlier run may have begun it.
+// openSpell returns an event whose turn numbers the current period of trouble, or the next one. An earlier run may
+// have begun that period.
 func (w *watch) openSpell() (spell Event) {
 	for ; ; w.spells++ {
 		spell.Turn = strconv.Itoa(w.spells + 1)

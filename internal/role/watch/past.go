@@ -13,9 +13,9 @@ import (
 	"baton/internal/system/disk"
 )
 
-// The past of a watch is the deliveries that had been received, or had ended, when it first
-// looked. It owes nothing for those, and files or an event for every other. One from
-// which the user was only revoked is in it as false: the sender may undo that.
+// The past of a watch is the deliveries that had been received, or had ended, when the watch first looked. The
+// watch ignores those, and must produce files or an event for every other delivery. A delivery from which the user
+// was only revoked maps to false, since the sender may undo that.
 type past map[delivery.ID]bool
 
 // excuses reports whether the watch owes nothing for s as it stands now.
@@ -46,8 +46,8 @@ func writePast[T any](file string, p map[delivery.ID]T) error {
 	return fault.Local.Wrap(err)
 }
 
-// notePast takes all of the user's deliveries, at the first look. An earlier run
-// may have noted none, and what has come and gone since that began is no past.
+// notePast records the past at the first look, given all of the user's deliveries. An earlier run may have
+// recorded none, and deliveries that have come and gone since that run began don't belong to it.
 func (w *watch) notePast(statuses []account.Status) error {
 	p, elsewhere := past{}, w.Elsewhere()
 	for _, s := range statuses {

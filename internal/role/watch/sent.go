@@ -23,8 +23,8 @@ type sentWatch struct {
 	ended  map[delivery.ID]bool // in this run, and all is told
 }
 
-// RunSent is like [Run], for the user's own deliveries: it tells of what happens to them, and fetches nothing. Of config it needs only
-// Account, PastFile, Every, Patience, Once, Overdue, ReadTitles, Tell and History.
+// RunSent is like [Run], for the user's own deliveries: it reports what happens to them, and fetches nothing. Of
+// config it needs only Account, PastFile, Every, Timeout, Once, Overdue, ReadTitles, Tell and History.
 func RunSent(ctx context.Context, config Config) (err error) {
 	w := &sentWatch{watch: &watch{Config: config}, lookouts: account.Lookouts{}, ended: map[delivery.ID]bool{}}
 	if w.before, err = readPast[account.History](w.PastFile); err != nil {
@@ -83,7 +83,7 @@ func (w *sentWatch) tellNews(viewer account.Viewer, s account.Status, now time.T
 			return err
 		}
 	}
-	// One who has all the files can still sign after the release.
+	// A recipient who has all the files can still sign after the release.
 	w.ended[s.Delivery] = s.Released && !slices.ContainsFunc(s.Recipients, func(r account.Recipient) bool { return r.Collected && r.State != record.Complete })
 	return nil
 }

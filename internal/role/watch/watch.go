@@ -53,24 +53,25 @@ type Config struct {
 	Began    time.Time     // when an earlier run first watched it, if one has
 	PastFile string        // keeps what had ended before the first look
 	Every    time.Duration // between looks at the record nodes
-	Timeout  time.Duration // of Once with an outage; 0 or less is for ever
+	Timeout  time.Duration // how long Once waits out an outage; 0 or less is forever
 	Once     bool          // try what is there now, and return
 	Overdue  time.Duration // for [RunSent]: how long a recipient may take to sign; 0 is for ever
 
 	// Trusted is asked at each look and during a download, so that a change to a group takes effect.
 	Trusted func() ([]identity.ID, error)
-	// Requests extends the trust to the upload links of those, and to the user's own.
+	// Requests also trusts the upload links that the trusted senders or the user have made.
 	Requests bool
 	// Fetch receives a delivery into dir, or gives up when it stalls. It is called
 	// for one delivery at a time.
 	Fetch func(ctx context.Context, id delivery.ID, dir string) (Fetched, error)
 	// Hold keeps a delivery that waits for its turn from being released, until ctx ends.
 	Hold func(ctx context.Context, id delivery.ID)
-	// Name returns that of a delivery's package, or "" if Fetch has never got that far.
+	// Name returns the name of a delivery's package, or "" if Fetch has never got that far.
 	Name func(delivery.ID) string
 	// Discard deletes the partial data that Fetch has left in dir.
 	Discard func(id delivery.ID, dir string) error
-	// Tell gets an event that is not in its delivery's History. It is from then on, also in later runs.
+	// Tell is called with an event that is not in its delivery's History. Afterwards the event must be in History,
+	// even in later runs.
 	Tell    func(Event) error
 	History func(delivery.ID) account.History
 	// Elsewhere returns what the same hooks have been told of each delivery, by its id, for each other folder.
@@ -86,7 +87,7 @@ type entry struct {
 	settled  bool // nothing more can become of it
 	failures int
 	notUntil time.Time
-	stalled  bool  // its last try failed for what waiting may mend
+	stalled  bool  // its last try failed for a reason that waiting may fix
 	missed   error // why it can no longer be had, if this run told of that
 }
 
@@ -156,7 +157,7 @@ func timeout(ctx context.Context) error {
 	return nil
 }
 
-// line gives the overtime of a download to those of due that must wait, and to those that pause after a stall.
+// line holds a lease, as a download does, for the deliveries in due that must wait, and for those that pause after a stall.
 func (w *watch) line(ctx context.Context, due []*entry) {
 	var waiting []delivery.ID
 	for id, e := range w.entries {
@@ -247,7 +248,7 @@ func (w *watch) due() (due []*entry) {
 // errDistrusted ends the download of a delivery whose sender is no longer trusted.
 var errDistrusted = errors.New("its sender is no longer trusted")
 
-// trustEvery is how soon a download ends for that, however far apart the looks are.
+// trustEvery is how soon a download ends once its sender is no longer trusted, however far apart the looks are.
 const trustEvery = 500 * time.Millisecond
 
 func (w *watch) checkTrust(s account.Status) error {
