@@ -172,7 +172,7 @@ func (c *Client) query(tracker *progress.Tracker) (*account.Account, error) {
 	if c.home.Key == nil {
 		return nil, errLocked
 	} else if c.shared == nil {
-		c.shared = account.New(c.home, new(transport.Link), nil)
+		c.shared = account.New(c.home, new(transport.Line), nil)
 	}
 	return c.shared.Reporting(tracker), nil
 }
@@ -185,7 +185,7 @@ func (c *Client) transfer(bytesPerSecond int64) opener {
 		} else if bytesPerSecond < 0 {
 			return nil, fault.Usage.Errorf("the speed limit can't be negative")
 		}
-		return account.New(c.home, transport.NewLink(bytesPerSecond, bytesPerSecond), tracker), nil
+		return account.New(c.home, transport.NewLine(bytesPerSecond, bytesPerSecond), tracker), nil
 	}
 }
 

@@ -115,7 +115,7 @@ func receive(ctx context.Context, user *account.Account, id deliveryID, o Receiv
 	if err == nil && o.HashList != "" {
 		err = saveHashList(ctx, user, *list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
 	}
-	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Link().Received(), got.Complete, got.Path, got.Extra, optional(got.Changes, changesOf)}, err
+	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Line().Received(), got.Complete, got.Path, got.Extra, optional(got.Changes, changesOf)}, err
 }
 
 // Hold keeps a lease on a delivery until ctx ends. It is for programs that queue their receives: a queued delivery

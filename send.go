@@ -189,7 +189,7 @@ func (c *Client) Send(ctx context.Context, o SendOptions) (Handoff, error) {
 		sent, err := tree.Abandonable(ctx, user.Progress, o.place(), func() (sender.Result, error) { return send(ctx, user, o) })
 		to, _ := c.recipientsOf(sent.To) // if the contacts can't be read, ids are enough
 		return Handoff{
-			DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Link().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires,
+			DeliveryID(sent.Delivery), Root(sent.Root), sent.Bytes, user.Client.Line().Sent(), sent.Copies, sent.Safe, sent.Delivered, sent.Repeated, sent.Expires,
 			c.linksOf(sent.Delivery, sent.Links), lineageOf(account.LineageOf(sent.Lineage)), to,
 		}, err
 	})

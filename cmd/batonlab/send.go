@@ -41,7 +41,7 @@ func init() {
 				return err
 			}
 			sent, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (sender.Result, error) {
-				user := account.New(h, transport.NewLink(int64(limit), int64(limit)), tracker)
+				user := account.New(h, transport.NewLine(int64(limit), int64(limit)), tracker)
 				defer user.Close()
 				return user.Send(ctx, options)
 			})

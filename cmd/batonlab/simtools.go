@@ -14,7 +14,7 @@ import (
 )
 
 func simCompareCommand() *cobra.Command {
-	trial := sim.Trial{Relays: 16, Killed: 2, TimeScale: 20, Bytes: 400e6, RelayLink: 25e6 / 8, ClientLink: 100e6 / 8}
+	trial := sim.Trial{Relays: 16, Killed: 2, TimeScale: 20, Bytes: 400e6, RelayBandwidth: 25e6 / 8, ClientBandwidth: 100e6 / 8}
 	seed := uint64(1)
 	cmd := &cobra.Command{
 		Use:   "compare BATON",
@@ -43,8 +43,8 @@ func simCompareCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.Uint64Var(&seed, "seed", seed, "seed of the simulation and of the package")
 	f.Var((*units.Size)(&trial.Bytes), "size", "size of the package")
-	f.Var((*units.Rate)(&trial.RelayLink), "relay-link", "each relay's link, each way")
-	f.Var((*units.Rate)(&trial.ClientLink), "client-link", "the sender's and the recipient's link")
+	f.Var((*units.Rate)(&trial.RelayBandwidth), "relay-link", "each relay's link, each way")
+	f.Var((*units.Rate)(&trial.ClientBandwidth), "client-link", "the sender's and the recipient's link")
 	return cmd
 }
 

@@ -177,7 +177,7 @@ func (h *Home) register(ctx context.Context, token network.Token, tracker *progr
 	if _, err := h.Member.Check(h.Network, h.Key.ID(), network.User); err != nil {
 		return fault.WithHint(fault.Usage.Errorf("this is no invite for a user: %w", err), "a relay's invite goes to `baton relay init`")
 	}
-	client := transport.NewUserClient(h.Key, &transport.Link{}, h.Network)
+	client := transport.NewUserClient(h.Key, &transport.Line{}, h.Network)
 	defer client.Close()
 	records := quorum.New(h.Network, h.Key, client)
 	tracker.Phase("joining", 0)

@@ -118,7 +118,7 @@ func until(ctx context.Context, try func(context.Context) error) error {
 }
 
 func awaitReady(ctx context.Context, operator *authority.Authority, nodes []Node) error {
-	client := transport.NewClient(operator.Key, new(transport.Link))
+	client := transport.NewClient(operator.Key, new(transport.Line))
 	defer client.Close()
 	boots := make([]roster.Boot, len(nodes))
 	var group errgroup.Group

@@ -142,7 +142,7 @@ func (r *replacement) propose(ctx context.Context, operator *authority.Authority
 
 // awaitTakeover returns once the new node serves, and the old one is no longer needed.
 func (r *replacement) awaitTakeover(ctx context.Context, operator *authority.Authority) error {
-	client := transport.NewClient(operator.Key, new(transport.Link))
+	client := transport.NewClient(operator.Key, new(transport.Line))
 	defer client.Close()
 	for {
 		copied := r.storeBytes()

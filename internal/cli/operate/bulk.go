@@ -30,7 +30,7 @@ func checkBulk(ctx context.Context, n *network.Network, key *identity.Key, relay
 		peers = append(peers, listed[i].Peer())
 	}
 	// Both echoes take one connection, so that a slow way to make it is not taken for dropped packets.
-	client := transport.NewUserClient(key, new(transport.Link), n).As(identity.NewKey())
+	client := transport.NewUserClient(key, new(transport.Line), n).As(identity.NewKey())
 	defer client.Close()
 	small := echoing(ctx, client, peers, 1)
 	if len(small) == 0 {

@@ -38,7 +38,7 @@ const (
 func probe(ctx context.Context, n *network.Network, node network.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	return transport.NewUserClient(identity.NewKey(), new(transport.Link), n).Probe(ctx, node)
+	return transport.NewUserClient(identity.NewKey(), new(transport.Line), n).Probe(ctx, node)
 }
 
 // checkRecords waits for the [probe] of one of them on way only if none has answered.
@@ -101,7 +101,7 @@ func checkRelays(ctx context.Context, n *network.Network, key *identity.Key, r *
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	client := transport.NewUserClient(key, new(transport.Link), n).As(identity.NewKey())
+	client := transport.NewUserClient(key, new(transport.Line), n).As(identity.NewKey())
 	defer client.Close()
 	errs := make([]error, min(len(relays), sampledRelays))
 	var group sync.WaitGroup

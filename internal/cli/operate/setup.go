@@ -121,7 +121,7 @@ func (r *relayFlags) firstStart(cmd *cobra.Command, dir, invite string) error {
 
 // join waits until the record nodes have given node a place in the invite, or refuse to.
 func join(cmd *cobra.Command, node *nodedir.Node, token network.Token) error {
-	client := transport.NewClient(node.Key, new(transport.Link))
+	client := transport.NewClient(node.Key, new(transport.Line))
 	defer client.Close()
 	records := quorum.New(node.Network, node.Key, client)
 	_, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (struct{}, error) {

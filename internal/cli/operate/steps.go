@@ -30,7 +30,7 @@ type rollCall struct {
 }
 
 func callRoll(ctx context.Context, n *network.Network, key *identity.Key, pending *signed.Message) rollCall {
-	client := transport.NewUserClient(key, new(transport.Link), n)
+	client := transport.NewUserClient(key, new(transport.Line), n)
 	defer client.Close()
 	r := rollCall{net: n, states: map[identity.ID]wire.NodeState{}, failed: map[identity.ID]error{}}
 	var mu sync.Mutex

@@ -128,7 +128,7 @@ func surveyNetwork(ctx context.Context, n *network.Network, key *identity.Key) (
 func surveyEpoch(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	client := transport.NewUserClient(key, new(transport.Link), n)
+	client := transport.NewUserClient(key, new(transport.Line), n)
 	defer client.Close()
 	var group sync.WaitGroup
 	unready := make([]error, len(n.Records))

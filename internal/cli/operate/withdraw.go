@@ -80,7 +80,7 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	if void && (note.Count > 0 || note.Role == network.Relay || operator.Key.ID() != operator.Network.Newest().Root()) {
 		return note, fault.Usage.Errorf("--void-deputies is for one user's invite, and needs the network's own key")
 	}
-	client := transport.NewUserClient(operator.Key, new(transport.Link), operator.Network)
+	client := transport.NewUserClient(operator.Key, new(transport.Line), operator.Network)
 	defer client.Close()
 	records := quorum.New(operator.Network, operator.Key, client)
 	if void { // first, so that no deputy of a thief's outlasts the withdrawal

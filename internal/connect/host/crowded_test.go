@@ -22,7 +22,7 @@ func TestACrowdedHostRefusesAFurtherFlowButNoAudit(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		server := transport.Server{Key: key, Link: new(transport.Link), Handler: http.NewServeMux(), Streams: h.Accept, MaxConns: 12, FewFlows: 2, Log: slog.New(slog.DiscardHandler)}
+		server := transport.Server{Key: key, Line: new(transport.Line), Handler: http.NewServeMux(), Streams: h.Accept, MaxConns: 12, FewFlows: 2, Log: slog.New(slog.DiscardHandler)}
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		running.Go(func() { _ = h.Run(t.Context()) })

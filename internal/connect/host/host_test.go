@@ -25,7 +25,7 @@ type script func(now time.Time, event machine.Event, out *machine.Effects)
 func (s script) Step(now time.Time, event machine.Event, out *machine.Effects) { s(now, event, out) }
 
 func newClient() *transport.Client {
-	return transport.NewClient(identity.NewKey(), new(transport.Link))
+	return transport.NewClient(identity.NewKey(), new(transport.Line))
 }
 
 // listen runs a server for streams until the test ends.
@@ -35,7 +35,7 @@ func listen(t testing.TB, maxConns int, streams func(*transport.Stream)) network
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := transport.Server{Key: key, Link: new(transport.Link), Handler: http.NewServeMux(), Streams: streams, MaxConns: maxConns, Log: slog.New(slog.DiscardHandler)}
+	server := transport.Server{Key: key, Line: new(transport.Line), Handler: http.NewServeMux(), Streams: streams, MaxConns: maxConns, Log: slog.New(slog.DiscardHandler)}
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)

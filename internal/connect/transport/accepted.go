@@ -24,7 +24,7 @@ const handshakeTime = 2 * time.Second
 // caller out. A client repeats a call that meets a closed one.
 //
 // A caller that waits for news on a connection would replace it at once, so closing
-// that frees nothing. Such a standing connection is never surplus, and goes last.
+// that frees nothing. Such a long-lived connection is never surplus, and goes last.
 //
 // With a share, the last quarter of the limit is kept for the origins that have
 // less than that. Until then an origin may have any number, as an office has.
@@ -36,7 +36,7 @@ type accepted struct {
 	mu      sync.Mutex
 	open    map[net.Conn]*inbound
 	quiet   list.List // of *inbound, longest first
-	spare   list.List // those of quiet that are not standing
+	spare   list.List // those of quiet that are not long-lived
 	origins map[netip.Prefix]*origin
 }
 
@@ -54,8 +54,8 @@ type inbound struct {
 	key           identity.ID // zero until the handshake has ended
 	rested        time.Time
 	all, same     *list.Element // its places in the two lists; nil while a request is served
-	spare         *list.Element // likewise, but always nil if it is standing
-	standing      bool
+	spare         *list.Element // likewise, but always nil if it is long-lived
+	longLived     bool
 	spliced, flow bool
 }
 
@@ -128,7 +128,7 @@ func Site(ip netip.Addr) netip.Prefix {
 func (c *accepted) rest(g *inbound) {
 	c.wake(g)
 	g.all, g.same, g.rested = c.quiet.PushBack(g), g.origin.quiet.PushBack(g), time.Now()
-	if g.origin.keys[g.key]++; !g.standing {
+	if g.origin.keys[g.key]++; !g.longLived {
 		g.spare = c.spare.PushBack(g)
 	}
 }
@@ -194,7 +194,7 @@ func (c *accepted) close(g *inbound) {
 func (g *inbound) dispensable(now time.Time) int {
 	switch {
 	case now.Sub(g.rested) < handshakeTime:
-	case !g.standing:
+	case !g.longLived:
 		return 2
 	case g.spliced:
 		return 1
@@ -202,7 +202,7 @@ func (g *inbound) dispensable(now time.Time) int {
 	return 0
 }
 
-// ration notes that conn has become a flow. Once three quarters of the limit are standing or at work, a key that has a few
+// ration notes that conn has become a flow. Once three quarters of the limit are long-lived or at work, a key that has a few
 // flows gets no more: its longest idle spare one is closed, or else conn. Flows at work can't be closed to
 // make room, so without this a few callers' further ones would push out the only connections of all others.
 func (c *accepted) ration(conn net.Conn) {
@@ -212,7 +212,7 @@ func (c *accepted) ration(conn net.Conn) {
 	if newest == nil {
 		return
 	}
-	if newest.flow = true; c.few == 0 || newest.standing || len(c.open)-c.spare.Len() <= c.limit-c.limit/4 {
+	if newest.flow = true; c.few == 0 || newest.longLived || len(c.open)-c.spare.Len() <= c.limit-c.limit/4 {
 		return
 	}
 	flows, worst := 0, newest
@@ -239,12 +239,12 @@ func (c *accepted) identify(conn net.Conn, key identity.ID) {
 	}
 }
 
-// stand notes that conn's caller waits for news on it.
-func (c *accepted) stand(conn net.Conn) {
+// markLongLived notes that conn's caller waits for news on it.
+func (c *accepted) markLongLived(conn net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if g := c.open[conn]; g != nil {
-		if g.standing = true; g.spare != nil {
+		if g.longLived = true; g.spare != nil {
 			c.rest(g)
 		}
 	}
@@ -252,7 +252,7 @@ func (c *accepted) stand(conn net.Conn) {
 
 // splice notes that conn is passed on to another relay. Its ends know whether it is spare, and close it then.
 func (c *accepted) splice(conn net.Conn) {
-	c.stand(conn)
+	c.markLongLived(conn)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if g := c.open[conn]; g != nil {

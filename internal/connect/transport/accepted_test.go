@@ -128,10 +128,10 @@ func TestStandingConnectionsAreNoSurplusAndGoLast(t *testing.T) {
 		c := newAccepted(10, 0)
 		c.idle = 2
 		var conns []*fakeConn
-		connect := func(standing bool) {
+		connect := func(longLived bool) {
 			conn := &fakeConn{from: fmt.Sprint("192.0.2.", len(conns))}
-			if c.note(conn, http.StateNew); standing {
-				c.stand(conn)
+			if c.note(conn, http.StateNew); longLived {
+				c.markLongLived(conn)
 			}
 			conns = append(conns, conn)
 		}
@@ -165,7 +165,7 @@ func TestStandingConnectionsPushOutNoLighterCaller(t *testing.T) {
 		for i := range 250 {
 			conn := &fakeConn{from: fmt.Sprint("203.0.113.", max(i%3, i-200))}
 			c.note(conn, http.StateNew)
-			c.stand(conn)
+			c.markLongLived(conn)
 			time.Sleep(time.Second / 10)
 		}
 		if honest.closed || len(c.open) > 100 {
@@ -177,11 +177,11 @@ func TestStandingConnectionsPushOutNoLighterCaller(t *testing.T) {
 func TestACrowdedServerGivesAKeyOnlyAFewFlows(t *testing.T) {
 	c := newAccepted(16, 0)
 	c.few = 2
-	flow := func(key byte, standing bool) *fakeConn {
+	flow := func(key byte, longLived bool) *fakeConn {
 		conn := &fakeConn{from: "192.0.2.1"}
 		c.note(conn, http.StateNew)
-		if c.identify(conn, identity.ID{key}); standing {
-			c.stand(conn)
+		if c.identify(conn, identity.ID{key}); longLived {
+			c.markLongLived(conn)
 		}
 		c.note(conn, http.StateActive)
 		c.ration(conn)
@@ -217,9 +217,9 @@ func TestASpliceGoesAfterSpareConnectionsAndBeforeStandingOnes(t *testing.T) {
 			time.Sleep(handshakeTime)
 			return conn
 		}
-		conns := []*fakeConn{connect(c.stand), connect(c.splice), connect(c.touch)}
+		conns := []*fakeConn{connect(c.markLongLived), connect(c.splice), connect(c.touch)}
 		for next := 2; next >= 0; next-- {
-			connect(c.stand)
+			connect(c.markLongLived)
 			if got := slices.IndexFunc(conns, func(conn *fakeConn) bool { return conn.closed }); got != next {
 				t.Fatalf("connection %d is closed, when it is the turn of %d", got, next)
 			}

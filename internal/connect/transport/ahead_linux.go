@@ -66,10 +66,10 @@ func (c *aheadConn) wakeLate(fd int) {
 }
 
 // readAhead returns conn itself unless it is a TCP socket.
-func readAhead(conn net.Conn, link *Link) net.Conn {
+func readAhead(conn net.Conn, line *Line) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &aheadConn{Conn: conn, raw: raw, paced: link.DownLimit() > 0}
+			return &aheadConn{Conn: conn, raw: raw, paced: line.DownLimit() > 0}
 		}
 	}
 	return conn

@@ -16,10 +16,10 @@ import (
 // aheadPair returns a connection that reads ahead, and its other end.
 func aheadPair(t *testing.T) (reader *aheadConn, writer net.Conn) {
 	t.Helper()
-	return pairOn(t, new(Link))
+	return pairOn(t, new(Line))
 }
 
-func pairOn(t *testing.T, link *Link) (reader *aheadConn, writer net.Conn) {
+func pairOn(t *testing.T, line *Line) (reader *aheadConn, writer net.Conn) {
 	t.Helper()
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
@@ -33,7 +33,7 @@ func pairOn(t *testing.T, link *Link) (reader *aheadConn, writer net.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn = newSocket(conn, link).Conn
+	conn = newSocket(conn, line).Conn
 	t.Cleanup(func() { _ = errors.Join(conn.Close(), writer.Close()) })
 	return conn.(*aheadConn), writer
 }
@@ -64,7 +64,7 @@ func TestReadingAheadKeepsTheStream(t *testing.T) {
 
 func TestALimitedSocketReadsNothingAhead(t *testing.T) {
 	const limit, total = 125_000, 1 << 20
-	reader, writer := pairOn(t, NewLink(0, limit))
+	reader, writer := pairOn(t, NewLine(0, limit))
 	go writer.Write(make([]byte, total)) //nolint:errcheck // the reader would miss the bytes
 	_ = reader.SetReadDeadline(time.Now().Add(time.Minute))
 	for got, p := 0, make([]byte, recordBytes); got < total; {

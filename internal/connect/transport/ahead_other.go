@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func readAhead(conn net.Conn, _ *Link) net.Conn { return conn }
+func readAhead(conn net.Conn, _ *Line) net.Conn { return conn }
 
 func kernelTrip(net.Conn) time.Duration { return 0 }
 

@@ -23,20 +23,20 @@ const callTimeout = time.Minute
 
 // Do makes one call. Its errors are those of [Client.Send], and name the peer.
 func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, call wire.Call[Request, Reply], request Request) (none Reply, _ error) {
-	if _, bounded := ctx.Deadline(); !bounded && vigilOf(ctx) == nil {
+	if _, bounded := ctx.Deadline(); !bounded && stallTimerOf(ctx) == nil {
 		var cancel context.CancelFunc
 		ctx, cancel = WhileMoving(ctx, callTimeout)
 		defer cancel()
 	}
-	body, vigil, began := codec.Encode(request), vigilOf(ctx), time.Now()
+	body, stallTimer, began := codec.Encode(request), stallTimerOf(ctx), time.Now()
 	req, err := NewRequest(ctx, http.MethodPost, peer, call.Path, bytes.NewReader(body))
 	if err != nil {
 		return none, err
 	}
-	if vigil != nil {
-		defer vigil.begin(len(body))()
+	if stallTimer != nil {
+		defer stallTimer.begin(len(body))()
 		if len(body) > slowBatchBytes { // a small one would no longer leave in one packet with its headers
-			req.Body = watchedBody{req.Body, vigil, began}
+			req.Body = watchedBody{req.Body, stallTimer, began}
 		}
 	}
 	reply, err := within(ctx, c, func(ctx context.Context) (none Reply, _ error) { // it may outlive Do and its results
@@ -44,8 +44,8 @@ func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, c
 		if err != nil {
 			return none, err
 		}
-		if vigil != nil {
-			resp.Body = watchedBody{resp.Body, vigil, began}
+		if stallTimer != nil {
+			resp.Body = watchedBody{resp.Body, stallTimer, began}
 		}
 		reply, err := readMessage[Reply](resp, call.MaxReplyBytes)
 		return reply, fault.Later.Wrap(err)

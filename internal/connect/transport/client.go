@@ -41,20 +41,20 @@ var ErrOlder = fault.WithHint(wire.Unavailable.Refuse("it runs an older baton, a
 // safe for concurrent use.
 type Client struct {
 	tls  *tls.Config
-	link *Link
+	line *Line
 	pool *http.Transport
 	tcp  func(ctx context.Context, addr string) (net.Conn, error)
-	// board is nil but for a relay.
-	board  *Board
-	detour detour
+	// rendezvous is nil but for a relay.
+	rendezvous *Rendezvous
+	detour     detour
 	// sparing says that it is the result of [Client.Sparing].
 	sparing bool
 	shut    chan struct{} // see [Client.Shut]
 }
 
-// NewClient returns a client that proves key and uses link.
-func NewClient(key *identity.Key, link *Link) *Client {
-	c := &Client{tls: tlsConfig(key), link: link, tcp: dialTCP, shut: make(chan struct{})}
+// NewClient returns a client that proves key and uses line.
+func NewClient(key *identity.Key, line *Line) *Client {
+	c := &Client{tls: tlsConfig(key), line: line, tcp: dialTCP, shut: make(chan struct{})}
 	c.pool = &http.Transport{
 		DialContext:            c.dial,
 		DisableCompression:     true,
@@ -69,7 +69,7 @@ func NewClient(key *identity.Key, link *Link) *Client {
 // NewLocalClient returns a client for a node on this machine. It uses no proxy,
 // which would reach its own machine instead.
 func NewLocalClient(key *identity.Key) *Client {
-	c := NewClient(key, new(Link))
+	c := NewClient(key, new(Line))
 	c.tcp = dialDirect
 	return c
 }
@@ -85,8 +85,8 @@ func (c *Client) Fleeting() *Client {
 	return &fleeting
 }
 
-// Link returns the link that c uses.
-func (c *Client) Link() *Link { return c.link }
+// Line returns the line that c uses.
+func (c *Client) Line() *Line { return c.line }
 
 // Close drops the connections that no caller waits on.
 func (c *Client) Close() { c.pool.CloseIdleConnections() }
@@ -164,7 +164,7 @@ func (c *Client) connectDirectly(ctx context.Context, peer network.Peer, protoco
 				return nil, err
 			}
 			accepted()
-			s := newSocket(raw, c.link)
+			s := newSocket(raw, c.line)
 			if proxy, _ := ProxyFor(addr); proxy == nil {
 				s.pathTrip = kernelTrip(s.Conn)
 			}

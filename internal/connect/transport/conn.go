@@ -45,10 +45,10 @@ func withBatch(size int, use func(buffer []byte)) {
 	use(*buffer)
 }
 
-// A socket lies under TLS. It belongs to a [Link], and gathers records into batches.
+// A socket lies under TLS. It belongs to a [Line], and gathers records into batches.
 type socket struct {
 	net.Conn
-	link     *Link
+	line     *Line
 	closed   chan struct{}
 	close    func() error
 	vacate   func() // gives up its place at a server; or nil
@@ -63,8 +63,8 @@ type socket struct {
 	batch     []byte // non-nil while gathering
 }
 
-func newSocket(conn net.Conn, link *Link) *socket {
-	s := &socket{Conn: readAhead(conn, link), link: link, closed: make(chan struct{})}
+func newSocket(conn net.Conn, line *Line) *socket {
+	s := &socket{Conn: readAhead(conn, line), line: line, closed: make(chan struct{})}
 	s.close = sync.OnceValue(func() error {
 		close(s.closed)
 		if s.vacate != nil {
@@ -91,10 +91,10 @@ func (s *socket) Read(p []byte) (int, error) {
 		s.peeked = nil
 		return n, nil
 	}
-	if s.hurried && (s.link.down.limiter != nil || !hasAhead(s.Conn)) {
+	if s.hurried && (s.line.down.limiter != nil || !hasAhead(s.Conn)) {
 		return 0, errNotReady
 	}
-	return s.link.read(s, p)
+	return s.line.read(s, p)
 }
 
 // peek waits for a byte, and leaves it to be read.
@@ -124,7 +124,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		s.batch = append(s.batch, p...)
 		return len(p), nil
 	}
-	return s.link.write(s, p)
+	return s.line.write(s, p)
 }
 
 // gather sends all that write puts on the socket in one go.
@@ -135,7 +135,7 @@ func (s *socket) gather(buffer []byte, write func() error) error {
 	err := write()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, sendErr := s.link.write(s, s.batch)
+	_, sendErr := s.line.write(s, s.batch)
 	s.batch = nil
 	return errors.Join(err, sendErr)
 }
@@ -167,7 +167,7 @@ func (c *secureConn) shakeHands(ctx context.Context) error {
 }
 
 // roundTrip prefers TCP's handshake to that of TLS, which waits for a core at both ends. A round trip that is taken
-// for too long hides the link's queue from the scheduler. But a far quicker one was answered by some gateway.
+// for too long hides the line's queue from the scheduler. But a far quicker one was answered by some gateway.
 func roundTrip(ofTCP, ofTLS time.Duration) time.Duration {
 	if ofTCP < ofTLS/2 {
 		return ofTLS

@@ -77,8 +77,8 @@ type routes struct {
 }
 
 // NewUserClient is [NewClient] for a user of n. It goes through n's gateways when direct calls fail.
-func NewUserClient(key *identity.Key, link *Link, n *network.Network) *Client {
-	c := NewClient(key, link)
+func NewUserClient(key *identity.Key, line *Line, n *network.Network) *Client {
+	c := NewClient(key, line)
 	c.detour = detour{routes: &routes{net: n, failedAt: map[identity.ID]time.Time{}, tunnels: map[identity.ID]*tunnels{}}, proof: c.tls}
 	c.tcp = func(ctx context.Context, addr string) (net.Conn, error) {
 		if !likeAGateway(addr) || slices.ContainsFunc(n.Newest().Records, func(node network.Peer) bool { return node.Addr == addr }) {
@@ -91,7 +91,7 @@ func NewUserClient(key *identity.Key, link *Link, n *network.Network) *Client {
 
 // As returns a new client that proves key to nodes, and goes through gateways as c does.
 func (c *Client) As(key *identity.Key) *Client {
-	as := NewClient(key, c.link)
+	as := NewClient(key, c.line)
 	as.detour, as.tcp = c.detour, c.tcp
 	return as
 }
@@ -292,7 +292,7 @@ func (c *Client) connectThrough(ctx context.Context, g network.Gateway, peer ide
 		_ = outer.Close()
 		return nil, fmt.Errorf("the gateway %s: %w", g.Addr, err)
 	}
-	conn, err := c.open(ctx, newSocket(outer, new(Link)), peer, protocols) // the outer socket counts the bytes
+	conn, err := c.open(ctx, newSocket(outer, new(Line)), peer, protocols) // the outer socket counts the bytes
 	if err == nil {
 		c.detour.noteDetour()
 	}
@@ -305,7 +305,7 @@ func (c *Client) enter(ctx context.Context, g network.Gateway) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	return shakeHands(ctx, newSocket(raw, c.link), naming(c.detour.proof, g.Addr), g.ID, []string{streamProtocol})
+	return shakeHands(ctx, newSocket(raw, c.line), naming(c.detour.proof, g.Addr), g.ID, []string{streamProtocol})
 }
 
 // askFor has the gateway on conn join it to a node.

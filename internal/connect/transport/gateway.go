@@ -120,7 +120,7 @@ func (g *Gateway) pass(ctx context.Context, stream *Stream) error {
 	_ = stream.SetDeadline(time.Time{})
 	defer context.AfterFunc(permit.Withdrawn, func() { _ = stream.Close() })()
 	go node.closeOn(stream.conn.socket.closed) // a write to a frozen node would outlast the caller
-	lane.join(newSocket(stream.conn, new(Link)), node, func() {}, payers...)
+	lane.join(newSocket(stream.conn, new(Line)), node, func() {}, payers...)
 	return nil
 }
 
@@ -143,7 +143,7 @@ func (g *Gateway) dial(ctx context.Context, node network.Peer) (*socket, error) 
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conn, new(Link)), nil
+	return newSocket(conn, new(Line)), nil
 }
 
 // dialAllowed dials the very IP addresses that it has checked, so that no name leads into a private network.

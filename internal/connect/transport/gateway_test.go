@@ -56,7 +56,7 @@ func TestEveryKindOfClientReachesAGatewayThroughTheSystemsProxy(t *testing.T) {
 	if err := n.TakeGateways(new(signed.Sign(key, n.ID, list))); err != nil {
 		t.Fatal(err)
 	}
-	user := NewUserClient(key, new(Link), n)
+	user := NewUserClient(key, new(Line), n)
 	for name, client := range map[string]*Client{
 		"a user's": user, "a link owner's": user.As(key), "a looker's": user.ShowingLink(key, delivery.ID{}),
 		"a restricted one": user.Within(roster.Filter{Regions: []string{"europe"}}), "a fleeting one": user.Fleeting(),

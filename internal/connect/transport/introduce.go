@@ -36,11 +36,11 @@ const farthest = time.Second
 
 // introduce rings the relay that caller asks for, and tells each where the other is. The nearer one is
 // told later, so that both dial at once, and neither router meets a packet that it does not expect yet.
-func (b *Board) introduce(ctx context.Context, caller *socket, n note) {
+func (b *Rendezvous) introduce(ctx context.Context, caller *socket, n note) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	attached, err := b.await(ctx, func(ring wire.CallbackRequest) error {
-		if ring.Caller = n.Caller; !b.Ring(n.Target, ring, prefixOf(caller.RemoteAddr())) {
+	attached, err := b.await(ctx, func(callback wire.CallbackRequest) error {
+		if callback.Caller = n.Caller; !b.RequestCallback(n.Target, callback, prefixOf(caller.RemoteAddr())) {
 			return errNotAttached
 		}
 		return nil

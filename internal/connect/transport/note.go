@@ -22,9 +22,9 @@ type token = [16]byte
 type noteKind byte
 
 const (
-	spliceNote noteKind = 0xb0 + iota // to a middle relay: join me to Target
-	ringNote                          // to a middle relay: have Target call Caller back with Token
-	answerNote                        // to whoever waits for Token: this is the connection
+	spliceNote   noteKind = 0xb0 + iota // to a middle relay: join me to Target
+	callbackNote                        // to a middle relay: have Target call Caller back with Token
+	answerNote                          // to whoever waits for Token: this is the connection
 )
 
 // The notes of a punch. Released relays take them for a broken handshake, and hang up.
@@ -61,7 +61,7 @@ func readNote[Body any](r io.Reader) (body Body, err error) {
 
 // expectNote reads a whole note, which must be of the given kind, and the last thing that r brings.
 func expectNote[Body any](r io.Reader, kind noteKind) (none Body, _ error) {
-	r = bufio.NewReader(r) // a read that fills its buffer would wait its turn at a [Link]'s limit, and make this end late
+	r = bufio.NewReader(r) // a read that fills its buffer would wait its turn at a [Line]'s limit, and make this end late
 	if err := expectBytes(r, byte(kind)); err != nil {
 		return none, err
 	}

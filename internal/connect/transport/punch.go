@@ -15,7 +15,7 @@ import (
 
 // This file is the two ends' part in a punch. Package punch decides who may make one.
 
-// middleTimeout is for all that one end asks of a middle relay: four round trips of a long link, with a loss.
+// middleTimeout is for all that one end asks of a middle relay: four round trips of a long line, with a loss.
 const middleTimeout = 3 * time.Second
 
 var (
@@ -45,7 +45,7 @@ func (c *Client) gainFoothold(ctx context.Context, from netip.AddrPort, middle s
 	if err != nil {
 		return nil, err
 	}
-	f := &foothold{newSocket(raw, c.link), ports, time.Since(began)}
+	f := &foothold{newSocket(raw, c.line), ports, time.Since(began)}
 	context.AfterFunc(ctx, func() { _ = f.Close() })
 	return f, f.SetDeadline(began.Add(middleTimeout))
 }
@@ -129,18 +129,18 @@ func (c *Client) Punch(ctx context.Context, hole Hole, relay identity.ID, permit
 	if err != nil {
 		return nil, err
 	}
-	opened, err := c.open(ctx, newSocket(raw, c.link), relay, []string{streamProtocol})
+	opened, err := c.open(ctx, newSocket(raw, c.line), relay, []string{streamProtocol})
 	if err != nil {
 		return nil, err
 	}
 	return dialledStream(opened, relay)
 }
 
-// AnswerPunch is [Board.Answer] for the ring of a [Client.Punch]. With listen, it also takes a call from hole.IP meanwhile.
-func (b *Board) AnswerPunch(ctx context.Context, hole Hole, ring wire.CallbackRequest, listen bool) error {
+// AnswerPunch is [Rendezvous.Answer] for the callback request of a [Client.Punch]. With listen, it also takes a call from hole.IP meanwhile.
+func (b *Rendezvous) AnswerPunch(ctx context.Context, hole Hole, callback wire.CallbackRequest, listen bool) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := b.client.punch(ctx, hole, answerNote, note{Token: ring.Token}, listen)
+	conn, err := b.client.punch(ctx, hole, answerNote, note{Token: callback.Token}, listen)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 const sparingConns = 2
 
 // Sparing returns a client like c for the many short calls between relays, which must cost
-// no more when links are full. Calls to one peer take turns on a few connections, and one
+// no more when lines are full. Calls to one peer take turns on a few connections, and one
 // that is given up leaves its connection open. Otherwise each late answer would bring
 // a handshake, which makes more answers late. It is not for calls that a peer holds.
 func (c *Client) Sparing() *Client {

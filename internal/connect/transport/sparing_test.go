@@ -28,7 +28,7 @@ func TestLateAnswersCostASparingClientNoHandshakes(t *testing.T) {
 		mu.Unlock()
 		echoes.ServeHTTP(w, r)
 	})
-	peer, client := start(t, mux), transport.NewClient(identity.NewKey(), new(transport.Link)).Sparing()
+	peer, client := start(t, mux), transport.NewClient(identity.NewKey(), new(transport.Line)).Sparing()
 	defer client.Close()
 
 	giveUp := func(when func()) {

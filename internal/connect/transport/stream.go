@@ -86,7 +86,7 @@ func (s *Stream) SetBusy(busy bool) {
 // Stand says that the caller of an accepted stream waits for news on it, also while it is not at work.
 func (s *Stream) Stand() {
 	if s.accepted != nil {
-		s.accepted.stand(s.conn)
+		s.accepted.markLongLived(s.conn)
 	}
 }
 

@@ -9,14 +9,14 @@ import (
 // firstPayments is more than a handshake and a small call make.
 const firstPayments = 32
 
-// A tab is what one socket has first paid of its link's toll.
+// A tab is what one socket has first paid of its line's toll.
 type tab struct {
 	mu     sync.Mutex
 	paid   []int
 	waived bool
 }
 
-func (l *Link) pay(s *socket, bytes int) error {
+func (l *Line) pay(s *socket, bytes int) error {
 	if l.Toll == nil || bytes == 0 {
 		return nil
 	}
@@ -35,13 +35,13 @@ func (l *Link) pay(s *socket, bytes int) error {
 // Waive frees the connection of a [Server]'s request from the toll, and refunds its handshake, if it comes from this machine.
 func Waive(ctx context.Context) {
 	s := ctx.Value(connKey{}).(*secureConn).socket
-	if s.link.Refund == nil || !IsLocal(s) {
+	if s.line.Refund == nil || !IsLocal(s) {
 		return
 	}
 	s.tab.mu.Lock()
 	defer s.tab.mu.Unlock()
 	for _, bytes := range s.tab.paid {
-		s.link.Refund(bytes)
+		s.line.Refund(bytes)
 	}
 	s.tab.paid, s.tab.waived = nil, true
 }

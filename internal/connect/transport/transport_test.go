@@ -25,7 +25,7 @@ func start(tb testing.TB, mux *http.ServeMux) network.Peer {
 		tb.Fatal(err)
 	}
 	key, done := identity.NewKey(), make(chan error)
-	server := transport.Server{Key: key, Link: new(transport.Link), Handler: mux, MaxConns: 100, Log: slog.New(slog.DiscardHandler)}
+	server := transport.Server{Key: key, Line: new(transport.Line), Handler: mux, MaxConns: 100, Log: slog.New(slog.DiscardHandler)}
 	go func() { done <- server.Serve(tb.Context(), listener) }()
 	tb.Cleanup(func() {
 		if err := <-done; err != nil {
@@ -48,13 +48,13 @@ func startEcho(t *testing.T) network.Peer {
 }
 
 func TestBothEndsProveTheirIdentity(t *testing.T) {
-	peer, key, link := startEcho(t), identity.NewKey(), new(transport.Link)
-	client, text := transport.NewClient(key, link), strings.Repeat("x", 700_000)
+	peer, key, line := startEcho(t), identity.NewKey(), new(transport.Line)
+	client, text := transport.NewClient(key, line), strings.Repeat("x", 700_000)
 	if got, err := transport.Do(t.Context(), client, peer, echo, text); err != nil || got != key.ID().String()+text {
 		t.Fatalf("got %d bytes, %v", len(got), err)
 	}
-	if link.Sent() < 700_000 || link.Received() < 700_000 || link.Sent() > 710_000 {
-		t.Errorf("the link counted %d and %d bytes", link.Sent(), link.Received())
+	if line.Sent() < 700_000 || line.Received() < 700_000 || line.Sent() > 710_000 {
+		t.Errorf("the link counted %d and %d bytes", line.Sent(), line.Received())
 	}
 	peer.ID = identity.NewKey().ID() // the pooled connection to this address must not serve
 	if _, err := transport.Do(t.Context(), client, peer, echo, "hello"); !errors.Is(err, transport.ErrWrongKey) {
@@ -63,7 +63,7 @@ func TestBothEndsProveTheirIdentity(t *testing.T) {
 }
 
 func TestBadMessages(t *testing.T) {
-	peer, client := startEcho(t), transport.NewClient(identity.NewKey(), new(transport.Link))
+	peer, client := startEcho(t), transport.NewClient(identity.NewKey(), new(transport.Line))
 	_, err := transport.Do(t.Context(), client, peer, wire.Call[int, string](echo), 7)
 	if !wire.Malformed.Has(err) {
 		t.Errorf("a request of the wrong type gave %v", err)
@@ -90,7 +90,7 @@ func BenchmarkDownload(b *testing.B) {
 		w.Header().Set("Content-Length", "1048576")
 		_, _ = w.Write(piece)
 	})
-	peer, client := start(b, mux), transport.NewClient(identity.NewKey(), new(transport.Link))
+	peer, client := start(b, mux), transport.NewClient(identity.NewKey(), new(transport.Line))
 	into := make([]byte, len(piece))
 	b.SetBytes(int64(len(piece)))
 	for b.Loop() {
@@ -108,7 +108,7 @@ func BenchmarkDownload(b *testing.B) {
 func TestAGarbledRefusalIsStillAnAnswer(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.HandleFunc(echo.Path, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "\xff", http.StatusBadRequest) })
-	client := transport.NewClient(identity.NewKey(), new(transport.Link))
+	client := transport.NewClient(identity.NewKey(), new(transport.Line))
 	defer client.Close()
 	if _, err := transport.Do(t.Context(), client, start(t, mux), echo, ""); !wire.Unavailable.Has(err) {
 		t.Errorf("got %v, want a refusal", err)

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tune asks for BBR, which keeps its rate on a long link with loss. A kernel
+// tune asks for BBR, which keeps its rate on a long line with loss. A kernel
 // that refuses keeps its default.
 func tune(_, _ string, conn syscall.RawConn) error {
 	return conn.Control(func(fd uintptr) {

@@ -33,7 +33,7 @@ func TestSmallOrderKeyMakesNoHandshake(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := Server{Key: identity.NewKey(), Link: new(Link), MaxConns: 8, Log: slog.New(slog.DiscardHandler)}
+	server := Server{Key: identity.NewKey(), Line: new(Line), MaxConns: 8, Log: slog.New(slog.DiscardHandler)}
 	server.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the caller was served") })
 	go func() { _ = server.Serve(t.Context(), listener) }()
 

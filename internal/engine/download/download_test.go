@@ -254,7 +254,7 @@ func TestAFullOwnLinkCausesNoWaste(t *testing.T) {
 // A line that takes seconds for a piece keeps what it gets, and shows progress all the while.
 func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
 	long.Only(t)
-	lines := map[string]world.Link{
+	lines := map[string]world.Line{
 		"1 Mbit/s":       {Up: mbit, Down: mbit, Queue: 250 * time.Millisecond},
 		"2 Mbit/s":       {Up: 2 * mbit, Down: 2 * mbit, Queue: 250 * time.Millisecond},
 		"3 Mbit/s":       {Up: 3 * mbit, Down: 3 * mbit, Queue: time.Second},
@@ -264,7 +264,7 @@ func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
 		for _, g := range []geometry.Geometry{planned(t, 20e6), shape(1<<20, 64, 6, 1, 1)} {
 			t.Run(fmt.Sprint(name, " ", g.PieceBytes), func(t *testing.T) {
 				r := newRig(t, g, 200, 150*time.Millisecond)
-				r.user.SetLink(line)
+				r.user.SetLine(line)
 				rate := world.PayloadRate(line.Down)
 				if line.Limit > 0 {
 					rate = line.Limit
@@ -281,7 +281,7 @@ func TestSlowLinksKeepWhatTheyGet(t *testing.T) {
 // The first holders must not set the pace for those that are far.
 func TestOneNearHolderDoesNotHoldBackTheFarOnes(t *testing.T) {
 	r := newRig(t, planned(t, 250e6), 200, 200*time.Millisecond)
-	r.holders[0][0].SetLink(world.Link{Up: 100 * mbit, Down: 100 * mbit})
+	r.holders[0][0].SetLine(world.Line{Up: 100 * mbit, Down: 100 * mbit})
 	r.fetch(time.Hour).butForRaces().mustSucceed(t, world.TimeFor(r.g.ContentBytes, world.PayloadRate(100*mbit)/1.1), 0)
 }
 
@@ -308,7 +308,7 @@ func TestAFewFilesOfAHugePackageNeedLittleMemory(t *testing.T) {
 
 func TestAVeryLowLimitIsNotTakenForAStall(t *testing.T) {
 	r := newRig(t, planned(t, 400e3), 8, near)
-	r.user.SetLink(world.Link{Up: 100 * mbit, Down: 100 * mbit, Limit: 1500})
+	r.user.SetLine(world.Line{Up: 100 * mbit, Down: 100 * mbit, Limit: 1500})
 	if end := r.fetch(time.Hour); end.err != nil || r.searches[download.Everyone] > 0 {
 		t.Errorf("got %v after %v searches", end.err, r.searches)
 	}

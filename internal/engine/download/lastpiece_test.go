@@ -15,7 +15,7 @@ func TestTheLastPieceComesThoughRacesHaveUsedUpTheirBudget(t *testing.T) {
 			r := newRigIn(t, world.New(seed, world.Regions(time.Millisecond)), planned(t, 20e6), 3)
 			r.setLine(float64(100+r.Rand.IntN(900))*mbit, 0)
 			for _, m := range r.relays {
-				m.SetLink(world.Link{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
+				m.SetLine(world.Line{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
 				m.mute = true
 				at := time.Duration(r.Rand.IntN(800)) * time.Millisecond
 				r.After(at, m.Freeze)
@@ -36,10 +36,10 @@ func TestTheLastPieceLeavesTheNearestHolderIfThatTrickles(t *testing.T) {
 			r := newRigIn(t, world.New(seed, trips), planned(t, 20e6), 3)
 			r.setLine(1000*mbit, 0)
 			for _, m := range r.relays {
-				m.SetLink(world.Link{Region: 2, Up: 1000 * mbit, Down: 1000 * mbit})
+				m.SetLine(world.Line{Region: 2, Up: 1000 * mbit, Down: 1000 * mbit})
 			}
 			lot, _ := lastPiece(r)
-			r.holders[lot][0].SetLink(world.Link{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
+			r.holders[lot][0].SetLine(world.Line{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
 			r.fetch(time.Minute).mustSucceed(t, 3*time.Second, 0.1)
 		})
 	}

@@ -104,7 +104,7 @@ func TestTheLastGoodHolderIsWaitedFor(t *testing.T) {
 		},
 		"slow": func(_ *rig, last *relay) {
 			last.refusal = ""
-			last.SetLink(world.Link{Region: 1, Up: 8 * 16 << 10, Down: mbit})
+			last.SetLine(world.Line{Region: 1, Up: 8 * 16 << 10, Down: mbit})
 		},
 	}
 	for name, trouble := range troubles {

@@ -46,7 +46,7 @@ func (m *Machine) fitMemory() {
 		}
 		w.bytes = max(w.bytes, int(tuning.OpenTrips*(trips/heard).Seconds()*rate))
 	}
-	w.rate, w.kept, w.at = totals.LinkRate, totals.Kept, m.now
+	w.rate, w.kept, w.at = totals.LineRate, totals.Kept, m.now
 }
 
 func (m *Machine) limitMemory() {

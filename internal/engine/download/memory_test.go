@@ -11,16 +11,16 @@ import (
 // What holders have sent and the disk does not have yet is fetched again after a kill.
 func TestAKillAtAnyMomentLosesLittle(t *testing.T) {
 	for _, roundTrip := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond, 50 * time.Millisecond} {
-		for name, line := range map[string]world.Link{
+		for name, line := range map[string]world.Line{
 			"limit":    {Up: 10e9, Down: 10e9, Limit: 200e6},
 			"no limit": {Up: 1600 * mbit, Down: 1600 * mbit},
 		} {
 			t.Run(fmt.Sprint(roundTrip, " ", name), func(t *testing.T) {
 				t.Parallel()
 				r := newRig(t, planned(t, 1<<30), 8, roundTrip)
-				r.user.SetLink(line)
+				r.user.SetLine(line)
 				for _, m := range r.relays {
-					m.SetLink(world.Link{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
+					m.SetLine(world.Line{Region: 1, Up: 1000 * mbit, Down: 1000 * mbit})
 				}
 				var most int64
 				for at := time.Duration(0); at < 6*time.Second; at += 20 * time.Millisecond {

@@ -14,17 +14,17 @@ import (
 type haul struct {
 	name    string
 	bytes   int64
-	line    world.Link
+	line    world.Line
 	trips   [3]time.Duration
 	relays  int
 	uplinks []float64 // Mbit/s, by turns
 	change  func(*rig)
 }
 
-func lineOf(mbits float64) world.Link { return world.Link{Up: mbits * mbit, Down: mbits * mbit} }
+func lineOf(mbits float64) world.Line { return world.Line{Up: mbits * mbit, Down: mbits * mbit} }
 
-func lossy(cubic bool) world.Link {
-	return world.Link{Up: 200 * mbit, Down: 200 * mbit, Loss: 0.02, Cubic: cubic}
+func lossy(cubic bool) world.Line {
+	return world.Line{Up: 200 * mbit, Down: 200 * mbit, Loss: 0.02, Cubic: cubic}
 }
 
 func allAt(ms int) [3]time.Duration {
@@ -57,11 +57,11 @@ func (h haul) run(tb testing.TB, seed uint64) (*rig, ending) {
 		g.StripeRows = delivery.MaxRows
 	}
 	r := newRigIn(tb, world.New(seed, world.Regions(h.trips[:]...)), g, h.relays)
-	r.user.SetLink(h.line)
+	r.user.SetLine(h.line)
 	for i, m := range r.relays {
 		line := lineOf(h.uplinks[i%len(h.uplinks)])
 		line.Region, line.Cubic = 1+i%3, h.line.Cubic
-		m.SetLink(line)
+		m.SetLine(line)
 	}
 	if h.change != nil {
 		h.change(r)

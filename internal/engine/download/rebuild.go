@@ -97,7 +97,7 @@ func (m *Machine) tend(s *stripe, row int) {
 // yields to a holder that has been working again for a while. A crowded holder serves in bursts, and without that
 // delay each burst would throw away the parity that is on its way.
 func (m *Machine) isOfUse(r *rowRebuild, l *lot) bool {
-	return l.need.Has(r.row) && (len(r.fetched) > 0 || m.now.Sub(r.stuckAt) < tuning.Patience || l.hashes == nil || !m.works(l, r.row))
+	return l.need.Has(r.row) && (len(r.fetched) > 0 || m.now.Sub(r.stuckAt) < tuning.AnswerTimeout || l.hashes == nil || !m.works(l, r.row))
 }
 
 // feed gives a rebuild the inputs that are on the disk, and pulls those that won't be. Doubtful inputs come first
@@ -140,7 +140,7 @@ func (m *Machine) raceHolders(r *rowRebuild, needsNoTraffic bool) {
 	if !r.Busy() {
 		r.idleAt = m.now
 	}
-	r.slow = r.slow || m.now.Sub(r.idleAt) >= tuning.Patience
+	r.slow = r.slow || m.now.Sub(r.idleAt) >= tuning.AnswerTimeout
 	for _, column := range r.Recipe().Wanted {
 		if l := r.stripe.lots[column]; r.slow {
 			m.pull(l, l.need.Intersect(delivery.OneRow(r.row)))

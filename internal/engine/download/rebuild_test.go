@@ -35,7 +35,7 @@ func TestParityStandsInForLostLots(t *testing.T) {
 			end, within := r.fetch(time.Minute), 2*time.Second
 			switch name {
 			case "frozen":
-				within += tuning.Patience
+				within += tuning.AnswerTimeout
 			case "wrong bytes":
 				end = end.butForRaces()
 			}
@@ -48,7 +48,7 @@ func TestParityOvertakesALotWhoseHoldersAreAllSlow(t *testing.T) {
 	for _, bits := range []float64{0.1 * mbit, 0.5 * mbit} {
 		r := newRig(t, planned(t, 240e6), 200, 100*time.Millisecond)
 		slow := r.addRelay()
-		slow.SetLink(world.Link{Region: 1, Up: bits, Down: mbit})
+		slow.SetLine(world.Line{Region: 1, Up: bits, Down: mbit})
 		r.holders[7] = []*relay{slow}
 		r.fetch(time.Hour).butForRaces().mustSucceed(t, 23*time.Second, 0.01)
 	}
@@ -59,7 +59,7 @@ func TestASlowHolderOvertakesParityOnASlowerDisk(t *testing.T) {
 	r := newRig(t, planned(t, 240e6), 200, 100*time.Millisecond)
 	r.readTime = world.TimeFor(int64(r.g.PieceBytes), 1.5e6)
 	slow := r.addRelay()
-	slow.SetLink(world.Link{Region: 1, Up: mbit, Down: mbit})
+	slow.SetLine(world.Line{Region: 1, Up: mbit, Down: mbit})
 	r.holders[7] = []*relay{slow}
 	r.fetch(time.Hour).butForRaces().mustSucceed(t, time.Minute, 0.02)
 }
@@ -68,7 +68,7 @@ func TestAHolderThatServesInBurstsDoesNotRestartTheParity(t *testing.T) {
 	r := newRig(t, planned(t, 33e6), 60, 250*time.Millisecond)
 	r.setLine(20*mbit, 0)
 	crowded := r.addRelay()
-	crowded.SetLink(world.Link{Region: 1, Up: 0.5 * mbit, Down: mbit})
+	crowded.SetLine(world.Line{Region: 1, Up: 0.5 * mbit, Down: mbit})
 	r.holders[7], r.holders[9] = []*relay{crowded}, []*relay{crowded}
 	var pause func()
 	pause = func() {

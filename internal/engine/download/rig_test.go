@@ -79,7 +79,7 @@ func newRig(t *testing.T, g geometry.Geometry, relays int, roundTrip time.Durati
 
 func newRigIn(t testing.TB, w *world.World, g geometry.Geometry, relays int) *rig {
 	r := &rig{World: w, t: t, g: g, got: map[int]bool{}}
-	r.user = r.Add("user", world.Link{Up: 100 * mbit, Down: 100 * mbit})
+	r.user = r.Add("user", world.Line{Up: 100 * mbit, Down: 100 * mbit})
 	r.Trace, r.user.Traced = os.Stdout, *trace
 	for range relays {
 		r.addRelay()
@@ -95,14 +95,14 @@ func newRigIn(t testing.TB, w *world.World, g geometry.Geometry, relays int) *ri
 }
 
 func (r *rig) addRelay() *relay {
-	node := r.Add(fmt.Sprint("relay-", len(r.relays)), world.Link{Region: 1, Up: 100 * mbit, Down: 100 * mbit})
+	node := r.Add(fmt.Sprint("relay-", len(r.relays)), world.Line{Region: 1, Up: 100 * mbit, Down: 100 * mbit})
 	r.relays = append(r.relays, &relay{Node: node, g: r.g, served: map[frame.Piece]bool{}})
 	r.relays[len(r.relays)-1].start()
 	return r.relays[len(r.relays)-1]
 }
 
 func (r *rig) setLine(bits float64, queue time.Duration) {
-	r.user.SetLink(world.Link{Up: bits, Down: bits, Queue: queue})
+	r.user.SetLine(world.Line{Up: bits, Down: bits, Queue: queue})
 }
 
 func (r *rig) piece(index int) frame.Piece {
@@ -149,7 +149,7 @@ func (r *rig) fetch(limit time.Duration, only ...int) ending {
 
 func (r *rig) newMachine(whole bool) *download.Machine {
 	return download.New(download.Config{
-		Geometry: r.g, Copies: 3, Timers: network.DefaultTimers(max(r.scale, 1)), Limit: r.user.Link().Limit, Listed: !whole, Whole: whole,
+		Geometry: r.g, Copies: 3, Timers: network.DefaultTimers(max(r.scale, 1)), Limit: r.user.Line().Limit, Listed: !whole, Whole: whole,
 		IsRoot: func(lot int, hashes []digest.Hash) bool { return slices.Equal(hashes, hashesOf(r.g, lot)) },
 	})
 }

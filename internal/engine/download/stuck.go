@@ -67,12 +67,12 @@ func (m *Machine) isLate(l *lot) bool {
 	}
 	rate := m.sched.Totals().Rate
 	if m.stalled() || rate == 0 {
-		tried := m.now.Sub(l.pulledAt) > tuning.Patience || l.refusedAt.After(l.pulledAt) // or a rebuild's inputs would fail before they were asked for
+		tried := m.now.Sub(l.pulledAt) > tuning.AnswerTimeout || l.refusedAt.After(l.pulledAt) // or a rebuild's inputs would fail before they were asked for
 		return m.stalled() && tried
 	}
 	fetching := time.Duration(float64(l.pulled.Len()*m.g.SealedBytes()) / rate * float64(time.Second))
 	// Without the extra time, a flow in slow start passes for a slow holder.
-	return m.sched.Late(m.sched.EndOf(l.name), coldTrips*m.sched.Peer(l.holders[0].peer.ID).RoundTrip+fetching+tuning.Patience)
+	return m.sched.Late(m.sched.EndOf(l.name), coldTrips*m.sched.Peer(l.holders[0].peer.ID).RoundTrip+fetching+tuning.AnswerTimeout)
 }
 
 // missing returns the columns of a row that a rebuild would make.

@@ -46,12 +46,12 @@ func (m *Machine) gotForBuilder(c *conn, got frame.Frame) {
 			m.send(c, frame.Decline{Row: f.Row, Refusal: m.refusing(refusal)})
 		}
 	case frame.Scrap:
-		if m.sendersShelf(c, f.Row.Delivery) != nil {
+		if m.sendersLots(c, f.Row.Delivery) != nil {
 			m.dropBuilt(f.Row)
 			m.building.builder.Scrap(f.Row)
 		}
 	case frame.Await:
-		if fill := m.fill(f.Piece.Lot); fill != nil && fill.shelf.isSender(c) && fill.missing().Has(f.Piece.Row) {
+		if fill := m.fill(f.Piece.Lot); fill != nil && fill.parent.isSender(c) && fill.missing().Has(f.Piece.Row) {
 			m.await(fill, f)
 		}
 	}
@@ -60,7 +60,7 @@ func (m *Machine) gotForBuilder(c *conn, got frame.Frame) {
 // gotBuild begins a row at most once, and only beside a lot of its stripe. So what a sender
 // can have a relay pull is bounded by what it has reserved there.
 func (m *Machine) gotBuild(c *conn, order frame.Build) *wire.Refusal {
-	s, b, name := m.sendersShelf(c, order.Row.Delivery), m.building.builder, order.Row
+	s, b, name := m.sendersLots(c, order.Row.Delivery), m.building.builder, order.Row
 	switch {
 	case s == nil:
 		return errNotSender
@@ -89,7 +89,7 @@ func (m *Machine) gotBuild(c *conn, order frame.Build) *wire.Refusal {
 }
 
 // holdsIn reports whether a row is one of a stripe of which s has a lot.
-func (s *shelf) holdsIn(row frame.Row) bool {
+func (s *deliveryLots) holdsIn(row frame.Row) bool {
 	g := s.admitted.Geometry
 	for column := range g.Width() {
 		if lot := g.Lot(row.Stripe, column); row.Stripe < g.Stripes() && s.lots[lot] != nil {
@@ -102,7 +102,7 @@ func (s *shelf) holdsIn(row frame.Row) bool {
 // runBuilder passes on what the builder has made or given up.
 func (m *Machine) runBuilder() {
 	for result := range m.building.builder.Run() {
-		s := m.shelves[result.Row.Delivery]
+		s := m.deliveries[result.Row.Delivery]
 		for _, made := range result.Pieces {
 			m.offerBuilt(s, result.Row, made)
 		}
@@ -117,7 +117,7 @@ func (m *Machine) runBuilder() {
 }
 
 // offerBuilt writes a piece whose lot is filling here, and keeps any other in memory for its holders.
-func (m *Machine) offerBuilt(s *shelf, row frame.Row, made build.Made) {
+func (m *Machine) offerBuilt(s *deliveryLots, row frame.Row, made build.Made) {
 	b, name := &m.building, made.Piece.Lot
 	switch f := m.fill(name); {
 	case f != nil && f.missing().Has(row.Index):
@@ -149,10 +149,10 @@ func (m *Machine) dropBuilt(row frame.Row) {
 
 // lotWith returns the lot from which a piece would be served, which for built parity is only a name.
 func (m *Machine) lotWith(piece frame.Piece) *lot {
-	if l := m.lot(piece.Lot); l != nil || m.building.built[piece] == nil || m.shelves[piece.Lot.Delivery] == nil {
+	if l := m.lot(piece.Lot); l != nil || m.building.built[piece] == nil || m.deliveries[piece.Lot.Delivery] == nil {
 		return l
 	}
-	return &lot{shelf: m.shelves[piece.Lot.Delivery], index: piece.Lot.Index}
+	return &lot{parent: m.deliveries[piece.Lot.Delivery], index: piece.Lot.Index}
 }
 
 // await has f follow a builder until it has that builder's rows.

@@ -76,7 +76,7 @@ type conn struct {
 	jobs     []share.Account // who pays for each job that will answer on it
 
 	follows map[frame.Lot]share.Account
-	sends   []*shelf // the deliveries that it has reserved or called the roll for
+	sends   []*deliveryLots // the deliveries that it has reserved or called the roll for
 	acked   int64
 	ackedAt time.Time
 	passed  *signed.Message // the roots that it was last given
@@ -190,7 +190,7 @@ func (m *Machine) request(c *conn, request frame.Frame) {
 // admit lets in the sender, the recipients that it named, and relays on the roster.
 // Anyone may learn that the relay has nothing of a delivery.
 func (m *Machine) admit(c *conn, id delivery.ID) (by caller, refusal *wire.Refusal, wait bool) {
-	s := m.shelves[id]
+	s := m.deliveries[id]
 	switch {
 	case s == nil:
 		by, _ = m.asRelay(c)
@@ -221,7 +221,7 @@ func (m *Machine) admit(c *conn, id delivery.ID) (by caller, refusal *wire.Refus
 	return by, errStranger, !sure
 }
 
-func (m *Machine) ticketFor(c *conn, s *shelf) *ticket {
+func (m *Machine) ticketFor(c *conn, s *deliveryLots) *ticket {
 	for i := range c.tickets {
 		if t := &c.tickets[i]; t.Delivery == s.id {
 			if !t.checked {
@@ -319,9 +319,9 @@ func (m *Machine) resume(concerns func(*conn) bool) {
 }
 
 func (m *Machine) known(e Known) {
-	s := m.shelves[e.Delivery]
+	s := m.deliveries[e.Delivery]
 	if s == nil {
-		s = &shelf{}
+		s = &deliveryLots{}
 	}
 	if s.opening, s.unread = false, e.Refusal; s.admitted == nil {
 		s.admitted = e.Admitted

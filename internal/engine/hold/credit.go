@@ -31,7 +31,7 @@ type unspread struct {
 	since time.Time
 }
 
-func (s *shelf) newest() *conn {
+func (s *deliveryLots) newest() *conn {
 	if len(s.senders) == 0 {
 		return nil
 	}
@@ -39,24 +39,24 @@ func (s *shelf) newest() *conn {
 }
 
 // isBeingSent reports whether a live sender still waits for this very relay in a stripe.
-// The sender replaces the stripe's holders itself. On crowded links that outlasts the
+// The sender replaces the stripe's holders itself. On crowded lines that outlasts the
 // keepers' patience, and their copies would take the room and the time that it needs.
-func (m *Machine) isBeingSent(s *shelf, stripe int) bool {
+func (m *Machine) isBeingSent(s *deliveryLots, stripe int) bool {
 	return m.hearsSender(s) && slices.ContainsFunc(s.filling, func(f *fill) bool { return f.placed && s.admitted.Geometry.Stripe(f.index) == stripe })
 }
 
-func (m *Machine) hearsSender(s *shelf) bool {
+func (m *Machine) hearsSender(s *deliveryLots) bool {
 	return slices.ContainsFunc(s.senders, func(c *conn) bool { return m.now.Sub(c.heard) < 2*tuning.Stall })
 }
 
-func (m *Machine) senderCame(s *shelf, c *conn) {
+func (m *Machine) senderCame(s *deliveryLots, c *conn) {
 	if !slices.Contains(s.senders, c) {
-		c.sends = slices.DeleteFunc(c.sends, func(old *shelf) bool { return m.shelves[old.id] != old })
+		c.sends = slices.DeleteFunc(c.sends, func(old *deliveryLots) bool { return m.deliveries[old.id] != old })
 		s.senders, c.sends = append(s.senders, c), append(c.sends, s)
 	}
 }
 
-func (m *Machine) senderLeft(s *shelf, c *conn) {
+func (m *Machine) senderLeft(s *deliveryLots, c *conn) {
 	if s.roll != nil && s.roll.conn == c {
 		s.roll = nil
 	}
@@ -67,7 +67,7 @@ func (m *Machine) senderLeft(s *shelf, c *conn) {
 }
 
 // giveCredit tells a sender of a change in its credit that is worth a frame.
-func (m *Machine) giveCredit(s *shelf) {
+func (m *Machine) giveCredit(s *deliveryLots) {
 	if credit := m.creditFor(s); s.newest() != nil && (credit < s.credit || credit > s.credit*3/2) {
 		s.credit = credit
 		m.send(s.newest(), frame.Credit{Delivery: s.id, Bytes: credit})
@@ -77,7 +77,7 @@ func (m *Machine) giveCredit(s *shelf) {
 // creditFor shares the intake among the uploads. It gives none while the relay can't
 // pass on what it has of this one. Nor does it let a new one begin while it can't pass
 // on those that have begun: their pieces would wait longer, and none would end sooner.
-func (m *Machine) creditFor(s *shelf) int {
+func (m *Machine) creditFor(s *deliveryLots) int {
 	if m.outlet.saturated(m.now) && (m.isBehind(s) || s.put.IsZero() && m.intake.behind > 1) {
 		return 0
 	}
@@ -89,7 +89,7 @@ func (m *Machine) creditFor(s *shelf) int {
 	return min(max(tuning.IntakeBytes*3/4/max(uploads, 1)/s.pieceBytes(), 1), m.freshRoom(s)/s.pieceBytes()) * s.pieceBytes()
 }
 
-func (m *Machine) isUploading(s *shelf) bool { return m.now.Sub(s.put) < tuning.Partial }
+func (m *Machine) isUploading(s *deliveryLots) bool { return m.now.Sub(s.put) < tuning.Partial }
 
 func (m *Machine) countUploads() {
 	m.intake.uploads, m.intake.behind = 0, 0
@@ -105,7 +105,7 @@ func (m *Machine) countUploads() {
 // freshRoom returns how much more of s could stay in memory for the other holders,
 // if pieces come so fast that they would push out those that have only just come. A
 // sender that got ahead would have every piece read back from the disk, twice.
-func (m *Machine) freshRoom(s *shelf) int {
+func (m *Machine) freshRoom(s *deliveryLots) int {
 	young := 0
 	for _, p := range m.intake.fresh {
 		if p.piece.Lot.Delivery == s.id && m.now.Sub(p.since) < tuning.Young {
@@ -123,7 +123,7 @@ func (m *Machine) freshRoom(s *shelf) int {
 
 // isBehind reports whether a piece of s has waited too long to be passed on, while other
 // holders are at work. One that has waited for much longer is not held up by this relay.
-func (m *Machine) isBehind(s *shelf) bool {
+func (m *Machine) isBehind(s *deliveryLots) bool {
 	for len(s.unspread) > 0 && m.now.Sub(s.unspread[0].since) > tuning.Partial {
 		s.unspread = s.unspread[1:]
 	}
@@ -132,7 +132,7 @@ func (m *Machine) isBehind(s *shelf) bool {
 
 // passOn notes that a range has gone to another holder.
 func (m *Machine) passOn(r frame.Range) {
-	s := m.shelves[r.Lot.Delivery]
+	s := m.deliveries[r.Lot.Delivery]
 	if s == nil || len(s.unspread) == 0 {
 		return
 	}

@@ -21,8 +21,8 @@ func (m *Machine) have(name frame.Lot, why *wire.Refusal) frame.Have {
 	case l.state == Damaged:
 		have.Refusal = cmp.Or(why, errDamaged)
 	case l.state == Signed:
-		if have.Signed = true; l.shelf.admitted != nil {
-			have.Rows = delivery.FirstRows(l.shelf.admitted.Geometry.LotRows(l.index))
+		if have.Signed = true; l.parent.admitted != nil {
+			have.Rows = delivery.FirstRows(l.parent.admitted.Geometry.LotRows(l.index))
 		}
 	default:
 		have.Rows = l.fill.rows.Without(l.fill.rebuilt)
@@ -43,7 +43,7 @@ func (m *Machine) tell(name frame.Lot, why *wire.Refusal, senderToo bool) {
 	if len(followers) == 0 {
 		return
 	}
-	have, s := m.have(name, why), m.shelves[name.Delivery]
+	have, s := m.have(name, why), m.deliveries[name.Delivery]
 	for i, c := range followers {
 		isSender := s != nil && s.isSender(c)
 		if (senderToo || !isSender) && !slices.ContainsFunc(followers[i+1:], func(newer *conn) bool { return newer.peer == c.peer }) {
@@ -57,10 +57,12 @@ func (m *Machine) tell(name frame.Lot, why *wire.Refusal, senderToo bool) {
 	}
 }
 
-func (s *shelf) isSender(c *conn) bool { return s.admitted != nil && s.admitted.Sender == c.peer }
+func (s *deliveryLots) isSender(c *conn) bool {
+	return s.admitted != nil && s.admitted.Sender == c.peer
+}
 
 // maxFollowers bounds the work of one change to a lot. It leaves room for every holder
-// and mender, and an account that has a sixteenth of it gets no more.
+// and repairer, and an account that has a sixteenth of it gets no more.
 const maxFollowers = 16 * wire.MaxPeers
 
 // mayFollow reports whether there is room for [Machine.follow].
@@ -170,7 +172,7 @@ type roll struct {
 }
 
 func (m *Machine) gotRoll(c *conn, call frame.Roll, refusal *wire.Refusal) {
-	s := m.shelves[call.Delivery]
+	s := m.deliveries[call.Delivery]
 	switch {
 	case refusal != nil:
 	case !s.isSender(c):
@@ -186,7 +188,7 @@ func (m *Machine) gotRoll(c *conn, call frame.Roll, refusal *wire.Refusal) {
 	m.send(c, frame.Receipt{Delivery: call.Delivery, Refusal: m.refusing(refusal)})
 }
 
-func (s *shelf) hasSpots(call frame.Roll) bool {
+func (s *deliveryLots) hasSpots(call frame.Roll) bool {
 	for _, spot := range call.Spots {
 		if !s.admitted.Geometry.HasPiece(spot.Lot, spot.Row) || spot.Slice < 0 || spot.Slice >= merkle.Chunks(s.pieceBytes()) {
 			return false
@@ -195,7 +197,7 @@ func (s *shelf) hasSpots(call frame.Roll) bool {
 	return len(call.Spots) <= wire.MaxSpots && call.Lots.Len() <= len(s.lots)+wire.MaxOrders
 }
 
-func (m *Machine) answerRolls(s *shelf) {
+func (m *Machine) answerRolls(s *deliveryLots) {
 	r := s.roll
 	if r == nil || slices.ContainsFunc(s.filling, func(f *fill) bool { return r.Lots.Has(f.index) }) {
 		return

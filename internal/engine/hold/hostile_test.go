@@ -19,7 +19,7 @@ import (
 
 var seeds = flag.Int("seeds", 25, "how many runs of arbitrary frames to make")
 
-// A sender, a recipient, a stranger and a fellow holder say anything, while lots are filled, served and mended.
+// A sender, a recipient, a stranger and a fellow holder say anything, while lots are filled, served and repaired.
 func TestArbitraryFramesLeaveARelayServingAndItsMemoryFree(t *testing.T) {
 	for seed := range uint64(long.Or(*seeds, 3)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

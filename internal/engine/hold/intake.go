@@ -70,11 +70,11 @@ func (m *Machine) gotPut(c *conn, put frame.Put) {
 	l, row := m.lot(put.Piece.Lot), put.Piece.Row
 	var refusal *wire.Refusal
 	switch {
-	case l == nil || l.shelf.admitted == nil || l.state == Damaged:
+	case l == nil || l.parent.admitted == nil || l.state == Damaged:
 		refusal = m.absence(put.Piece.Lot.Delivery)
-	case !l.shelf.isSender(c):
+	case !l.parent.isSender(c):
 		refusal = errNotSender
-	case !l.shelf.admitted.Geometry.HasPiece(l.index, row):
+	case !l.parent.admitted.Geometry.HasPiece(l.index, row):
 		refusal = wire.Malformed.Refuse("the delivery has no such piece")
 	case l.fill == nil || l.fill.rows.Has(row):
 		m.send(c, m.have(put.Piece.Lot, nil))
@@ -88,7 +88,7 @@ func (m *Machine) gotPut(c *conn, put frame.Put) {
 
 func (m *Machine) refusePut(c *conn, piece frame.Piece, refusal *wire.Refusal) {
 	whole := frame.Range{Piece: piece}
-	if s := m.shelves[piece.Lot.Delivery]; s != nil && s.isSender(c) {
+	if s := m.deliveries[piece.Lot.Delivery]; s != nil && s.isSender(c) {
 		whole.Length = s.pieceBytes()
 	}
 	m.send(c, frame.Lack{Range: whole, Refusal: m.refusing(refusal)})
@@ -97,7 +97,7 @@ func (m *Machine) refusePut(c *conn, piece frame.Piece, refusal *wire.Refusal) {
 // expect begins or continues an arrival. A piece that was just refused stays so, since
 // its first parts are lost and the others would wait for them in vain.
 func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
-	s, row := f.shelf, put.Piece.Row
+	s, row := f.parent, put.Piece.Row
 	if a := f.arrival(row); a != nil {
 		a.conn, a.touched = c, m.now
 		return nil
@@ -128,19 +128,19 @@ func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
 
 func (m *Machine) gotData(c *conn, r frame.Range, more bool) {
 	// Each Ack wakes both ends and draws a packet from the sender. A window holds two frames or more.
-	if c.acked += int64(r.Length); !more || m.now.Sub(c.ackedAt) >= tuning.Patience/4 {
+	if c.acked += int64(r.Length); !more || m.now.Sub(c.ackedAt) >= tuning.AnswerTimeout/4 {
 		c.ackedAt = m.now
 		m.send(c, frame.Ack{Bytes: c.acked})
 	}
 	f := m.fill(r.Lot)
-	if f == nil || !f.shelf.isSender(c) {
+	if f == nil || !f.parent.isSender(c) {
 		return
 	}
 	a := f.arrival(r.Row)
 	if a == nil || len(a.gaps) == 0 {
 		return
 	}
-	if r.End() > f.shelf.pieceBytes() {
+	if r.End() > f.parent.pieceBytes() {
 		m.discard(f, a, errRange)
 		return
 	}
@@ -183,7 +183,7 @@ func (m *Machine) resumePut(f *fill, row int) {
 
 // leave takes an arrival off the books, but for its buffer.
 func (m *Machine) leave(f *fill, a *arrival) {
-	m.intake.bytes.Add(f.shelf.sender(), -int64(f.shelf.pieceBytes()))
+	m.intake.bytes.Add(f.parent.sender(), -int64(f.parent.pieceBytes()))
 	f.arrivals = without(f.arrivals, a)
 	f.coming.Remove(a.row)
 }
@@ -191,9 +191,9 @@ func (m *Machine) leave(f *fill, a *arrival) {
 // discard gives up an arrival that is not being written. why, if not nil, goes to its sender.
 func (m *Machine) discard(f *fill, a *arrival, why *wire.Refusal) {
 	m.leave(f, a)
-	m.giveBack(a.buffer, f.shelf.pieceBytes())
+	m.giveBack(a.buffer, f.parent.pieceBytes())
 	if why != nil {
-		m.refusePut(f.shelf.reach(a.conn), f.piece(a.row), why)
+		m.refusePut(f.parent.reach(a.conn), f.piece(a.row), why)
 	}
 	if !f.ended() && !f.rows.Has(a.row) {
 		m.wake(f, delivery.OneRow(a.row), errBusy)
@@ -202,14 +202,14 @@ func (m *Machine) discard(f *fill, a *arrival, why *wire.Refusal) {
 }
 
 func (m *Machine) cancelPut(c *conn, piece frame.Piece) {
-	if f := m.fill(piece.Lot); f != nil && f.shelf.isSender(c) {
+	if f := m.fill(piece.Lot); f != nil && f.parent.isSender(c) {
 		if a := f.arrival(piece.Row); a != nil && len(a.gaps) > 0 {
 			m.discard(f, a, nil)
 		}
 	}
 }
 
-func (m *Machine) dropPartials(s *shelf) {
+func (m *Machine) dropPartials(s *deliveryLots) {
 	for _, f := range s.filling {
 		for _, a := range slices.Clone(f.arrivals) {
 			if idle := m.now.Sub(a.touched); len(a.gaps) > 0 && (idle > tuning.Stall || idle > tuning.Partial && a.conn.closed) {
@@ -231,17 +231,17 @@ func (m *Machine) putWritten(w write, e Written) {
 	f, a, sound := w.fill, w.put, !e.False && e.Refusal == nil
 	m.leave(f, a)
 	if !sound && !f.ended() {
-		m.refusePut(f.shelf.reach(a.conn), f.piece(a.row), cmp.Or(e.Refusal, errFalse))
+		m.refusePut(f.parent.reach(a.conn), f.piece(a.row), cmp.Or(e.Refusal, errFalse))
 	}
 	if !sound || f.ended() || !m.keepFresh(f, a) {
-		m.giveBack(a.buffer, f.shelf.pieceBytes())
+		m.giveBack(a.buffer, f.parent.pieceBytes())
 	}
 	if sound && !f.ended() {
 		m.counts.Put++
 		if len(f.fellows) > 0 {
-			f.shelf.unspread = append(f.shelf.unspread, unspread{f.piece(a.row), m.now})
+			f.parent.unspread = append(f.parent.unspread, unspread{f.piece(a.row), m.now})
 		}
-		m.giveCredit(f.shelf)
+		m.giveCredit(f.parent)
 	}
 }
 
@@ -257,7 +257,7 @@ type fresh struct {
 }
 
 func (m *Machine) keepFresh(f *fill, a *arrival) bool {
-	in, bytes := &m.intake, f.shelf.pieceBytes()
+	in, bytes := &m.intake, f.parent.pieceBytes()
 	if len(f.fellows) == 0 {
 		return false
 	}
@@ -295,7 +295,7 @@ func (m *Machine) dropStale() {
 }
 
 // reach returns c, or if that has closed the sender's newest connection.
-func (s *shelf) reach(c *conn) *conn {
+func (s *deliveryLots) reach(c *conn) *conn {
 	if c.closed {
 		return cmp.Or(s.newest(), c)
 	}

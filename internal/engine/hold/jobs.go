@@ -38,8 +38,8 @@ type (
 		Accepted delivery.LotSet
 		Refusal  *wire.Refusal
 	}
-	// Mended says how a mend ended.
-	Mended struct {
+	// RepairEnded says how a repair ended.
+	RepairEnded struct {
 		machine.Work
 		Lot     frame.Lot
 		Outcome Outcome
@@ -52,7 +52,7 @@ type (
 	}
 )
 
-// An Outcome is how a mend ended.
+// An Outcome is how a repair ended.
 type Outcome string
 
 // The outcomes.
@@ -180,7 +180,7 @@ type (
 		Delivery *statement.Admitted
 		Lot      int
 		Peers    []network.Peer
-		Patience time.Duration // for the audits, if longer than usual
+		Timeout  time.Duration // for the audits, if longer than usual
 	}
 	// Surveyed ends a [Survey].
 	Surveyed struct {

@@ -19,15 +19,15 @@ const (
 	// fastest readers get frames of twice that.
 	frameBytes    = 2 * BlockBytes
 	mostTurnBytes = 16 * BlockBytes
-	// payloadShare of a link is left by the headers of TLS, TCP and IP.
+	// payloadShare of a line is left by the headers of TLS, TCP and IP.
 	payloadShare = 0.94
-	// Sockets take about socketBytes each whether or not the link has room. So once it has
+	// Sockets take about socketBytes each whether or not the line has room. So once it has
 	// been full, only a few connections try it again: all together would flood it for long.
 	socketBytes, mostProbes = 4 * frameBytes, 2
 )
 
 // The outlet decides who gets the uplink. Wants are served in turns, each of one read.
-// While the link has room every connection gets all that it takes. Once turns are
+// While the line has room every connection gets all that it takes. Once turns are
 // granted at the uplink's rate, the claim that has had least for its weight goes next.
 type outlet struct {
 	claims map[claimKey]*claim
@@ -49,7 +49,7 @@ type outlet struct {
 	full      time.Time // when it was last ahead of the clock
 
 	// The declared rate is on trial while turns wait for it. Unless free turns get the
-	// link to carry more, there are none for a while: they would only fill its queue.
+	// line to carry more, there are none for a while: they would only fill its queue.
 	tried       time.Time // when the trial began
 	carried     int       // since then
 	strictUntil time.Time
@@ -216,10 +216,10 @@ func (m *Machine) nextLane() (next *lane) {
 	return next
 }
 
-// Repaired returns the bytes that the relay has served to mends, and has asked for in its own.
+// Repaired returns the bytes that the relay has served to repairs, and has asked for in its own.
 func (m *Machine) Repaired() (up, down int64) { return m.outlet.repair.Total, m.sched.Repair.Total }
 
-// pay charges a turn to its claim and to the uplink. Neither the link's idle time nor
+// pay charges a turn to its claim and to the uplink. Neither the line's idle time nor
 // what it has carried beyond its rate counts for longer than a turn.
 func (m *Machine) pay(k *claim, bytes int) {
 	o := &m.outlet

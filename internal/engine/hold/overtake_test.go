@@ -9,35 +9,35 @@ import (
 	"baton/internal/engine/hold"
 )
 
-// A jam is a mender whose downlink is full with routine copies, each ordered by another volunteer.
+// A jam is a repairer whose downlink is full with routine copies, each ordered by another volunteer.
 type jam struct {
 	*rig
-	mender *relay
-	parcel *parcel // whose lots are no part of it
+	repairer *relay
+	parcel   *parcel // whose lots are no part of it
 }
 
 const (
-	jamLink     = 100
-	jamLotBytes = 64 << 20
+	jamBandwidth = 100
+	jamLotBytes  = 64 << 20
 )
 
 func newJam(t *testing.T) jam {
 	const lots = 12
 	r := newRig(t)
-	routine, mender := r.parcel(lots, 1, 64, 1<<20), r.relay(mbit(jamLink))
+	routine, repairer := r.parcel(lots, 1, 64, 1<<20), r.relay(mbit(jamBandwidth))
 	for lot := range lots {
 		a, b := r.relay(mbit(300), routine.lot(lot)), r.relay(mbit(300), routine.lot(lot))
-		mender.Tell(hold.Order{From: a.ID, Delivery: routine.Admitted, Lots: []wire.RepairOrder{{LotOrder: wire.LotOrder{Lot: lot, Peers: peers(a, b)}}}})
+		repairer.Tell(hold.Order{From: a.ID, Delivery: routine.Admitted, Lots: []wire.RepairOrder{{LotOrder: wire.LotOrder{Lot: lot, Peers: peers(a, b)}}}})
 	}
 	r.run(5 * time.Second)
-	return jam{r, mender, r.parcel(2, 1, 64, 1<<20)}
+	return jam{r, repairer, r.parcel(2, 1, 64, 1<<20)}
 }
 
-// others returns the bytes that the mender takes until it has the parcel's first lot, less those that it needs for that.
+// others returns the bytes that the repairer takes until it has the parcel's first lot, less those that it needs for that.
 func (j jam) others(needed int64) int64 {
-	before := j.mender.DataIn
-	j.until("the lot is mended", 3*time.Minute, func() bool { return j.mender.signed[j.parcel.lot(0)] })
-	return j.mender.DataIn - before - needed
+	before := j.repairer.DataIn
+	j.until("the lot is mended", 3*time.Minute, func() bool { return j.repairer.signed[j.parcel.lot(0)] })
+	return j.repairer.DataIn - before - needed
 }
 
 func TestWhatOvertakesRoutineRepairOnAFullLink(t *testing.T) {
@@ -45,7 +45,7 @@ func TestWhatOvertakesRoutineRepairOnAFullLink(t *testing.T) {
 		for range holders {
 			from = append(from, j.relay(mbit(300), j.parcel.lot(0)))
 		}
-		j.mender.order(j.parcel, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(from...)}, Endangered: endangered})
+		j.repairer.order(j.parcel, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(from...)}, Endangered: endangered})
 		return from
 	}
 	for name, story := range map[string]struct {
@@ -70,7 +70,7 @@ func TestWhatOvertakesRoutineRepairOnAFullLink(t *testing.T) {
 		"a rebuild": {func(j jam) {
 			order := stripeOrder(j.parcel, nil, []*relay{j.relay(mbit(300), j.parcel.lots(1, 3)...)})
 			order.Endangered = false
-			j.mender.order(j.parcel, order)
+			j.repairer.order(j.parcel, order)
 		}, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,11 +86,11 @@ func TestWhatOvertakesRoutineRepairOnAFullLink(t *testing.T) {
 
 func TestALastCopyFromASlowHolderLeavesTheLinkToOthers(t *testing.T) {
 	j := newJam(t)
-	j.mender.order(j.parcel, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(j.relay(mbit(5), j.parcel.lot(0)))}, Endangered: true})
+	j.repairer.order(j.parcel, wire.RepairOrder{LotOrder: wire.LotOrder{Peers: peers(j.relay(mbit(5), j.parcel.lot(0)))}, Endangered: true})
 	const span = 30 * time.Second
-	before := j.mender.DataIn
+	before := j.repairer.DataIn
 	j.run(span)
-	if used := float64(j.mender.DataIn-before) / (span.Seconds() * jamLink * 1e6 / 8); used < 0.75 {
+	if used := float64(j.repairer.DataIn-before) / (span.Seconds() * jamBandwidth * 1e6 / 8); used < 0.75 {
 		t.Errorf("the mender used %.0f%% of its link", 100*used)
 	}
 }

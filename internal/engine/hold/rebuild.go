@@ -17,7 +17,7 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// A rebuilding makes rows of one lot from the rest of its stripe, for a mend or for a
+// A rebuilding makes rows of one lot from the rest of its stripe, for a repair or for a
 // [Fetch]. One runs at a time. No piece moves until enough lots have shown their hashes,
 // so a relay that is cut off from much of the stripe wastes nothing.
 type rebuilding struct {
@@ -45,14 +45,14 @@ type column struct {
 func (c *column) lost() bool { return !c.local && len(c.peers) == 0 }
 
 func (r *rebuilding) name(column int) frame.Lot {
-	g := r.lot.shelf.admitted.Geometry
-	return frame.Lot{Delivery: r.lot.shelf.id, Index: g.Lot(g.Stripe(r.lot.index), column)}
+	g := r.lot.parent.admitted.Geometry
+	return frame.Lot{Delivery: r.lot.parent.id, Index: g.Lot(g.Stripe(r.lot.index), column)}
 }
 
-func (r *rebuilding) own() int { return r.lot.shelf.admitted.Geometry.Column(r.lot.index) }
+func (r *rebuilding) own() int { return r.lot.parent.admitted.Geometry.Column(r.lot.index) }
 
 func (m *Machine) beginRebuild(l *lot, stripe [][]network.Peer, by charge) *rebuilding {
-	r := &rebuilding{charge: by, lot: l, columns: make([]column, l.shelf.admitted.Geometry.Width()), stale: true}
+	r := &rebuilding{charge: by, lot: l, columns: make([]column, l.parent.admitted.Geometry.Width()), stale: true}
 	for i := range r.columns {
 		c, held := &r.columns[i], m.lot(r.name(i))
 		c.local = held != nil && (held.state == Signed || held.state == Damaged && held != l)
@@ -64,18 +64,18 @@ func (m *Machine) beginRebuild(l *lot, stripe [][]network.Peer, by charge) *rebu
 				c.peers = append(c.peers, to)
 			}
 		}
-		if n := len(c.peers); n > 1 { // so that menders don't all ask the same holder first
+		if n := len(c.peers); n > 1 { // so that repairers don't all ask the same holder first
 			turn := int((m.Seed + uint64(i)) % uint64(n))
 			c.peers = slices.Concat(c.peers[turn:], c.peers[:turn])
 		}
 	}
-	m.mends.rebuilds = append(m.mends.rebuilds, r)
+	m.repairs.rebuilds = append(m.repairs.rebuilds, r)
 	return r
 }
 
 func (m *Machine) fetch(e Fetch) {
 	if l := m.lot(e.Piece.Lot); l != nil && l.state == Damaged {
-		l.shelf.admitted = e.Delivery
+		l.parent.admitted = e.Delivery
 		m.beginRebuild(l, e.Stripe, charge{priority: wire.Repair}).fetched = e.Piece.Row
 	} else {
 		m.out.Add(Hand{Piece: e.Piece})
@@ -83,19 +83,19 @@ func (m *Machine) fetch(e Fetch) {
 }
 
 func (m *Machine) running() *rebuilding {
-	if len(m.mends.rebuilds) == 0 {
+	if len(m.repairs.rebuilds) == 0 {
 		return nil
 	}
-	return m.mends.rebuilds[0]
+	return m.repairs.rebuilds[0]
 }
 
 // input returns the running rebuild, if a lot is of its stripe, and the lot's column.
 func (m *Machine) input(name frame.Lot) (*rebuilding, int) {
 	r := m.running()
-	if r == nil || r.lot.shelf.id != name.Delivery {
+	if r == nil || r.lot.parent.id != name.Delivery {
 		return nil, 0
 	}
-	if g := r.lot.shelf.admitted.Geometry; g.HasPiece(name.Index, 0) && g.Stripe(name.Index) == g.Stripe(r.lot.index) {
+	if g := r.lot.parent.admitted.Geometry; g.HasPiece(name.Index, 0) && g.Stripe(name.Index) == g.Stripe(r.lot.index) {
 		return r, g.Column(name.Index)
 	}
 	return nil, 0
@@ -121,7 +121,7 @@ func (m *Machine) advanceRebuild() {
 
 // beginRow starts on the next row, once enough columns are known to be there.
 func (m *Machine) beginRow(r *rebuilding) bool {
-	g, row := r.lot.shelf.admitted.Geometry, r.fetched
+	g, row := r.lot.parent.admitted.Geometry, r.fetched
 	var local, remote []int
 	alive := 0
 	for i := range r.columns {
@@ -155,7 +155,7 @@ func (m *Machine) beginRow(r *rebuilding) bool {
 		}
 		row = missing[len(missing)-1] // a copy begins at the other end
 	}
-	r.row = rebuild.New(r.lot.shelf.id, g, g.Stripe(r.lot.index), row, []int{r.own()}, slices.Concat(local, remote)[:g.Data], &m.budget, m.out)
+	r.row = rebuild.New(r.lot.parent.id, g, g.Stripe(r.lot.index), row, []int{r.own()}, slices.Concat(local, remote)[:g.Data], &m.budget, m.out)
 	return r.row != nil
 }
 
@@ -180,7 +180,7 @@ func (m *Machine) gotInputHashes(from identity.ID, got frame.Hashes) {
 	if c.hashes != nil || c.lost() || c.asked.IsZero() || c.local && from != m.Self || !c.local && c.peers[0].ID != from {
 		return
 	}
-	if head, ok := m.checkHashes(r.lot.shelf, from, got); ok {
+	if head, ok := m.checkHashes(r.lot.parent, from, got); ok {
 		c.hashes, r.roots, r.stale = head.Pieces, &head.Roots, true
 	} else {
 		m.dropInput(got.Lot, from)
@@ -189,7 +189,7 @@ func (m *Machine) gotInputHashes(from identity.ID, got frame.Hashes) {
 
 // feedRow asks for as many of the row's inputs as its memory allows.
 func (m *Machine) feedRow(r *rebuilding) {
-	row, room := r.row.Recipe().Row, max(lotPullBytes/r.lot.shelf.pieceBytes()-1, 1)
+	row, room := r.row.Recipe().Row, max(lotPullBytes/r.lot.parent.pieceBytes()-1, 1)
 	var local []rebuild.Part
 	for _, column := range r.row.Lacking() {
 		if c := &r.columns[column]; c.local {
@@ -208,11 +208,11 @@ func (m *Machine) pullInput(r *rebuilding, column, row int) {
 		return
 	}
 	c.pulling = true
-	m.mends.asked(r.fill, r.lot.shelf.pieceBytes(), m.now)
+	m.repairs.asked(r.fill, r.lot.parent.pieceBytes(), m.now)
 	for _, peer := range c.peers {
 		m.sched.Offer(name, sched.Source{Peer: peer, Rows: delivery.OneRow(row)})
 	}
-	m.sched.Pull(sched.Pull{Lot: name, Rows: delivery.OneRow(row), Bytes: r.lot.shelf.pieceBytes(), Rank: r.rank(), Priority: r.priority, Single: true})
+	m.sched.Pull(sched.Pull{Lot: name, Rows: delivery.OneRow(row), Bytes: r.lot.parent.pieceBytes(), Rank: r.rank(), Priority: r.priority, Single: true})
 }
 
 func (m *Machine) stopInput(r *rebuilding, column int) {
@@ -231,8 +231,8 @@ func (m *Machine) gotInput(n sched.Moved) {
 		return
 	}
 	if r.fill != nil {
-		r.fill.mend.read += int64(n.Bytes)
-		m.mends.orders.Pulled(int64(n.Bytes), m.now)
+		r.fill.repair.read += int64(n.Bytes)
+		m.repairs.orders.Pulled(int64(n.Bytes), m.now)
 	}
 	c.from, r.stale = n.Peers[0], true
 	r.row.Give(m.out, rebuild.Part{Column: column, Buffer: n.Buffer, Hash: &c.hashes[n.Piece.Row]})
@@ -272,10 +272,10 @@ func (m *Machine) folded(e rebuild.Folded) {
 
 // takeTurns lets another account's rebuild have the next row. An account's own go one after another.
 func (m *Machine) takeTurns(r *rebuilding) {
-	list := m.mends.rebuilds
+	list := m.repairs.rebuilds
 	if i := slices.IndexFunc(list, func(other *rebuilding) bool { return other.account != r.account }); i > 0 && list[0] == r {
 		m.pause(r)
-		m.mends.rebuilds = slices.Concat(list[i:], list[:i])
+		m.repairs.rebuilds = slices.Concat(list[i:], list[:i])
 		list[i].stale = true
 	}
 }
@@ -322,10 +322,10 @@ func (m *Machine) loseColumn(r *rebuilding, column int) {
 
 // yieldInput takes a lot that is about to be filled here from the rebuilds, since the scheduler knows it by one name.
 func (m *Machine) yieldInput(name frame.Lot) {
-	for _, r := range slices.Clone(m.mends.rebuilds) {
+	for _, r := range slices.Clone(m.repairs.rebuilds) {
 		if r.lot.name() == name {
 			m.failRebuild(r)
-		} else if g := r.lot.shelf.admitted.Geometry; r.lot.shelf.id == name.Delivery && g.Stripe(name.Index) == g.Stripe(r.lot.index) {
+		} else if g := r.lot.parent.admitted.Geometry; r.lot.parent.id == name.Delivery && g.Stripe(name.Index) == g.Stripe(r.lot.index) {
 			m.loseColumn(r, g.Column(name.Index))
 		}
 	}
@@ -338,8 +338,8 @@ func (m *Machine) watchRebuild() {
 		return
 	}
 	const slack = 4
-	g := r.lot.shelf.admitted.Geometry
-	if m.now.Sub(r.since) > slack*(tuning.Stall+m.mends.orders.TimeFor(int64(g.Data*g.SealedBytes()))) {
+	g := r.lot.parent.admitted.Geometry
+	if m.now.Sub(r.since) > slack*(tuning.Stall+m.repairs.orders.TimeFor(int64(g.Data*g.SealedBytes()))) {
 		m.failRebuild(r)
 		return
 	}
@@ -374,14 +374,14 @@ func (m *Machine) failRebuild(r *rebuilding) {
 
 func (m *Machine) endRebuild(r *rebuilding) {
 	m.pause(r)
-	if m.mends.rebuilds = without(m.mends.rebuilds, r); r.fill != nil {
-		r.fill.mend.rebuild = nil
+	if m.repairs.rebuilds = without(m.repairs.rebuilds, r); r.fill != nil {
+		r.fill.repair.rebuild = nil
 	}
 }
 
-func (m *Machine) endRebuilds(s *shelf) {
-	for _, r := range slices.Clone(m.mends.rebuilds) {
-		if r.lot.shelf == s {
+func (m *Machine) endRebuilds(s *deliveryLots) {
+	for _, r := range slices.Clone(m.repairs.rebuilds) {
+		if r.lot.parent == s {
 			m.failRebuild(r)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // noteRefusal remembers a holder that is busy, or may not know yet that the sender has allowed this relay.
 // It may refuse a whole [frame.Follow] with one answer, and says no more unless it is asked again.
 func (m *Machine) noteRefusal(holder identity.ID, have frame.Have) {
-	s := m.shelves[have.Lot.Delivery]
+	s := m.deliveries[have.Lot.Delivery]
 	if s == nil || s.admitted == nil || have.Refusal == nil {
 		return
 	}
@@ -23,7 +23,7 @@ func (m *Machine) noteRefusal(holder identity.ID, have frame.Have) {
 }
 
 // followAgain asks those holders once more, for the lots that are still filling.
-func (m *Machine) followAgain(s *shelf) {
+func (m *Machine) followAgain(s *deliveryLots) {
 	for _, id := range s.refusedBy {
 		var lots []int
 		for _, f := range s.filling {

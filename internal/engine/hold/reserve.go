@@ -46,7 +46,7 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 		m.follow(c, share.Sender(a.Sender), name)
 		m.send(c, m.have(name, nil))
 	}
-	if s := m.shelves[a.ID]; s != nil {
+	if s := m.deliveries[a.ID]; s != nil {
 		s.admitted, s.placed = a, placed
 		m.senderCame(s, c)
 		s.credit = m.creditFor(s)
@@ -57,8 +57,8 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 
 // withPlacement returns the placements that the sender has given the relay, with p if that is true.
 func (m *Machine) withPlacement(a *statement.Admitted, p custody.Placement) custody.Placements {
-	var s shelf
-	if known := m.shelves[a.ID]; known != nil {
+	var s deliveryLots
+	if known := m.deliveries[a.ID]; known != nil {
 		s.placed, s.lots = known.placed, known.lots
 	}
 	if p.IsZero() || s.placed.Has(p) || m.Facts.CheckPlacement(a, p) != nil {
@@ -68,7 +68,7 @@ func (m *Machine) withPlacement(a *statement.Admitted, p custody.Placement) cust
 }
 
 // place passes a placement on, unless it has just done so.
-func (m *Machine) place(s *shelf, r frame.Reserve) {
+func (m *Machine) place(s *deliveryLots, r frame.Reserve) {
 	if r.Placement.Signature != s.placement || m.now.Sub(s.placedAt) > sweepInterval {
 		s.placement, s.placedAt = r.Placement.Signature, m.now
 		m.out.Add(Place{Delivery: s.id, Placement: r.Placement, All: s.placed})
@@ -77,7 +77,7 @@ func (m *Machine) place(s *shelf, r frame.Reserve) {
 
 // grantOf returns the checked grant of a delivery that has not ended.
 func (m *Machine) grantOf(r frame.Reserve) (*statement.Admitted, *wire.Refusal) {
-	if s := m.shelves[r.Delivery]; s != nil && s.admitted != nil {
+	if s := m.deliveries[r.Delivery]; s != nil && s.admitted != nil {
 		return s.admitted, nil
 	}
 	if refusal := m.absence(r.Delivery); refusal != errAbsent || r.Grant == nil {
@@ -158,8 +158,8 @@ func (m *Machine) measureSpace(free int64) {
 	if relays := m.Facts.Roster(); relays != m.crowdOf {
 		m.crowdOf, m.crowd = relays, share.CrowdOf(relays)
 	}
-	holdings, used := make([]share.Holding, len(m.shelved)), int64(0)
-	for i, s := range m.shelved {
+	holdings, used := make([]share.Holding, len(m.deliveriesByAge)), int64(0)
+	for i, s := range m.deliveriesByAge {
 		holdings[i], used = s.holding(), used+s.bytes
 	}
 	// The disk may hold less than was offered.
@@ -168,7 +168,7 @@ func (m *Machine) measureSpace(free int64) {
 }
 
 // holding returns what s takes of the relay. One whose grant has not been read yet is charged to nobody.
-func (s *shelf) holding() share.Holding {
+func (s *deliveryLots) holding() share.Holding {
 	h := share.Holding{Delivery: s.id, Bytes: s.bytes, Lots: len(s.lots), Filling: len(s.filling)}
 	if s.admitted != nil {
 		h.Sender = s.sender()
@@ -182,9 +182,9 @@ func (s *shelf) holding() share.Holding {
 // evict drops the lot that a delivery's sender has filled least.
 func (m *Machine) evict(id delivery.ID) (rows int) {
 	var least *fill
-	if s := m.shelves[id]; s != nil {
+	if s := m.deliveries[id]; s != nil {
 		for _, f := range slices.Backward(s.filling) {
-			if f.mend == nil && !f.committing && (least == nil || f.rows.Len() < least.rows.Len()) {
+			if f.repair == nil && !f.committing && (least == nil || f.rows.Len() < least.rows.Len()) {
 				least = f
 			}
 		}
@@ -196,16 +196,16 @@ func (m *Machine) evict(id delivery.ID) (rows int) {
 	return least.all.Len()
 }
 
-// sendersShelf returns a delivery's shelf, if c is its sender's.
-func (m *Machine) sendersShelf(c *conn, id delivery.ID) *shelf {
-	if s := m.shelves[id]; s != nil && s.isSender(c) {
+// sendersLots returns a delivery's shelf, if c is its sender's.
+func (m *Machine) sendersLots(c *conn, id delivery.ID) *deliveryLots {
+	if s := m.deliveries[id]; s != nil && s.isSender(c) {
 		return s
 	}
 	return nil
 }
 
 func (m *Machine) gotForget(c *conn, forget frame.Forget) {
-	if s := m.sendersShelf(c, forget.Delivery); s != nil {
+	if s := m.sendersLots(c, forget.Delivery); s != nil {
 		m.abandon(s, errAbsent, func(f *fill) bool { return forget.Lots.Has(f.index) })
 	}
 }

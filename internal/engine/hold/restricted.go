@@ -14,7 +14,7 @@ func (m *Machine) allows(a *statement.Admitted, relay identity.ID) bool {
 
 // isBarred reports whether serving a caller would take a delivery's bytes to a relay that
 // its sender does not allow: the caller itself, or the middle relay of a user's connection.
-func (m *Machine) isBarred(c *conn, s *shelf) bool {
+func (m *Machine) isBarred(c *conn, s *deliveryLots) bool {
 	if c.peer != s.admitted.Sender && m.ticketFor(c, s) == nil {
 		_, listed := m.Facts.Roster().Get(c.peer)
 		return (listed || c.isRelay) && !m.Facts.Allows(s.admitted, c.peer)

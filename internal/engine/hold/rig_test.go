@@ -25,7 +25,7 @@ import (
 	"baton/internal/lab/seeded/world"
 )
 
-// A rig is relays on modelled links, and users that do just what a test tells them.
+// A rig is relays on modelled lines, and users that do just what a test tells them.
 type rig struct {
 	*world.World
 	t       *testing.T
@@ -64,12 +64,12 @@ type relay struct {
 // A fault may take an event from the relay's machine, and act in its place.
 type fault func(n *relay, event machine.Event, out *machine.Effects) (taken bool)
 
-func mbit(n float64) world.Link {
-	return world.Link{Up: n * 1e6, Down: n * 1e6, Delay: 10 * time.Millisecond}
+func mbit(n float64) world.Line {
+	return world.Line{Up: n * 1e6, Down: n * 1e6, Delay: 10 * time.Millisecond}
 }
 
-func (r *rig) relay(link world.Link, stored ...frame.Lot) *relay {
-	n := &relay{Node: r.Add(fmt.Sprint("relay", len(r.relays)), link), rig: r, signed: map[frame.Lot]bool{}, short: true}
+func (r *rig) relay(bandwidth world.Line, stored ...frame.Lot) *relay {
+	n := &relay{Node: r.Add(fmt.Sprint("relay", len(r.relays)), bandwidth), rig: r, signed: map[frame.Lot]bool{}, short: true}
 	r.relays = append(r.relays, n)
 	var listed []roster.Relay
 	for _, other := range r.relays {
@@ -77,7 +77,7 @@ func (r *rig) relay(link world.Link, stored ...frame.Lot) *relay {
 	}
 	r.roster = roster.New(listed)
 	timers := network.Timers{Probe: time.Minute, Reserve: 30 * time.Minute, Grace: time.Minute}
-	config := hold.Config{Self: n.ID, Network: &network.Network{Timers: timers}, Capacity: 1 << 40, Uplink: int64(link.Up / 8), Facts: n}
+	config := hold.Config{Self: n.ID, Network: &network.Network{Timers: timers}, Capacity: 1 << 40, Uplink: int64(bandwidth.Up / 8), Facts: n}
 	for _, name := range stored {
 		n.signed[name], config.Stored = true, append(config.Stored, hold.Stored{Lot: name, State: hold.Signed})
 	}
@@ -119,7 +119,7 @@ func (n *relay) do(job machine.Job) {
 		n.Tell(build.Checked{First: j.Pieces[0].Buffer, False: j.Pieces[0].Signature != signedParity})
 	case hold.Answer:
 		n.answer = j
-	case hold.Mended:
+	case hold.RepairEnded:
 		n.outcomes = append(n.outcomes, j.Outcome)
 	}
 }
@@ -187,7 +187,7 @@ func (*relay) CheckTicket(_ *statement.Admitted, _ identity.ID, ticket identity.
 	return nil
 }
 
-// order has n mend a lot of p, as a keeper would.
+// order has n repair a lot of p, as a keeper would.
 func (n *relay) order(p *parcel, order wire.RepairOrder) {
 	n.Tell(hold.Order{From: n.rig.relays[0].ID, Delivery: p.Admitted, Lots: []wire.RepairOrder{order}})
 }
@@ -214,9 +214,9 @@ type act struct {
 	do func(*machine.Effects)
 }
 
-func (r *rig) user(link world.Link) *user {
+func (r *rig) user(bandwidth world.Line) *user {
 	r.users++
-	u := &user{Node: r.Add(fmt.Sprint("user", r.users), link), budget: machine.Budget{Limit: 1 << 50}}
+	u := &user{Node: r.Add(fmt.Sprint("user", r.users), bandwidth), budget: machine.Budget{Limit: 1 << 50}}
 	u.Start(u, nil)
 	return u
 }

@@ -12,7 +12,7 @@ import (
 // must be no larger than true ones.
 func (m *Machine) gotRoots(c *conn, roots frame.Roots) {
 	const spareBytes = 256
-	if s := m.sendersShelf(c, roots.Delivery); s != nil && len(roots.Signed.Body) <= 2*digest.Size*s.admitted.Geometry.Width()+spareBytes {
+	if s := m.sendersLots(c, roots.Delivery); s != nil && len(roots.Signed.Body) <= 2*digest.Size*s.admitted.Geometry.Width()+spareBytes {
 		m.takeRoots(s.rootless(roots.Stripe), &roots)
 	}
 }
@@ -20,7 +20,7 @@ func (m *Machine) gotRoots(c *conn, roots frame.Roots) {
 // gotPassedRoots takes the roots that another holder passes on. False ones are no fault
 // of that holder's, which may have had them from the sender.
 func (m *Machine) gotPassedRoots(from identity.ID, roots frame.Roots) {
-	s := m.shelves[roots.Delivery]
+	s := m.deliveries[roots.Delivery]
 	if s == nil {
 		return
 	}
@@ -31,7 +31,7 @@ func (m *Machine) gotPassedRoots(from identity.ID, roots frame.Roots) {
 }
 
 // rootless returns the fills of a stripe that lack its roots.
-func (s *shelf) rootless(stripe int) []*fill {
+func (s *deliveryLots) rootless(stripe int) []*fill {
 	return slices.DeleteFunc(slices.Clone(s.filling), func(f *fill) bool { return f.roots != nil || s.admitted.Geometry.Stripe(f.index) != stripe })
 }
 
@@ -55,6 +55,6 @@ func (f *fill) passesRoots() bool { return f.roots != nil && f.missing().Len() >
 func (m *Machine) passRoots(f *fill, c *conn) {
 	if f != nil && f.passesRoots() && f.fellow(c.peer) != nil && c.passed != f.roots {
 		c.passed = f.roots
-		m.send(c, frame.Roots{Delivery: f.shelf.id, Stripe: f.shelf.admitted.Geometry.Stripe(f.index), Signed: *f.roots})
+		m.send(c, frame.Roots{Delivery: f.parent.id, Stripe: f.parent.admitted.Geometry.Stripe(f.index), Signed: *f.roots})
 	}
 }

@@ -36,7 +36,7 @@ func (m *Machine) gotWant(c *conn, by caller, w frame.Want, refusal *wire.Refusa
 		refusal = errAbsent
 	case m.onlyRelays && !by.isRelay:
 		refusal = errBusy
-	case !l.shelf.admitted.Geometry.HasPiece(l.index, r.Row) || r.Offset < 0 || r.Length <= 0 || r.End() > l.shelf.pieceBytes():
+	case !l.parent.admitted.Geometry.HasPiece(l.index, r.Row) || r.Offset < 0 || r.Length <= 0 || r.End() > l.parent.pieceBytes():
 		refusal = errRange
 	case !l.serves(r.Row) && !l.fill.coming.Has(r.Row):
 		refusal = errNotYet

@@ -17,7 +17,7 @@ import (
 	"baton/internal/lab/seeded/world"
 )
 
-// rates returns what each user gets in the next 20 s, as a share of a link of 100 Mbit/s.
+// rates returns what each user gets in the next 20 s, as a share of a line of 100 Mbit/s.
 func (r *rig) rates(users ...*user) (shares []float64) {
 	r.run(5 * time.Second)
 	for _, u := range users {
@@ -52,9 +52,9 @@ func TestAFullUplinkIsSharedByCallerAndNotByConnection(t *testing.T) {
 	n := r.relay(mbit(100), p.lot(0))
 	var users []*user
 	for _, conns := range []int{64, 32, 2, 2, 2, 2, 1, 1} {
-		link := mbit(1000)
-		link.Region = len(users) % 2
-		users = append(users, r.user(link))
+		bandwidth := mbit(1000)
+		bandwidth.Region = len(users) % 2
+		users = append(users, r.user(bandwidth))
 		users[len(users)-1].drain(n, p, conns, wire.Endangered, p.ticket())
 	}
 	shares := r.rates(users...)
@@ -69,7 +69,7 @@ func TestTooModestAnUplinkCostsNothing(t *testing.T) {
 	r := newRig(t)
 	p := r.parcel(1, 1, 1, 1<<20)
 	n, u := r.relay(mbit(5), p.lot(0)), r.user(mbit(1000))
-	n.SetLink(mbit(100))
+	n.SetLine(mbit(100))
 	u.drain(n, p, 30, wire.Receiving, p.ticket())
 	if shares := r.rates(u); shares[0] < 0.95 {
 		t.Errorf("it carried %.2f of the link", shares[0])
@@ -82,25 +82,25 @@ func TestAnUplinkThatWasFullIsUsedAgainOnceItGrows(t *testing.T) {
 	n, u := r.relay(mbit(20), p.lot(0)), r.user(mbit(1000))
 	u.drain(n, p, 30, wire.Receiving, p.ticket())
 	r.run(10 * time.Second)
-	n.SetLink(mbit(100))
+	n.SetLine(mbit(100))
 	r.run(time.Minute)
 	if shares := r.rates(u); shares[0] < 0.95 {
 		t.Errorf("it carried %.2f of the link", shares[0])
 	}
 }
 
-// No number of menders crowds a recipient out, and no number of recipients or senders does that to repair.
+// No number of repairers crowds a recipient out, and no number of recipients or senders does that to repair.
 func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 	for _, c := range []struct {
 		priority                wire.Priority
-		menders, users          int
+		repairers, users        int
 		leastRepair, mostRepair float64
 	}{{wire.Repair, 30, 1, 0.1, 0.35}, {wire.Endangered, 30, 1, 0.35, 0.65}, {wire.Repair, 1, 20, 0.008, 0.05}, {wire.Endangered, 1, 20, 0.03, 0.1}} {
 		r := newRig(t)
 		p := r.parcel(1, 1, 1, 1<<20)
 		n := r.relay(mbit(100), p.lot(0))
 		var users []*user
-		for range c.menders {
+		for range c.repairers {
 			users = append(users, r.asRelay())
 			users[len(users)-1].drain(n, p, 1, c.priority)
 		}
@@ -109,7 +109,7 @@ func TestRepairAndUsersEachKeepTheirPart(t *testing.T) {
 			users[len(users)-1].drain(n, p, 2, wire.Endangered, p.ticket())
 		}
 		shares := r.rates(users...)
-		if repair := sum(shares[:c.menders]); repair < c.leastRepair || repair > c.mostRepair || sum(shares) < 0.9 {
+		if repair := sum(shares[:c.repairers]); repair < c.leastRepair || repair > c.mostRepair || sum(shares) < 0.9 {
 			t.Errorf("%+v: repair got %.3f of the link, and all %.3f", c, repair, sum(shares))
 		}
 	}
@@ -129,7 +129,7 @@ func TestABusyRelayAnswersAtOnceAndRefusesNobody(t *testing.T) {
 	for _, u := range users {
 		u.say(1, frame.Ping{})
 	}
-	r.run(tuning.Patience)
+	r.run(tuning.AnswerTimeout)
 	for _, u := range users {
 		if len(all[frame.Pong](u)) != 1 || len(all[frame.Lack](u)) > 0 || u.DataIn == 0 {
 			t.Fatalf("%s got %d bytes, and %v", u.Name, u.DataIn, u.got)
@@ -266,8 +266,8 @@ func TestNoOrderOfFramesAndNewsBreaksARelayOrLeavesAnythingLent(t *testing.T) {
 		r.run(time.Hour)
 		r.settles()
 		for _, n := range holders {
-			if mending := n.machine.Counts().Mending; mending > 0 {
-				t.Errorf("seed %d: %s has %d mends left", seed, n.Name, mending)
+			if repairing := n.machine.Counts().Repairing; repairing > 0 {
+				t.Errorf("seed %d: %s has %d mends left", seed, n.Name, repairing)
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func (m *Machine) grant(l *lane) {
 	o, c, k, w := &m.outlet, l.conn, l.claim, l.wants[0]
 	held := m.lotWith(w.Piece)
 	var refusal *wire.Refusal
-	if held == nil || !held.serves(w.Row) || w.End() > held.shelf.sealedOrZero() {
+	if held == nil || !held.serves(w.Row) || w.End() > held.parent.sealedOrZero() {
 		refusal = m.absence(w.Lot.Delivery)
 	} else if k.recipient != (identity.ID{}) { // it may have asked for hours' worth before it was barred
 		refusal = m.barring(c, w.Lot.Delivery)
@@ -93,7 +93,7 @@ func (m *Machine) isBurst(bytes int) bool {
 	return !m.outlet.strictUntil.IsZero() && m.outlet.saturated(m.now) && float64(bytes) > float64(m.Uplink)*tuning.Turn.Seconds()/16
 }
 
-func (s *shelf) sealedOrZero() int {
+func (s *deliveryLots) sealedOrZero() int {
 	if s.admitted == nil {
 		return 0
 	}
@@ -111,11 +111,11 @@ func (m *Machine) load(t *turn, l *lot) {
 		p.users++
 		if p.unserved -= t.end - w.granted; p.unserved <= 0 {
 			m.dropFresh(p.piece)
-			m.giveCredit(l.shelf)
+			m.giveCredit(l.parent)
 		}
 		return
 	}
-	end := min((t.end+BlockBytes-1)/BlockBytes*BlockBytes, l.shelf.pieceBytes())
+	end := min((t.end+BlockBytes-1)/BlockBytes*BlockBytes, l.parent.pieceBytes())
 	t.bytes, t.reading = end-t.start, true
 	t.buffer, t.cost = m.lend(t.bytes), t.bytes
 	m.outlet.reading[t.buffer] = t
@@ -229,9 +229,9 @@ func (m *Machine) stopServing(c *conn) {
 // a socket may have to wait for all the others.
 func (m *Machine) closeStalled() {
 	o := &m.outlet
-	patience := tuning.Stall + time.Duration(int64(o.turns*frameBytes)/m.Uplink)*time.Second
+	timeout := tuning.Stall + time.Duration(int64(o.turns*frameBytes)/m.Uplink)*time.Second
 	o.sending = slices.DeleteFunc(o.sending, func(c *conn) bool {
-		if len(c.unsent) > 0 && m.now.Sub(c.progress) > patience {
+		if len(c.unsent) > 0 && m.now.Sub(c.progress) > timeout {
 			m.hangUp(c)
 		}
 		c.listed = len(c.unsent) > 0

@@ -6,9 +6,9 @@ import (
 )
 
 // isWarm reports whether f is the one copy of a new lot that is worth a cache. Most
-// parity is never read, and a mended lot may wait for days.
+// parity is never read, and a repaired lot may wait for days.
 func (m *Machine) isWarm(f *fill) bool {
-	if g := f.shelf.admitted.Geometry; !f.placed || g.Column(f.index) >= g.Data {
+	if g := f.parent.admitted.Geometry; !f.placed || g.Column(f.index) >= g.Data {
 		return false
 	}
 	holders := []identity.ID{m.Self}
@@ -17,5 +17,5 @@ func (m *Machine) isWarm(f *fill) bool {
 			holders = append(holders, w.to.ID)
 		}
 	}
-	return placement.Warm(f.shelf.id, f.index, holders) == m.Self
+	return placement.Warm(f.parent.id, f.index, holders) == m.Self
 }

@@ -9,7 +9,7 @@ import (
 const (
 	answerBytes  = 64 << 10 // for each frame that the machine sends it
 	chatterBytes = 1 << 20  // beyond those, at once
-	chatterPart  = 16       // and in the long run, one part in this many of the link
+	chatterPart  = 16       // and in the long run, one part in this many of the line
 )
 
 var errChatter = errors.New("it floods the link with frames that nobody asked for")
@@ -20,9 +20,9 @@ type chatter struct {
 	at     time.Time
 }
 
-// floods counts a frame's bytes. If they are too many, the peer is down until its share of the link has paid for them.
+// floods counts a frame's bytes. If they are too many, the peer is down until its share of the line has paid for them.
 func (s *Scheduler) floods(p *peer, bytes int) bool {
-	c, rate := &p.chatter, s.linkRate()/chatterPart
+	c, rate := &p.chatter, s.lineRate()/chatterPart
 	if c.excess > 0 {
 		c.excess = max(c.excess-int64(rate*s.now.Sub(c.at).Seconds()), 0)
 	}

@@ -71,9 +71,9 @@ func (s *Scheduler) watchRouter() {
 	if open < 2*tuning.CallConns || len(s.dialling) <= least {
 		return
 	}
-	shutOut, patience := map[*peer]bool{}, 2*tuning.Patience+s.backlog()
+	shutOut, timeout := map[*peer]bool{}, 2*tuning.AnswerTimeout+s.backlog()
 	for _, f := range s.dialling {
-		if !f.dialled.Before(s.passedAt) && s.heard.Sub(f.dialled) > patience {
+		if !f.dialled.Before(s.passedAt) && s.heard.Sub(f.dialled) > timeout {
 			shutOut[f.peer] = true
 		}
 	}

@@ -17,33 +17,33 @@ type lasting struct {
 	others int // users who fetch from the same relays, as fast as those go
 }
 
-func giving(mbit float64) func(*world.World, int) world.Link {
-	return func(_ *world.World, i int) world.Link {
-		return world.Link{Region: i % 3, Up: mbit * 1e6, Down: mbit * 1e6}
+func giving(mbit float64) func(*world.World, int) world.Line {
+	return func(_ *world.World, i int) world.Line {
+		return world.Line{Region: i % 3, Up: mbit * 1e6, Down: mbit * 1e6}
 	}
 }
 
-func lossy(l *world.Link) { l.Loss, l.Cubic = 0.02, true }
+func lossy(l *world.Line) { l.Loss, l.Cubic = 0.02, true }
 
 var lastings = []lasting{
-	{"unequal-5", trial{link: with(link(5), func(l *world.Link) { l.Queue = 250 * time.Millisecond }), relayOf: unequal}, 0, 0},
-	{"unequal-20", trial{link: link(20), relayOf: unequal}, 0, 0},
-	{"unequal-50", trial{link: link(50), relayOf: unequal}, 0, 0},
-	{"unequal-200", trial{link: link(200), relayOf: unequal}, 0, 0},
-	{"unequal-1000", trial{link: link(1000), relayOf: unequal}, 0, 0},
-	{"far-50", trial{link: link(50)}, 0, 0},
-	{"slow-holders", trial{link: link(50), relayOf: giving(1.2)}, 0, 0},
-	{"slow-holders-new-route", trial{link: link(50), relayOf: giving(1.2)}, 10 * time.Millisecond, 0},
-	{"lossy-cubic", trial{link: with(link(50), lossy)}, 0, 0},
-	{"lossy-cubic-new-route", trial{link: with(link(50), lossy)}, 10 * time.Millisecond, 0},
-	{"cubic-50", trial{link: with(link(50), func(l *world.Link) { l.Cubic = true }), relayOf: unequal}, 0, 0},
-	{"busy-holders", trial{link: link(20), relays: 24, relayOf: giving(10)}, 0, 4},
+	{"unequal-5", trial{line: with(line(5), func(l *world.Line) { l.Queue = 250 * time.Millisecond }), relayOf: unequal}, 0, 0},
+	{"unequal-20", trial{line: line(20), relayOf: unequal}, 0, 0},
+	{"unequal-50", trial{line: line(50), relayOf: unequal}, 0, 0},
+	{"unequal-200", trial{line: line(200), relayOf: unequal}, 0, 0},
+	{"unequal-1000", trial{line: line(1000), relayOf: unequal}, 0, 0},
+	{"far-50", trial{line: line(50)}, 0, 0},
+	{"slow-holders", trial{line: line(50), relayOf: giving(1.2)}, 0, 0},
+	{"slow-holders-new-route", trial{line: line(50), relayOf: giving(1.2)}, 10 * time.Millisecond, 0},
+	{"lossy-cubic", trial{line: with(line(50), lossy)}, 0, 0},
+	{"lossy-cubic-new-route", trial{line: with(line(50), lossy)}, 10 * time.Millisecond, 0},
+	{"cubic-50", trial{line: with(line(50), func(l *world.Line) { l.Cubic = true }), relayOf: unequal}, 0, 0},
+	{"busy-holders", trial{line: line(20), relays: 24, relayOf: giving(10)}, 0, 4},
 }
 
 // A steady is how a transfer went over some time.
 type steady struct {
-	share, flows float64 // of the link; busy on average
-	sent         float64 // onto the link, with what it dropped, for each byte that crossed it
+	share, flows float64 // of the line; busy on average
+	sent         float64 // onto the line, with what it dropped, for each byte that crossed it
 	frames       float64 // events for each MB
 }
 
@@ -65,18 +65,18 @@ func (r *rig) watch(lasts time.Duration) (s steady) {
 	}
 	gained := float64(r.user.s.Totals().Kept + r.node.Unread() - kept)
 	_, after := r.node.Carried()
-	s.share, s.frames = gained/lasts.Seconds()/world.PayloadRate(r.link.Down), float64(r.user.steps-steps)/gained*1e6
+	s.share, s.frames = gained/lasts.Seconds()/world.PayloadRate(r.line.Down), float64(r.user.steps-steps)/gained*1e6
 	s.sent = float64(offered()-sent) / float64(after-crossed)
 	return s
 }
 
 func (l lasting) start(tb testing.TB, seed uint64, push bool) *rig {
-	l.bytes, l.push = int64(1800*world.PayloadRate(l.link.Down)), push
+	l.bytes, l.push = int64(1800*world.PayloadRate(l.line.Down)), push
 	r := newRig(tb, seed, l.trial)
 	r.world.After(20*time.Second, func() { r.node.Lengthen(l.longer) })
 	for i := range l.others {
 		r.push = false
-		r.newUser(r.world.Add(fmt.Sprint("other", i), with(link(50), func(l *world.Link) { l.Region = i % 3 })))
+		r.newUser(r.world.Add(fmt.Sprint("other", i), with(line(50), func(l *world.Line) { l.Region = i % 3 })))
 	}
 	return r
 }
@@ -111,7 +111,7 @@ func (s steady) plus(t steady) steady {
 	return steady{s.share + t.share, s.flows + t.flows, s.sent + t.sent, s.frames + t.frames}
 }
 
-// Every pong is slower on the new route, as if the link were full.
+// Every pong is slower on the new route, as if the line were full.
 func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 	for _, l := range lastings {
 		for _, way := range []string{"pull", "pull-in-runs", "push"} {
@@ -136,7 +136,7 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 func TestADownloadAtItsBoundKeepsItsConnections(t *testing.T) {
 	t.Parallel()
 	const conns = 200
-	r := newRig(t, 2, trial{bytes: 1e9, link: link(1000), runs: true, relays: 32, conns: conns, memory: 60 << 20, relayOf: alike})
+	r := newRig(t, 2, trial{bytes: 1e9, line: line(1000), runs: true, relays: 32, conns: conns, memory: 60 << 20, relayOf: alike})
 	if r.run(); r.node.Dials > 2*conns {
 		t.Errorf("it dialled %d times for %d connections", r.node.Dials, conns)
 	}
@@ -145,7 +145,7 @@ func TestADownloadAtItsBoundKeepsItsConnections(t *testing.T) {
 // A router also counts the connections that are closing, and those of calls.
 func TestIdleFlowsDoNotFillTheBound(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 2, trial{bytes: 3e9, link: link(1000), runs: true, relays: 32, conns: tuning.UserConns, memory: 60 << 20, relayOf: alike})
+	r := newRig(t, 2, trial{bytes: 3e9, line: line(1000), runs: true, relays: 32, conns: tuning.UserConns, memory: 60 << 20, relayOf: alike})
 	for range 8 {
 		if r.watch(time.Second); r.user.s.Conns() > tuning.UserConns-32 {
 			t.Fatalf("it has %d connections for %d busy flows", r.user.s.Conns(), r.user.s.Busy())
@@ -156,17 +156,17 @@ func TestIdleFlowsDoNotFillTheBound(t *testing.T) {
 func TestFurtherFlowsKeepToTheirBound(t *testing.T) {
 	t.Parallel()
 	const relays, further, gauges = 16, 40, 3
-	r := newRig(t, 2, trial{bytes: 300e6, link: link(1000), relays: relays, further: further, relayOf: alike})
+	r := newRig(t, 2, trial{bytes: 300e6, line: line(1000), relays: relays, further: further, relayOf: alike})
 	if r.run(); r.node.PeakConns < relays+further || r.node.PeakConns > relays+further+gauges {
 		t.Errorf("it had %d connections to %d relays", r.node.PeakConns, relays)
 	}
 }
 
-func alike(*world.World, int) world.Link { return world.Link{Region: 1, Up: 300e6, Down: 300e6} }
+func alike(*world.World, int) world.Line { return world.Line{Region: 1, Up: 300e6, Down: 300e6} }
 
 func TestAQueueThatWasTakenForALongerRouteIsFoundOut(t *testing.T) {
 	t.Parallel()
-	r := lasting{trial: trial{link: link(20), relays: 12, relayOf: alike, runs: true}}.start(t, 1, false)
+	r := lasting{trial: trial{line: line(20), relays: 12, relayOf: alike, runs: true}}.start(t, 1, false)
 	r.watch(5 * time.Second) // the first flows keep the queue at its limit
 	r.user.s.MistakeRoute()
 	r.watch(time.Minute)

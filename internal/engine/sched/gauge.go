@@ -11,7 +11,7 @@ import (
 // gauges is two, since one may be behind its own peer's queue.
 const gauges = 2
 
-// gauging finds out whether the link has room. The link's rate does not tell, but its queue does.
+// gauging finds out whether the line has room. The line's rate does not tell, but its queue does.
 // So while places run short, flows without bulk are pinged: a pong that met no queue adds many
 // places, and any other takes a few.
 //
@@ -41,10 +41,10 @@ const (
 // watchQueue pings the gauges, and dials those that are missing to the nearest peers.
 func (s *Scheduler) watchQueue() {
 	s.checkGauges()
-	if !s.short() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.Patience {
+	if !s.short() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.AnswerTimeout {
 		return
 	}
-	s.gaugeAt = s.now.Add(timeFor(gauges*pingBytes, tuning.PingShare*s.linkRate()))
+	s.gaugeAt = s.now.Add(timeFor(gauges*pingBytes, tuning.PingShare*s.lineRate()))
 	s.gauges = slices.DeleteFunc(s.gauges, func(f *flow) bool { return s.flows[f.conn] == nil })
 	for _, f := range s.gauges {
 		f.used = s.now
@@ -84,7 +84,7 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 	s.fitPlaces()
 }
 
-// doubtRoute takes back the longer route that a trial has found, once that asks for more flows than the link can use.
+// doubtRoute takes back the longer route that a trial has found, once that asks for more flows than the line can use.
 // A trial can gain by chance, or at the cost of other traffic. A queue that stays at its limit then passes for none, for good.
 func (s *Scheduler) doubtRoute(p *peer) {
 	if p.earlierTrip > 0 && s.width > tuning.LeastFlows+s.best/tuning.SlowFlow {
@@ -100,7 +100,7 @@ func (s *Scheduler) believe() {
 	}
 }
 
-// checkGauges takes a trial's next step. If more flows carried more, the link was not full, and
+// checkGauges takes a trial's next step. If more flows carried more, the line was not full, and
 // the quickest of the slow pongs met no queue. Otherwise no trial is needed while that rate holds.
 func (s *Scheduler) checkGauges() {
 	t := &s.trial
@@ -130,7 +130,7 @@ func (s *Scheduler) checkGauges() {
 		}
 		for _, f := range s.gauges {
 			f.peer.earlierTrip = cmp.Or(f.peer.earlierTrip, f.peer.roundTrip)
-			f.peer.roundTrip = max(f.peer.roundTrip, min(f.quickest, tuning.Patience/2))
+			f.peer.roundTrip = max(f.peer.roundTrip, min(f.quickest, tuning.AnswerTimeout/2))
 		}
 		s.width *= rate / t.rate
 		s.believe()

@@ -31,7 +31,7 @@ func (f *flow) racing(now time.Time) (bytes int64) {
 		}
 	}
 	if now.Sub(f.stepped) > 2*f.peer.aim() {
-		return min(bytes, int64(f.rate(0)*tuning.Patience.Seconds()))
+		return min(bytes, int64(f.rate(0)*tuning.AnswerTimeout.Seconds()))
 	}
 	return bytes
 }
@@ -82,7 +82,7 @@ func Bearable(roundTrip time.Duration) time.Duration {
 	if roundTrip < tuning.Jitter {
 		return tuning.Standstill
 	}
-	return tuning.Patience
+	return tuning.AnswerTimeout
 }
 
 // crawls reports whether a put has failed though it moves: it has taken longer than a busy machine
@@ -109,8 +109,8 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 	switch {
 	case !a.pushed || age > tuning.Standstill:
 		if age > 2*p.aim() {
-			// A relay spends its share while its link is full, and would then wait for its last few ranges.
-			if !a.pushed && s.link.pace(s.now) < s.best/2 && (!a.piece.mixed || min(int64(s.link.owed), s.totals.Left) <= tuning.LeastFlows*tuning.FirstWindow) {
+			// A relay spends its share while its line is full, and would then wait for its last few ranges.
+			if !a.pushed && s.line.pace(s.now) < s.best/2 && (!a.piece.mixed || min(int64(s.line.owed), s.totals.Left) <= tuning.LeastFlows*tuning.FirstWindow) {
 				return true
 			}
 			share = sureWaste
@@ -121,15 +121,15 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 	case p.silence(s.now) > p.aim()+s.backlog():
 		return s.MayRepeat(bytes, false)
 	}
-	// While the link is busy, it is more likely the link's own queue that holds the span up.
+	// While the line is busy, it is more likely the line's own queue that holds the span up.
 	// A piece that is well under way is not worth starting again.
 	cheap := bytes <= a.length() || a.piece.missing.length() > a.piece.bytes*3/4
 	return cheap && s.backlog() < 2*tuning.Slack && s.repeat(bytes, max(s.allowance(tuning.RepeatShare/2), 2*tuning.FirstWindow))
 }
 
-// full reports whether the link is at work and has more of it waiting. A race would then only hold that up.
+// full reports whether the line is at work and has more of it waiting. A race would then only hold that up.
 func (s *Scheduler) full() bool {
-	return s.backlog() >= 2*tuning.Slack && s.link.silence(s.now) < 2*tuning.Slack && s.link.rate(0) > s.linkRate()/2
+	return s.backlog() >= 2*tuning.Slack && s.line.silence(s.now) < 2*tuning.Slack && s.line.rate(0) > s.lineRate()/2
 }
 
 // MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for
@@ -154,7 +154,7 @@ func (s *Scheduler) repeat(bytes int, allowed int64) bool {
 
 // allowance returns a share of the transfer, of which half is saved for its end.
 func (s *Scheduler) allowance(share float64) int64 {
-	if s.End().Sub(s.now) > tuning.Patience+s.backlog() {
+	if s.End().Sub(s.now) > tuning.AnswerTimeout+s.backlog() {
 		share /= 2
 	}
 	return int64(share * float64(s.totals.Kept+s.totals.Left))

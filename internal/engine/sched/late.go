@@ -19,7 +19,7 @@ func (s *Scheduler) Late(end time.Time, fresh time.Duration) bool {
 }
 
 // horizon returns the end against which a lot's pieces are late. That is the end of its delivery's
-// work in hand once the link runs short of it, since a machine may need it done before it gives more.
+// work in hand once the line runs short of it, since a machine may need it done before it gives more.
 func (s *Scheduler) horizon(l *lot) time.Duration {
 	var rate float64
 	for _, o := range l.sources {
@@ -28,13 +28,13 @@ func (s *Scheduler) horizon(l *lot) time.Duration {
 		}
 	}
 	left := s.totals.Left
-	if l.company != nil {
-		left = min(left, int64(*l.company))
+	if l.deliveryLeft != nil {
+		left = min(left, int64(*l.deliveryLeft))
 	}
 	if s.short() {
 		left += s.expected
 	}
-	return max(timeFor(left, s.linkRate()), timeFor(l.unasked, rate))
+	return max(timeFor(left, s.lineRate()), timeFor(l.unasked, rate))
 }
 
 // elsewhere returns the least time that a source other than p needs for some bytes of c.

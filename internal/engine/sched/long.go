@@ -7,10 +7,10 @@ import (
 )
 
 // longWindow returns what a flow of pulls may owe so that its spans are long, or 0. Each span wakes both
-// ends several times, which on an ordinary link costs more than its bytes do. See journal/wake-ups.md.
+// ends several times, which on an ordinary line costs more than its bytes do. See journal/wake-ups.md.
 func (s *Scheduler) longWindow(f *flow) int {
 	// Near the end the lots must finish together, which needs short spans.
-	if !s.linkHoldsBack(f.peer) || s.End().Sub(s.now) <= tuning.Stall {
+	if !s.lineHoldsBack(f.peer) || s.End().Sub(s.now) <= tuning.Stall {
 		return 0
 	}
 	// All flows together ask for half of the buffers at most, or some would take them from the rest.
@@ -22,10 +22,10 @@ func (s *Scheduler) longWindow(f *flow) int {
 	return max(bytes, 0)
 }
 
-// linkHoldsBack reports whether the user's own link, rather than p's, seems to set the pace of p's flows. Otherwise
+// lineHoldsBack reports whether the user's own line, rather than p's, seems to set the pace of p's flows. Otherwise
 // a long window would wait in p's queue, where it delays other users and blinds the gauges. Under a limit
-// it would arrive in a burst, and a slow link has [Scheduler.thrifty] spans instead.
-func (s *Scheduler) linkHoldsBack(p *peer) bool {
+// it would arrive in a burst, and a slow line has [Scheduler.thrifty] spans instead.
+func (s *Scheduler) lineHoldsBack(p *peer) bool {
 	return s.config.Limit == 0 && !s.opening() && s.best > tuning.LeastFlows*tuning.FastFlow &&
 		s.peersAreQuiet() && p.rate(0) < p.uplink/4
 }

@@ -25,7 +25,7 @@ type lot struct {
 	flows         int // busy flows whose last span is of this lot
 	claims        int // flows that the present plan keeps for it
 	weight        float64
-	company       *int // what was left of its delivery at the last plan
+	deliveryLeft  *int // what was left of its delivery at the last plan
 	moved         int
 	served        time.Duration // for how long bytes of it have been under way
 	listed, stuck bool

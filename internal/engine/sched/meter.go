@@ -56,7 +56,7 @@ func (m *meter) pace(now time.Time) float64 {
 }
 
 // timeFor returns how long bytes take at a rate. It looks further ahead than the largest package
-// takes on the slowest link, and not so far that sums of its results overflow.
+// takes on the slowest line, and not so far that sums of its results overflow.
 func timeFor[N int | int64](bytes N, rate float64) time.Duration {
 	return time.Duration(min(float64(bytes)/max(rate, 1), (never/4).Seconds()) * float64(time.Second))
 }

@@ -131,18 +131,18 @@ func (s *Scheduler) weigh() {
 			*left += s.active[to].left
 		}
 		for _, l := range s.active[from:to] {
-			l.weight, l.company = s.lead(l, end)*float64(l.left)/float64(*left), left
+			l.weight, l.deliveryLeft = s.lead(l, end)*float64(l.left)/float64(*left), left
 		}
 	}
 }
 
 // lead returns how many times its share a pulled lot needs to be asked for a window's time before the
-// end. A far lot's last ranges take so long, and near lots fill the link meanwhile.
+// end. A far lot's last ranges take so long, and near lots fill the line meanwhile.
 func (s *Scheduler) lead(l *lot, end time.Duration) float64 {
 	if end <= 0 || end > tuning.Stall || len(l.queue) == 0 || l.queue[0].push != nil {
 		return 1
 	}
-	aim := tuning.Patience
+	aim := tuning.AnswerTimeout
 	for _, o := range l.sources {
 		if o.peer.works(s.now) {
 			aim = min(aim, o.peer.aim())

@@ -12,11 +12,11 @@ import (
 
 // End predicts when all that is needed and expected will have moved, if nothing is late.
 func (s *Scheduler) End() time.Time {
-	return s.now.Add(timeFor(s.totals.Left+s.expected, s.linkRate()))
+	return s.now.Add(timeFor(s.totals.Left+s.expected, s.lineRate()))
 }
 
 // EndOf predicts when the needed pieces of a lot will have moved, at the pace of its working
-// sources. It is now for a lot that has none, or one that is idle. On a busy link a flow may
+// sources. It is now for a lot that has none, or one that is idle. On a busy line a flow may
 // be slow for some seconds by chance, so there a lot is watched for a part of the time that is left.
 func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	l := cmp.Or(s.lots[name], &lot{})
@@ -42,9 +42,9 @@ func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	return s.now.Add(timeFor(l.left, rate))
 }
 
-// linkRate returns the link's best recent rate. Until it is measured, the link is taken
+// lineRate returns the line's best recent rate. Until it is measured, the line is taken
 // for slow. A mere trickle is taken for the fault of the peers.
-func (s *Scheduler) linkRate() float64 {
+func (s *Scheduler) lineRate() float64 {
 	rate := max(s.best, tuning.SlowFlow/tuning.LeastFlows)
 	if s.best == 0 {
 		rate = tuning.LeastFlows * tuning.SlowFlow
@@ -52,14 +52,14 @@ func (s *Scheduler) linkRate() float64 {
 	return min(rate, cmp.Or(s.config.Limit, rate))
 }
 
-// backlog returns how long the link needs for all that is owed. Any answer may wait that long.
+// backlog returns how long the line needs for all that is owed. Any answer may wait that long.
 func (s *Scheduler) backlog() time.Duration {
-	return max(min(timeFor(s.link.owed, s.linkRate()), tuning.Stall/2), timeFor(s.link.owed, cmp.Or(s.config.Limit, math.Inf(1))))
+	return max(min(timeFor(s.line.owed, s.lineRate()), tuning.Stall/2), timeFor(s.line.owed, cmp.Or(s.config.Limit, math.Inf(1))))
 }
 
-// hope returns the rate that a new flow to p may reach: more than was measured, once the link has room.
+// hope returns the rate that a new flow to p may reach: more than was measured, once the line has room.
 func (s *Scheduler) hope(p *peer) float64 {
-	share := s.linkRate() / (1 + float64(s.link.owed)/leastWindow)
+	share := s.lineRate() / (1 + float64(s.line.owed)/leastWindow)
 	return max(p.rate(0), min(share, cmp.Or(p.uplink/4, share)))
 }
 

@@ -29,7 +29,7 @@ type hole struct {
 
 // punch tries the spliced sources of the lots that have work to give.
 func (s *Scheduler) punch() {
-	if !s.config.Punches || !s.splices || s.End().Sub(s.now) < tuning.Patience {
+	if !s.config.Punches || !s.splices || s.End().Sub(s.now) < tuning.AnswerTimeout {
 		return
 	}
 	for _, l := range s.active {
@@ -86,8 +86,8 @@ func (s *Scheduler) punchFailed(p *peer) {
 
 // holeIsShut reports whether all dials to a punched peer have waited for too long. The silence of other peers
 // is no excuse here: all holes close together when the user's network changes, and a mistake costs little.
-func (s *Scheduler) holeIsShut(p *peer, patience time.Duration) bool {
-	return p.direct && !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.open || s.now.Sub(f.dialled) < patience })
+func (s *Scheduler) holeIsShut(p *peer, timeout time.Duration) bool {
+	return p.direct && !slices.ContainsFunc(p.flows, func(f *flow) bool { return f.open || s.now.Sub(f.dialled) < timeout })
 }
 
 // reroute ends all that goes the other way to p.

@@ -9,7 +9,7 @@ import (
 
 // punchedRig returns a download that may punch holes, and the share of it that outbound-only holders have sent.
 func punchedRig(t *testing.T, works float64) (_ *rig, outbound, spliced func() float64) {
-	r, spliced := splicedRig(t, trial{bytes: 300e6, link: link(50), relayOf: unequal, punches: true})
+	r, spliced := splicedRig(t, trial{bytes: 300e6, line: line(50), relayOf: unequal, punches: true})
 	r.world.PunchShare = works
 	return r, func() (share float64) {
 		for _, s := range r.servers {

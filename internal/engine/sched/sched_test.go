@@ -16,9 +16,9 @@ import (
 	"baton/internal/lab/seeded/world"
 )
 
-func link(mbit float64) world.Link { return world.Link{Up: mbit * 1e6, Down: mbit * 1e6} }
+func line(mbit float64) world.Line { return world.Line{Up: mbit * 1e6, Down: mbit * 1e6} }
 
-func with(l world.Link, change func(*world.Link)) world.Link {
+func with(l world.Line, change func(*world.Line)) world.Line {
 	change(&l)
 	return l
 }
@@ -56,19 +56,19 @@ func (r *rig) busiest() (most *server) {
 
 func TestLinksAreFilledWithLittleWaste(t *testing.T) {
 	long.Only(t)
-	deep := func(l *world.Link) { l.Queue, l.Cubic = time.Second, true }
+	deep := func(l *world.Line) { l.Queue, l.Cubic = time.Second, true }
 	for name, c := range map[string]struct {
 		trial
-		share float64 // of the link, from the first dial to the last byte
+		share float64 // of the line, from the first dial to the last byte
 	}{
-		"a limit of 20 kB a second":  {trial{bytes: 20e6, link: with(link(100), func(l *world.Link) { l.Limit = 20e3 })}, 0.93},
-		"1 Mbit/s with a deep queue": {trial{bytes: 20e6, link: with(link(1), deep), relayOf: unequal}, 0.93},
-		"2 Mbit/s with large pieces": {trial{bytes: 330e6, link: with(link(2), deep), relayOf: unequal}, 0.95},
-		"unequal relays":             {trial{bytes: 375e6, link: link(50), relayOf: unequal}, 0.94},
-		"1 Gbit/s at 200 ms":         {trial{bytes: 2500e6, link: link(1000)}, 0.85},
-		"six relays at 200 ms":       {trial{bytes: 500e6, link: link(200), relays: 6}, 0.87},
-		"2% loss with BBR":           {trial{bytes: 1e9, link: with(link(200), func(l *world.Link) { l.Loss = 0.02 })}, 0.89},
-		"2% loss with CUBIC":         {trial{bytes: 1e9, link: with(link(200), func(l *world.Link) { l.Loss, l.Cubic = 0.02, true })}, 0.89},
+		"a limit of 20 kB a second":  {trial{bytes: 20e6, line: with(line(100), func(l *world.Line) { l.Limit = 20e3 })}, 0.93},
+		"1 Mbit/s with a deep queue": {trial{bytes: 20e6, line: with(line(1), deep), relayOf: unequal}, 0.93},
+		"2 Mbit/s with large pieces": {trial{bytes: 330e6, line: with(line(2), deep), relayOf: unequal}, 0.95},
+		"unequal relays":             {trial{bytes: 375e6, line: line(50), relayOf: unequal}, 0.94},
+		"1 Gbit/s at 200 ms":         {trial{bytes: 2500e6, line: line(1000)}, 0.85},
+		"six relays at 200 ms":       {trial{bytes: 500e6, line: line(200), relays: 6}, 0.87},
+		"2% loss with BBR":           {trial{bytes: 1e9, line: with(line(200), func(l *world.Line) { l.Loss = 0.02 })}, 0.89},
+		"2% loss with CUBIC":         {trial{bytes: 1e9, line: with(line(200), func(l *world.Line) { l.Loss, l.Cubic = 0.02, true })}, 0.89},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,7 +94,7 @@ func TestARelayThatFailsNearTheEndCostsLittle(t *testing.T) {
 		"withholds": func(s *server) { s.withhold = true },
 	} {
 		t.Run(name, func(t *testing.T) {
-			bothWays(t, trial{bytes: 50e6, link: link(20), relayOf: unequal}, func(t *testing.T, r *rig) {
+			bothWays(t, trial{bytes: 50e6, line: line(20), relayOf: unequal}, func(t *testing.T, r *rig) {
 				r.world.After(r.ideal(), func() { strike(r.busiest()) })
 				if over, waste := r.run(); over > 3500*time.Millisecond || waste > 0.05 {
 					t.Errorf("it ended %v late, and wasted %.3f", over, waste)
@@ -105,8 +105,8 @@ func TestARelayThatFailsNearTheEndCostsLittle(t *testing.T) {
 }
 
 func TestBytesAreKeptWhenTunnelsAreCut(t *testing.T) {
-	cut := with(link(20), func(l *world.Link) { l.CutAfter = 60e3 })
-	bothWays(t, trial{bytes: 100e6, link: cut, relayOf: unequal}, func(t *testing.T, r *rig) {
+	cut := with(line(20), func(l *world.Line) { l.CutAfter = 60e3 })
+	bothWays(t, trial{bytes: 100e6, line: cut, relayOf: unequal}, func(t *testing.T, r *rig) {
 		if over, waste := r.run(); waste > 0.4 {
 			t.Errorf("it ended %v late, and wasted %.2f", over, waste)
 		}
@@ -115,9 +115,9 @@ func TestBytesAreKeptWhenTunnelsAreCut(t *testing.T) {
 
 // Relays that restart together look like a proxy that cuts connections, so flows are spent early.
 func TestASmallPutToNearPeersOutlastsItsFirstFlows(t *testing.T) {
-	cut := world.Link{Up: 1e9, Down: 1e9, Limit: 500e3, CutAfter: 60e3}
-	near := func(*world.World, int) world.Link { return world.Link{Up: 1e9, Down: 1e9} }
-	r := newRig(t, 1, trial{bytes: 1e6, push: true, link: cut, lan: true, relays: 12, relayOf: near})
+	cut := world.Line{Up: 1e9, Down: 1e9, Limit: 500e3, CutAfter: 60e3}
+	near := func(*world.World, int) world.Line { return world.Line{Up: 1e9, Down: 1e9} }
+	r := newRig(t, 1, trial{bytes: 1e6, push: true, line: cut, lan: true, relays: 12, relayOf: near})
 	if err := r.world.Run(20*time.Second, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -127,8 +127,8 @@ func TestASmallPutToNearPeersOutlastsItsFirstFlows(t *testing.T) {
 }
 
 func TestTunnelsThatCarryNothingShowNoProgressAndAreDialledSeldom(t *testing.T) {
-	cut := with(link(20), func(l *world.Link) { l.CutAfter = 8e3 })
-	bothWays(t, trial{bytes: 20e6, link: cut, relays: 10}, func(t *testing.T, r *rig) {
+	cut := with(line(20), func(l *world.Line) { l.CutAfter = 8e3 })
+	bothWays(t, trial{bytes: 20e6, line: cut, relays: 10}, func(t *testing.T, r *rig) {
 		if err := r.world.Run(2*time.Minute, nil); err != nil {
 			t.Fatal(err)
 		}
@@ -140,11 +140,11 @@ func TestTunnelsThatCarryNothingShowNoProgressAndAreDialledSeldom(t *testing.T) 
 
 func TestSaturatedRelaysAreNotTakenForDown(t *testing.T) {
 	long.Only(t)
-	thin := func(_ *world.World, i int) world.Link { return world.Link{Region: i % 3, Up: 10e6, Down: 10e6} }
-	bothWays(t, trial{bytes: 20e6, link: link(100), relays: 12, relayOf: thin}, func(t *testing.T, r *rig) {
+	thin := func(_ *world.World, i int) world.Line { return world.Line{Region: i % 3, Up: 10e6, Down: 10e6} }
+	bothWays(t, trial{bytes: 20e6, line: line(100), relays: 12, relayOf: thin}, func(t *testing.T, r *rig) {
 		users := []*user{r.user}
 		for i := range 15 {
-			users = append(users, r.newUser(r.world.Add(fmt.Sprint("user", i), with(link(100), func(l *world.Link) { l.Region = i % 3 }))))
+			users = append(users, r.newUser(r.world.Add(fmt.Sprint("user", i), with(line(100), func(l *world.Line) { l.Region = i % 3 }))))
 		}
 		var last time.Duration
 		for _, u := range users {
@@ -171,7 +171,7 @@ func TestALotWithNoWorkingSourceIsStuckUntilOneComesBack(t *testing.T) {
 		"refusing":    func(s *server) { s.refusal = wire.Unknown.Refuse("no such lot") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			bothWays(t, trial{bytes: 1e6, link: link(20), copies: 1}, func(t *testing.T, r *rig) {
+			bothWays(t, trial{bytes: 1e6, line: line(20), copies: 1}, func(t *testing.T, r *rig) {
 				holder := r.user.holders[2][0]
 				strike(holder)
 				if err := r.world.Run(time.Minute, func() bool { return len(noticesOf[sched.Stuck](r.user)) > 0 }); err != nil {
@@ -189,7 +189,7 @@ func TestALotWithNoWorkingSourceIsStuckUntilOneComesBack(t *testing.T) {
 }
 
 func TestConnectionsStayWithinTheirBound(t *testing.T) {
-	bothWays(t, trial{bytes: 300e6, link: link(200), relayOf: unequal, conns: 40}, func(t *testing.T, r *rig) {
+	bothWays(t, trial{bytes: 300e6, line: line(200), relayOf: unequal, conns: 40}, func(t *testing.T, r *rig) {
 		if over, _ := r.run(); r.node.PeakConns > 42 || over > r.ideal()/2 {
 			t.Errorf("it had %d connections, and ended %v late", r.node.PeakConns, over)
 		}
@@ -197,7 +197,7 @@ func TestConnectionsStayWithinTheirBound(t *testing.T) {
 }
 
 func TestItGivesWayOnceToCallsThatFail(t *testing.T) {
-	r := newRig(t, 1, trial{bytes: 200e6, link: link(50), relays: 24, relayOf: unequal, conns: 32})
+	r := newRig(t, 1, trial{bytes: 200e6, line: line(50), relays: 24, relayOf: unequal, conns: 32})
 	r.user.audited = true
 	var conns []int
 	for i, failing := range []bool{true, true, true, false, false} {
@@ -214,8 +214,8 @@ func TestItGivesWayOnceToCallsThatFail(t *testing.T) {
 
 func TestAVeryFastLinkIsFilledWithFewFlows(t *testing.T) {
 	long.Only(t)
-	region := func(*world.World, int) world.Link { return world.Link{Region: 1, Up: 1e9, Down: 1e9} }
-	bothWays(t, trial{bytes: 20e9, link: link(10_000), relays: 32, relayOf: region}, func(t *testing.T, r *rig) {
+	region := func(*world.World, int) world.Line { return world.Line{Region: 1, Up: 1e9, Down: 1e9} }
+	bothWays(t, trial{bytes: 20e9, line: line(10_000), relays: 32, relayOf: region}, func(t *testing.T, r *rig) {
 		if over, _ := r.run(); r.node.PeakConns > 600 || over > r.ideal()/8 {
 			t.Errorf("it had %d connections, and ended %v late", r.node.PeakConns, over)
 		}
@@ -223,15 +223,15 @@ func TestAVeryFastLinkIsFilledWithFewFlows(t *testing.T) {
 }
 
 func TestASmallPackageTakesOneFlowToEachNearHolder(t *testing.T) {
-	lan := func(*world.World, int) world.Link { return world.Link{Up: 1e9, Down: 1e9} }
-	r := newRig(t, 1, trial{bytes: 1e6, link: link(1000), relays: 6, relayOf: lan, lan: true})
+	lan := func(*world.World, int) world.Line { return world.Line{Up: 1e9, Down: 1e9} }
+	r := newRig(t, 1, trial{bytes: 1e6, line: line(1000), relays: 6, relayOf: lan, lan: true})
 	if r.run(); r.node.PeakConns > 6 {
 		t.Errorf("it had %d connections", r.node.PeakConns)
 	}
 }
 
 func TestASinglePullHasOneAuthor(t *testing.T) {
-	r := newRig(t, 1, trial{bytes: 300e6, link: link(200), relays: 6, single: true})
+	r := newRig(t, 1, trial{bytes: 300e6, line: line(200), relays: 6, single: true})
 	r.world.After(5*time.Second, func() { r.busiest().node.Freeze() })
 	r.run()
 	for _, moved := range noticesOf[sched.Moved](r.user) {
@@ -242,7 +242,7 @@ func TestASinglePullHasOneAuthor(t *testing.T) {
 }
 
 func TestAComingPieceIsAskedForButNotOwed(t *testing.T) {
-	r := newRig(t, 1, trial{bytes: 100, link: link(20), relays: 1, copies: 1})
+	r := newRig(t, 1, trial{bytes: 100, line: line(20), relays: 1, copies: 1})
 	relay, s, lot := r.servers[0], r.user.s, frame.Lot{Index: 1}
 	r.user.left = -1 // it never finishes
 	r.world.After(2*time.Second, func() {
@@ -261,7 +261,7 @@ func TestAComingPieceIsAskedForButNotOwed(t *testing.T) {
 }
 
 func TestPiecesThatNeverComeLeaveMemoryForOthers(t *testing.T) {
-	r := newRig(t, 1, trial{bytes: 50e6, link: link(20), relays: 4, memory: 8 << 20})
+	r := newRig(t, 1, trial{bytes: 50e6, line: line(20), relays: 4, memory: 8 << 20})
 	liar := newServer(r.world.Add("liar", far(nil, 0)))
 	liar.withhold = true
 	r.node.Tell(errand{do: func(*machine.Effects) {
@@ -304,7 +304,7 @@ func (r *rig) meddle() {
 func TestInvariantsHoldAndRunsReplayWhateverHappens(t *testing.T) {
 	play := func(seed uint64) uint64 {
 		r := newRig(t, seed, trial{
-			bytes: 12e6, link: link(20), relays: 8, relayOf: unequal,
+			bytes: 12e6, line: line(20), relays: 8, relayOf: unequal,
 			push: seed%3 == 0, single: seed%3 == 1, memory: 1 << (19 + seed%5),
 		})
 		r.user.audited = true
@@ -327,7 +327,7 @@ func TestInvariantsHoldAndRunsReplayWhateverHappens(t *testing.T) {
 // A relay can build a row's parity only once the whole row has left the sender.
 func TestRowsArePutInOrder(t *testing.T) {
 	for seed := range uint64(3) {
-		r := newRig(t, seed, trial{bytes: 36e6, push: true, byRow: true, relays: 6, relayOf: unequal, lan: true, link: world.Link{Up: 1e9, Down: 1e9, Limit: 3e6}})
+		r := newRig(t, seed, trial{bytes: 36e6, push: true, byRow: true, relays: 6, relayOf: unequal, lan: true, line: world.Line{Up: 1e9, Down: 1e9, Limit: 3e6}})
 		r.run()
 		furthest, behind := 0, 0
 		for _, notice := range r.user.notices {

@@ -10,7 +10,7 @@ import (
 // splicedRig gives each lot one reachable holder, and two that are outbound-only.
 func splicedRig(t *testing.T, tr trial) (_ *rig, spliced func() float64) {
 	r := newRig(t, 1, tr)
-	middle := r.world.Add("middle", link(1000))
+	middle := r.world.Add("middle", line(1000))
 	middle.Start(nil, nil)
 	reachable, outbound := r.servers[:len(r.servers)/2], r.servers[len(r.servers)/2:]
 	for _, s := range outbound {
@@ -29,7 +29,7 @@ func TestSplicedPeersGetOnlyWhatNoOtherMovesInTime(t *testing.T) {
 		"one crawls":  func(s *server) { s.node.Scale(5e-4) },
 	} {
 		for _, push := range []bool{false, true} {
-			r, spliced := splicedRig(t, trial{bytes: 100e6, link: link(20), relayOf: unequal, push: push})
+			r, spliced := splicedRig(t, trial{bytes: 100e6, line: line(20), relayOf: unequal, push: push})
 			if strike != nil {
 				r.world.After(time.Second, func() { strike(r.servers[0]) })
 			}
@@ -41,7 +41,7 @@ func TestSplicedPeersGetOnlyWhatNoOtherMovesInTime(t *testing.T) {
 }
 
 func TestAPieceThatASplicedPeerHasBegunIsFinishedWhenAnotherTurnsUp(t *testing.T) {
-	r, spliced := splicedRig(t, trial{bytes: 300e6, link: link(100), relayOf: unequal, single: true})
+	r, spliced := splicedRig(t, trial{bytes: 300e6, line: line(100), relayOf: unequal, single: true})
 	for _, s := range r.servers[:len(r.servers)/2] {
 		s.node.Kill()
 		r.world.After(3*time.Second, func() { newServer(s.node).sealed = r.user.g.SealedBytes() })

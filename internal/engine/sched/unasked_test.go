@@ -27,7 +27,7 @@ func (f flooder) Step(now time.Time, event machine.Event, out *machine.Effects) 
 }
 
 func TestARelayThatSendsWhatNobodyAskedForGetsLittleOfTheLink(t *testing.T) {
-	r := newRig(t, 1, trial{bytes: 100e6, link: link(20), relays: 8})
+	r := newRig(t, 1, trial{bytes: 100e6, line: line(20), relays: 8})
 	s := r.servers[0]
 	s.node.Start(flooder{s}, func(job machine.Job) { job.(chore).do() })
 	if over, waste := r.run(); waste > 0.05 {
@@ -49,7 +49,7 @@ func (c chatterer) Step(now time.Time, event machine.Event, out *machine.Effects
 
 func TestARelayThatFloodsWithOtherFramesGetsLittleOfTheLink(t *testing.T) {
 	long.Only(t)
-	r := newRig(t, 1, trial{bytes: 100e6, link: link(20), relays: 8})
+	r := newRig(t, 1, trial{bytes: 100e6, line: line(20), relays: 8})
 	s := r.servers[0]
 	s.node.Start(chatterer{s}, func(job machine.Job) { job.(chore).do() })
 	if over, waste := r.run(); waste > 0.08 {

@@ -6,29 +6,29 @@ import "time"
 const (
 	// DownloadBytes bounds the pieces in a recipient's memory, and leaves room within 512 MB for the collector.
 	DownloadBytes = 352 << 20
-	// OnTheWay is how long a piece from a far holder keeps its buffer. A link that carries more than
+	// OnTheWay is how long a piece from a far holder keeps its buffer. A line that carries more than
 	// DownloadBytes in that time gets that much instead, up to MostMemory.
 	OnTheWay   = 500 * time.Millisecond
 	MostMemory = 1 << 30
 
-	// A piece for each holder may be under way, since slow ones fill a link only together. The least
+	// A piece for each holder may be under way, since slow ones fill a line only together. The least
 	// keeps a disk and all cores busy, and leaves a third of the 64 MiB that a kill may cost to the
 	// ranges that busy cores make late. The most keeps a recipient within 256 MB.
 	LeastOpenPieces = NearBytes >> 20
 	MostOpenPieces  = 160
-	// A long, fast path needs more: what the link is seen to carry in OpenTrips round trips. That
+	// A long, fast path needs more: what the line is seen to carry in OpenTrips round trips. That
 	// is twice the flows' windows, since an open piece is half asked for on average.
 	OpenTrips = 2 * WindowTrips
 
 	// NearBytes of pieces may be on their way to near peers. They keep a disk and all cores busy.
 	NearBytes = 40 << 20
 
-	// EarlyBytes bounds the contents that are asked for beside the listing. They fill a fast link's
+	// EarlyBytes bounds the contents that are asked for beside the listing. They fill a fast line's
 	// first two round trips. A sixteenth of it is all of a small package, and between the two it is
 	// a thirty-second of the package: too little to matter if the destination is then refused.
 	EarlyBytes = 32 << 20
 
-	// AheadBytes of pieces are known to the scheduler. On the fastest link they last long
+	// AheadBytes of pieces are known to the scheduler. On the fastest line they last long
 	// enough to reach the next stripe's holders.
 	AheadBytes = 4 << 30
 
@@ -50,8 +50,8 @@ const (
 	Refresh = 5 * time.Minute
 )
 
-// BesideListing returns the memory for the pieces of a user whose link carries so many bytes a second. It is
-// DownloadBytes, or more on a very fast link, less some times the length of the listing once that is decoded.
+// BesideListing returns the memory for the pieces of a user whose line carries so many bytes a second. It is
+// DownloadBytes, or more on a very fast line, less some times the length of the listing once that is decoded.
 func BesideListing(listingBytes int64, rate float64) int {
 	bytes := int64(min(max(DownloadBytes, rate*OnTheWay.Seconds()), MostMemory))
 	return int(max(bytes-4*listingBytes, UploadMemory))

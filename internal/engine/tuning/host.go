@@ -16,7 +16,7 @@ const (
 	RelayTurns = 32
 	// Round is how often a host looks for connections that have moved no piece, which
 	// may then be closed to make room, and for signs that the computer has slept.
-	// A busy flow on a slow link moves something in far less.
+	// A busy flow on a slow line moves something in far less.
 	Round = 5 * time.Second
 	// LeastSleep is how far the date must pass the steady clock for the computer to have slept.
 	// The two drift apart by far less in a round.

@@ -77,14 +77,14 @@ type (
 	// Published ends [Publish].
 	Published struct{ machine.News }
 
-	// Survey asks what is held of the delivery by some relays and, if Menders is set or one of them
+	// Survey asks what is held of the delivery by some relays and, if Repairers is set or one of them
 	// is silent, by those that the keepers know of. It asks so many at once, on connections that it closes.
 	Survey struct {
 		machine.Work
-		Relays  []identity.ID
-		AtOnce  int
-		Menders bool
-		Roster  *roster.Roster
+		Relays    []identity.ID
+		AtOnce    int
+		Repairers bool
+		Roster    *roster.Roster
 	}
 	// Surveyed ends [Survey].
 	Surveyed struct {

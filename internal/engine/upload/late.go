@@ -24,8 +24,8 @@ type judging struct {
 	// long a third take over a receipt, which two slow holders in three can't raise.
 	// pending is how long most will need for what they owe now.
 	usual, usualAnswer, pending, roundTrip time.Duration
-	backlog                                time.Duration // of the sender's own link, behind which any question waits
-	// While no relay is heard, the sender's own link may be down. None is taken to
+	backlog                                time.Duration // of the sender's own line, behind which any question waits
+	// While no relay is heard, the sender's own line may be down. None is taken to
 	// be gone until doubtUntil, which stays ahead until some peer has answered.
 	heard, outage, doubtUntil time.Time
 }
@@ -39,7 +39,7 @@ func (m *Machine) judge() {
 	if totals := m.sched.Totals(); totals.Kept > m.mostKept || totals.Left == 0 || m.keptAt.IsZero() {
 		m.keptAt = m.now
 	}
-	// Nobody is judged for a time in which the sender slept, or in which its roll call filled its link.
+	// Nobody is judged for a time in which the sender slept, or in which its roll call filled its line.
 	if m.inDoubt() || elapsed > tuning.Standstill/2 || m.certifying || m.publishing {
 		m.excuse(elapsed)
 		return
@@ -134,10 +134,10 @@ func (m *Machine) jamDelay() time.Duration {
 	return max(m.queuedAt(max(m.usual, m.pending))-tuning.Standstill, 0)
 }
 
-// atLastLots reports whether the sender's link is idle, and only a few lots of many are left.
+// atLastLots reports whether the sender's line is idle, and only a few lots of many are left.
 // A jam may be over by then, and help for so few can't feed one.
 func (m *Machine) atLastLots() bool {
-	return m.unencoded == 0 && m.timeLeft() < tuning.Patience && len(m.active) <= min(tuning.Rescues, m.g.Lots()/tuning.Rescues)
+	return m.unencoded == 0 && m.timeLeft() < tuning.AnswerTimeout && len(m.active) <= min(tuning.Rescues, m.g.Lots()/tuning.Rescues)
 }
 
 // idle reports whether nothing has happened since then for longer than can be borne.
@@ -150,7 +150,7 @@ func (m *Machine) idle(since time.Time) bool {
 func (m *Machine) fresh(l *lot) time.Duration {
 	bearable := sched.Bearable(m.roundTrip)
 	if m.timeLeft() < tuning.Standstill { // from now on each second is the user's
-		bearable -= tuning.Patience / 2
+		bearable -= tuning.AnswerTimeout / 2
 	}
 	rows := max(m.copyTime(l), time.Duration(l.sent.Len())*min(m.usual, m.jamDelay()))
 	return m.contact() + bearable + m.jamDelay() + max(m.usual, m.pending) + rows
@@ -196,7 +196,7 @@ func (m *Machine) judgeRelay(r *relay) {
 		m.sched.Redial(r.ID)
 	}
 	// It has the bytes, so its receipt is worth as long a wait as another copy would take.
-	// While others' proofs keep coming, it may be behind them on the sender's own link.
+	// While others' proofs keep coming, it may be behind them on the sender's own line.
 	fresh += 2 * m.usualAnswer
 	late, stuck := m.overdue(&r.debt, fresh) && m.now.Sub(m.provedAt) > m.contact(), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
@@ -206,7 +206,7 @@ func (m *Machine) judgeRelay(r *relay) {
 	}
 }
 
-// awaitsSender reports whether h may only be waiting for the sender's link. On a slow one a
+// awaitsSender reports whether h may only be waiting for the sender's line. On a slow one a
 // piece can take longer than a standstill, and so can the reservations of all holders together.
 func (m *Machine) awaitsSender(h *holding) bool {
 	if h.debt.oldest == owesAnswer {
@@ -233,7 +233,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		rescue = rescue || stuck
 		m.judgeCopy(h, fresh, stuck, blamed)
 		// Feeding does not help one that lacks what another has got. But one that is not to blame gets no
-		// spare, so it is fed once it is stuck, or the link has nothing else to do.
+		// spare, so it is fed once it is stuck, or the line has nothing else to do.
 		futile := blamed || !stuck && d.oldest >= 0 && l.obtainable(d.oldest)
 		if h.awaitsOthers() && !h.spared() && (!futile || noSpare || !blamed && m.timeLeft() == 0 && !d.late) {
 			rescue = m.feedIfDue(h, stuck, mayRescue && (!futile || m.jammed())) || rescue
@@ -265,7 +265,7 @@ func (m *Machine) feedIfDue(h *holding, stuck, mayRescue bool) (rescue bool) {
 	if m.atLastLots() {
 		wait = m.contact() + min(m.usual, tuning.Spread)
 	}
-	// With an idle link and a wait that queues do not explain, a rescue need not wait for a standstill.
+	// With an idle line and a wait that queues do not explain, a rescue need not wait for a standstill.
 	free := mayRescue && failed && m.timeLeft() == 0 && (m.queued() == 0 || m.atLastLots())
 	if stuck || d.age(m.now) > wait && (m.overdue(d, wait) || starves) && (free || m.sched.MayRepeat(rows.Len()*m.g.SealedBytes(), failed)) {
 		m.feed(h, rows)

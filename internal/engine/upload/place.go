@@ -75,7 +75,7 @@ func (m *Machine) keepEarlyPicks() {
 			m.placer.Prefer([]identity.ID{p.relay})
 		} else if listed && entry.Counts() && m.config.Holders.Allows(&entry) && placement.Room(&entry) > placement.Room(&cached)/2 && !m.sched.Peer(p.relay).Down {
 			m.placer.Note(p.lot, entry)
-			m.link(m.lot(p.lot), m.use(entry)).placed = true
+			m.addHolding(m.lot(p.lot), m.use(entry)).placed = true
 		}
 	}
 }
@@ -171,9 +171,9 @@ func (m *Machine) deal(lots []*lot) {
 	}
 }
 
-func (m *Machine) survey(ids []identity.ID, menders bool) {
+func (m *Machine) survey(ids []identity.ID, repairers bool) {
 	m.surveying, m.asked = true, slices.Clone(ids)
-	m.out.Add(Survey{Relays: slices.Clone(ids), AtOnce: m.conns / 2, Menders: menders, Roster: m.roster})
+	m.out.Add(Survey{Relays: slices.Clone(ids), AtOnce: m.conns / 2, Repairers: repairers, Roster: m.roster})
 }
 
 // surveyed counts on what relays say they have. A lot that one is filling is taken
@@ -198,7 +198,7 @@ func (m *Machine) surveyed(found []Finding) {
 			}
 		}
 	}
-	// If many were silent, the sender's router or link may take only a few calls at once.
+	// If many were silent, the sender's router or line may take only a few calls at once.
 	asked := len(m.asked)
 	silent := slices.DeleteFunc(m.asked, func(id identity.ID) bool {
 		_, listed := m.roster.Get(id)
@@ -220,7 +220,7 @@ func (m *Machine) claim(r *relay, index int, placed delivery.LotSet) *holding {
 		return nil
 	}
 	m.placer.Note(index, r.Relay)
-	h := m.link(m.lot(index), r)
+	h := m.addHolding(m.lot(index), r)
 	h.placed = placed.Has(index)
 	return h
 }
@@ -319,7 +319,7 @@ func (m *Machine) addHolder(l *lot) bool {
 	if !needed {
 		m.spareBytes -= bytes
 	}
-	m.link(l, m.use(entry)).placed = true
+	m.addHolding(l, m.use(entry)).placed = true
 	return true
 }
 

@@ -22,7 +22,7 @@ import (
 	"baton/internal/engine/machine"
 )
 
-// trip is how long anything takes in a rig. Package lab/seeded has real links and relays.
+// trip is how long anything takes in a rig. Package lab/seeded has real lines and relays.
 const trip = 20 * time.Millisecond
 
 // A rig plays the host, the record nodes and the relays of one upload.
@@ -36,9 +36,9 @@ type rig struct {
 	fakes  []*fake
 	conns  map[machine.Conn]*wireEnd
 
-	// rate is the bytes a second of the sender's link, which is free from linkAt.
+	// rate is the bytes a second of the sender's line, which is free from linkAt.
 	rate   float64
-	linkAt time.Time
+	lineAt time.Time
 	// spread is how long a row takes from one holder to another.
 	spread time.Duration
 	// unlisted has, for some record nodes, the relays that each does not count. A quorum can do without spare nodes.
@@ -48,7 +48,7 @@ type rig struct {
 	finished       bool
 	put, reserved  int // pieces, and copies
 	mostConns      int
-	longestIdle    time.Duration // of the link, between two pieces
+	longestIdle    time.Duration // of the line, between two pieces
 	oldestAtFinish time.Duration // of the receipts that were counted, since their signing
 }
 
@@ -165,9 +165,9 @@ func (r *rig) carryOut(effect machine.Effect) {
 			r.hear(c.to, e.Conn, e.Frame)
 		}
 	case machine.SendData:
-		r.longestIdle = max(r.longestIdle, r.now.Sub(cmp.Or(r.linkAt, r.now)))
-		r.linkAt = slices.MaxFunc([]time.Time{r.now, r.linkAt}, time.Time.Compare).Add(timeFor(e.Range.Length, r.rate))
-		r.after(r.linkAt.Sub(r.now), func() { r.arrive(e) })
+		r.longestIdle = max(r.longestIdle, r.now.Sub(cmp.Or(r.lineAt, r.now)))
+		r.lineAt = slices.MaxFunc([]time.Time{r.now, r.lineAt}, time.Time.Compare).Add(timeFor(e.Range.Length, r.rate))
+		r.after(r.lineAt.Sub(r.now), func() { r.arrive(e) })
 	case machine.Finish:
 		r.finished = true
 		for _, f := range r.fakes {

@@ -119,7 +119,7 @@ func (m *Machine) dialling() (n int) {
 }
 
 func (m *Machine) wantsReceipt(r *relay) bool {
-	// On a slow link the roll call that is being handed in would hold up a new one.
+	// On a slow line the roll call that is being handed in would hold up a new one.
 	if !m.rolling || m.certifying || m.publishing || r.checking != nil || len(r.copies) == 0 {
 		return false
 	}

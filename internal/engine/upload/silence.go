@@ -42,7 +42,7 @@ func (m *Machine) up(id identity.ID) {
 // judgeSilence gives up the copies of a relay that is down. While there is time, one that it has
 // signed for is worth the wait for a reboot, which would end one that it is filling.
 func (m *Machine) judgeSilence(r *relay, fresh time.Duration) {
-	if r.downAt.IsZero() || !m.linkWorked(r.downAt) {
+	if r.downAt.IsZero() || !m.lineWorked(r.downAt) {
 		return
 	}
 	hurry := m.sched.Late(m.now.Add(tuning.Standstill+fresh), 0)
@@ -55,7 +55,7 @@ func (m *Machine) judgeSilence(r *relay, fresh time.Duration) {
 	}
 }
 
-// inDoubt reports whether silence may be the fault of the sender's own link.
+// inDoubt reports whether silence may be the fault of the sender's own line.
 func (m *Machine) inDoubt() bool {
 	holders, undecided := false, false
 	for _, r := range m.relays {
@@ -66,10 +66,10 @@ func (m *Machine) inDoubt() bool {
 			holders, undecided = true, undecided || !r.downAt.IsZero()
 		}
 	}
-	if m.now.Sub(m.heard) > tuning.Patience/2 {
+	if m.now.Sub(m.heard) > tuning.AnswerTimeout/2 {
 		m.pingHolders()
 	}
-	silent := holders && m.now.Sub(m.heard) > tuning.Patience
+	silent := holders && m.now.Sub(m.heard) > tuning.AnswerTimeout
 	switch {
 	case silent && undecided && m.outage.IsZero():
 		m.outage = m.now
@@ -97,8 +97,8 @@ func (m *Machine) pingHolders() {
 	}
 }
 
-// linkWorked reports whether some peer has answered since then.
-func (m *Machine) linkWorked(since time.Time) bool {
+// lineWorked reports whether some peer has answered since then.
+func (m *Machine) lineWorked(since time.Time) bool {
 	return m.heard.After(since) || !m.outage.IsZero() && !m.rosterAt.Before(m.outage)
 }
 

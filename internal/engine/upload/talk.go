@@ -174,7 +174,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	d := &h.debt
 	rises := state > h.state && (d.oldest == owesAnswer || state == whole) // to answer again on a new connection ends no wait
 	if d.paid += rows.Without(h.rows).Len(); d.owed > 0 && (rises || d.oldest >= 0 && rows.Has(d.oldest)) {
-		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // on a slow link they come in bursts
+		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // on a slow line they come in bursts
 		r.wait.note(d.age(m.now), m.now, tuning.Stall+min(row, 2*tuning.LongestQueue))
 	}
 	h.missed = h.missed.Union(h.rows.Without(rows))

@@ -29,7 +29,7 @@ type turn struct {
 func (m *Machine) turns() int { return max(m.conns-max(m.conns/8, tuning.LeastFlows), 1) }
 
 // measureTurns remembers round trips, since the scheduler forgets a peer between its turns.
-// Only the quickest are believed, since a short turn may see nothing but the link's queue.
+// Only the quickest are believed, since a short turn may see nothing but the line's queue.
 func (m *Machine) measureTurns() {
 	var trips []time.Duration
 	for _, r := range m.relays {
@@ -86,11 +86,11 @@ func (m *Machine) disconnect(r *relay) {
 // takeTurns gives the first in line the connections of those that have had their turn.
 func (m *Machine) takeTurns() {
 	// The calls that hand in a roll call may find the router full of holders that have answered.
-	if (m.certifying || m.publishing) && m.now.Sub(m.handedInAt) > 2*tuning.Patience+m.contact() {
+	if (m.certifying || m.publishing) && m.now.Sub(m.handedInAt) > 2*tuning.AnswerTimeout+m.contact() {
 		m.crowdedAt = m.now
 	}
 	for _, r := range m.relays {
-		if m.warm+len(m.line) > m.turns() && r.warm && m.now.Sub(r.warmAt) > tuning.Patience && !m.inUse(r) {
+		if m.warm+len(m.line) > m.turns() && r.warm && m.now.Sub(r.warmAt) > tuning.AnswerTimeout && !m.inUse(r) {
 			m.disconnect(r)
 			m.touchRelay(r)
 		}

@@ -38,7 +38,7 @@ type Config struct {
 	Cached *roster.Roster
 	// Earlier is nil unless an earlier run got the offer on record.
 	Earlier *Earlier
-	// Probe is the time after which keepers may have mended what is short.
+	// Probe is the time after which keepers may have repaired what is short.
 	Probe time.Duration
 	// Limit is the most bytes a second that the user allows, or 0.
 	Limit float64
@@ -307,7 +307,7 @@ func (m *Machine) review() {
 	m.report()
 }
 
-// timeLeft returns how long the sender's link will still be busy.
+// timeLeft returns how long the sender's line will still be busy.
 func (m *Machine) timeLeft() time.Duration { return max(m.sched.End().Sub(m.now), 0) }
 
 func (m *Machine) report() {

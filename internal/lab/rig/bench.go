@@ -43,11 +43,11 @@ type BenchReport struct {
 // Plan returns b as a workload.
 func (b Bench) Plan() Plan {
 	const noLimit = 1e6 // Mbit/s, which nothing enforces
-	line := workload.Link{Mbit: noLimit}
-	trip := workload.Trip{Link: line}
+	line := workload.Line{Mbit: noLimit}
+	trip := workload.Trip{Line: line}
 	p := PlanOf(workload.Workload{
-		Seed: b.Seed, Records: slices.Repeat([]workload.Link{line}, workload.RecordNodes),
-		Relays:     slices.Repeat([]workload.Relay{{Link: line, DiskBytes: 4*b.Bytes*int64(b.Deliveries) + 10e9}}, b.Relays),
+		Seed: b.Seed, Records: slices.Repeat([]workload.Line{line}, workload.RecordNodes),
+		Relays:     slices.Repeat([]workload.Relay{{Line: line, DiskBytes: 4*b.Bytes*int64(b.Deliveries) + 10e9}}, b.Relays),
 		Deliveries: slices.Repeat([]workload.Delivery{{Bytes: b.Bytes, Sender: trip, Recipients: slices.Repeat([]workload.Trip{trip}, b.Recipients)}}, b.Deliveries),
 	})
 	p.TimeScale, p.Files, p.InStages, p.Kill, p.Rest = 1, b.Files, true, b.Kill, b.Rest

@@ -59,22 +59,22 @@ func (f Far) Plan() Plan {
 	if f.Sites {
 		sites, rates = len(farTrips), []float64{250, 100, 600, 250, 100, 250, 600, 250, 100, 250}
 	}
-	line := func(site int, mbit float64) workload.Link {
-		return workload.Link{Region: site % sites, Mbit: mbit, Queue: f.Queue}
+	line := func(site int, mbit float64) workload.Line {
+		return workload.Line{Region: site % sites, Mbit: mbit, Queue: f.Queue}
 	}
 	for i := range workload.RecordNodes {
 		p.Records = append(p.Records, line(i, lines.FastMbit))
 	}
 	for i, rank := range rand.New(rand.NewPCG(f.Seed, 0)).Perm(f.Relays) {
-		p.Relays = append(p.Relays, workload.Relay{Link: line(i, cmp.Or(f.RelayMbit, rates[i%len(rates)])), OutboundOnly: i >= f.Relays-f.Outbound})
+		p.Relays = append(p.Relays, workload.Relay{Line: line(i, cmp.Or(f.RelayMbit, rates[i%len(rates)])), OutboundOnly: i >= f.Relays-f.Outbound})
 		if rank < int(math.Ceil(float64(f.Relays)*f.BrokenPercent/100)) {
 			p.Broken[i] = true
 		}
 	}
 	for i := range f.Senders {
-		d := workload.Delivery{Bytes: f.Bytes, Sender: workload.Trip{Link: line(i, f.Mbit)}}
+		d := workload.Delivery{Bytes: f.Bytes, Sender: workload.Trip{Line: line(i, f.Mbit)}}
 		for user := range f.Recipients {
-			d.Recipients = append(d.Recipients, workload.Trip{Link: line(i+1+user, f.Mbit)})
+			d.Recipients = append(d.Recipients, workload.Trip{Line: line(i+1+user, f.Mbit)})
 		}
 		p.Deliveries = append(p.Deliveries, d)
 	}
@@ -118,7 +118,7 @@ func (f Far) Report(played Played) FarReport {
 	for _, trip := range played.Trips {
 		seconds := trip.Wait.Seconds()
 		t := FarTransfer{
-			Host: trip.Host, Site: trip.Link.Region, Seconds: round(seconds), Stretch: round(seconds * rate * float64(f.MTU-tcpIPBytes) / float64(f.MTU) / size),
+			Host: trip.Host, Site: trip.Line.Region, Seconds: round(seconds), Stretch: round(seconds * rate * float64(f.MTU-tcpIPBytes) / float64(f.MTU) / size),
 			Moved: round(float64(trip.Moved) / size), Wire: round(float64(trip.Wire) / size), Usual: round(float64(trip.Usual) / rate),
 			Cost: Cost{round(trip.CPUSeconds), trip.PeakBytes}, Failure: trip.Error, Neighbour: round(float64(trip.Neighbour) * 8 / 1e6 / seconds), Direct: round(float64(trip.Direct) / float64(max(trip.Wire, 1))),
 		}

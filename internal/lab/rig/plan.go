@@ -81,7 +81,7 @@ func PlanOf(w workload.Workload) Plan {
 // cast gives every node and user a host, and every host a machine.
 func (r *run) cast() {
 	r.lines = &lines.Net{Seed: r.Seed, RoundTrips: r.RoundTrips, Congestion: r.Congestion, Machines: r.Machines, Self: r.Self, Own: r.OwnNetwork}
-	add := func(line workload.Link, at lines.Place, mtu int) *lines.Port {
+	add := func(line workload.Line, at lines.Place, mtu int) *lines.Port {
 		at.Region = line.Region
 		r.ports = append(r.ports, r.lines.Add(at, line.Mbit, line.Queue, mtu))
 		return r.ports[len(r.ports)-1]
@@ -91,7 +91,7 @@ func (r *run) cast() {
 		r.records = append(r.records, add(line, lines.Place{Sound: true}, r.NodeMTU))
 	}
 	for i, relay := range r.Relays {
-		at := add(relay.Link, lines.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
+		at := add(relay.Line, lines.Place{Hidden: relay.HalfHidden, Broken: r.Broken[i]}, r.NodeMTU)
 		at.SetRates(r.Directions(relay.Mbit, false))
 		at.DiskBytes, at.OutboundOnly, r.relays = relay.DiskBytes, relay.OutboundOnly, append(r.relays, at)
 		if r.NoPunches {
@@ -102,7 +102,7 @@ func (r *run) cast() {
 	for i, d := range r.Deliveries {
 		p := r.newParcel(i)
 		for user, trip := range append([]workload.Trip{d.Sender}, d.Recipients...) {
-			at := add(trip.Link, lines.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
+			at := add(trip.Line, lines.Place{Trip: r.Users.Trip, Loss: r.Users.Loss}, r.Users.MTU)
 			at.SetRates(r.Directions(trip.Mbit, user > 0))
 			at.Cores, fastest = r.Users.Cores, max(fastest, trip.Mbit)
 			if r.Users.Router != nil {

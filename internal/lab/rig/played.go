@@ -40,7 +40,7 @@ type Trip struct {
 
 func (t Trip) line() string {
 	text := fmt.Sprintf("delivery %d, recipient %d: %.0f Mbit/s in region %d, from %.0f s, needs %.0f s, stretch %.3f",
-		t.Delivery, t.Recipient, t.Link.Mbit, t.Link.Region, t.Started.Seconds(), t.Needs().Seconds(), t.Stretch())
+		t.Delivery, t.Recipient, t.Line.Mbit, t.Line.Region, t.Started.Seconds(), t.Needs().Seconds(), t.Stretch())
 	if t.Error != "" {
 		return fmt.Sprintf("%s %.200s", text, t.Error)
 	}

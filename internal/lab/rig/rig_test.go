@@ -83,11 +83,11 @@ func TestARunOnAMachinesOwnNetworkDestroysAndReplaces(t *testing.T) {
 		return
 	}
 	ct.Check(t, hosted.Script(t.Context(), "ip link set lo up; ip address add 192.0.2.1/32 dev lo"))
-	line := workload.Link{Mbit: 20, Queue: 50 * time.Millisecond}
+	line := workload.Line{Mbit: 20, Queue: 50 * time.Millisecond}
 	plan := PlanOf(workload.Workload{
-		Keep: 24 * time.Hour, Records: slices.Repeat([]workload.Link{line}, workload.RecordNodes),
-		Relays:     append(slices.Repeat([]workload.Relay{{Link: line}}, 5), workload.Relay{Link: line, OutboundOnly: true}),
-		Deliveries: []workload.Delivery{{Bytes: 3e6, Sender: workload.Trip{Link: line}, Recipients: []workload.Trip{{Link: line}}}},
+		Keep: 24 * time.Hour, Records: slices.Repeat([]workload.Line{line}, workload.RecordNodes),
+		Relays:     append(slices.Repeat([]workload.Relay{{Line: line}}, 5), workload.Relay{Line: line, OutboundOnly: true}),
+		Deliveries: []workload.Delivery{{Bytes: 3e6, Sender: workload.Trip{Line: line}, Recipients: []workload.Trip{{Line: line}}}},
 		Faults:     []workload.Fault{{Kind: workload.CutOff, For: workload.ForGood}, {Kind: workload.RecordDies, Node: 2, For: time.Second}},
 	})
 	stage := stageOf(t)

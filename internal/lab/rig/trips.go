@@ -195,7 +195,7 @@ func (r *run) receive(ctx context.Context, t *traveller, delivery string, settle
 
 func (r *run) tripOf(t *traveller, failure string) Trip {
 	return Trip{Host: t.port.Name, Machine: r.Self, Outcome: workload.Outcome{
-		Seed: r.Seed, Delivery: t.number, Recipient: t.recipient, Bytes: t.bytes, Link: t.Link, Started: time.Since(r.began), Error: failure,
+		Seed: r.Seed, Delivery: t.number, Recipient: t.recipient, Bytes: t.bytes, Line: t.Line, Started: time.Since(r.began), Error: failure,
 	}}
 }
 

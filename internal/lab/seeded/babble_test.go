@@ -34,7 +34,7 @@ func TestTwoRelaysThatSayAnythingSpoilNoDelivery(t *testing.T) {
 		said := 0
 		s := Scenario{
 			work: func(seed uint64) workload.Workload {
-				return plain(seed, 8, 2, single(6e6, workload.Link{Mbit: 50}, workload.Link{Mbit: 50}))
+				return plain(seed, 8, 2, single(6e6, workload.Line{Mbit: 50}, workload.Line{Mbit: 50}))
 			},
 			prepare: func(net *Network) {
 				random := rand.New(rand.NewPCG(seed, 0))

@@ -11,9 +11,9 @@ import (
 
 // The grain of a coarse run.
 const (
-	// coarseMbit is how fast the machines take the user's link to be. A run's cost then follows its hours, whatever its bytes.
+	// coarseMbit is how fast the machines take the user's line to be. A run's cost then follows its hours, whatever its bytes.
 	coarseMbit = 4
-	// coarsePiece makes a row take about 4 s of that link.
+	// coarsePiece makes a row take about 4 s of that line.
 	coarsePiece = 32 << 10
 	// coarseTick is the least time between a relay's timers, which would be half of the work.
 	coarseTick = time.Second
@@ -35,7 +35,7 @@ func coarsened(w workload.Workload) workload.Workload {
 }
 
 // leastFlows returns how many flows a coarse download keeps busy, as its true rate would have it do. Each
-// gets only what its holder has to spare, so the few of a slow link could not fill a fast one.
+// gets only what its holder has to spare, so the few of a slow line could not fill a fast one.
 func (t *Transfer) leastFlows() int {
 	if t.Of.net.Weight == 1 {
 		return 0

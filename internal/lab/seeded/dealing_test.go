@@ -14,7 +14,7 @@ func TestASendThatWaitedLeavesFewLotsToSlowRelaysAlone(t *testing.T) {
 	const slowMbit = 20
 	s := Scenario{
 		work: func(seed uint64) workload.Workload {
-			w := plain(seed, 60, 3, single(30e6, workload.Link{Mbit: 50}))
+			w := plain(seed, 60, 3, single(30e6, workload.Line{Mbit: 50}))
 			for i := range w.Relays {
 				class := []int{0, 0, 0, 1, 1, 1, 1, 2, 2, 3}[i%10]
 				w.Relays[i].Mbit, w.Relays[i].DiskBytes = []float64{slowMbit / 2, slowMbit, 2 * slowMbit, 5 * slowMbit}[class], []int64{8e9, 5e9, 3e9, 2.5e9}[class]
@@ -30,7 +30,7 @@ func TestASendThatWaitedLeavesFewLotsToSlowRelaysAlone(t *testing.T) {
 		goals: func(net *Network) error {
 			d, slowLots := net.Deliveries[0], 0
 			for lot := range d.Geometry.Lots() {
-				if !slices.ContainsFunc(d.Holders(lot), func(r *Relay) bool { return r.Link().Up > slowMbit*1e6 }) {
+				if !slices.ContainsFunc(d.Holders(lot), func(r *Relay) bool { return r.Line().Up > slowMbit*1e6 }) {
 					slowLots++
 				}
 			}

@@ -17,8 +17,8 @@ func TestSendsEndAmongRelaysThatAreShortOfConnections(t *testing.T) {
 		work: func(seed uint64) workload.Workload {
 			w := plain(seed, relays, 3)
 			for i := range senders {
-				link := workload.Link{Region: i % 3, Mbit: 2, Queue: 250 * time.Millisecond}
-				d := single(40*link.PayloadRate(), link)
+				line := workload.Line{Region: i % 3, Mbit: 2, Queue: 250 * time.Millisecond}
+				d := single(40*line.PayloadRate(), line)
 				d.Sender.At = time.Duration(i) * time.Second / 4
 				w.Deliveries = append(w.Deliveries, d)
 			}
@@ -27,9 +27,9 @@ func TestSendsEndAmongRelaysThatAreShortOfConnections(t *testing.T) {
 		},
 		prepare: func(net *Network) {
 			for _, r := range net.Relays {
-				link := r.Link()
-				link.MaxAccepted = mostAccepted
-				r.SetLink(link)
+				line := r.Line()
+				line.MaxAccepted = mostAccepted
+				r.SetLine(line)
 			}
 		},
 		limit: 4 * time.Minute,

@@ -12,7 +12,7 @@ import (
 
 // aMinute is one delivery that needs a minute at each end.
 func aMinute(seed uint64) workload.Workload {
-	from, to := workload.Link{Region: int(seed % 3), Mbit: 100}, workload.Link{Region: int(seed / 3 % 3), Mbit: 100}
+	from, to := workload.Line{Region: int(seed % 3), Mbit: 100}, workload.Line{Region: int(seed / 3 % 3), Mbit: 100}
 	return plain(seed, 60, 3, single(61*from.PayloadRate(), from, to))
 }
 
@@ -38,8 +38,8 @@ func (net *Network) cutOffAThird(lasts time.Duration) {
 	}
 }
 
-// mendedWithin plays on until every lot has its copies again.
-func (net *Network) mendedWithin(limit time.Duration, deliveries ...*Delivery) error {
+// repairedWithin plays on until every lot has its copies again.
+func (net *Network) repairedWithin(limit time.Duration, deliveries ...*Delivery) error {
 	short := func(d *Delivery) bool {
 		for lot := range d.Geometry.Lots() {
 			if d.HandedOff && !d.Released && len(d.signers(lot)) < d.Copies {
@@ -95,8 +95,8 @@ var faultScenarios = []Scenario{
 	{
 		Name: "third-cut-off", About: "a third of the relays are cut off for 40 s while 20 recipients download",
 		work: func(seed uint64) workload.Workload {
-			links := slices.Repeat([]workload.Link{{Mbit: 20}, {Region: 1, Mbit: 20}, {Region: 2, Mbit: 20}}, 7)
-			return slower(plain(seed, 60, 3, single(240e6, links...)))
+			lines := slices.Repeat([]workload.Line{{Mbit: 20}, {Region: 1, Mbit: 20}, {Region: 2, Mbit: 20}}, 7)
+			return slower(plain(seed, 60, 3, single(240e6, lines...)))
 		},
 		prepare: func(net *Network) {
 			net.Deliveries[0].Recipients[0].at(0.2, func() { net.cutOffAThird(40 * time.Second) })
@@ -106,10 +106,10 @@ var faultScenarios = []Scenario{
 	{
 		Name: "short-tunnels", About: "a proxy cuts each of a sender's connections after 60 kB",
 		work: func(seed uint64) workload.Workload {
-			return plain(seed, 30, 3, single(100e6, workload.Link{Mbit: 100}))
+			return plain(seed, 30, 3, single(100e6, workload.Line{Mbit: 100}))
 		},
 		prepare: func(net *Network) {
-			net.eachUser(func(l *world.Link) { l.CutAfter = 60e3 })
+			net.eachUser(func(l *world.Line) { l.CutAfter = 60e3 })
 			net.Transfers[0].Timeout = 30 * time.Second
 		},
 		mayFail: true, limit: 20 * time.Minute,
@@ -122,17 +122,17 @@ var faultScenarios = []Scenario{
 	{
 		Name: "busy-relays", About: "twelve fast senders fill eight relays, which must then be left with no buffer pinned",
 		work: func(seed uint64) workload.Workload {
-			return slower(plain(seed, 8, 3, slices.Repeat([]workload.Delivery{single(100e6, workload.Link{Mbit: 200})}, 12)...))
+			return slower(plain(seed, 8, 3, slices.Repeat([]workload.Delivery{single(100e6, workload.Line{Mbit: 200})}, 12)...))
 		},
 		goals: func(net *Network) error { return errors.Join(within(anyStretch, anyStretch, 0.15)(net), net.settles()) },
 	},
 	{
 		Name: "full-uplinks", About: "twenty recipients ask for three times the relays' uplink, and then four senders begin",
 		work: func(seed uint64) workload.Workload {
-			links := slices.Repeat([]workload.Link{{Mbit: 100}, {Region: 1, Mbit: 100}, {Region: 2, Mbit: 100}}, 7)
-			w := plain(seed, 24, 3, single(120e6, links...))
+			lines := slices.Repeat([]workload.Line{{Mbit: 100}, {Region: 1, Mbit: 100}, {Region: 2, Mbit: 100}}, 7)
+			w := plain(seed, 24, 3, single(120e6, lines...))
 			for i := range 4 {
-				w.Deliveries = append(w.Deliveries, single(40e6, workload.Link{Region: i % 3, Mbit: 100}))
+				w.Deliveries = append(w.Deliveries, single(40e6, workload.Line{Region: i % 3, Mbit: 100}))
 				w.Deliveries[i+1].Sender.At = 20 * time.Second
 			}
 			for i := range w.Relays {
@@ -156,15 +156,15 @@ var faultScenarios = []Scenario{
 			})
 		},
 		goals: func(net *Network) error {
-			return errors.Join(within(1.15, 1.1, 0.05)(net), net.mendedWithin(2*time.Minute, net.Deliveries...))
+			return errors.Join(within(1.15, 1.1, 0.05)(net), net.repairedWithin(2*time.Minute, net.Deliveries...))
 		},
 	},
 	{
 		Name: "repair-under-senders", About: "senders fill every link, and then two of a lot's three holders die",
 		work: func(seed uint64) workload.Workload {
-			flood := single(1e9, workload.Link{Mbit: 200})
+			flood := single(1e9, workload.Line{Mbit: 200})
 			flood.Sender.At = 10 * time.Second
-			return slower(plain(seed, 12, 3, single(20e6, workload.Link{Mbit: 200}), flood, flood, flood, flood))
+			return slower(plain(seed, 12, 3, single(20e6, workload.Line{Mbit: 200}), flood, flood, flood, flood))
 		},
 		mayFail: true, limit: 30 * time.Second,
 		goals: func(net *Network) error {
@@ -175,7 +175,7 @@ var faultScenarios = []Scenario{
 			for _, r := range d.signers(0)[:2] {
 				r.Kill()
 			}
-			return net.mendedWithin(90*time.Second, d)
+			return net.repairedWithin(90*time.Second, d)
 		},
 	},
 	{
@@ -202,7 +202,7 @@ var faultScenarios = []Scenario{
 	{
 		Name: "moving-holders", About: "during a download the first holders die, two every 40 s, so that only new ones have the lots",
 		work: func(seed uint64) workload.Workload {
-			return plain(seed, 40, 3, single(800e6, workload.Link{Mbit: 200}, workload.Link{Mbit: 10, Queue: 250 * time.Millisecond}))
+			return plain(seed, 40, 3, single(800e6, workload.Line{Mbit: 200}, workload.Line{Mbit: 10, Queue: 250 * time.Millisecond}))
 		},
 		prepare: func(net *Network) {
 			net.Deliveries[0].Recipients[0].at(0.01, func() {
@@ -215,7 +215,7 @@ var faultScenarios = []Scenario{
 	},
 	{
 		Name: "late-relay", About: "one of three relays never answers the roll, and a fourth joins after the last piece",
-		work: func(seed uint64) workload.Workload { return plain(seed, 4, 1, single(5e6, workload.Link{Mbit: 100})) },
+		work: func(seed uint64) workload.Workload { return plain(seed, 4, 1, single(5e6, workload.Line{Mbit: 100})) },
 		prepare: func(net *Network) {
 			net.Relays[0].Lie = SkipsRoll
 			net.After(0, net.Relays[1].Kill)

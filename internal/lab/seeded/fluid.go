@@ -56,20 +56,20 @@ func (net *Network) draws() (draws []draw) {
 func (d draw) level(busy map[*Relay]float64) {
 	level := 0.0
 	for i, r := range d.holders {
-		busy[r] -= d.split[i] / r.Link().Up
-		level = max(level, busy[r]+d.rate/r.Link().Up)
+		busy[r] -= d.split[i] / r.Line().Up
+		level = max(level, busy[r]+d.rate/r.Line().Up)
 	}
 	for range d.holders { // each round leaves out those that are busier than the level without d
-		load, links := d.rate, 0.0
+		load, lines := d.rate, 0.0
 		for _, r := range d.holders {
 			if busy[r] < level {
-				load, links = load+busy[r]*r.Link().Up, links+r.Link().Up
+				load, lines = load+busy[r]*r.Line().Up, lines+r.Line().Up
 			}
 		}
-		level = load / links
+		level = load / lines
 	}
 	for i, r := range d.holders {
-		d.split[i] = max(level-busy[r], 0) * r.Link().Up
+		d.split[i] = max(level-busy[r], 0) * r.Line().Up
 		busy[r] = max(busy[r], level)
 	}
 }

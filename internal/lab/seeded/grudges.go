@@ -12,18 +12,20 @@ const forgivenWithin = 90 * time.Second
 
 // passing makes a fault that lasts for some time.
 func (net *Network) passing(lasts time.Duration, begin, end func()) {
-	net.healsIn(lasts)
+	net.faultsEndIn(lasts)
 	begin()
 	net.After(lasts, end)
 }
 
-func (net *Network) healsIn(wait time.Duration) { net.healedAt = max(net.healedAt, net.Elapsed()+wait) }
+func (net *Network) faultsEndIn(wait time.Duration) {
+	net.faultsEndAt = max(net.faultsEndAt, net.Elapsed()+wait)
+}
 
 // forbidGrudges adds a rule: after the last fault has passed, nothing waits that a rerun would
 // finish. So a transfer that stands still is run again, and breaks the rule if it then succeeds.
 func (net *Network) forbidGrudges() {
 	for _, t := range net.Transfers {
-		if t.Started && !t.Ended && !t.Of.cancelled && net.Elapsed()-max(net.healedAt, t.advancedAt) > forgivenWithin {
+		if t.Started && !t.Ended && !t.Of.cancelled && net.Elapsed()-max(net.faultsEndAt, t.advancedAt) > forgivenWithin {
 			t.stoodStill = true
 			t.Restart()
 		}
@@ -43,8 +45,8 @@ var randomPassing = Scenario{
 	Name: "random-passing", About: "three to five relays, whose faults, lies and drains all pass, most of them near the handoff",
 	work: func(seed uint64) workload.Workload {
 		rng := rand.New(rand.NewPCG(seed, 4))
-		link := workload.Link{Region: rng.IntN(3), Mbit: pick(rng, 5.0, 20, 100)}
-		return plain(seed, pick(rng, 3, 4, 5), 1+rng.IntN(3), single(pick(rng, 1e5, 2e6, 8e6), link, link))
+		line := workload.Line{Region: rng.IntN(3), Mbit: pick(rng, 5.0, 20, 100)}
+		return plain(seed, pick(rng, 3, 4, 5), 1+rng.IntN(3), single(pick(rng, 1e5, 2e6, 8e6), line, line))
 	},
 	prepare: func(net *Network) {
 		rng, t := net.Rand, net.Transfers[0]
@@ -74,8 +76,8 @@ var randomPassing = Scenario{
 var randomHarsh = Scenario{
 	Name: "random-harsh", About: "five to seven near relays, of which two may lie for good, through up to twenty faults that pass",
 	work: func(seed uint64) workload.Workload {
-		rng, link := rand.New(rand.NewPCG(seed, 5)), workload.Link{Mbit: 1000}
-		return plain(seed, pick(rng, 5, 5, 7), 1, single(pick(rng, 3e4, 2e5, 1e6), link, link))
+		rng, line := rand.New(rand.NewPCG(seed, 5)), workload.Line{Mbit: 1000}
+		return plain(seed, pick(rng, 5, 5, 7), 1, single(pick(rng, 3e4, 2e5, 1e6), line, line))
 	},
 	prepare: func(net *Network) {
 		rng, t := net.Rand, net.Transfers[0]

@@ -7,12 +7,12 @@ import (
 	"baton/internal/lab/workload"
 )
 
-// shapeLinks gives the relays' and users' links the workload's rate in each direction.
-func (net *Network) shapeLinks() {
+// shapeLines gives the relays' and users' lines the workload's rate in each direction.
+func (net *Network) shapeLines() {
 	shape := func(n *world.Node, receives bool) {
-		link := n.Link()
-		link.Up, link.Down = net.Work.Directions(link.Up, receives)
-		n.SetLink(link)
+		line := n.Line()
+		line.Up, line.Down = net.Work.Directions(line.Up, receives)
+		n.SetLine(line)
 	}
 	for _, r := range net.Relays {
 		shape(r.Node, false)

@@ -62,7 +62,7 @@ func missionGoals(net *Network) (missed error) {
 type Resumed struct {
 	// MovesAfter is how long it took until pieces moved, and Wait until the end.
 	MovesAfter, Wait time.Duration
-	// Needs is the link's time for what had not crossed it.
+	// Needs is the line's time for what had not crossed it.
 	Needs time.Duration
 
 	at time.Duration

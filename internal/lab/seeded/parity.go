@@ -49,10 +49,10 @@ func (t *Transfer) beyond() float64 {
 	return o.Beyond() - (parity - 1) + t.sparedShare()
 }
 
-// aSlowSend is one delivery that needs two minutes on a link of 10 Mbit/s.
+// aSlowSend is one delivery that needs two minutes on a line of 10 Mbit/s.
 func aSlowSend(seed uint64) workload.Workload {
-	link := workload.Link{Region: int(seed % 3), Mbit: 10}
-	return plain(seed, 40, 3, single(120*link.PayloadRate(), link))
+	line := workload.Line{Region: int(seed % 3), Mbit: 10}
+	return plain(seed, 40, 3, single(120*line.PayloadRate(), line))
 }
 
 // uploads is the goal that the first send has at most a stretch, and moves at most so many
@@ -119,7 +119,7 @@ var parityScenarios = []Scenario{
 	{
 		Name: "parity-of-terabytes", About: "the first minute of a send that needs two days, in which relays build as in any other",
 		work: func(seed uint64) workload.Workload {
-			w := plain(seed, 60, 3, single(2e12, workload.Link{Mbit: 100}))
+			w := plain(seed, 60, 3, single(2e12, workload.Line{Mbit: 100}))
 			for i := range w.Relays {
 				w.Relays[i].DiskBytes = 1e12
 			}
@@ -136,7 +136,7 @@ var parityScenarios = []Scenario{
 	{
 		Name: "parity-slow-relays", About: "the relays' links are the limit, so the sender must put all the parity",
 		work: func(seed uint64) workload.Workload {
-			w := plain(seed, 18, 3, single(120e6, workload.Link{Mbit: 50}))
+			w := plain(seed, 18, 3, single(120e6, workload.Line{Mbit: 50}))
 			for i := range w.Relays {
 				w.Relays[i].Mbit = 20
 			}

@@ -46,8 +46,8 @@ func TestARelayThatIsOftenOutOfReachNeverLacksAPlacement(t *testing.T) {
 			refused := 0
 			s := Scenario{
 				work: func(seed uint64) workload.Workload {
-					link := workload.Link{Mbit: 1}
-					d := single(1500*link.PayloadRate(), link)
+					line := workload.Line{Mbit: 1}
+					d := single(1500*line.PayloadRate(), line)
 					d.Geometry = &geometry.Geometry{ListingBytes: listingBytes, ContentBytes: d.Bytes, PieceBytes: 64 << 10, Data: 4, Parity: 1, StripeRows: 4}
 					return plain(seed, 6, 1, d)
 				},

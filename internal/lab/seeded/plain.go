@@ -29,12 +29,12 @@ func (net *Network) carryPlain(minute int) {
 	}
 	for i, r := range net.Relays {
 		if minute == 0 || i%plainMinutes == minute%plainMinutes && !r.left {
-			mean, link := net.Work.Plain.Reachable, r.Link()
+			mean, line := net.Work.Plain.Reachable, r.Line()
 			if r.OutboundOnly {
 				mean = net.Work.Plain.OutboundOnly
 			}
-			link.Up = r.plan.Mbit * 1e6 * max(1-mean*(0.5+net.Rand.Float64())-crowded[r], leastShare)
-			r.SetLink(link)
+			line.Up = r.plan.Mbit * 1e6 * max(1-mean*(0.5+net.Rand.Float64())-crowded[r], leastShare)
+			r.SetLine(line)
 		}
 	}
 	net.After(time.Minute, func() { net.carryPlain(minute + 1) })

@@ -18,7 +18,7 @@ var randomFaults = Scenario{
 	Name: "random", About: "a small network with random links, packages, faults and lies",
 	work: randomWork, prepare: (*Network).storm, limit: 10 * time.Minute,
 	goals: func(net *Network) error {
-		if err := net.mendedWithin(10*time.Minute, net.Deliveries...); err != nil {
+		if err := net.repairedWithin(10*time.Minute, net.Deliveries...); err != nil {
 			net.Breakf("%w", err)
 		} else if err := net.settles(); err != nil {
 			net.Breakf("%w", err)
@@ -38,7 +38,7 @@ func randomWork(seed uint64) workload.Workload {
 	trip := func(bytes float64) workload.Trip {
 		mbit := max(pick(rng, 2.0, 10, 50, 200, 1000), bytes*8/30e6)
 		return workload.Trip{
-			Link: workload.Link{Region: rng.IntN(3), Mbit: mbit, Queue: time.Duration(pick(rng, 20, 50, 250, 800)) * time.Millisecond},
+			Line: workload.Line{Region: rng.IntN(3), Mbit: mbit, Queue: time.Duration(pick(rng, 20, 50, 250, 800)) * time.Millisecond},
 			At:   time.Duration(rng.Int64N(int64(stormLasts / 2))),
 		}
 	}
@@ -66,7 +66,7 @@ func randomWork(seed uint64) workload.Workload {
 func (net *Network) storm() {
 	rng := net.Rand
 	net.forbidGrudges()
-	net.eachUser(func(l *world.Link) { l.Loss, l.Cubic = pick(rng, 0, 0, 0.005, 0.03), rng.IntN(3) == 0 })
+	net.eachUser(func(l *world.Line) { l.Loss, l.Cubic = pick(rng, 0, 0, 0.005, 0.03), rng.IntN(3) == 0 })
 	soon := func() time.Duration { return time.Duration(rng.Int64N(int64(stormLasts))) }
 	// Most faults wait for a transfer to come some way, often nearly to its end.
 	sometime := func(do func()) {

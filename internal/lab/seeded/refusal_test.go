@@ -12,7 +12,7 @@ func TestANeededRelayThatRefusedAtFirstIsUsedOnceItIsWell(t *testing.T) {
 	t.Parallel()
 	s := Scenario{
 		work: func(seed uint64) workload.Workload {
-			return plain(seed, 3, 1, single(6e6, workload.Link{Mbit: 50}))
+			return plain(seed, 3, 1, single(6e6, workload.Line{Mbit: 50}))
 		},
 		prepare: func(net *Network) {
 			r := net.Relays[0]

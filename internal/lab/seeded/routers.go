@@ -19,7 +19,7 @@ func behindRouter(name, about string, sends bool, then func(*Transfer)) Scenario
 	return Scenario{
 		Name: name, About: about, limit: 10 * time.Minute,
 		work: func(seed uint64) workload.Workload {
-			slow, fast := workload.Link{Region: int(seed % 3), Mbit: 10}, workload.Link{Mbit: 200}
+			slow, fast := workload.Line{Region: int(seed % 3), Mbit: 10}, workload.Line{Mbit: 200}
 			if sends {
 				return plain(seed, 200, 3, single(300*slow.PayloadRate(), slow))
 			}
@@ -28,9 +28,9 @@ func behindRouter(name, about string, sends bool, then func(*Transfer)) Scenario
 		prepare: func(net *Network) {
 			net.SetTimeScale(1)
 			t := user(net)
-			link := t.Link()
-			link.MaxConns, t.rollTakes = mostConns, 15*time.Second
-			t.SetLink(link)
+			line := t.Line()
+			line.MaxConns, t.rollTakes = mostConns, 15*time.Second
+			t.SetLine(line)
 			then(t)
 		},
 		goals: func(net *Network) error {

@@ -38,7 +38,7 @@ func (r Rush) Validate() error {
 	return nil
 }
 
-func (r Rush) needs() time.Duration { return workload.Link{Mbit: r.Mbit}.Needs(r.Bytes) }
+func (r Rush) needs() time.Duration { return workload.Line{Mbit: r.Mbit}.Needs(r.Bytes) }
 
 // Scenario returns the scenario named "rush".
 func (r Rush) Scenario() Scenario {

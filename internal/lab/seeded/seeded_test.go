@@ -26,7 +26,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	}
 }
 
-// Two throttles at once leave a recipient 266 bit/s. What was queued then must not hold its link once they end.
+// Two throttles at once leave a recipient 266 bit/s. What was queued then must not hold its line once they end.
 func TestALinkRecoversWhenItsThrottlesEnd(t *testing.T) {
 	t.Parallel()
 	if result := randomFaults.Run(3876, nil); result.Broken != nil {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A user's memory holds a package of up to cachedBytes. A larger one lies on a spinning disk,
-	// or on an array that is arrayLead times as fast as the link, if that is faster.
+	// or on an array that is arrayLead times as fast as the line, if that is faster.
 	cachedBytes  = 16e9
 	spinningRate = 180e6
 	arrayLead    = 1.5
@@ -96,13 +96,13 @@ func (t *Transfer) settleDisk(done func()) {
 	}
 }
 
-// onDisks is a delivery between two disks that are 1.5 times as fast as their users' links.
+// onDisks is a delivery between two disks that are 1.5 times as fast as their users' lines.
 func onDisks(name, about string, kind diskKind, sendFloor, receiveFloor float64) Scenario {
 	return Scenario{
 		Name: name, About: about,
 		work: func(seed uint64) workload.Workload {
-			link := workload.Link{Region: int(seed % 3), Mbit: 10}
-			d := single(270*link.PayloadRate(), link, link)
+			line := workload.Line{Region: int(seed % 3), Mbit: 10}
+			d := single(270*line.PayloadRate(), line, line)
 			d.Geometry = &geometry.Geometry{ListingBytes: listingBytes, ContentBytes: d.Bytes, PieceBytes: 64 << 10, Data: 16, Parity: 1, StripeRows: 32}
 			return plain(seed, 40, 3, d)
 		},

@@ -15,20 +15,20 @@ import (
 // A Window is a time in the middle of transfers that are too long to play whole.
 type Window struct {
 	Lasts time.Duration
-	// Sends and Receives have each user's link rate over the rate that it got: the stretch of a transfer that went on so.
+	// Sends and Receives have each user's line rate over the rate that it got: the stretch of a transfer that went on so.
 	Sends, Receives []float64
-	// These are in bytes of TCP payload. Got is what recipients kept, Uplink what all relays' links could have
+	// These are in bytes of TCP payload. Got is what recipients kept, Uplink what all relays' lines could have
 	// carried, and Carried what the relays' machines sent.
 	Got, Uplink, Carried float64
 	// Bound is [Network.fluidBound].
 	Bound float64
-	// Left and Mends count the relays that have left and the lots that have been repaired, since the run's start.
-	Left, Mends int
+	// Left and Repairs count the relays that have left and the lots that have been repaired, since the run's start.
+	Left, Repairs int
 	// Conns and Memory are the most that a user has had.
 	Conns, Memory int
 }
 
-// arrived returns the bytes of the package that have crossed the user's link. For a recipient that includes those
+// arrived returns the bytes of the package that have crossed the user's line. For a recipient that includes those
 // of pieces that are not yet whole and those in its sockets, which vary by a hundredth of a minute's bytes.
 func (t *Transfer) arrived() float64 {
 	if t.Sends() {
@@ -76,7 +76,7 @@ func (net *Network) watch(lasts time.Duration) func(*Transfer) float64 {
 		} else {
 			w.Uplink += r.plan.PayloadRate() * lasts.Seconds()
 		}
-		w.Mends += r.Mends[hold.Copied] + r.Mends[hold.Rebuilt]
+		w.Repairs += r.Repairs[hold.Copied] + r.Repairs[hold.Rebuilt]
 	}
 	w.Carried += net.uplinkCarried()
 	net.window = w
@@ -97,5 +97,5 @@ func (w *Window) report(to io.Writer, seed uint64) {
 		fmt.Fprintf(to, "  recipients get %.1f Gbit/s, or %.1f%% of all uplink; their holders could carry %.2f times what they ask; relays send %.2f bytes for each that they keep\n",
 			w.Got/w.Lasts.Seconds()/world.PayloadRate(1e9), 100*w.Got/w.Uplink, w.Bound, w.Carried/w.Got)
 	}
-	fmt.Fprintf(to, "  %d relays have left, and %d lots were repaired; a user has at most %d connections and %d MB in buffers\n", w.Left, w.Mends, w.Conns, w.Memory/1e6)
+	fmt.Fprintf(to, "  %d relays have left, and %d lots were repaired; a user has at most %d connections and %d MB in buffers\n", w.Left, w.Repairs, w.Conns, w.Memory/1e6)
 }

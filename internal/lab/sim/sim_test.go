@@ -75,7 +75,7 @@ func TestRebuildFromParity(t *testing.T) {
 }
 
 func TestLinksLimit(t *testing.T) {
-	trial := Trial{Relays: 8, Killed: 1, TimeScale: 20, Bytes: 100e6, RelayLink: 1e6, ClientLink: 100e6}
+	trial := Trial{Relays: 8, Killed: 1, TimeScale: 20, Bytes: 100e6, RelayBandwidth: 1e6, ClientBandwidth: 100e6}
 	o, err := trial.Simulate(t.Context(), 1)
 	if err != nil {
 		t.Fatal(err)

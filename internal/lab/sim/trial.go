@@ -18,9 +18,9 @@ import (
 // A Trial is a scenario small enough for real processes too: one package is
 // sent, some relays are killed, repair makes that good, and it is received.
 type Trial struct {
-	Relays, Killed, TimeScale int
-	Bytes                     int64
-	RelayLink, ClientLink     int64 // bytes a second, each way
+	Relays, Killed, TimeScale       int
+	Bytes                           int64
+	RelayBandwidth, ClientBandwidth int64 // bytes a second, each way
 }
 
 // An Outcome is what a Trial measures.
@@ -41,10 +41,10 @@ const (
 func (t Trial) Simulate(ctx context.Context, seed uint64) (Outcome, error) {
 	r, err := Run(ctx, Scenario{
 		Seed: seed, Duration: 3 * time.Hour, Tick: 100 * time.Millisecond, TimeScale: t.TimeScale,
-		Relays: t.Relays, Classes: []RelayClass{{1, t.RelayLink, trialDisk}},
+		Relays: t.Relays, Classes: []RelayClass{{1, t.RelayBandwidth, trialDisk}},
 		Outages: []Outage{{At: trialTimeout, Share: float64(t.Killed) / float64(t.Relays)}},
 		Keepers: roster.KeeperCount, Copies: trialCopies, Hold: 2 * time.Hour, Coarse: 1,
-		Jobs: []Job{{Bytes: t.Bytes, Bandwidth: t.ClientLink, Recipients: 1, RecipientBandwidth: t.ClientLink, CollectAfter: time.Hour}},
+		Jobs: []Job{{Bytes: t.Bytes, Bandwidth: t.ClientBandwidth, Recipients: 1, RecipientBandwidth: t.ClientBandwidth, CollectAfter: time.Hour}},
 	}, nil)
 	if err != nil {
 		return Outcome{}, err
@@ -52,7 +52,7 @@ func (t Trial) Simulate(ctx context.Context, seed uint64) (Outcome, error) {
 	if len(r.Handoffs) == 0 || r.Handoffs[0].Wait > trialTimeout || r.RecipientStretch.Count == 0 {
 		return Outcome{}, fmt.Errorf("the simulated package was not handed off in %s, or did not arrive", trialTimeout)
 	}
-	alone := max(seconds(t.Bytes, t.ClientLink), leastWait)
+	alone := max(seconds(t.Bytes, t.ClientBandwidth), leastWait)
 	return Outcome{r.Handoffs[0].Wait, r.Outages[0].Recovery, r.RepairBytes, time.Duration(r.RecipientStretch.Max * float64(alone))}, nil
 }
 
@@ -72,7 +72,7 @@ func (t Trial) Enact(ctx context.Context, binary string, seed uint64) (o Outcome
 		return o, err
 	}
 	defer func() { err = errors.Join(err, c.Stop()) }()
-	path, limit := filepath.Join(dir, "package"), strconv.FormatInt(t.ClientLink, 10)+"B"
+	path, limit := filepath.Join(dir, "package"), strconv.FormatInt(t.ClientBandwidth, 10)+"B"
 	if err := errors.Join(t.limitRelays(ctx, c), sample.File(path, t.Bytes, seed)); err != nil {
 		return o, err
 	}
@@ -90,7 +90,7 @@ func (t Trial) Enact(ctx context.Context, binary string, seed uint64) (o Outcome
 
 // limitRelays restarts each relay with its line, and waits until the roster shows that.
 func (t Trial) limitRelays(ctx context.Context, c *cluster.Cluster) error {
-	line := strconv.FormatInt(t.RelayLink, 10) + "B"
+	line := strconv.FormatInt(t.RelayBandwidth, 10) + "B"
 	for _, relay := range c.Relays() {
 		err := errors.Join(
 			relay.Kill(),

@@ -51,23 +51,23 @@ func (c Crowds) Validate() error {
 func (c Crowds) Draw(seed uint64, lasts time.Duration) Workload {
 	const queue = 100 * time.Millisecond
 	rng := random(seed, 7)
-	link := func(mbit float64) Link { return Link{Region: rng.IntN(len(RoundTrips)), Mbit: mbit, Queue: queue} }
+	line := func(mbit float64) Line { return Line{Region: rng.IntN(len(RoundTrips)), Mbit: mbit, Queue: queue} }
 	w := Workload{Name: "rush", Seed: seed, Keep: 7 * 24 * time.Hour, TimeScale: 1, DownOverUp: 4, Plain: c.Plain, Timeout: c.Lead + lasts}
 	for i := range RecordNodes {
-		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: 1000, Queue: queue})
+		w.Records = append(w.Records, Line{Region: i % len(RoundTrips), Mbit: 1000, Queue: queue})
 	}
 	newRelay := func() Relay {
 		mbit := []float64{100, 100, 100, 300, 300, 300, 500, 500, 1000, 1000}[len(w.Relays)/2%10]
-		return Relay{Link: link(mbit), DiskBytes: int64(min(mbit, 200) * 1e10), OutboundOnly: len(w.Relays)%2 == 1}
+		return Relay{Line: line(mbit), DiskBytes: int64(min(mbit, 200) * 1e10), OutboundOnly: len(w.Relays)%2 == 1}
 	}
 	for range c.Relays {
 		w.Relays = append(w.Relays, newRelay())
 	}
 	comes := func(after time.Duration) Trip {
-		return Trip{link(c.Mbit), after + c.Lead + scale(Gathering, rng.Float64())}
+		return Trip{line(c.Mbit), after + c.Lead + scale(Gathering, rng.Float64())}
 	}
 	for i := range c.Packages {
-		d := Delivery{Bytes: c.Bytes, Sender: Trip{link(c.Mbit), time.Second + time.Duration(i)*time.Millisecond}}
+		d := Delivery{Bytes: c.Bytes, Sender: Trip{line(c.Mbit), time.Second + time.Duration(i)*time.Millisecond}}
 		for range c.Recipients {
 			d.Recipients = append(d.Recipients, comes(d.Sender.Needs(c.Bytes)))
 		}

@@ -27,23 +27,23 @@ type fleet struct {
 // A class is deliveries to one recipient each, whose line is like the sender's.
 type class struct {
 	count  int
-	links  []float64
+	lines  []float64
 	needs  [2]float64
 	starts [2]float64
 }
 
 var (
 	// No line is over 100 Mbit/s, which is about what such a core carries with room to spare.
-	shortLinks  = []float64{20, 5, 100, 2, 10, 50, 5, 20, 2, 10}
-	mediumLinks = []float64{10, 2, 20, 5, 50, 2, 10, 5}
-	longLinks   = []float64{5, 2, 10, 20}
+	shortLines  = []float64{20, 5, 100, 2, 10, 50, 5, 20, 2, 10}
+	mediumLines = []float64{10, 2, 20, 5, 50, 2, 10, 5}
+	longLines   = []float64{5, 2, 10, 20}
 )
 
 func classes(short, medium, long int) []class {
 	return []class{
-		{short, shortLinks, [2]float64{20, 22}, [2]float64{170, 295}},
-		{medium, mediumLinks, [2]float64{61, 120}, [2]float64{60, 295}},
-		{long, longLinks, [2]float64{301, 305}, [2]float64{0, 5}},
+		{short, shortLines, [2]float64{20, 22}, [2]float64{170, 295}},
+		{medium, mediumLines, [2]float64{61, 120}, [2]float64{60, 295}},
+		{long, longLines, [2]float64{301, 305}, [2]float64{0, 5}},
 	}
 }
 
@@ -52,7 +52,7 @@ var fleets = []fleet{
 	{1000, 354, classes(100, 99, 100), 300, 3e9, 40, 100, 75},
 	{100, 40, classes(8, 8, 8), 300, 3e9, 4, 100, 75},
 	{10, 12, classes(2, 2, 2), 300, 600e6, 2, 20, 15},
-	{1, 8, []class{{3, longLinks, [2]float64{20, 22}, [2]float64{38, 55}}}, 56, 40e6, 2, 10, 5},
+	{1, 8, []class{{3, longLines, [2]float64{20, 22}, [2]float64{38, 55}}}, 56, 40e6, 2, 10, 5},
 }
 
 func (f fleet) name() string { return fmt.Sprint("fleet-", f.machines) }
@@ -66,11 +66,11 @@ func (f fleet) draw(seed uint64) Workload {
 	rng := random(seed, 2)
 	w := Workload{Name: f.name(), Seed: seed, Keep: 24 * time.Hour}
 	for i := range RecordNodes {
-		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: recordMbit, Queue: queue})
+		w.Records = append(w.Records, Line{Region: i % len(RoundTrips), Mbit: recordMbit, Queue: queue})
 	}
 	for i := range f.relays {
-		link := Link{Region: i % len(RoundTrips), Mbit: float64(2 + i%(f.relays/2)/len(RoundTrips)%3), Queue: queue}
-		w.Relays = append(w.Relays, Relay{Link: link, OutboundOnly: i >= f.relays/2})
+		line := Line{Region: i % len(RoundTrips), Mbit: float64(2 + i%(f.relays/2)/len(RoundTrips)%3), Queue: queue}
+		w.Relays = append(w.Relays, Relay{Line: line, OutboundOnly: i >= f.relays/2})
 	}
 
 	crowded := Delivery{Bytes: f.bytes, Sender: trip(rng, f.sender, 0, 5)}
@@ -80,7 +80,7 @@ func (f fleet) draw(seed uint64) Workload {
 	w.Deliveries = append(w.Deliveries, crowded)
 	for _, c := range f.classes {
 		for i := range c.count {
-			sender := trip(rng, c.links[i%len(c.links)], c.starts[0], c.starts[1]-c.starts[0])
+			sender := trip(rng, c.lines[i%len(c.lines)], c.starts[0], c.starts[1]-c.starts[0])
 			needs := c.needs[0] * math.Pow(c.needs[1]/c.needs[0], rng.Float64())
 			from := max(sender.At.Seconds()+1.03*needs+8, f.peak+5-needs)
 			recipient := trip(rng, sender.Mbit, from, max(5, f.peak+40-from))
@@ -103,8 +103,8 @@ func (f fleet) draw(seed uint64) Workload {
 		}
 	}
 	hosts := make([]int, len(RoundTrips))
-	for _, link := range append([]Link{w.Records[0], w.Records[dead]}, w.Records...) {
-		hosts[link.Region]++
+	for _, line := range append([]Line{w.Records[0], w.Records[dead]}, w.Records...) {
+		hosts[line.Region]++
 	}
 	for _, relay := range w.Relays {
 		hosts[relay.Region]++

@@ -10,7 +10,7 @@ import (
 func ideal(w Workload) (outcomes []Outcome) {
 	for i, d := range w.Deliveries {
 		for user, t := range append([]Trip{d.Sender}, d.Recipients...) {
-			outcomes = append(outcomes, Outcome{Delivery: i, Recipient: user - 1, Bytes: d.Bytes, Link: t.Link, Started: t.At, Wait: t.Needs(d.Bytes)})
+			outcomes = append(outcomes, Outcome{Delivery: i, Recipient: user - 1, Bytes: d.Bytes, Line: t.Line, Started: t.At, Wait: t.Needs(d.Bytes)})
 		}
 	}
 	return outcomes

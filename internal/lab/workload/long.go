@@ -30,27 +30,27 @@ func (l lasting) draw(seed uint64) Workload {
 		fastMbit         = 200
 	)
 	rng := random(seed, 3)
-	link := func(mbit float64) Link { return Link{Region: rng.IntN(len(RoundTrips)), Mbit: mbit, Queue: queue} }
-	bytes := func(on Link) int64 { return int64(on.PayloadRate()*l.needs.Seconds()) + 1 }
+	line := func(mbit float64) Line { return Line{Region: rng.IntN(len(RoundTrips)), Mbit: mbit, Queue: queue} }
+	bytes := func(on Line) int64 { return int64(on.PayloadRate()*l.needs.Seconds()) + 1 }
 	w := Workload{Name: l.name, Seed: seed, Keep: 24 * time.Hour, TimeScale: 1, DownOverUp: 4}
 	for i := range RecordNodes {
-		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: 100, Queue: queue})
+		w.Records = append(w.Records, Line{Region: i % len(RoundTrips), Mbit: 100, Queue: queue})
 	}
 	for i := range relays {
-		w.Relays = append(w.Relays, Relay{Link: link([]float64{25, 50, 50, 100}[i%4] / l.load), DiskBytes: 20e9, OutboundOnly: i%3 == 0})
+		w.Relays = append(w.Relays, Relay{Line: line([]float64{25, 50, 50, 100}[i%4] / l.load), DiskBytes: 20e9, OutboundOnly: i%3 == 0})
 	}
 
-	crowded := Delivery{Bytes: bytes(Link{Mbit: crowdMbit}), Sender: Trip{Link: link(fastMbit)}}
+	crowded := Delivery{Bytes: bytes(Line{Mbit: crowdMbit}), Sender: Trip{Line: line(fastMbit)}}
 	peak := scale(crowded.Sender.Needs(crowded.Bytes), 1.1) + 20*time.Second
 	within := func(share float64) time.Duration { return scale(l.needs, share*rng.Float64()).Round(time.Millisecond) }
 	for range crowd {
-		crowded.Recipients = append(crowded.Recipients, Trip{link(crowdMbit), peak + within(0.08)})
+		crowded.Recipients = append(crowded.Recipients, Trip{line(crowdMbit), peak + within(0.08)})
 	}
 	w.Deliveries = append(w.Deliveries, crowded)
 	after := peak + scale(l.needs, 1.15)
 	for _, mbit := range []float64{12, 16, 20, 24, 28, 36, 44, 52} {
-		sender := Trip{link(mbit), peak + within(0.08)}
-		w.Deliveries = append(w.Deliveries, Delivery{Bytes: bytes(sender.Link), Sender: sender, Recipients: []Trip{{link(fastMbit), after}}})
+		sender := Trip{line(mbit), peak + within(0.08)}
+		w.Deliveries = append(w.Deliveries, Delivery{Bytes: bytes(sender.Line), Sender: sender, Recipients: []Trip{{line(fastMbit), after}}})
 	}
 	w.Timeout = 2*after + 5*time.Minute
 	w.churn(rng, after)
@@ -83,14 +83,14 @@ func jam(name string, seed uint64) Workload {
 	rng := random(seed, 4)
 	w := Workload{Name: name, Seed: seed, Keep: 24 * time.Hour, TimeScale: 1, DownOverUp: 4, Timeout: 30 * time.Minute}
 	for i := range RecordNodes {
-		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: 100, Queue: 50 * time.Millisecond})
+		w.Records = append(w.Records, Line{Region: i % len(RoundTrips), Mbit: 100, Queue: 50 * time.Millisecond})
 	}
 	for i := range relays {
-		link := Link{Region: i % len(RoundTrips), Mbit: slowMbit, Queue: 100 * time.Millisecond}
+		line := Line{Region: i % len(RoundTrips), Mbit: slowMbit, Queue: 100 * time.Millisecond}
 		if i%5 == 0 {
-			link.Mbit *= 10
+			line.Mbit *= 10
 		}
-		w.Relays = append(w.Relays, Relay{Link: link, DiskBytes: 2e9})
+		w.Relays = append(w.Relays, Relay{Line: line, DiskBytes: 2e9})
 	}
 	for i := range sends {
 		sender := trip(rng, []float64{2, 5, 2, 10, 5}[i%5], startsBy*float64(i)/sends, float64(startsBy)/sends)

@@ -30,22 +30,22 @@ func Mission(seed uint64, longer time.Duration) Workload {
 		waits, crowdWithin = time.Hour, 4 * time.Hour
 	)
 	rng, j := random(seed, 6), missionJobs[(seed+uint64(len(missionJobs))-1)%uint64(len(missionJobs))]
-	link := func(mbit float64) Link { return Link{Region: rng.IntN(len(RoundTrips)), Mbit: mbit, Queue: queue} }
+	line := func(mbit float64) Line { return Line{Region: rng.IntN(len(RoundTrips)), Mbit: mbit, Queue: queue} }
 	w := Workload{Name: "mission", Seed: seed, Keep: 7 * 24 * time.Hour, TimeScale: 1, DownOverUp: 4, Plain: Plain{Reachable: 0.6, OutboundOnly: 0.2}}
 	for i := range RecordNodes {
-		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: 1000, Queue: queue})
+		w.Records = append(w.Records, Line{Region: i % len(RoundTrips), Mbit: 1000, Queue: queue})
 	}
 	newRelay := func() Relay {
-		return Relay{Link: link([]float64{100, 200, 200, 500, 1000}[rng.IntN(5)]), DiskBytes: 1e12, OutboundOnly: rng.IntN(2) == 0}
+		return Relay{Line: line([]float64{100, 200, 200, 500, 1000}[rng.IntN(5)]), DiskBytes: 1e12, OutboundOnly: rng.IntN(2) == 0}
 	}
 	for range relays {
 		w.Relays = append(w.Relays, newRelay())
 	}
 
-	d := Delivery{Bytes: int64(j.bytes), Sender: Trip{Link: link(j.mbit)}}
+	d := Delivery{Bytes: int64(j.bytes), Sender: Trip{Line: line(j.mbit)}}
 	needs := d.Sender.Needs(d.Bytes)
 	for i := range j.recipients {
-		trip := Trip{link(j.mbit), needs + waits}
+		trip := Trip{line(j.mbit), needs + waits}
 		if j.recipients > 1 {
 			trip.At += scale(crowdWithin, rng.Float64())
 		}

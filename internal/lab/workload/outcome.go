@@ -19,7 +19,7 @@ type Outcome struct {
 	Delivery  int           `json:"delivery"`
 	Recipient int           `json:"recipient"`
 	Bytes     int64         `json:"bytes"` // of the package
-	Link      Link          `json:"link"`
+	Line      Line          `json:"link"`
 	Started   time.Duration `json:"started"`
 	Wait      time.Duration `json:"wait"`
 	Moved     int64         `json:"moved"`           // TCP payload in the package's direction, without what TCP sent again
@@ -30,7 +30,7 @@ type Outcome struct {
 func (o Outcome) Sends() bool { return o.Recipient == Sender }
 
 // Needs returns the time that the package needs on the user's line.
-func (o Outcome) Needs() time.Duration { return o.Link.Needs(o.Bytes) }
+func (o Outcome) Needs() time.Duration { return o.Line.Needs(o.Bytes) }
 
 // Stretch returns the wait over the need. It is infinite for a trip that failed.
 func (o Outcome) Stretch() float64 {

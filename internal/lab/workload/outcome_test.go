@@ -7,11 +7,11 @@ import (
 )
 
 func TestTheTableCountsAFailureAsTheWorstStretch(t *testing.T) {
-	link := Link{Mbit: 10}
-	bytes := int64(100 * link.PayloadRate())
+	line := Line{Mbit: 10}
+	bytes := int64(100 * line.PayloadRate())
 	var outcomes []Outcome
 	for i := range 100 {
-		outcomes = append(outcomes, Outcome{Bytes: bytes, Link: link, Wait: time.Duration(101+i) * time.Second, Moved: bytes + bytes/50})
+		outcomes = append(outcomes, Outcome{Bytes: bytes, Line: line, Wait: time.Duration(101+i) * time.Second, Moved: bytes + bytes/50})
 	}
 	outcomes[0].Error = "timed out"
 	var table strings.Builder

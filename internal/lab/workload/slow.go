@@ -10,7 +10,7 @@ import (
 type slowing struct {
 	name     string
 	sends    int
-	links    []float64  // of the senders, in turn
+	lines    []float64  // of the senders, in turn
 	needs    [2]float64 // on the sender's line: the least and the most
 	startsBy float64
 	slowsAt  float64
@@ -30,15 +30,15 @@ func (s slowing) draw(seed uint64) Workload {
 	rng := random(seed, 7)
 	w := Workload{Name: s.name, Seed: seed, Keep: 24 * time.Hour, TimeScale: 1, DownOverUp: 4, Timeout: 30 * time.Minute}
 	for i := range RecordNodes {
-		w.Records = append(w.Records, Link{Region: i % len(RoundTrips), Mbit: 100, Queue: queue})
+		w.Records = append(w.Records, Line{Region: i % len(RoundTrips), Mbit: 100, Queue: queue})
 	}
-	links := repeated([]float64{4, 15, 50}, 7, 2, 1)
+	lines := repeated([]float64{4, 15, 50}, 7, 2, 1)
 	for i := range relays {
-		w.Relays = append(w.Relays, Relay{Link: Link{Region: i % len(RoundTrips), Mbit: links[i%len(links)], Queue: queue}, DiskBytes: 20e9})
+		w.Relays = append(w.Relays, Relay{Line: Line{Region: i % len(RoundTrips), Mbit: lines[i%len(lines)], Queue: queue}, DiskBytes: 20e9})
 	}
 	for i := range s.sends {
 		between := s.startsBy / float64(s.sends)
-		sender := trip(rng, s.links[i%len(s.links)], between*float64(i), between)
+		sender := trip(rng, s.lines[i%len(s.lines)], between*float64(i), between)
 		needs := s.needs[0] * math.Pow(s.needs[1]/s.needs[0], rng.Float64())
 		recipient := trip(rng, 2*sender.Mbit, sender.At.Seconds()+needs+10, 10)
 		w.Deliveries = append(w.Deliveries, Delivery{Bytes: int64(needs*sender.PayloadRate()) + 1, Sender: sender, Recipients: []Trip{recipient}})

@@ -96,12 +96,12 @@ func censusOf(t *testing.T, world *lotkit.World, d *lotkit.Delivery, key *identi
 	}
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
-	server := transport.Server{Key: key, Link: &transport.Link{}, Handler: mux, MaxConns: 8, Log: slog.New(slog.DiscardHandler)}
+	server := transport.Server{Key: key, Line: &transport.Line{}, Handler: mux, MaxConns: 8, Log: slog.New(slog.DiscardHandler)}
 	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
 
-	client, relay := transport.NewClient(d.Key, &transport.Link{}), roster.Relay{ID: key.ID(), Addr: listener.Addr().String()}
+	client, relay := transport.NewClient(d.Key, &transport.Line{}), roster.Relay{ID: key.ID(), Addr: listener.Addr().String()}
 	t.Cleanup(client.Close)
-	c := New(Config{Finder: lookup.Finder{Client: client, Network: world.Network, Delivery: d.Admitted}, Terms: placement.TermsOf(d.Admitted), Window: holder.NewWindow(client.Link())})
+	c := New(Config{Finder: lookup.Finder{Client: client, Network: world.Network, Delivery: d.Admitted}, Terms: placement.TermsOf(d.Admitted), Window: holder.NewWindow(client.Line())})
 	return c, relay.Peer()
 }
 

@@ -45,9 +45,9 @@ func TestASeekLeavesNoConnectionOpen(t *testing.T) {
 	known, mux, key, closed := new(network.Network), http.NewServeMux(), identity.NewKey(), make(chan struct{}, 1)
 	known.Hold(chain.Holder{Relays: func() []network.Peer { return []network.Peer{{ID: key.ID(), Addr: listener.Addr().String()}} }})
 	chain.Serve(mux, known)
-	server := transport.Server{Key: key, Link: new(transport.Link), Handler: mux, MaxConns: 10, Log: slog.New(slog.DiscardHandler)}
+	server := transport.Server{Key: key, Line: new(transport.Line), Handler: mux, MaxConns: 10, Log: slog.New(slog.DiscardHandler)}
 	go server.Serve(t.Context(), tellingListener{listener, closed}) //nolint:errcheck // it ends with the test
-	chain.Seek(t.Context(), transport.NewClient(identity.NewKey(), new(transport.Link)), known)
+	chain.Seek(t.Context(), transport.NewClient(identity.NewKey(), new(transport.Line)), known)
 	select {
 	case <-closed:
 	case <-time.After(time.Minute):

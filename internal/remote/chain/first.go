@@ -72,7 +72,7 @@ func FirstOf[T any](ctx context.Context, peers []network.Peer, ask func(ctx cont
 
 // Fetch returns the network that a locator stands for, in the epoch since or a later one. It waits out temporary trouble.
 func Fetch(ctx context.Context, where network.Locator, since epoch.Number) (*network.Network, error) {
-	client, tracker := transport.NewUserClient(identity.NewKey(), new(transport.Link), new(network.Network)), progress.From(ctx)
+	client, tracker := transport.NewUserClient(identity.NewKey(), new(transport.Line), new(network.Network)), progress.From(ctx)
 	defer client.Close()
 	tracker.Phase("finding the network", 0)
 	return progress.Await(ctx, tracker, func() (*network.Network, error) {

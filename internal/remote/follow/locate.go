@@ -52,7 +52,7 @@ func (f *Follower) setLocated(family network.Family, addr string) (changed bool)
 func (f *Follower) seenAt(ctx context.Context, family network.Family) (best netip.Addr) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	client := transport.NewClient(f.config.Node.Key, f.config.Client.Link())
+	client := transport.NewClient(f.config.Node.Key, f.config.Client.Line())
 	defer client.Close()
 	n := f.config.Node.Network.Newest()
 	answers, votes := make(chan netip.Addr, len(n.Records)), map[netip.Addr]int{}

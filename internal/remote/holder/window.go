@@ -28,7 +28,7 @@ type Window struct {
 	began time.Time // of its first call
 }
 
-// A meter counts what arrives, as [transport.Link] does.
+// A meter counts what arrives, as [transport.Line] does.
 type meter interface{ Received() int64 }
 
 // NewWindow returns one for the calls over line.

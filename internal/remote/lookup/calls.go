@@ -73,7 +73,7 @@ func (c *calls[Reply]) launch(n int) {
 // only slow it further.
 func (c *calls[Reply]) allowFor(bytes int) {
 	const slowLink = 120e3 // 1 Mbit/s
-	rate := min(cmp.Or(c.finder.Client.Link().UpLimit(), slowLink), slowLink)
+	rate := min(cmp.Or(c.finder.Client.Line().UpLimit(), slowLink), slowLink)
 	c.sending = time.Duration(float64(bytes) / rate * float64(time.Second))
 	c.endsAt = c.endsAt.Add(rankDepth / roster.KeeperCount * c.sending)
 	c.end.Reset(time.Until(c.endsAt))

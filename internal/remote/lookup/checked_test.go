@@ -32,7 +32,7 @@ type kept struct {
 func newKept(t testing.TB, holders int) *kept {
 	world := lotkit.NewWorld(1, 1)
 	d := world.NewDelivery(lotkit.Shape(4, 1, 1, 4096), 1)
-	k := &kept{Finder: Finder{Client: transport.NewClient(d.Key, &transport.Link{}), Network: world.Network, Delivery: d.Admitted}}
+	k := &kept{Finder: Finder{Client: transport.NewClient(d.Key, &transport.Line{}), Network: world.Network, Delivery: d.Admitted}}
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	t.Cleanup(k.Client.Close)
@@ -47,7 +47,7 @@ func newKept(t testing.TB, holders int) *kept {
 		if err != nil {
 			t.Fatal(err)
 		}
-		server := transport.Server{Key: key, Link: &transport.Link{}, Handler: mux, MaxConns: 8, Log: slog.New(slog.DiscardHandler)}
+		server := transport.Server{Key: key, Line: &transport.Line{}, Handler: mux, MaxConns: 8, Log: slog.New(slog.DiscardHandler)}
 		serving.Go(func() { _ = server.Serve(t.Context(), listener) })
 		k.holders, relays = append(k.holders, key), append(relays, roster.Relay{ID: key.ID(), Volunteer: fmt.Sprint(i), Addr: listener.Addr().String()})
 	}

@@ -40,7 +40,7 @@ type Admit func(ctx context.Context, from identity.ID, request wire.PunchRequest
 type Config struct {
 	Network *network.Network
 	Admit   Admit
-	// Punch is [transport.Board.AnswerPunch].
+	// Punch is [transport.Rendezvous.AnswerPunch].
 	Punch func(ctx context.Context, hole transport.Hole, callback wire.CallbackRequest, listen bool) error
 	// Listens says that the volunteer allows inbound connections.
 	Listens bool

@@ -154,12 +154,12 @@ func TestARelaySaysWhetherPunchingWorks(t *testing.T) {
 }
 
 // serve runs a relay on loopback that greets each stream. It returns its address.
-func serve(t *testing.T, key *identity.Key, board *transport.Board, mux *http.ServeMux) string {
+func serve(t *testing.T, key *identity.Key, rendezvous *transport.Rendezvous, mux *http.ServeMux) string {
 	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := transport.Server{Key: key, Link: new(transport.Link), Handler: mux, MaxConns: 64, Board: board, Log: slog.Default()}
+	server := transport.Server{Key: key, Line: new(transport.Line), Handler: mux, MaxConns: 64, Rendezvous: rendezvous, Log: slog.Default()}
 	server.Streams = func(stream *transport.Stream) { _ = stream.Write([]byte("hello")) }
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
@@ -167,22 +167,22 @@ func serve(t *testing.T, key *identity.Key, board *transport.Board, mux *http.Se
 	return listener.Addr().String()
 }
 
-func newBoard() (*identity.Key, *transport.Board) {
+func newRendezvous() (*identity.Key, *transport.Rendezvous) {
 	key := identity.NewKey()
-	return key, transport.NewBoard(key.ID(), transport.NewLocalClient(key), 1e9)
+	return key, transport.NewRendezvous(key.ID(), transport.NewLocalClient(key), 1e9)
 }
 
 // A hiddenRelay is attached to three middle relays, all on loopback.
 type hiddenRelay struct {
 	network.Peer
-	net      network.Network
-	board    *transport.Board
-	answerer atomic.Pointer[Answerer]
+	net        network.Network
+	rendezvous *transport.Rendezvous
+	answerer   atomic.Pointer[Answerer]
 }
 
 // restart forgets all permits.
 func (r *hiddenRelay) restart(ip string) {
-	a := NewAnswerer(Config{Network: &r.net, Admit: admitTicket, Punch: r.board.AnswerPunch, Listens: true})
+	a := NewAnswerer(Config{Network: &r.net, Admit: admitTicket, Punch: r.rendezvous.AnswerPunch, Listens: true})
 	a.SetOutside(transport.Outside{IP: netip.MustParseAddr(ip), Steady: true})
 	r.answerer.Store(a)
 }
@@ -191,24 +191,24 @@ func newHiddenRelay(t *testing.T) *hiddenRelay {
 	for _, name := range []string{"HTTPS_PROXY", "https_proxy", "NO_PROXY", "no_proxy"} {
 		t.Setenv(name, "")
 	}
-	key, board := newBoard()
-	r, mux, ctx := &hiddenRelay{board: board}, http.NewServeMux(), t.Context()
+	key, rendezvous := newRendezvous()
+	r, mux, ctx := &hiddenRelay{rendezvous: rendezvous}, http.NewServeMux(), t.Context()
 	r.net.Private = true
 	r.restart("127.0.0.1")
 	transport.Handle(mux, wire.Punch, func(ctx context.Context, from identity.ID, request wire.PunchRequest) (wire.PunchReply, error) {
 		return r.answerer.Load().Serve(ctx, from, request)
 	})
-	serve(t, key, board, mux)
+	serve(t, key, rendezvous, mux)
 	var addrs []string
 	for range 3 {
-		middleKey, middle := newBoard()
+		middleKey, middle := newRendezvous()
 		var addr atomic.Pointer[string]
-		middle.Ring = func(_ identity.ID, callback wire.CallbackRequest, _ netip.Prefix) bool {
+		middle.RequestCallback = func(_ identity.ID, callback wire.CallbackRequest, _ netip.Prefix) bool {
 			go func() {
 				if grant, ok := r.answerer.Load().Granted(callback); ok {
 					_ = r.answerer.Load().Answer(ctx, *addr.Load(), callback, grant)
 				} else if callback.Caller == middleKey.ID() {
-					_ = board.Answer(ctx, *addr.Load(), callback)
+					_ = rendezvous.Answer(ctx, *addr.Load(), callback)
 				}
 			}()
 			return true
@@ -221,7 +221,7 @@ func newHiddenRelay(t *testing.T) *hiddenRelay {
 }
 
 func (r *hiddenRelay) caller() *Caller {
-	return NewCaller(&r.net, transport.NewClient(identity.NewKey(), new(transport.Link)), delivery.ID{}, goodTicket)
+	return NewCaller(&r.net, transport.NewClient(identity.NewKey(), new(transport.Line)), delivery.ID{}, goodTicket)
 }
 
 func TestAPunchedStreamPassesNoMiddleRelayAlsoAfterARestart(t *testing.T) {
@@ -262,7 +262,7 @@ func TestBehindAProxyNothingIsTried(t *testing.T) {
 	relay := newHiddenRelay(t)
 	t.Setenv("HTTPS_PROXY", middlesOf(relay.Peer)[0])
 	caller := relay.caller()
-	if _, err := caller.Dial(t.Context(), relay.Peer); err == nil || caller.client.Link().Sent() > 0 {
-		t.Errorf("the dial sends %d bytes, and ends with %v", caller.client.Link().Sent(), err)
+	if _, err := caller.Dial(t.Context(), relay.Peer); err == nil || caller.client.Line().Sent() > 0 {
+		t.Errorf("the dial sends %d bytes, and ends with %v", caller.client.Line().Sent(), err)
 	}
 }

@@ -36,7 +36,7 @@ type node struct {
 type nodes struct {
 	*recordtest.Delivery
 	all    []*node
-	line   *transport.Link
+	line   *transport.Line
 	client *quorum.Client // the sender's
 }
 
@@ -51,14 +51,14 @@ func check(t *testing.T, err error) {
 func start(t *testing.T) *nodes {
 	t.Parallel()
 	w := recordtest.NewWorld(5)
-	n := &nodes{Delivery: w.Offer(w.User("alice", 0), 1, statement.Offer{}), line: new(transport.Link)}
+	n := &nodes{Delivery: w.Offer(w.User("alice", 0), 1, statement.Offer{}), line: new(transport.Line)}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for i, key := range w.Nodes {
 		listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
 		check(t, err)
 		w.Net.Records[i].Addr, n.all = listener.Addr().String(), append(n.all, &node{set: n.Set()})
-		server := transport.Server{Key: key, Link: new(transport.Link), Handler: n.routes(i), MaxConns: 100, Log: slog.New(slog.DiscardHandler)}
+		server := transport.Server{Key: key, Line: new(transport.Line), Handler: n.routes(i), MaxConns: 100, Log: slog.New(slog.DiscardHandler)}
 		servers.Go(func() { _ = server.Serve(t.Context(), listener) })
 	}
 	n.connect(t)

@@ -43,7 +43,7 @@ type attachment struct {
 // run keeps the attachment until it fails, and returns why.
 func (a *attachment) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	client := transport.NewClient(a.node.Key, a.link)
+	client := transport.NewClient(a.node.Key, a.line)
 	defer client.Close()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -77,7 +77,7 @@ func (a *attachment) run(ctx context.Context) error {
 // one that lies may answer every poll. It returns once that has failed.
 func (a *attachment) keepTrying(ctx context.Context) error {
 	self := network.Peer{ID: a.node.Key.ID(), Addr: network.Via(a.middle.Reach().Main)}
-	client := transport.NewClient(a.node.Key, a.link)
+	client := transport.NewClient(a.node.Key, a.line)
 	for failed := false; ; {
 		trial, done := context.WithTimeout(ctx, trialTimeout)
 		_, err := transport.Do(trial, client, self, wire.DialBack, wire.None{})
@@ -135,6 +135,6 @@ func (a *attachment) callBack(ctx context.Context, callback wire.CallbackRequest
 		caller, _ = a.follower.Roster().Get(callback.Caller)
 	}
 	if addr := caller.Reach().Main; addr != "" {
-		_ = a.Board.Answer(ctx, addr, callback) // the caller tries another way
+		_ = a.Rendezvous.Answer(ctx, addr, callback) // the caller tries another way
 	}
 }

@@ -172,7 +172,7 @@ func (m *middle) poll(id identity.ID, hold time.Duration, wake wait.Signal) *att
 	return g
 }
 
-// requestCallback is a [transport.Board]'s Ring.
+// requestCallback is a [transport.Rendezvous]'s RequestCallback.
 func (m *middle) requestCallback(target identity.ID, callback wire.CallbackRequest, from netip.Prefix) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

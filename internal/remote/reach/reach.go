@@ -29,12 +29,12 @@ const splicePart = 2
 
 // A Service finds out what its relay can do, and changes over when things change.
 type Service struct {
-	// Board is for the relay's server.
-	Board *transport.Board
+	// Rendezvous is for the relay's server.
+	Rendezvous *transport.Rendezvous
 
 	node     *nodedir.Node
 	self     roster.Relay // as far as the settings tell
-	link     *transport.Link
+	line     *transport.Line
 	follower *follow.Follower
 	log      *slog.Logger
 	middle   *middle
@@ -51,14 +51,14 @@ type Service struct {
 // New returns a relay's service, and lets outbound-only relays call client back. Call it before any request.
 func New(node *nodedir.Node, client *transport.Client, follower *follow.Follower, mayPunch punch.Admit, log *slog.Logger) *Service {
 	s := &Service{
-		Board: transport.NewBoard(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),
-		node:  node, link: client.Link(), follower: follower, log: log,
+		Rendezvous: transport.NewRendezvous(node.Key.ID(), client, max(node.Relay.DeclaredUplink()/splicePart, 1)),
+		node:       node, line: client.Line(), follower: follower, log: log,
 		middle: newMiddle(node.Network, follower.Roster, newConfirmer(node.Network, client).confirm), news: wait.NewSignal(),
 		middles: middles{resting: map[identity.ID]time.Time{}, rng: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))},
 	}
 	s.self = roster.Relay{ID: node.Key.ID(), Region: node.Relay.Member.Terms().Region, Uplink: node.Relay.DeclaredUplink()}
-	s.router, s.Board.Ring = newRouter(s), s.middle.requestCallback
-	s.punches = newPunches(client, punch.Config{Network: node.Network, Admit: mayPunch, Punch: s.Board.AnswerPunch, Listens: !node.Relay.OutboundOnly})
+	s.router, s.Rendezvous.RequestCallback = newRouter(s), s.middle.requestCallback
+	s.punches = newPunches(client, punch.Config{Network: node.Network, Admit: mayPunch, Punch: s.Rendezvous.AnswerPunch, Listens: !node.Relay.OutboundOnly})
 	return s
 }
 
@@ -99,7 +99,7 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		s.follower.SetWay(way)
 		s.punches.setMiddles(verdict.Agreed.Middles)
-		s.Board.SetReachable(verdict.Agreed.Main != "")
+		s.Rendezvous.SetReachable(verdict.Agreed.Main != "")
 		s.tell(verdict.Agreed, mapping)
 		select {
 		case <-changed:
@@ -144,7 +144,7 @@ func (s *Service) Status() wire.ReachStatus {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := s.status
-	status.Attached, status.SplicedBytes = s.middle.countAttached(), s.Board.SplicedBytes()
+	status.Attached, status.SplicedBytes = s.middle.countAttached(), s.Rendezvous.SplicedBytes()
 	if status.Kind == wire.OutboundOnly {
 		status.Punching = s.punches.Status()
 	}

@@ -36,7 +36,7 @@ type Account struct {
 
 // New returns the account of h's user. It counts its bytes on link and reports
 // to tracker. The caller closes it.
-func New(h *home.Home, link *transport.Link, tracker *progress.Tracker) *Account {
+func New(h *home.Home, link *transport.Line, tracker *progress.Tracker) *Account {
 	client := transport.NewUserClient(h.Key, link, h.Network)
 	return &Account{Home: h, Client: client, Records: quorum.New(h.Network, h.Key, client), Progress: tracker, clock: &follow.Clock{Network: h.Network, Client: client}}
 }

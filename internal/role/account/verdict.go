@@ -48,7 +48,7 @@ func (a *Account) Judge(ctx context.Context, statuses []Status) {
 	roster := wait.OnceValues(func() (follow.Survey, error) {
 		return follow.Ask(ctx, a.Home.Network, a.Client, a.Home.RosterFile())
 	})
-	window := holder.NewWindow(a.Client.Link())
+	window := holder.NewWindow(a.Client.Line())
 	var group errgroup.Group
 	group.SetLimit(judgedAtOnce)
 	var queued atomic.Int64

@@ -81,7 +81,7 @@ func (a *Authority) hold() {
 // Refresh asks the network for later epochs, if it can be reached, and takes up the
 // newest that is known. No other call may be under way.
 func (a *Authority) Refresh(ctx context.Context) error {
-	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
+	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()

@@ -27,7 +27,7 @@ func (a *Authority) SetGateways(gateways []network.Gateway) error {
 
 // SwapGateways is [chain.SwapGateways], if the network can be reached.
 func (a *Authority) SwapGateways(ctx context.Context) (agreed int) {
-	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
+	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
@@ -36,7 +36,7 @@ func (a *Authority) SwapGateways(ctx context.Context) (agreed int) {
 
 // TellGateways is like [chain.TellGateways], for those that answer soon.
 func (a *Authority) TellGateways(ctx context.Context) {
-	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
+	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()

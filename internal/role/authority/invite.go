@@ -99,7 +99,7 @@ func (a *Authority) SkipTaken(ctx context.Context) error {
 	if !named {
 		return nil
 	}
-	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
+	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
@@ -130,7 +130,7 @@ func (a *Authority) SkipTaken(ctx context.Context) error {
 
 // CheckAllowable refuses an invite key that is withdrawn, which no epoch brings back. Offline it goes by the notes.
 func (a *Authority) CheckAllowable(ctx context.Context, inviter network.Inviter) error {
-	client := transport.NewUserClient(a.Key, new(transport.Link), a.Network)
+	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()

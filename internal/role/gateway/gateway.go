@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	chain.Serve(mux, g.net)
 	group, ctx := errgroup.WithContext(ctx)
 	server := transport.Server{
-		Key: node.Key, Link: new(transport.Link), Handler: paced(mux, slow), MaxConns: conns, Share: addressConns, Log: config.Log,
+		Key: node.Key, Line: new(transport.Line), Handler: paced(mux, slow), MaxConns: conns, Share: addressConns, Log: config.Log,
 		Streams: func(stream *transport.Stream) { passage.Serve(ctx, stream) },
 	}
 	group.Go(func() error { return server.Serve(ctx, listener) })

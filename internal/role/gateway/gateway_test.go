@@ -35,7 +35,7 @@ func newWorld(t *testing.T) world {
 func (w world) keyOf(user *cluster.User) *identity.Key { return ct.Must(home.Open(user.Home))(w.t).Key }
 
 func (w world) client(key *identity.Key) *transport.Client {
-	client := transport.NewUserClient(key, new(transport.Link), w.net)
+	client := transport.NewUserClient(key, new(transport.Line), w.net)
 	w.t.Cleanup(client.Shut)
 	return client
 }

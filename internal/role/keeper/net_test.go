@@ -97,7 +97,7 @@ func (n *testNet) start(r *node) {
 	}
 	r.Addr = listener.Addr().String()
 	rand.Read(r.Boot[:])
-	log, client := slog.New(slog.DiscardHandler), transport.NewClient(r.key, &transport.Link{})
+	log, client := slog.New(slog.DiscardHandler), transport.NewClient(r.key, &transport.Line{})
 	record := func(id delivery.ID, nonce custody.Nonce) (statement.Grant, signed.Message, bool) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -141,7 +141,7 @@ func (n *testNet) start(r *node) {
 		return wire.CustodyReply{}, wire.Unknown.Refuse("")
 	})
 	var running sync.WaitGroup
-	server := transport.Server{Key: r.key, Link: &transport.Link{}, Handler: mux, MaxConns: 1000, Log: log}
+	server := transport.Server{Key: r.key, Line: &transport.Line{}, Handler: mux, MaxConns: 1000, Log: log}
 	running.Go(func() { _ = server.Serve(ctx, listener) })
 	running.Go(func() { _ = r.keeper.Run(ctx) })
 	running.Go(func() { _ = r.announcer.Run(ctx) })
@@ -203,7 +203,7 @@ func (n *testNet) spread(a *statement.Admitted) (holders []*node, receipts []sig
 }
 
 func (n *testNet) finder(key *identity.Key, a *statement.Admitted) lookup.Finder {
-	client := transport.NewClient(key, &transport.Link{})
+	client := transport.NewClient(key, &transport.Line{})
 	n.t.Cleanup(client.Close)
 	return lookup.Finder{Client: client, Network: n.net, Delivery: a}
 }

@@ -25,7 +25,7 @@ type CustodyReport struct {
 // for the sender and the recipients. Short copies are no error, and a holder
 // that does not answer promptly counts as no copy, and as no loss.
 func Custody(ctx context.Context, opts Options) (CustodyReport, error) {
-	return takeCensus(ctx, opts, holder.NewWindow(opts.Client.Link()), func(c *census.Census) census.Report {
+	return takeCensus(ctx, opts, holder.NewWindow(opts.Client.Line()), func(c *census.Census) census.Report {
 		opts.Progress.Phase("asking the holders", 0)
 		c.Take(ctx)
 		return c.Report()
@@ -102,7 +102,7 @@ func (s *session) newCensus(ctx context.Context, window *holder.Window) (*census
 // queueTime returns how long a call may wait behind the handshakes of the others, under a limit on what the user sends.
 func (s *session) queueTime() time.Duration {
 	const queuedBytes = 64 << 10
-	limit := float64(s.Client.Link().UpLimit())
+	limit := float64(s.Client.Line().UpLimit())
 	if limit == 0 {
 		return 0
 	}

@@ -47,7 +47,7 @@ func (s *session) lender(ctx context.Context) (*session, delivery.LotSet, error)
 func CustodyOfLots(ctx context.Context, opts Options, lots delivery.LotSet) (census.Report, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
-	c, err := s.newCensus(ctx, holder.NewWindow(opts.Client.Link()))
+	c, err := s.newCensus(ctx, holder.NewWindow(opts.Client.Line()))
 	if err != nil {
 		return census.Report{}, err
 	}

@@ -104,7 +104,7 @@ func (t *transfer) newHost(do func(context.Context, machine.Job) machine.Event, 
 	m := download.New(download.Config{
 		MaxConns: 2 * transport.MaxFlows(),
 		Delivery: t.Delivery, Geometry: t.geometry, Copies: t.record.Admitted.Copies, Ticket: t.me.Ticket, Timers: t.Home.Network.Timers,
-		Limit: t.Client.Link().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole, Punches: true,
+		Limit: t.Client.Line().DownLimit(), IsRoot: t.isRoot, Listed: t.pkg.kept, Whole: whole, Punches: true,
 	})
 	t.host = host.New(host.Config{
 		Machine: m, Client: t.relays.Within(t.record.Holders), Do: do, Lane: laneOf, Workers: laneWorkers,

@@ -199,7 +199,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 		n.shareTimestamps(n.handOff(keep, n.bob), 1, 2, 3, 4)
 		d := n.handOff(keep, n.bob, n.carol)
 		n.shareTimestamps(d, 1, 2, 3, 4)
-		bob := account.New(&home.Home{Dir: t.TempDir(), Key: n.bob.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
+		bob := account.New(&home.Home{Dir: t.TempDir(), Key: n.bob.Key, Network: n.Net}, &transport.Line{}, progress.New(nil))
 		defer bob.Close()
 		inbox := func(what string, calls map[string]int, want record.RecipientState) {
 			t.Helper()
@@ -218,7 +218,7 @@ func TestAListingReadsOnlyWhatHasChanged(t *testing.T) {
 		n.writeTo(d, d.Entries(d.Complete(n.bob)), 4)
 		inbox("an inbox with news on one node", map[string]int{"list": 1, "views": 1, "write": 2}, record.Complete) // the receipt, and then its timestamps
 
-		alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
+		alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Line{}, progress.New(nil))
 		defer alice.Close()
 		sent := func(what string, calls map[string]int, want record.RecipientState) {
 			t.Helper()
@@ -262,7 +262,7 @@ func TestALargeRecordCrossesTheLinkAboutOnce(t *testing.T) {
 		whole := len(codec.Encode(must(call(n, n.alice.Key, 1, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Brief: true}))(t)))
 		for _, trouble := range []func(){func() {}, func() { n.freeze(0) }} {
 			trouble()
-			link := &transport.Link{}
+			link := &transport.Line{}
 			client := transport.NewClient(n.alice.Key, link)
 			defer client.Close()
 			r := must(quorum.New(n.Net, n.alice.Key, client).Resolve(ctx, d.ID.String()))(t)

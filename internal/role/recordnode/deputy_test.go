@@ -79,7 +79,7 @@ func (n *testNet) withDeputy(t *testing.T) (_ *recordtest.Delivery, _ *recordtes
 	check(t, n.propose(d, d.Appoint(dora)))
 	time.Sleep(time.Second)
 	return d, dora, func() error {
-		alice := account.New(h, transport.NewLink(0, 0), progress.New(func(warning string) { t.Log(warning) }))
+		alice := account.New(h, transport.NewLine(0, 0), progress.New(func(warning string) { t.Log(warning) }))
 		defer alice.Close()
 		alice.Records = n.as(n.alice)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

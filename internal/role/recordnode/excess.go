@@ -16,7 +16,7 @@ import (
 // chargeExcess periodically counts the copies that each sender with a quota has placed. A relay sees only its own
 // share of a delivery, so it can't tell that there are too many in all.
 func (n *node) chargeExcess(ctx context.Context) {
-	client := transport.NewClient(n.key, n.client.Link())
+	client := transport.NewClient(n.key, n.client.Line())
 	client.KeepIdle(maxCensusAsks)
 	defer client.Close()
 	for wait.Sleep(ctx, repair.NewPolicy(n.net.Timers).Audit) == nil {

@@ -95,7 +95,7 @@ func TestARecordThatIsReadAgainDoesNotCrossTheLinkAgain(t *testing.T) {
 		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 		d := n.handOff(keep, n.bob, n.carol)
 		read := func() (record.Recipient, int64) {
-			link := n.transport(n.bob.Key).Link()
+			link := n.transport(n.bob.Key).Line()
 			before := link.Received()
 			me, _ := must(n.as(n.bob).Read(ctx, d.ID))(t).Recipient(n.bob.ID())
 			return me, link.Received() - before

@@ -48,7 +48,7 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 		})
 		greet := func(ctx context.Context, source netip.Prefix) error { fillLines(); return l.greet(ctx, source) }
 		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fillLines(); l.inTurn(mux).ServeHTTP(w, r) })
-		server := transport.Server{Key: own, Link: &transport.Link{}, Turn: greet, Handler: handler, MaxConns: 10, Log: quiet}
+		server := transport.Server{Key: own, Line: &transport.Line{}, Turn: greet, Handler: handler, MaxConns: 10, Log: quiet}
 		background(t, func(ctx context.Context) { _ = server.Serve(ctx, listener) })
 		node := network.Peer{ID: own.ID(), Addr: listener.Addr().String()}
 
@@ -61,7 +61,7 @@ func TestACrowdKeepsOutNeitherRecordNodesNorThePollsOfRelays(t *testing.T) {
 			return err
 		}
 		connected := func(key *identity.Key) *transport.Client {
-			c := transport.NewClient(key, &transport.Link{})
+			c := transport.NewClient(key, &transport.Line{})
 			t.Cleanup(c.Close)
 			check(t, echo(c))
 			return c

@@ -141,7 +141,7 @@ func TestALongListCrossesTheLinkOnlyWhereItHasChanged(t *testing.T) {
 		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 		p := n.withPast(600)
 		n.start(0, 1, 2, 3)
-		line := &transport.Link{}
+		line := &transport.Line{}
 		client := transport.NewClient(n.alice.Key, line)
 		defer client.Close()
 		alice := quorum.New(n.Net, n.alice.Key, client)
@@ -170,7 +170,7 @@ func TestAListingWhoseTimeIsUpAsksNoMore(t *testing.T) {
 		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
 		n.withPast(200)
 		n.start(0, 1, 2, 3)
-		alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, progress.New(nil))
+		alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Line{}, progress.New(nil))
 		defer alice.Close()
 		catalog := must(alice.Catalog(ctx))(t)
 		over, end := context.WithCancel(ctx)
@@ -191,7 +191,7 @@ func TestALongListingGoesOnWhileItsRecordsCome(t *testing.T) {
 		n, tracker := startNet(t, netOptions{timers: noGossip}), progress.New(nil)
 		n.withPast(wire.MaxViews + 1)
 		n.start(0, 1, 2, 3)
-		alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Link{}, tracker)
+		alice := account.New(&home.Home{Dir: t.TempDir(), Key: n.alice.Key, Network: n.Net}, &transport.Line{}, tracker)
 		defer alice.Close()
 		must(alice.Sent(t.Context()))(t)
 		ctx, cancel := tracker.Deadline(t.Context(), 0, time.Hour)

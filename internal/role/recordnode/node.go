@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.New("this record node has no network")
 	}
 	n := &node{
-		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Link{}),
+		net: dir.Network, key: dir.Key, log: config.Log, client: transport.NewClient(dir.Key, &transport.Line{}),
 		large: newBudget(largeRequestsBytes, record.MaxProofBytes), dir: dir, version: config.Version, renewals: make(chan delivery.ID, wire.MaxReleaseIDs),
 		unreadable: rate.NewLimiter(rate.Every(warnEvery), 1), fetching: fetching{keys: map[digest.Hash]bool{}},
 		silent: silence{peers: map[identity.ID]bool{}}, hints: newHintCache(),
@@ -163,7 +163,7 @@ func (n *node) run(ctx context.Context, config Config) error {
 	isPeer := func(id identity.ID) bool { return n.tenure.Load().admits(id) }
 	lines := newLines(turnTimeout, isPeer, n.registry.Lists, n.metrics.busy)
 	server := transport.Server{
-		Key: n.key, Link: n.client.Link(), Turn: lines.greet, Handler: lines.inTurn(n.inEpoch(n.limited(mux))),
+		Key: n.key, Line: n.client.Line(), Turn: lines.greet, Handler: lines.inTurn(n.inEpoch(n.limited(mux))),
 		MaxConns: conns, Share: min(addressConns, conns/16), Log: n.log,
 	}
 

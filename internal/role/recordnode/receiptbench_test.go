@@ -81,7 +81,7 @@ func BenchmarkReceipt(b *testing.B) {
 				slices.Sort(times)
 				b.ReportMetric(milliseconds(times[receipts/2]), step+"-ms")
 			}
-			b.ReportMetric(float64(c.peer.client.Link().Received())/receipts/1000, "merged-kB")
+			b.ReportMetric(float64(c.peer.client.Line().Received())/receipts/1000, "merged-kB")
 		})
 	}
 }

@@ -46,7 +46,7 @@ func newStage(t testing.TB) *stage {
 	s.Net = s.Net.Newest()
 	for _, key := range append(s.Nodes[:5:5], recordtest.Key("onlooker")) {
 		dir := &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: key, Network: s.Net}
-		client := transport.NewClient(key, &transport.Link{})
+		client := transport.NewClient(key, &transport.Line{})
 		t.Cleanup(client.Close)
 		s.dirs, s.clients = append(s.dirs, dir), append(s.clients, client)
 	}

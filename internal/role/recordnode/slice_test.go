@@ -142,7 +142,7 @@ func TestASliceIsAsSmallAmongAThousand(t *testing.T) {
 				to = append(to, &recordtest.Member{Key: recordtest.Key(fmt.Sprint("house ", i)), Name: fmt.Sprint(i)})
 			}
 			d := n.handOff(statement.Offer{Keep: time.Hour}, to...)
-			link := new(transport.Link)
+			link := new(transport.Line)
 			client := transport.NewClient(n.bob.Key, link)
 			defer client.Close()
 			bob := quorum.New(n.Net, n.bob.Key, client)

@@ -53,7 +53,7 @@ func (f finding) troubled() bool {
 
 // judgeDeliveries judges those that are handed off, when [passes] says.
 func (n *node) judgeDeliveries(ctx context.Context) {
-	j := &judge{node: n, client: transport.NewClient(n.key, n.client.Link()), findings: map[delivery.ID]finding{}}
+	j := &judge{node: n, client: transport.NewClient(n.key, n.client.Line()), findings: map[delivery.ID]finding{}}
 	j.client.KeepIdle(maxCensusAsks)
 	defer j.client.Close()
 	j.publish()
@@ -75,7 +75,7 @@ func (n *node) judgeDeliveries(ctx context.Context) {
 }
 
 func (j *judge) pass(ctx context.Context, ids []delivery.ID) {
-	window := holder.NewWindowOf(j.client.Link(), maxCensusAsks)
+	window := holder.NewWindowOf(j.client.Line(), maxCensusAsks)
 	var group errgroup.Group
 	group.SetLimit(maxJudging)
 	for _, id := range ids {

@@ -134,7 +134,7 @@ func (w *world) serve(key *identity.Key, p *port, mount func(*http.ServeMux), ru
 	mount(mux)
 	p.conns.Store(&conns)
 	var group sync.WaitGroup
-	server := transport.Server{Key: key, Link: new(transport.Link), Handler: mux, MaxConns: 1000, Log: quiet}
+	server := transport.Server{Key: key, Line: new(transport.Line), Handler: mux, MaxConns: 1000, Log: quiet}
 	group.Go(func() { _ = server.Serve(ctx, tenant{p, w, conns, ctx.Done()}) })
 	group.Go(func() { _ = run(ctx) })
 	stop = func() { cancel(); group.Wait() }
@@ -176,7 +176,7 @@ func (w *world) stopRecords() {
 }
 
 func (w *world) client(key *identity.Key) *transport.Client {
-	client := transport.NewClient(key, new(transport.Link))
+	client := transport.NewClient(key, new(transport.Line))
 	w.t.Cleanup(client.Close)
 	return client
 }

@@ -100,7 +100,7 @@ type member struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, timers: config.Node.Network.Timers,
-		dialer:  transport.NewClient(config.Node.Key, config.Client.Link()),
+		dialer:  transport.NewClient(config.Node.Key, config.Client.Line()),
 		users:   rate.NewLimiter(4*roster.MaxRelays, 16*roster.MaxRelays),
 		changed: wait.NewSignal(), news: make(chan struct{}),
 		members: map[identity.ID]*member{}, dialing: map[network.Serial]bool{},

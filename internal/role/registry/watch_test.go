@@ -22,7 +22,7 @@ import (
 func TestFollowersThatAreFarBehindShareReplies(t *testing.T) {
 	const relays, followers = 4000, 1000
 	node := &nodedir.Node{Key: identity.NewKey(), StoreDir: t.TempDir(), Network: &network.Network{Timers: network.DefaultTimers(1)}}
-	s := New(Config{Node: node, Client: transport.NewClient(node.Key, &transport.Link{}), Log: slog.New(slog.DiscardHandler)})
+	s := New(Config{Node: node, Client: transport.NewClient(node.Key, &transport.Line{}), Log: slog.New(slog.DiscardHandler)})
 	idOf := func(i int) identity.ID { return identity.ID{1, byte(i), byte(i >> 8)} }
 	views, cursors := make([]roster.View, followers), make([]roster.Cursor, followers)
 	for i := range relays {

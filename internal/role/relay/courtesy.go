@@ -10,7 +10,7 @@ import (
 
 // giveWay keeps repair from filling the queues of the volunteer's line.
 func (r *relay) giveWay(ctx context.Context) error {
-	client := transport.NewClient(r.node.Key, &transport.Link{Toll: r.line.Toll}) // no limit may delay a probe
+	client := transport.NewClient(r.node.Key, &transport.Line{Toll: r.line.Toll}) // no limit may delay a probe
 	defer client.Close()
 	courtesy.Run(ctx, courtesy.Config{
 		Self: r.node.Key.ID(), Client: client, Roster: r.follower.Roster, Declared: r.node.Relay.Uplink,

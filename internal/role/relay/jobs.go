@@ -108,7 +108,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 	case hold.Place:
 		r.placed.Add(j.Delivery, time.Now())
 		r.placements.offer(j.Delivery, j.Placement, j.All)
-	case hold.Mended:
+	case hold.RepairEnded:
 		r.metrics.repairs.WithLabelValues(string(j.Outcome)).Inc()
 		if j.Outcome == hold.Rebuilt || j.Outcome == hold.Failed {
 			r.log.Info("a mend has ended", "delivery", j.Lot.Delivery.Short(), "lot", j.Lot.Index, "outcome", j.Outcome)

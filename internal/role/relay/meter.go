@@ -98,8 +98,8 @@ func openMeter(node *nodedir.Node) (*meter, error) {
 func (m *meter) path() string { return filepath.Join(m.node.Dir, TrafficFile) }
 
 // line returns a line whose traffic stops once the month's total has reached ceiling.
-func (m *meter) line(ceiling int64) *transport.Link {
-	line := transport.NewLink(m.node.Relay.UploadLimit, m.node.Relay.DownloadLimit)
+func (m *meter) line(ceiling int64) *transport.Line {
+	line := transport.NewLine(m.node.Relay.UploadLimit, m.node.Relay.DownloadLimit)
 	line.Refund = func(bytes int) { m.cost.Add(-allowance.Cost(bytes)) }
 	line.Toll = func(bytes int) error {
 		cost := allowance.Cost(bytes)

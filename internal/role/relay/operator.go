@@ -45,7 +45,7 @@ func (r *relay) status() Status {
 	status := Status{
 		ID: r.node.Key.ID(), Capacity: r.node.Relay.Capacity, Used: usage.Bytes, Free: r.free(),
 		Deliveries: len(r.store.Deliveries()), Lots: usage.Signed, Filling: usage.Filling,
-		Damaged: usage.Damaged + usage.Missing, Missing: usage.Missing, Lost: usage.Lost, Repairing: r.counts().Mending, Kept: len(r.keeper.Deliveries()),
+		Damaged: usage.Damaged + usage.Missing, Missing: usage.Missing, Lost: usage.Lost, Repairing: r.counts().Repairing, Kept: len(r.keeper.Deliveries()),
 		Draining: r.drain.active(), DrainLeft: int(r.drain.left.Load()), Drained: r.drain.finished.Load(), PortNeeded: r.drain.portNeeded.Load(),
 	}
 	r.noteCarried()

@@ -83,7 +83,7 @@ func (r *relay) surveyLot(ctx context.Context, job hold.Survey) hold.Surveyed {
 	if refuser, ok := found.Refuser(job.Lot); ok { // a holder that refuses users would still pass the audit
 		witnesses = slices.DeleteFunc(witnesses, func(peer network.Peer) bool { return peer.ID == refuser })
 	}
-	short := r.isShort(ctx, a, census, witnesses, max(job.Patience, askTimeout))
+	short := r.isShort(ctx, a, census, witnesses, max(job.Timeout, askTimeout))
 	return hold.Surveyed{Lot: frame.Lot{Delivery: a.ID, Index: job.Lot}, Short: short, Stripe: holders}
 }
 

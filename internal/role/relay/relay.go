@@ -143,7 +143,7 @@ func (r *relay) serve(ctx context.Context) error {
 		listener = localListener{listener}
 	}
 	server := transport.Server{
-		Key: r.node.Key, Link: r.line, Handler: r.routes(), Streams: r.host.Accept, Board: r.reach.Board, Log: r.log,
+		Key: r.node.Key, Line: r.line, Handler: r.routes(), Streams: r.host.Accept, Rendezvous: r.reach.Rendezvous, Log: r.log,
 		MaxConns: tuning.RelayConns, MaxIdle: idleInbound, Share: addressConns, FewFlows: tuning.FewFlows,
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -97,7 +97,7 @@ func newRig(t *testing.T, scale int) *rig {
 		}
 		mux.ServeHTTP(w, request)
 	})
-	server := transport.Server{Key: r.RecordKey, Link: transport.NewLink(0, 0), Handler: handler, MaxConns: 1000, Log: quiet}
+	server := transport.Server{Key: r.RecordKey, Line: transport.NewLine(0, 0), Handler: handler, MaxConns: 1000, Log: quiet}
 	var running sync.WaitGroup
 	running.Go(func() { _ = server.Serve(t.Context(), listener) })
 	running.Go(func() { _ = r.registry.Run(t.Context()) })
@@ -119,7 +119,7 @@ func (r *rig) serveReleases(_ context.Context, _ identity.ID, request wire.Relea
 }
 
 func (r *rig) client(key *identity.Key) *transport.Client {
-	client := transport.NewClient(key, transport.NewLink(0, 0))
+	client := transport.NewClient(key, transport.NewLine(0, 0))
 	r.t.Cleanup(client.Close)
 	return client
 }

@@ -31,7 +31,7 @@ var errShiftOver = errors.New("the shift is over")
 type shifts struct {
 	Config
 	meter   *meter
-	line    *transport.Link
+	line    *transport.Line
 	started time.Time
 	// left is why the last shift was given up. Having handed its lots on, the relay has less
 	// to pay for, and still stays away until left.Until.
@@ -181,7 +181,7 @@ func (s *shifts) rest(ctx context.Context) error {
 		}
 		return s.serveRestingStatus(ctx, from, none)
 	})
-	server := transport.Server{Key: s.Node.Key, Link: new(transport.Link), Handler: mux, Streams: func(*transport.Stream) {}, MaxConns: addressConns, Log: s.Log}
+	server := transport.Server{Key: s.Node.Key, Line: new(transport.Line), Handler: mux, Streams: func(*transport.Stream) {}, MaxConns: addressConns, Log: s.Log}
 	return server.Serve(ctx, localListener{listener})
 }
 

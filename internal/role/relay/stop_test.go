@@ -64,7 +64,7 @@ func (n *node) hang() <-chan struct{} {
 	report := sync.OnceFunc(func() { close(called) })
 	listener, err := transport.Listen(t.Context(), n.Addr)
 	check(t, err)
-	server := transport.Server{Key: n.Key, Link: new(transport.Link), MaxConns: 100, Log: quiet}
+	server := transport.Server{Key: n.Key, Line: new(transport.Line), MaxConns: 100, Log: quiet}
 	server.Handler = http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == wire.Announce.Path {
 			report()

@@ -128,7 +128,7 @@ func (r *run) config() (upload.Config, error) {
 		Terms:      placement.Terms{Delivery: e.id, Geometry: e.g, Copies: offer.Copies, Holders: r.holders(), Unplaced: offer.Format == statement.Format1},
 		Recipients: len(r.To) + len(r.Teams) + len(r.ToLinks),
 		Cached:     follow.Cached(r.Home.Network, r.Home.RosterFile()),
-		Probe:      r.Home.Network.Timers.Probe, Limit: r.Client.Link().UpLimit(), Rand: unguessable(),
+		Probe:      r.Home.Network.Timers.Probe, Limit: r.Client.Line().UpLimit(), Rand: unguessable(),
 		Place: func(relay identity.ID, lots delivery.LotSet) custody.Placement {
 			return custody.Place(r.Home.Key, r.Home.Network.ID, e.id, relay, lots)
 		},

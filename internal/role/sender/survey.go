@@ -39,7 +39,7 @@ func (r *run) surveyor() lookup.Finder {
 // keepers have made meanwhile.
 func (r *run) survey(ctx context.Context, job upload.Survey) (machine.Event, error) {
 	found, err := r.askEach(ctx, job.Roster, job.Relays, job.AtOnce)
-	if err != nil || len(found) == len(job.Relays) && !job.Menders {
+	if err != nil || len(found) == len(job.Relays) && !job.Repairers {
 		return upload.Surveyed{Found: found}, err
 	}
 	findCtx, cancel := context.WithTimeout(ctx, surveyTime)

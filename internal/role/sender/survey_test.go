@@ -40,7 +40,7 @@ func TestASurveyPassesOnlyAGatewayThatTheDeliveryAllows(t *testing.T) {
 		t.Fatal(err)
 	}
 	relay := network.Peer{Addr: hangUp(t, new(atomic.Int64))}
-	options := Options{Home: &home.Home{Network: n}, Client: transport.NewUserClient(key, new(transport.Link), n)}
+	options := Options{Home: &home.Home{Network: n}, Client: transport.NewUserClient(key, new(transport.Line), n)}
 	for region, want := range map[string]int64{"europe": 1, "asia": 0} {
 		r := &run{send: &send{Options: options}, known: &record.Record{Holders: roster.Filter{Regions: []string{region}}}}
 		_ = r.surveyor().Client.Probe(t.Context(), relay) // no way leads to it

@@ -111,5 +111,5 @@ func (c *Callers) Close() {
 
 // NewClient returns what a role that runs inside a test needs to call as key.
 func NewClient(key *identity.Key) *transport.Client {
-	return transport.NewClient(key, &transport.Link{})
+	return transport.NewClient(key, &transport.Line{})
 }

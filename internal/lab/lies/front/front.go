@@ -78,7 +78,7 @@ func (f *Front) Serve(ctx context.Context) error {
 		}
 		f.mux.ServeHTTP(w, r)
 	})
-	server := transport.Server{Key: f.key, Link: &transport.Link{}, Handler: handler, MaxConns: 4096, Log: slog.Default()}
+	server := transport.Server{Key: f.key, Line: &transport.Line{}, Handler: handler, MaxConns: 4096, Log: slog.Default()}
 	server.Streams = func(stream *transport.Stream) { f.join(ctx, stream) }
 	return server.Serve(ctx, f.sort(ctx))
 }

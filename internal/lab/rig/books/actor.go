@@ -112,14 +112,14 @@ func (a *actor) listen(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := transport.Server{Key: a.Key, Link: a.client.Link(), Handler: mux, MaxConns: 64, Log: slog.New(slog.DiscardHandler)}
+	server := transport.Server{Key: a.Key, Line: a.client.Line(), Handler: mux, MaxConns: 64, Log: slog.New(slog.DiscardHandler)}
 	a.troupe.running.Go(func() { _ = server.Serve(ctx, listener) }) // the record nodes drop an actor that fails
 	return nil
 }
 
 // join leaves no connection open.
 func (a *actor) join(ctx context.Context) error {
-	client := transport.NewClient(a.Key, a.client.Link())
+	client := transport.NewClient(a.Key, a.client.Line())
 	defer client.Close()
 	return quorum.New(a.troupe.Net, a.Key, client).JoinAsRelay(ctx, a.Membership)
 }

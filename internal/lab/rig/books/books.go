@@ -136,7 +136,7 @@ func (r *run) enrol(ctx context.Context) error {
 	}
 	for i := range mostRecipients + senders {
 		u := &user{Member: r.troupe.User(fmt.Sprint("user-", i), 0)}
-		u.client = transport.NewClient(u.Key, &transport.Link{})
+		u.client = transport.NewClient(u.Key, &transport.Line{})
 		u.records, r.users = quorum.New(r.troupe.Net, u.Key, u.client), append(r.users, u)
 		if err := r.watch.time(ctx, "join", func() error { return u.records.Join(ctx, u.Membership) }); err != nil {
 			return err

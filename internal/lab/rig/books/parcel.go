@@ -136,7 +136,7 @@ func (r *run) tellKeeper(ctx context.Context, p *parcel, publish wire.PublishReq
 	for _, a := range p.holders {
 		m := a.announcement(p.ID)
 		publish.Receipts = append(publish.Receipts, m)
-		client := transport.NewClient(a.Key, a.client.Link())
+		client := transport.NewClient(a.Key, a.client.Line())
 		err := r.watch.time(ctx, "keeper: announce", func() error {
 			defer client.Close()
 			request := wire.AnnounceRequest{Announcements: []wire.Announcement{{Delivery: p.ID, Record: m, Grant: &publish.Grant}}}

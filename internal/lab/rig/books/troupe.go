@@ -81,7 +81,7 @@ func (t *troupe) enrol(ctx context.Context) error {
 		group.Go(func() error {
 			life, leave := context.WithCancel(ctx)
 			a := &actor{Member: t.Relay(t.First + i), troupe: t, addr: t.addr(t.First + i), leave: leave, held: map[delivery.ID]custody.Placement{}}
-			a.client, t.actors[i] = transport.NewClient(a.Key, &transport.Link{}), a
+			a.client, t.actors[i] = transport.NewClient(a.Key, &transport.Line{}), a
 			a.restart()
 			a.reportSpace()
 			if err := a.listen(life); err != nil {

@@ -119,7 +119,7 @@ func (p *Port) shaping() string {
 	const ethernetBytes, tcpIPBytes, burst = 14, 52, 2 * time.Millisecond
 	frame := float64(p.packetBytes() + ethernetBytes)
 	shape := func(end string, l *line) string {
-		rate := p.share(l) * workload.Link{Mbit: l.bytesPerSecond * 8 / 1e6}.PayloadRate() * frame / float64(p.packetBytes()-tcpIPBytes)
+		rate := p.share(l) * workload.Line{Mbit: l.bytesPerSecond * 8 / 1e6}.PayloadRate() * frame / float64(p.packetBytes()-tcpIPBytes)
 		return fmt.Sprintf("tc -n %s-line qdisc replace dev %s root tbf rate %.0f burst %.0f limit %.0f",
 			p.Name, end, 8*rate, max(2*frame, rate*burst.Seconds()), rate*l.queue.Seconds())
 	}

@@ -64,7 +64,7 @@ func (w *World) Divide() {
 
 // divisible reports whether a connection's ends can run apart.
 func (w *World) divisible(a, b *Node) bool {
-	plain := func(n *Node) bool { return !n.OutboundOnly && n.link.Limit == 0 && n.link.CutAfter == 0 }
+	plain := func(n *Node) bool { return !n.OutboundOnly && n.line.Limit == 0 && n.line.CutAfter == 0 }
 	return plain(a) && plain(b) && w.RoundTrip(a, b) >= 2*grain
 }
 

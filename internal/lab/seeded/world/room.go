@@ -13,7 +13,7 @@ import (
 // handshakeTime is how long a new connection is not taken for a spare one.
 const handshakeTime = 2 * time.Second
 
-// A place is what a caller's connection takes of a node's [Link.MaxAccepted]. A spliced
+// A place is what a caller's connection takes of a node's [Line.MaxAccepted]. A spliced
 // connection has one on its middle relay too. The rules are those of package transport.
 type place struct {
 	at       *process
@@ -26,7 +26,7 @@ type place struct {
 // seat gives the called end of a connection a place with p, if p counts those.
 func (p *process) seat(s *socket, standing bool) *place {
 	n := p.node
-	if n.link.MaxAccepted == 0 {
+	if n.line.MaxAccepted == 0 {
 		return nil
 	}
 	taken := &place{at: p, socket: s, rested: n.lane.now, standing: standing}
@@ -80,7 +80,7 @@ func (a *place) need() int {
 // makeRoom closes a caller's connection if there are too many: the longest idle of those that are
 // least needed. If all others are at work, that is the newest.
 func (p *process) makeRoom() {
-	if len(p.places) <= p.node.link.MaxAccepted {
+	if len(p.places) <= p.node.line.MaxAccepted {
 		return
 	}
 	worst := slices.MinFunc(p.places, func(a, b *place) int { return cmp.Or(a.need()-b.need(), cmp.Compare(a.rested, b.rested)) })
@@ -106,7 +106,7 @@ func (a *place) carry(bytes int) {
 // ration takes a new flow. If few places are left and its caller has enough already, it closes that
 // caller's longest idle spare one, or else the new one.
 func (p *process) ration(newest *place) {
-	most, now := p.node.link.MaxAccepted, p.node.lane.now
+	most, now := p.node.line.MaxAccepted, p.node.lane.now
 	if len(p.places) <= most-most/4 || newest.standing {
 		return
 	}

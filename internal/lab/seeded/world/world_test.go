@@ -43,9 +43,9 @@ func flood(from, to *world.Node, flows int) {
 	}), func(machine.Job) { from.Buffer(1).Fill(frame.Piece{}, chunk, true) })
 }
 
-func pair(seed uint64, link world.Link, roundTrip time.Duration) (w *world.World, user, relay *world.Node) {
+func pair(seed uint64, line world.Line, roundTrip time.Duration) (w *world.World, user, relay *world.Node) {
 	w = world.New(seed, world.Regions(roundTrip))
-	user, relay = w.Add("user", link), w.Add("relay", world.Link{Region: 1, Up: 1e10, Down: 1e10, Cubic: link.Cubic})
+	user, relay = w.Add("user", line), w.Add("relay", world.Line{Region: 1, Up: 1e10, Down: 1e10, Cubic: line.Cubic})
 	relay.Start(idle, nil)
 	return w, user, relay
 }
@@ -57,25 +57,25 @@ func run(t testing.TB, w *world.World, span time.Duration) {
 	}
 }
 
-// The bounds are around what Linux did on such links: see journal/sender-flows.md.
+// The bounds are around what Linux did on such lines: see journal/sender-flows.md.
 func TestFlowsCarryWhatRealOnesDo(t *testing.T) {
 	for name, c := range map[string]struct {
-		link        world.Link
+		line        world.Line
 		flows       int
 		least, most float64 // Mbit/s
 	}{
-		"one BBR flow":        {world.Link{Up: 200e6, Down: 200e6}, 1, 95, 115},
-		"8 BBR flows":         {world.Link{Up: 200e6, Down: 200e6}, 8, 175, 194},
-		"48 BBR flows":        {world.Link{Up: 200e6, Down: 200e6}, 48, 175, 194},
-		"48 BBR flows, lossy": {world.Link{Up: 200e6, Down: 200e6, Loss: 0.02}, 48, 175, 194},
-		"8 CUBIC flows":       {world.Link{Up: 200e6, Down: 200e6, Cubic: true}, 8, 160, 194},
-		"100 CUBIC, lossy":    {world.Link{Up: 200e6, Down: 200e6, Loss: 0.02, Cubic: true}, 100, 42, 54},
-		"a slow, deep link":   {world.Link{Up: 2e6, Down: 2e6, Queue: time.Second, Cubic: true}, 4, 1.8, 2},
-		"a limit of 1 MB/s":   {world.Link{Up: 200e6, Down: 200e6, Limit: 1e6}, 8, 7.5, 8.2},
+		"one BBR flow":        {world.Line{Up: 200e6, Down: 200e6}, 1, 95, 115},
+		"8 BBR flows":         {world.Line{Up: 200e6, Down: 200e6}, 8, 175, 194},
+		"48 BBR flows":        {world.Line{Up: 200e6, Down: 200e6}, 48, 175, 194},
+		"48 BBR flows, lossy": {world.Line{Up: 200e6, Down: 200e6, Loss: 0.02}, 48, 175, 194},
+		"8 CUBIC flows":       {world.Line{Up: 200e6, Down: 200e6, Cubic: true}, 8, 160, 194},
+		"100 CUBIC, lossy":    {world.Line{Up: 200e6, Down: 200e6, Loss: 0.02, Cubic: true}, 100, 42, 54},
+		"a slow, deep link":   {world.Line{Up: 2e6, Down: 2e6, Queue: time.Second, Cubic: true}, 4, 1.8, 2},
+		"a limit of 1 MB/s":   {world.Line{Up: 200e6, Down: 200e6, Limit: 1e6}, 8, 7.5, 8.2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, way := range []string{"up", "down"} {
-				w, from, to := pair(1, c.link, 200*time.Millisecond)
+				w, from, to := pair(1, c.line, 200*time.Millisecond)
 				if way == "down" {
 					from, to = to, from
 					to.Start(idle, nil)
@@ -95,7 +95,7 @@ func TestFlowsCarryWhatRealOnesDo(t *testing.T) {
 
 func TestASeedReplaysAndAnotherDiffers(t *testing.T) {
 	hash := func(seed uint64) uint64 {
-		w, user, relay := pair(seed, world.Link{Up: 20e6, Down: 20e6, Loss: 0.01}, 80*time.Millisecond)
+		w, user, relay := pair(seed, world.Line{Up: 20e6, Down: 20e6, Loss: 0.01}, 80*time.Millisecond)
 		flood(user, relay, 10)
 		run(t, w, 5*time.Second)
 		return w.Hash()
@@ -162,7 +162,7 @@ func TestWhatAPeerSeesOfEachFault(t *testing.T) {
 		"finishes":         {finish, 0, io.EOF, 2 * trip, 0, 3 * trip},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, user, relay := pair(1, world.Link{Up: 1e9, Down: 1e9}, trip)
+			w, user, relay := pair(1, world.Line{Up: 1e9, Down: 1e9}, trip)
 			relay.Start(pong, nil)
 			w.After(c.at, func() { c.fault(relay) })
 			seen, closed := ping(user, relay)
@@ -180,7 +180,7 @@ func TestWhatAPeerSeesOfEachFault(t *testing.T) {
 }
 
 func TestAFlowOutlastsAFreezeAndACut(t *testing.T) {
-	w, user, relay := pair(1, world.Link{Up: 20e6, Down: 20e6}, 50*time.Millisecond)
+	w, user, relay := pair(1, world.Line{Up: 20e6, Down: 20e6}, 50*time.Millisecond)
 	flood(user, relay, 2)
 	for _, fault := range [][2]func(){{relay.Freeze, relay.Thaw}, {func() { relay.Side = 1 }, func() { relay.Side = 0 }}} {
 		run(t, w, 3*time.Second)
@@ -200,7 +200,7 @@ func TestAFlowOutlastsAFreezeAndACut(t *testing.T) {
 }
 
 func TestBuffersKnowWhatLiesWhere(t *testing.T) {
-	w, user, _ := pair(1, world.Link{Up: 1e6, Down: 1e6}, time.Millisecond)
+	w, user, _ := pair(1, world.Line{Up: 1e6, Down: 1e6}, time.Millisecond)
 	user.Start(steps(func(_ time.Time, _ machine.Event, out *machine.Effects) {
 		out.Add(machine.Lend{Buffer: 1, Bytes: 100})
 	}), nil)
@@ -238,7 +238,7 @@ func TestMisuseBreaksTheRun(t *testing.T) {
 		"dials with the": {machine.Dial{Conn: -1}},
 		"already due":    nil,
 	} {
-		w, user, _ := pair(1, world.Link{Up: 1e6, Down: 1e6}, time.Millisecond)
+		w, user, _ := pair(1, world.Line{Up: 1e6, Down: 1e6}, time.Millisecond)
 		user.Start(steps(func(now time.Time, _ machine.Event, out *machine.Effects) {
 			out.List = append(out.List, effects...)
 			out.Wake(now)
@@ -251,7 +251,7 @@ func TestMisuseBreaksTheRun(t *testing.T) {
 
 func TestACallTakesThreeRoundTripsAndThenOne(t *testing.T) {
 	const trip = 100 * time.Millisecond
-	w, user, relay := pair(1, world.Link{Up: 1e9, Down: 1e9}, trip)
+	w, user, relay := pair(1, world.Line{Up: 1e9, Down: 1e9}, trip)
 	user.Start(nil, nil)
 	for _, want := range []time.Duration{3 * trip, trip} {
 		start, done := w.Elapsed(), false
@@ -264,7 +264,7 @@ func TestACallTakesThreeRoundTripsAndThenOne(t *testing.T) {
 
 func BenchmarkBulk(b *testing.B) {
 	for b.Loop() {
-		w, user, relay := pair(1, world.Link{Up: 200e6, Down: 200e6}, 100*time.Millisecond)
+		w, user, relay := pair(1, world.Line{Up: 200e6, Down: 200e6}, 100*time.Millisecond)
 		flood(user, relay, 16)
 		run(b, w, 100*time.Second)
 		b.SetBytes(relay.DataIn)

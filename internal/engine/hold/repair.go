@@ -20,8 +20,8 @@ const maxFinal = 4096
 
 var errSending = wire.Busy.Refuse("the sender is still placing that stripe")
 
-// mends is the state of the orders that keepers have given.
-type mends struct {
+// repairs is the state of the orders that keepers have given.
+type repairs struct {
 	orders   *share.Orders
 	of       map[*share.Repair]*fill
 	stale    bool          // one may be able to start
@@ -30,17 +30,17 @@ type mends struct {
 	overtaking
 }
 
-func newMends(config Config) mends {
-	link := config.Uplink
+func newRepairs(config Config) repairs {
+	bandwidth := config.Uplink
 	if config.Downlink > 0 {
-		link = min(link, config.Downlink)
+		bandwidth = min(bandwidth, config.Downlink)
 	}
 	hour := time.Hour / time.Duration(max(config.Network.TimeScale, 1))
-	return mends{orders: share.NewOrders(config.Capacity, link, hour), of: map[*share.Repair]*fill{}, overtaking: newOvertaking(link)}
+	return repairs{orders: share.NewOrders(config.Capacity, bandwidth, hour), of: map[*share.Repair]*fill{}, overtaking: newOvertaking(bandwidth)}
 }
 
-// A mend is an order whose lot is reserved. It takes nobody's word that the lot is short.
-type mend struct {
+// A repairTask is an order whose lot is reserved. It takes nobody's word that the lot is short.
+type repairTask struct {
 	share.Repair
 	order     wire.RepairOrder
 	stripe    [][]network.Peer // by column, as the order and the keepers say
@@ -53,7 +53,7 @@ type mend struct {
 }
 
 func (m *Machine) ordered(e Order) {
-	answer := Answer{Order: e.Number, Refusal: checkMends(e.Delivery, e.Lots)}
+	answer := Answer{Order: e.Number, Refusal: checkRepairs(e.Delivery, e.Lots)}
 	if released := m.Facts.Released(e.Delivery.ID); released != nil {
 		answer.Refusal = released
 	}
@@ -63,7 +63,7 @@ func (m *Machine) ordered(e Order) {
 	listed, _ := m.Facts.Roster().Get(e.From)
 	var accepted []int
 	for _, order := range e.Lots {
-		if refusal := m.queueMend(e.Delivery, order, share.Volunteer(listed.Volunteer)); refusal == nil {
+		if refusal := m.queueRepair(e.Delivery, order, share.Volunteer(listed.Volunteer)); refusal == nil {
 			accepted = append(accepted, order.Lot)
 		} else if answer.Refusal == nil || refusal.Code == wire.Conflict {
 			answer.Refusal = refusal
@@ -74,7 +74,7 @@ func (m *Machine) ordered(e Order) {
 	m.out.Add(answer)
 }
 
-func checkMends(a *statement.Admitted, orders []wire.RepairOrder) *wire.Refusal {
+func checkRepairs(a *statement.Admitted, orders []wire.RepairOrder) *wire.Refusal {
 	if len(orders) > wire.MaxOrders {
 		return wire.Malformed.Refuse(fmt.Sprintf("a list is longer than %d", wire.MaxOrders))
 	}
@@ -89,20 +89,20 @@ func checkMends(a *statement.Admitted, orders []wire.RepairOrder) *wire.Refusal 
 	return nil
 }
 
-func (m *Machine) queueMend(a *statement.Admitted, order wire.RepairOrder, by share.Account) *wire.Refusal {
+func (m *Machine) queueRepair(a *statement.Admitted, order wire.RepairOrder, by share.Account) *wire.Refusal {
 	name, g := frame.Lot{Delivery: a.ID, Index: order.Lot}, a.Geometry
 	l := m.lot(name)
 	// The sound rows of a damaged lot may be the last ones, so it is healed in place.
-	if l != nil && (l.fill == nil || l.fill.mend != nil) {
+	if l != nil && (l.fill == nil || l.fill.repair != nil) {
 		return nil
 	}
-	if s := m.shelves[a.ID]; s != nil && m.isBeingSent(s, g.Stripe(order.Lot)) {
+	if s := m.deliveries[a.ID]; s != nil && m.isBeingSent(s, g.Stripe(order.Lot)) {
 		return errSending
 	}
-	if len(order.Peers) == 0 && slices.Contains(m.mends.final, name) {
+	if len(order.Peers) == 0 && slices.Contains(m.repairs.final, name) {
 		return wire.Conflict.Refuse(fmt.Sprintf("lot %d: the sender's parity does not match its signed roots", order.Lot))
 	}
-	d := &mend{Repair: share.Repair{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.Yields()}, order: order}
+	d := &repairTask{Repair: share.Repair{By: by, Bytes: g.LotBytes(order.Lot), Fetch: g.LotBytes(order.Lot), Endangered: order.Endangered, InWave: order.Yields()}, order: order}
 	if len(order.Peers) == 0 {
 		d.Fetch *= int64(g.Data)
 	}
@@ -110,30 +110,30 @@ func (m *Machine) queueMend(a *statement.Admitted, order wire.RepairOrder, by sh
 	switch {
 	case refusal != nil && l == nil:
 		return refusal
-	case !m.mends.orders.Take(&d.Repair, free, m.now):
+	case !m.repairs.orders.Take(&d.Repair, free, m.now):
 		return errBusy
 	case l == nil:
 		l = m.beginFill(a, order.Lot).lot
 		m.tell(name, nil, true)
 	}
-	l.fill.mend, m.mends.of[&d.Repair], m.mends.stale = d, l.fill, true
+	l.fill.repair, m.repairs.of[&d.Repair], m.repairs.stale = d, l.fill, true
 	return nil
 }
 
-func (m *Machine) startMends() {
-	for m.mends.stale {
-		f := m.mends.of[m.mends.orders.Start(m.now)]
-		if m.mends.stale = f != nil; f != nil {
+func (m *Machine) startRepairs() {
+	for m.repairs.stale {
+		f := m.repairs.of[m.repairs.orders.Start(m.now)]
+		if m.repairs.stale = f != nil; f != nil {
 			m.survey(f)
 		}
 	}
 }
 
 func (m *Machine) survey(f *fill) {
-	if d := f.mend; !d.surveying {
-		job := Survey{Delivery: f.shelf.admitted, Lot: f.index, Peers: d.order.Peers}
-		if d.rebuild != nil { // a holder that is back may be slow to answer, since the rebuild fills the link
-			job.Patience = m.surveyInterval()
+	if d := f.repair; !d.surveying {
+		job := Survey{Delivery: f.parent.admitted, Lot: f.index, Peers: d.order.Peers}
+		if d.rebuild != nil { // a holder that is back may be slow to answer, since the rebuild fills the line
+			job.Timeout = m.surveyInterval()
 		}
 		d.surveying = true
 		m.out.Add(job)
@@ -146,10 +146,10 @@ func (m *Machine) surveyInterval() time.Duration {
 
 func (m *Machine) surveyed(e Surveyed) {
 	f := m.fill(e.Lot)
-	if f == nil || f.mend == nil || !f.mend.surveying {
+	if f == nil || f.repair == nil || !f.repair.surveying {
 		return
 	}
-	d, g := f.mend, f.shelf.admitted.Geometry
+	d, g := f.repair, f.parent.admitted.Geometry
 	d.surveying, d.surveyed = false, m.now
 	if !e.Short {
 		m.giveUp(f, Needless)
@@ -165,7 +165,7 @@ func (m *Machine) surveyed(e Surveyed) {
 		d.stripe[column] = repair.Union(d.stripe[column], peers)
 	}
 	if d.began.IsZero() {
-		d.began, f.supplied, f.shelf.touched = m.now, m.now, m.now
+		d.began, f.supplied, f.parent.touched = m.now, m.now, m.now
 		if !f.placed {
 			m.setCharge(f, d.charge())
 		}
@@ -173,11 +173,11 @@ func (m *Machine) surveyed(e Surveyed) {
 	for _, peer := range d.stripe[g.Column(f.index)] {
 		m.join(f, peer)
 	}
-	m.watchMend(f)
-	m.judgeMends()
+	m.watchRepair(f)
+	m.rankRepairs()
 }
 
-func (d *mend) charge() charge {
+func (d *repairTask) charge() charge {
 	c := charge{account: d.By, priority: d.order.Priority(), precedence: d.Precedence()}
 	if c.precedence > share.Routine {
 		c.priority = wire.Endangered
@@ -185,32 +185,32 @@ func (d *mend) charge() charge {
 	return c
 }
 
-// watchMend turns a copy into a rebuild, which reads a stripe for one lot, only while
+// watchRepair turns a copy into a rebuild, which reads a stripe for one lot, only while
 // nothing else will do. A holder that is merely busy or slow is waited for, unless the
 // keeper doubts it and has named the stripe too.
-func (m *Machine) watchMend(f *fill) {
-	d := f.mend
+func (m *Machine) watchRepair(f *fill) {
+	d := f.repair
 	if d == nil || d.began.IsZero() || f.missing().Len() == 0 && f.roots != nil {
 		return
 	}
-	patience := tuning.Starved
+	timeout := tuning.Starved
 	if len(f.fellows) == 0 {
-		patience = 0
+		timeout = 0
 	} else if len(d.order.Peers) == 0 {
-		patience /= 4 // the keeper has just found every holder silent
+		timeout /= 4 // the keeper has just found every holder silent
 	}
-	doubted := len(d.order.Stripe) > 0 && m.now.Sub(d.began) > m.policy.FetchTimeout(f.shelf.admitted.Geometry)/2
+	doubted := len(d.order.Stripe) > 0 && m.now.Sub(d.began) > m.policy.FetchTimeout(f.parent.admitted.Geometry)/2
 	switch {
 	case d.rebuild != nil:
 		if m.now.Sub(d.surveyed) > m.surveyInterval() {
 			m.survey(f)
 		}
-	case m.now.Sub(f.supplied) < patience && (!doubted || m.now.Sub(d.copied) < tuning.Starved):
+	case m.now.Sub(f.supplied) < timeout && (!doubted || m.now.Sub(d.copied) < tuning.Starved):
 	case m.now.Sub(d.surveyed) > tuning.Starved:
 		m.survey(f)
-	case m.hearsSender(f.shelf): // which puts the lot again, and so moves a lot and not a stripe
+	case m.hearsSender(f.parent): // which puts the lot again, and so moves a lot and not a stripe
 	default:
-		d.TurnToRebuild(f.shelf.admitted.Geometry.Data)
+		d.TurnToRebuild(f.parent.admitted.Geometry.Data)
 		d.rebuild = m.beginRebuild(f.lot, d.stripe, d.charge())
 		d.rebuild.fill = f
 	}
@@ -218,8 +218,8 @@ func (m *Machine) watchMend(f *fill) {
 
 // copied ends a fill's rebuild, since a holder has just given a row.
 func (m *Machine) copied(f *fill) {
-	if d := f.mend; d != nil {
-		m.mends.orders.Pulled(int64(f.shelf.pieceBytes()), m.now)
+	if d := f.repair; d != nil {
+		m.repairs.orders.Pulled(int64(f.parent.pieceBytes()), m.now)
 		if d.copied, d.Fetch = m.now, d.Bytes; d.rebuild != nil {
 			m.endRebuild(d.rebuild)
 			m.survey(f)
@@ -227,11 +227,11 @@ func (m *Machine) copied(f *fill) {
 	}
 }
 
-// cameBack checks the need for the mends that a holder could not serve.
+// cameBack checks the need for the repairs that a holder could not serve.
 func (m *Machine) cameBack(id identity.ID) {
 	if h := m.pulls.holders[id]; h != nil {
 		for _, f := range h.fills {
-			if d := f.mend; d != nil && !d.began.IsZero() && m.now.Sub(d.surveyed) > tuning.Starved {
+			if d := f.repair; d != nil && !d.began.IsZero() && m.now.Sub(d.surveyed) > tuning.Starved {
 				m.survey(f)
 			}
 		}
@@ -239,23 +239,23 @@ func (m *Machine) cameBack(id identity.ID) {
 }
 
 func (m *Machine) badParity(f *fill) {
-	m.mends.final = append(m.mends.final[max(0, len(m.mends.final)+1-maxFinal):], f.name())
+	m.repairs.final = append(m.repairs.final[max(0, len(m.repairs.final)+1-maxFinal):], f.name())
 	m.drop(f, errMismatch)
 }
 
-// giveUp ends a mend, and drops its lot unless that is whole or the sender wants it here.
+// giveUp ends a repair, and drops its lot unless that is whole or the sender wants it here.
 func (m *Machine) giveUp(f *fill, outcome Outcome) {
 	if f.committing {
 		return
 	}
-	if m.endMend(f, outcome); !f.placed {
+	if m.endRepair(f, outcome); !f.placed {
 		m.drop(f, errAbsent)
 	}
 }
 
-// endMend takes a fill's order off the queue. outcome counts unless the lot is signed for.
-func (m *Machine) endMend(f *fill, outcome Outcome) {
-	d := f.mend
+// endRepair takes a fill's order off the queue. outcome counts unless the lot is signed for.
+func (m *Machine) endRepair(f *fill, outcome Outcome) {
+	d := f.repair
 	if d == nil {
 		return
 	}
@@ -268,11 +268,11 @@ func (m *Machine) endMend(f *fill, outcome Outcome) {
 	} else if stored {
 		outcome = Copied
 	}
-	delete(m.mends.of, &d.Repair)
-	m.mends.orders.End(&d.Repair, share.Outcome{Stored: stored, Read: d.read}, m.now)
-	f.mend, m.mends.stale = nil, true
+	delete(m.repairs.of, &d.Repair)
+	m.repairs.orders.End(&d.Repair, share.Outcome{Stored: stored, Read: d.read}, m.now)
+	f.repair, m.repairs.stale = nil, true
 	if d.Precedence() > share.Routine {
 		m.findForemost()
 	}
-	m.out.Add(Mended{Lot: f.name(), Outcome: outcome})
+	m.out.Add(RepairEnded{Lot: f.name(), Outcome: outcome})
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestWhatIsQueuedLeavesAtTheNewRate(t *testing.T) {
-	var l line
+	var l direction
 	l.set(0, 1200, 0) // a packet in 10 s
 	l.carry(0, 0, 4, packetBytes)
 	l.set(10*time.Second, 12e6, 0)

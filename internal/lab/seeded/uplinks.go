@@ -21,8 +21,8 @@ type Uplink struct {
 	total int64 // that it had carried at the last second's end
 }
 
-// measureLinks adds the second that has just ended to the uplinks of the relays that are at work.
-func (net *Network) measureLinks() {
+// measureUplinks adds the second that has just ended to the uplinks of the relays that are at work.
+func (net *Network) measureUplinks() {
 	m := &net.meter
 	if m.rush == nil {
 		m.rush = workload.Rush(net.Work.Demands())
@@ -32,14 +32,14 @@ func (net *Network) measureLinks() {
 		up, _ := r.Carried()
 		if u := &r.uplink; second >= 0 && second < len(m.rush) && m.rush[second] && r.Running() && !r.Frozen() && r.Side == 0 {
 			u.OutboundOnly, u.Mbit = r.OutboundOnly, float64(r.entry.Uplink)*8/1e6
-			u.Capacity, u.Carried = u.Capacity+r.Link().Up/8, u.Carried+float64(up-u.total)
+			u.Capacity, u.Carried = u.Capacity+r.Line().Up/8, u.Carried+float64(up-u.total)
 		}
 		r.uplink.total, r.uplink.Offered = up, r.uplink.Offered+float64(r.entry.Uplink)
 	}
 }
 
-// reportLinks prints the bound on the load, and how busy each kind of relay was.
-func reportLinks(to io.Writer, results []Result) {
+// reportUplinks prints the bound on the load, and how busy each kind of relay was.
+func reportUplinks(to io.Writer, results []Result) {
 	var all []Uplink
 	var bound workload.Bound
 	for _, r := range results {

@@ -11,11 +11,11 @@ import (
 func TestSmallWritesPassTheQueueButNotTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, small = 100_000, 500
-		link := NewLink(limit, 0)
+		line := NewLine(limit, 0)
 		open := func() *socket {
 			near, far := net.Pipe()
 			go io.Copy(io.Discard, far) //nolint:errcheck // it ends with the pipe
-			s := newSocket(near, link)
+			s := newSocket(near, line)
 			t.Cleanup(func() { _ = s.Close() })
 			return s
 		}

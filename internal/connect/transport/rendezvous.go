@@ -18,13 +18,13 @@ import (
 	"baton/internal/core/wire"
 )
 
-// A Board is a relay's part in the connections that an outbound-only relay opens for
+// A Rendezvous is a relay's part in the connections that an outbound-only relay opens for
 // its callers: as that relay, as its middle relay, or as a caller that is called back.
-// Whoever wanted the connection is the client of TLS, whoever dialled. A board joins
+// Whoever wanted the connection is the client of TLS, whoever dialled. A rendezvous joins
 // one [Client] and one [Server], and is safe for concurrent use.
-type Board struct {
-	// Ring passes a ring to a relay that is attached here, and reports whether there is one.
-	Ring func(target identity.ID, ring wire.CallbackRequest, from netip.Prefix) bool
+type Rendezvous struct {
+	// RequestCallback passes a callback request to a relay that is attached here, and reports whether there is one.
+	RequestCallback func(target identity.ID, callback wire.CallbackRequest, from netip.Prefix) bool
 
 	self      identity.ID
 	client    *Client
@@ -36,38 +36,38 @@ type Board struct {
 	waiting map[token]chan *socket
 }
 
-// NewBoard has client called back where it can be. Splices through the board move
+// NewRendezvous has client called back where it can be. Splices through the rendezvous move
 // at most spliceRate bytes a second. Call it before any request.
-func NewBoard(self identity.ID, client *Client, spliceRate int64) *Board {
-	client.board = &Board{
+func NewRendezvous(self identity.ID, client *Client, spliceRate int64) *Rendezvous {
+	client.rendezvous = &Rendezvous{
 		self: self, client: client, answered: make(chan net.Conn),
 		splices: newSplices(spliceRate), waiting: map[token]chan *socket{},
 	}
-	return client.board
+	return client.rendezvous
 }
 
 // SetReachable says whether the roster lists this relay where others can call it back.
-func (b *Board) SetReachable(reachable bool) { b.reachable.Store(reachable) }
+func (b *Rendezvous) SetReachable(reachable bool) { b.reachable.Store(reachable) }
 
 // SplicedBytes returns what this relay has passed on as a middle relay.
-func (b *Board) SplicedBytes() int64 { return b.splices.bytes.Load() }
+func (b *Rendezvous) SplicedBytes() int64 { return b.splices.bytes.Load() }
 
 // Answer opens a connection to the caller at addr, and has the server serve it.
-func (b *Board) Answer(ctx context.Context, addr string, ring wire.CallbackRequest) error {
+func (b *Rendezvous) Answer(ctx context.Context, addr string, callback wire.CallbackRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := b.client.tcp(ctx, addr)
 	if err != nil {
 		return err
 	}
-	if err = (note{Token: ring.Token}).write(newSocket(conn, b.client.link), answerNote); err == nil {
+	if err = (note{Token: callback.Token}).write(newSocket(conn, b.client.line), answerNote); err == nil {
 		return b.serve(ctx, conn)
 	}
 	return errors.Join(err, conn.Close())
 }
 
 // serve hands the server a connection that this relay has opened, or else closes it.
-func (b *Board) serve(ctx context.Context, conn net.Conn) error {
+func (b *Rendezvous) serve(ctx context.Context, conn net.Conn) error {
 	select {
 	case b.answered <- conn:
 		return nil
@@ -76,14 +76,14 @@ func (b *Board) serve(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-// await returns the connection that answers a ring, which it has sent on its way.
-func (b *Board) await(ctx context.Context, send func(wire.CallbackRequest) error) (answer *socket, err error) {
-	ring, answers := wire.CallbackRequest{Caller: b.self}, make(chan *socket, 1)
-	rand.Read(ring.Token[:])
+// await returns the connection that answers a callback request, which it has sent on its way.
+func (b *Rendezvous) await(ctx context.Context, send func(wire.CallbackRequest) error) (answer *socket, err error) {
+	callback, answers := wire.CallbackRequest{Caller: b.self}, make(chan *socket, 1)
+	rand.Read(callback.Token[:])
 	b.mu.Lock()
-	b.waiting[ring.Token] = answers
+	b.waiting[callback.Token] = answers
 	b.mu.Unlock()
-	if err = send(ring); err == nil {
+	if err = send(callback); err == nil {
 		select {
 		case answer = <-answers:
 			return answer, nil
@@ -91,14 +91,14 @@ func (b *Board) await(ctx context.Context, send func(wire.CallbackRequest) error
 			err = ctx.Err()
 		}
 	}
-	if b.claim(ring.Token) == nil { // it has just come
+	if b.claim(callback.Token) == nil { // it has just come
 		_ = (<-answers).Close()
 	}
 	return nil, err
 }
 
 // claim ends the wait for a token. Whoever answers it must send a connection.
-func (b *Board) claim(t token) chan<- *socket {
+func (b *Rendezvous) claim(t token) chan<- *socket {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer delete(b.waiting, t)
@@ -108,9 +108,9 @@ func (b *Board) claim(t token) chan<- *socket {
 var errNotAttached = errors.New("the relay is not attached there")
 
 // callBack asks the middle relay at addr to have target open a connection.
-func (b *Board) callBack(ctx context.Context, addr string, target identity.ID) (*socket, error) {
-	return b.await(ctx, func(ring wire.CallbackRequest) error {
-		middle, err := b.client.leaveNote(ctx, addr, ringNote, note{Target: target, Caller: ring.Caller, Token: ring.Token})
+func (b *Rendezvous) callBack(ctx context.Context, addr string, target identity.ID) (*socket, error) {
+	return b.await(ctx, func(callback wire.CallbackRequest) error {
+		middle, err := b.client.leaveNote(ctx, addr, callbackNote, note{Target: target, Caller: callback.Caller, Token: callback.Token})
 		if err != nil {
 			return err
 		}
@@ -128,7 +128,7 @@ func (c *Client) leaveNote(ctx context.Context, addr string, kind noteKind, n no
 	if err != nil {
 		return nil, err
 	}
-	s := newSocket(raw, c.link)
+	s := newSocket(raw, c.line)
 	if err := n.write(s, kind); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -137,7 +137,7 @@ func (c *Client) leaveNote(ctx context.Context, addr string, kind noteKind, n no
 
 // waysThrough returns the ways to a peer through its middle relays. A call-back comes
 // first, since it costs them nothing. Each dial starts with another of them, so that
-// flows spread over their links, and none that lies can take every connection.
+// flows spread over their lines, and none that lies can take every connection.
 func (c *Client) waysThrough(middles []string, target identity.ID, open func(context.Context, *socket) (net.Conn, error)) (ways []way) {
 	add := func(plain func(context.Context, string) (*socket, error)) {
 		for _, addr := range middles {
@@ -153,8 +153,10 @@ func (c *Client) waysThrough(middles []string, target identity.ID, open func(con
 			}})
 		}
 	}
-	if c.board != nil && c.board.reachable.Load() {
-		add(func(ctx context.Context, addr string) (*socket, error) { return c.board.callBack(ctx, addr, target) })
+	if c.rendezvous != nil && c.rendezvous.reachable.Load() {
+		add(func(ctx context.Context, addr string) (*socket, error) {
+			return c.rendezvous.callBack(ctx, addr, target)
+		})
 	}
 	add(func(ctx context.Context, addr string) (*socket, error) {
 		return c.leaveNote(ctx, addr, spliceNote, note{Target: target})
@@ -163,8 +165,8 @@ func (c *Client) waysThrough(middles []string, target identity.ID, open func(con
 }
 
 // serveNote serves a connection that began with a note, and reports whether a dial has taken it over.
-func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (taken bool) {
-	b, from := d.server.Board, prefixOf(conn.RemoteAddr())
+func (d *frontListener) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (taken bool) {
+	b, from := d.server.Rendezvous, prefixOf(conn.RemoteAddr())
 	n, err := readNote[note](conn.socket)
 	if err != nil {
 		return false
@@ -176,8 +178,8 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 			answers <- conn.socket
 			return true
 		}
-	case ringNote:
-		if b.Ring(n.Target, wire.CallbackRequest{Caller: n.Caller, Token: n.Token}, from) {
+	case callbackNote:
+		if b.RequestCallback(n.Target, wire.CallbackRequest{Caller: n.Caller, Token: n.Token}, from) {
 			_, _ = conn.socket.Write([]byte{1})
 		}
 	case mirrorNote:
@@ -185,10 +187,10 @@ func (d *door) serveNote(ctx context.Context, kind noteKind, conn *secureConn) (
 	case punchNote:
 		b.introduce(ctx, conn.socket, n)
 	case spliceNote:
-		ringing, cancel := context.WithTimeout(ctx, dialTimeout)
+		waiting, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		attached, err := b.await(ringing, func(ring wire.CallbackRequest) error {
-			if !b.Ring(n.Target, ring, from) {
+		attached, err := b.await(waiting, func(callback wire.CallbackRequest) error {
+			if !b.RequestCallback(n.Target, callback, from) {
 				return errNotAttached
 			}
 			return nil

@@ -11,10 +11,10 @@ import (
 
 // Rates in bytes a second.
 const (
-	// slowestLink is a quarter of the slowest link that users have.
-	slowestLink = 64 << 10
+	// slowestLine is a quarter of the slowest line that users have.
+	slowestLine = 64 << 10
 	// slowestShare is the least that counts as movement. It lets several sets of calls
-	// share that link, and keeps a peer that only trickles from holding its caller.
+	// share that line, and keeps a peer that only trickles from holding its caller.
 	slowestShare = 16 << 10
 )
 
@@ -22,11 +22,11 @@ func timeFor(bytes int64, rate time.Duration) time.Duration {
 	return time.Duration(bytes) * time.Second / rate
 }
 
-// A vigil watches the calls that are made under one context.
-type vigil struct {
-	patience time.Duration
-	tracker  *progress.Tracker
-	over     <-chan struct{}
+// A stallTimer watches the calls that are made under one context.
+type stallTimer struct {
+	timeout time.Duration
+	tracker *progress.Tracker
+	over    <-chan struct{}
 
 	mu     sync.Mutex
 	calls  int
@@ -35,23 +35,23 @@ type vigil struct {
 	timer  *time.Timer
 }
 
-type vigilKey struct{}
+type stallTimerKey struct{}
 
 // WhileMoving is [context.WithTimeout] for calls whose messages may be large. The context
 // ends, with the cause [context.DeadlineExceeded], once the calls made under it have stood
 // still for patience. No time passes while there is none. The time that their bytes take
 // does not count against ctx's [progress.Tracker] either.
-func WhileMoving(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+func WhileMoving(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	v := &vigil{patience: patience, tracker: progress.From(ctx), over: ctx.Done()}
-	v.timer = time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	v := &stallTimer{timeout: timeout, tracker: progress.From(ctx), over: ctx.Done()}
+	v.timer = time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	v.timer.Stop()
-	return context.WithValue(ctx, vigilKey{}, v), func() { cancel(nil) }
+	return context.WithValue(ctx, stallTimerKey{}, v), func() { cancel(nil) }
 }
 
-// vigilOf returns nil if no vigil watches ctx, or it has ended.
-func vigilOf(ctx context.Context) *vigil {
-	v, watched := ctx.Value(vigilKey{}).(*vigil)
+// stallTimerOf returns nil if no stall timer watches ctx, or it has ended.
+func stallTimerOf(ctx context.Context) *stallTimer {
+	v, watched := ctx.Value(stallTimerKey{}).(*stallTimer)
 	if !watched {
 		return nil
 	}
@@ -64,9 +64,9 @@ func vigilOf(ctx context.Context) *vigil {
 }
 
 // begin notes a call with a request of so many bytes, until end is called.
-func (v *vigil) begin(bytes int) (end func()) {
+func (v *stallTimer) begin(bytes int) (end func()) {
 	v.change(func(now time.Time) {
-		v.calls, v.queued, v.until = v.calls+1, v.queued+int64(bytes), now.Add(v.patience)
+		v.calls, v.queued, v.until = v.calls+1, v.queued+int64(bytes), now.Add(v.timeout)
 	})
 	return func() {
 		v.change(func(now time.Time) {
@@ -77,36 +77,36 @@ func (v *vigil) begin(bytes int) (end func()) {
 }
 
 // moved notes bytes of a call that began then.
-func (v *vigil) moved(began time.Time, bytes int) {
+func (v *stallTimer) moved(began time.Time, bytes int) {
 	v.change(func(now time.Time) { v.extend(now, bytes) })
-	v.tracker.Excuse(began, timeFor(int64(bytes), slowestLink))
+	v.tracker.Excuse(began, timeFor(int64(bytes), slowestLine))
 }
 
-// extend needs v.mu. Patience can't be saved up, so a stall after many bytes is noticed as soon as any.
-func (v *vigil) extend(now time.Time, bytes int) {
-	v.until = now.Add(min(v.until.Sub(now)+timeFor(int64(bytes), slowestShare), v.patience))
+// extend needs v.mu. AnswerTimeout can't be saved up, so a stall after many bytes is noticed as soon as any.
+func (v *stallTimer) extend(now time.Time, bytes int) {
+	v.until = now.Add(min(v.until.Sub(now)+timeFor(int64(bytes), slowestShare), v.timeout))
 }
 
-func (v *vigil) change(apply func(now time.Time)) {
+func (v *stallTimer) change(apply func(now time.Time)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := time.Now()
 	if apply(now); v.calls == 0 {
 		v.timer.Stop()
 	} else {
-		v.timer.Reset(v.until.Sub(now) + timeFor(v.queued, slowestLink))
+		v.timer.Reset(v.until.Sub(now) + timeFor(v.queued, slowestLine))
 	}
 }
 
-// A watchedBody tells a vigil of the bytes that are read from it.
+// A watchedBody tells a stall timer of the bytes that are read from it.
 type watchedBody struct {
 	io.ReadCloser
-	vigil *vigil
-	began time.Time
+	stallTimer *stallTimer
+	began      time.Time
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	b.vigil.moved(b.began, n)
+	b.stallTimer.moved(b.began, n)
 	return n, err
 }

@@ -22,20 +22,20 @@ import (
 // A station is a relay that echoes streams.
 type station struct {
 	network.Peer
-	client *Client
-	board  *Board
+	client     *Client
+	rendezvous *Rendezvous
 }
 
-func newStation(t *testing.T, ring func(identity.ID, wire.CallbackRequest, netip.Prefix) bool) station {
+func newStation(t *testing.T, callback func(identity.ID, wire.CallbackRequest, netip.Prefix) bool) station {
 	key := identity.NewKey()
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	s := station{Peer: network.Peer{ID: key.ID(), Addr: listener.Addr().String()}, client: NewLocalClient(key)}
-	s.board = NewBoard(key.ID(), s.client, 1e9)
-	s.board.Ring = ring
-	server := Server{Key: key, Link: s.client.Link(), Handler: http.NewServeMux(), MaxConns: 8, Board: s.board, Log: slog.Default()}
+	s.rendezvous = NewRendezvous(key.ID(), s.client, 1e9)
+	s.rendezvous.RequestCallback = callback
+	server := Server{Key: key, Line: s.client.Line(), Handler: http.NewServeMux(), MaxConns: 8, Rendezvous: s.rendezvous, Log: slog.Default()}
 	server.Streams = func(stream *Stream) { _, _ = io.Copy(stream.conn, stream) }
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
@@ -47,9 +47,9 @@ func TestAnOutboundOnlyRelayIsSplicedOrCallsBack(t *testing.T) {
 	hidden, impostor, caller := newStation(t, nil), newStation(t, nil), newStation(t, nil)
 	var known sync.Map // the roster
 	through := func(attached station) station {
-		s := newStation(t, func(target identity.ID, ring wire.CallbackRequest, _ netip.Prefix) bool {
-			addr, _ := known.Load(ring.Caller)
-			return target == hidden.ID && attached.board.Answer(t.Context(), addr.(string), ring) == nil
+		s := newStation(t, func(target identity.ID, callback wire.CallbackRequest, _ netip.Prefix) bool {
+			addr, _ := known.Load(callback.Caller)
+			return target == hidden.ID && attached.rendezvous.Answer(t.Context(), addr.(string), callback) == nil
 		})
 		known.Store(s.ID, s.Addr)
 		return s
@@ -70,17 +70,17 @@ func TestAnOutboundOnlyRelayIsSplicedOrCallsBack(t *testing.T) {
 		return stream, nil
 	}
 
-	caller.board.SetReachable(true)
+	caller.rendezvous.SetReachable(true)
 	for range 20 { // more than its server has places
 		stream, err := echo(network.Peer{ID: hidden.ID, Addr: network.AddrList(network.Via(liar.Addr), network.Via(middle.Addr))})
-		if err != nil || middle.board.SplicedBytes() > 0 {
-			t.Fatalf("a call-back took %d bytes of the middle relay: %v", middle.board.SplicedBytes(), err)
+		if err != nil || middle.rendezvous.SplicedBytes() > 0 {
+			t.Fatalf("a call-back took %d bytes of the middle relay: %v", middle.rendezvous.SplicedBytes(), err)
 		}
 		defer stream.Close()
 	}
-	caller.board.SetReachable(false)
-	if _, err := echo(network.Peer{ID: hidden.ID, Addr: network.Via(middle.Addr)}); err != nil || middle.board.SplicedBytes() < int64(len(sent)) {
-		t.Fatalf("a splice took %d bytes of the middle relay: %v", middle.board.SplicedBytes(), err)
+	caller.rendezvous.SetReachable(false)
+	if _, err := echo(network.Peer{ID: hidden.ID, Addr: network.Via(middle.Addr)}); err != nil || middle.rendezvous.SplicedBytes() < int64(len(sent)) {
+		t.Fatalf("a splice took %d bytes of the middle relay: %v", middle.rendezvous.SplicedBytes(), err)
 	}
 	if _, err := echo(network.Peer{ID: hidden.ID, Addr: network.Via(liar.Addr)}); !errors.Is(err, ErrWrongKey) {
 		t.Errorf("a middle relay passed another off as the relay: %v", err)
@@ -95,13 +95,13 @@ func TestCallersShareASplicesRateByAddress(t *testing.T) {
 	s, began := newSplices(rate), time.Now()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	var got [2]Link
+	var got [2]Line
 	for i := range 1 + greedyConns {
 		who := min(i, 1)
 		caller, callerEnd := net.Pipe()
 		attached, attachedEnd := net.Pipe()
 		context.AfterFunc(ctx, func() { _ = caller.Close() })
-		go s.join(newSocket(callerEnd, &got[who]), newSocket(attachedEnd, new(Link)), func() {}, payer{account: share.Address(netip.PrefixFrom(netip.AddrFrom4([4]byte{3: byte(who)}), 32))})
+		go s.join(newSocket(callerEnd, &got[who]), newSocket(attachedEnd, new(Line)), func() {}, payer{account: share.Address(netip.PrefixFrom(netip.AddrFrom4([4]byte{3: byte(who)}), 32))})
 		go io.Copy(io.Discard, caller)                              //nolint:errcheck // it ends with the test
 		go io.Copy(attached, bytes.NewReader(make([]byte, 4*rate))) //nolint:errcheck // likewise
 	}

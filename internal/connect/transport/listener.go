@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// A door shakes hands with each caller. It gives those that ask for a stream to
+// A frontListener shakes hands with each caller. It gives those that ask for a stream to
 // the server's Streams, and is net/http's listener for the others.
-type door struct {
+type frontListener struct {
 	net.Listener
 	server   Server
 	config   *tls.Config
@@ -30,7 +30,7 @@ type caller struct {
 }
 
 // admit accepts until ctx ends.
-func (d *door) admit(ctx context.Context) {
+func (d *frontListener) admit(ctx context.Context) {
 	for ctx.Err() == nil && d.places.Acquire(ctx, 1) == nil {
 		if raw, err := d.Listener.Accept(); err == nil {
 			d.enter(ctx, raw)
@@ -42,10 +42,10 @@ func (d *door) admit(ctx context.Context) {
 }
 
 // admitAnswered takes the connections that this relay opens for its callers.
-func (d *door) admitAnswered(ctx context.Context) {
+func (d *frontListener) admitAnswered(ctx context.Context) {
 	for d.places.Acquire(ctx, 1) == nil {
 		select {
-		case raw := <-d.server.Board.answered:
+		case raw := <-d.server.Rendezvous.answered:
 			d.enter(ctx, raw)
 		case <-ctx.Done():
 			return
@@ -54,8 +54,8 @@ func (d *door) admitAnswered(ctx context.Context) {
 }
 
 // enter serves a connection that has a place.
-func (d *door) enter(ctx context.Context, raw net.Conn) {
-	conn := secure(newSocket(raw, d.server.Link), tls.Server, d.config)
+func (d *frontListener) enter(ctx context.Context, raw net.Conn) {
+	conn := secure(newSocket(raw, d.server.Line), tls.Server, d.config)
 	conn.socket.vacate = sync.OnceFunc(func() { d.places.Release(1) })
 	d.accepted.note(conn, http.StateNew)
 	d.visitors.Go(func() {
@@ -68,9 +68,9 @@ func (d *door) enter(ctx context.Context, raw net.Conn) {
 }
 
 // greet reports whether it has passed conn on. Otherwise conn has been served.
-func (d *door) greet(ctx context.Context, conn *secureConn) bool {
+func (d *frontListener) greet(ctx context.Context, conn *secureConn) bool {
 	_ = conn.SetDeadline(time.Now().Add(headerTimeout))
-	if first, err := conn.socket.peek(); err == nil && d.server.Board != nil && noteKind(first).valid() {
+	if first, err := conn.socket.peek(); err == nil && d.server.Rendezvous != nil && noteKind(first).valid() {
 		conn.socket.peeked = nil
 		return d.serveNote(ctx, noteKind(first), conn)
 	}
@@ -87,13 +87,13 @@ func (d *door) greet(ctx context.Context, conn *secureConn) bool {
 }
 
 // disown leaves conn open, but no longer one of the server's.
-func (d *door) disown(conn *secureConn) {
+func (d *frontListener) disown(conn *secureConn) {
 	_ = conn.SetDeadline(time.Time{})
 	d.accepted.note(conn, http.StateHijacked)
 	conn.socket.vacate()
 }
 
-func (d *door) pass(c caller) bool {
+func (d *frontListener) pass(c caller) bool {
 	select {
 	case d.callers <- c:
 		return true
@@ -102,7 +102,7 @@ func (d *door) pass(c caller) bool {
 	}
 }
 
-func (d *door) Accept() (net.Conn, error) {
+func (d *frontListener) Accept() (net.Conn, error) {
 	select {
 	case c := <-d.callers:
 		return c.conn, c.err

@@ -8,10 +8,10 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Link is a program's whole line to the network. It counts and limits the
+// A Line is a program's whole line to the network. It counts and limits the
 // socket bytes of every client and server that shares it, with no exempt
 // address. The zero value has no limit.
-type Link struct {
+type Line struct {
 	// Toll, if not nil, is told the bytes before each write and after each read. Its error fails that.
 	Toll func(bytes int) error
 	// Refund, if not nil, takes back one call of Toll; see [Waive].
@@ -21,29 +21,29 @@ type Link struct {
 	sent, received atomic.Int64
 }
 
-// NewLink returns a link with the given limits in bytes a second; 0 is none.
-func NewLink(upLimit, downLimit int64) *Link {
-	return &Link{up: newThrottle(upLimit), down: newThrottle(downLimit)}
+// NewLine returns a line with the given limits in bytes a second; 0 is none.
+func NewLine(upLimit, downLimit int64) *Line {
+	return &Line{up: newThrottle(upLimit), down: newThrottle(downLimit)}
 }
 
 // UpLimit returns the limit on sending in bytes a second, or 0.
-func (l *Link) UpLimit() float64 { return l.up.limit() }
+func (l *Line) UpLimit() float64 { return l.up.limit() }
 
-// DownLimit is [Link.UpLimit] for what is received.
-func (l *Link) DownLimit() float64 { return l.down.limit() }
+// DownLimit is [Line.UpLimit] for what is received.
+func (l *Line) DownLimit() float64 { return l.down.limit() }
 
 // Sent returns the bytes written to sockets so far.
-func (l *Link) Sent() int64 { return l.sent.Load() }
+func (l *Line) Sent() int64 { return l.sent.Load() }
 
 // Received returns the bytes read from sockets so far.
-func (l *Link) Received() int64 { return l.received.Load() }
+func (l *Line) Received() int64 { return l.received.Load() }
 
 const (
 	// A throttled flow moves this much of a second's bytes in one turn.
 	turnsPerSecond  = 250
 	burstsPerSecond = 10
 	// Handshakes and small calls are this short. They are counted, but go ahead
-	// of the pieces that wait, or a full link would look like a dead peer.
+	// of the pieces that wait, or a full line would look like a dead peer.
 	expressBytes = 2048
 	// No socket gets further ahead than this, or small frames would evade the limit.
 	leadBytes = 4 * expressBytes
@@ -107,7 +107,7 @@ func (t throttle) take(n int, express bool, lead *lead, closed <-chan struct{}) 
 	}
 }
 
-func (l *Link) write(s *socket, p []byte) (written int, err error) {
+func (l *Line) write(s *socket, p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		turn := l.up.turn(p[written:])
 		l.up.take(len(turn), len(p) <= expressBytes, &s.writeLead, s.closed)
@@ -122,7 +122,7 @@ func (l *Link) write(s *socket, p []byte) (written int, err error) {
 	return written, err
 }
 
-func (l *Link) read(s *socket, p []byte) (int, error) {
+func (l *Line) read(s *socket, p []byte) (int, error) {
 	turn := l.down.turn(p)
 	n, err := s.Conn.Read(turn)
 	l.received.Add(int64(n))

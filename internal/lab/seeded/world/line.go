@@ -9,8 +9,8 @@ const (
 	packetBytes  = headerBytes + payloadBytes
 )
 
-// A Link joins a node to a network that has delay and no other limit.
-type Link struct {
+// A Line joins a node to a network that has delay and no other limit.
+type Line struct {
 	Region      int
 	Delay       time.Duration // that it adds to every round trip
 	Up, Down    float64       // bits a second, headers included
@@ -23,11 +23,11 @@ type Link struct {
 	CutAfter    int64         // bytes after which a proxy resets each connection that the node dials; never if zero
 }
 
-// PayloadRate returns the bytes a second that TCP carries on a link of so many bits a second.
+// PayloadRate returns the bytes a second that TCP carries on a line of so many bits a second.
 func PayloadRate(bits float64) float64 { return bits / 8 * payloadBytes / packetBytes }
 
-// A line is one direction of a link: a queue that drops what does not fit.
-type line struct {
+// A direction is one direction of a line: a queue that drops what does not fit.
+type direction struct {
 	perByte float64 // nanoseconds
 	depth   time.Duration
 	freeAt  time.Duration
@@ -35,7 +35,7 @@ type line struct {
 }
 
 // set lets a line that has become faster work off its queue at the new rate.
-func (l *line) set(now time.Duration, bits float64, depth time.Duration) {
+func (l *direction) set(now time.Duration, bits float64, depth time.Duration) {
 	before := l.perByte
 	if l.perByte = 8e9 / bits; l.perByte < before && l.freeAt > now {
 		l.freeAt = now + time.Duration(float64(l.freeAt-now)*l.perByte/before)
@@ -43,12 +43,12 @@ func (l *line) set(now time.Duration, bits float64, depth time.Duration) {
 	l.depth = max(depth, l.time(4*packetBytes))
 }
 
-func (l *line) time(bytes int) time.Duration { return time.Duration(float64(bytes) * l.perByte) }
+func (l *direction) time(bytes int) time.Duration { return time.Duration(float64(bytes) * l.perByte) }
 
-func (l *line) backlog(now time.Duration) time.Duration { return max(l.freeAt-now, 0) }
+func (l *direction) backlog(now time.Duration) time.Duration { return max(l.freeAt-now, 0) }
 
 // carry queues packets that came between since and now, and returns how many fitted.
-func (l *line) carry(since, now time.Duration, packets, eachBytes int) int {
+func (l *direction) carry(since, now time.Duration, packets, eachBytes int) int {
 	start := max(l.freeAt, since)
 	if room := now + l.depth - start; l.time(packets*eachBytes) > room {
 		packets = max(0, int(float64(room)/l.perByte)/eachBytes)
@@ -73,7 +73,7 @@ type limiter struct{ Worker }
 // turn returns how long some bytes wait. A socket with little to move goes ahead, as in package transport.
 func (l *limiter) turn(n *Node, bytes, pending int64) time.Duration {
 	const expressBytes = 2048
-	if wait := l.Book(n, TimeFor(bytes, n.link.Limit)); pending > expressBytes {
+	if wait := l.Book(n, TimeFor(bytes, n.line.Limit)); pending > expressBytes {
 		return wait
 	}
 	return 0

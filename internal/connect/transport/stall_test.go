@@ -10,23 +10,23 @@ import (
 )
 
 func TestACallLastsWhileItsBytesMove(t *testing.T) {
-	const patience, hour = 12 * time.Second, time.Hour
+	const timeout, hour = 12 * time.Second, time.Hour
 	for name, c := range map[string]struct {
 		request, first, perSecond int
 		least, most               time.Duration
 	}{
-		"silent":                     {0, 0, 0, patience, patience},
+		"silent":                     {0, 0, 0, timeout, timeout},
 		"a slow link":                {0, 0, 50_000, hour, hour},
-		"a trickle":                  {0, 0, 1000, patience, patience + 2*time.Second},
-		"silent after many bytes":    {0, 30 << 20, 0, patience, patience},
-		"a request that is buffered": {6_000_000, 0, 0, patience + 24*time.Second, 2 * time.Minute},
+		"a trickle":                  {0, 0, 1000, timeout, timeout + 2*time.Second},
+		"silent after many bytes":    {0, 30 << 20, 0, timeout, timeout},
+		"a request that is buffered": {6_000_000, 0, 0, timeout + 24*time.Second, 2 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				ctx, cancel := WhileMoving(t.Context(), patience)
+				ctx, cancel := WhileMoving(t.Context(), timeout)
 				defer cancel()
 				time.Sleep(time.Minute) // with no call, which does not count
-				v, began := vigilOf(ctx), time.Now()
+				v, began := stallTimerOf(ctx), time.Now()
 				defer v.begin(c.request)()
 				for v.moved(began, c.first); ctx.Err() == nil && time.Since(began) < hour; v.moved(began, c.perSecond) {
 					time.Sleep(time.Second)
@@ -47,8 +47,8 @@ func TestMovingBytesPostponeACommandsLimitButNotForEver(t *testing.T) {
 		defer stop()
 		ctx, cancel := WhileMoving(command, 12*time.Second)
 		defer cancel()
-		v, began := vigilOf(ctx), time.Now()
-		for range 30 { // calls that share a link get their TLS records at about the same time
+		v, began := stallTimerOf(ctx), time.Now()
+		for range 30 { // calls that share a line get their TLS records at about the same time
 			time.Sleep(2 * time.Second)
 			for range 30 {
 				v.moved(began, recordBytes)
