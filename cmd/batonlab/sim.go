@@ -81,7 +81,7 @@ func addLoadFlags(cmd *cobra.Command, s *sim.Scenario) {
 	f.Var((*units.Size)(&s.Smallest), "smallest", "size of the smallest package")
 	f.Var((*units.Size)(&s.Biggest), "biggest", "size of the biggest package")
 	f.BoolVar(&s.Empty, "empty", s.Empty, "offer all deliveries to a new, empty network")
-	// This makes a run about so many times quicker. It is off since larger lots take longer to mend, which
+	// This makes a run about so many times quicker. It is off since larger lots take longer to repair, which
 	// overstates the risk. Turn it on for runs of weeks at the peak. See journal/simulator.md.
 	f.IntVar(&s.Coarse, "coarse", s.Coarse, "make pieces this many times as large, for a quicker run with fewer lots")
 	f.Var((*units.Duration)(&s.Hold), "hold", "time from a handoff to its release")

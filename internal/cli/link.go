@@ -29,7 +29,7 @@ func takingLinks(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// readLink is [findLink] that also unlocks a link with a passphrase.
+// readLink is like [findLink], but also unlocks a link that has a passphrase.
 func readLink(cmd *cobra.Command, arg string) (string, error) {
 	text, err := findLink(cmd, arg)
 	if _, locked := baton.UnlockLink(text, ""); !errors.Is(locked, baton.ErrLinkLocked) {

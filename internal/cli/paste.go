@@ -16,8 +16,8 @@ import (
 
 const ctrlC, ctrlD = "\x03", "\x04"
 
-// askForLink reads a link, or a message with one, from a terminal. It makes that raw,
-// since a terminal's own line holds only 4,095 bytes, and would show the secret.
+// askForLink reads a link, or a message with one, from a terminal. It puts the terminal in raw mode, since a
+// terminal's own line holds only 4,095 bytes, and would show the secret.
 func askForLink(ctx context.Context, terminal *os.File, prompt io.Writer) ([]byte, error) {
 	before, err := term.MakeRaw(int(terminal.Fd()))
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 	"baton/internal/cli/program"
 )
 
-// softMemoryBytes is where the collector starts to work harder. It leaves room
-// under the promised 512 MB for what the Go runtime does not count. Only a link of several Gbit/s needs more.
+// softMemoryBytes is where the collector starts to work harder. It leaves room under the promised 512 MB for what
+// the Go runtime does not count. Only a connection of several Gbit/s needs more.
 const softMemoryBytes = 440_000_000
 
 // sendThreads can fill 10 Gbit/s, and more spend their time looking for work. A receive

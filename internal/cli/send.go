@@ -17,7 +17,7 @@ import (
 
 type handoff struct{ baton.Handoff }
 
-// text gives the expiry as a date, which shows at once that 6m is no six months.
+// text gives the expiry as a date, which shows at once that 6m does not mean six months.
 func (h handoff) text() string {
 	text := fmt.Sprintf("%s\ndelivery  %s\nroot      %s", h.headline(), h.Delivery, h.Root)
 	if !h.Expires.IsZero() {

@@ -50,7 +50,7 @@ func statusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if status.TimesClaimed && status.Mine == "" && status.Standing == baton.InCustody { // only its sender can mend that
+			if status.TimesClaimed && status.Mine == "" && status.Standing == baton.InCustody { // only its sender can fix that
 				output.For(cmd).Warn("this delivery is of format 1, whose recipients see each other: send the files again with --again, leaving out anyone whom you have revoked, and then cancel this one")
 			}
 			return output.For(cmd).Result("status", status, statusText(status))
@@ -62,7 +62,7 @@ func statusCommand() *cobra.Command {
 	return cmd
 }
 
-// custodyLine shouts a verdict that needs the user.
+// custodyLine describes the verdict, and stresses one that needs the user's attention.
 func custodyLine(s baton.Status) string {
 	word := string(s.Custody)
 	if word == "" {

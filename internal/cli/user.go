@@ -38,7 +38,7 @@ func unlock(cmd *cobra.Command, with func(secret string) error) (secret string, 
 	return secret, with(secret)
 }
 
-// openClient opens the user's home with its key. If link is one, a guest's will do.
+// openClient opens the user's home with its key. If link is a link, a guest's home is enough.
 func openClient(cmd *cobra.Command, link string, timeout time.Duration) (client *baton.Client, err error) {
 	if link != "" {
 		client, err = program.Track(cmd, timeout, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {
@@ -58,7 +58,7 @@ func asUser[T any](cmd *cobra.Command, timeout time.Duration, work func(context.
 	return asUserOrGuest(cmd, "", timeout, work)
 }
 
-// asUserOrGuest is like [asUser], for one who may have only a link.
+// asUserOrGuest is like [asUser], for a user who may have only a link.
 func asUserOrGuest[T any](cmd *cobra.Command, link string, timeout time.Duration, work func(context.Context, *baton.Client) (T, error)) (none T, _ error) {
 	client, err := openClient(cmd, link, timeout)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 // shownChanges is how many files of each kind a receipt's text names.
 const shownChanges = 20
 
-// lineageText says in one line how a delivery stands to its other versions, or returns "".
+// lineageText says in one line how a delivery relates to its other versions, or returns "".
 func lineageText(l baton.Lineage) string {
 	if l.Version == 0 {
 		return ""

@@ -29,8 +29,8 @@ type Config struct {
 	Client *baton.Client // not locked; Run closes it
 	Home   string        // without a Client: the empty folder in which a link makes a home
 	Port   int           // 0 is any free one
-	// ShowLoginURL gets a link that signs one browser in: first when the page is ready,
-	// and again each time that the last one was used.
+	// ShowLoginURL gets a URL that signs one browser in. It is called when the page is ready, and again each time
+	// that the last URL has been used.
 	ShowLoginURL func(url string)
 }
 

@@ -5,5 +5,5 @@ package dev
 // runningCommands finds nothing: here, nodes are known by their locks alone.
 func runningCommands(string) []int { return nil }
 
-// lockedBy takes the lock's word for who holds it.
+// lockedBy trusts the process id that the lock file names.
 func lockedBy(_ string, named int) int { return named }

@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// bulkPeers of each kind are tried: few enough for a link of 200 kbit/s.
+// bulkPeers is how many peers of each kind are tried: few enough for a connection of 200 kbit/s.
 const bulkPeers = 2
 
 // checkBulk finds a path that carries small packets and silently drops full ones.

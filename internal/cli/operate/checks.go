@@ -31,7 +31,7 @@ const (
 	leastFreeBytes = 100_000_000
 	probeBytes     = 64 << 10
 	slowSync       = time.Second
-	enoughFlows    = 256 // to fill a long, lossy link without BBR
+	enoughFlows    = 256 // to fill a long, lossy path without BBR
 )
 
 // probe finds the step at which the way to a node fails.

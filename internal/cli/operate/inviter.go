@@ -94,7 +94,8 @@ func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, err
 	return append(inviters, added), nil
 }
 
-// keepRest gives a key that is allowed again its earlier limits, but for those that are given and a term that is over.
+// keepRest gives a key that is allowed again its earlier limits, except for limits that were given again, and an
+// expiry that has passed.
 func (c inviterChange) keepRest(added *network.Inviter, before network.Inviter) {
 	added.Serial = before.Serial // so that its count goes on
 	if !c.given("roles") {

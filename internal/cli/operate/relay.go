@@ -43,13 +43,14 @@ func newRelayFlags(flags *pflag.FlagSet, addr, storeUsage string) *relayFlags {
 	flags.BoolVar(&r.OutboundOnly, "outbound-only", false, "take no inbound connection, and open no port in the router")
 	flags.Var((*units.Size)(&r.Capacity), "capacity", "the most disk space to use")
 	flags.Var((*units.Rate)(&r.Uplink), "uplink", "how fast this machine's link can send")
-	// The two rates leave room on the link. They are off since repair gives way by itself, a limit also slows
-	// recipients, and a low download limit stops the relay from building parity. Set them where other traffic
-	// must never wait. See journal/operating.md.
+	// The two rates leave room on the volunteer's connection. They are off since repair gives way by itself, a
+	// limit also slows recipients, and a low download limit stops the relay from building parity. Set them where
+	// other traffic must never wait. See journal/operating.md.
 	flags.Var((*units.Rate)(&r.UploadLimit), "upload-limit", "never send faster than this")
 	flags.Var((*units.Rate)(&r.DownloadLimit), "download-limit", "the most that it receives on average; a new connection may begin faster")
-	// The limit and the hours bound a volunteer's bill. They are off since each lowers the disk that the
-	// network can use. Set them on a metered link, or one that is free only at night. See journal/volunteer-limits.md.
+	// The limit and the hours bound a volunteer's bill. They are off since each lowers the disk that the network
+	// can use. Set them on a metered connection, or one that is free only at night. See
+	// journal/volunteer-limits.md.
 	flags.Var((*units.Size)(&r.MonthlyLimit), "monthly-limit", "the most to send and receive, together, in any month; 0 is no limit")
 	flags.Var(&r.Hours, "hours", "use the network only in this part of the day, such as 22-8")
 	flags.StringVar(&r.store, "store", "", storeUsage)

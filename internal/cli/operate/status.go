@@ -60,7 +60,7 @@ type recordStatus struct {
 	Relays  int         `json:"relays"` // in its own view
 	Problem string      `json:"problem,omitempty"`
 
-	// These are the node's own word, if it answers.
+	// These are as the node reports them, if it answers.
 	Version string        `json:"version,omitempty"`
 	Epoch   *epoch.Number `json:"epoch,omitempty"`
 	Stage   wire.Stage    `json:"stage,omitempty"`

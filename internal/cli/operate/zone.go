@@ -38,7 +38,8 @@ func zoneOf(terms allowance.Terms) (zone *time.Location, err error) {
 	return zone, nil
 }
 
-// symlinkedZone returns the name of the zone that link leads to, or else its path. It is "" for what is no link.
+// symlinkedZone returns the name of the zone that symlink leads to, or else its path. It returns "" if that is not
+// a symlink.
 func symlinkedZone(symlink string) string {
 	target, err := os.Readlink(symlink)
 	if err != nil {

@@ -38,8 +38,8 @@ func Timeout(cmd *cobra.Command, usual time.Duration) time.Duration {
 	return usual
 }
 
-// Track runs work while showing its progress. It ends work that makes none for
-// as long as --timeout says, or else for patience.
+// Track runs work while showing its progress. It ends work that makes none for as long as --timeout says, or else
+// for timeout.
 func Track[T any](cmd *cobra.Command, timeout time.Duration, work func(context.Context, *progress.Tracker) (T, error)) (T, error) {
 	tracker, stop := output.For(cmd).Watch()
 	defer stop()

@@ -19,7 +19,7 @@ func repairBy(name string) *share.Repair {
 	return &share.Repair{By: share.Volunteer(name), Bytes: lotBytes, Fetch: lotBytes}
 }
 
-// Each way to abuse orders says after how long a mend ends, and how.
+// Each way to abuse orders says after how long a repair ends, and how.
 var abuses = map[string]struct {
 	lasts   time.Duration
 	outcome share.Outcome

@@ -35,7 +35,7 @@ func smallNetwork(t *testing.T) *cluster.Cluster {
 	return ct.Start(t, cluster.Options{Relays: 3, Records: 1})
 }
 
-// receiveAtLast reruns a receive on a mended disk. An error that the system has
+// receiveAtLast reruns a receive on a repaired disk. An error that the system has
 // kept from the failure may end one more run.
 func receiveAtLast(t *testing.T, user *cluster.User, id, out string, flags ...string) cluster.Transfer {
 	t.Helper()

@@ -158,7 +158,7 @@ func TestEveryRecordNodeIsReplaced(t *testing.T) {
 			}
 		}
 	}
-	if len(signedAt) > 2 { // a stamp that is seen late may move it once
+	if len(signedAt) > 2 { // a timestamp that is seen late may move it once
 		t.Errorf("bob's receipt has the times %v", signedAt)
 	}
 }

@@ -23,7 +23,7 @@ func inShell(user *cluster.User, script string) *cluster.User {
 	return &wrapped
 }
 
-// The hook fails on "ended" when Bob is revoked. He is added again and receives, and then the hook is mended.
+// The hook fails on "ended" when Bob is revoked. He is added again and receives, and then the hook is repaired.
 func TestARepeatedEventIsNotAHooksLastWord(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)

@@ -58,7 +58,7 @@ func TestALinkLapsesUnlessItIsUsed(t *testing.T) {
 	ct.Check(t, ct.Want("the state", run(t, alice, "status", id).State, "delivered"))
 }
 
-// Just after a handoff each record node has only its own stamp, so its own copy of the record gives the link no date.
+// Just after a handoff each record node has only its own timestamp, so its own copy of the record gives the link no date.
 func TestALinkLapsesRightAfterTheHandoff(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice"}})
@@ -73,7 +73,7 @@ func TestALinkLapsesRightAfterTheHandoff(t *testing.T) {
 	house := ct.Must(baton.VisitContext(ctx, t.TempDir(), link[0].Secret))(t)
 	defer house.Close()
 	time.Sleep(time.Until(link[0].Lapses))
-	if _, err := house.UseLink(ctx, link[0].Secret); err == nil || !strings.Contains(err.Error(), "lapsed") { // with no look, which would fetch the stamps
+	if _, err := house.UseLink(ctx, link[0].Secret); err == nil || !strings.Contains(err.Error(), "lapsed") { // with no look, which would fetch the timestamps
 		t.Fatalf("a late claim gives %v", err)
 	}
 	ct.Eventually(t, patience, func() error {

@@ -157,7 +157,7 @@ func (p *play) signedByAllButOne() string {
 		if err := sender.Records.Write(ctx, d.ID, statements...); err != nil {
 			return err
 		}
-		_, err := sender.Records.Prove(ctx, d.ID) // which spreads the stamps, as the nodes' next merge would
+		_, err := sender.Records.Prove(ctx, d.ID) // which spreads the timestamps, as the nodes' next merge would
 		return err
 	})
 	return sent.Delivery

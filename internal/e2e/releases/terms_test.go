@@ -30,7 +30,7 @@ func TestNoLaterReadShowsALaterExpiry(t *testing.T) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {
 		s := newStage(t, 1)
-		for i, node := range s.Records() { // so that each stamps at another time
+		for i, node := range s.Records() { // so that each timestamps at another time
 			node.Host.SetLine(memnet.Line{Delay: time.Duration(1+7*i) * time.Millisecond})
 		}
 		for range 20 {

@@ -13,7 +13,7 @@ import (
 )
 
 // All keepers hear of one holder, so each of its lots gets another copy. Then each keeper hears of all holders in another
-// order. They disagree on which holder of a lot refuses it, and a mender need not act on what only a few of them say.
+// order. They disagree on which holder of a lot refuses it, and a repairer need not act on what only a few of them say.
 func TestFalseReportsOfRefusalsCostOneCopyOfALot(t *testing.T) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {

@@ -294,7 +294,7 @@ func TestRepairSpreadsADeliveryWhenTheNetworkGrows(t *testing.T) {
 	})
 }
 
-// The sender is frozen with its stripe signed for, so only keepers can mend it.
+// The sender is frozen with its stripe signed for, so only keepers can repair it.
 func TestRepairRunsBeforeTheHandoff(t *testing.T) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {

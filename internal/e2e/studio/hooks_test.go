@@ -9,7 +9,7 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-// hook returns a script that fails on one kind of event until it is mended, and
+// hook returns a script that fails on one kind of event until it is repaired, and
 // the events that it has taken.
 func (s scene) hook(failsOn string) (script string, mend func(), taken func() string) {
 	script = s.file("hook.sh", "#!/bin/sh\n"+`[ "$BATON_EVENT" != "`+failsOn+`" ] || [ -e "$0.mended" ] || exit 1

@@ -8,7 +8,7 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-// Upgraded record nodes stamp a link's claim, which commit 2609d00 can't read. Its relays must still serve the delivery.
+// Upgraded record nodes timestamp a link's claim, which commit 2609d00 can't read. Its relays must still serve the delivery.
 func TestRelaysThatAreNotUpgradedServeADeliveryWhoseLinkIsSignedFor(t *testing.T) {
 	t.Parallel()
 	for release, statusCode := range map[string]int{format2: 75, format2Additions: 0, format2Fixes: 0} {

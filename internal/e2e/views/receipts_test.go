@@ -101,7 +101,7 @@ func TestWhoseReceiptCountsAndWhoSeesIt(t *testing.T) {
 func TestAListLearnsTheEarlierTimeOfAReceipt(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
 		first, others := c.Records()[:1], c.Records()[2:]
-		for try := range 20 { // a merge may pass the first node's stamp on before that node is away
+		for try := range 20 { // a merge may pass the first node's timestamp on before that node is away
 			name := fmt.Sprint("film", try)
 			id := c.Send(name, 3e6, "--to bob")
 			download := c.Start("bob receive", id, "--out ./in --limit 1MB")
