@@ -68,9 +68,9 @@ func simOddsCommand() *cobra.Command {
 			}
 			var rows []row
 			odds := sim.Odds{Geometry: g, Copies: copies}
-			for _, repairs := range []time.Duration{time.Minute, 10 * time.Minute, time.Hour} {
-				name := fmt.Sprintf("7 days of 5%% churn, a copy mended in %.0f min", repairs.Minutes())
-				rows = append(rows, row{name, odds.Churn(0.05, 7*24*time.Hour, repairs, time.Hour)})
+			for _, repairTime := range []time.Duration{time.Minute, 10 * time.Minute, time.Hour} {
+				name := fmt.Sprintf("7 days of 5%% churn, a copy mended in %.0f min", repairTime.Minutes())
+				rows = append(rows, row{name, odds.Churn(0.05, 7*24*time.Hour, repairTime, time.Hour)})
 			}
 			for _, share := range []float64{0.1, 0.2, 0.3} {
 				rows = append(rows, row{fmt.Sprintf("%.0f%% of the relays vanish at once", 100*share), odds.Outage(share)})

@@ -21,8 +21,8 @@ import (
 	"baton/internal/lab/kit/sample"
 )
 
-// storyPatience bounds each command and each wait of a story.
-const storyPatience = 2 * time.Minute
+// storyTimeout bounds each command and each wait of a story.
+const storyTimeout = 2 * time.Minute
 
 // TestStories plays each script in testdata/stories on its own network: 4 relays
 // and 5 record nodes at time scale 60. $NETWORK is the network's file, and
@@ -90,7 +90,7 @@ func storyCommands() map[string]func(*testscript.TestScript, bool, []string) {
 }
 
 func (s story) baton(user string, args []string) cluster.Result {
-	ctx, cancel := context.WithTimeout(s.t.Context(), storyPatience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), storyTimeout)
 	defer cancel()
 	return (&cluster.User{Binary: s.Binary, Home: filepath.Join(s.Dir, "users", user), Dir: s.MkAbs(".")}).Run(ctx, args...)
 }
@@ -107,7 +107,7 @@ func (s story) exits(args []string) {
 }
 
 func (s story) await(what string, holds func() bool) {
-	for deadline := time.Now().Add(storyPatience); !holds(); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(storyTimeout); !holds(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.Fatalf("gave up waiting for %s", what)
 		}

@@ -25,11 +25,11 @@ func (s *seat) client() *baton.Client {
 }
 
 // visit makes a guest's home for the network of link, unless there is a home.
-func (s *seat) visit(ctx context.Context, loginURL string) error {
+func (s *seat) visit(ctx context.Context, link string) error {
 	if s.client() != nil {
 		return nil
 	}
-	guest, err := baton.VisitContext(ctx, s.dir, loginURL)
+	guest, err := baton.VisitContext(ctx, s.dir, link)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.user = cmp.Or(s.user, guest)

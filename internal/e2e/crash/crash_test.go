@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	never    = -1
-	patience = time.Minute
+	never       = -1
+	stepTimeout = time.Minute
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
@@ -51,7 +51,7 @@ func newMachine(t *testing.T) machine {
 // ended before that, in which case it must have succeeded.
 func (m machine) run(changes int, command func(context.Context, disk.Disk) error) (ended bool) {
 	m.t.Helper()
-	ctx, stop := context.WithTimeout(m.t.Context(), patience)
+	ctx, stop := context.WithTimeout(m.t.Context(), stepTimeout)
 	defer stop()
 	m.Start(changes, stop)
 	if err := command(ctx, disk.Disk{Through: m.FS}); !m.Stopped() {
@@ -168,7 +168,7 @@ func (d *desk) delivers() {
 	d.run(never, d.send)
 	client := front.NewClient(d.bob.Key)
 	defer client.Close()
-	ctx, cancel := context.WithTimeout(d.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(d.t.Context(), stepTimeout)
 	defer cancel()
 	got := ct.Must(recipient.Receive(ctx, recipient.Options{Home: d.bob, Client: client, Progress: tracker(), Delivery: d.sent.Delivery, Out: d.t.TempDir()}))(d.t)
 	if received := ct.Must(os.ReadFile(got.Path))(d.t); !bytes.Equal(received, d.content) {

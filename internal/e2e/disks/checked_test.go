@@ -46,7 +46,7 @@ func TestEveryVerdictSaysWhatWasCheckedAndWhen(t *testing.T) {
 		{[]string{"sent"}, sample, ""},
 		{[]string{"network", "status"}, sample, "3 copies signed; 12 of 14 holders sampled then; oldest full read "},
 	} {
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			least := int(time.Since(stored).Seconds()) - 3 // ages are summed in whole seconds
 			got, err := cluster.Last[verdict](alice.JSON(t.Context(), view.args...))
 			k := got.Checked
@@ -73,7 +73,7 @@ func TestDamageThatAQuestionMissesIsYoungerThanTheReadThatItNames(t *testing.T) 
 		}
 	}
 	damaged := time.Now()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		since := int(time.Since(damaged).Seconds())
 		got, err := cluster.Last[verdict](c.User("alice").JSON(t.Context(), "status", id))
 		if got.Custody == "safe" && (got.Checked.Dated != 1 || got.Checked.OldestRead < since) {
@@ -92,7 +92,7 @@ func TestLotsOfUnknownAgeCountAndAreNotCalledFresh(t *testing.T) {
 	ct.Check(t, relay.Kill())
 	ct.Check(t, os.Remove(filepath.Join(relay.Dir, "identity", "signed-lots")))
 	ct.Check(t, relay.Restart(t.Context()))
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		said := c.User("alice").Run(t.Context(), "custody", id).Stdout
 		return ct.Want("whether it is safe and undated in "+said, strings.Contains(said, "Safe:") && strings.Contains(said, "no full read is known"), true)
 	})

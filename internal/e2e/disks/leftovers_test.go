@@ -20,7 +20,7 @@ func startReceiving(t *testing.T, user *cluster.User, id, out string) (running *
 func awaitPartial(t *testing.T, out string) string {
 	t.Helper()
 	var found []string
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		found, _ = filepath.Glob(filepath.Join(out, ".baton-*.partial", "state"))
 		return ct.Want("the hidden folders", len(found), 1)
 	})
@@ -64,7 +64,7 @@ func TestAReceiveThatFindsTheDataLostNamesItsPartialData(t *testing.T) {
 		edit(t, file, func(p []byte) []byte { p[len(p)-5000]++; return p })
 	}
 	ct.Check(t, relay.Restart(t.Context()))
-	ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out, "--timeout", patience.String()), 4, partial, "can be deleted")
+	ct.Fails(t, bob.Run(t.Context(), "receive", id, "--out", out, "--timeout", stepTimeout.String()), 4, partial, "can be deleted")
 }
 
 func TestAWatchKeepsPartialDataOnlyWhileItsDeliveryMayReturn(t *testing.T) {

@@ -42,7 +42,7 @@ func TestTheLastCopyOfALotOutlivesDamageToItsFile(t *testing.T) {
 				}
 				ct.Check(t, relay.Restart(t.Context()))
 			}
-			ct.Eventually(t, patience, func() error {
+			ct.Eventually(t, stepTimeout, func() error {
 				for file, before := range sound {
 					if now, err := os.ReadFile(file); !bytes.Equal(now, before) {
 						return cmp.Or(err, ct.Want("whether "+file+" is healed", false, true))

@@ -9,12 +9,12 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-const patience = 2 * time.Minute
+const stepTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
 // send has alice send path to bob, and returns the delivery.
 func send(t *testing.T, c *cluster.Cluster, path string, flags ...string) string {
 	t.Helper()
-	return ct.Must(c.User("alice").Send(t.Context(), path, "bob", append(flags, "--timeout", patience.String())...))(t).Delivery
+	return ct.Must(c.User("alice").Send(t.Context(), path, "bob", append(flags, "--timeout", stepTimeout.String())...))(t).Delivery
 }

@@ -32,7 +32,7 @@ func cutPower(t *testing.T, node *cluster.Node, d *baddisk.Disk) {
 
 func stateOf(t *testing.T, user *cluster.User, id string) (state string) {
 	t.Helper()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		status, err := user.Status(t.Context(), id)
 		state = status.State
 		return err
@@ -59,7 +59,7 @@ func TestARecordNodeShowsAndBuildsOnOnlyWhatIsOnTheDevice(t *testing.T) {
 			ct.Check(t, ct.Want("the state", stateOf(t, alice, id), "in_custody"))
 			d.Fail(baddisk.Holding(failing))
 			cancel := alice.Start(t.Context(), "cancel", id)
-			ct.Eventually(t, patience, func() error { return ct.Want("whether four commits have failed", d.Failures() >= 4, true) })
+			ct.Eventually(t, stepTimeout, func() error { return ct.Want("whether four commits have failed", d.Failures() >= 4, true) })
 			switch then {
 			case "is mended":
 				d.StopFailing()
@@ -104,7 +104,7 @@ func TestWhatARelaySignsForOnAFailingDiskOutlastsAPowerCut(t *testing.T) {
 			id := send(t, c, path, "--copies", "1")
 			ct.Check(t, ct.Want("the failed writes", d.Failures(), 3))
 			cutPower(t, relay, d)
-			ct.Eventually(t, patience, func() error {
+			ct.Eventually(t, stepTimeout, func() error {
 				custody, err := c.User("alice").Custody(t.Context(), id)
 				return cmp.Or(err, ct.Want("the least copies", custody.MinCopies, 1))
 			})

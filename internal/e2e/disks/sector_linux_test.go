@@ -25,7 +25,7 @@ func TestTheScrubFindsABadSectorWhateverItsError(t *testing.T) {
 		lot := ct.Must(exec.CommandContext(t.Context(), "sh", "-c", `cat "$0"/*-$1-*-*.lot`, filepath.Join(d.Dir, "store", "lots"), fmt.Sprint(i)).Output())(t)
 		d.SpoilSector(lot[len(lot)-8192:][:64], errno)
 	}
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		status, err := cluster.Last[struct{ Lost, Damaged int }](c.Operator().JSON(t.Context(), "relay", "status", "--dir", relay.Dir))
 		return cmp.Or(err, ct.Want("the lots withdrawn", status.Lost, len(baddisk.ReadErrors)), ct.Want("the lots not healed", status.Damaged, 0))
 	})

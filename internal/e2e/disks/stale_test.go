@@ -55,7 +55,7 @@ func (s *staleScene) wantRefusal() {
 	s.t.Helper()
 	const cause = "has none of its lots"
 	before := s.stored("*")
-	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.t.Context(), stepTimeout)
 	defer cancel()
 	ct.Fails(s.t, s.Operator().Run(ctx, "relay", "run", "--dir", s.relay.Dir), 5, cause, "relay restore")
 	ct.Fails(s.t, s.operate("relay", "status"), 5, cause)
@@ -73,7 +73,7 @@ func (s *staleScene) emptyCopy() { ct.Check(s.t, os.RemoveAll(filepath.Join(s.co
 
 func (s *staleScene) cancelEarlier() {
 	ct.Check(s.t, s.User("alice").Run(s.t.Context(), "cancel", s.earlier).Err())
-	ct.Eventually(s.t, patience, func() error { return ct.Want("the earlier lots", len(s.stored(s.earlier+"-*")), 0) })
+	ct.Eventually(s.t, stepTimeout, func() error { return ct.Want("the earlier lots", len(s.stored(s.earlier+"-*")), 0) })
 }
 
 // swap stops the relay, and exchanges a part of its store with that of the copy, as a mount would.
@@ -96,7 +96,7 @@ func (s *staleScene) restart() { ct.Check(s.t, s.relay.Restart(s.t.Context())) }
 func (s *staleScene) wantMissing(lots int) {
 	s.t.Helper()
 	type counts struct{ Damaged, Missing int }
-	ct.Eventually(s.t, patience, func() error {
+	ct.Eventually(s.t, stepTimeout, func() error {
 		got, err := cluster.Last[counts](s.operate("--json", "relay", "status"))
 		return cmp.Or(err, ct.Want("the damaged and missing lots", got, counts{lots, lots}))
 	})
@@ -163,7 +163,7 @@ func TestADrainEndsOnceItsMissingLotsAreAccountedFor(t *testing.T) {
 		s.wantMissing(s.lots)
 		ct.Fails(t, s.operate("relay", "drain", "--timeout", "4s"), 75, "still lack other holders")
 		added := ct.Must(s.AddRelays(t.Context(), 1))(t)[0]
-		ct.Eventually(t, patience, func() error { return ct.Want("whether the relay still drains", s.relay.Alive(), false) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("whether the relay still drains", s.relay.Alive(), false) })
 		ct.Check(t, ct.Want("the new relay's lots", len(added.Files(s.id+"-*.lot")), s.lots))
 	})
 	t.Run("the delivery ends", func(t *testing.T) {
@@ -174,7 +174,7 @@ func TestADrainEndsOnceItsMissingLotsAreAccountedFor(t *testing.T) {
 		s.cancelEarlier()
 		ct.Check(t, s.User("alice").Run(t.Context(), "cancel", s.id).Err())
 		s.wantMissing(0)
-		ct.Check(t, s.operate("relay", "drain", "--timeout", patience.String()).Err())
+		ct.Check(t, s.operate("relay", "drain", "--timeout", stepTimeout.String()).Err())
 	})
 	t.Run("the operator gives them up", func(t *testing.T) {
 		s := newStaleScene(t, 1)
@@ -186,7 +186,7 @@ func TestADrainEndsOnceItsMissingLotsAreAccountedFor(t *testing.T) {
 		s.restart()
 		s.wantMissing(0)
 		ct.Must(s.AddRelays(t.Context(), 1))(t)
-		ct.Check(t, s.operate("relay", "drain", "--timeout", patience.String()).Err())
+		ct.Check(t, s.operate("relay", "drain", "--timeout", stepTimeout.String()).Err())
 	})
 }
 

@@ -31,7 +31,7 @@ func TestNodesRestartAndHealUnderTheUnitsFilter(t *testing.T) {
 	lot := ct.Must(filepath.Glob(filepath.Join(relay.Dir, "store", "lots", "*.lot")))(t)[0]
 	ct.Check(t, os.Rename(lot, strings.TrimSuffix(lot, ".lot")+".bad"))
 	ct.Check(t, cmp.Or(c.Records()[0].Restart(t.Context()), relay.Restart(t.Context())))
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		status, err := cluster.Last[struct{ Damaged int }](c.Operator().JSON(t.Context(), "relay", "status", "--dir", relay.Dir))
 		return cmp.Or(err, ct.Want("the lots not healed", status.Damaged, 0))
 	})

@@ -44,7 +44,7 @@ func TestARunningRelayWaitsForTheDriveOfItsLots(t *testing.T) {
 			}
 			await := func(away bool) {
 				t.Helper()
-				ct.Eventually(t, patience, func() error {
+				ct.Eventually(t, stepTimeout, func() error {
 					got, err := cluster.Last[state](c.Operator().JSON(t.Context(), "relay", "status", "--dir", relay.Dir))
 					return cmp.Or(err, ct.Want("whether it misses its drive", strings.Contains(got.Trouble, "no longer mounted"), away),
 						ct.Want("whether it offers room", got.Free > 0, !away), ct.Want("the lots given up", got.Missing+got.Lost, 0))

@@ -19,7 +19,7 @@ import (
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
-const patience = 2 * time.Minute
+const stepTimeout = 2 * time.Minute
 
 // A network is a cluster in which alice has handed bob a package.
 type network struct {
@@ -44,7 +44,7 @@ func (n *network) send(to string, flags ...string) (string, sample.Manifest) {
 	n.t.Helper()
 	n.seed++
 	path, content := ct.Package(n.t, 0, 200_000, n.seed)
-	return ct.Must(n.alice.Send(n.t.Context(), path, to, append(flags, "--timeout", patience.String())...))(n.t).Delivery, content
+	return ct.Must(n.alice.Send(n.t.Context(), path, to, append(flags, "--timeout", stepTimeout.String())...))(n.t).Delivery, content
 }
 
 // works has bob receive the first package and a new one.
@@ -77,7 +77,7 @@ type status struct {
 // await waits until the operator in dir sees epoch with so many nodes up, and a next step that has phrase.
 func (n *network) await(dir string, epoch, up int, phrase string) (s status) {
 	n.t.Helper()
-	ct.Eventually(n.t, patience, func() (err error) {
+	ct.Eventually(n.t, stepTimeout, func() (err error) {
 		s, err = cluster.Last[status](n.try("--json", "network", "status", "--dir", dir))
 		if next := strings.Join(s.Next, "\n"); err == nil && (s.Epoch != epoch || s.RecordsUp != up || !strings.Contains(next, phrase)) {
 			return fmt.Errorf("the status is %+v", s)
@@ -140,7 +140,7 @@ func TestEveryRecordNodeIsReplaced(t *testing.T) {
 	ct.Receive(t, n.User("carol"), n.delivery, n.content)
 	n.works()
 	ct.Check(t, sleeper.Restart(t.Context()))
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("that the sleeper has deleted", strings.Contains(sleeper.LogTail(1<<20), "msg=released delivery="+ended[:8]), true)
 	})
 
@@ -216,7 +216,7 @@ func TestAChangeWithTwoNodesGoneWaitsForARescue(t *testing.T) {
 	n.run("network", "change", "--dir", n.Dir, "--remove", old[0].Addr, "--add", fresh.Card())
 	ct.Check(t, fresh.Restart(t.Context()))
 	n.approve(n.Dir, old[2:]...)
-	ct.Eventually(t, patience, func() error { // with no quorum the status fails, and still says what to do
+	ct.Eventually(t, stepTimeout, func() error { // with no quorum the status fails, and still says what to do
 		said := n.try("network", "status", "--dir", n.Dir).Stdout
 		return ct.Want(said+"says that it waits", strings.Contains(said, "until 4 of the 5 nodes of epoch 0 can hand the record over, and 3 can"), true)
 	})

@@ -34,7 +34,7 @@ func TestLinksAndInvitesStayShortAndOutlastChanges(t *testing.T) {
 	n.run("relay", "init", shared, "--dir", dir, "--outbound-only", "--capacity", "10GB", "--uplink", "100Mbit")
 	relay := n.Operator().Start(t.Context(), "relay", "run", "--dir", dir)
 	defer relay.Kill()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		listed := n.try("network", "status", "--dir", n.Dir, "--relays").Stdout
 		return ct.Want("the invited relay is listed", strings.Contains(listed, "club"), true)
 	})

@@ -41,7 +41,7 @@ func TestALinkLapsesUnlessItIsUsed(t *testing.T) {
 	late := issued(t, alice, "add", id, "--to-link", "South", "--link-expires", "1s").Links[0]
 	ct.Receive(t, north, link.Secret, want)
 	time.Sleep(time.Until(late.Lapses))
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("the sender is told", strings.Contains(alice.Run(ctx, "status", id).Stdout, "link has lapsed"), true)
 	})
 	ct.Fails(t, south.Run(ctx, "show", late.Secret), 3, "lapsed")
@@ -76,7 +76,7 @@ func TestALinkLapsesRightAfterTheHandoff(t *testing.T) {
 	if _, err := house.UseLink(ctx, link[0].Secret); err == nil || !strings.Contains(err.Error(), "lapsed") { // with no look, which would fetch the timestamps
 		t.Fatalf("a late claim gives %v", err)
 	}
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		again := alice.Run(ctx, send...)
 		return ct.Want("a rerun warns, and shows no link", strings.Contains(again.Stderr, "has lapsed") && !baton.IsLink(again.Stdout), true)
 	})
@@ -129,7 +129,7 @@ func TestALinkComesWithAMessageToForward(t *testing.T) {
 		state(node, "https://example.org/baton")
 	}
 	var links []baton.Link
-	ct.Eventually(t, patience, func() error { // the nodes have just started
+	ct.Eventually(t, stepTimeout, func() error { // the nodes have just started
 		links = issued(t, alice, send...).Links
 		return ct.Want("the message has the address", strings.Contains(links[0].Message, "https://example.org/baton\n"), true)
 	})

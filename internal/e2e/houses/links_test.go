@@ -113,7 +113,7 @@ func TestHomesRaceForALinkWhileRecordNodesFail(t *testing.T) {
 		var mu sync.Mutex
 		for _, home := range homes {
 			racing.Go(func() {
-				done := home.Run(t.Context(), "receive", link.Link, "--out", t.TempDir(), "--timeout", patience.String())
+				done := home.Run(t.Context(), "receive", link.Link, "--out", t.TempDir(), "--timeout", stepTimeout.String())
 				mu.Lock()
 				defer mu.Unlock()
 				codes[done.Code] = append(codes[done.Code], home.Home)
@@ -140,7 +140,7 @@ func TestALinkOutlivesEveryRecordNodeThatItNames(t *testing.T) {
 		ct.Must(c.Replace(t.Context(), old))(t)
 		ct.Check(t, old.Kill())
 	}
-	ct.Fails(t, newcomer(t, c).Run(t.Context(), "receive", sent.Links[0].Link, "--out", t.TempDir(), "--timeout", patience.String()), 3, "already used")
+	ct.Fails(t, newcomer(t, c).Run(t.Context(), "receive", sent.Links[0].Link, "--out", t.TempDir(), "--timeout", stepTimeout.String()), 3, "already used")
 	ct.Receive(t, newcomer(t, c), sent.Links[1].Link, want)
 	ct.Receive(t, early, run(t, c.User("alice"), "send", source, "--to", idOf(t, early)).Delivery, want)
 }

@@ -12,7 +12,7 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-const patience = time.Minute
+const stepTimeout = time.Minute
 
 func TestMain(m *testing.M) { ct.Main(m) }
 

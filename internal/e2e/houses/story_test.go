@@ -19,7 +19,7 @@ import (
 // The guide's first story.
 func TestOneCommandDeliversToFortyHouses(t *testing.T) {
 	t.Parallel()
-	send := []string{"send", "master.mov", "mix", "notes.pdf", "--name", "Reel 1", "--regions", "europe,americas", "--timeout", patience.String()}
+	send := []string{"send", "master.mov", "mix", "notes.pdf", "--name", "Reel 1", "--regions", "europe,americas", "--timeout", stepTimeout.String()}
 	users, kinds, signers := []string{"desk"}, map[string]string{}, map[string]string{}
 	for i := range 30 {
 		house := fmt.Sprint("Post ", i)
@@ -51,7 +51,7 @@ func TestOneCommandDeliversToFortyHouses(t *testing.T) {
 		out := t.TempDir()
 		received = append(received, filepath.Join(out, "Reel 1"))
 		houses.Go(func() error {
-			return house.Run(t.Context(), "receive", what, "--out", out, "--timeout", patience.String()).Err()
+			return house.Run(t.Context(), "receive", what, "--out", out, "--timeout", stepTimeout.String()).Err()
 		})
 	}
 	for _, link := range sent.Links {

@@ -27,7 +27,7 @@ func TestALyingRecordNodeChangesNothingAboutALink(t *testing.T) {
 	}
 	sent := issue("send", path, "--to-link", "used", "--to-link", "revoked", "--title", "Reel 1")
 	for n := range 4 {
-		seen := guest(n).Run(ctx, "show", sent.Links[n%2].Link, "--timeout", patience.String())
+		seen := guest(n).Run(ctx, "show", sent.Links[n%2].Link, "--timeout", stepTimeout.String())
 		if text := seen.Stdout; !strings.Contains(text, "member alice") || !strings.Contains(text, "Reel 1") {
 			t.Errorf("a look shows:\n%s%s", text, seen.Stderr)
 		}

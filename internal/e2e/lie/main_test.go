@@ -20,8 +20,8 @@ const (
 	copies       = 3
 	timeScale    = 60
 	packageBytes = 2_000_000
-	// patience bounds a send, a receive or a repair among liars.
-	patience = 2 * time.Minute
+	// stepTimeout bounds a send, a receive or a repair among liars.
+	stepTimeout = 2 * time.Minute
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
@@ -70,7 +70,7 @@ func (s *scene) send(what string, flags ...string) parcel {
 	s.t.Helper()
 	path, manifest := ct.Package(s.t, 0, packageBytes, 1)
 	run := s.User("alice").Start(s.t.Context(), append([]string{"--json", "send", path, "--to", "bob,carol", "--keep", "0", "--verbose"}, flags...)...)
-	defer time.AfterFunc(patience, func() { run.Kill() }).Stop()
+	defer time.AfterFunc(stepTimeout, func() { run.Kill() }).Stop()
 	sent := ct.Must(cluster.Last[cluster.Transfer](run.Wait()))(s.t)
 	s.t.Logf("send %s: %.1f s, %.2f times the package", what, run.Wait().Wall.Seconds(), float64(sent.SentBytes)/packageBytes)
 	p := parcel{scene: s, id: sent.Delivery, manifest: manifest}
@@ -121,6 +121,6 @@ func (p parcel) held(relays []*cluster.Node, least int) error {
 func (p parcel) awaitRepair(relays []*cluster.Node) {
 	p.t.Helper()
 	start := time.Now()
-	ct.Eventually(p.t, patience, func() error { return p.held(relays, copies) })
+	ct.Eventually(p.t, stepTimeout, func() error { return p.held(relays, copies) })
 	p.t.Logf("repair: %.1f s", time.Since(start).Seconds())
 }

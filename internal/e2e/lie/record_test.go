@@ -36,7 +36,7 @@ func TestLyingRecordNodes(t *testing.T) {
 			during.receive("after the repair", "carol")
 			during.shows("delivered", "complete")
 			start := time.Now()
-			ct.Eventually(t, patience, func() error { return ct.Want("the lots left", len(during.holders(cluster.Live(s.Relays()))), 0) })
+			ct.Eventually(t, stepTimeout, func() error { return ct.Want("the lots left", len(during.holders(cluster.Live(s.Relays()))), 0) })
 			t.Logf("release: %.1f s", time.Since(start).Seconds())
 			before.awaitRepair(cluster.Live(s.Relays()))
 		})

@@ -23,7 +23,7 @@ type verdict struct {
 func (p parcel) awaitVerdict(want string, refusing int) {
 	p.t.Helper()
 	for _, verb := range []string{"custody", "status"} {
-		ct.Eventually(p.t, patience, func() error {
+		ct.Eventually(p.t, stepTimeout, func() error {
 			got, err := cluster.Last[verdict](p.User("alice").JSON(p.t.Context(), verb, p.id))
 			return cmp.Or(err, ct.Want(verb+"'s verdict", got.Verdict+got.Custody, want), ct.Want("the refusing holders", got.Checked.Refusing, refusing),
 				ct.Want("whether it tells of them", strings.Contains(got.Checked.Text, "refuses downloads"), refusing > 0))
@@ -51,7 +51,7 @@ func TestAHolderThatRefusesARecipientGetsItsLotsOneMoreCopy(t *testing.T) {
 	p.awaitVerdict("safe", 0)
 	ct.Must(s.AddRelays(t.Context(), 2))(t)
 	receive := s.User("bob").Start(t.Context(), "receive", p.id, "--out", t.TempDir(), "--limit", "100kB/s")
-	ct.Eventually(t, patience, func() error { return p.held(s.honestRelays(), copies) })
+	ct.Eventually(t, stepTimeout, func() error { return p.held(s.honestRelays(), copies) })
 	ct.Check(t, receive.Wait().Err())
 	for lot, holders := range p.holders(s.Relays()) {
 		if len(holders) > copies+1 {

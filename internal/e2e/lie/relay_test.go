@@ -47,7 +47,7 @@ func TestAHolderThatServesNobodyIsNoCopy(t *testing.T) {
 	p := s.send("before the lie")
 	s.corrupt("deny", s.Relays()[0])
 	for _, user := range []string{"alice", "bob"} {
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			held, err := s.User(user).Custody(t.Context(), p.id)
 			if held.MinCopies == copies {
 				t.Fatalf("%s is told of all copies", user)
@@ -91,7 +91,7 @@ type troubles struct {
 
 func (s *scene) awaitTroubles(want troubles) {
 	s.t.Helper()
-	ct.Eventually(s.t, patience, func() error {
+	ct.Eventually(s.t, stepTimeout, func() error {
 		seen, err := cluster.Last[troubles](s.User("alice").JSON(s.t.Context(), "network", "status"))
 		return cmp.Or(err, ct.Want("what the operator sees", seen, want))
 	})

@@ -17,7 +17,7 @@ const exitIntegrity = 4
 func (s *scene) swindle(cheat string) parcel {
 	s.t.Helper()
 	path, manifest := ct.Package(s.t, 0, 500_000, 2)
-	sent := ct.Must(cluster.Last[cluster.Transfer](s.cheat("alice", "send", cheat, path, "bob,carol", "--timeout", patience.String())))(s.t)
+	sent := ct.Must(cluster.Last[cluster.Transfer](s.cheat("alice", "send", cheat, path, "bob,carol", "--timeout", stepTimeout.String())))(s.t)
 	return parcel{scene: s, id: sent.Delivery, manifest: manifest, lots: 4}
 }
 
@@ -27,7 +27,7 @@ func (p parcel) refuses(user, top string, flags ...string) {
 	p.t.Helper()
 	out := filepath.Join(top, "a", "b", "c")
 	ct.Check(p.t, os.MkdirAll(out, 0o755))
-	run := p.User(user).Run(p.t.Context(), append([]string{"receive", p.id, "--out", out, "--timeout", patience.String()}, flags...)...)
+	run := p.User(user).Run(p.t.Context(), append([]string{"receive", p.id, "--out", out, "--timeout", stepTimeout.String()}, flags...)...)
 	p.t.Logf("after %.1f s: %s", run.Wall.Seconds(), run.Stderr)
 	ct.Fails(p.t, run, exitIntegrity)
 	ct.Check(p.t, filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {

@@ -24,8 +24,8 @@ import (
 
 var shots = flag.String("shots", "", "save screenshots in this folder")
 
-// patience bounds one step in the browser.
-const patience = 2 * time.Minute
+// stepTimeout bounds one step in the browser.
+const stepTimeout = 2 * time.Minute
 
 // A tab drives Chromium as a user would: by the words on the page, with real
 // clicks and keys.
@@ -42,7 +42,7 @@ func openBrowser(t testing.TB) *tab {
 	if err != nil {
 		t.Skip("this test needs a browser, and there is no chromium on PATH")
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.StartTimeout(patience),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU, chromedp.StartTimeout(stepTimeout),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-sync", true),
 		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("lang", "en-US"))
@@ -59,7 +59,7 @@ func openBrowser(t testing.TB) *tab {
 
 func (b *tab) do(what string, steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	ctx, cancel := context.WithTimeout(b.ctx, stepTimeout)
 	defer cancel()
 	if err := chromedp.Do(ctx, steps...); err != nil {
 		b.t.Fatalf("%s: %v\nthe page says:\n%s", what, err, b.text())
@@ -87,7 +87,7 @@ func (b *tab) open(url string) {
 func (b *tab) until(script string) {
 	b.t.Helper()
 	for began := time.Now(); !eval[bool](b, "Boolean("+script+")"); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > patience {
+		if time.Since(began) > stepTimeout {
 			b.t.Fatalf("never true: %s\nthe page says:\n%s", script, b.text())
 		}
 	}
@@ -197,7 +197,7 @@ func (b *tab) download(label, name string) string {
 	b.t.Helper()
 	b.click(label)
 	path := filepath.Join(b.downloads, name)
-	ct.Eventually(b.t, patience, func() error {
+	ct.Eventually(b.t, stepTimeout, func() error {
 		info, err := os.Stat(path)
 		if err != nil {
 			return err

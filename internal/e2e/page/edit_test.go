@@ -70,7 +70,7 @@ func TestMembersWhoAreEditedOutOfATeamCanBeEditedBackIn(t *testing.T) {
 	begun := u.only().Delivery
 	awaitStanding := func(want string) {
 		for _, member := range others {
-			ct.Eventually(t, patience, func() error {
+			ct.Eventually(t, stepTimeout, func() error {
 				s, err := cluster.Last[struct {
 					Mine string `json:"my_standing"`
 				}](member.JSON(t.Context(), "status", begun))

@@ -122,7 +122,7 @@ func TestASendersPageSaysWhatIsSoAndAsksFirst(t *testing.T) {
 
 			m.click("Cancel delivery")
 			m.confirm("Cancel the delivery")
-			ct.Eventually(m.t, patience, func() error {
+			ct.Eventually(m.t, stepTimeout, func() error {
 				return ct.Want("released", ct.Must(m.alice.Status(m.t.Context(), id))(m.t).Released, true)
 			})
 			m.click("Sent")

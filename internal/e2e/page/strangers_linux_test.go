@@ -99,7 +99,7 @@ func playStrangers(t *testing.T, seat func(*cluster.User) person) {
 		t.Errorf("the proof of the work shows %+v", proved)
 	}
 	houses["Proxied"].leave()
-	ct.Eventually(t, patience, func() error { return ct.Want("the proxy has carried the reel", squid.Carried(t) > reelBytes, true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("the proxy has carried the reel", squid.Carried(t) > reelBytes, true) })
 }
 
 // makeReel gives its files a time that Windows can hold, in steps of 100 ns.
@@ -117,7 +117,7 @@ func result[T any](t *testing.T, user *cluster.User, args ...string) T {
 }
 
 // patiently keeps a query from giving up on a busy machine.
-func patiently(args ...string) []string { return append(args, "--timeout", patience.String()) }
+func patiently(args ...string) []string { return append(args, "--timeout", stepTimeout.String()) }
 
 func idOf(t *testing.T, user *cluster.User) baton.ID {
 	t.Helper()

@@ -54,7 +54,7 @@ func (h *home) restartRouter() error {
 func (h *home) await(what string, kind wire.ReachKind) {
 	began := time.Now()
 	for err := h.is(kind); err != nil; err = h.is(kind) {
-		if time.Sleep(200 * time.Millisecond); time.Since(began) > patience {
+		if time.Sleep(200 * time.Millisecond); time.Since(began) > stepTimeout {
 			router := h.daemon.Stderr()
 			h.t.Errorf("%s, %s: %v\n%s\n%s", h.by, what, err, h.relay.LogTail(1<<20), router[max(len(router)-2000, 0):])
 			return
@@ -150,7 +150,7 @@ func TestRelaysBehindHomeRouters(t *testing.T) {
 	// With five copies every relay with room holds every lot.
 	sender, recipient := ct.Must(s.Join(ctx, s.host()))(t), ct.Must(s.Join(ctx, s.host()))(t)
 	path, manifest := ct.Package(t, 0, 3_000_000, 1)
-	sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "5", "--timeout", patience.String()))(t)
+	sent := ct.Must(sender.Send(ctx, path, recipient.ID, "--copies", "5", "--timeout", stepTimeout.String()))(t)
 	held := ct.Must(sender.Custody(ctx, sent.Delivery))(t)
 	for _, h := range homes {
 		ct.Check(t, ct.Want("lots behind the router", len(h.relay.SignedLots()), held.Lots))

@@ -17,7 +17,7 @@ import (
 	"baton/internal/lab/lies/liar"
 )
 
-const patience = 2 * time.Minute
+const stepTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
@@ -84,7 +84,7 @@ func (s *scene) middles(relay *cluster.Node) (middles []*cluster.Node) {
 // awaitMiddles waits until a relay has so many live middle relays, and none of those named.
 func (s *scene) awaitMiddles(relay *cluster.Node, want int, not ...*cluster.Node) {
 	s.t.Helper()
-	ct.Eventually(s.t, patience, func() error {
+	ct.Eventually(s.t, stepTimeout, func() error {
 		middles := slices.DeleteFunc(cluster.Live(s.middles(relay)), func(n *cluster.Node) bool { return slices.Contains(not, n) })
 		return ct.Want("the number of "+relay.Name+"'s middle relays", len(middles), want)
 	})
@@ -108,7 +108,7 @@ func (s *scene) held(relays []*cluster.Node, least int) error {
 
 func (s *scene) awaitHeld(relays []*cluster.Node, least int) {
 	s.t.Helper()
-	ct.Eventually(s.t, patience, func() error { return s.held(relays, least) })
+	ct.Eventually(s.t, stepTimeout, func() error { return s.held(relays, least) })
 }
 
 func (s *scene) receive(user string) { ct.Receive(s.t, s.User(user), s.delivery, s.manifest) }
@@ -174,7 +174,7 @@ func TestOutboundOnlyRelaysAreRepairedAuditedAndDrained(t *testing.T) {
 
 	outbound := s.with(true)
 	s.kill(outbound[0])
-	ct.Check(t, s.Operator().Run(t.Context(), "relay", "drain", "--dir", outbound[1].Dir, "--timeout", patience.String()).Err())
+	ct.Check(t, s.Operator().Run(t.Context(), "relay", "drain", "--dir", outbound[1].Dir, "--timeout", stepTimeout.String()).Err())
 	s.kill(outbound[1])
 	ct.Check(t, s.held(cluster.Live(s.Relays()), 2))
 	s.awaitHeld(cluster.Live(s.Relays()), 3)
@@ -191,7 +191,7 @@ func TestALotWhoseHoldersAreAllOutboundOnlyGetsAReachableOne(t *testing.T) {
 	s.add(1, "--outbound-only", "1")
 	s.leaveOnlyOutbound(3)
 	s.awaitHeld(s.with(true), 3)
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		custody, _ := s.User("bob").Custody(t.Context(), s.delivery)
 		return errors.Join(ct.Want("the least copies", custody.MinCopies, 3), ct.Want("the verdict", custody.Verdict, "short"))
 	})
@@ -208,7 +208,7 @@ func TestAVolunteerMakesARelayOutboundOnlyAndReachableAgain(t *testing.T) {
 		ct.Check(t, s.Operator().Run(t.Context(), "relay", "set", "--dir", relay.Dir, step.flag).Err())
 		ct.Check(t, relay.Restart(t.Context()))
 		s.awaitMiddles(relay, step.middles)
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			status := s.Operator().Run(t.Context(), "relay", "status", "--dir", relay.Dir).Stdout
 			custody, _ := s.User("bob").Custody(t.Context(), s.delivery)
 			return errors.Join(ct.Want(status+"says "+step.says, strings.Contains(status, step.says), true), ct.Want("the verdict", custody.Verdict, step.verdict))
@@ -223,7 +223,7 @@ func TestASendFollowsAHolderToItsNewAddress(t *testing.T) {
 	ct.Check(t, relay.Pause())
 	path, _ := ct.Package(t, 0, 3_000_000, 2)
 	send := s.User("alice").Start(t.Context(), "send", path, "--to", "bob", "--timeout", "45s")
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("whether the send has begun", len(s.Relays()[1].Files("*.lot"))+len(s.Relays()[1].Files("*.part")) > s.lots, true)
 	})
 	relay.Addr = ct.Must(front.SpareAddr(t.Context()))(t)

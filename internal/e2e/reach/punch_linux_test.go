@@ -66,7 +66,7 @@ func (h *house) reach(ctx context.Context, delivery string, homes []*hosted.Host
 	for range runs {
 		download := h.user.Start(ctx, "receive", delivery, "--out", h.out, "--limit", "100kB")
 		err = h.hasReached(ctx, homes)
-		for began := time.Now(); err != nil && time.Since(began) < patience/runs; err = h.hasReached(ctx, homes) {
+		for began := time.Now(); err != nil && time.Since(began) < stepTimeout/runs; err = h.hasReached(ctx, homes) {
 			time.Sleep(time.Second / 2)
 		}
 		if download.Kill(); err == nil {
@@ -113,7 +113,7 @@ func TestPunchesThroughEveryKindOfRouter(t *testing.T) {
 			if relay.Host.Router == hosted.RandomPorts {
 				want = wire.PunchImpossible
 			}
-			ct.Eventually(t, patience, func() error {
+			ct.Eventually(t, stepTimeout, func() error {
 				reach, _ := w.Reach(ctx, relay)
 				text := (&cluster.User{Binary: w.Baton, Prefix: relay.Host.Enter()}).Run(ctx, "relay", "status", "--dir", relay.Dir).Stdout
 				return errors.Join(ct.Want(fmt.Sprintf("punching behind %q", relay.Host.Router), reach.Punching.State, want),
@@ -131,7 +131,7 @@ func TestPunchesThroughEveryKindOfRouter(t *testing.T) {
 	}
 	path, manifest := ct.Package(t, 0, 32_000_000, 1)
 	sender := ct.Must(w.Join(ctx, senderHost))(t)
-	sent := ct.Must(sender.Send(ctx, path, strings.Join(ids, ","), "--copies", strconv.Itoa(len(homes)+1), "--timeout", patience.String()))(t)
+	sent := ct.Must(sender.Send(ctx, path, strings.Join(ids, ","), "--copies", strconv.Itoa(len(homes)+1), "--timeout", stepTimeout.String()))(t)
 
 	ct.Check(t, hosted.Each(len(houses), func(i int) error { return houses[i].reach(ctx, sent.Delivery, homes) }))
 	relaysSay(wire.PunchWorks)

@@ -22,7 +22,7 @@ func (s scene) overwriteHead(path string) {
 
 // arrived waits until a staged file begins with head, and returns its path.
 func (s scene) arrived(out, pattern, head string) (path string) {
-	ct.Eventually(s, patience, func() error {
+	ct.Eventually(s, stepTimeout, func() error {
 		for _, path = range ct.Must(filepath.Glob(filepath.Join(out, ".baton-*", "tree", "reel", pattern)))(s) {
 			if data, _ := os.ReadFile(path); bytes.HasPrefix(data, []byte(head)) {
 				return nil

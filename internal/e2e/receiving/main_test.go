@@ -13,8 +13,8 @@ import (
 	"baton/internal/lab/kit/treetest"
 )
 
-// patience bounds what should take a few seconds, on a machine under load.
-const patience = 2 * time.Minute
+// stepTimeout bounds what should take a few seconds, on a machine under load.
+const stepTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
@@ -48,11 +48,11 @@ func (s scene) reel(files treetest.Files) string {
 
 func (s scene) send(path string) string {
 	s.Helper()
-	return ct.Must(s.alice.Send(s.Context(), path, "bob", "--again", "--timeout", patience.String()))(s).Delivery
+	return ct.Must(s.alice.Send(s.Context(), path, "bob", "--again", "--timeout", stepTimeout.String()))(s).Delivery
 }
 
 func (s scene) start(user *cluster.User, args ...string) *cluster.Process {
-	return user.Start(s.Context(), append([]string{"--timeout", patience.String()}, args...)...)
+	return user.Start(s.Context(), append([]string{"--timeout", stepTimeout.String()}, args...)...)
 }
 
 func (s scene) receive(id, out string, flags ...string) cluster.Result {
@@ -72,7 +72,7 @@ func (s scene) wantSeen(id, state string, percent int) {
 
 func (s scene) awaitReceiving(id string) {
 	s.Helper()
-	ct.Eventually(s, patience, func() error {
+	ct.Eventually(s, stepTimeout, func() error {
 		return ct.Want("bob's state", ct.Must(s.alice.Status(s.Context(), id))(s).Of(s.bob), "receiving")
 	})
 }

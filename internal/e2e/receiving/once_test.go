@@ -37,7 +37,7 @@ func TestOnceTellsOfAnEndAsItRunsAndFailsOnlyThen(t *testing.T) {
 	id := s.send(path)
 	ct.Check(t, s.receive(id, t.TempDir()).Err())
 	watch := once()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("it has begun", len(ct.Must(filepath.Glob(filepath.Join(out, "*", "*")))(t)) > 0, true)
 	})
 	ct.Check(t, s.start(s.alice, "cancel", id).Wait().Err())

@@ -73,7 +73,7 @@ func mountShare(t *testing.T, hangsAt string) (*share, string) {
 	}
 	go server.Serve()
 	ct.Check(t, server.WaitMount())
-	t.Cleanup(func() { ct.Eventually(t, patience, server.Unmount) })
+	t.Cleanup(func() { ct.Eventually(t, stepTimeout, server.Unmount) })
 	return s, dir
 }
 
@@ -98,7 +98,7 @@ func TestAReceiveEndsThoughItsShareHangs(t *testing.T) {
 					if code == 130 {
 						ct.Check(s, running.Signal(syscall.SIGTERM))
 					}
-					ct.Eventually(s, patience/2, func() error {
+					ct.Eventually(s, stepTimeout/2, func() error {
 						said := running.Stderr()
 						return ct.Want("it has given up", strings.Contains(said, "baton: interrupted") || strings.Contains(said, "hint: check their drive"), true)
 					})

@@ -44,7 +44,7 @@ func TestOneWhoIsRevokedAfterSigningFetchesNothingMore(t *testing.T) {
 	id, out := s.send(source), t.TempDir()
 	ct.Check(t, s.receive(id, t.TempDir()).Err())
 	second := s.start(s.bob, "receive", id, "--out", out, "--limit", "50kB")
-	ct.Eventually(t, patience, func() error { return ct.Want("it has begun", len(ct.Must(os.ReadDir(out))(t)), 1) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("it has begun", len(ct.Must(os.ReadDir(out))(t)), 1) })
 	ct.Check(t, s.start(s.alice, "revoke", id, "--to", "bob").Wait().Err())
 	ct.Fails(t, second.Wait(), 3, "revoked")
 	ct.Fails(t, s.receive(id, t.TempDir()), 3, "revoked")
@@ -68,7 +68,7 @@ func TestHoldersThatAreOnlyPausedAreNoLoss(t *testing.T) {
 	later := ct.Must(s.AddRelays(t.Context(), 3))(t)
 	for _, relay := range first {
 		ct.Check(t, relay.Kill())
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			return ct.Want("copies", ct.Must(s.alice.Custody(t.Context(), id))(t).MinCopies, 3)
 		})
 	}
@@ -104,7 +104,7 @@ func TestALossIsToldThoughTheRecordNodesHaveRestarted(t *testing.T) {
 		ct.Check(t, relay.Restart(t.Context()))
 	}
 	node := s.Records()[0]
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		_, err := os.Stat(filepath.Join(node.Dir, "store", "roster.cbor"))
 		return err
 	})
@@ -122,7 +122,7 @@ func TestOneWhoIsRevokedWhileWaitingForTheFileListStops(t *testing.T) {
 	}
 	waiting := []*cluster.Process{s.start(s.bob, "receive", id, "--out", t.TempDir()), s.start(s.bob, "show", id)}
 	for _, command := range waiting {
-		ct.Eventually(t, patience, func() error { return ct.Want("it waits", strings.Contains(command.Stderr(), "no holder gives"), true) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("it waits", strings.Contains(command.Stderr(), "no holder gives"), true) })
 	}
 	ct.Check(t, s.start(s.alice, "revoke", id, "--to", "bob").Wait().Err())
 	for _, command := range waiting {
@@ -141,7 +141,7 @@ func TestAReceiveThatOnlyChecksWhatIsThereSignsProgress(t *testing.T) {
 		t.Skip("it needs to lock a folder:", err)
 	}
 	running := s.start(s.bob, "receive", id, "--out", filepath.Dir(there))
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("it says why it waits", strings.Contains(running.Stderr(), "has locked"), true)
 	})
 	s.awaitReceiving(id)

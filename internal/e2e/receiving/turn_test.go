@@ -27,7 +27,7 @@ func TestAMergeThatWaitsForItsTurnRenewsItsHold(t *testing.T) {
 		t.Skip("it needs to lock a folder:", err)
 	}
 	running := s.start(s.bob, "receive", id, "--out", filepath.Dir(there), "--add-beside")
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("it says why it waits", strings.Contains(running.Stderr(), "has locked"), true)
 	})
 	bob := ct.Must(home.Open(s.bob.Home))(t)
@@ -39,7 +39,7 @@ func TestAMergeThatWaitsForItsTurnRenewsItsHold(t *testing.T) {
 		return line.NextSeq
 	}
 	before := statements()
-	ct.Eventually(t, patience, func() error { return ct.Want("it has signed three more", statements() >= before+3, true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("it has signed three more", statements() >= before+3, true) })
 	ct.Check(t, lock.Unlock())
 	ct.Check(t, running.Wait().Err())
 }

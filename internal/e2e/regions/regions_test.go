@@ -18,7 +18,7 @@ import (
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
-const patience = 40 * time.Minute
+const stepTimeout = 40 * time.Minute
 
 // The relays of a dev cluster are in these regions, in turn.
 const americas, europe, asia = 0, 1, 2
@@ -47,7 +47,7 @@ func untouched(t *testing.T, relays ...*cluster.Node) {
 
 func awaitCustody(t *testing.T, user *cluster.User, delivery string, copies int) {
 	t.Helper()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		custody, err := user.Custody(t.Context(), delivery)
 		return errors.Join(err, ct.Want("the least copies", min(custody.MinCopies, 3), copies))
 	})
@@ -71,12 +71,12 @@ func TestTheRestrictionHoldsThroughRepairAndDrainsUntilItIsWidened(t *testing.T)
 		path, want := ct.Package(t, 0, 30e6, 1)
 		id := ct.Must(alice.Send(t.Context(), path, "bob", "--regions", "europe", "--limit", "5MB", "--timeout", "2m"))(t).Delivery
 
-		ct.Check(t, c.Operator().Run(t.Context(), "relay", "drain", "--dir", allowed[0].Dir, "--timeout", patience.String()).Err())
+		ct.Check(t, c.Operator().Run(t.Context(), "relay", "drain", "--dir", allowed[0].Dir, "--timeout", stepTimeout.String()).Err())
 		ct.Check(t, allowed[1].Kill())
 		awaitCustody(t, bob, id, 3)
 		ct.Check(t, errors.Join(allowed[2].Kill(), allowed[3].Kill()))
 		awaitCustody(t, bob, id, 1)
-		ct.Eventually(t, patience, func() error { // it has the keepers' word, which follows within a probe
+		ct.Eventually(t, stepTimeout, func() error { // it has the keepers' word, which follows within a probe
 			return ct.Want("endangered", strings.Contains(alice.Run(t.Context(), "status", id).Stdout, "ENDANGERED"), true)
 		})
 		says(t, alice.Run(t.Context(), "status", id), "relays in europe only", "baton widen")
@@ -110,12 +110,12 @@ func TestASendWaitsForAnAllowedRelayThatHasLeft(t *testing.T) {
 		send := func(timeout string) cluster.Result {
 			return c.User("alice").Run(t.Context(), "send", path, "--to", "bob", "--regions", "europe", "--timeout", timeout)
 		}
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			return ct.Want("it is dropped", strings.Contains(c.Operator().Run(t.Context(), "network", "status", "--dir", c.Dir, "--json").Stdout, `"relays_up":8`), true)
 		})
 		ct.Fails(t, send("3m"), 75, "no progress for 3m", "only 2 volunteers")
 		ct.Check(t, away.Restart(t.Context()))
-		ct.Check(t, send(patience.String()).Err())
+		ct.Check(t, send(stepTimeout.String()).Err())
 	})
 }
 
@@ -133,7 +133,7 @@ func TestASendWaitsForAnAllowedRelayThatLeftBeforeManyOthers(t *testing.T) {
 				ct.Check(t, relay.Kill())
 			}
 			up -= len(leavers)
-			ct.Eventually(t, patience, func() error {
+			ct.Eventually(t, stepTimeout, func() error {
 				status := c.Operator().Run(t.Context(), "network", "status", "--dir", c.Dir, "--json").Stdout
 				return ct.Want("they are dropped", strings.Contains(status, fmt.Sprintf(`"relays_up":%d,`, up)), true)
 			})

@@ -27,12 +27,12 @@ func volunteers(t *testing.T, relays ...int) string {
 // second copies of another. The test counts bytes: by TCP's shares, the routine copies would get more than the others.
 func TestLastCopiesOvertakeRoutineRepairOnAFullLink(t *testing.T) {
 	t.Parallel()
-	const routineBytes, lastBytes, patience = 400e6, 120e6, 5 * time.Minute
+	const routineBytes, lastBytes, stepTimeout = 400e6, 120e6, 5 * time.Minute
 	c := ct.Start(t, cluster.Options{Relays: 6, TimeScale: 20})
 	alice, relays := c.User("alice"), c.Relays()
-	mender := relays[5]
-	ct.Check(t, c.Operator().Run(t.Context(), "relay", "set", "--dir", mender.Dir, "--download-limit", "64Mbit").Err())
-	ct.Check(t, mender.Restart(t.Context()))
+	repairer := relays[5]
+	ct.Check(t, c.Operator().Run(t.Context(), "relay", "set", "--dir", repairer.Dir, "--download-limit", "64Mbit").Err())
+	ct.Check(t, repairer.Restart(t.Context()))
 	send := func(bytes int64, holders ...int) string {
 		path, _ := ct.Package(t, 0, bytes, uint64(bytes))
 		flags := []string{"--copies", fmt.Sprint(len(holders)), "--volunteers", volunteers(t, holders...), "--timeout", "2m"}
@@ -44,23 +44,23 @@ func TestLastCopiesOvertakeRoutineRepairOnAFullLink(t *testing.T) {
 	ct.Check(t, relays[2].Kill())
 	ct.Check(t, relays[4].Kill())
 	for id, copies := range map[string]int{routine: 2, last: 1} {
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			custody, _ := alice.Custody(t.Context(), id)
 			return ct.Want("the least copies", custody.MinCopies, copies)
 		})
 	}
-	mend := func(id string, begun func() bool) {
+	repairOrder := func(id string, begun func() bool) {
 		ct.Check(t, alice.Run(t.Context(), "widen", id, "--volunteers", volunteers(t, 5)).Err())
-		ct.Eventually(t, patience, func() error { return ct.Want("repair has begun", begun(), true) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("repair has begun", begun(), true) })
 	}
-	mend(routine, func() bool { return lots(mender, routine) > 0 })
-	mend(last, func() bool { return len(mender.Files(last+"-*")) > 0 })
+	repairOrder(routine, func() bool { return lots(repairer, routine) > 0 })
+	repairOrder(last, func() bool { return len(repairer.Files(last+"-*")) > 0 })
 
-	before := lots(mender, routine)
-	ct.Eventually(t, patience, func() error { return ct.Want("the last copies", lots(mender, last), lastLots) })
-	meanwhile := float64(lots(mender, routine)-before) / float64(routineLots) * routineBytes
+	before := lots(repairer, routine)
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("the last copies", lots(repairer, last), lastLots) })
+	meanwhile := float64(lots(repairer, routine)-before) / float64(routineLots) * routineBytes
 	if t.Logf("routine repair moved %.0f MB beside %.0f MB of last copies", meanwhile/1e6, lastBytes/1e6); meanwhile > lastBytes*3/4 || before > routineLots/2 {
 		t.Errorf("that is too much, or the link was not full: %d of %d routine copies were made before", before, routineLots)
 	}
-	ct.Eventually(t, patience, func() error { return ct.Want("the routine copies", lots(mender, routine), routineLots) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("the routine copies", lots(repairer, routine), routineLots) })
 }

@@ -15,7 +15,7 @@ import (
 	"baton/internal/lab/kit/sample"
 )
 
-const rerunPatience = time.Minute
+const rerunTimeout = time.Minute
 
 // A resend is a package that alice sends more than once.
 type resend struct {
@@ -55,7 +55,7 @@ func (r resend) write(name, text string) {
 }
 
 func (r resend) line(flags ...string) []string {
-	return append([]string{"send", r.path, "--to", "bob", "--timeout", rerunPatience.String()}, flags...)
+	return append([]string{"send", r.path, "--to", "bob", "--timeout", rerunTimeout.String()}, flags...)
 }
 
 func (r resend) try(flags ...string) cluster.Result {
@@ -73,7 +73,7 @@ func (r resend) begin(flags ...string) (running *cluster.Process, delivery strin
 	r.Helper()
 	before := len(ct.Must(r.alice.Sent(r.Context()))(r))
 	running = r.alice.Start(r.Context(), r.line(append([]string{"--limit", "100kB"}, flags...)...)...)
-	ct.Eventually(r.T, rerunPatience, func() error {
+	ct.Eventually(r.T, rerunTimeout, func() error {
 		sent := ct.Must(r.alice.Sent(r.Context()))(r)
 		if len(sent) == before || sent[before].Of(r.c.User("bob")) == "" {
 			return errors.New("no upload is on record")
@@ -288,8 +288,8 @@ func TestARepeatedSendSaysSafeOnlyOfAllItsCopies(t *testing.T) {
 	ct.Fails(t, r.try("--timeout", "3s"), 75, "1 of its 3 copies")
 
 	ct.Must(c.AddRelays(t.Context(), 2))(t)
-	mended, _ := r.send()
-	ct.Check(t, errors.Join(ct.Want("the delivery", mended.Delivery, first.Delivery), ct.Want("safe", mended.Safe, true)))
+	fixed, _ := r.send()
+	ct.Check(t, errors.Join(ct.Want("the delivery", fixed.Delivery, first.Delivery), ct.Want("safe", fixed.Safe, true)))
 	ct.Check(t, c.Relays()[0].Kill())
 	ct.Check(t, c.Relays()[3].Kill())
 	ct.Receive(t, c.User("bob"), first.Delivery, r.want)
@@ -303,7 +303,7 @@ func TestASendThatLacksRelaysGoesOnOnceItMay(t *testing.T) {
 	process, id := running.begin("--regions", "asia", "--limit", "500kB")
 	ct.Check(t, c.Relays()[2].Kill()) // one of the three in Asia
 
-	ct.Eventually(t, rerunPatience, func() error {
+	ct.Eventually(t, rerunTimeout, func() error {
 		return ct.Want("it waits for a relay", strings.Contains(process.Stderr(), "no relay can take"), true)
 	})
 	running.edit("widen", id, "--regions", "europe")
@@ -321,7 +321,7 @@ func TestAnUnreadableNoteCancelsNoUpload(t *testing.T) {
 	r := newResend(t, ct.Start(t, cluster.Options{Relays: 3, Records: 4}))
 	running, begun := r.begin()
 	note := filepath.Join(r.alice.Home, "work/received", begun, "listing.1")
-	ct.Eventually(t, rerunPatience, func() error { return os.Rename(note, note+".aside") })
+	ct.Eventually(t, rerunTimeout, func() error { return os.Rename(note, note+".aside") })
 	running.Kill()
 	ct.Check(t, errors.Join(os.Symlink(note, note), os.Chmod(r.path, 0o640)))
 	ct.Fails(t, r.try(), 5, "listing.1")

@@ -61,7 +61,7 @@ func TestARevokedPersonGetsNoNewDeliveryOfOverlappingPaths(t *testing.T) {
 		},
 		"after a cancel": func(r resend, first string) []string {
 			r.edit("cancel", first)
-			ct.Eventually(r.T, rerunPatience, func() error {
+			ct.Eventually(r.T, rerunTimeout, func() error {
 				return ct.Want("released", ct.Must(r.alice.Status(r.Context(), first))(r).Released, true)
 			})
 			return same(r)

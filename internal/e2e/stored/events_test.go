@@ -17,11 +17,11 @@ const hookScript = "#!/bin/sh\n" + `[ ! -e "$0.away" ] || exit 1; echo "$BATON_E
 var hook, watched = filepath.Join(desk, "hook.sh"), filepath.Join(desk, "watched")
 
 func watchOnce(t *testing.T, c *cluster.Cluster) cluster.Result {
-	return c.User("alice").Run(t.Context(), "watch", "--from", "carol", "--out", watched, "--exec", hook, "--once", "--timeout", patience.String())
+	return c.User("alice").Run(t.Context(), "watch", "--from", "carol", "--out", watched, "--exec", hook, "--once", "--timeout", stepTimeout.String())
 }
 
 func awaitWithHook(t *testing.T, c *cluster.Cluster, delivery string) cluster.Result {
-	return c.User("carol").Run(t.Context(), "status", delivery, "--wait", "--exec", hook, "--timeout", patience.String())
+	return c.User("carol").Run(t.Context(), "status", delivery, "--wait", "--exec", hook, "--timeout", stepTimeout.String())
 }
 
 // leaveEvents leaves events that a hook has taken, and events that it has failed on.

@@ -28,9 +28,9 @@ var addUnderWay = flag.String("add-under-way", "", "write testdata/under-way/`NA
 // An epoch and a link name addresses under a signature, and a half-done transfer names its
 // path. So these networks always run at the same ports, below those of `baton dev`, and in the same folder.
 const (
-	guardPort = 9600
-	desk      = "/tmp/baton-stored-desk"
-	patience  = 2 * time.Minute
+	guardPort   = 9600
+	desk        = "/tmp/baton-stored-desk"
+	stepTimeout = 2 * time.Minute
 )
 
 // A workIndex is stored beside a network with work under way.
@@ -78,14 +78,14 @@ func TestReleasedWorkGoesOn(t *testing.T) {
 			receivesReel(t, stranger(c, "south"), stored.UnusedLink)
 			ct.Check(t, ct.Want("the houses' delivery", ct.Must(alice.Status(t.Context(), stored.Houses))(t).State, "delivered"))
 
-			sent := ct.Must(alice.Send(t.Context(), halfSent, "bob", "--timeout", patience.String()))(t)
+			sent := ct.Must(alice.Send(t.Context(), halfSent, "bob", "--timeout", stepTimeout.String()))(t)
 			ct.Check(t, ct.Want("the resumed send", sent.Delivery, stored.HalfSent))
-			sameFile(t, ct.Must(bob.Receive(t.Context(), sent.Delivery, t.TempDir(), "--timeout", patience.String()))(t).Path, halfSent)
+			sameFile(t, ct.Must(bob.Receive(t.Context(), sent.Delivery, t.TempDir(), "--timeout", stepTimeout.String()))(t).Path, halfSent)
 			fresh := filepath.Join(t.TempDir(), "proof")
 			ct.Check(t, alice.Run(t.Context(), "proof", sent.Delivery, "--with-files", "--out", fresh).Err())
 			ct.Check(t, c.Operator().Run(t.Context(), "verify", fresh, "--network", c.NetworkFile, "--files", halfSent).Err())
 
-			got := ct.Must(bob.Receive(t.Context(), stored.HalfReceived, ingest, "--timeout", patience.String()))(t)
+			got := ct.Must(bob.Receive(t.Context(), stored.HalfReceived, ingest, "--timeout", stepTimeout.String()))(t)
 			sameFile(t, got.Path, halfReceived)
 			ct.Check(t, ct.Want(fmt.Sprintf("%d bytes fetched of %d are fewer than all", got.ReceivedBytes, got.Bytes), got.ReceivedBytes < got.Bytes, true))
 
@@ -109,11 +109,11 @@ func revocationStands(t *testing.T, c *cluster.Cluster, stored workIndex) {
 	}
 	refusesAPart()       // by the package's name
 	defer refusesAPart() // and by its path, once the repeated send has migrated the journal
-	again := alice.Run(t.Context(), "send", roughCut, "--to", "bob", "--to", "carol", "--timeout", patience.String())
+	again := alice.Run(t.Context(), "send", roughCut, "--to", "bob", "--to", "carol", "--timeout", stepTimeout.String())
 	ct.Check(t, ct.Want("the repeated send names the stored delivery", strings.Contains(again.Stdout+again.Stderr, stored.Revoked[:12]), true))
 	ct.Check(t, ct.Want("alice's deliveries", len(ct.Must(alice.Sent(t.Context()))(t)), before))
 	ct.Check(t, ct.Want("carol", ct.Must(alice.Status(t.Context(), stored.Revoked))(t).Recipients[1].State, "revoked"))
-	ct.Fails(t, carol.Run(t.Context(), "receive", stored.Revoked, "--out", t.TempDir(), "--timeout", patience.String()), 3)
+	ct.Fails(t, carol.Run(t.Context(), "receive", stored.Revoked, "--out", t.TempDir(), "--timeout", stepTimeout.String()), 3)
 	receivesReel(t, c.User("bob"), stored.Revoked)
 }
 
@@ -135,14 +135,14 @@ func stranger(c *cluster.Cluster, name string) *cluster.User {
 // takeDesk waits until no other run has the fixed ports and folder, and writes the senders' files there.
 func takeDesk(t *testing.T) {
 	t.Helper()
-	ct.Eventually(t, 5*patience, func() error { // a run with ports of its own may share the folder
+	ct.Eventually(t, 5*stepTimeout, func() error { // a run with ports of its own may share the folder
 		unlock, err := disk.Lock(desk+".lock", "a test")
 		if err == nil {
 			t.Cleanup(unlock)
 		}
 		return err
 	})
-	ct.Eventually(t, 5*patience, func() error {
+	ct.Eventually(t, 5*stepTimeout, func() error {
 		guard, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", guardPort))
 		if err == nil {
 			t.Cleanup(func() { ct.Check(t, errors.Join(os.RemoveAll(desk), guard.Close())) })
@@ -213,13 +213,13 @@ func storeWork(t *testing.T, archive string) {
 
 	idx.HalfReceived = ct.Must(alice.Send(t.Context(), halfReceived, "bob"))(t).Delivery
 	receiving := bob.Start(t.Context(), "receive", idx.HalfReceived, "--out", ingest, "--limit", "40kB")
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("bob has half", regexp.MustCompile(`receiving [4-7]\d%`).MatchString(receiving.Stderr()), true)
 	})
 	ct.Fails(t, receiving.Kill(), -1)
 
 	sending := alice.Start(t.Context(), "send", halfSent, "--to", "bob", "--limit", "40kB")
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		for _, listed := range ct.Must(alice.Sent(t.Context()))(t) {
 			if listed.State == "uploading" {
 				idx.HalfSent = listed.Delivery
@@ -251,7 +251,7 @@ func replaceRootKey(t *testing.T, c *cluster.Cluster) {
 
 func awaitSecondEpoch(t *testing.T, c *cluster.Cluster) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
 	ct.Check(t, ct.Want("the second epoch serves", c.Operator().AwaitEpoch(ctx, c.Dir, 1), true))
 }

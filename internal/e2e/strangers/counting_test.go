@@ -15,8 +15,8 @@ import (
 	"baton/internal/lab/lies/liar"
 )
 
-// mendLimit is two hours of the network's time.
-const mendLimit = 2 * time.Minute
+// repairLimit is two hours of the network's time.
+const repairLimit = 2 * time.Minute
 
 // holdersOn returns those of relays that live and have a file of each lot.
 func holdersOn(relays []*cluster.Node) map[int][]*cluster.Node {
@@ -31,7 +31,7 @@ func holdersOn(relays []*cluster.Node) map[int][]*cluster.Node {
 
 func awaitVerdict(t *testing.T, c *cluster.Cluster, delivery, want string) {
 	t.Helper()
-	ct.Eventually(t, mendLimit, func() error {
+	ct.Eventually(t, repairLimit, func() error {
 		held, err := c.User("bob").Custody(t.Context(), delivery)
 		if err != nil {
 			return err
@@ -62,7 +62,7 @@ func TestRelaysThatFeignRepairDoNotStopIt(t *testing.T) {
 	}
 	for _, n := range relays[2:4] {
 		ct.Check(t, n.Kill())
-		ct.Eventually(t, mendLimit, func() error {
+		ct.Eventually(t, repairLimit, func() error {
 			holders := holdersOn(relays[2:])
 			for lot := range lots {
 				copies := len(holders[lot])
@@ -113,7 +113,7 @@ func TestCopiesThatRelaysTookDoNotReplaceThePlacedOnes(t *testing.T) {
 		}
 	}
 	// All three are among a lot's first 16 of 44 with chance 0.04, and then it is theirs.
-	ct.Eventually(t, mendLimit, func() error {
+	ct.Eventually(t, repairLimit, func() error {
 		holders := holdersOn(others)
 		if owned := slices.DeleteFunc(slices.Clone(taken), func(lot int) bool { return len(holders[lot]) > 0 }); len(owned) > 5 {
 			return fmt.Errorf("only the three hold lots %v", owned)

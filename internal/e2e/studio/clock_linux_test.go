@@ -46,7 +46,7 @@ func TestAClockThatIsOffStopsNothing(t *testing.T) {
 	sent := s.send(path, "--expires", "1h")
 	ct.Check(t, clocks["relay"].Set(365*24*time.Hour))
 	ct.Check(t, relay.Restart(t.Context()))
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("the relay's warning", strings.Contains(relay.LogTail(1<<20), "8760h0m0s ahead"), true)
 	})
 	for _, other := range s.Relays()[1:] {

@@ -31,7 +31,7 @@ func mountDrive(t *testing.T) *drive {
 	if err != nil {
 		t.Skip("it needs to mount a FUSE file system:", err)
 	}
-	t.Cleanup(func() { ct.Eventually(t, patience, server.Unmount) })
+	t.Cleanup(func() { ct.Eventually(t, stepTimeout, server.Unmount) })
 	return d
 }
 

@@ -64,8 +64,8 @@ func TestASendResumesAfterAReadError(t *testing.T) {
 	drive.failing.Lock() // until the offer is on record, which the reads do not wait for
 	fail := sync.OnceFunc(drive.failing.Unlock)
 	defer fail()
-	running := s.alice.Start(t.Context(), "--timeout", patience.String(), "send", path, "--to", "bob", "--keep", "1h")
-	ct.Eventually(t, patience, func() error { return ct.Want("the deliveries", len(ct.Must(s.alice.Sent(t.Context()))(t)), 1) })
+	running := s.alice.Start(t.Context(), "--timeout", stepTimeout.String(), "send", path, "--to", "bob", "--keep", "1h")
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("the deliveries", len(ct.Must(s.alice.Sent(t.Context()))(t)), 1) })
 	fail()
 	ct.Fails(t, running.Wait(), 5, path, "input/output error")
 	begun := ct.Must(s.alice.Sent(t.Context()))(t)

@@ -40,7 +40,7 @@ func TestAResumedSendWritesTheSameHashList(t *testing.T) {
 			fail := sync.OnceFunc(drive.failing.Unlock)
 			defer fail()
 			running := s.alice.Start(t.Context(), append(line("send", path, "--to", "bob", "--keep", "1h"), first...)...)
-			ct.Eventually(t, patience, func() error { return ct.Want("the deliveries", len(ct.Must(s.alice.Sent(t.Context()))(t)), 1) })
+			ct.Eventually(t, stepTimeout, func() error { return ct.Want("the deliveries", len(ct.Must(s.alice.Sent(t.Context()))(t)), 1) })
 			fail()
 			ct.Fails(t, running.Wait(), 5, "input/output error")
 			drive.badFrom.Store(0)

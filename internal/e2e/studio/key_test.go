@@ -30,7 +30,7 @@ func TestRestoredKeysCarryOn(t *testing.T) {
 	old, wantOld := ct.Package(t, 5, 100_000, 1)
 	released := ct.Must(s.alice.Send(t.Context(), old, "bob", "--title", "Old", "--keep", "0"))(t)
 	kept := ct.Receive(t, s.bob, released.Delivery, wantOld).Path
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want("released", ct.Must(s.bob.Status(t.Context(), released.Delivery))(t).Released, true)
 	})
 	s.run(s.alice, line("sent"), "Old")

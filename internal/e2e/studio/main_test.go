@@ -15,8 +15,8 @@ import (
 	"baton/internal/lab/kit/treetest"
 )
 
-// patience bounds what should take a few seconds, on a machine under load.
-const patience = 2 * time.Minute
+// stepTimeout bounds what should take a few seconds, on a machine under load.
+const stepTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) { ct.Main(m) }
 
@@ -39,7 +39,7 @@ func startScene(t *testing.T, options cluster.Options) scene {
 }
 
 func (s scene) try(user *cluster.User, args ...string) cluster.Result {
-	return user.Run(s.t.Context(), append([]string{"--timeout", patience.String()}, args...)...)
+	return user.Run(s.t.Context(), append([]string{"--timeout", stepTimeout.String()}, args...)...)
 }
 
 // run ends the test unless the command succeeds, and its output has all of want.
@@ -60,7 +60,7 @@ func line(args ...string) []string { return args }
 // send has alice send to bob. The relays keep the data after he signs.
 func (s scene) send(path string, flags ...string) cluster.Transfer {
 	s.t.Helper()
-	return ct.Must(s.alice.Send(s.t.Context(), path, "bob", append([]string{"--keep", "1h", "--timeout", patience.String()}, flags...)...))(s.t)
+	return ct.Must(s.alice.Send(s.t.Context(), path, "bob", append([]string{"--keep", "1h", "--timeout", stepTimeout.String()}, flags...)...))(s.t)
 }
 
 // folder writes a folder called reel.

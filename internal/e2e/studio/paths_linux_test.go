@@ -49,7 +49,7 @@ func TestASendResumesThoughEveryTimeAndModeHasChanged(t *testing.T) {
 	s := newScene(t)
 	reel := s.folder(treetest.Files{"a": strings.Repeat("one", 2e6), "b": strings.Repeat("two", 2e6)})
 	running, delivery := s.sending(reel)
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		client, err := baton.Open(s.alice.Home)
 		if err != nil {
 			return err

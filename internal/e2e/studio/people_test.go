@@ -27,7 +27,7 @@ func TestACrewIsImportedGroupedAndSentTo(t *testing.T) {
 	ct.Receive(t, s.bob, sent.Delivery, want)
 	ct.Receive(t, s.carol, sent.Delivery, want)
 
-	ct.Eventually(t, patience, func() error { return ct.Want("released", ct.Must(s.bob.Inbox(t.Context()))(t)[0].Released, true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("released", ct.Must(s.bob.Inbox(t.Context()))(t)[0].Released, true) })
 	s.run(s.bob, line("contact", "add", "Alice Lee", s.alice.ID))
 	s.run(s.bob, line("inbox"), "delivered  Alice Lee  complete") // a finished delivery follows the names
 

@@ -16,7 +16,7 @@ func TestATouchedSourceIsReadBackBesideTheUpload(t *testing.T) {
 	for _, changed := range []bool{false, true} {
 		path, want := ct.Package(t, 0, 20e6, 1)
 		running, begun := s.sending(path)
-		ct.Eventually(t, patience, func() error { return ct.Want("the head is read", headIsRead(s.alice), true) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("the head is read", headIsRead(s.alice), true) })
 		running.Kill()
 		if changed {
 			ct.Check(t, sample.File(path+".new", 20e6, 2))
@@ -26,7 +26,7 @@ func TestATouchedSourceIsReadBackBesideTheUpload(t *testing.T) {
 			want = ct.Must(sample.Describe(path))(t)
 		}
 		second := s.alice.Start(t.Context(), "send", path, "--to", "bob", "--keep", "1h", "--limit", "2MB")
-		ct.Eventually(t, patience, func() error { return ct.Want("it has begun", strings.Contains(second.Stderr(), "delivery "), true) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("it has begun", strings.Contains(second.Stderr(), "delivery "), true) })
 		second.Kill()
 		sent := s.send(path)
 		ct.Check(t, ct.Want("the delivery is the same", sent.Delivery == begun, !changed))

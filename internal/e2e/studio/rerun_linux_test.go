@@ -20,7 +20,7 @@ import (
 func (s scene) sending(path string, flags ...string) (running *cluster.Process, delivery string) {
 	s.t.Helper()
 	running = s.alice.Start(s.t.Context(), append(line("--json", "send", path, "--to", "bob", "--keep", "1h", "--limit", "2MB"), flags...)...)
-	ct.Eventually(s.t, patience, func() error {
+	ct.Eventually(s.t, stepTimeout, func() error {
 		for _, sent := range ct.Must(s.alice.Sent(s.t.Context()))(s.t) {
 			if delivery = sent.Delivery; sent.State == "uploading" && len(s.Relays()[0].Files(delivery+"-*")) > 0 {
 				return nil
@@ -161,7 +161,7 @@ func TestAWriteThroughAMemoryMapNeverMixesVersions(t *testing.T) {
 			mapped[0], mapped[size-1] = 1, 1
 
 			running, delivery := s.sending(file.Name(), "--limit", "100MB")
-			ct.Eventually(t, patience, func() error { return ct.Want("the head is read", headIsRead(s.alice), true) })
+			ct.Eventually(t, stepTimeout, func() error { return ct.Want("the head is read", headIsRead(s.alice), true) })
 			ct.Check(t, running.Signal(cluster.Pause))
 			mapped[0], mapped[size-1] = 2, 2
 			ct.Check(t, running.Signal(cluster.Resume))

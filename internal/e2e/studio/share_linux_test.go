@@ -64,7 +64,7 @@ func (f *oddFile) mount(t *testing.T) string {
 	if err != nil {
 		t.Skip("it needs to mount a FUSE file system:", err)
 	}
-	t.Cleanup(func() { ct.Eventually(t, patience, server.Unmount) })
+	t.Cleanup(func() { ct.Eventually(t, stepTimeout, server.Unmount) })
 	return filepath.Join(dir, "script.gdoc")
 }
 
@@ -85,11 +85,11 @@ func TestASendEndsThoughItsShareHangs(t *testing.T) {
 		running := s.alice.Start(t.Context(), "send", path, "--to", "bob", "--keep", "1h", "--timeout", timeout)
 		func() {
 			defer close(file.answer) // the kernel ends no process that waits for this share
-			ct.Eventually(t, patience, func() error { return ct.Want("a read hangs", file.hung.Load(), true) })
+			ct.Eventually(t, stepTimeout, func() error { return ct.Want("a read hangs", file.hung.Load(), true) })
 			if code == 130 {
 				ct.Check(t, running.Signal(syscall.SIGTERM))
 			}
-			ct.Eventually(t, patience/4, func() error {
+			ct.Eventually(t, stepTimeout/4, func() error {
 				if said := running.Stderr(); !strings.Contains(said, "baton: interrupted") && !strings.Contains(said, "hint: check their drive or share") {
 					return errors.New("it has not given up: " + said)
 				}
@@ -106,7 +106,7 @@ func TestAResumedUploadGoesOnDuringASlowScan(t *testing.T) {
 	file := &oddFile{size: 160e6, length: 160e6, answer: make(chan struct{})} // of more rows than a send reads ahead
 	send := line("--json", "send", file.mount(t), s.file("notes", "take one"), "--name", "reel", "--to", "bob", "--keep", "1h")
 	first, begun := s.sending(send[2], send[3:6]...)
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		kept, _ := filepath.Glob(filepath.Join(s.alice.Home, "work/received", begun, "listing.1"))
 		return ct.Want("the listing is kept", len(kept), 1)
 	})
@@ -115,7 +115,7 @@ func TestAResumedUploadGoesOnDuringASlowScan(t *testing.T) {
 	second := s.alice.Start(t.Context(), send...)
 	func() {
 		defer close(file.answer)
-		ct.Eventually(t, patience, func() error { return ct.Want("a lot is whole", len(s.Relays()[0].SignedLots()) > 0, true) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("a lot is whole", len(s.Relays()[0].SignedLots()) > 0, true) })
 		s.wantDelivery(begun, "uploading")
 	}()
 	ct.Check(t, ct.Want("the delivery", ct.Must(cluster.Last[cluster.Transfer](second.Wait()))(t).Delivery, begun))

@@ -56,7 +56,7 @@ func BenchmarkASendFromAShare(b *testing.B) {
 			}
 			go server.Serve()
 			ct.Check(b, server.WaitMount())
-			defer ct.Eventually(b, patience, server.Unmount)
+			defer ct.Eventually(b, stepTimeout, server.Unmount)
 			var sent cluster.Transfer
 			for b.Loop() {
 				sent = ct.Must(c.User("alice").Send(b.Context(), filepath.Join(dir, filepath.Base(path)), "bob", "--again", "--copies", "1"))(b)

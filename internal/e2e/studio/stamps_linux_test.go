@@ -69,7 +69,7 @@ func TestNoUsersClockShortensATerm(t *testing.T) {
 		}
 	}
 	printed := s.status(s.alice, "expire", id, "--expires", "3s").Expires
-	ct.Eventually(t, patience, func() error { return ct.Want("released", s.status(s.alice, "status", id).Released, true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("released", s.status(s.alice, "status", id).Released, true) })
 	if time.Now().Before(printed) {
 		t.Errorf("it was released before %s, which was printed", printed)
 	}

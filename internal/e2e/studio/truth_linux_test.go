@@ -48,7 +48,7 @@ func (s scene) startDownload(delivery string) *cluster.Process {
 
 func (s scene) awaitStatus(delivery, phrase string) {
 	s.t.Helper()
-	ct.Eventually(s.t, patience, func() error {
+	ct.Eventually(s.t, stepTimeout, func() error {
 		if said := s.try(s.alice, "status", delivery).Stdout; !strings.Contains(said, phrase) {
 			return fmt.Errorf("the status does not say %q:\n%s", phrase, said)
 		}

@@ -59,7 +59,7 @@ func newSite(t *testing.T) *site {
 // await waits until a delivery's events are exactly want, and returns the last.
 func (w *site) await(t *testing.T, delivery, want string) (last event) {
 	t.Helper()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		var kinds []string
@@ -85,7 +85,7 @@ func (s scene) start(user *cluster.User, args ...string) *cluster.Process {
 
 func awaitSaying(t *testing.T, p *cluster.Process, phrase string) {
 	t.Helper()
-	ct.Eventually(t, patience, func() error { return ct.Want("saying "+phrase, strings.Contains(p.Stderr(), phrase), true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("saying "+phrase, strings.Contains(p.Stderr(), phrase), true) })
 }
 
 func TestAWatchTakesWhatTrustedSendersSend(t *testing.T) {
@@ -107,7 +107,7 @@ func TestAWatchTakesWhatTrustedSendersSend(t *testing.T) {
 	ct.Check(t, ct.Want("the hash list", one.MHL, filepath.Dir(one.Path)+".mhl"))
 	ct.Check(t, ct.Want("the number of entries in the folder", len(ct.Must(os.ReadDir(out))(t)), 4))
 	s.wantState(first.Delivery, s.bob, "complete")
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		seen, _ := os.ReadFile(filepath.Join(work, "received"))
 		return ct.Want("the command's variables", string(seen), hostile+"|"+one.Path+"\n|"+two.Path+"\n")
 	})
@@ -175,7 +175,7 @@ func TestAWaitingSenderIsToldOfEachEvent(t *testing.T) {
 	awaitSaying(t, waiting, "the command failed")
 	hook.down.Store(true)
 	s.run(s.alice, line("revoke", sent.Delivery, "--to", "carol"))
-	ct.Eventually(t, patience, func() error { return ct.Want("a second try", hook.refused.Load() > 1, true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("a second try", hook.refused.Load() > 1, true) })
 	hook.down.Store(false)
 	ct.Fails(t, waiting.Wait(), 1, "not every event was taken", "the command failed")
 	hook.await(t, sent.Delivery, "handed_off collected:bob signed:bob revoked:carol delivered")

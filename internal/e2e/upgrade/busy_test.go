@@ -111,7 +111,7 @@ func (s *shift) deliverSmallOnes(until context.Context, from, to cluster.User, d
 func (s *shift) awaitARound() {
 	s.t.Helper()
 	before := s.rounds.Load()
-	ct.Eventually(s.t, patience, func() error { return ct.Want("a small delivery has ended", s.rounds.Load() > before, true) })
+	ct.Eventually(s.t, stepTimeout, func() error { return ct.Want("a small delivery has ended", s.rounds.Load() > before, true) })
 }
 
 // The changelog's steps are followed while users send and receive and relays repair.
@@ -146,7 +146,7 @@ func TestUpgradeOfABusyNetwork(t *testing.T) {
 		resumed = sent.Delivery
 		return err
 	})
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		sent := ct.Must(l.alice.Sent(t.Context()))(t)
 		newest := sent[len(sent)-1]
 		uploading.id = newest.Delivery
@@ -156,7 +156,7 @@ func TestUpgradeOfABusyNetwork(t *testing.T) {
 	ct.Check(t, leaver.Kill())
 	copies := func() int { return len(l.lotFiles(repaired, "lot", cluster.Live(c.Relays()))) }
 	left, lost := copies(), len(l.lotFiles(repaired, "lot", []*cluster.Node{leaver}))
-	ct.Eventually(t, patience, func() error { return ct.Want("repair has begun", copies() > left, true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("repair has begun", copies() > left, true) })
 	ct.Check(t, ct.Want("repair is not done", copies() < left+lost, true))
 
 	all, lots := []parcel{stranded, repaired, fetched, uploading}, map[string]lotFile{}
@@ -203,7 +203,7 @@ func TestUpgradeOfABusyNetwork(t *testing.T) {
 	ct.Must(c.Replace(t.Context(), c.Records()[0]))(t)
 	s.awaitARound()
 	stop()
-	ct.Eventually(t, patience, func() error { return ct.Want("the scripts that still run", s.running.Load(), 0) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("the scripts that still run", s.running.Load(), 0) })
 
 	step("all arrives")
 	ct.Check(t, ct.Want("the resumed delivery", resumed, uploading.id))
@@ -222,7 +222,7 @@ func (l *legacy) terminate(nodes ...*cluster.Node) {
 	for _, node := range nodes {
 		ct.Check(l.t, node.Signal(syscall.SIGTERM))
 	}
-	ct.Eventually(l.t, patience, func() error { return ct.Want("the nodes that run", len(cluster.Live(nodes)), 0) })
+	ct.Eventually(l.t, stepTimeout, func() error { return ct.Want("the nodes that run", len(cluster.Live(nodes)), 0) })
 }
 
 // startWithLimit starts a relay with the installed program and a limit on its download.

@@ -50,7 +50,7 @@ type row struct {
 // await returns the page's only transfer, once it is in state and ready holds.
 func (p *page) await(state string, ready func(row) bool) (only row) {
 	p.t.Helper()
-	ct.Eventually(p.t, patience, func() error {
+	ct.Eventually(p.t, stepTimeout, func() error {
 		rows := call[struct{ Transfers []row }](p, http.MethodGet, "transfers", "").Transfers
 		ct.Check(p.t, ct.Want("the number of transfers", len(rows), 1))
 		only = rows[0]

@@ -13,8 +13,8 @@ import (
 	"baton/internal/lab/kit/sample"
 )
 
-// patience bounds what takes seconds, on a machine under load.
-const patience = 2 * time.Minute
+// stepTimeout bounds what takes seconds, on a machine under load.
+const stepTimeout = 2 * time.Minute
 
 // A parcel is a delivery from alice.
 type parcel struct {
@@ -73,7 +73,7 @@ func newLegacy(t *testing.T, binary string) *legacy {
 
 func (l *legacy) run(user *cluster.User, args ...string) cluster.Result {
 	l.t.Helper()
-	result := user.JSON(l.t.Context(), append(args, "--timeout", patience.String())...)
+	result := user.JSON(l.t.Context(), append(args, "--timeout", stepTimeout.String())...)
 	ct.Check(l.t, result.Err())
 	return result
 }
@@ -109,7 +109,7 @@ func (l *legacy) lotFiles(p parcel, kind string, relays []*cluster.Node) (files 
 
 func (l *legacy) awaitDeletion(p parcel, relays []*cluster.Node) {
 	l.t.Helper()
-	ct.Eventually(l.t, patience, func() error {
+	ct.Eventually(l.t, stepTimeout, func() error {
 		return ct.Want("the count of a released delivery's files", len(l.lotFiles(p, "*", relays)), 0)
 	})
 }
@@ -124,7 +124,7 @@ func (l *legacy) killReceive() {
 }
 
 func (l *legacy) awaitAFifth(p parcel) {
-	ct.Eventually(l.t, patience, func() error {
+	ct.Eventually(l.t, stepTimeout, func() error {
 		return ct.Want("bob has a fifth", l.status(p.id).Recipients[0].Percent >= 20, true)
 	})
 }
@@ -137,7 +137,7 @@ func (l *legacy) killSend() {
 	p.manifest = ct.Must(sample.Describe(p.path))(l.t)
 	l.sendArgs = []string{"send", p.path, "--to", "bob"}
 	running := l.alice.Start(l.t.Context(), append(l.sendArgs, "--limit", "1MB")...)
-	ct.Eventually(l.t, patience, func() error {
+	ct.Eventually(l.t, stepTimeout, func() error {
 		sent := ct.Must(l.alice.Sent(l.t.Context()))(l.t)
 		at := slices.IndexFunc(sent, func(s cluster.Status) bool { return s.State == "uploading" })
 		if at < 0 || len(l.status(sent[at].Delivery).Recipients) == 0 {

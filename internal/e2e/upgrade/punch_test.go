@@ -18,7 +18,7 @@ func TestPunchingBesideAReleaseInEachRole(t *testing.T) {
 	path, manifest := ct.Package(t, 0, 16e6, 1)
 	sent := ct.Must(c.User("alice").Send(t.Context(), path, "bob", "--keep", "7d"))(t)
 	says := func(relay *cluster.Node, want wire.PunchState) {
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			status, err := cluster.Last[wire.RelayStatus](c.Operator().JSON(t.Context(), "relay", "status", "--dir", relay.Dir))
 			return errors.Join(err, ct.Want("its reach", status.Reach.Kind, wire.OutboundOnly), ct.Want("punching", status.Reach.Punching.State, want))
 		})

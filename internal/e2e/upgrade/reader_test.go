@@ -65,7 +65,7 @@ func (r *reader) serve(line string) *cluster.Process {
 }
 
 func (r *reader) run(line string) cluster.Result {
-	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(r.t.Context(), stepTimeout)
 	defer cancel()
 	return r.start(ctx, line).Wait()
 }
@@ -79,7 +79,7 @@ func (r *reader) text(line string) string {
 
 func (r *reader) await(line, phrase string) {
 	r.t.Helper()
-	ct.Eventually(r.t, patience, func() error {
+	ct.Eventually(r.t, stepTimeout, func() error {
 		out := r.run(line).Stdout
 		return ct.Want(fmt.Sprintf("%q in %q", phrase, out), strings.Contains(out, phrase), true)
 	})

@@ -43,7 +43,7 @@ func upgradeInTurn(t *testing.T, old string) {
 		return err
 	})
 	var begun string
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		for _, sent := range ct.Must(l.alice.Sent(t.Context()))(t) {
 			if sent.State == "uploading" {
 				begun = sent.Delivery
@@ -79,7 +79,7 @@ func upgradeInTurn(t *testing.T, old string) {
 	step("a late relay still counts", func() { l.awaitCopies(waiting, late...) })
 	step("the late relays", func() { upgrade(late...) })
 	stop()
-	ct.Eventually(t, patience, func() error { return ct.Want("the scripts that still run", s.running.Load(), 0) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("the scripts that still run", s.running.Load(), 0) })
 
 	ct.Check(t, ct.Want("the delivery that was being sent", uploading.id, begun))
 	for _, p := range []parcel{waiting, fetched, uploading} {

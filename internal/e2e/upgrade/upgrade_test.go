@@ -83,7 +83,7 @@ func (l *legacy) sameLots(before, after map[string]lotFile) {
 
 func (l *legacy) awaitBeingTold(late []*cluster.Node) {
 	for _, relay := range late {
-		ct.Eventually(l.t, patience, func() error {
+		ct.Eventually(l.t, stepTimeout, func() error {
 			return ct.Want(relay.Name+" is told to upgrade", strings.Contains(relay.LogTail(1<<20), "upgrade yours"), true)
 		})
 	}
@@ -118,7 +118,7 @@ func (l *legacy) allOpens() {
 	seen := ct.Must(l.User("carol").Status(t.Context(), l.waiting.id))(t)
 	ct.Check(t, ct.Want("what carol sees of bob", seen.Of(l.bob), "waiting"))
 	advised := func(user *cluster.User, p parcel) bool {
-		return strings.Contains(user.Run(t.Context(), "status", p.id, "--timeout", patience.String()).Stderr, "send the files again")
+		return strings.Contains(user.Run(t.Context(), "status", p.id, "--timeout", stepTimeout.String()).Stderr, "send the files again")
 	}
 	ct.Check(t, ct.Want("the sender is told to send again", advised(l.alice, l.waiting), true))
 	ct.Check(t, ct.Want("a recipient is, or the sender of one that has ended", advised(l.bob, l.waiting) || advised(l.alice, l.delivered), false))
@@ -151,7 +151,7 @@ func (l *legacy) sendResumes() {
 // awaitCopies waits until every lot has its copies, and each of holders is credited.
 func (l *legacy) awaitCopies(p parcel, holders ...*cluster.Node) {
 	l.t.Helper()
-	ct.Eventually(l.t, patience, func() error {
+	ct.Eventually(l.t, stepTimeout, func() error {
 		custody, err := l.alice.Custody(l.t.Context(), p.id)
 		if err != nil {
 			return err
@@ -176,7 +176,7 @@ func (l *legacy) invitesWork() {
 	l.run(l.alice, "add", l.waiting.id, "--to", erin.ID)
 	ct.Receive(t, erin, l.waiting.id, l.waiting.manifest)
 	path, manifest := ct.Package(t, 2, 1e5, 2)
-	ct.Receive(t, l.bob, ct.Must(erin.Send(t.Context(), path, l.bob.ID, "--timeout", patience.String()))(t).Delivery, manifest)
+	ct.Receive(t, l.bob, ct.Must(erin.Send(t.Context(), path, l.bob.ID, "--timeout", stepTimeout.String()))(t).Delivery, manifest)
 
 	relay := &cluster.Node{Name: "latecomer", Dir: filepath.Join(t.TempDir(), "relay"), Addr: ct.Must(front.SpareAddr(t.Context()))(t)}
 	made := l.run(l.Operator(), "relay", "init", l.relayInvite, "--dir", relay.Dir, "--addr", relay.Addr, "--capacity", "10GB", "--uplink", "1000Mbit")
@@ -184,7 +184,7 @@ func (l *legacy) invitesWork() {
 	relay.Command = []string{l.Binary, "relay", "run", "--dir", relay.Dir}
 	ct.Check(t, relay.Restart(t.Context()))
 	defer func() { ct.Check(t, relay.Kill()) }()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		listed := l.run(l.Operator(), "network", "status", "--dir", l.Dir, "--relays").Stdout
 		return ct.Want("the invited relay is listed", strings.Contains(listed, relay.ID), true)
 	})
@@ -213,7 +213,7 @@ func (l *legacy) receiveResumes() {
 
 func (l *legacy) allIsDelivered() {
 	t, carol := l.t, l.User("carol")
-	if run := l.bob.Run(t.Context(), "receive", l.edited.id, "--out", t.TempDir(), "--timeout", patience.String()); run.Code != 3 {
+	if run := l.bob.Run(t.Context(), "receive", l.edited.id, "--out", t.TempDir(), "--timeout", stepTimeout.String()); run.Code != 3 {
 		t.Errorf("a revoked recipient is not turned away: %+v", run)
 	}
 	ct.Receive(t, carol, l.edited.id, l.edited.manifest)

@@ -32,7 +32,7 @@ func TestNoUsersClockDecidesWhatIsShown(t *testing.T) {
 	path, _ := ct.Package(t, 0, 5e6, 1)
 	first := run(t, alice, "send", path, "--to", "bob").Delivery
 	download := offBy("bob", -time.Hour).Start(ctx, "receive", first, "--out", t.TempDir(), "--limit", "500kB")
-	ct.Eventually(t, patience, func() error { return ct.Want("progress", status(alice, first).Recipients[0].Percent > 0, true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("progress", status(alice, first).Recipients[0].Percent > 0, true) })
 	download.Kill()
 	ct.Check(t, errors.Join(
 		ct.Want("stalled, with a slow recipient", status(alice, first).Recipients[0].Stalled, false),

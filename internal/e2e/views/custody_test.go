@@ -50,7 +50,7 @@ func TestAHookIsToldOfEachChangeOfTheVerdict(t *testing.T) {
 	defer func() { waiting.Kill() }()
 	awaitLast := func(want string) {
 		t.Helper()
-		ct.Eventually(t, patience, func() error { return ct.Want("the end of "+told(), strings.HasSuffix(told(), want), true) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("the end of "+told(), strings.HasSuffix(told(), want), true) })
 	}
 	eachRelay := func(do func(*cluster.Node) error) {
 		for _, relay := range c.Relays() {

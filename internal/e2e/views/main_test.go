@@ -12,7 +12,7 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 )
 
-const patience = 2 * time.Minute
+const stepTimeout = 2 * time.Minute
 
 func TestMain(m *testing.M) { ct.Main(m) }
 

@@ -165,7 +165,7 @@ func TestEveryViewAgreesOnHowRecipientsStand(t *testing.T) {
 		_, rows := s.report()
 		ct.Check(t, errors.Join(has("the table", fmt.Sprint(rows), bob.ID), has("status", s.says("status", s.id), "bob is revoked, has the files")))
 		s.do(alice, "cancel")
-		ct.Eventually(t, patience, func() error { return has("status", s.says("status", s.id), "released") })
+		ct.Eventually(t, stepTimeout, func() error { return has("status", s.says("status", s.id), "released") })
 		s.expect(truth{"cancelled", "0 of 1", "Lab:waiting"})
 	})
 }

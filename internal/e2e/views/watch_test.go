@@ -50,7 +50,7 @@ func TestAWatchAccountsForEveryDelivery(t *testing.T) {
 		return once
 	}
 	awaitRelease := func(t *testing.T, id string) {
-		ct.Eventually(t, patience, func() error { return ct.Want("released", ct.Must(alice.Status(t.Context(), id))(t).Released, true) })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("released", ct.Must(alice.Status(t.Context(), id))(t).Released, true) })
 	}
 
 	t.Run("that expired while it was down", func(t *testing.T) {
@@ -121,7 +121,7 @@ func TestAWatchAccountsForEveryDelivery(t *testing.T) {
 		bob := c.User("bob")
 		id := run(t, alice, "send", file(t, "reel", strings.Repeat("take", 1e6)), "--to", "bob").Delivery
 		watching := bob.Start(t.Context(), "watch", "--from", "alice", "--out", t.TempDir(), "--limit", "20kB")
-		ct.Eventually(t, patience, func() error {
+		ct.Eventually(t, stepTimeout, func() error {
 			return ct.Want("the state", ct.Must(alice.Status(t.Context(), id))(t).Of(bob), "receiving")
 		})
 		watching.Kill()
@@ -136,13 +136,13 @@ func TestAWatchAccountsForEveryDelivery(t *testing.T) {
 		script, told := hook(t)
 		watching := bob.Start(t.Context(), "watch", "--from", "alice", "--out", out, "--every", "100ms", "--exec", script)
 		defer watching.Kill()
-		ct.Eventually(t, patience, func() error { return has("the watch", watching.Stderr(), "Watching") })
+		ct.Eventually(t, stepTimeout, func() error { return has("the watch", watching.Stderr(), "Watching") })
 		ct.Fails(t, standby.Run(t.Context(), "watch", "--from", "alice", "--out", out, "--once"), 1, "watched already")
 
 		run(t, bob, "contact", "remove", "alice")
-		ct.Eventually(t, patience, func() error { return ct.Want("the events", told(), "blocked") })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("the events", told(), "blocked") })
 		run(t, bob, "contact", "add", "alice", alice.ID)
-		ct.Eventually(t, patience, func() error { return ct.Want("the events", told(), "blocked unblocked") })
+		ct.Eventually(t, stepTimeout, func() error { return ct.Want("the events", told(), "blocked unblocked") })
 	})
 }
 

@@ -33,7 +33,7 @@ func startAsFirstProcess(t *testing.T, cmd *exec.Cmd) (said func() string) {
 
 func awaitText(t *testing.T, said func() string, phrase string) {
 	t.Helper()
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		return ct.Want(fmt.Sprintf("%q has %q", said(), phrase), strings.Contains(said(), phrase), true)
 	})
 }
@@ -69,7 +69,7 @@ func TestTheContainerSetsARelayUpOnceAndNeverOnAMissingDisk(t *testing.T) {
 	run := func(capacity string) *nodedir.Node {
 		cmd, said := start(capacity)
 		awaitText(t, said, "msg=starting")
-		g.awaitVolunteers(1, 1, patience)
+		g.awaitVolunteers(1, 1, stepTimeout)
 		ct.Check(t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()))
 		return ct.Must(nodedir.Inspect(data))(t)
 	}
@@ -107,7 +107,7 @@ func TestAFirstStartTakesOnePlaceOfASharedInvite(t *testing.T) {
 	for i, name := range []string{"a", "b"} {
 		relay := g.Operator().Start(t.Context(), run(name)...)
 		t.Cleanup(func() { relay.Kill() })
-		g.awaitVolunteers(i+1, i+1, patience)
+		g.awaitVolunteers(i+1, i+1, stepTimeout)
 	}
 	ct.Fails(t, g.try(run("c")...), 1, "all 2 places")
 	ct.Check(t, ct.Want("the folders", len(ct.Must(os.ReadDir(top))(t)), 2))
@@ -123,7 +123,7 @@ func TestAFirstStartThatTimesOutLeavesTheNextToJoin(t *testing.T) {
 	ct.Check(t, g.Records()[0].Restart(t.Context()))
 	relay := g.Operator().Start(t.Context(), run...)
 	t.Cleanup(func() { relay.Kill() })
-	g.awaitVolunteers(1, 1, patience)
+	g.awaitVolunteers(1, 1, stepTimeout)
 }
 
 func TestAsProcessOneAWatchReapsWhatItsHooksLeaveRunning(t *testing.T) {
@@ -141,5 +141,5 @@ touch "$REAPED"
 	cmd := exec.CommandContext(t.Context(), c.Binary, "watch", "--from", "alice", "--out", "got", "--exec", filepath.Join(dir, "hook"))
 	cmd.Dir, cmd.Env, cmd.SysProcAttr = dir, []string{"BATON_HOME=" + c.User("bob").Home, "PATH=" + os.Getenv("PATH"), "REAPED=" + filepath.Join(dir, "reaped")}, new(syscall.SysProcAttr)
 	startAsFirstProcess(t, cmd)
-	ct.Eventually(t, patience, func() error { _, err := os.Stat(filepath.Join(dir, "reaped")); return err })
+	ct.Eventually(t, stepTimeout, func() error { _, err := os.Stat(filepath.Join(dir, "reaped")); return err })
 }

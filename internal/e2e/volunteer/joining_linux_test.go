@@ -63,7 +63,7 @@ func (g *guild) change(flags ...string) {
 	for _, node := range g.Records() {
 		g.run("record", "approve", "--dir", node.Dir, filepath.Join(g.Dir, "next.json"))
 	}
-	ct.Eventually(g.t, patience, func() error {
+	ct.Eventually(g.t, stepTimeout, func() error {
 		s, err := g.status()
 		return errors.Join(err, ct.Want("the epoch", s.Epoch, before+1))
 	})
@@ -135,25 +135,25 @@ func TestVolunteersShareAnInviteKeysInviteUpToItsCount(t *testing.T) {
 	ct.Check(t, g.Records()[0].Kill())
 	g.volunteers(club, 5)
 	g.volunteers(ana, 2)
-	g.awaitVolunteers(7, 6, patience)
+	g.awaitVolunteers(7, 6, stepTimeout)
 	ct.Check(t, g.Records()[0].Restart(t.Context()))
 	g.volunteers(club, 1)
-	g.awaitVolunteers(8, 7, patience)
+	g.awaitVolunteers(8, 7, stepTimeout)
 	g.refusesVolunteer(club, "all 6 places")
 
 	g.run("network", "withdraw", "--dir", g.dir, "club#2")
 	g.run("network", "withdraw", "--dir", g.dir, "ana", "--unused")
 	g.refusesVolunteer(ana, "all 3 places")
-	if names := g.awaitVolunteers(7, 6, patience); slices.Contains(names, "guild/club#2") {
+	if names := g.awaitVolunteers(7, 6, stepTimeout); slices.Contains(names, "guild/club#2") {
 		t.Errorf("the roster has %v", names)
 	}
 
 	g.run("network", "withdraw", "--dir", g.Dir, "guild", "--unused")
 	g.refusesVolunteer(late, "withdrawn the key")
 	ct.Fails(t, g.try("network", "withdraw", "--dir", g.dir, "club", "--timeout", "20s"), 1, "withdrawn")
-	g.awaitVolunteers(7, 6, patience)
+	g.awaitVolunteers(7, 6, stepTimeout)
 	g.run("network", "withdraw", "--dir", g.Dir, "guild")
-	g.awaitVolunteers(0, 0, patience)
+	g.awaitVolunteers(0, 0, stepTimeout)
 }
 
 func TestUsersOfOneInviteHaveAQuotaEachAndOutlastItsKey(t *testing.T) {
@@ -194,14 +194,14 @@ func TestWithdrawingAKeyEndsAllThatItEverBroughtIn(t *testing.T) {
 	g := newGuild(t, "--count", "50")
 	g.invite("--relay", "unused", "--count", "40")
 	g.volunteers(g.invite("--relay", "ana"), 1)
-	g.awaitVolunteers(1, 1, patience)
+	g.awaitVolunteers(1, 1, stepTimeout)
 	g.change("--add-inviter", "guild="+g.id) // with the default count
 	g.change("--remove-inviter", "guild", "--add-inviter", "guild="+g.run("network", "inviter", "--dir", t.TempDir(), g.NetworkFile))
 
 	twice := g.try("network", "withdraw", "--dir", g.Dir, "guild")
 	ct.Fails(t, twice, 2, "names 2 invites")
 	g.run("network", "withdraw", "--dir", g.Dir, regexp.MustCompile(`[0-9a-f]{32}`).FindString(twice.Stderr))
-	g.awaitVolunteers(0, 0, patience)
+	g.awaitVolunteers(0, 0, stepTimeout)
 }
 
 func TestNoPlaceIsGivenTwice(t *testing.T) {
@@ -210,20 +210,20 @@ func TestNoPlaceIsGivenTwice(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	g.run("network", "backup", "--dir", g.dir, "--out", backup)
 	g.volunteers(g.invite("--relay", "ana"), 1)
-	g.awaitVolunteers(1, 1, patience)
+	g.awaitVolunteers(1, 1, stepTimeout)
 	g.dir = t.TempDir()
 	g.run("network", "restore", "--dir", g.dir, "--from", backup)
 	g.invite("--relay", "ben")
 	g.run("network", "withdraw", "--dir", g.dir, "ben")
 	g.volunteers(g.invite("--relay", "cem"), 1)
-	if names := g.awaitVolunteers(2, 2, patience); names[0] != "guild/ana" {
+	if names := g.awaitVolunteers(2, 2, stepTimeout); names[0] != "guild/ana" {
 		t.Errorf("the roster has %v", names)
 	}
 
 	for range 2 { // by the root key
 		g.volunteers(g.run("network", "invite", "--dir", g.Dir, "--volunteers", "guild/club"), 1)
 	}
-	g.awaitVolunteers(4, 4, patience)
+	g.awaitVolunteers(4, 4, stepTimeout)
 }
 
 func TestALimitThatIsSetWhileARelayWaitsToJoinIsKept(t *testing.T) {
@@ -236,11 +236,11 @@ func TestALimitThatIsSetWhileARelayWaitsToJoinIsKept(t *testing.T) {
 	}
 	relay := g.Operator().Start(t.Context(), "relay", "run", "--dir", dir)
 	defer relay.Kill()
-	ct.Eventually(t, patience, func() error { _, running := nodedir.Running(dir); return ct.Want("running", running, true) })
+	ct.Eventually(t, stepTimeout, func() error { _, running := nodedir.Running(dir); return ct.Want("running", running, true) })
 	g.run("relay", "set", "--dir", dir, "--monthly-limit", "1TB")
 	for _, node := range g.Records() {
 		ct.Check(t, node.Restart(t.Context()))
 	}
-	g.awaitVolunteers(1, 1, patience)
+	g.awaitVolunteers(1, 1, stepTimeout)
 	says(t, g.try("relay", "set", "--dir", dir), "never passes 1.0 TB")
 }

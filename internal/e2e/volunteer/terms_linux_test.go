@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	patience = 2 * time.Minute
-	day      = 24 * time.Hour
+	stepTimeout = 2 * time.Minute
+	day         = 24 * time.Hour
 )
 
 // A scene has a delivery on four relays, of which one is the volunteer's. That
@@ -61,7 +61,7 @@ func (s *scene) set(flags ...string) {
 // await returns the relay's status once it is as wanted.
 func (s *scene) await(what string, wanted func(wire.RelayStatus) bool) (status wire.RelayStatus) {
 	s.t.Helper()
-	ct.Eventually(s.t, patience, func() (err error) {
+	ct.Eventually(s.t, stepTimeout, func() (err error) {
 		status, err = cluster.Last[wire.RelayStatus](s.Operator().JSON(s.t.Context(), "relay", "status", "--dir", s.relay.Dir))
 		if err == nil && !wanted(status) {
 			err = fmt.Errorf("the relay is not %s: %+v", what, status)
@@ -92,7 +92,7 @@ func (s *scene) othersHoldAll() {
 
 func (s *scene) awaitCounted(want bool) {
 	s.t.Helper()
-	ct.Eventually(s.t, patience, func() error {
+	ct.Eventually(s.t, stepTimeout, func() error {
 		custody, err := s.User("bob").Custody(s.t.Context(), s.delivery)
 		counted := false
 		for _, holder := range custody.Holders {
@@ -105,7 +105,7 @@ func (s *scene) awaitCounted(want bool) {
 func TestARelayHandsItsLotsOnBeforeItsLimitAndNoClockRenewsThat(t *testing.T) {
 	s := newScene(t, 60e6)
 	ct.Check(t, s.relay.Signal(os.Interrupt)) // with no limit, only a stop writes the traffic down
-	ct.Eventually(t, patience, func() error { return ct.Want("alive", s.relay.Alive(), false) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("alive", s.relay.Alive(), false) })
 	ct.Check(t, s.relay.Restart(t.Context()))
 	before := s.await("working", working)
 	limit := max(100e6, before.MonthBytes+before.Used*3/2+5e6)

@@ -35,7 +35,7 @@ func TestHoursRunInTheZoneThatWasMeantOrAreRefused(t *testing.T) {
 		relay.Command = append([]string{"unshare", "-m", "sh", "-c", `mount -t tmpfs none /usr/share/zoneinfo && exec "$@"`, "sh"}, relay.Command...)
 	}
 	ct.Check(t, relay.Restart(t.Context()))
-	ct.Eventually(t, patience, func() error {
+	ct.Eventually(t, stepTimeout, func() error {
 		status := in("UTC", "relay", "status").Stdout
 		return ct.Want(status, strings.Contains(status, "Asia/Tokyo (UTC+09:00)") && strings.Contains(status, "listed"), true)
 	})

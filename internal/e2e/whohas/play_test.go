@@ -128,7 +128,7 @@ func (p *play) write(folder string, texts map[string]string) error {
 func (p *play) inviteOf(who string) string { return who + "-" + filepath.Base(p.dir) }
 
 func (p *play) run(who string, args ...string) cluster.Result {
-	return p.users[who].JSON(p.ctx, append(args, "--timeout", patience.String())...)
+	return p.users[who].JSON(p.ctx, append(args, "--timeout", stepTimeout.String())...)
 }
 
 // find notes a finding, unless the story has one of its kind. It returns false, for a play that can't go on.
@@ -433,8 +433,8 @@ func (p *play) awaitRelease() bool {
 		case got.Released:
 			d.released = true
 			return true
-		case d.mayBeFetched() && time.Since(began) < patience+downloadHold: // only a receive that is slow enough signs progress
-		case time.Since(began) > patience:
+		case d.mayBeFetched() && time.Since(began) < stepTimeout+downloadHold: // only a receive that is slow enough signs progress
+		case time.Since(began) > stepTimeout:
 			return p.find("the data stays", "it is %s, and should be %s", got.State, d.state())
 		}
 	}

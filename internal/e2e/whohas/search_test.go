@@ -29,8 +29,8 @@ var (
 )
 
 const (
-	patience  = time.Minute
-	timeScale = 10
+	stepTimeout = time.Minute
+	timeScale   = 10
 	// storiesPerNetwork keeps a long search from measuring how a network of thousands of users ages.
 	storiesPerNetwork = 500
 	// atOncePerCore fills the cores while stories wait for their terms.
@@ -62,7 +62,7 @@ type example struct {
 }
 
 func newStage(t *testing.T, tally *tally) *stage {
-	return &stage{Cluster: ct.Start(t, cluster.Options{Relays: 3, Records: 4, TimeScale: timeScale}), tally: tally, dir: t.TempDir(), hookTime: patience}
+	return &stage{Cluster: ct.Start(t, cluster.Options{Relays: 3, Records: 4, TimeScale: timeScale}), tally: tally, dir: t.TempDir(), hookTime: stepTimeout}
 }
 
 func (s *stage) operate(ctx context.Context, args ...string) cluster.Result {

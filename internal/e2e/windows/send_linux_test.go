@@ -14,12 +14,12 @@ import (
 
 func TestAHouseOnWindowsSendsAndReceivesAsItTypes(t *testing.T) {
 	t.Parallel()
-	const patience = 3 * time.Minute
+	const stepTimeout = 3 * time.Minute
 	c := ct.Start(t, cluster.Options{Relays: 1, Records: 1})
 	windows, ctx := wine.Start(t), t.Context()
 	house, drive := windows.Install(t), windows.Outside(`C:\`)
 	run := func(args ...string) cluster.Result {
-		return house.Run(ctx, append(args, "--timeout", patience.String())...)
+		return house.Run(ctx, append(args, "--timeout", stepTimeout.String())...)
 	}
 	ct.Check(t, run("join", strings.TrimSpace(c.Operator().Run(ctx, "network", "invite", "--user", "north", "--dir", c.Dir).Stdout)).Err())
 	me := ct.Must(cluster.Last[struct{ ID string }](run("id", "--json")))(t).ID
@@ -33,7 +33,7 @@ func TestAHouseOnWindowsSendsAndReceivesAsItTypes(t *testing.T) {
 	// With its only relay paused, the send can't end. It warns of the two spellings of é once it has scanned all its files.
 	ct.Check(t, c.Relays()[0].Pause())
 	send := house.Start(ctx, "send", `dpx\*.dpx`, "--name", "Grade", "--to", c.User("alice").ID, "--copies", "1", "--json")
-	ct.Eventually(t, patience, func() error { return ct.Want("it has scanned", strings.Contains(send.Stderr(), "the same name"), true) })
+	ct.Eventually(t, stepTimeout, func() error { return ct.Want("it has scanned", strings.Contains(send.Stderr(), "the same name"), true) })
 	ct.Check(t, ct.Want("another program saves a file during the send", saves(), false))
 	ct.Check(t, c.Relays()[0].Resume())
 	got := ct.Must(c.User("alice").Receive(ctx, ct.Must(cluster.Last[cluster.Transfer](send.Wait()))(t).Delivery, t.TempDir()))(t)
@@ -49,7 +49,7 @@ func TestAHouseOnWindowsSendsAndReceivesAsItTypes(t *testing.T) {
 	}
 	ct.Check(t, ct.Want("the chosen file", treetest.Read(t, windows.Outside(`C:\Incoming`))["Trailer v1/audio/mix.wav"], "mix"))
 	ct.Fails(t, run("receive", id, "--out", `C:\Incoming`), 5, "TC 01:00.txt")
-	if status := c.User("alice").Run(ctx, "status", id, "--timeout", patience.String()).Stdout; !strings.Contains(status, "failed: its drive can't hold some of the names") {
+	if status := c.User("alice").Run(ctx, "status", id, "--timeout", stepTimeout.String()).Stdout; !strings.Contains(status, "failed: its drive can't hold some of the names") {
 		t.Errorf("the sender sees:\n%s", status)
 	}
 }

@@ -72,8 +72,8 @@ func (c *calls[Reply]) launch(n int) {
 // allowFor gives a slow connection the time to send so many bytes, before its silence counts. More calls would
 // only slow it further.
 func (c *calls[Reply]) allowFor(bytes int) {
-	const slowLink = 120e3 // 1 Mbit/s
-	rate := min(cmp.Or(c.finder.Client.Line().UpLimit(), slowLink), slowLink)
+	const slowUplink = 120e3 // 1 Mbit/s
+	rate := min(cmp.Or(c.finder.Client.Line().UpLimit(), slowUplink), slowUplink)
 	c.sending = time.Duration(float64(bytes) / rate * float64(time.Second))
 	c.endsAt = c.endsAt.Add(rankDepth / roster.KeeperCount * c.sending)
 	c.end.Reset(time.Until(c.endsAt))

@@ -41,10 +41,10 @@ func (m metrics) probed(spots int, answer holder.Answer, err error) {
 
 // ordered counts an order's lots, and returns how many were taken.
 func (m metrics) ordered(o repair.Order, accepted delivery.LotSet) (taken int) {
-	for _, repairs := range o.Lots {
+	for _, lotOrder := range o.Lots {
 		result := "refused"
-		if accepted.Has(repairs.Lot) {
-			if taken, result = taken+1, "copy"; len(repairs.Peers) == 0 {
+		if accepted.Has(lotOrder.Lot) {
+			if taken, result = taken+1, "copy"; len(lotOrder.Peers) == 0 {
 				result = "rebuild"
 			}
 		}

@@ -161,7 +161,7 @@ func (n *node) weigh(peer identity.ID, report record.Report) (func(*txn) error, 
 	if news.Member == nil && news.Withdrawal == nil {
 		return nil, nil
 	}
-	return func(t *txn) error { return t.stand(news) }, nil
+	return func(t *txn) error { return t.mergeInviteState(news) }, nil
 }
 
 // takeUnconfirmed stores the withdrawals that had to wait for the end of a catch-up, if their keys are valid in
@@ -172,7 +172,7 @@ func (n *node) takeUnconfirmed(ctx context.Context, net *network.Network) error 
 		for _, report := range n.store.unconfirmed.all() {
 			news := report.Now(keyring{net, n.store})
 			if news.Withdrawal != nil && (news.Withdrawal.Author.ID() == net.Root()) == byRoot {
-				writes = append(writes, func(t *txn) error { return t.stand(news) })
+				writes = append(writes, func(t *txn) error { return t.mergeInviteState(news) })
 			}
 		}
 		if err := n.store.updateAll(ctx, writes); err != nil {

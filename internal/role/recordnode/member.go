@@ -117,7 +117,7 @@ func (n *node) putInviteState(ctx context.Context, _ identity.ID, inviteState re
 	if err := n.checkRegion(inviteState); err != nil {
 		return wire.None{}, err
 	}
-	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.stand(news) })
+	return wire.None{}, n.store.update(ctx, func(t *txn) error { return t.mergeInviteState(news) })
 }
 
 // checkRegion refuses a member whose region its key may not give, unless it has joined with that.

@@ -146,5 +146,5 @@ func (t *txn) reseat(news record.News) error {
 	}
 	key := inviteStateKey(news.Serial)
 	t.put(inviteStatesBucket, key[:], codec.Encode(record.InviteState{Serial: news.Serial, Withdrawal: old.Withdrawal}))
-	return t.stand(news)
+	return t.mergeInviteState(news)
 }

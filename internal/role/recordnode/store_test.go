@@ -96,7 +96,7 @@ func TestPowerCutInEveryCommit(t *testing.T) {
 	writes := []func(*txn) error{
 		func(t *txn) error { t.claim(bob.Serial, bob.ID()); return nil },
 		func(t *txn) error {
-			return t.stand(record.News{InviteState: record.InviteState{Serial: bob.Serial, Withdrawal: &withdrawal}})
+			return t.mergeInviteState(record.News{InviteState: record.InviteState{Serial: bob.Serial, Withdrawal: &withdrawal}})
 		},
 		merging(d.Set()),
 		func(t *txn) error {

@@ -127,8 +127,8 @@ func hashBucketStart(hashBucket int) []byte {
 
 func inviteStateKey(serial network.Serial) digest.Hash { return wire.InviteStateKey(serial) }
 
-// stand merges news into an invite's state.
-func (t *txn) stand(news record.News) error {
+// mergeInviteState merges news into an invite's state.
+func (t *txn) mergeInviteState(news record.News) error {
 	key := inviteStateKey(news.Serial)
 	old, err := inviteStateIn(t.tx, news.Serial)
 	if err != nil {
