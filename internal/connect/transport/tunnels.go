@@ -13,17 +13,16 @@ import (
 	"baton/internal/system/wait"
 )
 
-// gatewaySilence is how long a gateway may say nothing in a transfer before it is called, and how long it then has to answer.
+// gatewaySilence is how long a gateway may keep a caller waiting before it is called, and how long it then has to answer.
 const gatewaySilence = 1500 * time.Millisecond
 
 // tunnels are the open connections through one gateway. If the gateway freezes they all stall together,
-// and a transfer would blame each relay in turn. So the gateway is watched while a stream passes it.
+// and their users would blame each node in turn. So the gateway is watched while any is open.
 type tunnels struct {
 	heard atomic.Bool // something has come from the gateway since the last look
 
 	mu       sync.Mutex
 	open     map[*tunnel]bool
-	streams  int
 	endWatch context.CancelFunc
 }
 
@@ -32,21 +31,29 @@ type tunnel struct {
 	net.Conn
 	among  *tunnels
 	stream bool
+	asked  atomic.Bool // it was written to, and has had neither an answer nor a look since
 }
 
-// add takes over a connection to the gateway. watch runs from the first stream until the last is closed.
+// add takes over a connection to the gateway. watch runs from the first connection until the last is closed.
 func (ts *tunnels) add(ctx context.Context, conn net.Conn, stream bool, watch func(context.Context)) *tunnel {
-	t := &tunnel{conn, ts, stream}
+	t := &tunnel{Conn: conn, among: ts, stream: stream}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	ts.open[t] = true
-	if stream {
-		if ts.streams++; ts.streams == 1 {
-			ctx, ts.endWatch = context.WithCancel(context.WithoutCancel(ctx))
-			go watch(ctx)
-		}
+	if ts.open[t] = true; len(ts.open) == 1 {
+		ctx, ts.endWatch = context.WithCancel(context.WithoutCancel(ctx))
+		go watch(ctx)
 	}
 	return t
+}
+
+// awaited reports whether a stream or a call waits for the gateway. A call counts only once, since a node may take long to answer it.
+func (ts *tunnels) awaited() (awaited bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for t := range ts.open {
+		awaited = t.asked.Swap(false) || t.stream || awaited
+	}
+	return awaited
 }
 
 func (ts *tunnels) closeAll() {
@@ -61,20 +68,23 @@ func (ts *tunnels) closeAll() {
 func (t *tunnel) Read(p []byte) (int, error) {
 	n, err := t.Conn.Read(p)
 	if n > 0 {
+		t.asked.Store(false)
 		t.among.heard.Store(true)
 	}
 	return n, err
 }
 
+func (t *tunnel) Write(p []byte) (int, error) {
+	t.asked.Store(true)
+	return t.Conn.Write(p)
+}
+
 func (t *tunnel) Close() error {
 	ts := t.among
 	ts.mu.Lock()
-	if ts.open[t] && t.stream {
-		if ts.streams--; ts.streams == 0 {
-			ts.endWatch()
-		}
+	if delete(ts.open, t); len(ts.open) == 0 {
+		ts.endWatch()
 	}
-	delete(ts.open, t)
 	ts.mu.Unlock()
 	return t.Conn.Close()
 }
@@ -83,7 +93,7 @@ func (t *tunnel) Close() error {
 // that one. If none answers, the user's own line may be full or down, and the tunnels may yet recover.
 func (c *Client) watchGateway(ctx context.Context, g network.Gateway, ts *tunnels) {
 	for wait.Sleep(ctx, gatewaySilence) == nil {
-		if ts.heard.Swap(false) {
+		if ts.heard.Swap(false) || !ts.awaited() {
 			continue
 		}
 		others := slices.DeleteFunc(slices.Clone(c.detour.net.Gateways()), func(other network.Gateway) bool {

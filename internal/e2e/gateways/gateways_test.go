@@ -157,6 +157,28 @@ func TestATransferOutlivesAGateway(t *testing.T) {
 	}
 }
 
+func TestAnIdleWatchLeavesAFrozenGatewayWithoutAWarning(t *testing.T) {
+	ct.InFakeTime(t, func(t *testing.T) {
+		o := newOffice(t, 2, memnet.Reject, cluster.Options{Relays: 3})
+		frozen, other := o.Gateways()[0], o.Gateways()[1]
+		ct.Check(t, other.Kill()) // so that every connection goes through the one that freezes
+		bob := o.moveIn(o.User("bob"))
+		watch := bob.Start(t.Context(), "watch", "--from", "alice", "--out", t.TempDir())
+		defer watch.Kill()
+		time.Sleep(25 * time.Second)
+		ct.Check(t, errors.Join(other.Restart(t.Context()), frozen.Pause()))
+		time.Sleep(3 * time.Minute)
+
+		path, _ := ct.Package(t, 0, 1e5, 1)
+		id := send(t, o.User("alice"), path, "--to", "bob").Delivery
+		time.Sleep(time.Minute)
+		ct.Check(t, ct.Want("bob's state", ct.Must(o.User("alice").Status(t.Context(), id))(t).Of(bob), "complete"))
+		if said := watch.Stderr(); strings.Contains(said, "the watch goes on") {
+			t.Errorf("the watch says:\n%s", said)
+		}
+	})
+}
+
 func TestAnOutageOfAllGatewaysIsNamedOnce(t *testing.T) {
 	ct.InFakeTime(t, func(t *testing.T) {
 		o := newOffice(t, 2, memnet.Reject, cluster.Options{Relays: 3})
