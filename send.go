@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 	"baton/internal/files/mhl"
@@ -84,6 +86,8 @@ func (o SendOptions) Check() error {
 	case len(o.Paths) > 1 && o.Name == "":
 		return public(fault.WithHint(fault.Usage.Errorf("a delivery is one file or folder, and %d are named", len(o.Paths)),
 			"add --name NAME to send them as one folder; put quotes around a name with spaces"))
+	case slices.ContainsFunc(o.To.People, network.IsUploadLink):
+		return public(fault.WithHint(fault.Usage.Errorf("an upload link is not a recipient"), "to send by it, run `baton send PATH --request LINK`"))
 	case o.Copies < 0 || o.Copies > statement.MaxCopies:
 		return public(fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies))
 	}

@@ -168,6 +168,13 @@ func TestARefusedSendLeavesTheLinkUnused(t *testing.T) {
 		ct.Fails(t, north.Run(ctx, send(small, link, "--to-link", "South")...), 2, "nobody else")
 		ct.Fails(t, north.Run(ctx, send(small, link, "--copies", "1")...), 2, "fixes the copies")
 		ct.Fails(t, s.alice.Run(ctx, send(small, link)...), 2, "your own")
+		for _, user := range []*cluster.User{s.house(), s.User("bob")} {
+			for _, text := range []string{link.Secret, link.Message} {
+				run := user.Run(ctx, "send", small, "--to", text)
+				ct.Fails(t, run, 2, "--request LINK")
+				ct.Check(t, ct.Want("the error shows the link", strings.Contains(run.Stderr, link.Secret), false))
+			}
+		}
 		ct.Fails(t, north.Run(ctx, "receive", link.Secret, "--out", t.TempDir()), 2, "for sending")
 		download := last[baton.Handoff](t, s.alice, "send", small, "--to-link", "North").Links[0]
 		ct.Fails(t, north.Run(ctx, "send", small, "--request", download.Secret), 2, "for receiving")
