@@ -13,6 +13,7 @@ import (
 	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/memnet"
 )
 
 // little is what a correction may move, all fixed costs included. The reel has three times as much.
@@ -300,4 +301,21 @@ func TestAPatchNeverMixesTwoStatesOfItsSource(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A count of a patch reads its record, and then what it borrows. The record nodes delete the latter at the release.
+func TestAReleaseDuringACountIsNoError(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		const roundTrip = 400 * time.Millisecond
+		v1 := s.send("--to", "bob")
+		s.correct()
+		s.bob.Host.SetLine(memnet.Line{Delay: roundTrip / 2, Up: 1e8, Down: 1e8})
+		for trips := 2; trips <= 4; trips++ { // one of these falls between the two reads
+			id := s.send("--replaces", v1.id).id
+			asking := s.bob.Start(s.Context(), "custody", id)
+			time.Sleep(time.Duration(trips) * roundTrip)
+			s.edit("cancel", id)
+			ct.Check(s, asking.Wait().Err())
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/roster"
@@ -45,15 +46,18 @@ func takeCensus(ctx context.Context, opts Options, window *holder.Window, take f
 	if err != nil {
 		return CustodyReport{}, err
 	}
+	var lent *census.Census
+	if s.record.Borrows() && !s.released() {
+		// The record nodes delete the description of the lender when they release the patch.
+		if lent, err = s.lendersCensus(ctx, c); err != nil && (!fault.NotFound.Has(err) || !s.releasedSince(ctx)) {
+			return CustodyReport{}, err
+		}
+	}
 	if s.released() {
 		take = (*census.Census).Report
 	}
 	var report census.Report
-	if s.record.Borrows() && !s.released() {
-		lent, err := s.lendersCensus(ctx, c)
-		if err != nil {
-			return CustodyReport{}, err
-		}
+	if lent != nil {
 		var own sync.WaitGroup
 		own.Go(func() { report = take(c) })
 		borrowed := take(lent)
@@ -63,6 +67,14 @@ func takeCensus(ctx context.Context, opts Options, window *holder.Window, take f
 		report = take(c)
 	}
 	return CustodyReport{report, s.released(), s.record.Certificate != nil}, context.Cause(ctx)
+}
+
+// releasedSince reads the record again, and reports whether the delivery is released by now.
+func (s *session) releasedSince(ctx context.Context) bool {
+	if rec, err := progress.Await(ctx, s.Progress, func() (*record.Record, error) { return s.read(ctx) }); err == nil {
+		s.record = rec
+	}
+	return s.released()
 }
 
 // newCensus waits for the record and the roster.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,7 +22,8 @@ import (
 
 func (r *relay) serveCustody(ctx context.Context, from identity.ID, request wire.CustodyRequest) (wire.CustodyReply, error) {
 	reply, err := r.custody(ctx, from, request)
-	if err != nil {
+	// A release may have come meanwhile, and the lots that it has deleted must not pass for lost.
+	if err = cmp.Or(r.releases.refusal(request.Delivery), err); err != nil {
 		return wire.CustodyReply{}, r.refusal(err)
 	}
 	return reply, nil

@@ -175,3 +175,31 @@ func TestALotThatIsHealedDuringAnAuditPassesIt(t *testing.T) {
 	disk.gate.Unlock()
 	asking.Wait()
 }
+
+// All holders hear of a release at the same moment. If they all said that they have nothing, the asker would report a loss.
+func TestAQuestionThatAReleaseOvertakesGetsTheRelease(t *testing.T) {
+	t.Parallel()
+	r, disk := newRig(t, 1), lotkit.NewDisk()
+	a, p := r.add(disk), r.parcel(1, 1, 2, 4096, 1)
+	p.store(0, a)
+	var reading atomic.Bool
+	resume, answered := make(chan struct{}), make(chan error, 1)
+	goOn := sync.OnceFunc(func() { close(resume) })
+	defer goOn()
+	disk.Before(func(op lotkit.Op, _ string) error {
+		if op == lotkit.Read {
+			reading.Store(true)
+			<-resume
+		}
+		return nil
+	})
+	go func() { _, err := p.ask(a); answered <- err }()
+	eventually(t, "the relay reads its disk for the question", reading.Load)
+	r.ended.Store(p.ID, p.Release())
+	eventually(t, "the delivery is gone", func() bool {
+		r.registry.NoteRelease(p.ID)
+		return a.status().Deliveries == 0
+	})
+	goOn()
+	refused(t, "the question", wire.Released, <-answered)
+}
