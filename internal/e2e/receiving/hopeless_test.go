@@ -114,19 +114,15 @@ func TestRelaysRefuseARevokedRecipientAfterARestart(t *testing.T) {
 	for _, down := range []int{2, 5} {
 		t.Run(fmt.Sprint(down, " record nodes are down"), func(t *testing.T) {
 			console.Play(t, cluster.Options{Relays: 4}, func(c console.Console) {
-				id := c.Send("film", 40e6, "--to bob")
-				receive := c.Start("bob receive --out ./in --limit 3MB", id)
-				time.Sleep(2 * time.Second)
-				ct.Check(c, receive.Signal(cluster.Pause))
+				id := c.Send("reel", 12e6, "--to bob")
+				receive := pausedDownload(c, id, "900kB")
 				c.Do("alice revoke --to bob", id)
 				time.Sleep(15 * time.Second)
 				c.Shut(c.Records()[:down]...)
 				c.Shut(c.Relays()...)
 				c.Restart(c.Relays()...)
 				time.Sleep(2 * time.Second)
-				ct.Check(c, receive.Signal(cluster.Resume))
-				time.Sleep(2 * time.Minute)
-				console.Equal(c, "what Bob has", fmt.Sprint(c.Glob("in/film")), "[]")
+				wantRefusedByTheRelays(c, receive)
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package receiving
 
 import (
+	"fmt"
 	"os/exec"
 	"testing"
 
@@ -21,7 +22,7 @@ func TestARerunChecksWhatAFailedMergeLeftToMove(t *testing.T) {
 				return exec.CommandContext(c.Context(), "chattr", change, c.Path("in/film")).Run()
 			}
 			if err := chattr("+i"); err != nil {
-				c.Skip("it needs root, to make a folder immutable:", err)
+				ct.Need(c, fmt.Errorf("it needs root, to make a folder immutable: %w", err))
 			}
 			defer func() { ct.Check(c, chattr("-i")) }()
 			ct.Fails(c, c.Try("bob receive --out ./in", id), 5)

@@ -53,7 +53,7 @@ func TestAnIndexersAttributeDoesNotFailAReceiveOfReadOnlyFiles(t *testing.T) {
 		mode := ct.Must(os.Stat(clip))(c).Mode()
 		err := errors.Join(os.Chmod(clip, 0o600), unix.Setxattr(clip, "user.indexed", []byte("1"), 0), os.Chmod(clip, mode))
 		if errors.Is(err, errors.ErrUnsupported) {
-			c.Skip("the temporary folder keeps no attributes")
+			ct.Need(c, fmt.Errorf("the temporary folder keeps no attributes: %w", err))
 		}
 		ct.Check(c, err)
 		ct.Check(c, c.Finish(receive, time.Minute).Err())

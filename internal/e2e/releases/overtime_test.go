@@ -192,9 +192,7 @@ func TestAMergeThatWaitsForItsTurnOutlastsTheExpiry(t *testing.T) {
 		c.Write("film/sound", 1e6)
 		c.Write("in/film/notes", 5)
 		lock := flock.New(c.Path("in/film"), flock.SetFlag(os.O_RDONLY))
-		if err := lock.Lock(); err != nil {
-			c.Skip("it needs to lock a folder:", err)
-		}
+		ct.Need(c, lock.Lock())
 		id := console.Last[cluster.Transfer](c, "alice send ./film --to bob --expires 6s").Delivery
 		merge := c.Start("bob receive --out ./in --add-beside", id)
 		time.Sleep(30 * time.Second)

@@ -118,7 +118,7 @@ func TestAGroupBringsTheFilesToNobodyWhoWasLeftOut(t *testing.T) {
 			c.Do("alice contact import ./list.csv")
 			c.Do("alice contact remove Bob")
 			c.Write("film", 7)
-			ct.Fails(c, c.Try("alice send ./film --to @listed"), 2)
+			ct.Fails(c, c.Try("alice send ./film --to @listed"), 2, "Bob")
 		})
 	})
 }

@@ -132,7 +132,7 @@ func NeedUnitFilter(t testing.TB) {
 	t.Helper()
 	skipUnlessDue(t)
 	_, err := confine()
-	need(t, err)
+	Need(t, err)
 }
 
 // NeedPrograms skips a test unless these programs are installed, or fails it if CI is "true".
@@ -141,11 +141,12 @@ func NeedPrograms(t testing.TB, programs ...string) {
 	skipUnlessDue(t)
 	for _, program := range programs {
 		_, err := exec.LookPath(program)
-		need(t, err)
+		Need(t, err)
 	}
 }
 
-func need(t testing.TB, err error) {
+// Need skips a test if err says that the machine lacks something, or fails it if CI is "true".
+func Need(t testing.TB, err error) {
 	t.Helper()
 	if err != nil && os.Getenv("CI") == "true" {
 		t.Fatal(err)
