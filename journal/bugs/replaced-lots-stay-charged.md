@@ -1,7 +1,7 @@
 # A repeated send stopped after replacing some damaged lots
 - Rows: none (found in this round)
 - Scripts: none
-- Tests: TestARepeatedSendMakesGoodWhatTheRelaysHaveLost
+- Tests: TestARepeatedSendMakesGoodWhatTheRelaysHaveLost, TestARelayThatHasSignedForItsLotsIsNoLongerChargedForThem
 - State: mended
 - Cost: while a send is short of relays, one that has just filled up may be asked once a second until the roster shows that
 

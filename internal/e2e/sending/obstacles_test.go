@@ -46,14 +46,20 @@ func TestASendAvoidsRelaysThatARecordNodeHasDropped(t *testing.T) {
 			}
 			time.Sleep(untilDropped)
 			wantListings(c, 5*5-3)
-			var sends []*cluster.Process
-			for i := range 4 {
-				c.Write(fmt.Sprint("film", i), 2e6)
-				sends = append(sends, c.Start("alice send --to bob", fmt.Sprint("./film", i)))
-			}
-			deadline := time.Now().Add(200 * time.Second)
-			for _, send := range sends {
-				ct.Check(c, c.Finish(send, time.Until(deadline)).Err())
+			// A sender that takes a replaced relay back goes round for ever only at some delays, and then by chance.
+			for round := range 6 {
+				for _, relay := range c.Relays() {
+					relay.Host.SetLine(memnet.Line{Delay: 100 * time.Microsecond << round})
+				}
+				var sends []*cluster.Process
+				for i := range 4 {
+					c.Write(fmt.Sprint("film", 4*round+i), 2e6)
+					sends = append(sends, c.Start("alice send --to bob", fmt.Sprint("./film", 4*round+i)))
+				}
+				deadline := time.Now().Add(200 * time.Second)
+				for _, send := range sends {
+					ct.Check(c, c.Finish(send, time.Until(deadline)).Err())
+				}
 			}
 		})
 	})

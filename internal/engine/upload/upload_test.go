@@ -123,6 +123,15 @@ func TestHoldersThatDifferentRecordNodesMissDoNotTakeEachOthersPlace(t *testing.
 	}
 }
 
+// A lot that replaces a damaged one takes no more room, so the roster never shows another free space.
+func TestARelayThatHasSignedForItsLotsIsNoLongerChargedForThem(t *testing.T) {
+	r := newRig(t, 3, 16, 0, 5*time.Minute)
+	for _, f := range r.fakes {
+		f.Free = r.g.UploadBytes() / 8
+	}
+	r.ends(6 * time.Minute)
+}
+
 func TestWaitsThatNeverEndDoNotBecomeUsual(t *testing.T) {
 	r := newRig(t, 3, 1, 0, time.Second)
 	for _, f := range r.fakes {
