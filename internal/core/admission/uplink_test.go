@@ -11,9 +11,11 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
+	"baton/internal/lab/kit/long"
 )
 
 func TestTheAdmittedLoadFitsTheUplink(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	for _, ghosts := range []int{0, 2} {
 		if need := (load{relays: 100, recipients: 40, hold: day, days: 8, ghosts: ghosts}).run(1); need < 0.7 || need > 1 {

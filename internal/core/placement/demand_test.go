@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
+	"baton/internal/lab/kit/long"
 )
 
 func TestAmongSlowRelaysMostLotsHaveAFastHolder(t *testing.T) {
@@ -62,6 +63,7 @@ func TestAPackageForACrowdLiesOnMoreRelays(t *testing.T) {
 
 // Each lot's first holder is a fast one, so its others are not, and a boast wins no more than twice an even share.
 func TestFastFirstHoldersGiveABoastNoMoreLots(t *testing.T) {
+	long.Only(t)
 	boasted, all := 0, 0
 	for seed := range uint64(100) {
 		rng := seeded(seed)

@@ -18,7 +18,6 @@ import (
 )
 
 func TestUpgradeFromFormat1(t *testing.T) {
-	ct.Quick(t)
 	old := buildRelease(t, format1)
 	l := newLegacy(t, old)
 	early, late := l.Relays()[:6], l.Relays()[6:]

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/engine/frame"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/seeded/world"
 )
 
@@ -127,6 +128,7 @@ func BenchmarkHaul(b *testing.B) {
 }
 
 func TestADownloadMayBeginAtAnyStripe(t *testing.T) {
+	long.Only(t)
 	for first := range 5 {
 		r := newRig(t, shape(1<<20, 8, 2, 200, 40), 30, near)
 		r.first = first

@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/engine/hold"
+	"baton/internal/lab/kit/long"
 )
 
 // A jam is a repairer whose downlink is full with routine copies, each ordered by another volunteer.
@@ -41,6 +42,7 @@ func (j jam) others(needed int64) int64 {
 }
 
 func TestWhatOvertakesRoutineRepairOnAFullLink(t *testing.T) {
+	long.Only(t)
 	copyFrom := func(j jam, holders int, endangered bool) (from []*relay) {
 		for range holders {
 			from = append(from, j.relay(mbit(300), j.parcel.lot(0)))

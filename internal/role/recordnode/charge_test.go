@@ -199,6 +199,7 @@ func TestAFullRecordTakesOnlyReceiptsAfterTheRelease(t *testing.T) {
 
 // A receipt is never refused, so it must have been paid for.
 func TestLateReceiptsAddNothingToAnInvitesCharge(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: quickGossip})
@@ -228,6 +229,7 @@ func TestLateReceiptsAddNothingToAnInvitesCharge(t *testing.T) {
 
 // Without a handoff the wrapped keys are deleted, so only those who have collected theirs can still finish.
 func TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: quickGossip})

@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/memnet"
 )
 
@@ -38,6 +39,7 @@ func flipped(image, old []byte, at int) []byte {
 }
 
 func TestAFlippedBitInAnyBucketStopsTheNode(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: quickGossip})

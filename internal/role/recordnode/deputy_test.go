@@ -13,12 +13,14 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/role/account"
 	"baton/internal/system/progress"
 )
 
 func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
@@ -93,6 +95,7 @@ func (n *testNet) withDeputy(t *testing.T) (_ *recordtest.Delivery, _ *recordtes
 }
 
 func TestARemovalFailsWhileAnEditOfHersMayYetTakeEffect(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})

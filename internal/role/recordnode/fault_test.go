@@ -53,6 +53,7 @@ func TestTooFewNodesGiveNoAnswer(t *testing.T) {
 }
 
 func TestNodeReturnsOnAnOldOrEmptyDisk(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()
@@ -82,6 +83,7 @@ func TestNodeReturnsOnAnOldOrEmptyDisk(t *testing.T) {
 }
 
 func TestWholeNetworkRestartsWithTheStaleNodeFirst(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})

@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
 )
 
@@ -65,6 +66,7 @@ func wantRefusal(t *testing.T, err error, reason string) {
 }
 
 func TestTheNodesHoldAnUploadLinksOwnerToItsTerms(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n, ctx := startNet(t, netOptions{timers: noGossip}), t.Context()

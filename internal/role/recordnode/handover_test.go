@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/storage/nodedir"
 )
 
@@ -31,6 +32,7 @@ func (n *testNet) awaitAll() {
 
 // Nodes 0 to 2 show no receipt: one was left out of its quorum, one lies and one is on an old disk.
 func TestNewNodesWaitForAFourthOldOne(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
@@ -52,6 +54,7 @@ func TestNewNodesWaitForAFourthOldOne(t *testing.T) {
 }
 
 func TestARescueEndsAHandoverThatWaits(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
@@ -98,6 +101,7 @@ func (node *testNode) hasErasedItsKey() bool {
 }
 
 func TestARetiredNodeErasesItsKeyOnceAQuorumHasTakenOver(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{})

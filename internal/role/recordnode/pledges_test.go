@@ -32,6 +32,7 @@ func nthSerial(i int) network.Serial { return network.Serial(join(digest.Number(
 
 // The test counts allocations, so no other may run beside it.
 func TestPledgesCostWhatIsOpen(t *testing.T) {
+	long.Only(t)
 	inFakeTime(t, func(t *testing.T) {
 		const past = 20_000
 		n := startNet(t, netOptions{timers: noGossip})

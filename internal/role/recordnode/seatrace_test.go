@@ -13,12 +13,14 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/remote/quorum"
 )
 
 // The node that is down is the one to be asked first for each invite's first seat.
 func TestARaceSpoilsNoSeatWhileANodeIsDown(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{})

@@ -6,9 +6,11 @@ import (
 
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
+	"baton/internal/lab/kit/long"
 )
 
 func TestATrialVoteUsesUpNoLimit(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})

@@ -26,6 +26,7 @@ import (
 )
 
 func TestChangesReachEveryRelay(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t)
 	relays := w.relays(3)
 	a, b := relays[0], relays[1]
@@ -186,6 +187,7 @@ func TestRecordNodeSuspectsItselfWhenMostFallSilent(t *testing.T) {
 }
 
 func TestFetchOutvotesALiarAndSkipsAFrozenNode(t *testing.T) {
+	long.Only(t)
 	w := newWorld(t)
 	honest := w.relays(2)[0].Roster().Relays()
 	impostor := func(i int, answer func(context.Context) (wire.WatchReply, error)) {

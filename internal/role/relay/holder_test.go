@@ -248,6 +248,7 @@ func TestAnAuditWithdrawsWhatIsDeletedOrDamaged(t *testing.T) {
 }
 
 func TestAScrubFindsDamageAndTheLotIsHealed(t *testing.T) {
+	long.Only(t)
 	t.Parallel()
 	r := newRig(t, 60)
 	r.Network.Timers.Scrub, r.Network.Timers.Audit = time.Second, time.Hour
