@@ -9,7 +9,7 @@ import (
 	"baton/internal/system/buffer"
 )
 
-// buffers are a machine's memory. All but find is called under the host's lock.
+// buffers are a machine's memory. Every method but find is called under the host's lock.
 type buffers struct {
 	pool *buffer.Pool
 	skip int // bytes of a page before each buffer
@@ -18,7 +18,7 @@ type buffers struct {
 	lent map[machine.Buffer]*loan
 }
 
-// A loan lasts until it is returned, and no queued data lies in it.
+// A loan is one lent buffer. It lasts until it is returned, and no queued data lies in it.
 type loan struct {
 	bytes    []byte
 	pooled   []byte // nil if the pool had no room
@@ -29,8 +29,8 @@ type loan struct {
 	coming []arriving // oldest first
 }
 
-// arriving bytes belong at to, and still lie in a reader's turn. Copying them under the
-// host's lock, to memory that no cache has, would hold all flows to the speed of one core.
+// arriving bytes belong at to, and still lie in a reader's buffer. Copying them under the host's lock, to memory
+// that no cache has, would hold all flows to the speed of one core.
 type arriving struct{ to, from []byte }
 
 // expect notes bytes for at. Their memory must last until [loan.fill] has been called.

@@ -6,9 +6,9 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// A clock gives a machine its time, which counts sleep and never runs back. The system's steady
-// clock stands still while the computer sleeps, and only the date moves on. So a date that is
-// set ahead looks like a sleep, which makes evidence older than it is, and never younger.
+// A clock gives a machine its time, which counts sleep and never runs back. The system's monotonic clock stands
+// still while the computer sleeps, and only the date moves on. So a date that is set ahead looks like a sleep,
+// which makes evidence older than it is, and never younger.
 type clock struct {
 	read func() (steady time.Duration, date time.Time)
 

@@ -24,11 +24,11 @@ type conn struct {
 	cancel func()            // ends the dial
 	gone   bool              // the machine hears no more of it
 
-	filling []*loan // that expect bytes of its last read; only its reader uses this
+	filling []*loan // the buffers that expect bytes of its last read; only its reader uses this
 
 	outbox
 	partial      int  // bytes of a frame that has partly come
-	busy, worked bool // the server is told so; it moved a piece since the last round
+	busy, worked bool // the server was told that it is busy; it moved a piece since the last round
 	flow         bool // see [conn.carry]
 }
 

@@ -19,7 +19,7 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// Why a host closes a connection.
+// These errors say why a host has closed a connection.
 var (
 	ErrHoarding = errors.New("the peer left too many bytes unread or unfinished")
 	ErrSlept    = errors.New("this computer was asleep")
@@ -35,8 +35,8 @@ type Config struct {
 	// Do does a job, and returns its event or nil. It may call Bytes and Post, and
 	// must return soon after ctx ends.
 	Do func(ctx context.Context, job machine.Job) machine.Event
-	// Lane says in which lane a job waits, and Workers how many jobs of each lane
-	// run at once. They start in order. With no Lane, all are in the first. See also [AtOnce].
+	// Lane says in which lane, or job queue, a job waits, and Workers how many jobs of each lane run at once. They
+	// start in order. With no Lane, all are in the first. See also [AtOnce].
 	Lane    func(machine.Job) int
 	Workers []int
 

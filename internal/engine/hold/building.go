@@ -20,7 +20,7 @@ var (
 // building is the relay's part in the parity that senders leave to relays.
 type building struct {
 	builder *build.Builder
-	built   map[frame.Piece]*fresh // of lots that it does not hold, until their rows are scrapped
+	built   map[frame.Piece]*fresh // parity pieces of lots that it does not hold, until their rows are scrapped
 	rows    map[frame.Row][]frame.Piece
 	rowsOf  map[frame.Lot]delivery.RowSet
 }

@@ -14,7 +14,7 @@ import (
 	"baton/internal/engine/machine"
 )
 
-// What callers can make a relay remember.
+// These bound what callers can make a relay remember.
 const (
 	maxRequests     = 1 << 16 // wants, parked frames and the jobs that answer callers
 	maxPeerRequests = 4096    // a sender's recipients share its account
@@ -70,7 +70,7 @@ type conn struct {
 	tickets []ticket
 
 	located  time.Time // when the record nodes last answered about the peer
-	isRelay  bool      // and what they said
+	isRelay  bool      // the record nodes said that it is a relay
 	parked   []frame.Frame
 	requests int
 	jobs     []share.Account // who pays for each job that will answer on it
@@ -91,7 +91,7 @@ type ticket struct {
 // A caller is a peer that may read a delivery.
 type caller struct {
 	account share.Account
-	isRelay bool // and is admitted only as that
+	isRelay bool // it is admitted only as a relay
 }
 
 func (m *Machine) send(c *conn, f frame.Frame) {
@@ -163,7 +163,7 @@ func deliveryOf(request frame.Frame) delivery.ID {
 	panic("a frame is no request")
 }
 
-// request answers a frame that needs a right to read, or parks it until that can be told.
+// request answers a frame that needs a right to read, or parks it until the caller's right can be judged.
 func (m *Machine) request(c *conn, request frame.Frame) {
 	if c.closed { // by an earlier one of its parked frames
 		return
@@ -233,7 +233,7 @@ func (m *Machine) ticketFor(c *conn, s *deliveryLots) *ticket {
 	return nil
 }
 
-// asRelay charges a caller to its volunteer. Those that are not on the roster just now share an account.
+// asRelay charges a caller to its volunteer. Relays that are not on the roster just now share an account.
 func (m *Machine) asRelay(c *conn) (by caller, sure bool) {
 	listed, ok := m.Facts.Roster().Get(c.peer)
 	lately := c.isRelay && m.now.Sub(c.located) < locatedTime
@@ -274,7 +274,7 @@ func parkingCost(request frame.Frame) int {
 	return 1
 }
 
-// park keeps a frame whose sender has shown no right yet. All such share one account.
+// park keeps a frame whose sender has shown no right yet. All such frames share one account.
 func (m *Machine) park(c *conn, request frame.Frame) bool {
 	if !m.charge(c, share.Account{}, parkingCost(request)) {
 		return false

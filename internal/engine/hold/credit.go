@@ -11,7 +11,7 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// upload is a shelf's dealings with its sender.
+// upload is the state of the relay's dealings with one delivery's sender.
 type upload struct {
 	senders   []*conn // oldest first
 	roll      *roll
@@ -38,9 +38,9 @@ func (s *deliveryLots) newest() *conn {
 	return s.senders[len(s.senders)-1]
 }
 
-// isBeingSent reports whether a live sender still waits for this very relay in a stripe.
-// The sender replaces the stripe's holders itself. On crowded lines that outlasts the
-// keepers' patience, and their copies would take the room and the time that it needs.
+// isBeingSent reports whether a live sender still waits for this very relay in a stripe. The sender replaces the
+// stripe's holders itself. On crowded lines that outlasts the keepers' timeout, and their copies would take the
+// room and the time that the sender needs.
 func (m *Machine) isBeingSent(s *deliveryLots, stripe int) bool {
 	return m.hearsSender(s) && slices.ContainsFunc(s.filling, func(f *fill) bool { return f.placed && s.admitted.Geometry.Stripe(f.index) == stripe })
 }
@@ -74,9 +74,9 @@ func (m *Machine) giveCredit(s *deliveryLots) {
 	}
 }
 
-// creditFor shares the intake among the uploads. It gives none while the relay can't
-// pass on what it has of this one. Nor does it let a new one begin while it can't pass
-// on those that have begun: their pieces would wait longer, and none would end sooner.
+// creditFor returns the credit for the sender of s, sharing the intake among the uploads. It gives none while the
+// relay can't pass on what it already has of this upload. Nor does it let a new upload begin while the relay can't
+// pass on those that have begun: their pieces would wait longer, and none would end sooner.
 func (m *Machine) creditFor(s *deliveryLots) int {
 	if m.outlet.saturated(m.now) && (m.isBehind(s) || s.put.IsZero() && m.intake.behind > 1) {
 		return 0
@@ -121,8 +121,8 @@ func (m *Machine) freshRoom(s *deliveryLots) int {
 	return freshBytes - young
 }
 
-// isBehind reports whether a piece of s has waited too long to be passed on, while other
-// holders are at work. One that has waited for much longer is not held up by this relay.
+// isBehind reports whether a piece of s has waited too long to be passed on, while other holders are at work. A
+// piece that has waited for much longer is not held up by this relay.
 func (m *Machine) isBehind(s *deliveryLots) bool {
 	for len(s.unspread) > 0 && m.now.Sub(s.unspread[0].since) > tuning.Partial {
 		s.unspread = s.unspread[1:]

@@ -22,7 +22,8 @@ const (
 
 var errFalse = wire.Malformed.Refuse("the piece is not the one that its sender signed")
 
-// intake is the state of the pieces that senders put.
+// intake is the state of the pieces that senders put. A Put frame begins an [arrival], Data frames fill its
+// buffer, and the whole piece then goes to a [Write] job.
 type intake struct {
 	bytes           *share.Pool // of the arrivals
 	writes          map[machine.Buffer]write
@@ -94,8 +95,8 @@ func (m *Machine) refusePut(c *conn, piece frame.Piece, refusal *wire.Refusal) {
 	m.send(c, frame.Lack{Range: whole, Refusal: m.refusing(refusal)})
 }
 
-// expect begins or continues an arrival. A piece that was just refused stays so, since
-// its first parts are lost and the others would wait for them in vain.
+// expect begins or continues an arrival. A piece that was just refused stays refused, since its first parts are
+// lost and the others would wait for them in vain.
 func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
 	s, row := f.parent, put.Piece.Row
 	if a := f.arrival(row); a != nil {
@@ -181,7 +182,7 @@ func (m *Machine) resumePut(f *fill, row int) {
 	}
 }
 
-// leave takes an arrival off the books, but for its buffer.
+// leave removes an arrival from the intake. The caller deals with its buffer.
 func (m *Machine) leave(f *fill, a *arrival) {
 	m.intake.bytes.Add(f.parent.sender(), -int64(f.parent.pieceBytes()))
 	f.arrivals = without(f.arrivals, a)
@@ -252,7 +253,7 @@ type fresh struct {
 	bytes     int
 	signature *identity.Signature
 	since     time.Time
-	unserved  int // bytes, for all of them
+	unserved  int // the bytes that those holders have yet to fetch
 	users     int // turns, and one while it is listed
 }
 

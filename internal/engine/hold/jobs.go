@@ -86,7 +86,7 @@ type (
 		Buffer    machine.Buffer
 		Hash      *digest.Hash
 		Signature *identity.Signature
-		Warm      bool // the lot is worth a cache; told with its first rows
+		Warm      bool // the lot is worth keeping in the page cache; set with its first rows
 	}
 	// Written ends a [Write].
 	Written struct {
@@ -107,7 +107,7 @@ type (
 	Committed struct {
 		machine.News
 		Lot     frame.Lot
-		Wrong   delivery.RowSet // those that miss Hashes, or all
+		Wrong   delivery.RowSet // the rows that do not match Hashes, or all
 		Refusal *wire.Refusal   // the disk failed or the roots are forged, and the lot is dropped
 	}
 
@@ -209,7 +209,7 @@ type (
 		Piece    frame.Piece
 		Stripe   [][]network.Peer
 	}
-	// Changed says that the store has withdrawn, healed or lost a lot.
+	// Changed says that the store has withdrawn, repaired or lost a lot.
 	Changed struct {
 		machine.News
 		Lot   frame.Lot

@@ -26,9 +26,9 @@ const (
 	socketBytes, mostProbes = 4 * frameBytes, 2
 )
 
-// The outlet decides who gets the uplink. Wants are served in turns, each of one read.
-// While the line has room every connection gets all that it takes. Once turns are
-// granted at the uplink's rate, the claim that has had least for its weight goes next.
+// The outlet decides who gets the uplink, by weighted fair queueing. Wants are served in turns, each of one read.
+// While the line has room every connection gets all that it takes. Once turns are granted at the uplink's rate,
+// the claim that has had least for its weight goes next.
 type outlet struct {
 	claims map[claimKey]*claim
 	groups map[claimKey]int // how many claims in each have wants
@@ -116,7 +116,7 @@ func (m *Machine) laneFor(c *conn, by caller, priority wire.Priority) *lane {
 	return c.lanes[len(c.lanes)-1]
 }
 
-// queue puts a want whose piece is here in line. A claim gains nothing by having been idle.
+// queue adds a want whose piece is here to its lane. A claim gains nothing by having been idle.
 func (m *Machine) queue(w *want) {
 	o, l, k := &m.outlet, w.lane, w.lane.claim
 	o.stale = true
@@ -230,7 +230,7 @@ func (m *Machine) pay(k *claim, bytes int) {
 	if o.carried += bytes; !o.paidUntil.After(m.now) {
 		o.clock = max(o.clock, k.service)
 	}
-	k.service = max(k.service, o.clock-mostTurnBytes) // one that could take nothing saves up little
+	k.service = max(k.service, o.clock-mostTurnBytes) // a claim that could take nothing saves up little
 	k.service += float64(bytes) * max(1, float64(o.groups[group])/most)
 	if least := m.now.Add(-tuning.Turn); o.paidUntil.Before(least) {
 		o.paidUntil = least

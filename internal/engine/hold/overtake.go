@@ -12,12 +12,12 @@ import (
 // The rest is the room in which that one gains speed.
 const overtakingShare = 0.9
 
-// overtaking shares the downlink among repairs by their [share.Precedence]. TCP would give a last copy one part
-// in as many as there are flows. So while one is being fetched, lesser repairs ask only for what it leaves
-// of the line's rate. One whose holder is slow leaves nearly all of it.
+// overtaking shares the downlink among repairs by their [share.Precedence]. TCP would give a last copy one part in
+// as many as there are flows. So while a last copy is being fetched, lesser repairs ask only for what it leaves of
+// the line's rate. A repair whose holder is slow leaves nearly all of it.
 type overtaking struct {
 	foremost share.Precedence // of the repairs that have begun
-	// paces has one for each lesser precedence. It is paid by that one, and by all above it.
+	// paces has a pace for each lesser precedence. Repairs of that precedence pay it, and so do all repairs above it.
 	paces [share.LastCopy]sched.Pace
 }
 

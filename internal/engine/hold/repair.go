@@ -24,8 +24,8 @@ var errSending = wire.Busy.Refuse("the sender is still placing that stripe")
 type repairs struct {
 	orders   *share.Orders
 	of       map[*share.Repair]*fill
-	stale    bool          // one may be able to start
-	final    []frame.Lot   // whose rebuild missed the signed root, oldest first
+	stale    bool          // a repair may be able to start
+	final    []frame.Lot   // the lots whose rebuild missed the signed root, oldest first
 	rebuilds []*rebuilding // the first one runs
 	overtaking
 }
@@ -92,7 +92,7 @@ func checkRepairs(a *statement.Admitted, orders []wire.RepairOrder) *wire.Refusa
 func (m *Machine) queueRepair(a *statement.Admitted, order wire.RepairOrder, by share.Account) *wire.Refusal {
 	name, g := frame.Lot{Delivery: a.ID, Index: order.Lot}, a.Geometry
 	l := m.lot(name)
-	// The sound rows of a damaged lot may be the last ones, so it is healed in place.
+	// The sound rows of a damaged lot may be the last ones, so it is repaired in place.
 	if l != nil && (l.fill == nil || l.fill.repair != nil) {
 		return nil
 	}

@@ -129,7 +129,8 @@ func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder, placed del
 	return nil
 }
 
-// makeRoom charges a new lot to its sender's invite, if it is within its share. One that replaces a damaged copy has been charged.
+// makeRoom charges a new lot to its sender's invite, if it is within its share. A lot that replaces a damaged copy
+// has been charged.
 func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
 	free, refusal := m.room(a, index)
 	if refusal != nil || m.lot(frame.Lot{Delivery: a.ID, Index: index}) != nil {
@@ -167,7 +168,7 @@ func (m *Machine) measureSpace(free int64) {
 	m.spaceUntil = m.now.Add(time.Duration(len(holdings)) * 10 * time.Microsecond)
 }
 
-// holding returns what s takes of the relay. One whose grant has not been read yet is charged to nobody.
+// holding returns what s takes of the relay. A delivery whose grant has not been read yet is charged to nobody.
 func (s *deliveryLots) holding() share.Holding {
 	h := share.Holding{Delivery: s.id, Bytes: s.bytes, Lots: len(s.lots), Filling: len(s.filling)}
 	if s.admitted != nil {
@@ -196,7 +197,7 @@ func (m *Machine) evict(id delivery.ID) (rows int) {
 	return least.all.Len()
 }
 
-// sendersLots returns a delivery's shelf, if c is its sender's.
+// sendersLots returns a delivery's lots, if c is a connection of its sender.
 func (m *Machine) sendersLots(c *conn, id delivery.ID) *deliveryLots {
 	if s := m.deliveries[id]; s != nil && s.isSender(c) {
 		return s

@@ -17,8 +17,8 @@ func (m *Machine) gotRoots(c *conn, roots frame.Roots) {
 	}
 }
 
-// gotPassedRoots takes the roots that another holder passes on. False ones are no fault
-// of that holder's, which may have had them from the sender.
+// gotPassedRoots takes the roots that another holder passes on. False roots are no fault of that holder's, which
+// may have had them from the sender.
 func (m *Machine) gotPassedRoots(from identity.ID, roots frame.Roots) {
 	s := m.deliveries[roots.Delivery]
 	if s == nil {
@@ -48,8 +48,8 @@ func (m *Machine) takeRoots(fills []*fill, roots *frame.Roots) {
 	}
 }
 
-// passesRoots reports whether there is time for that. With a lot's last row, the sender
-// gives the roots to each holder that lacks them.
+// passesRoots reports whether there is still time to pass the roots on to the lot's other holders. With a lot's
+// last row, the sender itself gives the roots to each holder that lacks them.
 func (f *fill) passesRoots() bool { return f.roots != nil && f.missing().Len() > 1 }
 
 func (m *Machine) passRoots(f *fill, c *conn) {

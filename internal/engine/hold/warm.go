@@ -5,8 +5,8 @@ import (
 	"baton/internal/core/placement"
 )
 
-// isWarm reports whether f is the one copy of a new lot that is worth a cache. Most
-// parity is never read, and a repaired lot may wait for days.
+// isWarm reports whether f is the one copy of a new lot that is worth keeping in the page cache. Most parity is
+// never read, and a repaired lot may wait for days.
 func (m *Machine) isWarm(f *fill) bool {
 	if g := f.parent.admitted.Geometry; !f.placed || g.Column(f.index) >= g.Data {
 		return false

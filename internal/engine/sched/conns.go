@@ -38,8 +38,9 @@ func (s *Scheduler) isDueTo(f *flow, p *peer) bool {
 	return len(f.peer.flows) > len(p.flows)+1 || s.now.Sub(f.used) > tuning.Lately
 }
 
-// GiveWay says whether the program's calls fail. While they do, it leaves them room in a router that
-// its flows may have filled. It does that once, so nodes that are away slow the transfer little.
+// GiveWay tells the scheduler whether the program's other calls are failing. While they are, it closes some flows,
+// to make room in a router that they may have filled. It does that only once, so record nodes that are away slow
+// the transfer little.
 func (s *Scheduler) GiveWay(failing bool) {
 	open := len(s.flows) - len(s.dialling)
 	if !failing {
@@ -56,7 +57,7 @@ func (s *Scheduler) GiveWay(failing bool) {
 	}
 }
 
-// watchRouter takes it for the router if many connections stand and answer, while the newer dials to
+// watchRouter concludes that the router limits connections if many are open and answer, while the newer dials to
 // about as many peers bring nothing. Where peers have failed instead, some newer dials get through.
 func (s *Scheduler) watchRouter() {
 	if !s.foundAt.IsZero() {

@@ -8,7 +8,8 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// gauges is two, since one may be behind its own peer's queue.
+// gauges is the number of idle flows that are pinged to measure the line's queue. There are two, since one may be
+// behind its own peer's queue.
 const gauges = 2
 
 // gauging finds out whether the line has room. The line's rate does not tell, but its queue does.
@@ -38,7 +39,7 @@ const (
 	judging  = 4
 )
 
-// watchQueue pings the gauges, and dials those that are missing to the nearest peers.
+// watchQueue pings the gauges, and dials any missing gauges to the nearest peers.
 func (s *Scheduler) watchQueue() {
 	s.checkGauges()
 	if !s.short() || s.now.Before(s.gaugeAt) || s.End().Sub(s.now) < tuning.AnswerTimeout {
@@ -66,7 +67,7 @@ func (s *Scheduler) watchQueue() {
 	}
 }
 
-// readGauge takes the time that a pong took.
+// readGauge records the time that a pong took.
 func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 	switch {
 	case took-f.peer.roundTrip <= tuning.Jitter:

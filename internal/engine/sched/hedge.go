@@ -23,7 +23,8 @@ func (s *Scheduler) hedge() {
 	}
 }
 
-// racing returns how many bytes of its spare spans f may still move before they are called off.
+// racing returns how many bytes f may still move for spans that were asked for again elsewhere, before they are
+// called off.
 func (f *flow) racing(now time.Time) (bytes int64) {
 	for _, a := range f.spans {
 		if a.spare && !a.waits {
@@ -76,8 +77,8 @@ func (s *Scheduler) peerIsLate(c *piece, horizon time.Duration) bool {
 	return late(end, horizon, fresh) && s.now.Sub(c.began) > fresh/2
 }
 
-// Bearable returns how long a peer may hold work up before that counts as a failure. One on the
-// same machine or switch has no path that could be at fault, and most often waits for a core.
+// Bearable returns how long a peer may hold work up before that counts as a failure. A peer on the same machine or
+// switch has no path that could be at fault, and most often waits for a core.
 func Bearable(roundTrip time.Duration) time.Duration {
 	if roundTrip < tuning.Jitter {
 		return tuning.Standstill

@@ -16,7 +16,7 @@ type lot struct {
 	name    frame.Lot
 	sources []*source
 	pieces  map[int]*piece
-	queue   []*piece        // those with unasked bytes: started ones first, then by rank and row
+	queue   []*piece        // the pieces with unasked bytes: started ones first, then by rank and row
 	queued  delivery.RowSet // their rows
 	rank    int64           // of the queue's head, or the last that it had
 
@@ -25,7 +25,7 @@ type lot struct {
 	flows         int // busy flows whose last span is of this lot
 	claims        int // flows that the present plan keeps for it
 	weight        float64
-	deliveryLeft  *int // what was left of its delivery at the last plan
+	deliveryLeft  *int // the bytes that were left of its delivery at the last plan
 	moved         int
 	served        time.Duration // for how long bytes of it have been under way
 	listed, stuck bool
@@ -194,9 +194,9 @@ func (s *Scheduler) Forget(name frame.Lot) {
 
 var allRows = delivery.FirstRows(delivery.MaxRows)
 
-// Stuck returns the needed rows of a lot that no working source offers. A source does
-// not work while it is down or distrusted, or rests after a stall or a refusal. One that
-// says "busy" works, until it has said nothing else for long.
+// Stuck returns the needed rows of a lot that no working source offers. A source does not work while it is down or
+// distrusted, or rests after a stall or a refusal. A source that says "busy" works, until it has said nothing else
+// for long.
 func (s *Scheduler) Stuck(name frame.Lot) (rows delivery.RowSet) {
 	if l := s.lots[name]; l != nil {
 		rows = s.stuckRows(l)

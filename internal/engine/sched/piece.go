@@ -25,7 +25,7 @@ type piece struct {
 	buffer           machine.Buffer
 	missing, unasked extents
 	spans            []*span
-	bound            *peer     // of one that is started and not mixed
+	bound            *peer     // the only peer of a piece that is started and not mixed
 	began            time.Time // when it was bound
 	attempts         int
 	told             []*flow // on which it was put
@@ -40,7 +40,7 @@ func (s *Scheduler) piece(name frame.Piece) *piece {
 	return nil
 }
 
-// Pull adds to the pieces that are needed. For those that are, it changes Rank and Priority.
+// Pull adds to the pieces that are needed. For pieces that are needed already, it changes Rank and Priority.
 func (s *Scheduler) Pull(pull Pull) {
 	l := s.lot(pull.Lot)
 	for row := range pull.Rows.All() {
@@ -54,7 +54,7 @@ func (s *Scheduler) Pull(pull Pull) {
 	}
 }
 
-// Push adds a piece to those that are needed, unless it is.
+// Push adds a piece to those that are needed, unless it is needed already.
 func (s *Scheduler) Push(push Push) {
 	if l := s.lot(push.Piece.Lot); l.pieces[push.Piece.Row] == nil {
 		c := s.need(l, push.Piece.Row, push.Bytes)
@@ -113,7 +113,7 @@ func (s *Scheduler) Drop(name frame.Lot, rows delivery.RowSet) {
 	}
 }
 
-// end takes c off the books.
+// end removes c from the scheduler's state.
 func (s *Scheduler) end(c *piece) {
 	s.countNear(c, false)
 	if s.cancel(c, nil); c.started && c.push != nil {

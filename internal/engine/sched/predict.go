@@ -15,9 +15,9 @@ func (s *Scheduler) End() time.Time {
 	return s.now.Add(timeFor(s.totals.Left+s.expected, s.lineRate()))
 }
 
-// EndOf predicts when the needed pieces of a lot will have moved, at the pace of its working
-// sources. It is now for a lot that has none, or one that is idle. On a busy line a flow may
-// be slow for some seconds by chance, so there a lot is watched for a part of the time that is left.
+// EndOf predicts when the needed pieces of a lot will have moved, at the pace of its working sources. It returns
+// the present time if the lot has no working source, or an idle one. On a busy line a flow may be slow for some
+// seconds by chance, so there a lot is watched for a part of the time that is left.
 func (s *Scheduler) EndOf(name frame.Lot) time.Time {
 	l := cmp.Or(s.lots[name], &lot{})
 	var rate float64

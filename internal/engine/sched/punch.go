@@ -1,8 +1,8 @@
 package sched
 
-// A hole can be punched to most outbound-only peers, but nobody knows beforehand to which. So each is tried
-// beside the work, on a connection that is no flow until it opens. Until then the peer stays a spliced one,
-// and a punch that fails says nothing against it.
+// A hole can be punched to most outbound-only peers, but nobody knows beforehand to which. So each is tried beside
+// the work, on a connection that is no flow until it opens. Until then the peer stays spliced, and a punch that
+// fails says nothing against it.
 
 import (
 	"slices"
@@ -20,7 +20,7 @@ type punching struct {
 	triedAt  time.Time
 }
 
-// A hole is a peer's part in that.
+// A hole is one peer's state in [punching].
 type hole struct {
 	direct   bool // its flows are punched
 	punching bool

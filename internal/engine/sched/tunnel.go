@@ -15,7 +15,7 @@ type tunnel struct {
 	until    time.Time // when a flow may try to get further again
 }
 
-// cut takes the loss of a flow.
+// cut records the loss of a flow.
 func (t *tunnel) cut(now time.Time, f *flow) {
 	if f.owed == 0 || 2*f.moved <= t.furthest || f.peer == t.last {
 		return

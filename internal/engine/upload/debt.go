@@ -8,24 +8,24 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// What a holder may owe beside rows, which go by their numbers.
+// These values say what a holder may owe apart from rows. A row is named by its number.
 const (
-	owesAnswer = -1 - iota // to its reservation, or to the roll call
-	owesRoom               // for pieces that the sender has for it
+	owesAnswer = -1 - iota // an answer to its reservation, or to the roll call
+	owesRoom               // room for pieces that the sender has for it
 	owesSignature
 )
 
-// A debt is what a holder owes. It has one clock: the age of the oldest thing in it.
+// A debt is what the sender is waiting for from one holder. Its age is that of the oldest item in it.
 type debt struct {
 	oldest int
-	since  time.Time       // that has been the oldest
-	rows   delivery.RowSet // that were owed by then
+	since  time.Time       // since when oldest has been the oldest item
+	rows   delivery.RowSet // the rows that were owed at that time
 
 	owed, paid int
 	began      time.Time // when the holder last owed nothing
 
-	// late says that a spare would help, until all is paid, and stuck that
-	// nothing comes of the holder at all, until the oldest thing is.
+	// late says that a spare holder would help, and stays set until the whole debt is paid. stuck says that the
+	// holder makes no progress at all, and stays set until the oldest item is paid.
 	late, stuck bool
 }
 
@@ -85,15 +85,15 @@ func (m *Machine) charge(l *lot) {
 	}
 }
 
-// A wait is the longest that a relay has lately taken over the oldest thing that it owed. A relay
-// that never pays has none, so the waits tell a jam from a few holders that have failed.
+// A wait is the longest that a relay has lately taken over the oldest item that it owed. A relay that never pays
+// has no wait, so the waits tell a jam, in which all holders are slow, from a few holders that have failed.
 type wait struct {
 	took   time.Duration
-	until  time.Time // when a shorter one may replace it
-	lapses time.Time // if no other ends by then; zero if there has been none
+	until  time.Time // when a shorter wait may replace it
+	lapses time.Time // when it lapses, unless another wait ends first; zero if there has been none
 }
 
-// note takes a wait that has just ended. It stands for some time, and then for as long as it took.
+// note records a wait that has just ended. It counts for the time stands, plus as long as it took.
 func (w *wait) note(took time.Duration, now time.Time, stands time.Duration) {
 	if took = min(took, tuning.LongestQueue); took >= w.took || now.After(w.until) {
 		w.took, w.until = took, now.Add(stands+took)
@@ -101,7 +101,8 @@ func (w *wait) note(took time.Duration, now time.Time, stands time.Duration) {
 	w.lapses = now.Add(stands + w.took)
 }
 
-// at returns the wait, or zero once it has lapsed: in a small send no newer one may come to replace that of a fault which has passed.
+// at returns the wait, or zero once it has lapsed: in a small send no newer wait may come to replace the wait from
+// a fault that has passed.
 func (w *wait) at(now time.Time) time.Duration {
 	if now.After(w.lapses) {
 		return 0
@@ -109,7 +110,7 @@ func (w *wait) at(now time.Time) time.Duration {
 	return w.took
 }
 
-// quantile returns the value that so many in so many don't pass. It sorts them.
+// quantile returns the many/in quantile of values. It sorts them.
 func quantile(values []time.Duration, many, in int) time.Duration {
 	if len(values) == 0 {
 		return 0
@@ -118,5 +119,5 @@ func quantile(values []time.Duration, many, in int) time.Duration {
 	return values[(len(values)-1)*many/in]
 }
 
-// most returns the value that two in three don't pass.
+// most returns the 2/3 quantile of values.
 func most(values []time.Duration) time.Duration { return quantile(values, 2, 3) }

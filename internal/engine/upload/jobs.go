@@ -38,8 +38,8 @@ type (
 		Roster *roster.Roster
 	}
 
-	// Confirm writes the grant to a quorum. Before that no relay may sign for a
-	// lot, since nothing would ever release it.
+	// Confirm writes the grant to a quorum. Before that no relay may sign for a lot, since nothing would ever get
+	// the lot deleted.
 	Confirm struct{ machine.Work }
 	// Confirmed ends [Confirm].
 	Confirmed struct{ machine.News }
@@ -77,8 +77,8 @@ type (
 	// Published ends [Publish].
 	Published struct{ machine.News }
 
-	// Survey asks what is held of the delivery by some relays and, if Repairers is set or one of them
-	// is silent, by those that the keepers know of. It asks so many at once, on connections that it closes.
+	// Survey asks what is held of the delivery by some relays and, if Repairers is set or one of them is silent,
+	// by the relays that the keepers know of. It asks AtOnce relays at a time, on connections that it closes.
 	Survey struct {
 		machine.Work
 		Relays    []identity.ID
@@ -102,8 +102,8 @@ type Finding struct {
 
 // The work on the sender's own machine.
 type (
-	// Encode reads and seals the pieces of a row that have a buffer, and journals
-	// the hashes of a new row. A row that is new, or has parity, comes whole.
+	// Encode reads and encrypts the pieces of a row that have a buffer, and journals the hashes of a new row. A
+	// row that is new, or has parity, is always encoded whole.
 	Encode struct {
 		machine.Work
 		Stripe, Row int

@@ -19,10 +19,10 @@ type judging struct {
 	reviewedAt time.Time
 	keptAt     time.Time // when a piece last came further, or none was to be put
 	advancedAt time.Time // when anything last came further
-	// usual is the longest that most holders have lately taken over one thing. Each relay has one vote in
-	// it, or the last few that still owe anything would excuse themselves. usualAnswer is how
-	// long a third take over a receipt, which two slow holders in three can't raise.
-	// pending is how long most will need for what they owe now.
+	// usual is the longest that most holders have lately taken over one item. Each relay has one vote in it, or
+	// the last few relays that still owe anything would excuse themselves. usualAnswer is how long the quickest
+	// third take over a receipt, which two slow holders in three can't raise. pending is how long most holders
+	// will need for what they owe now.
 	usual, usualAnswer, pending, roundTrip time.Duration
 	backlog                                time.Duration // of the sender's own line, behind which any question waits
 	// While no relay is heard, the sender's own line may be down. None is taken to
@@ -44,7 +44,7 @@ func (m *Machine) judge() {
 		m.excuse(elapsed)
 		return
 	}
-	for _, r := range m.line { // nor one that can't be heard
+	for _, r := range m.line { // nor is a relay that is waiting for a connection
 		r.debt.postpone(elapsed, m.now)
 		for _, h := range r.copies {
 			h.debt.postpone(elapsed, m.now)
@@ -110,9 +110,9 @@ func (m *Machine) contact() time.Duration {
 	return m.backlog + 3*m.roundTrip + tuning.Slack
 }
 
-// queued returns the part of the usual wait that only queues explain. Where there are
-// any, some sound holders wait many times as long as most. But while much is owed, queues yield
-// something all the time. So they don't explain a standstill of the whole upload, or little is left to put again.
+// queued returns the part of the usual wait that only queues explain. Where there are queues, some sound holders
+// wait many times as long as most. But while much is owed, queues deliver something all the time. So queued is 0
+// if the whole upload stands still: then either queues are not the cause, or little is left to put again.
 func (m *Machine) queued() time.Duration { return m.queuedAt(m.usual) }
 
 func (m *Machine) queuedAt(usual time.Duration) time.Duration {
@@ -140,16 +140,16 @@ func (m *Machine) atLastLots() bool {
 	return m.unencoded == 0 && m.timeLeft() < tuning.AnswerTimeout && len(m.active) <= min(tuning.Rescues, m.g.Lots()/tuning.Rescues)
 }
 
-// idle reports whether nothing has happened since then for longer than can be borne.
+// idle reports whether the time that has passed since is too long to explain by round trips and queues.
 func (m *Machine) idle(since time.Time) bool {
 	return m.now.Sub(since) > tuning.Standstill+4*m.roundTrip+m.queued()
 }
 
-// fresh returns how long a new holder may take for l: one wait, and then the rows at the
-// best uplink that has them, or in a jam as slowly as others get theirs.
+// fresh predicts how long a new holder would take to get l: one wait, and then the rows at the best uplink that
+// has them, or in a jam as slowly as other holders get theirs.
 func (m *Machine) fresh(l *lot) time.Duration {
 	bearable := sched.Bearable(m.roundTrip)
-	if m.timeLeft() < tuning.Standstill { // from now on each second is the user's
+	if m.timeLeft() < tuning.Standstill { // from now on, each second of delay adds to the user's wait
 		bearable -= tuning.AnswerTimeout / 2
 	}
 	rows := max(m.copyTime(l), time.Duration(l.sent.Len())*min(m.usual, m.jamDelay()))
@@ -171,7 +171,7 @@ func timeFor(bytes int, rate float64) time.Duration {
 	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
-// overdue reports whether d has had the time of a remedy, and that would end the upload sooner.
+// overdue reports whether d has lasted longer than a remedy would take, and the remedy would end the upload sooner.
 func (m *Machine) overdue(d *debt, remedy time.Duration) bool {
 	return d.owed > 0 && m.now.Sub(d.began) > remedy && m.sched.Late(m.now.Add(d.left(m.now)), max(remedy-m.timeLeft(), 0))
 }
@@ -187,16 +187,16 @@ func (m *Machine) judgeRelay(r *relay) {
 	fresh := m.fresh(r.copies[len(r.copies)-1].lot)
 	r.behind = r.left > fresh
 	m.judgeSilence(r, fresh)
-	// It may have lost a frame, and on a new connection all is said again.
-	// It may also be slow, so each new one gets twice as long.
+	// The relay may have lost a frame, and on a new connection everything is sent again. It may also just be slow,
+	// so each new connection gets twice as long.
 	if !r.downAt.IsZero() || !slices.ContainsFunc(r.copies, func(h *holding) bool { return !h.working() }) {
 		r.redials, r.workedAt = 0, m.now
 	} else if m.now.Sub(r.workedAt) > tuning.Standstill<<r.redials {
 		r.redials++
 		m.sched.Redial(r.ID)
 	}
-	// It has the bytes, so its receipt is worth as long a wait as another copy would take.
-	// While others' proofs keep coming, it may be behind them on the sender's own line.
+	// The relay has the bytes, so its receipt is worth as long a wait as another copy would take. While other
+	// relays' proofs keep coming, its answer may be queued behind them on the sender's own line.
 	fresh += 2 * m.usualAnswer
 	late, stuck := m.overdue(&r.debt, fresh) && m.now.Sub(m.provedAt) > m.contact(), r.debt.age(m.now) > fresh && m.idle(r.debt.since)
 	if late && !r.debt.late || stuck && !r.debt.stuck {
@@ -215,11 +215,11 @@ func (m *Machine) awaitsSender(h *holding) bool {
 	return (h.debt.oldest == owesRoom || h.debt.oldest >= 0 && h.hungry().Has(h.debt.oldest)) && !m.idle(m.keptAt)
 }
 
-// judgeLot helps l's holders that owe too long, and reports whether that took a rescue.
+// judgeLot helps l's late holders, and reports whether that used one of the [tuning.Rescues].
 //
-// A row that does not spread may be the fault of who has it or of who lacks it. If others have
-// got it, the one that lacks it is to blame, and gets a spare. Otherwise the sender feeds it
-// that row, which also shows whether it can take any.
+// A row that does not spread may be the fault of the holder that has it, or of the holder that lacks it. If other
+// holders have got it, the holder that lacks it is to blame, and gets a spare. Otherwise the sender feeds it that
+// row, which also shows whether it can take any rows.
 func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 	fresh, standstill := m.fresh(l), mayRescue && l.busy != delivery.RowSet{} && m.idle(m.keptAt)
 	l.slow = standstill || l.busy != delivery.RowSet{} && m.sched.Late(m.sched.EndOf(l.name), fresh)
@@ -232,8 +232,8 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)
 		rescue = rescue || stuck
 		m.judgeCopy(h, fresh, stuck, blamed)
-		// Feeding does not help one that lacks what another has got. But one that is not to blame gets no
-		// spare, so it is fed once it is stuck, or the line has nothing else to do.
+		// Feeding does not help a holder that lacks what another has got. But a holder that is not to blame gets
+		// no spare, so it is fed once it is stuck, or once the uplink has nothing else to do.
 		futile := blamed || !stuck && d.oldest >= 0 && l.obtainable(d.oldest)
 		if h.awaitsOthers() && !h.spared() && (!futile || noSpare || !blamed && m.timeLeft() == 0 && !d.late) {
 			rescue = m.feedIfDue(h, stuck, mayRescue && (!futile || m.jammed())) || rescue
@@ -279,8 +279,8 @@ func (h *holding) awaitsOthers() bool {
 	return h.debt.oldest >= 0 && !h.has().Union(h.fed).Has(h.debt.oldest)
 }
 
-// toBlame reports whether no other holder explains h's oldest debt. A row that a late one
-// lacks too is kept from both, and in a jam others may just have been ahead of it.
+// toBlame reports whether no other holder explains h's oldest debt. If another late holder lacks the row too, it
+// is being kept from both. In a jam, the others may just have been ahead of h.
 func (m *Machine) toBlame(h *holding) bool {
 	row := h.debt.oldest
 	lacksToo := func(other *holding) bool {
@@ -294,8 +294,8 @@ func (m *Machine) waitedLong(h *holding) bool {
 	return h.debt.age(m.now) > sched.Bearable(m.sched.Peer(h.relay.ID).RoundTrip)+m.contact()
 }
 
-// feed has the sender put rows to h that others have. Those get no new rows to pass on for a
-// while, and those that lack the same rows get time to have them from h.
+// feed has the sender put rows to h that other holders already have. Those holders get no new rows to pass on for
+// a while, and holders that lack the same rows get time to pull them from h.
 func (m *Machine) feed(h *holding, rows delivery.RowSet) {
 	l, row := h.lot, h.debt.oldest
 	h.fed = h.fed.Union(rows)

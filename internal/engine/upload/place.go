@@ -18,7 +18,7 @@ import (
 type placing struct {
 	roster   *roster.Roster
 	rosterAt time.Time // when it was asked for
-	fetchAt  time.Time // of the one that is on its way, or zero
+	fetchAt  time.Time // when the fetch that is under way began, or zero
 	// placer is nil until the offer is admitted and the roster is fresh.
 	placer     *placement.Placer
 	counter    *placement.Counter
@@ -48,8 +48,8 @@ func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
 	return placement.New(config, relays.Within(m.config.Holders), m.config.Rand)
 }
 
-// pickEarly dials likely holders of the first stripe, which saves two round trips. Each lot gets
-// one before any gets two, or the last lots would have only the slow relays that are left.
+// pickEarly dials likely holders of the first stripe, which saves two round trips. Each lot gets one holder before
+// any gets two, or the last lots would have only the slow relays that are left.
 func (m *Machine) pickEarly() {
 	placer, dialled := m.newPlacer(m.config.Cached), map[identity.ID]bool{}
 	for range m.config.Copies {
@@ -136,8 +136,8 @@ func (m *Machine) listed(relays *roster.Roster) {
 	m.recount(m.stripes)
 }
 
-// letGo stops dialling a relay that has left. One that was filling lots is tried for
-// some time more: if it was only frozen, it would go on and sign for them.
+// letGo stops dialling a relay that has left. A relay that was filling lots is tried for some time more: if it was
+// only frozen, it would go on and sign for them.
 func (m *Machine) letGo(r *relay) {
 	const rests = 10
 	if r.forget.Len() == 0 || m.now.Sub(r.downAt) > rests*tuning.Rest {
@@ -213,8 +213,7 @@ func (m *Machine) surveyed(found []Finding) {
 	}
 }
 
-// claim returns a copy for a lot that r says it has, or nil if r may have chosen
-// that lot for itself.
+// claim records that r says it has a lot, and returns the copy. It returns nil if r may have chosen that lot for itself.
 func (m *Machine) claim(r *relay, index int, placed delivery.LotSet) *holding {
 	if r.barred || index < 0 || index >= m.g.Lots() || m.counter.Stray(index, &r.Relay, placed) {
 		return nil
@@ -244,8 +243,8 @@ func (m *Machine) use(entry roster.Relay) *relay {
 	return r
 }
 
-// staff gives l its holders. One that is late keeps the lot and gets a spare beside
-// it, and those that sign first stay.
+// staff gives l its holders. A late holder keeps the lot and gets a spare beside it, and the holders that sign
+// first stay.
 func (m *Machine) staff(l *lot) {
 	for l.count((*holding).reliable) < l.wanted && m.addHolder(l) {
 	}
@@ -291,7 +290,7 @@ func (m *Machine) addHolder(l *lot) bool {
 	if !needed && (m.spareBytes < bytes || m.now.Sub(l.noSpareAt) < tuning.ShortRest) {
 		return false
 	}
-	var worst *holding // makes room
+	var worst *holding // the holder that is dismissed to make room
 	if l.count((*holding).present) >= l.wanted+tuning.Spares {
 		for _, h := range l.copies {
 			if h.present() && !h.working() && (worst == nil || h.has().Len() < worst.has().Len()) {
@@ -405,7 +404,7 @@ func (m *Machine) reviewRelays() {
 		if !r.refused.IsZero() && m.now.Sub(r.refused) >= rest {
 			r.refused = time.Time{}
 		}
-		// What looked like a lie may have been a passing fault. Each one makes the next chance rarer.
+		// What looked like a lie may have been a passing fault. Each lie makes the next chance rarer.
 		if r.barred && m.shortage != nil && m.now.Sub(r.liedAt) >= tuning.Rest*time.Duration(r.lies) {
 			r.barred = false
 		}

@@ -6,7 +6,7 @@ import (
 	"baton/internal/core/identity"
 )
 
-// reaching says whether the relays within reach could take all pieces. None is put unless they can.
+// reaching says whether the relays within reach could take all pieces. No piece is put unless they can.
 type reaching struct {
 	answered map[identity.ID]bool // until reached
 	reached  bool                 // enough have answered for the upload to begin

@@ -24,7 +24,7 @@ type calling struct {
 	steadySince, stirredAt time.Time
 
 	named bool
-	short *lot // the one that last kept the roll call from being clean
+	short *lot // the lot that last kept the roll call from being clean
 
 	certifying, certified bool
 	uncredited            bool      // the record nodes want other holders, and a new roster will show which
@@ -39,8 +39,8 @@ type rollEntry struct {
 	roll       *frame.Roll // asked, and not yet answered
 	rollSent   bool
 	askedAt    time.Time // when it last went out
-	checking   *answer   // with a [Verify] job
-	last       *answer   // that was sound
+	checking   *answer   // an answer that a [Verify] job is checking
+	last       *answer   // its last answer that passed the check
 	audited    bool
 	evaded     bool // it has disowned a lot when asked to prove it
 	doubted    bool // a record node did not count it in the last roll call
@@ -59,8 +59,8 @@ type answer struct {
 
 func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
 
-// life returns the age up to which a receipt may count. Where holders take so many turns that the
-// first one's would not last for the last one's, it is longer by that time.
+// life returns the age up to which a receipt may count. If holders must take so many turns on the connections that
+// the first receipt would expire before the last arrives, the age is longer by the time of that pass.
 func (m *Machine) life() time.Duration {
 	pass := time.Duration(len(m.relays)/m.turns()) * 2 * (3*m.turnTrip + tuning.Slack)
 	if pass < tuning.ReceiptLife {
@@ -119,7 +119,7 @@ func (m *Machine) dialling() (n int) {
 }
 
 func (m *Machine) wantsReceipt(r *relay) bool {
-	// On a slow line the roll call that is being handed in would hold up a new one.
+	// On a slow line the roll call that is being handed in would hold up a new roll call.
 	if !m.rolling || m.certifying || m.publishing || r.checking != nil || len(r.copies) == 0 {
 		return false
 	}
@@ -157,8 +157,7 @@ func (m *Machine) spots(r *relay) (spots []custody.Spot) {
 	return spots
 }
 
-// chargeReceipt has r owe its receipt from when it has signed for the lots in question,
-// and lets an old one lapse.
+// chargeReceipt has r owe its receipt from when it has signed for the lots in question, and lets an old receipt lapse.
 func (m *Machine) chargeReceipt(r *relay) {
 	owed := 0
 	awaited := func(h *holding) bool { return h.state < whole && r.roll.Lots.Has(h.lot.name.Index) }
@@ -237,7 +236,7 @@ func (m *Machine) needed(r *relay) bool {
 	})
 }
 
-// verified leaves in the ledger only what a receipt bears out.
+// verified handles a checked receipt. It keeps in the ledger only the copies that the receipt confirms.
 func (m *Machine) verified(e Verified) {
 	r := m.byID[e.Relay]
 	a := r.checking
@@ -251,7 +250,7 @@ func (m *Machine) verified(e Verified) {
 			m.touchRelay(r)
 		}
 	}()
-	// One that disowns an audited lot may have kept only some, so it must pass a longer audit of the rest.
+	// A relay that disowns an audited lot may have kept only some, so it must pass a longer audit of the rest.
 	if slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return !e.Lots.Has(s.Lot) && r.holding(s.Lot) != nil }) {
 		r.evaded = true
 	} else if slices.ContainsFunc(a.roll.Spots, func(s custody.Spot) bool { return e.Lots.Has(s.Lot) }) {
@@ -288,8 +287,8 @@ func (m *Machine) counts(h *holding) bool {
 	return h.state == attested && r.downAt.IsZero() && m.young(r.last)
 }
 
-// handOff records a clean roll call, and ends the upload if one that is on record
-// and with the keepers still holds.
+// handOff records a clean roll call, and ends the upload if a roll call that is on record and with the keepers
+// still holds.
 func (m *Machine) handOff() {
 	if !m.rolling || !m.named || !m.sourceChecked || m.certifying || m.publishing || m.uncredited {
 		return
@@ -336,8 +335,7 @@ func (m *Machine) handOff() {
 	m.report()
 }
 
-// credit returns the count of each lot, from those of some copies that count now.
-// They come relay by relay.
+// credit returns the count of each lot, from those copies that count now. copies must be grouped by relay.
 func (m *Machine) credit(copies []*holding) []placement.Count {
 	var holdings []placement.Holding
 	for len(copies) > 0 {
@@ -373,8 +371,9 @@ func (m *Machine) recorded(e Certified) {
 	}
 }
 
-// retryUncounted gives one relay that a record node missed another chance. A quorum can do without
-// some nodes, but not without all that miss one. It is drawn, so that no useless order repeats.
+// retryUncounted gives another chance to one relay that a record node did not list. A quorum can do without some
+// nodes, but not without every node that misses some relay. The relay is drawn at random, so that no useless order
+// of tries repeats.
 func (m *Machine) retryUncounted() {
 	out := slices.DeleteFunc(slices.Clone(m.relays), func(r *relay) bool { return !r.uncounted })
 	if len(out) > 0 && m.now.Sub(m.retriedAt) >= tuning.ShortRest {

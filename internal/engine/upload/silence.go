@@ -39,8 +39,8 @@ func (m *Machine) up(id identity.ID) {
 	m.touchRelay(r)
 }
 
-// judgeSilence gives up the copies of a relay that is down. While there is time, one that it has
-// signed for is worth the wait for a reboot, which would end one that it is filling.
+// judgeSilence gives up the copies of a relay that is down. While there is time, a signed copy is worth the wait
+// for a reboot. A copy that is still filling is not, since a reboot would end it.
 func (m *Machine) judgeSilence(r *relay, fresh time.Duration) {
 	if r.downAt.IsZero() || !m.lineWorked(r.downAt) {
 		return

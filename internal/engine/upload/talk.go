@@ -15,8 +15,8 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// greet begins a connection. What went out on an earlier home may be lost, so all
-// of it is said again. Other flows carry only pieces.
+// greet begins a connection. What went out on an earlier home connection may be lost, so all of it is said again.
+// Other flows carry only pieces.
 func (m *Machine) greet(conn machine.Conn, id identity.ID, home bool) {
 	if !home {
 		return
@@ -51,8 +51,8 @@ func (m *Machine) tell(r *relay) {
 	if m.needs(r) {
 		m.connect(r)
 	}
-	// A new connection is told all as it begins. A roll that went out twice on one would
-	// leave an answer over, to be taken for that of a later question.
+	// A new connection is told everything as it begins. A roll that went out twice on one connection would leave a
+	// spare answer, which would be mistaken for the answer to a later question.
 	if _, connected := m.sched.PeerOf(r.home); connected && r.warm && r.downAt.IsZero() {
 		m.update(r, func(f frame.Frame) { m.sched.Send(r.Peer(), f) })
 	}
@@ -91,8 +91,8 @@ func (m *Machine) update(r *relay, send func(frame.Frame)) {
 	}
 }
 
-// owesRoots reports whether h is to be given its stripe's roots. The holders of the first lot
-// get them at once, and pass them on. Any other gets them if it lacks them at its last row.
+// owesRoots reports whether h is to be given its stripe's roots. The holders of the first lot get them at once,
+// and pass them on. Any other holder gets them if it lacks them at its last row.
 func (m *Machine) owesRoots(h *holding) bool {
 	l := h.lot
 	return !h.rooted && h.state < whole && l.stripe.roots != nil && m.confirmed && (l == l.stripe.lots[0] || l.all.Without(l.sent).Len() <= 1)
@@ -121,8 +121,8 @@ func (h *holding) fellows() (peers []network.Peer) {
 	return peers
 }
 
-// placement returns the sender's signed word on the lots that it has placed on r. That goes on naming those
-// that it has dismissed, since r may have signed for them, and takes only a few placements that leave any out.
+// placement returns the sender's signed list of the lots that it has placed on r. The list keeps lots that the
+// sender has dismissed, since r may have signed for them, and accepts only a few placements that leave any out.
 func (m *Machine) placement(r *relay) custody.Placement {
 	r.named = r.named.Union(r.lots(func(h *holding) bool { return h.placed }))
 	if !m.config.Unplaced && !r.named.Equal(r.placement.Lots) {
@@ -131,7 +131,7 @@ func (m *Machine) placement(r *relay) custody.Placement {
 	return r.placement
 }
 
-// got takes a relay's word. Only its home connection keeps that in order.
+// got handles a frame from a relay. Only frames on its home connection count, since only those arrive in order.
 func (m *Machine) got(e machine.Got) {
 	id, _ := m.sched.PeerOf(e.Conn)
 	r := m.byID[id]
@@ -185,8 +185,7 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	m.touch(l)
 }
 
-// refusal returns a relay's refusal as an error, and has one checked that would
-// end the upload.
+// refusal returns a relay's refusal as an error, and has a refusal checked if it would end the upload.
 func (m *Machine) refusal(refusal *wire.Refusal) error {
 	if refusal.Code == wire.Released {
 		m.out.Add(CheckRelease{Refusal: refusal})

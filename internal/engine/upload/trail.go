@@ -17,8 +17,8 @@ var errTrails = errors.New("it has fallen behind the other holders")
 type stage int
 
 const (
-	entered  stage = iota // one has it
-	passedOn              // one has got it from another
+	entered  stage = iota // some holder has it
+	passedOn              // some holder has got it from another
 	stages
 )
 
@@ -61,7 +61,7 @@ func (l *lot) acquit(row int) {
 // end of the upload: by then it would be behind by whole lots, and as slow to answer the roll call.
 // Where many hold rows up, the fault is not theirs, and spares would only add to the load.
 func (m *Machine) oustSlowRelays() {
-	if m.crowded() || len(m.line) > 0 { // what holders have is not known between their turns
+	if m.crowded() || len(m.line) > 0 { // what the holders have is not known between their turns
 		return
 	}
 	usual := max(m.usual, m.pending)
@@ -101,7 +101,7 @@ func (m *Machine) holdUp(h *holding) (row int, wait time.Duration) {
 	if !lacks {
 		return 0, 0
 	}
-	// One that still gains rows may be catching up, so it also gets the time of a new holder.
+	// A holder that still gains rows may be catching up, so it also gets the time of a new holder.
 	return row, min(m.lacked(h, row, passedOn), max(h.debt.age(m.now), h.debt.left(m.now)-tuning.Standstill-m.copyTime(l)))
 }
 
@@ -136,7 +136,7 @@ type record struct {
 	holdUps      int // rows, since it last passed one on promptly
 	heldUpAt     time.Time
 	strikes      int
-	avoidedUntil int // so many stripes have been opened
+	avoidedUntil int // until this many stripes have been opened
 }
 
 // holdUps returns how many rows r has lately held up.

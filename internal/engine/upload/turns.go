@@ -9,16 +9,16 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// turning shares the connections among the relays. There are nearly always enough for all that
-// need one. If not, they wait in line, and a holder fills its lots from the others meanwhile.
+// turning shares the connections among the relays. There are nearly always enough for all that need one. If not,
+// they wait in a queue, and a holder fills its lots from the others meanwhile.
 type turning struct {
 	conns, warm int
 	line        []*relay
-	crowdedAt   time.Time     // when a relay last waited in it
+	crowdedAt   time.Time     // when a relay last waited in the queue
 	turnTrip    time.Duration // the round trip, also while the connected ones are unmeasured
 }
 
-// A turn is a relay's part in that.
+// A turn is one relay's state in [turning].
 type turn struct {
 	warm, inLine bool
 	warmAt       time.Time
@@ -43,9 +43,9 @@ func (m *Machine) measureTurns() {
 	m.turnTrip = max(m.roundTrip, quantile(trips, 1, 8))
 }
 
-// needs reports whether r has a use for a connection. One that is down is dialled until it is back,
-// to be told what it may forget. One that has signed for all its lots is left alone until the
-// roll call, as long as the roster lists it.
+// needs reports whether r has a use for a connection. A relay that is down is dialled until it is back, to be told
+// what it may forget. A relay that has signed for all its lots is left alone until the roll call, as long as the
+// roster lists it.
 func (m *Machine) needs(r *relay) bool {
 	if len(r.unsigned()) > 0 || r.owedForget || !r.downAt.IsZero() || r.rows > 0 {
 		return true
@@ -83,7 +83,7 @@ func (m *Machine) disconnect(r *relay) {
 	}
 }
 
-// takeTurns gives the first in line the connections of those that have had their turn.
+// takeTurns gives the relays at the head of the queue the connections of relays that have had their turn.
 func (m *Machine) takeTurns() {
 	// The calls that hand in a roll call may find the router full of holders that have answered.
 	if (m.certifying || m.publishing) && m.now.Sub(m.handedInAt) > 2*tuning.AnswerTimeout+m.contact() {

@@ -1,12 +1,17 @@
-// Package upload is the sender's machine. It takes a delivery from its offer to
-// the moment at which the sender may go offline, and then ends with [machine.Finish].
+// Package upload is the sender's state machine. It takes a delivery from its offer to the moment at which the
+// sender may go offline, and then ends with [machine.Finish].
 //
-// ledger.go has what is known of each copy. place.go gives lots their holders,
-// rows.go encodes and puts the rows that they lack, talk.go exchanges frames with
-// them, and roll.go gathers and records their receipts. debt.go has what each holder owes,
-// trail.go finds the relays that hold rows up, late.go helps those that owe too long, and silence.go finds those that are gone.
-// turns.go says who is connected, and reach.go whether enough can be.
-// parity.go decides who makes each row's parity, and builders.go chooses and briefs the relays that do.
+// The sender puts (sends) each piece to one holder of its lot, and the lot's other holders pull it from there.
+// What the sender is waiting for from a holder, such as a row or a signature, is that holder's debt. A holder that
+// is late is either fed, which means that the sender puts the missing rows to it directly, or gets a spare: a
+// further holder of the same lot.
+//
+// ledger.go has what is known of each copy. place.go gives lots their holders, rows.go encodes and puts the rows
+// that they lack, talk.go exchanges frames with them, and roll.go gathers and records their receipts. debt.go
+// tracks the debts, trail.go finds the relays that hold rows up, late.go helps late holders, and silence.go finds
+// holders that are gone. turns.go shares out the connections, and reach.go checks that enough relays can be
+// reached. parity.go decides who makes each row's parity, and builders.go chooses and instructs the relays that
+// do.
 package upload
 
 import (
@@ -53,7 +58,7 @@ type Config struct {
 // Earlier is what the earlier runs of an upload left.
 type Earlier struct {
 	Encoded   []delivery.RowSet // the rows whose hashes the journal has, by stripe
-	Relays    []identity.ID     // those of [Remember]
+	Relays    []identity.ID     // the relays that [Remember] has journalled
 	Certified bool              // a certificate is on record
 }
 
@@ -78,7 +83,7 @@ type Machine struct {
 	relays  []*relay // in the order of their first use
 	byID    map[identity.ID]*relay
 	untold  []*relay
-	homes   map[identity.ID]machine.Conn // also of relays that were only picked early
+	homes   map[identity.ID]machine.Conn // each relay's home connection, also for relays that were only picked early
 
 	placing
 	reaching
@@ -219,7 +224,7 @@ func (m *Machine) notice(notice sched.Notice) {
 	}
 }
 
-// Lapses returns when the first of the receipts on which the upload has ended well is too old.
+// Lapses returns when the oldest receipt on which the finished upload rests becomes too old.
 func (m *Machine) Lapses() time.Time {
 	oldest := m.now
 	for _, h := range m.published {
@@ -246,7 +251,7 @@ func (m *Machine) settle() {
 	for again := true; again; again = len(m.dirty) > 0 {
 		m.tendLots()
 		m.encodeNext()
-		for len(m.untold) > 0 { // telling one may touch another, or itself again
+		for len(m.untold) > 0 { // telling a relay may mark another relay, or the same one again
 			r := m.untold[0]
 			m.untold, r.dirty = m.untold[1:], false
 			m.tell(r)
@@ -300,7 +305,7 @@ func (m *Machine) review() {
 	} else if pause = longest; m.now.Sub(m.began) > tuning.Standstill {
 		m.dropEarlyPicks()
 	} else if m.now.Sub(m.began) < tuning.Review {
-		pause = shortest // by then it shows whether they are far
+		pause = shortest // by then it shows whether the early picks are far away
 		m.sched.DialAhead()
 	}
 	m.nextReview = m.now.Add(pause)

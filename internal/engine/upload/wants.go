@@ -7,8 +7,8 @@ import (
 	"baton/internal/core/placement"
 )
 
-// recount works out how many holders the lots of some stripes want, from the copies that they
-// have now: one more for each that earns no credit, and one more if none is reachable.
+// recount works out how many holders the lots of some stripes want, from the copies that they have now: one more
+// for each copy that earns no credit, and one more if none is reachable.
 func (m *Machine) recount(stripes []*stripe) {
 	if !m.rolling {
 		return
@@ -41,7 +41,7 @@ func (m *Machine) recount(stripes []*stripe) {
 	}
 }
 
-// activeStripes returns those that have an active lot.
+// activeStripes returns the stripes that have an active lot.
 func (m *Machine) activeStripes() (stripes []*stripe) {
 	for _, l := range m.active {
 		if !slices.Contains(stripes, l.stripe) {
