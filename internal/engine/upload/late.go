@@ -44,7 +44,7 @@ func (m *Machine) judge() {
 		m.excuse(elapsed)
 		return
 	}
-	for _, r := range m.line { // nor is a relay that is waiting for a connection
+	for _, r := range m.connQueue { // nor is a relay that is waiting for a connection
 		r.debt.postpone(elapsed, m.now)
 		for _, h := range r.copies {
 			h.debt.postpone(elapsed, m.now)
@@ -226,7 +226,7 @@ func (m *Machine) judgeLot(l *lot, mayRescue bool) (rescue bool) {
 	noSpare := l.count((*holding).working) < l.wanted
 	for _, h := range l.copies {
 		d := &h.debt
-		if d.owed == 0 || !h.relay.downAt.IsZero() || h.relay.inLine {
+		if d.owed == 0 || !h.relay.downAt.IsZero() || h.relay.queued {
 			continue
 		}
 		stuck, blamed := mayRescue && m.idle(d.since) && !m.awaitsSender(h), m.toBlame(h)

@@ -38,6 +38,6 @@ func (m *Machine) reviewReach() {
 
 // allAnswered reports whether every lot has its holders, and they have answered, but for those that wait for their turn.
 func (m *Machine) allAnswered() bool {
-	answered := func(h *holding) bool { return m.answered[h.relay.ID] || h.relay.inLine }
+	answered := func(h *holding) bool { return m.answered[h.relay.ID] || h.relay.queued }
 	return len(m.active) > 0 && !slices.ContainsFunc(m.active, func(l *lot) bool { return l.count(answered) < m.config.Copies })
 }

@@ -98,7 +98,7 @@ func (m *Machine) callRoll() {
 	dials := m.dialling()
 	for _, r := range m.relays {
 		asks := m.wantsReceipt(r)
-		if asks && !r.warm && !r.inLine {
+		if asks && !r.warm && !r.queued {
 			asks, dials = dials < tuning.RollDials, dials+1
 		}
 		if asks || r.roll != nil && !r.rollSent || r.warm && !m.needs(r) {

@@ -61,7 +61,7 @@ func (l *lot) acquit(row int) {
 // end of the upload: by then it would be behind by whole lots, and as slow to answer the roll call.
 // Where many hold rows up, the fault is not theirs, and spares would only add to the load.
 func (m *Machine) oustSlowRelays() {
-	if m.crowded() || len(m.line) > 0 { // what the holders have is not known between their turns
+	if m.crowded() || len(m.connQueue) > 0 { // what the holders have is not known between their turns
 		return
 	}
 	usual := max(m.usual, m.pending)

@@ -13,14 +13,14 @@ import (
 // they wait in a queue, and a holder fills its lots from the others meanwhile.
 type turning struct {
 	conns, warm int
-	line        []*relay
+	connQueue   []*relay
 	crowdedAt   time.Time     // when a relay last waited in the queue
 	turnTrip    time.Duration // the round trip, also while the connected ones are unmeasured
 }
 
 // A turn is one relay's state in [turning].
 type turn struct {
-	warm, inLine bool
+	warm, queued bool
 	warmAt       time.Time
 	trip         time.Duration // the least that any of its turns has shown, or zero
 }
@@ -58,7 +58,7 @@ func (m *Machine) crowded() bool { return m.now.Sub(m.crowdedAt) < tuning.Stands
 // connect has r kept connected and pinged, now or in its turn.
 func (m *Machine) connect(r *relay) {
 	switch {
-	case r.inLine:
+	case r.queued:
 	case r.warm:
 		m.sched.Warm(r.Peer()) // its address may be new
 	case m.warm < m.turns():
@@ -66,7 +66,7 @@ func (m *Machine) connect(r *relay) {
 		m.warm++
 		m.sched.Warm(r.Peer())
 	default:
-		r.inLine, m.line, m.crowdedAt = true, append(m.line, r), m.now
+		r.queued, m.connQueue, m.crowdedAt = true, append(m.connQueue, r), m.now
 		m.sched.Cool(r.ID) // it may be an early pick
 		m.sched.HangUp(r.ID)
 		m.touchLotsOf(r)
@@ -90,14 +90,14 @@ func (m *Machine) takeTurns() {
 		m.crowdedAt = m.now
 	}
 	for _, r := range m.relays {
-		if m.warm+len(m.line) > m.turns() && r.warm && m.now.Sub(r.warmAt) > tuning.AnswerTimeout && !m.inUse(r) {
+		if m.warm+len(m.connQueue) > m.turns() && r.warm && m.now.Sub(r.warmAt) > tuning.AnswerTimeout && !m.inUse(r) {
 			m.disconnect(r)
 			m.touchRelay(r)
 		}
 	}
-	for len(m.line) > 0 && m.warm < m.turns() {
-		r := m.line[0]
-		if m.line, r.inLine, m.crowdedAt = m.line[1:], false, m.now; m.needs(r) {
+	for len(m.connQueue) > 0 && m.warm < m.turns() {
+		r := m.connQueue[0]
+		if m.connQueue, r.queued, m.crowdedAt = m.connQueue[1:], false, m.now; m.needs(r) {
 			m.connect(r)
 			m.touchLotsOf(r)
 		}

@@ -31,7 +31,7 @@ const turnTimeout = 8 * time.Second
 type lines struct {
 	isPeer, isRelay   func(identity.ID) bool
 	busy              *prometheus.CounterVec
-	handshakes, calls *turns.Line
+	handshakes, calls *turns.Queue
 
 	mu      sync.Mutex
 	sources map[identity.ID]netip.Prefix // from where each record node last called
@@ -41,7 +41,7 @@ func newLines(timeout time.Duration, isPeer, isRelay func(identity.ID) bool, bus
 	cores := runtime.GOMAXPROCS(0)
 	return &lines{
 		isPeer: isPeer, isRelay: isRelay, busy: busy,
-		handshakes: turns.NewLine(cores, timeout), calls: turns.NewLine(cores, timeout), sources: map[identity.ID]netip.Prefix{},
+		handshakes: turns.NewQueue(cores, timeout), calls: turns.NewQueue(cores, timeout), sources: map[identity.ID]netip.Prefix{},
 	}
 }
 

@@ -15,19 +15,19 @@ const (
 	leastTurn = time.Millisecond
 	// A turn that lasts longer than lateTurn shows that goroutines are waiting for a core.
 	lateTurn = 5 * leastTurn
-	// widenEvery keeps a short burst of CPU from widening the line.
+	// widenEvery keeps a short burst of CPU from widening the queue.
 	widenEvery = 20 * time.Millisecond
 )
 
 // ErrBusy means that a caller's turn did not come in time.
 var ErrBusy = errors.New("too many callers are waiting for their turn")
 
-// A Line lets a few callers begin their work at a time. It is safe for concurrent use.
+// A Queue lets a few callers begin their work at a time. It is safe for concurrent use.
 //
 // A turn ends by itself once the goroutines that were ready to run have run. That takes a
 // millisecond while there is CPU to spare, and longer the more work is in progress. So work
 // that waits for a peer or a disk keeps nobody out, and no limit has to suit the machine.
-type Line struct {
+type Queue struct {
 	most    int
 	timeout time.Duration
 
@@ -38,16 +38,16 @@ type Line struct {
 	waiting group
 }
 
-// NewLine returns a line in which nobody waits longer than timeout. It has up to most
+// NewQueue returns a queue in which nobody waits longer than timeout. It has up to most
 // turns at once while they end on time, and one while they are late.
-func NewLine(most int, timeout time.Duration) *Line {
-	return &Line{most: most, width: 1, timeout: timeout}
+func NewQueue(most int, timeout time.Duration) *Queue {
+	return &Queue{most: most, width: 1, timeout: timeout}
 }
 
 // Wait returns when it is the caller's turn, which end may cut short. The names say who calls,
 // from the widest group to the narrowest, such as an address and a key. Groups take turns, and so
-// do the groups within each. All callers of one line give the same number of names.
-func (l *Line) Wait(ctx context.Context, names ...string) (end func(), _ error) {
+// do the groups within each. All callers of one queue give the same number of names.
+func (l *Queue) Wait(ctx context.Context, names ...string) (end func(), _ error) {
 	if err := l.enter(ctx, names); err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (l *Line) Wait(ctx context.Context, names ...string) (end func(), _ error) 
 	}, nil
 }
 
-func (l *Line) enter(ctx context.Context, names []string) error {
+func (l *Queue) enter(ctx context.Context, names []string) error {
 	l.mu.Lock()
 	if l.taken < l.width {
 		l.taken++
@@ -92,7 +92,7 @@ func (l *Line) enter(ctx context.Context, names []string) error {
 }
 
 // pass ends a turn, and calls those who are next.
-func (l *Line) pass(lasted time.Duration) {
+func (l *Queue) pass(lasted time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if lasted > lateTurn || l.waiting.members.Len() == 0 {

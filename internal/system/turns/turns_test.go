@@ -13,7 +13,7 @@ import (
 
 func TestAddressesTakeTurnsAndSoDoTheKeysAtEach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		line := NewLine(1, time.Minute)
+		line := NewQueue(1, time.Minute)
 		served := make(chan string, 8)
 		for caller := range strings.FieldsSeq("z0 a1 a1 a1 a1 a2 b3 c4") {
 			go func() {
@@ -34,7 +34,7 @@ func TestAddressesTakeTurnsAndSoDoTheKeysAtEach(t *testing.T) {
 func TestAFloodIsToldBusyWhileAnotherCallerIsServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flood, timeout = 100, 10*leastTurn + leastTurn/2
-		line, began := NewLine(1, timeout), time.Now()
+		line, began := NewQueue(1, timeout), time.Now()
 		errs := make(chan error, flood)
 		for range flood {
 			go func() {
@@ -63,7 +63,7 @@ func TestAFloodIsToldBusyWhileAnotherCallerIsServed(t *testing.T) {
 
 func TestACallerWhoLeavesTakesNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		line, began := NewLine(1, time.Minute), time.Now()
+		line, began := NewQueue(1, time.Minute), time.Now()
 		end, _ := line.Wait(t.Context(), "first")
 		gone, cancel := context.WithCancel(t.Context())
 		cancel()
@@ -80,7 +80,7 @@ func TestACallerWhoLeavesTakesNoTurn(t *testing.T) {
 func TestALineWithCPUToSpareWidens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callers, most = 2000, 8
-		line, began := NewLine(most, time.Minute), time.Now()
+		line, began := NewQueue(most, time.Minute), time.Now()
 		var all sync.WaitGroup
 		for range callers {
 			all.Go(func() { _, _ = line.Wait(t.Context(), "") })
@@ -96,7 +96,7 @@ func TestALineWithCPUToSpareWidens(t *testing.T) {
 func TestWorkThatIsShortOfCPUBeginsOnlyAsEarlierWorkEnds(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const callers, steps = 40, 3
-	line := NewLine(1, time.Hour)
+	line := NewQueue(1, time.Hour)
 	var all sync.WaitGroup
 	var mu sync.Mutex
 	var inProgress, most int
