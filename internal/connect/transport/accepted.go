@@ -19,15 +19,15 @@ const surplusAge = 5 * time.Second
 // handshakeTime is enough for a far caller to make its first request.
 const handshakeTime = 2 * time.Second
 
-// accepted holds a server's connections. When they reach the limit it closes an idle
-// one, of whoever has most of those, so idle and abandoned connections never keep a
-// caller out. A client repeats a call that meets a closed one.
+// accepted holds a server's connections. When they reach the limit it closes an idle connection of the caller that
+// has the most, so idle and abandoned connections never keep a caller out. A client repeats a call that finds its
+// connection closed.
 //
-// A caller that waits for news on a connection would replace it at once, so closing
-// that frees nothing. Such a long-lived connection is never surplus, and goes last.
+// A caller that waits for news on a connection would replace it at once, so closing that frees nothing. Such a
+// long-lived connection is never surplus, and goes last.
 //
-// With a share, the last quarter of the limit is kept for the origins that have
-// less than that. Until then an origin may have any number, as an office has.
+// With a share, the last quarter of the limit is kept for the origins that have less than that. Until then an
+// origin may have any number, as an office has.
 type accepted struct {
 	limit, share int
 	idle         int // if not 0, more spare connections than this are surplus
@@ -162,10 +162,10 @@ func (c *accepted) makeRoom() {
 	}
 }
 
-// closeHeaviest closes one of those that have been idle for age: of the source that has most
-// idle ones, and there of the key that has most. Up to the share all are equal. Among equals a
-// spare one goes first, and then a splice, which has other middle relays to go to, unless either may
-// still be in its handshake. After that it is the longest idle one.
+// closeHeaviest closes one of the connections that have been idle for age: of the source that has the most idle
+// connections, and there of the key that has most. Up to the share all are equal. Among equals a spare one goes
+// first, and then a splice, which has other middle relays to go to, unless either may still be in its handshake.
+// After that it is the longest idle one.
 func (c *accepted) closeHeaviest(quiet *list.List, age time.Duration) {
 	now := time.Now()
 	weight := func(g *inbound) [3]int {
@@ -202,9 +202,9 @@ func (g *inbound) dispensable(now time.Time) int {
 	return 0
 }
 
-// ration notes that conn has become a flow. Once three quarters of the limit are long-lived or at work, a key that has a few
-// flows gets no more: its longest idle spare one is closed, or else conn. Flows at work can't be closed to
-// make room, so without this a few callers' further ones would push out the only connections of all others.
+// ration notes that conn has become a flow. Once three quarters of the limit are long-lived or at work, a key that
+// has a few flows gets no more: its longest idle spare one is closed, or else conn. Flows at work can't be closed
+// to make room, so without this a few callers' extra flows would push out the only connections of all others.
 func (c *accepted) ration(conn net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

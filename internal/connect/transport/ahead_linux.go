@@ -28,8 +28,8 @@ var spares = buffer.NewPool(24 * aheadBytes)
 type aheadConn struct {
 	net.Conn
 	raw syscall.RawConn
-	// paced says that a limit holds, so that a read takes no more than asked. The kernel
-	// would take a large one for a fast reader's, and let the peer send megabytes at once.
+	// paced says that a limit holds, so that a read takes no more than asked. The kernel would take a large read
+	// as the sign of a fast reader, and let the peer send megabytes at once.
 	paced bool
 
 	mu     sync.Mutex // held during a read

@@ -17,8 +17,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// callTimeout is the patience of a call whose caller set no deadline, and with a peer
-// that sends or takes a message. The time for the message's bytes is added.
+// callTimeout is the timeout of a call whose caller set no deadline, and for a peer that sends or reads a message.
+// The time for the message's bytes is added.
 const callTimeout = time.Minute
 
 // Do makes one call. Its errors are those of [Client.Send], and name the peer.

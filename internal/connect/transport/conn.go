@@ -15,9 +15,8 @@ import (
 // recordBytes is the most in one TLS record.
 const recordBytes = 16 << 10
 
-// A batch goes to the kernel in one write. TLS alone would make a system call for
-// each record. A slow flow gets small ones: it holds each for long, and the count
-// of its bytes sent should follow it closely.
+// A batch goes to the kernel in one write. TLS alone would make a system call for each record. A slow flow gets
+// small batches: it holds each for long, and the count of its bytes sent should follow it closely.
 const (
 	batchBytes     = 256 << 10
 	slowBatchBytes = 64 << 10
@@ -77,7 +76,7 @@ func newSocket(conn net.Conn, line *Line) *socket {
 
 func (s *socket) Close() error { return s.close() }
 
-// closeOn closes s when signal is, and returns once s is closed for any reason.
+// closeOn closes s when signal is closed, and returns once s is closed for any reason.
 func (s *socket) closeOn(signal <-chan struct{}) {
 	select {
 	case <-signal:

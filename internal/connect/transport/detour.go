@@ -144,7 +144,7 @@ func (c *Client) connectAnyhow(ctx context.Context, peer network.Peer, protocols
 		tries = gatewayTries
 	}
 	var ways []way
-	var answered atomic.Bool // some gateway has, so the node itself is down or not for this caller
+	var answered atomic.Bool // some gateway has answered, so the node itself is down or not for this caller
 	failures := make([]error, tries)
 	for i := range tries {
 		ways = append(ways, way{headStart: detourHeadStart, open: func(ctx context.Context, _ func()) (conn net.Conn, _ error) {
@@ -219,7 +219,7 @@ func (d detour) plan(all []network.Gateway) (allowed []network.Gateway, blocked 
 	return append(allowed, failing...), blocked
 }
 
-// noteDetour counts a connection through a gateway, unless direct ones work too: the fault is then one node's.
+// noteDetour counts a connection through a gateway, unless direct connections work too: the fault is then one node's.
 func (r *routes) noteDetour() {
 	r.mu.Lock()
 	defer r.mu.Unlock()

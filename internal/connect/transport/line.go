@@ -8,11 +8,11 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Line is a program's whole line to the network. It counts and limits the
-// socket bytes of every client and server that shares it, with no exempt
-// address. The zero value has no limit.
+// A Line is a program's whole access to the network, its uplink and its downlink. It counts and limits the socket
+// bytes of every client and server that shares it, with no exempt address. The zero value has no limit.
 type Line struct {
-	// Toll, if not nil, is told the bytes before each write and after each read. Its error fails that.
+	// Toll, if not nil, is told the bytes before each write and after each read. If it returns an error, the write
+	// or read fails with it.
 	Toll func(bytes int) error
 	// Refund, if not nil, takes back one call of Toll; see [Waive].
 	Refund func(bytes int)

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// A frontListener shakes hands with each caller. It gives those that ask for a stream to
-// the server's Streams, and is net/http's listener for the others.
+// A frontListener does the TLS handshake with each caller. It gives the connections that ask for a stream to the
+// server's Streams, and is net/http's listener for the others.
 type frontListener struct {
 	net.Listener
 	server   Server

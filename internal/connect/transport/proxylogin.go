@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/fault"
 )
 
-// LoginForm is in the hint of every error that another login may repair.
+// LoginForm is in the hint of every error that another login may fix.
 const LoginForm = "http://USER:PASSWORD@HOST:PORT"
 
 // Office accounts lock after about ten failed logins, and baton opens dozens of connections

@@ -15,7 +15,7 @@ import (
 
 // This file is the two ends' part in a punch. Package punch decides who may make one.
 
-// middleTimeout is for all that one end asks of a middle relay: four round trips of a long line, with a loss.
+// middleTimeout covers all that one end asks of a middle relay: four round trips of a long path, with one lost packet.
 const middleTimeout = 3 * time.Second
 
 var (

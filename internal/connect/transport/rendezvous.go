@@ -76,7 +76,7 @@ func (b *Rendezvous) serve(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-// await returns the connection that answers a callback request, which it has sent on its way.
+// await sends a callback request by send, and returns the connection that answers it.
 func (b *Rendezvous) await(ctx context.Context, send func(wire.CallbackRequest) error) (answer *socket, err error) {
 	callback, answers := wire.CallbackRequest{Caller: b.self}, make(chan *socket, 1)
 	rand.Read(callback.Token[:])

@@ -31,16 +31,16 @@ type stallTimer struct {
 	mu     sync.Mutex
 	calls  int
 	queued int64     // their requests' bytes, which may wait unseen in the kernel or in a proxy
-	until  time.Time // when it gives up, apart from the time for those
+	until  time.Time // when it gives up, apart from the time that those bytes take
 	timer  *time.Timer
 }
 
 type stallTimerKey struct{}
 
-// WhileMoving is [context.WithTimeout] for calls whose messages may be large. The context
-// ends, with the cause [context.DeadlineExceeded], once the calls made under it have stood
-// still for patience. No time passes while there is none. The time that their bytes take
-// does not count against ctx's [progress.Tracker] either.
+// WhileMoving is [context.WithTimeout] for calls whose messages may be large. The context ends, with the cause
+// [context.DeadlineExceeded], once the calls made under it have made no progress for timeout. That time does not
+// run while no call is under way. The time that their bytes take does not count against ctx's [progress.Tracker]
+// either.
 func WhileMoving(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	v := &stallTimer{timeout: timeout, tracker: progress.From(ctx), over: ctx.Done()}
@@ -82,7 +82,7 @@ func (v *stallTimer) moved(began time.Time, bytes int) {
 	v.tracker.Excuse(began, timeFor(int64(bytes), slowestLine))
 }
 
-// extend needs v.mu. AnswerTimeout can't be saved up, so a stall after many bytes is noticed as soon as any.
+// extend needs v.mu. Unused time is not carried over, so a stall after many bytes is noticed as soon as any other.
 func (v *stallTimer) extend(now time.Time, bytes int) {
 	v.until = now.Add(min(v.until.Sub(now)+timeFor(int64(bytes), slowestShare), v.timeout))
 }

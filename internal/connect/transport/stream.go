@@ -90,7 +90,8 @@ func (s *Stream) Stand() {
 	}
 }
 
-// Flow says that an accepted stream begins to move pieces. A crowded [Server] closes it if its caller has enough such.
+// Flow says that an accepted stream begins to move pieces. A crowded [Server] closes it if its caller has enough
+// flows already.
 func (s *Stream) Flow() {
 	if s.accepted != nil {
 		s.accepted.ration(s.conn)

@@ -48,8 +48,8 @@ type Config struct {
 	Own func(frame.Piece) (has, holds bool)
 }
 
-// Check holds a row's sums to the sender's signatures. A relay that passed on a false
-// piece would be distrusted for its sender's lie.
+// Check is the job of checking a row's sums against the sender's signatures. A relay that passed on a false piece
+// would be distrusted for its sender's lie.
 type Check struct {
 	machine.Work
 	Delivery *statement.Admitted
@@ -225,7 +225,7 @@ func (t *task) sumBytes() int64 {
 	return max(t.pieceBytes()*int64(t.of.Geometry.Parity), tuning.BuildBytes/64)
 }
 
-// Scrap ends a row. The relay has given back the buffers of one that was built.
+// Scrap ends a row. The relay has given back the buffers of a row that was built.
 func (b *Builder) Scrap(name frame.Row) {
 	if t := b.task(name); t != nil {
 		b.end(t, nil)

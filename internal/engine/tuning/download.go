@@ -11,9 +11,9 @@ const (
 	OnTheWay   = 500 * time.Millisecond
 	MostMemory = 1 << 30
 
-	// A piece for each holder may be under way, since slow ones fill a line only together. The least
-	// keeps a disk and all cores busy, and leaves a third of the 64 MiB that a kill may cost to the
-	// ranges that busy cores make late. The most keeps a recipient within 256 MB.
+	// A piece for each holder may be under way, since slow holders fill a downlink only together. The minimum
+	// keeps a disk and all cores busy, and leaves a third of the 64 MiB that a kill may cost to the ranges that
+	// busy cores make late. The maximum keeps a recipient within 256 MB.
 	LeastOpenPieces = NearBytes >> 20
 	MostOpenPieces  = 160
 	// A long, fast path needs more: what the line is seen to carry in OpenTrips round trips. That

@@ -18,7 +18,7 @@ const (
 	// may then be closed to make room, and for signs that the computer has slept.
 	// A busy flow on a slow line moves something in far less.
 	Round = 5 * time.Second
-	// LeastSleep is how far the date must pass the steady clock for the computer to have slept.
+	// LeastSleep is how far the wall clock must get ahead of the monotonic clock for the computer to have slept.
 	// The two drift apart by far less in a round.
 	LeastSleep = 100 * time.Millisecond
 	// Farewell is how long the last small frames of a closed connection may wait
