@@ -88,8 +88,8 @@ func add(ctx context.Context, f forwarder, inside netip.AddrPort, outside uint16
 	return 0, err
 }
 
-// discover searches the link that leads to the gateway. Any device there may answer,
-// so it follows only addresses at the gateway itself.
+// discover searches the network segment that leads to the gateway. Any device there may answer, so it follows only
+// addresses at the gateway itself.
 func discover(ctx context.Context, r route) (found []forwarder) {
 	const sends = 2
 	client, err := httpu.NewHTTPUClientAddr(r.inside.Addr().String())

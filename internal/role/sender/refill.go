@@ -63,7 +63,7 @@ func (f *refill) order(ctx context.Context, held census.Report, countedAt time.T
 			if err != nil {
 				break
 			}
-			// Each further copy gets more time, or slow links would be given ever more to do.
+			// Each further copy gets more time, or slow uplinks would be given ever more to do.
 			takes := tuning.ReceiptLife + 2*time.Duration(terms.Geometry.LotBytes(lot)/placement.Uplink(&relay))*time.Second
 			f.placed[lot] = append(f.placed[lot], placedCopy{relay, time.Now().Add(takes << len(f.placed[lot]))})
 			orders[relay.ID], coming = append(orders[relay.ID], wire.LotOrder{Lot: lot, Peers: sourcesOf(held, lot)}), true
