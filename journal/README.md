@@ -192,3 +192,4 @@ Each lists what a second reading found, and what it left.
 - [leads-hooks-and-files](leads-hooks-and-files.md): suspected faults of hooks, reports and hash lists that led to no change.
 - [leads-custody](leads-custody.md): suspected faults of custody that were not mended.
 - [leads-record](leads-record.md): suspected faults of the record that did not repeat.
+- [words](words.md): the private words that the code had, and the usual ones that replaced them.

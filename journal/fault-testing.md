@@ -797,7 +797,7 @@ Besides one `record`, only `exit-code`, `hang` and `grudge` broke. A script of t
 - **`TestRelaysBuildTheParity`** failed once in a whole suite on 8 cores, and in 1 of 12 runs that shared four: the sender put all the parity. Commit 2609d00 passed 12 of 12 there.
   `TestLyingBuilders/spoil` failed once too, as no holder ever took a piece from a builder. The suspect was df8954ec, which races the last row's builder sooner. But with 24 runs on 8 cores the first test failed 2 with it and 1 without,
   and without it `third-cut-off` misses its goal. So it stays, and why a busy sender gives up on every builder is not known.
-  It is not `linkIsTheLimit` either: with a print in it, that allowed building at all 360 askings of 72 runs, of which 11 were over the test's bound.
+  It is not `uplinkIsTheLimit` either: with a print in it, that allowed building at all 360 askings of 72 runs, of which 11 were over the test's bound.
 - **`whohas -seed 497554988 -stories 1`** fails every time, alone of over 3,000 stories. A recipient is told `delivered` after the sender has revoked another signer, which its part of the record does not show.
 
 ## The check after b613c1b

@@ -36,7 +36,7 @@ type rig struct {
 	fakes  []*fake
 	conns  map[machine.Conn]*wireEnd
 
-	// rate is the bytes a second of the sender's line, which is free from linkAt.
+	// rate is the bytes a second of the sender's line, which is free from lineAt.
 	rate   float64
 	lineAt time.Time
 	// spread is how long a row takes from one holder to another.
