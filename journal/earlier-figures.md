@@ -272,3 +272,42 @@ These runs last a month, with more offered than admission takes. Their lots are 
 | 5%, heavy-tailed, and 70% return; 2 seeds | 0 | 1 | 1.93 PB, with 1.86% repaired an hour | 1.3 times as much; 2% | 1.44 PB, with 1.5% |
 
 Promising 92% of the capacity, not 90%, cost about one lot of the margin in those runs.
+
+## Through gateways
+
+A user behind Debian's stock Squid reaches two gateways over a link of 1 Gbit/s, with no added delay.
+These are whole commands with 6 GB and eight relays, in three runs of commit 7446f94e on a 32-core virtual machine that ran nothing else. The goal is 90% of the link, of which packets' headers take 4.4%.
+
+| | First run | Second | Third |
+|---|---|---|---|
+| `send`, as a part of the link | 89.5%: **missed** | 91.5% | 92.8% |
+| `receive` | 90.6% | 94.4% | 94.9% |
+| `receive`, while one gateway is killed | 93.3% | 94.6% | 94.9% |
+| CPU-seconds lost to the host's other guests | 627 | 221 | 42 |
+
+The sends uploaded 102.4 to 102.8% of the package. One of 3 GB uploads about 105%, and has been timed [only on a busy host](gateways.md#at-1-gbits), where it **missed** the goal.
+
+Gateways take 5.1 to 6.3 s of CPU for each GB, which is up to 0.8 of a core at 1 Gbit/s. One gateway peaked at 72 to 81 MB of memory.
+
+## The main job and fast sends, modelled
+
+`batonlab seeded NAME --seed 9201 --seeds 3` takes about 20 minutes of a core for each seed. The bound on stretch is 1, and the relays' links could hold 2.5 times the load of `long`, and 1.27 times that of `long-double`.
+
+| The worst transfer of each seed | Today | b613c1b | Goal at p99 |
+|---|---|---|---|
+| `long`: sends | 1.012, **1.013**, 1.012 | 1.012, the worst of three other seeds | 1.012 |
+| Their extra bytes | 0.7%, 0.9%, 0.8% | 0.7%, likewise | 1% |
+| Receives | 1.005, 1.005, 1.005 | **1.007**, likewise | 1.006 |
+| `long-double`, with half the relays' links: sends | **1.051, 1.029, 1.053** | **1.186, 1.152, 1.149** | 1.015 |
+| Receives | **1.050, 1.027, 1.029** | **1.166, 1.200, 1.176** | 1.01 |
+
+`long` ran at commit 12cd199b. `long-double` ran at 8347e5f9, which adds one rule after a look at these seeds. Its reachable uplinks are 96% busy, and a send moves 18 to 39 copies away from sound relays, [for no gain](slow-relays.md#half-an-hour-showed-what-five-minutes-did-not).
+
+These are modelled sends of 6 TB among 2,000 relays, with the trial build: `batonlab seeded rush --crowds 0 --lead 5s`. A window shows what leaves the sender, and not the wait for the last copies. The bound is 1.
+
+| Options | Worst stretch | Goal | Buffers |
+|---|---|---|---|
+| 1 Gbit/s among busy relays: `--sends 2 --busy 0.6 --busy-outbound 0.2 --for 90s --seed 9001 --seeds 3` | 1.007, 1.011, 1.013 | 1.015 | 285 MB |
+| A whole send of 200 GB at 10 Gbit/s: `--sends 1 --mbit 10000 --size 200GB --for 0`, seeds 9301 and 9303 | 1.195, 1.106 | 1.2 | 1,072 MB |
+
+Seed 9301 was used for tuning, and only just meets the goal. At 10 Gbit/s the rate dips at each new stripe, and the last copies come up to 6 s late.
