@@ -1,9 +1,9 @@
-// Package rig plays a workload on real processes, on one machine or a thousand, and with any
-// build of baton. Package hosted starts the network, lines shapes what joins its hosts, client runs
-// the users' commands into a history, and checker judges that.
+// Package rig plays a workload on real processes, on one machine or a thousand, and with any build of baton.
+// Package hosted starts the network, package lines shapes the traffic between its hosts, package client runs the
+// users' commands and notes them in a history, and package checker judges that history.
 //
-// Beside it, chaos and load draw faults and commands of every kind for the same judge, and books
-// plays the messages of more relays than there are processes for.
+// Beside it, chaos and load draw faults and commands of every kind for the same judge, and books plays the
+// messages of more relays than there are processes for.
 package rig
 
 import (

@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/share"
 )
 
-// A line is one direction of a relay's connection.
+// A line is a relay's uplink or its downlink.
 type line struct {
 	perTick int64
 	left    int64 // of perTick, in the tick numbered turn

@@ -34,8 +34,8 @@ type Config struct {
 	Seed       uint64
 	Baton, Lab string // the two programs
 	Clocks     bool   // Baton is a build of [BuildWithClock]
-	// Isolated says that this process has network and mount namespaces of its
-	// own, as hosted.Isolate gives it. Without them no line or disk is touched.
+	// Isolated says that this process has network and mount namespaces of its own, as hosted.Isolate gives it.
+	// Without them the run causes no network or disk faults.
 	Isolated   bool
 	Dir        string // gets the history and the nodes' logs
 	Deliveries int

@@ -1,6 +1,6 @@
-// Package hosted sets a baton network up as its operators would, with every
-// process on a host of its own. A host is a network namespace, and the caller
-// lines them. It needs root on Linux, in network and mount namespaces of its own.
+// Package hosted sets a baton network up as its operators would, with every process on a host of its own. A host
+// is a network namespace, and the caller connects them. It needs root on Linux, in network and mount namespaces of
+// its own.
 package hosted
 
 import (
@@ -69,7 +69,7 @@ func enter(namespace string) []string {
 	return []string{"nsenter", "--net=" + filepath.Join(namespaceDir, namespace)}
 }
 
-// Script runs shell commands that set up lines, and stops at the first that fails.
+// Script runs shell commands that set up network devices, and stops at the first that fails.
 func Script(ctx context.Context, text string) error {
 	if out, err := exec.CommandContext(ctx, "sh", "-ec", text).CombinedOutput(); err != nil {
 		return fmt.Errorf("set up the links: %w: %s", err, strings.TrimSpace(string(out)))

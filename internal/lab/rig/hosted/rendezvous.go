@@ -39,7 +39,7 @@ type title struct {
 	name    string
 }
 
-// These two names are the rendezvous's own.
+// These two names are used by the rendezvous itself.
 const alive, lost = "alive", "lost"
 
 type note struct {

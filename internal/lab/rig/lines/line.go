@@ -9,8 +9,8 @@ import (
 // leastQueueBytes lets a slow line hold a few of the largest packets.
 const leastQueueBytes = 72_000
 
-// A line is one direction of a host's line. It sends at its rate, and drops what
-// would wait longer than its queue. Times count from the start of the run.
+// A line is a host's uplink or its downlink. It sends at its rate, and drops what would wait longer than its
+// queue. Times count from the start of the run.
 type line struct {
 	bytesPerSecond float64
 	queue          time.Duration
