@@ -33,6 +33,8 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 		time.Sleep(time.Second)
 		depute(1, false)
 		check(t, n.propose(d, d.Appoint(dora)))
+		// She asks all five nodes next, and only a quorum is sure to have her appointment.
+		time.Sleep(time.Second)
 		d.As(dora, func() (none signed.Message) { // she saves the votes for later
 			n.interrupted(d, d.Name(erin))
 			n.interrupted(d, d.Revoke(n.bob))
