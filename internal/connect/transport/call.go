@@ -35,7 +35,7 @@ func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, c
 	}
 	if stallTimer != nil {
 		defer stallTimer.begin(len(body))()
-		if len(body) > slowBatchBytes { // a small one would no longer leave in one packet with its headers
+		if len(body) > slowBatchBytes { // a small body would no longer leave in one packet with its headers
 			req.Body = watchedBody{req.Body, stallTimer, began}
 		}
 	}

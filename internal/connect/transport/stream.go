@@ -72,8 +72,8 @@ func (s *Stream) SetDeadline(t time.Time) error { return s.conn.SetDeadline(t) }
 // RemoteAddr returns the address of the other end, or of a proxy.
 func (s *Stream) RemoteAddr() net.Addr { return s.conn.RemoteAddr() }
 
-// SetBusy says whether an accepted stream is at work. One that is not, as at
-// first, is closed when its [Server] needs room.
+// SetBusy says whether an accepted stream is at work. A stream begins idle, and an idle stream is closed when its
+// [Server] needs room.
 func (s *Stream) SetBusy(busy bool) {
 	if state := http.StateIdle; s.accepted != nil {
 		if busy {

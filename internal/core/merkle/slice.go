@@ -59,7 +59,7 @@ func prove(sealed []byte, group, index int) (proof []byte, hash digest.Hash, err
 }
 
 func open(proof []byte, sealedBytes, group, index int, hash digest.Hash) []byte {
-	// The proof states the piece's length, and a false one would let it pass with less data.
+	// The proof states the piece's length, and a false length would let the proof pass with less data.
 	if !bytes.HasPrefix(proof, binary.LittleEndian.AppendUint64(nil, uint64(sealedBytes))) {
 		return nil
 	}

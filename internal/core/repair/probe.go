@@ -35,8 +35,8 @@ type Answer struct {
 // A Failure is a probe that got no answer. Its value is its weight.
 type Failure int
 
-// The failures. Those that weigh downWeight together, with no answer between,
-// take a relay's copies out of the count.
+// These are the kinds of failure. Failures that weigh downWeight together, with no answer between, take a relay's
+// copies out of the count.
 const (
 	Busy   Failure = 1
 	Silent Failure = 3

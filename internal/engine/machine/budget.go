@@ -26,7 +26,7 @@ func (b *Budget) Lend(bytes int, out *Effects) (Buffer, bool) {
 	return b.last, true
 }
 
-// Return gives a buffer back. It panics for one that is not lent.
+// Return gives a buffer back. It panics if the buffer is not lent.
 func (b *Budget) Return(buffer Buffer, out *Effects) {
 	bytes, lent := b.sizes[buffer]
 	if !lent {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// What a peer may say beside the bytes of pieces.
+// These limit what a peer may send beside the bytes of pieces.
 const (
 	answerBytes  = 64 << 10 // for each frame that the machine sends it
 	chatterBytes = 1 << 20  // beyond those, at once

@@ -23,7 +23,8 @@ func (s *Scheduler) maxConns() int {
 	return min(s.config.MaxConns, cmp.Or(s.wayConns, s.config.MaxConns))
 }
 
-// makeFurtherRoom reports whether another flow to p is within [Config.FurtherFlows], if need be in place of an idle one.
+// makeFurtherRoom reports whether another flow to p is within [Config.FurtherFlows], if need be in place of an
+// idle flow.
 func (s *Scheduler) makeFurtherRoom(p *peer) bool {
 	if most := s.config.FurtherFlows; most == 0 || len(p.flows) == 0 || len(s.flows)-s.connected < most {
 		return true

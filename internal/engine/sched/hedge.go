@@ -133,9 +133,9 @@ func (s *Scheduler) full() bool {
 	return s.backlog() >= 2*tuning.Slack && s.line.silence(s.now) < 2*tuning.Slack && s.line.rate(0) > s.lineRate()/2
 }
 
-// MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for
-// work that has failed. Unlike a want, a put can't be called off, so it counts in full and at once.
-// A small package may repeat a tenth of itself on guesses, up to most of a piece of a large one.
+// MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for work that has
+// failed. Unlike a want, a put can't be called off, so it counts in full and at once. A small package may repeat a
+// tenth of itself on guesses, up to most of a piece of a large package.
 func (s *Scheduler) MayRepeat(bytes int, failed bool) bool {
 	all := s.totals.Kept + s.totals.Left
 	allowed := max(s.allowance(tuning.RepeatShare), min(all/10, mostSpan*3/4), 2*tuning.FirstWindow)

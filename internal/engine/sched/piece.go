@@ -192,8 +192,8 @@ func (s *Scheduler) spare(a *span) {
 	c.lot.requeue(c)
 }
 
-// gotVouch keeps the first signature that a peer sends with bytes that it was asked for.
-// A false one spoils the piece as false bytes do, so its peer counts among the authors.
+// gotVouch keeps the first signature that a peer sends with bytes that it was asked for. A false signature spoils
+// the piece as false bytes do, so its peer counts among the authors.
 func (s *Scheduler) gotVouch(f *flow, vouch frame.Vouch) {
 	c := s.piece(vouch.Piece)
 	if c != nil && c.vouch == nil && slices.ContainsFunc(c.spans, func(a *span) bool { return a.flow == f }) {

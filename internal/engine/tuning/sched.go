@@ -38,8 +38,8 @@ const (
 	// transfer is likely on a fast line, and loses little if it is not.
 	OpeningBytes = 3 << 20
 	OpeningFlows = 192
-	// OpeningPuts bounds the bytes of the pieces that a sender begins before it knows its line.
-	// They fill the first round trips of a fast one, and are done in half a minute on one of 7 Mbit/s.
+	// OpeningPuts bounds the bytes of the pieces that a sender begins before it knows its line. They fill the
+	// first round trips of a fast line, and are done in half a minute on a line of 7 Mbit/s.
 	OpeningPuts = 24 << 20
 	// Gain and Fade scale the places for each pong that met no queue, and for each that
 	// did. They balance where the line is idle for one pong in 24.

@@ -206,8 +206,8 @@ func (m *Machine) judgeRelay(r *relay) {
 	}
 }
 
-// awaitsSender reports whether h may only be waiting for the sender's line. On a slow one a
-// piece can take longer than a standstill, and so can the reservations of all holders together.
+// awaitsSender reports whether h may only be waiting for the sender's line. On a slow line a piece can take longer
+// than a standstill, and so can the reservations of all holders together.
 func (m *Machine) awaitsSender(h *holding) bool {
 	if h.debt.oldest == owesAnswer {
 		return !m.idle(h.debt.since.Add(m.pending))

@@ -45,8 +45,8 @@ type fingerprint struct {
 
 var errChanged = errors.New("it changed after the send began")
 
-// Listing returns the package's listing, which the caller must not change.
-// Scanning an unchanged source again gives an equal one.
+// Listing returns the package's listing, which the caller must not change. Scanning an unchanged source again
+// gives an equal listing.
 func (s *Source) Listing() *listing.Listing { return s.listing }
 
 func (s *Source) sameFile(i int, info fs.FileInfo) bool {

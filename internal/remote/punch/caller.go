@@ -25,7 +25,7 @@ import (
 const (
 	// dialTimeout is for a permit and a try through each middle relay.
 	dialTimeout = 10 * time.Second
-	// maxPermits are remembered by each end. One that is forgotten is asked for again.
+	// maxPermits is how many permits each end remembers. A permit that is forgotten is asked for again.
 	maxPermits = 4096
 )
 

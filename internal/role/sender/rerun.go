@@ -58,7 +58,8 @@ func (s *send) deliver(ctx context.Context) (Result, error) {
 	return result, err
 }
 
-// goOn resumes or reports the newest earlier delivery that suits the command. It returns errStartAnew if a new one is due.
+// goOn resumes or reports the newest earlier delivery that suits the command. It returns errStartAnew if a new
+// delivery is needed.
 func (s *send) goOn(ctx context.Context) (result Result, err error) {
 	err = s.tryEarlier(ctx, func(a *attempt) (err error) {
 		if err = s.reopen(a); err == nil {

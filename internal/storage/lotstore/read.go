@@ -257,8 +257,8 @@ func (l *Lot) signedHeader(row int) (*header, error) {
 	return l.header()
 }
 
-// look withdraws a signed lot whose file is gone or has the wrong size, and
-// learns the root of one that has none yet. It fails if it can't tell.
+// look withdraws a signed lot whose file is gone or has the wrong size, and learns the root of a lot that has none
+// yet. It fails if it can't tell.
 func (l *Lot) look() error {
 	s := l.parent.store
 	l.file.RLock()

@@ -16,7 +16,8 @@ func (n *Node) Local() network.Peer {
 	return peer
 }
 
-// LocalAddrs returns that address, and those at which the node may still run, since a new one holds from its next start.
+// LocalAddrs returns that address, and those at which the node may still run, since a new address applies from its
+// next start.
 func (n *Node) LocalAddrs() []string { return append([]string{n.Local().Addr}, n.former...) }
 
 // Calling returns how the node's own commands call it while it runs.

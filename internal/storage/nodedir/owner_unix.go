@@ -14,9 +14,9 @@ import (
 	"baton/internal/core/fault"
 )
 
-// ActAsOwner has a process of root's go on as the user who owns the node in dir, or else the
-// nearest folder above it. What it writes is then that user's, as the node needs, and that
-// user's settings can't lead it anywhere else.
+// ActAsOwner makes a process that runs as root continue as the user who owns the node in dir, or else the nearest
+// folder above it. What it writes is then that user's, as the node needs, and that user's settings can't lead it
+// anywhere else.
 func ActAsOwner(dir string) error {
 	if os.Geteuid() != 0 {
 		return nil

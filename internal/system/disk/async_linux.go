@@ -29,7 +29,7 @@ func (f Async) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-// Sync is [os.File.Sync]. One that failed is not tried again, since that would succeed.
+// Sync is [os.File.Sync]. A sync that failed is not tried again, since the second try would falsely report success.
 func (f Async) Sync() error {
 	switch result, taken := submit(f.File, opSync, nil, 0); {
 	case !taken:

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Glob is [fs.Glob], but fails on a folder that can't be listed, which that takes for an empty one.
+// Glob is [fs.Glob], but fails on a folder that can't be listed, which fs.Glob takes for an empty folder.
 func Glob(files fs.FS, pattern string) ([]string, error) {
 	found := []string{"."}
 	for part := range strings.SplitSeq(pattern, "/") {

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// VolumeID tells the file system at path from others. Some kinds get a new one when they are mounted.
+// VolumeID tells the file system at path from others. Some kinds get a new id when they are mounted.
 func VolumeID(path string) (string, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(path, &stat)
