@@ -247,5 +247,7 @@ The smaller run is nearly all one crowd: 40 recipients of 8 TB on 450 holders, w
   `network invite` asks every record node for a later epoch, which takes a second at 250 ms, and the lab made its invites one at a time. It now makes them side by side, and transfers began after 21 s against 16.
 - **In the minute from the first send**, the five record nodes took 11.3 CPU-seconds against 8.3 at da7122e, and the 20 relays 44.5 against 37.5. That is one run each, with a profiler, on a very busy machine.
   The record nodes' profile grew by 3.0 s. Verdicts, the first suspect, are 0.55 s of that, their dials 0.4, collecting garbage 0.5, and serving calls 0.7. The relays' grew almost evenly, and most in handshakes (0.9 s) and served calls (1.1 s).
+  Commit 98c1d4d6 was later measured in the same minute, in three alternate runs on a quiet 32-core machine with no profiler. The record nodes took 13.7, 12.7 and 13.3 s against 12.0, 11.3 and 11.6 at da7122e, which is 15% more.
+  The relays took 57.2, 52.8 and 53.8 s against 61.6, 54.0 and 55.8, so they need no more than they did.
 - **A starved node made itself more work.** When keepers did not answer within 4 s, it asked the whole roster about the delivery. Among more than 128 relays it now waits 15 s, by when it has asked 24 relays as keepers, and then says `unknown`.
   It still asks the whole roster at each early pass over a lost delivery, until that expires. Those passes take a fifth of the time at most.

@@ -64,7 +64,7 @@ I first shortened the windows in proportion to how busy the holders seem, and th
 
 ## Where it stands
 
-These runs had catching up and short windows. **No whole seed has been run with patient builders**, and seed 9202 was not run again.
+These first runs had catching up and short windows, but not patient builders. Seed 9202 was not run again.
 
 | Seed 9203 | Before | After |
 |---|---|---|
@@ -78,6 +78,27 @@ These runs had catching up and short windows. **No whole seed has been run with 
 
 With all three changes, `slow-holders` has 10 misses in 90 on seeds 1 to 3, for 12 before, and a worst overrun of 14 s for 19. `jam` on seed 9201 has a median overrun of 12.0 s, where three seeds had 11.6.
 A `roomy-overload` send on seed 1001 drops 13.0 sound relays for 14.6, which may be chance.
+
+## Fresh seeds, with all three changes
+
+These runs have the engine of commit 79442053, which also [bounds a relay's connections](relay-connections.md). Nothing was tuned on these seeds.
+
+| Seeds 9601, 9602 and 9603 | Worst send | Worst receive | Copies that a send moves away from sound relays | Parity built by relays |
+|---|---|---|---|---|
+| `long` | 1.011, 1.013, 1.012 | 1.005, 1.005, 1.006 | 23, 7, 14 | 98, 97, 97% |
+| `long-double` | 1.032, 1.026, 1.076 | 1.024, 1.009, 1.062 | 0.1, 0.7, 49 | 97, 96, 77% |
+
+The stretch of `long` has not changed. Its sends move more copies than those of `long-double` without a jam, and I did not trace why.
+One seed in three of `long-double` still jams, and is worse than any of the earlier seeds. To learn whether the changes had caused that, I ran it without them. I also tried a longer wait for the third holder.
+
+| `long-double`, seed 9603 | Sends: median, worst | Receives: median, worst | Copies moved | Parity built |
+|---|---|---|---|---|
+| Commit d004e836, without the three changes or the bounds on connections | 1.068, 1.091 | 1.037, 1.138 | 90 | 67% |
+| **With them** | 1.057, 1.076 | 1.026, 1.062 | 49 | 77% |
+| With them, and a third holder that waits up to 12 s for the outbound-only one, not 6 | 1.042, 1.054 | 1.022, 1.049 | 30 | 83% |
+
+The longer wait eases the jam and does not end it. It was not kept, because it ran on this seed alone.
+It would also delay the third copy whenever an outbound-only holder is slow, so `slow-holders` and `long` must be run with it first. The change is the upper bound of `wait` in `judgeHandoff`.
 
 ## What is left
 

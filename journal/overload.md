@@ -248,3 +248,8 @@ These are single runs, stopped after 330 s, which flatters them. Runs that diffe
   It also lifts "useful" to 113%, which shows how much that measure flatters.
 - **Flows** changed downloads among idle relays too, and under overload recipients fetched up to 5% extra in the median, not 1%. With flows and credit, a sender in `full-uplinks` fell to 0.49 of its share.
 - **Not tried:** a relay shares its uplink among the volunteers that pull, so it can't be fair among senders. Sharing it by the delivery's sender would be. It needs a bound on what a hostile relay gains by naming many deliveries.
+
+## A later check on fresh seeds
+
+`roomy-overload` ran again with the engine of commit 79442053, on seeds 9601 to 9603. While more was asked, useful work was 102, 99 and 103% of the uplink, which counts the copies that senders make themselves. Relays stored 1.02, 1.05 and 1.05 times the copies due.
+The least share was 0.22, 0.21 and 0.21, so the goal of a third is still missed.

@@ -110,6 +110,18 @@ Its work needs about 83% of the reachable uplink before any relay leaves. Relays
 
 I had guessed that outbound-only relays did too little in `long-double`. They already give 96% of the copies and 98% of the inputs that they can.
 
+## On real processes
+
+The lab of commit 98c1d4d6 played `slow-holders-short` with its own program and with the release, both at the same time on one 32-core virtual machine. Cells are the median and the worst overrun in seconds, and how many of the ten sends were over 10 s.
+
+| Seed | Commit 98c1d4d6 | b613c1b | CPU-seconds lost to the host's other guests, in about 220 s |
+|---|---|---|---|
+| 9601 | 18.1, 67.3; 9 | 28.3, 77.3; 10 | 3,572 |
+| 9602 | 5.3, 13.1; 1 | 12.1, 37.3; 6 | 1,525 |
+| 9603 | 6.2, 11.5; 2 | 8.9, 18.4; 5 | 547 |
+
+No promise was broken. The new program is ahead on each seed, and misses the goal on each. During the first run the machine lost half of its processor time, which is the likely reason why both were so slow. That seed was not run again.
+
 ## What is left
 
 - **Seeds differ more than rules do.** On seeds 4 to 6, which I looked at late, the misses only fell from 48 of 90 to about 45, though the worst overrun fell from 98 s to about 30. In two of them fast relays slow down and the load is higher.
