@@ -56,7 +56,7 @@ func TestASmallChangeToALargeFileCostsOneReadAndAtMostOneCopy(t *testing.T) {
 			t.Logf("the send has read the file %.3f times", read/size)
 			v2 := ct.Must(cluster.Last[cluster.Transfer](alice.JSON(t.Context(), "send", dir, "--replaces", v1)))(t).Delivery
 			read, written := moved(t, bob, "receive", v2, "--out", d.Dir, "--overwrite")
-			if t.Logf("the update has read it %.3f times, and written it %.3f times", read/size, written/size); read/size > 1+scene.copies+slack || written/size > scene.copies+slack {
+			if t.Logf("the update has read it %.3f times, and written it %.3f times", read/size, written/size); read/size > 1+slack || written/size > scene.copies+slack {
 				t.Fail()
 			}
 			d.PowerCut()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"baton"
-	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 )
 
@@ -63,26 +62,13 @@ func TestSendsAndUpdatesSurviveKills(t *testing.T) {
 	for _, flag := range []string{"--changes-only=false", "--changes-only"} {
 		t.Run(flag, func(t *testing.T) {
 			inStudio(t, func(s *studio) {
-				insist := func(user *cluster.User, between func(), args ...string) {
-					for life := 10 * time.Millisecond; ; life += life / 4 {
-						running := user.Start(s.Context(), args...)
-						select {
-						case <-running.Done():
-							ct.Check(s, running.Wait().Err())
-							return
-						case <-time.After(life):
-							running.Kill()
-							between()
-						}
-					}
-				}
 				v1, out := s.send("--to", "bob"), s.TempDir()
 				mine := s.receive(s.bob, v1.id, out).Path
 				old := s.files(mine)
 				s.correct()
-				insist(s.alice, func() {}, "send", s.reel, "--replaces", v1.id, flag)
+				s.insist(s.alice, func() {}, "send", s.reel, "--replaces", v1.id, flag)
 				v2, now := s.status(s.bob, v1.id).ReplacedBy.String(), s.files(s.reel)
-				insist(s.bob, func() {
+				s.insist(s.bob, func() {
 					for name, data := range s.files(mine) {
 						equal(s, name+" is of one version", data == old[name] || data == now[name], true)
 					}

@@ -103,6 +103,12 @@ func (a *assembly) openCopies() (closeAll func()) {
 			}
 		}
 	}
+	// The outdated files were not checked in place, so they may have right bytes of which the home knows nothing.
+	if a.into.outdated {
+		if view, err := dest.ViewOf(filepath.Join(a.Out, a.pkg.listing.Name), a.pkg.listing, listing.Selection{}); err == nil {
+			views, a.copies = append(views, view), append(a.copies, localCopy{view, a.recipe.Map(true)})
+		}
+	}
 	// A power cut during the commit may leave bytes only in the partial data, and lose the note that they are there.
 	if a.record.ChangesOnly() && a.into.dest.Resumed() {
 		a.copies = append(a.copies, localCopy{a.into.dest, a.recipe.Map(true)})

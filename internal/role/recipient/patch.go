@@ -53,6 +53,14 @@ func (p *patching) run(ctx context.Context) error {
 			return err
 		}
 	}
+	if plan, planned := event.(download.Plan); planned {
+		if r, receives := p.operation.(*reception); receives {
+			var err error
+			if event, err = r.planOutdated(ctx, plan); err != nil {
+				return err
+			}
+		}
+	}
 	for {
 		switch e := event.(type) {
 		case download.Ended:

@@ -72,6 +72,7 @@ type reception struct {
 	compared download.Pieces // pieces that were found right under the final name
 	path     string
 	earlier  []*earlier // see [reception.findEarlier]
+	outdated bool       // [reception.planOutdated] has found a file
 	rechecks int        // of files that other programs have changed
 
 	reporter *tasks
