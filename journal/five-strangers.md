@@ -26,3 +26,22 @@ Some failures were only in the tests: slashes in expected messages, and a mock d
 - A folder that another program moves on as soon as it has its name fails the receive with "Invalid handle". That may be Wine's fault, and only a real Windows can tell.
 
 Wine 8 reports success for a symbolic link and makes none. So the case that sends only links passed while it tested nothing, and it now skips.
+
+## The two minutes
+
+The goal is that a house spends two minutes of its own time between the message and the receipt. A model scripted a house's steps once, outside CI.
+Wine's Explorer started the Windows build with no arguments, as a double click does. Squid was named only in the Windows proxy settings, and a firewall dropped all direct calls.
+Chromium opened the address that the program gave to the shell. It pasted the whole message, clicked Look, and clicked Receive with the default folder. The package had 3 MB.
+
+| Seconds since the double click, on a busy machine | First run | Second | Third |
+|---|---|---|---|
+| The browser is asked to open the page | 10.6 | 10.6 | 10.6 |
+| The files are shown | 12.7 | 12.7 | 13.2 |
+| The receipt is on record | 14.8 | 14.6 | 20.8 |
+
+Ten of those seconds pass inside Wine's `CoInitializeEx`. The figures leave out reading, getting the program, and Windows' warning about an unsigned one. No person was timed.
+
+The first try failed with only "No more files." Wine had linked Downloads to its own folder, which it hides from listings, so Go's `EvalSymlinks` failed there. A real folder worked. The message should have named the path, and still does not.
+
+Wine's trace showed that a send and a receive each call `SetThreadExecutionState` to stay awake, and take that back on the same thread.
+The macOS code for that was compiled for Linux. It started a stand-in for `caffeinate` with `-i -w` and its own process id, and ended it afterwards.

@@ -79,6 +79,9 @@ While a transfer passes a gateway and no connection has brought a byte for 1.5 s
 The second gateway is the control: on a line that is full or down both are silent, and nothing is closed. A steady heartbeat would have needed a new message, and traffic while all is well.
 Where a handshake takes over 1.5 s, no gateway passes for answering, and flows are found stalled one by one as before.
 
+At first only a transfer started that check. An idle `watch` therefore kept its connections through a frozen gateway, and warned that it had no quorum.
+Now a call that has had no answer starts the check too. Each call does so only once, since a node may rightly take long.
+
 ## At 1 Gbit/s
 
 The goal was 90% of the link. In three runs of `scripts/through-gateways` with 3 GB, on a quiet 32-core machine, receives got 94.4 to 94.5%, and 94.8 to 94.9% when a gateway was killed. Sends got 85.4 to 86.5%, which misses it.
@@ -110,3 +113,6 @@ Two sends of three met the goal, and the miss came with the longest wait. The ex
 The gateways took more CPU than the 4.1 s of the first runs. I did not look for the cause.
 
 On a machine with a load of over 100, single sends of 300 to 1,200 MB at 200 Mbit/s still uploaded 107 to 112%. I did not trace why.
+
+Three more runs of 6 GB, of commit d004e836, had a calm host: the cores waited 10 to 19 s in all. The sends got 92.4, 92.8 and 92.9% of the link, and all six receives 94.7 to 94.9%.
+The gateways took 3.2 to 3.6 s of CPU for a GB. Nothing had been changed to gain that, so the earlier miss and the higher CPU were probably the host's.

@@ -113,7 +113,7 @@ Then both files were read up to their first difference, only to learn that they 
 The totals are from `TestASmallChangeToALargeFileCostsOneReadAndAtMostOneCopy`, with a file of 48 MB. The two savings were not counted apart.
 A clone is not read back. It has the very blocks that were found right, and counts only if the old file's fingerprint is still the one from before that read. That is the rule for a file that stays in place.
 
-Reading less has not been seen to save time. The benchmark with 10 GB ran again on a quiet 32-core machine, on ext4. The earlier code did not run in turn with it, and time ran out before the third run's receives ended.
+Reading less saved no time where the file fitted in the page cache. The benchmark with 10 GB ran again on a quiet 32-core machine, on ext4. The earlier code did not run in turn with it, and time ran out before the third run's receives ended.
 
 | Seconds | First run | Second | Third |
 |---|---|---|---|
@@ -129,6 +129,31 @@ A player that has the file open would see the mix, and a hard link in an archive
 
 The sender already read the file once: 1.16 times at 48 MB, with its sockets and the changed pieces. So what it loses against a plain read at 3 GB/s is not reading.
 It seals and hashes every byte, and its reads pause at the end of each batch of 32 MiB. Which of those costs more was not measured.
+
+### At true size
+
+Those files fitted in the page cache. `scripts/true-size` now has the cases `send:file:local:1.5:version` and `receive:file:local:1.5:version`.
+They ran with a file of 1.2 GB, 400 MB of memory, and ext4 on a modelled disk of 75 MB/s, so that one read takes 16 s. The machine was busy, and the two updates ran in turns. The disk counted the bytes.
+
+| | Seconds, in three runs | Read | Written |
+|---|---|---|---|
+| The send | 17.0, 16.9, 17.1 | 1.02 | 0.00 |
+| The update, with a check in place and then a copy | 51.3, 50.5, 50.5 | 2.00 | 1.00 |
+| **The update, with the file assembled** | 35.3, 35.0, 36.0 | 1.00 | 1.00 |
+
+So the sender meets its goal on such a disk. The update's first read served only to learn which files differ, and the patch already says where to look.
+
+| Option | Verdict |
+|---|---|
+| Copy each byte while it is checked in place | Not built. It writes bytes before they are verified |
+| Assemble every file in which the patch has new bytes | Not built. New bytes come in whole pieces, so the unchanged neighbour of a changed file would be copied too |
+| **Read the pieces with new bytes first, and assemble a large file in which one is wrong** | Chosen. A file whose size has changed already takes that path, so the commit and its rules for crashes stay as they were. A trial clone keeps the old path on XFS and Btrfs |
+
+Two cases still take two reads: a rerun of an update that was stopped, and a change that lies only in a piece which the file shares with its neighbour.
+
+The goal of one read stays missed wherever baton can't clone, which includes Windows and macOS. A rename is the only step there that turns one whole version into the other, and it needs a second file with blocks of its own.
+So one read and one write, 32 s here, is the least that a safe update costs. A whole download would take 24 s on this link, since it only writes. An update saves time only where the link has less than half the disk's rate.
+APFS and ReFS can clone, but neither was at hand to try.
 
 ## Smaller choices
 
