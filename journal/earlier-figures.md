@@ -311,3 +311,31 @@ These are modelled sends of 6 TB among 2,000 relays, with the trial build: `bato
 | A whole send of 200 GB at 10 Gbit/s: `--sends 1 --mbit 10000 --size 200GB --for 0`, seeds 9301 and 9303 | 1.195, 1.106 | 1.2 | 1,072 MB |
 
 Seed 9301 was used for tuning, and only just meets the goal. At 10 Gbit/s the rate dips at each new stripe, and the last copies come up to 6 s late.
+
+## While holders slow down
+
+Four of 80 relays slow to a tenth of their links, with true timers. A send's **overrun** is its seconds beyond 1.02 times its need. The goal is at most 10 s for every send, and it is **missed**.
+Cells are the median and the worst overrun, and the sends that miss. The modelled rows are of commit 8347e5f9 and seeds 9201 to 9203, which were not used to tune for these workloads. On [some other seeds](slow-relays.md#what-is-left) half of the sends miss.
+
+| | Now | b613c1b |
+|---|---|---|
+| `batonlab seeded slow-holders`: 90 overlapping sends, modelled | 7.2, 23; 18 | 16.2, 169; 66 |
+| `batonlab seeded slow-holders-long`: 3 sends of ten minutes, modelled | 14.5, 18; 3 | 123, 194; 3 |
+| `batonlab play slow-holders-short`: 10 sends on real processes, seed 9001 | 5.6, 14.2; 1 | 10.0, 22.5; 6 |
+| Seed 9002 | 7.0, 13.5; 3 | 12.2, 28.6; 6 |
+| Seed 9003 | 8.3, 17.0; 4 | 8.5, 27.1; 3 |
+
+The real runs are of a build from before a slow relay lost all its lots, in turns with b613c1b, on a machine that other work kept up to 100% busy. So they are only a rough check of the model. No promise was broken.
+
+## Under overload
+
+`batonlab seeded roomy-overload --seed 1001 --seeds 3` models `small-overload` with disks and downlinks of true proportions. "Now" is just after commit 2dbc9911. Rules were chosen on the first two seeds.
+
+| | Now | b613c1b, the first two seeds | Goal |
+|---|---|---|---|
+| Useful work while more is asked, as a share of the uplink | 98, 102, 90% | 92, 92% | 90% |
+| A transfer's least share of its fair rate | **0.15, 0.18, 0.22** | 0.14, 0.16 | a third: **missed** |
+| Copies stored over those due, at each delivery's release | 1.05, 1.09, 1.03 | not measured so | 1.1 |
+
+Useful work includes the further copies that senders make themselves, so it overstates what relays do. Their uplinks were 95, 97 and 91% busy.
+Sends of a minute or more upload 43, 47 and 24% extra in the median. [The journal](overload.md#the-least-share) has the causes of the least share, and the cures that failed.
