@@ -168,6 +168,7 @@ These are gone, but their lessons shaped the present one.
 - [end-to-end-tests](end-to-end-tests.md): testing through the command line alone.
 - [quick-and-long-tests](quick-and-long-tests.md): which tests run when, and why they failed on a busy machine.
 - [fake-time](fake-time.md): the real roles on a network in memory, what an hour of it costs, and CI in three parts.
+- [review-of-converted-scripts](review-of-converted-scripts.md): whether the tests that replaced 200 scripts fail when their bugs are put back.
 - [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
 - [fault-testing](fault-testing.md): a history checker under overlapping faults, and what each check found.
 - [faults-after-the-fixes](faults-after-the-fixes.md): 60 new seeds and the three searches, and a second look at the checker's excuses.

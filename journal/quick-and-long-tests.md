@@ -18,7 +18,7 @@ A test on real processes is long unless it says otherwise, so a new one can't sl
 with `-run` runs in full: otherwise it would print `ok` without having run. The long run has every test with its old seeds and sizes.
 
 The quick run keeps, on real processes: the demo, three stories, damaged copies, the search for secrets, a forged receipt and a
-wrong key, overload, a resumed send, the stored network and the upgrade, which includes repair. Linking the test programs alone takes 85 s of
+wrong key, overload, a resumed send, the stored network and repair. Linking the test programs alone takes 85 s of
 CPU. Each package also linked `baton`, at 4 s; `go run -exec cp` takes that from the build cache in 0.4 s.
 
 At commit 49ca186, `taskset -c 30,31 go test ./...` took 206 s with no cached results, and 362 s with an empty build cache too: one run each, on a
@@ -26,6 +26,21 @@ At commit 49ca186, `taskset -c 30,31 go test ./...` took 206 s with no cached re
 
 `scripts/test-long` first runs the packages that only compute, all at once, and then the others, one for each eight cores.
 A lock on nodes that holds across packages was not built: a package that waits for it spends its own time limit.
+
+## When the quick run outgrew five minutes
+
+At d004e836 its test programs took 417 s of CPU. The tests of whole networks that had just replaced scripts added nothing, since those are long unless they say otherwise.
+
+| What moved to the long run | CPU before | CPU after |
+|---|---|---|
+| The upgrade from format 1, which builds an old release | 72 s | skipped |
+| The record nodes' tests in fake time that took over 1.5 s each | 114 s for the package | 67 s |
+| Seven tests in six other packages | about 30 s | skipped |
+
+Making the record nodes' tests cheaper was dropped after a profile. It is flat: TLS handshakes take a quarter, and checks of signatures a sixth.
+
+At 6c2b5c27 the test programs took 240 s of CPU. With linking and vetting, `go test -count 1 ./...` took 381 s of CPU and 257 s in all.
+That is one run with `GOMAXPROCS=2` and a warm build cache, not pinned to two cores. The machine's load differed between the two runs, which may explain some of the gain. An empty build cache was not measured.
 
 ## Why tests failed on a busy machine
 
