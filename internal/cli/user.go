@@ -74,7 +74,7 @@ func asUserOrGuest[T any](cmd *cobra.Command, link string, timeout time.Duration
 }
 
 func addLimitFlag(cmd *cobra.Command, bytesPerSecond *int64) {
-	cmd.Flags().Var((*units.Rate)(bytesPerSecond), "limit", "use at most this much of the link, such as 200Mbit or 25MB")
+	cmd.Flags().Var((*units.Rate)(bytesPerSecond), "limit", "use at most this much bandwidth, such as 200Mbit or 25MB")
 }
 
 // must is for errors that only a mistake in the command tree can cause.

@@ -18,7 +18,7 @@ import (
 	"baton/internal/storage/nodedir"
 )
 
-const gatewayLimitUsage = "the `rate` that all callers share, such as 950Mbit; keep it just under the machine's link"
+const gatewayLimitUsage = "the `rate` that all callers share, such as 950Mbit; keep it just under the machine's bandwidth"
 
 func gatewayCommand() *cobra.Command {
 	cmd, f := nodeGroup(nodedir.Gateway, "Run a gateway, for users behind a strict proxy or firewall")

@@ -71,7 +71,7 @@ func recordSetCommand(f *folder) *cobra.Command {
 			output.For(cmd).Notef("From its next start the node listens at %s. Give this card to the network's operator, and restart the node once the change is approved:", node.Listen)
 			return reportCard(cmd, node, *addr)
 		}
-		return output.For(cmd).Result("store", output.NewPath(node.StoreDir), "That holds from its next start.")
+		return output.For(cmd).Result("store", output.NewPath(node.StoreDir), "The change takes effect when the node next starts.")
 	}
 	return cmd
 }

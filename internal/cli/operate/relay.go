@@ -42,7 +42,7 @@ func newRelayFlags(flags *pflag.FlagSet, addr, storeUsage string) *relayFlags {
 	// one helps the network more. Turn it on where the router must be left alone. See journal/operating.md.
 	flags.BoolVar(&r.OutboundOnly, "outbound-only", false, "take no inbound connection, and open no port in the router")
 	flags.Var((*units.Size)(&r.Capacity), "capacity", "the most disk space to use")
-	flags.Var((*units.Rate)(&r.Uplink), "uplink", "how fast this machine's link can send")
+	flags.Var((*units.Rate)(&r.Uplink), "uplink", "this machine's upload speed, such as 100Mbit")
 	// The two rates leave room on the volunteer's connection. They are off since repair gives way by itself, a
 	// limit also slows recipients, and a low download limit stops the relay from building parity. Set them where
 	// other traffic must never wait. See journal/operating.md.
@@ -85,7 +85,7 @@ func relaySetCommand(f *folder) *cobra.Command {
 		if held := node.LotsBytes(); held > node.Relay.Capacity {
 			output.For(cmd).Warn(fmt.Sprintf("the relay holds %s, and keeps what it has signed for until those deliveries end; `baton relay drain` hands it all on", units.Size(held)))
 		}
-		return reportSettings(cmd, node, "That holds from its next start.")
+		return reportSettings(cmd, node, "The change takes effect when the relay next starts.")
 	}
 	return cmd
 }

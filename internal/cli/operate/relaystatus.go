@@ -101,7 +101,7 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	if s.Missing > 0 {
 		line("Missing", "%s; %s", missingText(s), missingHint)
 	}
-	line("Lots", "%d signed for, of %s; %d filling, %d mending, %d damaged, %d lost", s.Lots, units.Count(s.Deliveries, "delivery"), s.Filling, s.Repairing, s.Damaged, s.Lost)
+	line("Lots", "%d signed for, of %s; %d filling, %d being repaired, %d damaged, %d lost", s.Lots, units.Count(s.Deliveries, "delivery"), s.Filling, s.Repairing, s.Damaged, s.Lost)
 	line("Keeper", "of %s, with %s short of copies", units.Count(s.Kept, "delivery"), units.Count(s.Backlog, "lot"))
 	line("Traffic", "%s sent, %s received since its start", units.Size(s.SentBytes), units.Size(s.ReceivedBytes))
 	if s.MonthlyLimit > 0 {
@@ -126,7 +126,7 @@ func drainText(s relay.Status) string {
 	if s.PortNeeded {
 		return "too few other volunteers have an open port for the copies that senders have asked for, or the record nodes can't be asked about that"
 	}
-	return fmt.Sprintf("%d lots still lack other holders", s.DrainLeft)
+	return "other relays have yet to take " + units.Count(s.DrainLeft, "lot")
 }
 
 // roomText says how much more a working relay takes, if that is clearly less than its space leaves.

@@ -48,7 +48,7 @@ func (r *relayFlags) makeRelay(cmd *cobra.Command, dir, invite string) (*nodedir
 		node.Relay.SharedInvite = token.String()
 	}
 	if token.Terms().Apart {
-		output.For(cmd).Warn("use this invite for one relay only: a second would pass for another volunteer's, and could hold a lot's other copy")
+		output.For(cmd).Warn("each relay that uses this invite counts as a separate volunteer, so don't use it for two relays that could fail together")
 	}
 	if err := pinZone(&node.Relay.Terms); err != nil {
 		return nil, token, err

@@ -108,7 +108,7 @@ func (l *login) note(asked time.Time, answer *http.Response) error {
 // explain needs l.mu. A login that has worked may be refused only because the office's
 // directory is down for a moment, so that refusal is passing trouble.
 func (l *login) explain(header http.Header) error {
-	what, hint := "rejects the user name or password", "put your present password into HTTPS_PROXY, as "+LoginForm+", and start baton again"
+	what, hint := "rejects the user name or password", "put your current password into HTTPS_PROXY, as "+LoginForm+", and start baton again"
 	if kinds := loginKinds(header); len(kinds) > 0 && !slices.Contains(kinds, "Basic") {
 		what = "accepts only " + strings.Join(kinds, " or ") + " logins, which baton can't make"
 		hint = "ask whoever runs the proxy to allow Basic logins, or to let this computer reach baton's nodes without a login"

@@ -106,7 +106,7 @@ func (s *staleScene) wantMissing(lots int) {
 func (s *staleScene) wantDrainWaits() {
 	s.t.Helper()
 	ct.Must(s.AddRelays(s.t.Context(), 1))(s.t)
-	ct.Fails(s.t, s.operate("relay", "drain", "--timeout", "8s"), 75, "not as the relay left it", "still lack other holders")
+	ct.Fails(s.t, s.operate("relay", "drain", "--timeout", "8s"), 75, "not as the relay left it", "other relays have yet to take")
 }
 
 func TestLotsThatAStoreLacksShowAndHoldUpADrain(t *testing.T) {
@@ -161,7 +161,7 @@ func TestADrainEndsOnceItsMissingLotsAreAccountedFor(t *testing.T) {
 		ct.Check(t, os.WriteFile(filepath.Join(s.relay.Dir, "draining"), nil, 0o600)) // or it would take them back
 		s.restart()
 		s.wantMissing(s.lots)
-		ct.Fails(t, s.operate("relay", "drain", "--timeout", "4s"), 75, "still lack other holders")
+		ct.Fails(t, s.operate("relay", "drain", "--timeout", "4s"), 75, "other relays have yet to take")
 		added := ct.Must(s.AddRelays(t.Context(), 1))(t)[0]
 		ct.Eventually(t, stepTimeout, func() error { return ct.Want("whether the relay still drains", s.relay.Alive(), false) })
 		ct.Check(t, ct.Want("the new relay's lots", len(added.Files(s.id+"-*.lot")), s.lots))

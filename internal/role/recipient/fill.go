@@ -84,7 +84,7 @@ func (r *reception) readBack(ctx context.Context, files *dest.View, ranges []des
 
 // planRepair plans to fetch some ranges again, which another program has changed.
 func (f *filling) planRepair(ranges []listing.Range) download.Plan {
-	f.Progress.Rename("mending the files that changed")
+	f.Progress.Rename("repairing the files that changed")
 	return download.Plan{Fetch: setOf(slices.Values(piecesOf(f.geometry, ranges)))}
 }
 
