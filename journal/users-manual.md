@@ -29,3 +29,19 @@ The idle memory and traffic come from one sample of two minutes, on a busy machi
 ## What the tests miss
 
 The tests check that each flag and button in the users' pages exists, but not that it is where the page says. A draft told a house to click "Receive" for a correction, where the button says "Receive all". Only following the steps in Chromium showed that.
+
+## A first reading by a newcomer
+
+A model that had not seen the code read the README and the nine users' pages. It then ran their commands on a local network as a house, a coordinator, a volunteer and an operator. It used Chromium, a Squid with a login, a mail server with STARTTLS, an HTTPS webhook that checked the signatures, and the Debian package in a throwaway root.
+
+| Found and fixed | Count | Example |
+|---|---|---|
+| Passages that it had to read twice | 35 | "a node whose data root has written", where root is the user |
+| Missing steps | 10 | The guide added one contact and then used three. |
+| Differences between a page and the program | 4 | The README said to use one invite on four servers, and `relay init` warned "use this invite for one relay only". |
+
+A comparison with the earlier guide, files page and section on backups showed rules that the rewrite had cut instead of moving. Those for `restore`, **Edit**, recipient lists and syncing are back.
+
+A house still sees a correction without a title until it opens it, because lists fetch titles only from contacts. The pages now say so.
+
+These steps were not run: `ascmhl`, signing with real certificates, starting a unit under systemd, the SSH tunnel, the container, and all that needs a Mac or a desktop. The released Windows program could not receive under Wine 8, which lacks the call that it uses to delete files.
