@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -96,7 +95,7 @@ func (w *watcher) call(ctx context.Context, run func(*account.Account, []notify.
 type watcher struct {
 	WatchOptions
 	client *Client
-	seeing sync.Mutex
+	seeing wait.Mutex
 	trying atomic.Bool // a download attempt is running
 }
 

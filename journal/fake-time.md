@@ -93,3 +93,21 @@ Taking the network from the tests nearly broke CI on a new machine, where a quic
 
 - `demo-hangup-leaves-nodes` slept for a second before its signal, and on an idle machine the whole demo now takes less. It now pauses the demo as soon as the network is up.
 - `TestARecipientsRowsFollowTheRecordAndTheDisk` counted the saved files once, and found none just after it had seen one. We infer that the list was being drawn again. It now waits for the same count.
+
+## Finding every lock that stops fake time
+
+CI hung for ten minutes in `TestAnUploadLinksOwnerCannotKeepItsMakerFromCancelling`, on a commit that had just passed. Run alone, the test hung within 40 runs in each of 14 series, and within ten runs in ten of them.
+Two record nodes lacked a record. The first call to notice read it inside a `sync.OnceValues`, and the second waited for that. Fake time stands still while a goroutine waits for a `sync.Mutex`, so the read never ended. With `wait.OnceValues` the test passed 200 runs of 200. Real programs were never affected.
+
+We knew the rule, and had still missed this place, because the hang needs two goroutines to meet. There were three ways to find the others:
+
+| Way | Verdict |
+|---|---|
+| Repeat every test | One full run costs about 10,000 CPU-seconds, and a rare meeting can hide for hundreds of runs. |
+| Read every lock | We had done that. The network call was three functions below the `Once`. |
+| Report each lock that is held while its goroutine waits, whether or not another goroutine wants it | Chosen. One run is enough for every path that the tests take. |
+
+The report is a throwaway patch of about 30 lines to Go's own sources, applied with `go test -overlay`. `sync.Mutex` and `sync.RWMutex` count the locks that each goroutine holds. The bubble's `changegstatus` notes the count and the fake time when a goroutine blocks. The unlock then prints its callers, and whether fake time moved meanwhile.
+
+The quick tests showed nothing new, so our guess that they cover the same paths as the long ones was wrong. In the long run, fake time moved under four more of baton's own locks. Three are a `sync.OnceValue` that only one goroutine calls. The fourth is the lock around a watch's `Seen` callback, which several goroutines take; it is now a `wait.Mutex`.
+The other reports are locks that guard one direction of a connection, which has one reader and one writer, and locks that are held across disk work, which takes no fake time.
