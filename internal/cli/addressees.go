@@ -13,7 +13,7 @@ import (
 	"baton/internal/core/printable"
 )
 
-// addressees are what the flags that start with --to name.
+// addressees are the recipients named by --to and the flags that start with it.
 type addressees struct {
 	who, files, teams, links []string
 	linkExpires              time.Duration
@@ -29,7 +29,7 @@ func (a *addressees) addFlags(cmd *cobra.Command) {
 	must(cmd.RegisterFlagCompletionFunc("to", completeContacts))
 }
 
-// addLinkFlags is for the commands that issue links.
+// addLinkFlags adds the flags of the commands that issue links.
 func (a *addressees) addLinkFlags(cmd *cobra.Command, counted string) {
 	cmd.Flags().Var((*units.Duration)(&a.linkExpires), "link-expires", "let the links lapse unless they are used within this time "+counted+", such as 3d")
 	cmd.Flags().BoolVar(&a.linkPassphrase, "link-passphrase", false, "generate a passphrase for each link, without which it does not work")
@@ -55,7 +55,8 @@ func (a *addressees) parse() baton.Who {
 	return who
 }
 
-// linksText has each link once, on the line after its name. Links that share a message show it once, indented.
+// linksText prints each link once, on the line after its name. A message that several links share is printed once,
+// indented.
 func linksText(all []baton.Link) string {
 	var text strings.Builder
 	var links []baton.Link

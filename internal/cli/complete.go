@@ -12,7 +12,7 @@ import (
 	"baton/internal/home"
 )
 
-// completionTimeout is how long a shell may hang on the record nodes.
+// completionTimeout is how long a shell's completion may wait for the record nodes.
 const completionTimeout = 2 * time.Second
 
 // completeContacts completes the last name of a list.
@@ -51,7 +51,7 @@ func completeDelivery(cmd *cobra.Command, args []string, typed string) ([]cobra.
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 	defer cancel()
-	ids, err := client.IDs(ctx) // fails if it is locked: a shell can't ask for a passphrase here
+	ids, err := client.IDs(ctx) // fails if the key is locked: a shell can't ask for a passphrase here
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}

@@ -45,7 +45,8 @@ func addContact(cmd *cobra.Command, args []string) error {
 	})
 }
 
-// warnOfOtherNames catches an id that was left on the clipboard, or in a copied row.
+// warnOfOtherNames warns if a new contact has the id of another. That catches an id that was left on the clipboard,
+// or in a copied row.
 func warnOfOtherNames(cmd *cobra.Command, where, name string, others []string) {
 	if len(others) > 0 {
 		output.For(cmd).Warn(fmt.Sprintf("%s%q has the same id as your contact %q, so what you send to either goes to one person", where, name, others[0]))

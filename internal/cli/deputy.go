@@ -81,7 +81,7 @@ func removeDeputy(cmd *cobra.Command, args []string) error {
 	return output.For(cmd).Result("deputy", former, text)
 }
 
-// deputiesText says what deputies have done to a delivery, as far as it still holds.
+// deputiesText describes the changes by deputies that are still in effect.
 func deputiesText(s baton.Status) (text string) {
 	did := func(deputy baton.Party, what string) {
 		if deputy != (baton.Party{}) {

@@ -25,7 +25,7 @@ func (h *holderFlags) addFlags(cmd *cobra.Command, how string) {
 	cmd.Flags().StringVar(&h.file, volunteersFlag, "", how+" relays of the volunteers in this `FILE`, one to a line")
 }
 
-// read refuses a flag that names nothing, which would otherwise allow every relay.
+// read returns the allowed holders. It refuses a flag that names nothing, which would otherwise allow every relay.
 func (h holderFlags) read(cmd *cobra.Command) (f baton.Holders, err error) {
 	const maxFileBytes = 1 << 20
 	for _, region := range h.regions {

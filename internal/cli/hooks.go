@@ -13,7 +13,7 @@ import (
 
 var hookFlagNames = []string{"exec", "webhook", "webhook-secret-file", "mail", "mail-from", "mail-events", "smtp", "smtp-password-file"}
 
-// hookFlags are the flags of the hooks that need reading before they are [baton.Hooks].
+// hookFlags are the hooks' flags that must be parsed, or read from files, to fill in [baton.Hooks].
 type hookFlags struct {
 	hooks                    *baton.Hooks
 	secretFile, passwordFile string
@@ -50,7 +50,7 @@ func (h *hookFlags) read(cmd *cobra.Command) (err error) {
 	return err
 }
 
-// readSecret returns "" for no file.
+// readSecret reads a secret from file. It returns "" if no file is named.
 func readSecret(file string) (string, error) {
 	const maxBytes = 4 << 10
 	if file == "" {

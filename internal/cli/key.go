@@ -49,7 +49,8 @@ func backupCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: refuseEmpty("out"),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// It may be the only backup of another key, so not even a backup is replaced unasked.
+			// An existing file may be the only backup of another key, so not even a backup is replaced without
+			// --overwrite.
 			if err := disk.CheckPlace(out, "empty file", overwrite, func() bool { return false }); err != nil {
 				return err
 			}

@@ -17,8 +17,8 @@ import (
 	"baton/internal/system/disk"
 )
 
-// idLike matches what may be a delivery's id or root, or the start of one. It is never taken for
-// a file's name, so no file can turn a command for one delivery to another.
+// idLike matches what may be a delivery's id or root, or the start of one. Such an argument is never taken for a
+// file's name, so no file can redirect a command from one delivery to another.
 var idLike = regexp.MustCompile(`^\s*[[:xdigit:]]*\s*$`)
 
 const linkPassphraseFlag = "link-passphrase-file"
@@ -42,8 +42,8 @@ func readLink(cmd *cobra.Command, arg string) (string, error) {
 	return baton.UnlockLink(text, secret)
 }
 
-// findLink returns the text with a link that arg is, or names as a file or as - for
-// standard input. It returns "" if arg stands for a delivery's id.
+// findLink returns the text that holds a link: arg itself, the file that arg names, or standard input for "-". It
+// returns "" if arg stands for a delivery's id.
 func findLink(cmd *cobra.Command, arg string) (string, error) {
 	switch {
 	case idLike.MatchString(arg):

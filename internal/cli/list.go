@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/printable"
 )
 
-// A titled is a status with what the delivery is called, as far as this home knows.
+// A titled is a status with the delivery's title and name, as far as this home knows them.
 type titled struct {
 	baton.Status
 	Title string `json:"title,omitempty"`
@@ -39,7 +39,8 @@ func titleCell(heading string) string {
 // shortened keeps one long cell from widening a whole table.
 func shortened(text string) string { return runewidth.Truncate(text, 48, "…") }
 
-// person prefers the user's own name for an id. Two invites may have the same name, so that comes with the start of the id.
+// person names an id, by the user's contact name if there is one. Otherwise it shows the invite's name with the start
+// of the id, since two invites may have the same name.
 func person(name, member string, id baton.ID) string {
 	if name == "" && member != "" {
 		return fmt.Sprintf("%s (%s)", printable.Text(member), id.Short())

@@ -16,8 +16,8 @@ import (
 
 const ctrlC, ctrlD = "\x03", "\x04"
 
-// askForLink reads a link, or a message with one, from a terminal. It puts the terminal in raw mode, since a
-// terminal's own line holds only 4,095 bytes, and would show the secret.
+// askForLink reads a link, or a message with one, from a terminal. It uses raw mode, since a terminal's line buffer
+// holds only 4,095 bytes, and its echo would show the secret.
 func askForLink(ctx context.Context, terminal *os.File, prompt io.Writer) ([]byte, error) {
 	before, err := term.MakeRaw(int(terminal.Fd()))
 	if err != nil {
@@ -41,7 +41,8 @@ func askForLink(ctx context.Context, terminal *os.File, prompt io.Writer) ([]byt
 	}
 }
 
-// readPaste ends at an Enter that comes by itself, or that ends a text with a whole link. Other line ends are part of what is pasted.
+// readPaste reads until an Enter that arrives by itself, or that ends a text with a whole link. Other line ends are
+// part of the pasted text.
 func readPaste(terminal io.Reader) (pasted []byte, _ error) {
 	for buffer := make([]byte, 64<<10); len(pasted) < letter.MaxBytes; {
 		n, err := terminal.Read(buffer)

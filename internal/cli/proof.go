@@ -109,11 +109,11 @@ PATH itself is called, and whatever their times and modes are now.`,
 type verified struct {
 	baton.Status
 	Epoch   uint64   `json:"epoch"`             // of the nodes that signed
-	Retired bool     `json:"retired,omitempty"` // the network's file has a later one
+	Retired bool     `json:"retired,omitempty"` // the network's file has a later epoch
 	Files   *matched `json:"files,omitempty"`
 }
 
-// matched are files that give a proof's root.
+// matched describes local files whose hash is a proof's root.
 type matched struct {
 	output.Path
 	Count int    `json:"count"`
@@ -137,7 +137,7 @@ func (m *matched) text() string {
 	return fmt.Sprintf("\n%s is exactly what was sent: the names and every byte of %s.\n", m.Shown(), english.Plural(m.Count, "file", ""))
 }
 
-// noteSigners says who signed a proof that is genuine by the network in file.
+// noteSigners says who signed a proof that has been verified against the network in file.
 func noteSigners(cmd *cobra.Command, signers baton.Signers, file string) {
 	who := fmt.Sprintf("that %s lists for network %s", printable.Text(file), signers.Network)
 	if signers.Epoch != signers.Present {

@@ -16,13 +16,13 @@ import (
 	"baton/internal/core/printable"
 )
 
-// A receipt has the paths in the form that JSON can hold.
+// A receipt is a [baton.Receipt] with its paths in a form that JSON can hold.
 type receipt struct {
 	baton.Receipt
 	Path    string   `json:"path"`
 	RawPath []byte   `json:"path_base64,omitempty"`
 	Extra   []string `json:"extra,omitempty"`
-	// RawExtra has all of Extra, if any is not UTF-8.
+	// RawExtra has all paths of Extra as bytes, if any of them is not UTF-8.
 	RawExtra [][]byte `json:"extra_base64,omitempty"`
 }
 

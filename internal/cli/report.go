@@ -61,7 +61,7 @@ With --proof and --network in place of DELIVERY, it works offline and needs no i
 	return cmd
 }
 
-// saveReport uses the home's names, if there is one.
+// saveReport saves the report of a proof. If there is a home, the report uses its contacts' names.
 func saveReport(cmd *cobra.Command, proof *baton.Proof, out string, overwrite bool) (savedReport, error) {
 	maker, err := baton.Open(home.DirFrom(cmd.Context()))
 	if err == nil {

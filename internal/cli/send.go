@@ -77,7 +77,7 @@ enough relays have signed for every part of it: you may then go offline.`,
 			if options.Request, err = readRequest(cmd); err != nil {
 				return err
 			} else if !cmd.Flags().Changed("copies") {
-				options.Copies = 0 // the default, or an upload link's
+				options.Copies = 0 // use the default, or the upload link's number
 			}
 			if err := options.Check(); err != nil {
 				return err

@@ -142,7 +142,7 @@ func keepText(s baton.Status) string {
 	return fmt.Sprintf("the data is deleted %s after the last receipt", units.Duration(s.KeepSeconds*float64(time.Second)))
 }
 
-// keptText never gives a time as the end while the data may outlast it.
+// keptText says until when the data is kept. It adds "or later" while the data may outlast that time.
 func keptText(s baton.Status) string {
 	switch {
 	case s.KeptUntil.IsZero():
@@ -153,7 +153,7 @@ func keptText(s baton.Status) string {
 	return when(s.KeptUntil)
 }
 
-// signer says who stands behind a line, by the names that the network gave.
+// signer says who is behind a recipient's entry, using the names from the network's invites.
 func signer(r baton.Recipient) string {
 	switch {
 	case r.Link && !r.Used():
@@ -166,7 +166,7 @@ func signer(r baton.Recipient) string {
 	return printable.Text(r.Member)
 }
 
-// teamText names who stands for a team, and every other member who may have the files.
+// teamText names the member who represents a team, and every other member who may have the files.
 func teamText(team baton.Recipient) string {
 	name := func(member baton.Recipient) string { return who(member.Member, member.ID.String()) }
 	text, lead := name(team)+", for the team", team.ID

@@ -14,7 +14,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// peekHome opens the home for the commands that keep its groups, its lists and its key.
+// peekHome opens the home without unlocking it, for the commands that manage its groups, lists and key.
 func peekHome(cmd *cobra.Command) (*home.Home, error) {
 	dir, err := home.Locate(cmd.Context())
 	if err != nil {
@@ -38,7 +38,7 @@ func unlock(cmd *cobra.Command, with func(secret string) error) (secret string, 
 	return secret, with(secret)
 }
 
-// openClient opens the user's home with its key. If link is a link, a guest's home is enough.
+// openClient opens the user's home with its key. If link is not empty, a guest's home is enough.
 func openClient(cmd *cobra.Command, link string, timeout time.Duration) (client *baton.Client, err error) {
 	if link != "" {
 		client, err = program.Track(cmd, timeout, func(ctx context.Context, _ *progress.Tracker) (*baton.Client, error) {

@@ -58,7 +58,8 @@ func versionsText(s baton.Status) string {
 	})
 }
 
-// inheritedText lists what a new version has, since the command may have left all of it to the earlier one.
+// inheritedText lists a new version's lineage, recipients and uploaded size, since the command may have inherited
+// everything from the earlier version.
 func inheritedText(h baton.Handoff) string {
 	if h.Version == 0 {
 		return ""

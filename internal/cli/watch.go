@@ -87,7 +87,7 @@ func watch(cmd *cobra.Command, options watchFlags) error {
 	printer := output.Unattended(cmd)
 	events := output.NewBacklog(printer.Out, printer.Warn)
 	printer.Out = events
-	// To the package 0 means the default, and to these flags it does not.
+	// Package baton reads 0 as the default, but a 0 given to these flags does not mean that.
 	options.Every = max(options.Every, 1)
 	if options.Timeout = program.Timeout(cmd, 0); options.Timeout == 0 && cmd.Flags().Changed("timeout") {
 		options.Timeout = -1

@@ -58,7 +58,7 @@ func archiveFile(archive *tar.Writer, files fs.FS, name string) error {
 	if path.Ext(name) == ".tmp" { // another command is writing it
 		return nil
 	}
-	if info, err := fs.Stat(files, name); err != nil || info.IsDir() { // a folder is another program's
+	if info, err := fs.Stat(files, name); err != nil || info.IsDir() { // a folder here belongs to another program
 		return err
 	} else if info.Size() > maxBackedUpBytes { // a restore would refuse the whole backup
 		return fmt.Errorf("%s is too large to be one of baton's files: move it out of the home", name)
@@ -115,7 +115,7 @@ func (h *Home) occupied() error {
 	return fault.WithHint(fault.Local.Errorf("%s already holds a key, which is never replaced", h.Dir), "set "+Variable+" to another folder")
 }
 
-// unpack stores the files of a backup but for the membership, which it returns.
+// unpack stores the files of a backup, except the membership, which it returns.
 func (h *Home) unpack(archive *tar.Reader) (membership []byte, err error) {
 	if first, err := archive.Next(); err != nil {
 		return nil, errDamagedBackup

@@ -19,7 +19,7 @@ import (
 
 const (
 	maxNameBytes = 128
-	shortestID   = 40 // a word this long that is no id is a damaged one
+	shortestID   = 40 // a word this long that does not parse is taken for a damaged id
 )
 
 // ErrNoContact means that a name stands for nobody.
@@ -149,7 +149,7 @@ func unknownContact(name string) error {
 		"see `baton contact list`, or add one with `baton contact add NAME ID`")
 }
 
-// composed gives an accented name the one form that keyboards type; a Mac may save another.
+// composed returns name in Unicode's composed form (NFC), which keyboards type. A Mac may save the decomposed form.
 func composed(name string) string { return norm.NFC.String(name) }
 
 func isSecret(text string) bool { return identity.IsSecret(text) || network.IsToken(text) }

@@ -14,9 +14,8 @@ import (
 // GroupMark starts a group's name where a contact could stand.
 const GroupMark = "@"
 
-// Groups are named sets of people. A member is a contact's name or else an id,
-// so a group follows a contact that gets a new id, and fails rather than reach
-// one that was removed.
+// Groups are named sets of people. A member is stored as a contact's name, or else as an id. So a group follows a
+// contact that gets a new id, and fails rather than send to a contact that was removed.
 type Groups map[string][]string
 
 // Groups returns the groups as they are now.
@@ -27,7 +26,8 @@ func (h *Home) EditGroups(edit func(Groups) error) error {
 	return editMap(h.Disk, h.path(groupsFile), edit)
 }
 
-// nameMembers gives the names of contacts that are about to be removed to the members that a group has by their ids.
+// nameMembers is called with contacts that are about to be removed. Wherever a group lists one of them by id, it puts
+// the contact's name instead.
 func (h *Home) nameMembers(removed Contacts) error {
 	if len(removed) == 0 {
 		return nil
@@ -101,8 +101,8 @@ func (b Book) Resolve(who string) ([]identity.ID, error) {
 	return ids, err
 }
 
-// Members returns what stands in a group for those whom who and the lists in files name, as for [Home.People].
-// An id may have several names, so a contact keeps the one that was given.
+// Members returns the entries to store in a group for the people named by who and by the lists in files, as for
+// [Home.People]. An id may have several contact names, so the name that was given is kept.
 func (b Book) Members(who []string, files ...string) (members []string, _ error) {
 	for _, word := range Words(who) {
 		ids, err := b.Resolve(word)

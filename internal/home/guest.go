@@ -38,7 +38,8 @@ func PeekOrVisit(ctx context.Context, dir string, link network.DeliveryLink) (*H
 	return h, err
 }
 
-// networkOf returns the network that a link carries or names. It fetches that unless it is known, which may be nil.
+// networkOf returns the network that a link carries or names. It fetches a named network unless that is the argument
+// known, which may be nil.
 func networkOf(ctx context.Context, link network.DeliveryLink, known *network.Network) (*network.Network, error) {
 	switch {
 	case link.Network != nil:
@@ -66,7 +67,7 @@ func (h *Home) Heed(ctx context.Context, link network.DeliveryLink) error {
 	return nil
 }
 
-// others returns whom to ask for epochs: the cached roster's relays, and whoever is at a link's addresses.
+// others returns the peers to ask for epochs: the cached roster's relays, and the nodes at a link's addresses.
 func (h *Home) others() (peers []network.Peer) {
 	for _, relay := range follow.Cached(h.Network, h.RosterFile()).Relays() {
 		peers = append(peers, relay.Peer())

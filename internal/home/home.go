@@ -128,7 +128,7 @@ func Peek(dir string) (*Home, error) {
 // followEpochs has the home keep its network's file up to date.
 func (h *Home) followEpochs() {
 	h.Network.Hold(chain.Holder{Relays: h.others, Save: func(newest *network.Network) error {
-		_ = h.Disk.WriteFile(h.path(networkFile), newest.Marshal(), privateFile) // or else the epoch is asked for again
+		_ = h.Disk.WriteFile(h.path(networkFile), newest.Marshal(), privateFile) // if this fails, the epoch is fetched again later
 		return nil
 	}})
 }

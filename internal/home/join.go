@@ -34,8 +34,8 @@ func JoinOn(ctx context.Context, d disk.Disk, dir string, token network.Token, t
 	return (&Home{Dir: dir, Disk: d}).Join(ctx, token, tracker)
 }
 
-// Join is [Join] in the folder of a home that may be unlocked. It returns the home as it then is.
-// A guest's whose key is locked gives [ErrProtected].
+// Join is like the function [Join], in the folder of a home that may have been unlocked. It returns the home as it is
+// after the join. For a guest's home whose key is locked, it returns [ErrProtected].
 func (h *Home) Join(ctx context.Context, token network.Token, tracker *progress.Tracker) (*Home, error) {
 	d, dir, unlocked := h.Disk, h.Dir, h.Key
 	token, err := complete(ctx, token, foretold(dir))
@@ -76,7 +76,8 @@ func (h *Home) Join(ctx context.Context, token network.Token, tracker *progress.
 	return h, h.settle()
 }
 
-// Foretell keeps a network's epochs in a folder that is no home yet, for an invite that names none of the present record nodes.
+// Foretell stores a network's epochs in a folder that is not a home yet, for an invite that names none of the present
+// record nodes.
 func Foretell(dir string, net *network.Network) error {
 	if err := disk.MkdirAll(dir, privateFolder); err != nil {
 		return fault.Local.Wrap(err)
@@ -110,7 +111,8 @@ func complete(ctx context.Context, token network.Token, known *network.Network) 
 	return chain.Complete(ctx, token)
 }
 
-// takeUpEpochs adds the epochs of h's network that its folder knows from [Foretell], or as a guest's.
+// takeUpEpochs adds to h's network the epochs that its folder already holds, from [Foretell] or from its time as a
+// guest's home.
 func (h *Home) takeUpEpochs() error {
 	known := foretold(h.Dir)
 	if known == nil || known.First().Hash() != h.Network.First().Hash() {
@@ -130,7 +132,7 @@ func (h *Home) makeKey() (err error) {
 	return fault.Local.Wrap(syncUpwards(h.Disk, h.Dir))
 }
 
-// settle stores what makes h a home.
+// settle stores the network and the membership, which make h's folder a home.
 func (h *Home) settle() error {
 	if err := h.Disk.WriteFile(h.path(networkFile), h.Network.Newest().Marshal(), privateFile); err != nil {
 		return err
@@ -147,8 +149,8 @@ func (h *Home) checkJoinedWith(token network.Token) error {
 		"the invite is unspent; to make a second identity with it, set "+Variable+" to another folder")
 }
 
-// keepKey returns the key in path, which it makes if there is none. It writes an
-// earlier run's again, since that write may have failed.
+// keepKey returns the key in path, and makes one if there is none. It rewrites a key from an earlier run, since that
+// run's write may have failed.
 func keepKey(d disk.Disk, path string) (*identity.Key, error) {
 	key, err := readKey(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -168,7 +170,7 @@ func syncUpwards(d disk.Disk, dir string) error {
 	}
 	for above := dir; above != filepath.Dir(above); {
 		above = filepath.Dir(above)
-		_ = d.FS().SyncDir(above) // one that refuses is not one that a join has changed
+		_ = d.FS().SyncDir(above) // a join has not changed a folder that refuses this
 	}
 	return d.FS().SyncDir(dir)
 }

@@ -133,7 +133,8 @@ func (b Book) loneEntry(line string) (string, error) {
 // nameAndID matches `Bob <id>` and `"Lee, Bob" <id>`.
 var nameAndID = regexp.MustCompile(`^(?:"([^"<>]*)"\s*|([^"<>]*))<([^<>]*)>$`)
 
-// remark matches a name that may be a remark, or a line that is struck out: it has a #, or begins with a mark.
+// remark matches a name that may really be a comment or a struck-out line: it has a #, or begins with neither a
+// letter nor a digit.
 var remark = regexp.MustCompile(`#|^[^\pL\pN]`)
 
 // readEntry returns the people whom an id, a contact, a @group or "Name <id>" stands for. A table's row may give them a name.

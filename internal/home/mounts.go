@@ -1,6 +1,6 @@
 package home
 
-// Mounts returns the file that notes each mount point.
+// Mounts maps each noted mount point to the file that notes it.
 func (p Places) Mounts() (map[string]string, error) {
 	places, err := p.all()
 	notes := map[string]string{}

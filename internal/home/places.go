@@ -38,7 +38,8 @@ func (h *Home) Places(kind, key string) Places {
 // Arrivals returns a second list in the same folder, for the places where the work was finished.
 func (p Places) Arrivals() Places { return Places{dir: p.dir, prefix: arrivalPrefix} }
 
-// Drives returns the mount points of all that the user has sent and received. Watches used to keep a list of their own.
+// Drives returns the mount points of everything that the user has sent and received. It also reads the separate list
+// that `baton watch` used to keep.
 func (h *Home) Drives() Places {
 	return Places{h.WorkPath("drives", "used"), h.WorkPath("watched", "folders"), placePrefix}
 }
@@ -48,10 +49,10 @@ type place struct {
 	Folder []byte `cbor:"1,keyasint"`
 	Mount  []byte `cbor:"2,keyasint"`
 
-	note string // the file that says so
+	note string // the file in which this place is noted
 }
 
-// all returns the places that it can read, and why it can't read the others.
+// all returns the places that it can read, and the first error for the others.
 func (p Places) all() (places []place, unread error) {
 	for _, dir := range []string{p.dir, p.earlier} {
 		entries, err := os.ReadDir(dir)
@@ -81,7 +82,7 @@ func readPlace(note string) (place, error) {
 	return found, err
 }
 
-// Note adds the folder at an absolute path. It writes only what is news.
+// Note adds the folder at an absolute path. It writes nothing if the same note exists.
 func (p Places) Note(folder string) error {
 	_, mount, err := disk.Locate(folder)
 	if err != nil {
@@ -118,9 +119,8 @@ func (p Places) Folders() (folders []string) {
 	return folders
 }
 
-// CheckMounted refuses a folder that lies where an earlier run had a drive, while
-// none is there. What went into it would fill the disk beneath, and vanish under
-// the drive when that comes back.
+// CheckMounted refuses a folder under a mount point at which an earlier run had a drive, while no drive is mounted
+// there. Data written to the folder would fill the disk beneath, and be hidden when the drive comes back.
 func (p Places) CheckMounted(folder string) error {
 	drive, note, err := p.AbsentDrive(folder)
 	if drive == "" {

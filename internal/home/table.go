@@ -17,7 +17,8 @@ const (
 	maxTitles  = 50 // lines above a header
 )
 
-// The headings of a table's columns, in lower case and without spaces. The first that a header has counts.
+// The headings of a table's columns, in lower case and without spaces. If a header has several from one list, the
+// earliest in the list is used.
 var (
 	idHeadings   = []string{"batonid", "baton", "recipientid", "publickey", "identity", "id", "ids", "key", "userid", "contactid"}
 	nameHeadings = []string{"name", "names", "fullname", "displayname", "contactname", "recipientname", "contact", "contacts", "recipient", "recipients", "who", "to", "person", "user", "username",
@@ -94,7 +95,7 @@ func readTable(lines []string) (t table, err error) {
 		}
 		t.rows, err = readRows(lines, t.header.line, separator)
 	}
-	t.rows = slices.DeleteFunc(t.rows, func(r row) bool { return slices.Equal(r.cells, t.header.cells) }) // two exports, joined
+	t.rows = slices.DeleteFunc(t.rows, func(r row) bool { return slices.Equal(r.cells, t.header.cells) }) // the header repeats where two exports were joined
 	return t, err
 }
 
@@ -143,7 +144,7 @@ func newReader(text string, separator rune) *csv.Reader {
 
 func isInvisible(r rune) bool { return unicode.Is(unicode.Cf, r) }
 
-// isText is false for what empty rows, rules and end-of-file marks are made of.
+// isText is false for the characters that make up empty rows, ruled lines and end-of-file marks.
 func isText(r rune) bool {
 	return !unicode.IsControl(r) && !unicode.IsSpace(r) && !isInvisible(r) && !strings.ContainsRune(`-=:_"`+separators, r)
 }

@@ -10,10 +10,11 @@ import (
 	"baton/internal/core/fault"
 )
 
-// A send never edits its delivery, and resumes only with its first request. So a job keeps that request,
-// and what the user changes in its form goes onto the record, by the same calls as any other change.
+// A send never edits its delivery, and can resume only with the request that began it. A job therefore keeps that
+// first request. What the user later changes in the form is written to the record by the same calls as any other
+// edit.
 
-// A plan is the part of a form that the record can be changed to follow.
+// A plan is the part of a send's form that can still be changed on the record: terms, recipients and holders.
 type plan struct {
 	terms
 	To      houses        `json:"to"`
@@ -55,7 +56,7 @@ func housesOf(namings []naming) (h houses) {
 	return h
 }
 
-// namingsIn returns all whom a record has named, and those of them who are not revoked.
+// namingsIn returns every recipient that a record has named, and as good those that are not revoked.
 func namingsIn(status baton.Status) (all, good []naming) {
 	add := func(n naming, r baton.Recipient) {
 		if all = append(all, n); !r.Revoked {
@@ -79,21 +80,21 @@ func without[T comparable](all, others []T) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(item T) bool { return slices.Contains(others, item) })
 }
 
-// planIn returns how the delivery of s stands. Those whom s has yet to put on record belong to it.
+// planIn returns the current plan of s's delivery. It includes the recipients that s has yet to put on record.
 func (s *sendJob) planIn(status baton.Status) plan {
 	all, good := namingsIn(status)
 	to := housesOf(append(good, without(s.houses().namings(), all)...))
 	return plan{terms{seconds(status.ExpiresSeconds), seconds(status.KeepSeconds)}, to, status.Holders, s.LinkTerms}
 }
 
-// An amendment is what the user has changed in a form. It leaves all else as the record has it, so a form that has
-// been open for long undoes no revocation or change of terms that was made meanwhile.
+// An amendment is what the user has changed in a form. It leaves the rest of the record alone, so a form that has
+// been open for a long time does not undo a revocation or a change of terms that was made meanwhile.
 type amendment struct{ from, to plan }
 
 func (a amendment) added() []naming   { return without(a.to.To.namings(), a.from.To.namings()) }
 func (a amendment) dropped() []naming { return without(a.from.To.namings(), a.to.To.namings()) }
 
-// obstacle returns what the delivery of first can't be changed to follow, or "".
+// obstacle returns the reason why the amendment can't be applied to the delivery of first, or "" if it can.
 func (a amendment) obstacle(first *sendJob, status baton.Status) string {
 	widens := func(from, to []string) bool { return (len(from) == 0) == (len(to) == 0) && len(without(from, to)) == 0 }
 	if from, to := a.from.Holders, a.to.Holders; !widens(from.Regions, to.Regions) || !widens(from.Volunteers, to.Volunteers) {
@@ -115,7 +116,8 @@ func (a amendment) obstacle(first *sendJob, status baton.Status) string {
 	return ""
 }
 
-// checkComebacks keeps a group from bringing back someone who is revoked. typed is the form's own list, before its groups were expanded.
+// checkComebacks keeps a group from bringing back a revoked recipient. typed is the form's own list of recipients,
+// before its groups were expanded.
 func (a amendment) checkComebacks(typed houses, status baton.Status) error {
 	onRecord, good := namingsIn(status)
 	revoked, direct := without(onRecord, good), typed.namings()
@@ -128,13 +130,14 @@ func (a amendment) checkComebacks(typed houses, status baton.Status) error {
 	return nil
 }
 
-// apply makes the changes to a delivery. It adds before it revokes, since one with nobody to wait for may be deleted.
+// apply makes the changes to a delivery. It adds recipients before it revokes any, since a delivery with no recipient
+// to wait for may be deleted.
 func (a amendment) apply(ctx context.Context, client *baton.Client, status baton.Status) (_ baton.Status, err error) {
 	id := status.Delivery.String()
 	onRecord, _ := namingsIn(status)
 	newcomers := without(a.added(), onRecord)
 	batches := [][]naming{newcomers}
-	for _, n := range without(a.added(), newcomers) { // one who is revoked comes back only if named alone
+	for _, n := range without(a.added(), newcomers) { // a revoked recipient comes back only if named alone
 		batches = append(batches, []naming{n})
 	}
 	for _, batch := range batches {
@@ -162,10 +165,10 @@ func changed(from, to seconds) *time.Duration {
 	return new(to.duration())
 }
 
-// carryOver applies the changes that j's form made to its first delivery to a delivery that j had to begin again.
-// Whatever the user has done to the new delivery meanwhile stays. It adds nobody whom a send would refuse, and
-// nobody who was added to the first delivery in another way than by the form: the send has warned that the new
-// delivery is not for those.
+// carryOver takes the changes that j's form made to its first delivery, and applies them to the new delivery that j
+// had to begin. Whatever the user has done to the new delivery meanwhile stays. It does not add a recipient whom a
+// send would refuse, or who was added to the first delivery other than through the form: the send has warned that the
+// new delivery is not for them.
 func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.DeliveryID) error {
 	s := j.Send
 	if s.Amended == "" || s.Amended == id.String() {
@@ -197,7 +200,8 @@ func (j job) carryOver(ctx context.Context, client *baton.Client, id baton.Deliv
 	return err
 }
 
-// withoutRevoked returns those of all who are revoked from no delivery of j's paths, and warns of the others.
+// withoutRevoked returns the recipients in all who are not revoked from any delivery of j's paths, and warns about
+// the others.
 func (j job) withoutRevoked(ctx context.Context, client *baton.Client, all []naming) ([]naming, error) {
 	if len(all) == 0 {
 		return nil, nil

@@ -15,8 +15,8 @@ import (
 	"baton/internal/system/disk"
 )
 
-// A place is a local path. JSON can't hold every name, so one that the server
-// gave out comes back as Raw. One that the user typed has only Text, without the spaces around it.
+// A place is a local path. JSON can't hold every file name, so a path that the server gave out comes back as Raw. A
+// path that the user typed has only Text, whose surrounding spaces are ignored.
 type place struct {
 	Text string `json:"text"`
 	Raw  []byte `json:"raw,omitempty"`
@@ -60,7 +60,7 @@ type folder struct {
 	Trail []localEntry `json:"trail"` // from the top down to the folder itself
 	Rows  []localEntry `json:"rows"`
 	Total int          `json:"total"`
-	// Drives are the tops of all drives, on a system where no folder lies above them.
+	// Drives are the root folders of all drives, on a system that has no folder above them.
 	Drives []localEntry `json:"drives,omitempty"`
 }
 
@@ -72,8 +72,8 @@ type localEntry struct {
 	Modified time.Time `json:"modified,omitzero"`
 }
 
-// browse lists a page of a local folder, or of the nearest one above a path that is none,
-// with its folders first. Hidden names show only for a filter that starts with a dot.
+// browse lists one page of a local folder, subfolders first. If the path is not a folder, it lists the nearest folder
+// above it. Hidden names appear only if the filter starts with a dot.
 func browse(_ context.Context, q folderQuery) (folder, error) {
 	dir, err := q.Place.path()
 	if err != nil {
@@ -98,7 +98,8 @@ func browse(_ context.Context, q folderQuery) (folder, error) {
 		}
 	}
 	found := folder{Trail: trail(dir), Rows: []localEntry{}, Total: len(folders) + len(files)}
-	for _, top := range disk.DriveTops() { // none is looked at, since a lost share or an empty reader would hold up the list
+	// No drive is accessed, since a lost share or an empty card reader would hold up the list.
+	for _, top := range disk.DriveTops() {
 		found.Drives = append(found.Drives, localEntry{Name: filepath.VolumeName(top), Place: placeOf(top), Folder: true})
 	}
 	for _, e := range pageOf(append(folders, files...), q.Offset) {

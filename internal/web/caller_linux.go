@@ -12,7 +12,7 @@ import (
 
 const socketTable = "/proc/net/tcp"
 
-// loginURLsAreSafe reports whether a login URL is of no use to another user who reads it on a command line.
+// loginURLsAreSafe reports whether a login URL is useless to another user who reads it on a command line.
 func loginURLsAreSafe() bool {
 	_, err := os.ReadFile(socketTable)
 	return err == nil
@@ -27,7 +27,7 @@ func fromOwner(caller, page netip.AddrPort) bool {
 	for range 3 { // a table that changes while it is read can skip a line
 		sockets, err := os.ReadFile(socketTable)
 		if err != nil {
-			return true // the system does not say
+			return true // the system does not say who owns a socket
 		}
 		mapped, _ := os.ReadFile("/proc/net/tcp6") // there may be no IPv6
 		if user, found := userOf(string(sockets)+string(mapped), caller, page); found {
@@ -43,7 +43,7 @@ func userOf(tables string, local, remote netip.AddrPort) (user string, found boo
 	const localField, remoteField, userField, inodeField = 1, 2, 7, 9
 	for line := range strings.Lines(tables) {
 		f := strings.Fields(line)
-		// A closed one has no inode, and shows as root's.
+		// A closed socket has no inode, and is listed as root's.
 		if len(f) > inodeField && f[inodeField] != "0" && socketAddress(f[localField]) == local && socketAddress(f[remoteField]) == remote {
 			return f[userField], true
 		}
@@ -51,7 +51,8 @@ func userOf(tables string, local, remote netip.AddrPort) (user string, found boo
 	return "", false
 }
 
-// socketAddress reads words of 32 bits in the machine's order, and a port, all in hex. It is zero for anything else.
+// socketAddress parses an address from the kernel's tables: 32-bit words in the machine's byte order and a port, all
+// in hex. It returns the zero value for any other text.
 func socketAddress(text string) netip.AddrPort {
 	var words []byte
 	var port uint16

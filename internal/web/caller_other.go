@@ -7,8 +7,8 @@ import (
 	"runtime"
 )
 
-// loginURLsAreSafe holds only for Windows, which shows a command line to no other user.
+// loginURLsAreSafe is true only on Windows, which does not show a command line to other users.
 func loginURLsAreSafe() bool { return runtime.GOOS == "windows" }
 
-// fromOwner can't tell here who has made a connection.
+// fromOwner accepts every connection, since on these systems baton can't tell who made it.
 func fromOwner(_, _ netip.AddrPort) bool { return true }

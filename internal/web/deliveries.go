@@ -30,9 +30,9 @@ func (s *server) cardOf(status baton.Status) card {
 // A line is a card in a list, with only the names of its recipients.
 type line struct {
 	card
-	To   []string `json:"to"`   // those that are not revoked
+	To   []string `json:"to"`   // the recipients that are not revoked
 	Also []string `json:"also"` // other names that a search should find
-	// Unsigned names the first few of those whose receipt is missing.
+	// Unsigned names the first few recipients whose receipt is missing.
 	Unsigned string `json:"unsigned,omitempty"`
 }
 
@@ -53,7 +53,7 @@ func lineOf(c card) line {
 	return l
 }
 
-// deliveries lists all that concern the user, newest first.
+// deliveries lists all deliveries that concern the user, newest first.
 func (s *server) deliveries(r *http.Request) ([]line, error) {
 	all, err := query(r.Context(), s.client().Deliveries)
 	s.transfers.settle(all...)

@@ -11,9 +11,9 @@ type deputyChange struct {
 	Who string `json:"who"`
 }
 
-// A deputyResult is what a change of deputies has to tell.
+// A deputyResult is the answer to a change of deputies.
 type deputyResult struct {
-	Added    []baton.Addition `json:"added,omitempty"` // by one who is removed
+	Added    []baton.Addition `json:"added,omitempty"` // the recipients that a removed deputy had added
 	Warnings []string         `json:"warnings,omitempty"`
 }
 

@@ -12,13 +12,13 @@ import (
 
 type edit struct {
 	To        houses        `json:"to"`
-	Expires   *seconds      `json:"expires"` // from now; nil leaves it
+	Expires   *seconds      `json:"expires"` // from now; nil leaves the expiry unchanged
 	Keep      *seconds      `json:"keep"`
 	Holders   baton.Holders `json:"holders"`
 	LinkTerms linkTerms     `json:"link_terms"`
 }
 
-// An edited is a delivery after a change, with what the change could not do.
+// An edited is a delivery after a change, with warnings about what the change could not do.
 type edited struct {
 	card
 	Warnings []string `json:"warnings"`
@@ -65,7 +65,7 @@ func (s *seconds) optional() *time.Duration {
 	return new(s.duration())
 }
 
-// links returns a delivery's valid links, or those of them that the body names. It issues none.
+// links returns a delivery's valid links, or only those that the request's body names. It issues no new link.
 func (s *server) links(ctx context.Context, id baton.DeliveryID, r *http.Request) ([]baton.Link, error) {
 	asked, err := body[houses](r)
 	if err != nil {

@@ -14,8 +14,8 @@ import (
 	"baton/internal/system/progress"
 )
 
-// A listCache holds the one file list that was looked at last. It reads one at a
-// time, since each may take hundreds of megabytes.
+// A listCache holds the file list that was used last. It reads one list at a time, since each may take hundreds of
+// megabytes.
 type listCache struct {
 	turn chan struct{}
 	id   baton.DeliveryID
@@ -44,7 +44,7 @@ func (s *listCache) get(ctx context.Context, client *baton.Client, id baton.Deli
 	return s.tree, nil
 }
 
-// put has the cache hold a list that was read in another way, or none.
+// put stores a list that was read elsewhere. A nil list empties the cache.
 func (s *listCache) put(ctx context.Context, id baton.DeliveryID, t *tree) error {
 	select {
 	case s.turn <- struct{}{}:
@@ -85,7 +85,7 @@ type fileList struct {
 	Trail []fileRow  `json:"trail"` // from the package down to the folder
 	Rows  []fileRow  `json:"rows"`
 	Total int        `json:"total"`
-	All   [][4]int64 `json:"all,omitempty"` // the spans of every page, in short, if asked for
+	All   [][4]int64 `json:"all,omitempty"` // the spans of the rows of all pages, as arrays, if asked for
 }
 
 type fileQuery struct {

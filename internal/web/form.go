@@ -13,10 +13,11 @@ import (
 // A form has the fields that sending and receiving share.
 type form struct {
 	Limit    string `json:"limit"`
-	Replaces int    `json:"replaces"` // the number of the transfer that was edited into this
+	Replaces int    `json:"replaces"` // the number of the transfer that this form edits
 }
 
-// parseLimit refuses a bare number, which would be bytes a second and is never meant so.
+// parseLimit reads a speed limit. It refuses a number without a unit, which would mean bytes a second: no user
+// intends that.
 func parseLimit(text string) (int64, error) {
 	text = cmp.Or(strings.TrimSpace(text), "0")
 	if bare, err := strconv.ParseFloat(text, 64); err == nil && bare > 0 {
@@ -49,6 +50,6 @@ func (s *server) formOf(r *http.Request) (earlierForm, error) {
 	}
 	contacts, contactsErr := s.client().Contacts()
 	f.sendForm = new(t.Job.sendForm(was, contacts))
-	f.Again = f.Again && t.Delivery == "" // it has made its delivery, and overrides no later revocation
+	f.Again = f.Again && t.Delivery == "" // Again has made its delivery, and must not override a later revocation
 	return f, cmp.Or(err, contactsErr)
 }

@@ -18,7 +18,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 
 var errSignedOut = errors.New("this browser is not signed in")
 
-// A secret is kept as its hash, so the time of a lookup tells nothing of it.
+// A secret is kept as its hash, so the duration of a lookup reveals nothing about it.
 type secret [sha256.Size]byte
 
 func hashed(text string) secret { return sha256.Sum256([]byte(text)) }
@@ -73,7 +73,7 @@ func (g *gate) signIn(_ context.Context, given signIn) (session, error) {
 	return session{token}, nil
 }
 
-// ownerOnly passes on the requests that no other user of this computer has made.
+// ownerOnly refuses requests from other users of this computer.
 func (g *gate) ownerOnly(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, err := netip.ParseAddrPort(r.RemoteAddr)
@@ -99,8 +99,8 @@ func (g *gate) signedIn(next http.Handler) http.Handler {
 	})
 }
 
-// guard refuses a request that was meant for another name, as after DNS
-// rebinding, or that a page of another origin made.
+// guard refuses a request that is addressed to another host name, as after DNS rebinding, or that comes from a page
+// of another origin.
 func (g *gate) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()

@@ -7,7 +7,7 @@ import (
 	"baton"
 )
 
-// history returns the log of the delivery that the path names, or of all if it names none.
+// history returns the log of the delivery that the path names, or of all deliveries if it names none.
 func (s *server) history(r *http.Request) (baton.Log, error) {
 	return query(r.Context(), func(ctx context.Context) (baton.Log, error) {
 		return s.client().Log(ctx, baton.LogOptions{Delivery: r.PathValue("id")})

@@ -23,13 +23,13 @@ type team struct {
 	Members []string `json:"members"`
 }
 
-// linkTerms guard the links that a form issues.
+// linkTerms restrict the use of the links that a form issues.
 type linkTerms struct {
 	Expires    seconds `json:"expires,omitempty"`
 	Passphrase bool    `json:"passphrase,omitempty"`
 }
 
-// on returns h with these terms, if it has links.
+// on converts h to a [baton.Who], and applies the terms if h has links.
 func (t linkTerms) on(h houses) baton.Who {
 	who := h.who()
 	if len(who.Links) > 0 {
@@ -46,7 +46,8 @@ func (h houses) who() baton.Who {
 	return who
 }
 
-// fix puts h into s with ids for its people, so that a later change of the contacts does not change a send.
+// fix stores h in s with each person resolved to an id, so that a later change of the contacts does not change the
+// send.
 func (h houses) fix(s *sendJob, client *baton.Client) error {
 	recipients, err := client.Recipients(h.who())
 	for _, r := range recipients {
@@ -66,7 +67,7 @@ func (h houses) fix(s *sendJob, client *baton.Client) error {
 	return err
 }
 
-// noteContacts keeps the names that the page has shown for s's people.
+// noteContacts saves the contact names under which the page has shown s's recipients.
 func (s *sendJob) noteContacts(contacts map[string]baton.ID) {
 	people := map[string]bool{}
 	for _, id := range s.houses().people() {
@@ -80,7 +81,8 @@ func (s *sendJob) noteContacts(contacts map[string]baton.ID) {
 	}
 }
 
-// recallContacts is noteContacts for a job of an earlier version, from the names that its row shows.
+// recallContacts is noteContacts for a job that an earlier version of baton stored. It takes the names that the job's
+// row shows.
 func (s *sendJob) recallContacts(shown []string) {
 	s.Called = map[string]baton.ID{}
 	known := min(len(shown), len(s.To))
@@ -94,7 +96,7 @@ func (s *sendJob) recallContacts(shown []string) {
 	}
 }
 
-// rekeyed returns, by their old ids, the names of s's people that stand for other ids now.
+// rekeyed returns the contact names in s that now stand for a different id. The map's keys are the old ids.
 func (s *sendJob) rekeyed(contacts map[string]baton.ID) map[string]string {
 	names := map[string]string{}
 	for name, then := range s.Called {
@@ -105,7 +107,7 @@ func (s *sendJob) rekeyed(contacts map[string]baton.ID) map[string]string {
 	return names
 }
 
-// checkContacts keeps a send from going to one key under the name of another.
+// checkContacts keeps a send from going to an old key under a contact name that now stands for another key.
 func (s *sendJob) checkContacts(client *baton.Client) error {
 	contacts, err := client.Contacts()
 	if names := slices.Sorted(maps.Values(s.rekeyed(contacts))); len(names) > 0 {
@@ -120,7 +122,7 @@ func (s *sendJob) checkContacts(client *baton.Client) error {
 	return err
 }
 
-// current returns h with the ids that the names of s's people stand for now.
+// current returns a copy of h in which each of s's contacts has its present id.
 func (s *sendJob) current(h houses, contacts map[string]baton.ID) houses {
 	h, names := housesOf(h.namings()), s.rekeyed(contacts)
 	for _, id := range h.people() {
@@ -131,7 +133,7 @@ func (s *sendJob) current(h houses, contacts map[string]baton.ID) houses {
 	return h
 }
 
-// houses returns a copy of s's.
+// houses returns a copy of s's recipients.
 func (s *sendJob) houses() houses {
 	h := houses{People: textOf(s.To), Links: s.ToLinks}
 	for _, t := range s.Teams {
@@ -140,7 +142,7 @@ func (s *sendJob) houses() houses {
 	return h
 }
 
-// people returns where each of h's people is named, alone or in a team.
+// people returns a pointer to the id of each person in h, whether named alone or in a team.
 func (h houses) people() (all []*string) {
 	for _, t := range append([]team{{Members: h.People}}, h.Teams...) {
 		for i := range t.Members {
@@ -157,7 +159,7 @@ func textOf(ids []baton.ID) (texts []string) {
 	return texts
 }
 
-// names returns what the user calls each of s's houses.
+// names returns what the user calls each of s's recipients.
 func (s *sendJob) names(contacts map[string]baton.ID) []string {
 	nameOf := map[baton.ID]string{}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(contacts))) {

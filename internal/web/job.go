@@ -17,7 +17,7 @@ type job struct {
 	Receive *receiveJob `json:"receive,omitempty"`
 
 	begun  string // the delivery of an earlier run, if any
-	former string // the delivery of the row that it has taken over, if any
+	former string // the delivery of the row that this job has taken over, if any
 	warn   func(message string)
 }
 
@@ -36,12 +36,12 @@ type sendJob struct {
 	LinkTerms linkTerms  `json:"link_terms,omitzero"`
 	// Request is an upload link that this home already owns, so that nobody else can use it.
 	Request string `json:"request,omitempty"`
-	// Earlier is the delivery of which this is the next version. That gives it its recipients and its terms.
+	// Earlier is the delivery of which this send is the next version. The send inherits its recipients and terms.
 	Earlier     string `json:"earlier,omitempty"`
 	ChangesOnly bool   `json:"changes_only,omitempty"`
-	// Called has the contacts that stood for its people when the form was sent.
+	// Called has the recipients' contact names, with the ids that they had when the form was submitted.
 	Called map[string]baton.ID `json:"called,omitzero"`
-	// Unnamed has its people whose names an earlier version did not keep.
+	// Unnamed has the ids of the recipients whose contact names an earlier version of baton did not save.
 	Unnamed []string `json:"unnamed,omitempty"`
 
 	Holders baton.Holders `json:"holders,omitzero"`
@@ -49,20 +49,22 @@ type sendJob struct {
 	Expires time.Duration `json:"expires"`
 	Keep    time.Duration `json:"keep"`
 	Again   bool          `json:"again,omitempty"`
-	// Second allows the send beside a delivery with other terms. Unlike Again, it overrides no revocation.
+	// Second allows the send although a delivery of the same files exists with other terms. Unlike Again, it does not
+	// override a revocation.
 	Second bool `json:"second,omitempty"`
-	// Amended is the delivery that its form has changed since this request.
+	// Amended is the delivery that the user has changed through the form since this request was made.
 	Amended string `json:"amended,omitempty"`
-	// Added are those whom its form has added since this request.
+	// Added are the recipients that the user has added through the form since this request was made.
 	Added houses `json:"added,omitzero"`
 }
 
 type receiveJob struct {
 	Delivery baton.DeliveryID `json:"delivery"`
 	Entries  []int            `json:"entries"`          // none means all
-	Signed   bool             `json:"signed,omitempty"` // before it began, so a receipt does not end it
+	Signed   bool             `json:"signed,omitempty"` // the user had signed before the job began, so a receipt does not end it
 
-	// What the user has allowed, on being shown what is in the way. After a restart the page asks again.
+	// These hold what the user allowed after seeing which files are in the way. They are not stored, so after a
+	// restart the page asks again.
 	replace   []int
 	addBeside bool
 	update    bool // the user has asked to turn an earlier version into this one
@@ -73,10 +75,10 @@ type outcome struct {
 	Bytes     int64    `json:"bytes"`
 	Path      string   `json:"path,omitempty"` // of what was received
 	Partial   bool     `json:"partial,omitempty"`
-	LeftOut   []string `json:"left_out,omitempty"` // the first few of what a part lacks
-	Lacks     int      `json:"lacks,omitempty"`    // how many files and folders that is
-	Repeated  bool     `json:"repeated,omitempty"` // an earlier send handed it off
-	Safe      bool     `json:"safe,omitempty"`     // see [baton.Handoff], as for the next two
+	LeftOut   []string `json:"left_out,omitempty"` // the first few files and folders that a partial receive left out
+	Lacks     int      `json:"lacks,omitempty"`    // how many it left out in all
+	Repeated  bool     `json:"repeated,omitempty"` // an earlier send had already handed the delivery off
+	Safe      bool     `json:"safe,omitempty"`     // see [baton.Handoff] for this field and the next two
 	Delivered bool     `json:"delivered,omitempty"`
 	Copies    int      `json:"copies,omitempty"`
 	Changes   *changes `json:"changes,omitempty"`
@@ -100,7 +102,8 @@ func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, err
 	}
 	o := j.sendOptions()
 	sent, err := client.Send(ctx, o)
-	if first, differs := errors.AsType[*baton.DiffersError](err); differs && first.Delivery.String() == cmp.Or(j.begun, j.former) { // earlier versions stored the edited request
+	// Earlier versions of baton stored the edited request, so try again with the delivery's first one.
+	if first, differs := errors.AsType[*baton.DiffersError](err); differs && first.Delivery.String() == cmp.Or(j.begun, j.former) {
 		o.Title, o.Note, o.Copies, o.Holders, o.Expires, o.Keep = first.Title, first.Note, first.Copies, first.Holders, first.Expires, &first.Keep
 		sent, err = client.Send(ctx, o)
 	}
@@ -116,7 +119,8 @@ func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, err
 	return sent, j.carryOver(ctx, client, sent.Delivery)
 }
 
-// cannotGoOn is the error of a send that would need a new delivery, and whose request names someone who is revoked from its own.
+// cannotGoOn is the error of a send that would need a new delivery, while its request names a recipient who is
+// revoked from the present delivery.
 type cannotGoOn struct{ error }
 
 func (e cannotGoOn) Unwrap() error { return e.error }

@@ -19,8 +19,8 @@ import (
 	"baton/internal/system/disk"
 )
 
-// The downloads of the same files into one folder share their partial data. It belongs to the
-// newest of their rows, and only that one offers to delete it.
+// Downloads of the same files into one folder share their partial data. The data belongs to the newest of their rows,
+// and only that row offers to delete it.
 
 // keptListing returns the file list of a receive, or nil if the home has none yet.
 func (ts *transfers) keptListing(r *receiveJob) *listing.Listing {
@@ -35,8 +35,8 @@ func (ts *transfers) keptListing(r *receiveJob) *listing.Listing {
 	return list
 }
 
-// locate returns the real path of the hidden folder that j would use. It is nil for a send,
-// and before the file list is read, when there is no such folder either.
+// locate returns the real path of the hidden folder that j would use. The path is nil for a send, and for a receive
+// whose file list has not been read, which has no such folder yet.
 func (ts *transfers) locate(j job) (hidden []byte, answered bool) {
 	if j.Receive == nil {
 		return nil, true
@@ -59,7 +59,7 @@ func (ts *transfers) locate(j job) (hidden []byte, answered bool) {
 	})
 }
 
-// hasData is like [mayExist], for j's hidden folder. While that does not answer, it returns presumed.
+// hasData is like [mayExist], for j's hidden folder. It returns presumed while the file system does not answer.
 func (j job) hasData(hidden []byte, presumed bool) bool {
 	if hidden == nil {
 		return false
@@ -69,7 +69,7 @@ func (j job) hasData(hidden []byte, presumed bool) bool {
 	return presumed
 }
 
-// mayExist is true also of a hidden folder that can't be looked at.
+// mayExist reports whether a hidden folder exists, or can't be examined.
 func mayExist(hidden []byte) bool {
 	_, err := os.Lstat(string(hidden))
 	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
@@ -79,7 +79,7 @@ func (t *transfer) sharesData(other *transfer) bool {
 	return t != other && t.Hidden != nil && bytes.Equal(t.Hidden, other.Hidden)
 }
 
-// takeOver gives t the partial data of other rows, and drops those that were listed only for it.
+// takeOver gives t the partial data of other rows, and drops the rows that were listed only because of that data.
 func (ts *transfers) takeOver(t *transfer) {
 	ts.drop(func(other *transfer) bool { return t.sharesData(other) && other.State.final() && other.State != done })
 	for _, other := range ts.list {
@@ -94,9 +94,9 @@ func (ts *transfers) mayOwnData(t *transfer) bool {
 	})
 }
 
-// findLeftovers looks at the disk, where the user or another program may have been at work.
+// findLeftovers checks on disk which rows have partial data, since the user or another program may have changed it.
 func (ts *transfers) findLeftovers() {
-	looked := map[*transfer]*transfer{} // a copy of each, which gets what is found
+	looked := map[*transfer]*transfer{} // a copy of each row, which takes the findings
 	ts.mu.Lock()
 	for _, t := range ts.list {
 		if ts.mayOwnData(t) {
@@ -104,7 +104,7 @@ func (ts *transfers) findLeftovers() {
 		}
 	}
 	ts.mu.Unlock()
-	var looks sync.WaitGroup // so that the rows on a hung share cost one wait together
+	var looks sync.WaitGroup // in parallel, so that all rows on a hung share cost one timeout
 	for _, found := range looked {
 		if found.Hidden == nil {
 			found.Hidden, _ = ts.locate(found.Job)
@@ -122,7 +122,7 @@ func (ts *transfers) findLeftovers() {
 		if has = has && ts.mayOwnData(t); has == t.Leftover {
 			continue
 		}
-		if t.Leftover = has; t.State == replaced { // it is listed only for its data
+		if t.Leftover = has; t.State == replaced { // such a row is listed only because of its data
 			ts.end(t, replaced)
 		}
 		ts.announce()

@@ -8,13 +8,13 @@ import (
 	"baton/internal/home/label"
 )
 
-// A pastedLink is whatever text the user has pasted. It is kept nowhere.
+// A pastedLink is whatever text the user has pasted. It is never stored.
 type pastedLink struct {
 	Link       string `json:"link"`
 	Passphrase string `json:"passphrase"`
 }
 
-// open returns the link, and the user's client. In an empty home it makes a guest's.
+// open returns the user's client and the unlocked link. If the home is empty, it makes a guest's home there.
 func (s *seat) open(ctx context.Context, pasted pastedLink) (*baton.Client, string, error) {
 	link, err := baton.UnlockLink(pasted.Link, pasted.Passphrase)
 	if err == nil {
@@ -23,7 +23,7 @@ func (s *seat) open(ctx context.Context, pasted pastedLink) (*baton.Client, stri
 	return s.client(), link, err
 }
 
-// A sight is what a link is for.
+// A sight is the preview of what a link receives or sends.
 type sight struct {
 	baton.Preview
 	label.Label
@@ -31,7 +31,7 @@ type sight struct {
 	Upload *baton.Request `json:"upload,omitempty"` // in place of the rest, for an upload link
 }
 
-// look does not use the link. The page then browses the files as those of any delivery.
+// look previews a link without using it up. The page then browses the files like those of any delivery.
 func (s *server) look(ctx context.Context, pasted pastedLink) (sight, error) {
 	return query(ctx, func(ctx context.Context) (sight, error) {
 		client, link, err := s.open(ctx, pasted)
@@ -54,10 +54,11 @@ func (s *server) look(ctx context.Context, pasted pastedLink) (sight, error) {
 type linkForm struct {
 	destination
 	pastedLink
-	Anyway bool `json:"anyway"` // though files are in the way, about which the download then asks
+	Anyway bool `json:"anyway"` // go on although files are in the way; the download then asks about them
 }
 
-// receiveByLink uses the link unless the folder is unfit, and queues a receive that has only the delivery's id.
+// receiveByLink uses the link, unless the destination folder is unsuitable. It then queues a receive that holds the
+// delivery's id and not the link.
 func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, error) {
 	j, err := f.job()
 	if err != nil {
@@ -77,7 +78,7 @@ func (s *server) receiveByLink(ctx context.Context, f linkForm) (transferView, e
 		return id, err
 	})
 	if err == nil {
-		err = s.lists.put(ctx, j.Receive.Delivery, nil) // a list that was only looked at has left no label in the home
+		err = s.lists.put(ctx, j.Receive.Delivery, nil) // a preview of the list has left no label in the home
 	}
 	if err != nil {
 		return transferView{}, err
@@ -90,7 +91,7 @@ type unspent struct{ error }
 
 func (u unspent) Unwrap() error { return u.error }
 
-// aboutLink gives p the page's next step for a link, if err is about one.
+// aboutLink reports whether err concerns a link, and if so gives p the next step on the page.
 func (p *problem) aboutLink(err error) bool {
 	_, inTheWay := errors.AsType[*baton.InTheWay](err)
 	switch unused := errors.As(err, new(unspent)); {

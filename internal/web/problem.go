@@ -29,8 +29,8 @@ const overwrite, addBeside = "overwrite", "beside"
 // abandon is the remedy for partial data that keeps its row in the list.
 const abandon = "abandon"
 
-// The remedies for a send: the user agrees to lose an upload, wants a second delivery, wants one for
-// someone who is revoked, or has to send the form anew.
+// The remedies for a send: the user agrees to lose an upload, wants a second delivery, wants a delivery for a revoked
+// recipient, or has to submit the form again.
 const discard, second, despiteRevocation, restart = "discard", "second", "revoked", "restart"
 
 // An outage is a query that got no answer in time.
@@ -38,8 +38,8 @@ type outage struct{ error }
 
 func (o outage) Unwrap() error { return o.error }
 
-// A hint names the option or the command that helps. These are the page's words
-// for each; the first that a hint names is used.
+// advice translates hints for the page, since a hint names a flag or a command. The first entry whose text occurs in
+// the hint is used.
 var advice = []struct{ names, hint, remedy string }{
 	{"`baton contact remove", "", "replace"},
 	{"`baton contact", "Check the spelling, add the contact under Contacts, or send to that house by link.", ""},
@@ -59,7 +59,7 @@ var advice = []struct{ names, hint, remedy string }{
 
 var rerun = strings.NewReplacer("run the same command again", "resume", "run the same command", "resume", "run this again to resume", "resume here")
 
-// commands matches where a send's warnings name a command that the delivery's page has a button for.
+// commands matches, in a send's warnings, the commands for which the delivery's page has a button.
 var commands = regexp.MustCompile("(run )?`baton (add|cancel)[^`]*`")
 
 // inPageWords returns a warning as the page shows it.
@@ -101,8 +101,8 @@ func problemOf(err error) *problem {
 	return p
 }
 
-// aboutProxy reports whether p's hint concerns the way out of the office, and then puts it in the page's words.
-// What a proxy refuses is no outage of the network.
+// aboutProxy reports whether p's hint concerns a proxy, and if so rewrites it for the page. A proxy's refusal does
+// not count as an outage of the network.
 func (p *problem) aboutProxy() bool {
 	switch {
 	case strings.Contains(p.Hint, transport.LoginForm):
@@ -117,7 +117,7 @@ func (p *problem) aboutProxy() bool {
 	return true
 }
 
-// aboutSend reports whether err refuses a send for the sake of an earlier delivery, and then gives p the next step.
+// aboutSend reports whether err refuses a send because of an earlier delivery, and if so gives p the next step.
 func (p *problem) aboutSend(err error) bool {
 	differs, isDiffers := errors.AsType[*baton.DiffersError](err)
 	refusal, isRevoked := errors.AsType[*baton.RevokedError](err)

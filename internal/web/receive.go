@@ -23,11 +23,11 @@ func (d destination) job() (job, error) {
 type receiveForm struct {
 	destination
 	Delivery baton.DeliveryID `json:"delivery"`
-	Runs     [][2]int         `json:"runs"`   // of the chosen entries; nil means all
+	Runs     [][2]int         `json:"runs"`   // the ranges of the chosen entries; nil means all
 	Update   bool             `json:"update"` // an earlier version in that folder is to be turned into this one
 }
 
-// receive queues a receive. One that replaces another gets the same files.
+// receive queues a receive. A receive that replaces an earlier one gets the same files.
 func (s *server) receive(ctx context.Context, f receiveForm) (transferView, error) {
 	j, err := f.job()
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 	}
 	j.Receive.Signed = status.Mine == baton.Complete
 	if s.client().Label(id) == (baton.Label{}) {
-		_, _ = s.fileList(ctx, id) // for the title: the receive itself says what is wrong
+		_, _ = s.fileList(ctx, id) // only for the title; the receive itself reports any error
 	}
 	if ctx.Err() != nil { // the user has closed the dialog
 		return transferView{}, context.Cause(ctx)

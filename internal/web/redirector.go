@@ -13,7 +13,7 @@ import (
 // the login URL.
 type Redirector struct{ dir string }
 
-// Show returns what to print for loginURL. With an error, that is loginURL itself.
+// Show returns the address to print for loginURL. If it fails, it returns loginURL itself with the error.
 func (d *Redirector) Show(loginURL string) (_ string, err error) {
 	if loginURLsAreSafe() {
 		return loginURL, nil
@@ -35,4 +35,4 @@ func (d *Redirector) Show(loginURL string) (_ string, err error) {
 }
 
 // Close removes the file.
-func (d *Redirector) Close() { _ = os.RemoveAll(d.dir) } // the key ends with the process
+func (d *Redirector) Close() { _ = os.RemoveAll(d.dir) } // the key is useless once the process has ended

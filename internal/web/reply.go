@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxBodyBytes has room for a run at every other entry of the largest package.
+	// maxBodyBytes has room for a selection of every second entry of the largest package.
 	maxBodyBytes = 24 << 20
 	// maxSignInBytes bounds what a stranger can make the server read.
 	maxSignInBytes = 1 << 10

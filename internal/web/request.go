@@ -50,7 +50,8 @@ type uploadForm struct {
 	Note  string `json:"note"`
 }
 
-// sendByLink queues a send by an upload link. It first makes the link this home's, so the list of transfers holds no secret.
+// sendByLink queues a send by an upload link. It first makes this home the link's owner, so that the link in the list
+// of transfers is no longer a secret.
 func (s *server) sendByLink(ctx context.Context, f uploadForm) (transferView, error) {
 	j, err := f.job()
 	if err != nil {

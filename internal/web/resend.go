@@ -11,14 +11,15 @@ import (
 	"baton/internal/core/fault"
 )
 
-// What follows is the form of a send that did not finish. Its upload goes on, or the user is asked first.
+// This file handles the edited form of a send that did not finish. Either the upload continues, or the user is asked
+// before it is discarded.
 
 // A needsNewUpload refuses a form until the user agrees to cancel the delivery that it edits.
 type needsNewUpload struct{ error }
 
 func (e needsNewUpload) Unwrap() error { return e.error }
 
-// upload returns the record of a row's delivery, if it has one. live says that it has not ended.
+// upload returns the record of a row's delivery, if there is one. live reports that the delivery has not ended.
 func (s *server) upload(ctx context.Context, t transfer) (status baton.Status, live bool, _ error) {
 	if t.Delivery == "" {
 		return status, false, nil
@@ -30,7 +31,7 @@ func (s *server) upload(ctx context.Context, t transfer) (status baton.Status, l
 	return status, err == nil && !status.Cancelled && !status.Released && !status.OnlyLent, err
 }
 
-// resend queues j, which is what the user has made of the form of an earlier send.
+// resend queues j, the job from the edited form of an earlier send.
 func (s *server) resend(ctx context.Context, f sendForm, j job, row transferView) (transferView, error) {
 	old, err := s.transfers.atRest(f.Replaces)
 	if err != nil {
@@ -75,7 +76,7 @@ func (s *server) resend(ctx context.Context, f sendForm, j job, row transferView
 	return s.transfers.add(j, row, f.Replaces)
 }
 
-// keptUpload is the error of a form that can't be sent, and so has cancelled nothing.
+// keptUpload is the error for a form whose new send can't begin. It says that the stopped upload was not cancelled.
 func keptUpload(err error) error {
 	hint := "Change the form, and send it again."
 	if errors.As(err, new(*baton.RevokedError)) {
@@ -84,7 +85,7 @@ func keptUpload(err error) error {
 	return fault.WithHint(fault.ClassOf(err).Errorf("the stopped upload is kept, since the new one can't begin: %s", err), hint)
 }
 
-// obstacle returns why t's upload can't become j's, whatever their plans are, or "".
+// obstacle returns the reason, apart from their plans, why j can't continue t's upload, or "" if there is none.
 func (t *transfer) obstacle(j job) string {
 	old, now := t.Job.Send, j.Send
 	switch {
@@ -102,7 +103,7 @@ func (t *transfer) obstacle(j job) string {
 	return ""
 }
 
-// loss says what a cancel of t's delivery throws away.
+// loss describes what cancelling t's delivery would throw away.
 func (t *transfer) loss(status baton.Status) string {
 	const otherwise = " To keep it too, use New delivery instead."
 	switch {
@@ -114,14 +115,14 @@ func (t *transfer) loss(status baton.Status) string {
 	return "The stopped upload would be cancelled, with all that it has done." + otherwise
 }
 
-// goOn resumes a send whose delivery has been changed to follow j.
+// goOn resumes a send whose delivery has been amended to match j.
 func (ts *transfers) goOn(number int, j job, changes amendment, row transferView) (resumed transferView, err error) {
 	err = ts.update(func() (*transfer, error) {
 		t, err := ts.edited(number)
 		if err != nil {
 			return nil, err
 		}
-		first := *t.Job.Send // others may be reading it
+		first := *t.Job.Send // a copy, since other goroutines may be reading the original
 		first.Amended, first.Called, first.Unnamed, first.Portable = t.Delivery, j.Send.Called, nil, j.Send.Portable
 		first.Added = housesOf(append(without(first.Added.namings(), append(changes.dropped(), changes.added()...)), changes.added()...))
 		first.LinkTerms = j.Send.LinkTerms // they differ only if the first request has no links

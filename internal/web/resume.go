@@ -8,8 +8,8 @@ import (
 	"baton"
 )
 
-// sameWork reports whether one job would go on where the other stopped. They
-// are compared as they are stored, where an empty list is the same as none.
+// sameWork reports whether one job would resume where the other stopped. The jobs are compared in their stored form,
+// in which an empty list equals a missing one.
 func sameWork(a, b job) bool {
 	stored := func(j job) string {
 		data, _ := json.Marshal(j.work()) // a job has nothing that JSON can't hold
@@ -40,7 +40,7 @@ func samePathsAndHouses(a, b job) bool {
 	return slices.Equal(a.paths(), b.paths()) && sameWork(only(a.Send), only(b.Send))
 }
 
-// takesAllOf reports whether s sends all that other would send of the same paths, under the same name.
+// takesAllOf reports whether, given the same paths, s sends every file that other would send, under the same name.
 func (s *sendJob) takesAllOf(other *sendJob) bool {
 	onlyHere := func(pattern string) bool { return !slices.Contains(other.Exclude, pattern) }
 	return s.Name == other.Name && !slices.ContainsFunc(s.Exclude, onlyHere) && (s.Symlinks == other.Symlinks || other.Symlinks == baton.RefuseSymlinks)

@@ -15,16 +15,16 @@ import (
 	"baton/internal/system/wait"
 )
 
-// What follows is one run of a transfer, and how its row keeps up with it.
+// This file runs a transfer once, and keeps its row up to date meanwhile.
 
 const (
-	// noteEvery bounds how far a row is behind after a crash.
+	// noteEvery is how often progress is saved, which bounds how stale a row is after a crash.
 	noteEvery = 5 * time.Second
 	// signing is the phase that a receive enters once all its files are verified, synced and named.
 	signing = "signing the receipt"
 )
 
-// start marks t as running, and returns its work.
+// start marks t as running, and returns the function that runs it.
 func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	ctx, t.cancel = context.WithCancel(ctx)
 	t.State, t.Problem, t.Warnings, t.Leftover = running, nil, nil, false
@@ -44,7 +44,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		if err == nil {
 			overwritten = ts.replacedBy(j)
 			ts.nameLeftOut(j, &result)
-		} else if j.Receive != nil && errors.Is(err, baton.ErrNotFound) { // the record tells a cancel or a revocation from a failure
+		} else if j.Receive != nil && errors.Is(err, baton.ErrNotFound) { // the record shows whether it was cancelled, revoked or failed
 			if s, err := query(ctx, func(ctx context.Context) (baton.Status, error) { return ts.read(ctx, j.Receive.Delivery.String()) }); err == nil {
 				after = &s
 			}
@@ -64,7 +64,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 	}
 }
 
-// observe runs j, and has t's row follow it.
+// observe runs j, and shows its progress and warnings in t's row.
 func (ts *transfers) observe(ctx context.Context, t *transfer, j job) (outcome, error) {
 	j.warn = func(message string) { ts.warn(t, message) }
 	ctx, stop := baton.Observe(ctx, baton.Observer{Progress: func(now baton.Progress) { ts.advance(t, now) }, Warning: j.warn})
@@ -77,7 +77,8 @@ func (ts *transfers) observe(ctx context.Context, t *transfer, j job) (outcome, 
 	return ts.work(ctx, j)
 }
 
-// advance saves the list at once for what must outlast a crash: a send's delivery, and the arrival of a receive's files.
+// advance updates t's progress. It saves the list at once for the facts that must survive a crash: a send's delivery
+// id, and the arrival of a receive's files.
 func (ts *transfers) advance(t *transfer, now baton.Progress) {
 	ts.mu.Lock()
 	due := now.Done != t.Done && now.Done > 0 && time.Since(t.noted) > noteEvery
@@ -98,7 +99,8 @@ func (ts *transfers) advance(t *transfer, now baton.Progress) {
 	}
 }
 
-// watchFolder shows whether a receive's folder answers, until ctx ends. The receive itself can't: it hangs with the folder.
+// watchFolder shows whether a receive's folder answers, until ctx ends. The receive can't report that itself, since
+// it hangs when the folder does.
 func (ts *transfers) watchFolder(ctx context.Context, t *transfer, folder string) {
 	for over := false; !over; {
 		answered := true
@@ -114,7 +116,7 @@ func (ts *transfers) watchFolder(ctx context.Context, t *transfer, folder string
 	}
 }
 
-// nameLeftOut says what a part lacks: each file or folder of which it has nothing.
+// nameLeftOut lists in result what a partial receive left out: each file or folder of which nothing was chosen.
 func (ts *transfers) nameLeftOut(j job, result *outcome) {
 	if !result.Partial {
 		return

@@ -18,7 +18,7 @@ type saving struct {
 	lost    map[string]bool // the paths that have since been replaced, with all that is inside them
 }
 
-// savings returns those of a delivery's listed downloads.
+// savings returns what each finished download of a delivery in the list has saved.
 func (ts *transfers) savings(id baton.DeliveryID) (all []saving) {
 	for _, t := range ts.of(id) {
 		if t.State != done || t.Job.Receive == nil {
@@ -57,7 +57,8 @@ func (ts *transfers) replacedBy(j job) (paths [][]byte) {
 	return paths
 }
 
-// noteOverwritten tells the finished downloads of other deliveries into t's folder what t has replaced.
+// noteOverwritten records the paths that t has replaced, in each finished download of another delivery into the same
+// folder.
 func (ts *transfers) noteOverwritten(t *transfer, paths [][]byte) {
 	for _, other := range ts.list {
 		if other.State == done && !other.Sending && other.Delivery != t.Delivery && t.sharesFolder(other) {
@@ -78,7 +79,8 @@ func (t *tree) saved(ctx context.Context, i int, savings []saving) bool {
 	})
 }
 
-// onDisk goes by names and sizes. To compare the bytes is the work of `baton check`.
+// onDisk reports whether entry top and all inside it are on disk. It compares only names and sizes; `baton check`
+// compares the bytes.
 func (t *tree) onDisk(ctx context.Context, top int, s saving) bool {
 	for above := t.Path(top); above != "."; above = path.Dir(above) {
 		if s.lost[above] {

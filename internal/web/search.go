@@ -7,8 +7,8 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// A search is what was typed into a box that filters files. It matches any part of a name,
-// whatever its case or its form of accents. With * or ? it also matches as a whole pattern.
+// A search is the text typed into a box that filters files. It matches any part of a name, regardless of case and of
+// how accents are encoded. If it has * or ?, it also matches as a pattern for the whole name.
 type search struct {
 	text    string
 	pattern *regexp.Regexp
@@ -21,7 +21,7 @@ var wildcards = strings.NewReplacer(`\*`, `[^/]*`, `\?`, `[^/]`)
 func newSearch(typed string) search {
 	s := search{text: fold(strings.TrimSpace(typed))}
 	if strings.ContainsAny(s.text, "*?") {
-		s.pattern, _ = regexp.Compile("(^|/)" + wildcards.Replace(regexp.QuoteMeta(s.text)) + "$") // one too long for that is only text
+		s.pattern, _ = regexp.Compile("(^|/)" + wildcards.Replace(regexp.QuoteMeta(s.text)) + "$") // a pattern too long to compile is matched as plain text
 	}
 	return s
 }

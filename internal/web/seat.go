@@ -10,7 +10,7 @@ import (
 	"baton/internal/core/fault"
 )
 
-// A seat is the user's client. In an empty home there is none until a link is pasted.
+// A seat holds the user's client. An empty home has no client until a link is pasted.
 type seat struct {
 	dir string
 
@@ -42,7 +42,7 @@ func (s *seat) close() {
 	}
 }
 
-// taken passes requests on once there is a client.
+// taken refuses requests until there is a client.
 func (s *seat) taken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.client() == nil {

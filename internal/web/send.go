@@ -15,7 +15,7 @@ import (
 	"baton/internal/home/label"
 )
 
-// contents are the fields that decide which files go.
+// contents are the fields that decide which files are sent.
 type contents struct {
 	Places   []place        `json:"places"`
 	Name     string         `json:"name"`
@@ -24,7 +24,7 @@ type contents struct {
 	Portable bool           `json:"portable,omitempty"`
 }
 
-// quotedInPattern matches the parts of a pattern in which a comma can't be meant to end it.
+// quotedInPattern matches the parts of a pattern in which a comma can't be meant as a separator.
 var quotedInPattern = regexp.MustCompile(`\\.|\[[^]]*\]|\{[^}]*\}`)
 
 func (c contents) job() (job, error) {
@@ -57,10 +57,10 @@ type tally struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// preview counts what would go.
+// preview counts the files that would be sent.
 func (s *server) preview(ctx context.Context, c contents) (tally, error) {
 	if len(c.Places) > 1 {
-		c.Name = cmp.Or(c.Name, "delivery") // the user may not have got that far
+		c.Name = cmp.Or(c.Name, "delivery") // the user may not have typed a name yet
 	}
 	j, err := c.job()
 	if err != nil {
@@ -95,7 +95,7 @@ type sendForm struct {
 	form
 	contents
 	plan
-	Was     *plan  `json:"was,omitempty"`     // what the form of an earlier send began with
+	Was     *plan  `json:"was,omitempty"`     // the plan that the form of an earlier send showed when it was opened
 	Discard bool   `json:"discard,omitempty"` // the user agrees to cancel that send's delivery, if it can't go on
 	Title   string `json:"title"`
 	Note    string `json:"note"`
@@ -106,7 +106,7 @@ type sendForm struct {
 	ChangesOnly bool   `json:"changes_only,omitempty"`
 }
 
-// send queues a send, unless the form has a fault that shows at once.
+// send queues a send, unless the form has a mistake that can be found at once.
 func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 	j, err := f.job()
 	if err != nil {

@@ -151,7 +151,7 @@ func serveFile(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(data) //nolint:gosec // it is a file of the program's own
 }
 
-// timeout is how long a call goes on without progress.
+// timeout is how long a call may continue without progress.
 const timeout = progress.QueryTime
 
 // query runs work for as long as a command's query may take.

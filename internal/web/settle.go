@@ -6,13 +6,13 @@ import (
 	"baton"
 )
 
-// What follows keeps rows true when their work ends in another row, another program or the record.
+// This file keeps a row correct when its work is ended by another row, by another program or on the record.
 
 func (ts *transfers) drop(unwanted func(*transfer) bool) {
 	ts.list = slices.DeleteFunc(ts.list, unwanted)
 }
 
-// end closes a row that is not running. One that was only done again goes, unless it has partial data to delete.
+// end closes a row that is not running. A row that was replaced is dropped, unless it has partial data to delete.
 func (ts *transfers) end(t *transfer, how state) {
 	if t.State = how; how != cancelled || !t.Sending { // a send that failed may have withdrawn its delivery
 		t.Problem = nil
@@ -22,7 +22,8 @@ func (ts *transfers) end(t *transfer, how state) {
 	}
 }
 
-// absorb ends the idle rows of earlier tries at what t has done, and tells those of parts that the whole is signed for.
+// absorb ends the idle rows that were earlier attempts at t's work. If t received the whole package, it also marks
+// the finished rows of that delivery as signed for.
 func (ts *transfers) absorb(t *transfer) {
 	for _, other := range slices.Clone(ts.list) {
 		if t.State.final() && other.State.idle() && t.covers(other) {
@@ -40,7 +41,7 @@ func (t *transfer) covers(other *transfer) bool {
 	case t.Sending != other.Sending:
 		return false
 	case !t.Sending:
-		elsewhere := other.Leftover && !t.sharesFolder(other) // the user may want it there too
+		elsewhere := other.Leftover && !t.sharesFolder(other) // the user may want the files in that folder too
 		return t.State == done && t.Delivery == other.Delivery && !elsewhere && (!t.Outcome.Partial || slices.Equal(mine.Receive.Entries, theirs.Receive.Entries))
 	case other.Delivery != "":
 		return t.Delivery == other.Delivery
@@ -48,7 +49,7 @@ func (t *transfer) covers(other *transfer) bool {
 	return t.State == done && samePathsAndHouses(mine, theirs) && mine.Send.takesAllOf(theirs.Send)
 }
 
-// settle brings the rows that are at rest up to date with these records, and with the disk.
+// settle updates the rows that are not running from these records, and from the disk.
 func (ts *transfers) settle(statuses ...baton.Status) {
 	byID := map[string]*baton.Status{}
 	for i, s := range statuses {
@@ -68,7 +69,7 @@ func (ts *transfers) settle(statuses ...baton.Status) {
 	}
 }
 
-// follow reports whether s has changed t.
+// follow updates t from the status s, and reports whether t has changed.
 func (ts *transfers) follow(t *transfer, s *baton.Status) (changed bool) {
 	before, ending := t.Since, t.ending(s)
 	switch {
@@ -86,9 +87,9 @@ func (ts *transfers) follow(t *transfer, s *baton.Status) (changed bool) {
 	return false
 }
 
-// readdress gives a send that is done the recipients that s has now, and reports whether those are others.
+// readdress gives a finished send the recipients that s has now, and reports whether they have changed.
 func (t *transfer) readdress(s *baton.Status) bool {
-	if s.HandedOff.IsZero() { // it was read before
+	if s.HandedOff.IsZero() { // s was read before the handoff
 		return false
 	}
 	names, links := lineOf(card{Status: *s}).To, 0
@@ -122,7 +123,7 @@ func (t *transfer) ending(s *baton.Status) state {
 		return replaced
 	case s.Standing == baton.Cancelled || s.Cancelled && !t.Sending:
 		return cancelled
-	case t.Sending && (s.Arrived() || s.Custody == baton.Safe): // with less, its resume has copies to make
+	case t.Sending && (s.Arrived() || s.Custody == baton.Safe): // with fewer copies, a resume still has work to do
 		return replaced
 	case s.State == baton.Expired || s.Released || s.OnlyLent:
 		return expired

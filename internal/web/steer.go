@@ -10,11 +10,11 @@ import (
 
 var errGone = fault.NotFound.Errorf("that transfer is no longer in the list")
 
-// errLeftover refuses to remove a row that the page took to have no partial data.
+// errLeftover refuses to remove a row that has partial data of which the page did not know.
 var errLeftover = fault.Usage.Errorf("that download has left partial data")
 
 func transferNumber(r *http.Request) int {
-	number, _ := strconv.Atoi(r.PathValue("number")) // none has 0
+	number, _ := strconv.Atoi(r.PathValue("number")) // no transfer has the number 0
 	return number
 }
 
@@ -57,7 +57,7 @@ func (ts *transfers) job(number int) (job, error) {
 	return t.Job, nil
 }
 
-// steer stops, resumes, removes or abandons a transfer, or lets it past what its failure has named.
+// steer stops, resumes, removes or abandons a transfer, or applies the remedy that its failure has offered.
 func (ts *transfers) steer(number int, action string) error {
 	return ts.update(func() (*transfer, error) {
 		t, err := ts.find(number)
@@ -70,12 +70,12 @@ func (ts *transfers) steer(number int, action string) error {
 		case action == "resume":
 			t.resume()
 		case (action == overwrite || action == addBeside) && t.offers(action) && t.Job.Receive != nil:
-			r := *t.Job.Receive // others may be reading it
+			r := *t.Job.Receive // a copy, since other goroutines may be reading the original
 			r.replace, r.addBeside = slices.Concat(r.replace, t.InTheWay), true
 			t.Job.Receive = &r
 			t.resume()
 		case (action == second || action == despiteRevocation) && t.offers(action) && t.Job.Send != nil:
-			s := *t.Job.Send // others may be reading it
+			s := *t.Job.Send // a copy, since other goroutines may be reading the original
 			s.Second, s.Again, t.Job.Send = true, s.Again || action == despiteRevocation, &s
 			t.resume()
 		case action == "remove" && t.Leftover:

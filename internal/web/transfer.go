@@ -17,7 +17,7 @@ const (
 	stopped state = "stopped"
 	failed  state = "failed"
 	done    state = "done"
-	// In these, a transfer did not finish and can't be resumed.
+	// In these states, a transfer did not finish and can't be resumed.
 	cancelled state = "cancelled"
 	expired   state = "expired"
 	revoked   state = "revoked"
@@ -40,11 +40,11 @@ type transferView struct {
 	Delivery string `json:"delivery,omitempty"`
 	Limit    int64  `json:"limit"`
 
-	To      []string      `json:"to,omitempty"` // the first few of Named
+	To      []string      `json:"to,omitempty"` // the first few recipients; Named counts them all
 	Named   int           `json:"named,omitempty"`
-	Links   int           `json:"links,omitempty"`   // how many of them are links that are not used yet
+	Links   int           `json:"links,omitempty"`   // how many recipients are links that are not used yet
 	ByLink  bool          `json:"by_link,omitempty"` // it is a send by an upload link, which has no form to edit
-	Earlier string        `json:"earlier,omitempty"` // the delivery that it replaces; it has no such form either
+	Earlier string        `json:"earlier,omitempty"` // the previous version's delivery; such a send has no form to edit either
 	Copies  int           `json:"copies,omitempty"`
 	Holders baton.Holders `json:"holders,omitzero"`
 
@@ -53,9 +53,9 @@ type transferView struct {
 	Total       int64   `json:"total"`
 	Unread      int64   `json:"unread,omitempty"`
 	Waiting     string  `json:"waiting,omitempty"`
-	LacksRelays bool    `json:"lacks_relays,omitempty"` // that is what it waits for
+	LacksRelays bool    `json:"lacks_relays,omitempty"` // the transfer is waiting for relays
 	Silent      bool    `json:"silent,omitempty"`       // the folder of a running receive does not answer
-	InLine      int     `json:"in_line,omitempty"`      // its place, while it waits for admission
+	InLine      int     `json:"in_line,omitempty"`      // its place in the queue, while it waits for admission
 	WaitSeconds float64 `json:"wait_seconds,omitempty"`
 
 	Warnings []string `json:"warnings,omitempty"`
@@ -74,7 +74,7 @@ type since struct {
 	Danger   baton.Verdict `json:"danger,omitempty"`   // while it is endangered or lost
 }
 
-// A transfer is a job and where it stands.
+// A transfer is a job and its current state.
 type transfer struct {
 	transferView
 	Job job `json:"job"`
@@ -82,11 +82,12 @@ type transfer struct {
 	Hidden []byte `json:"hidden,omitempty"`
 	// InTheWay has the entries that the problem of a receive names or counts.
 	InTheWay []int `json:"in_the_way,omitempty"`
-	// Overwritten has the paths, from the folder of a receive that is done, which a later one has replaced.
+	// Overwritten has the paths of a finished receive that a later receive has replaced. They are relative to its
+	// folder.
 	Overwritten [][]byte `json:"overwritten,omitempty"`
 
 	cancel context.CancelFunc // while it runs
-	then   state              // what it becomes once a run that the user has cut is over
+	then   state              // the state to take once a run that the user has cancelled is over
 	noted  time.Time          // when its progress was last saved
 	runs   int                // how often it has been started
 }
@@ -119,7 +120,7 @@ func (t *transfer) resume() {
 	}
 }
 
-// finish ends a run. cut is why its context has ended, if it has.
+// finish ends a run. cut is the reason why the run's context has ended, or nil.
 func (t *transfer) finish(result outcome, err, cut error) {
 	then := cmp.Or(t.then, stopped)
 	t.cancel()

@@ -18,7 +18,7 @@ const (
 	// MaxRunning is how many transfers run at once; the others wait in order.
 	// Each holds up to 240 MiB of buffers.
 	MaxRunning = 3
-	// maxTransfers bounds the list. The oldest finished one makes room.
+	// maxTransfers bounds the list. The oldest finished transfer is dropped to make room.
 	maxTransfers = 200
 	// maxWarnings bounds what is kept of one transfer's warnings.
 	maxWarnings = 120
@@ -31,7 +31,7 @@ type transfers struct {
 	file  transferFile
 	slots int
 	work  func(context.Context, job) (outcome, error)
-	hold  func(context.Context, baton.DeliveryID) // a receive that waits for a slot
+	hold  func(context.Context, baton.DeliveryID) // runs for each receive while it waits for a slot
 	read  func(context.Context, string) (baton.Status, error)
 
 	saving  sync.Mutex // taken before mu
@@ -62,7 +62,7 @@ func openTransfers(user *seat) (*transfers, error) {
 		if send := t.Job.Send; send != nil && send.Called == nil {
 			send.recallContacts(t.To)
 		}
-		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version kept none, so Resume asks again
+		if t.Problem != nil && t.Problem.Remedy == overwrite && t.InTheWay == nil { // an earlier version of baton did not save the entries, so Resume asks again
 			t.Problem.Remedy = ""
 		}
 	}
@@ -70,7 +70,7 @@ func openTransfers(user *seat) (*transfers, error) {
 	return ts, nil
 }
 
-// fewFlows shows a limit on open files that one transfer may use up alone.
+// fewFlows is the number of flows under which the limit on open files is so low that one transfer may use it up.
 const fewFlows = 512
 
 func (ts *transfers) close() { ts.file.unlock() }
@@ -122,13 +122,13 @@ func (ts *transfers) next() (first *transfer) {
 	return first
 }
 
-// waitsFor reports whether other is a running send that has the journal which t would need.
+// waitsFor reports whether other is a running send that holds the journal that t would need.
 func (t *transfer) waitsFor(other *transfer) bool {
 	return other.State == running && t.Job.Send != nil && other.Job.Send != nil && samePathsAndHouses(t.Job, other.Job)
 }
 
-// add queues a job under row's words. It takes the row of an unfinished one that
-// does the same work, and ends the idle one whose number it replaces.
+// add queues a job, which the page shows as row. It reuses the row of an unfinished transfer that does the same work,
+// and ends the idle transfer whose number is replaces.
 func (ts *transfers) add(j job, row transferView, replaces int) (added transferView, err error) {
 	hidden, _ := ts.locate(j)
 	err = ts.update(func() (*transfer, error) {
@@ -152,8 +152,8 @@ func (ts *transfers) add(j job, row transferView, replaces int) (added transferV
 	return added, err
 }
 
-// edited returns the transfer that a form takes the place of, if any. It must still be at rest,
-// or the form would make a second one beside it.
+// edited returns the transfer that a form replaces, if any. That transfer must be neither active nor done, or the
+// form would make a second transfer beside it.
 func (ts *transfers) edited(number int) (*transfer, error) {
 	if number == 0 {
 		return nil, nil //nolint:nilnil // the form edits none
@@ -174,7 +174,7 @@ func (ts *transfers) entry(j job, row transferView) (*transfer, error) {
 	if i := slices.IndexFunc(ts.list, func(t *transfer) bool { return !t.State.final() && sameWork(t.Job, j) }); i >= 0 {
 		t := ts.list[i]
 		if t.change(j); t.Sending && t.State != running {
-			t.Job.former, t.Delivery = t.Delivery, "" // the user asks anew, whatever became of it
+			t.Job.former, t.Delivery = t.Delivery, "" // this is a new request, whatever became of the earlier delivery
 			t.To, t.Named, t.Links, t.Holders = row.To, row.Named, row.Links, row.Holders
 		}
 		return t, nil

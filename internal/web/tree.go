@@ -35,7 +35,8 @@ func newTree(list *baton.Listing) *tree {
 	return &tree{list, spans}
 }
 
-// find returns what a folder holds, folders first or, with a search, all below it that matches.
+// find returns a folder's entries, subfolders first. With a search, it returns every entry below the folder that
+// matches.
 func (t *tree) find(folder int, wanted search) (found []int) {
 	if t.Entries[folder].Kind != baton.Folder {
 		return []int{folder}

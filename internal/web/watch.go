@@ -9,7 +9,8 @@ import (
 	"baton"
 )
 
-// A watch is answered when a transfer changes state, or else after one of these.
+// A watch request is answered when a transfer changes state, or else after busyWatch while a transfer runs, and after
+// idleWatch otherwise.
 const (
 	busyWatch = 400 * time.Millisecond
 	idleWatch = 10 * time.Second
@@ -50,7 +51,7 @@ func (s *server) watch(r *http.Request) (transferList, error) {
 	return b, nil
 }
 
-// retitle gives the receives that began without a title the one that the home has got since.
+// retitle gives each receive that began without a title the title that the home has learned since.
 func (ts *transfers) retitle(heading func(baton.DeliveryID) string) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()

@@ -27,8 +27,7 @@ func writeFrames(dir string) error {
 	return nil
 }
 
-// sumFolder hashes the names and contents of dir's files, in a way that owes
-// nothing to baton's own checks.
+// sumFolder hashes the names and contents of dir's files, independently of baton's own checks.
 func sumFolder(dir string) (string, error) {
 	folder, sum := os.DirFS(dir), sha256.New()
 	err := fs.WalkDir(folder, ".", func(path string, entry fs.DirEntry, err error) error {

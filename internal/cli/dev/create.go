@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// initsAtOnce hides the syncs of making many folders.
+	// initsAtOnce is how many nodes' folders are made in parallel, so that their syncs overlap.
 	initsAtOnce = 32
-	// A relay declares this uplink, or more if its capacity needs it to count in full.
+	// A relay declares this uplink, or a faster one if that is needed for all of its capacity to be usable.
 	leastUplink       = 1_000_000_000 / 8
 	capacityPerUplink = 10_000
 )

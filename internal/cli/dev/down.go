@@ -37,7 +37,8 @@ func stop(ctx context.Context, find func() []int) (int, error) {
 		if len(now) == 0 {
 			return len(killed), nil
 		}
-		// Outside Linux a lock names its last holder for an instant, so a process must be seen twice.
+		// Outside Linux, a lock file briefly still names its previous holder, so a process is killed only once it has
+		// been seen twice.
 		for _, pid := range now {
 			if pid > 0 && slices.Contains(before, pid) {
 				if err := kill(pid); err != nil {
@@ -53,7 +54,7 @@ func stop(ctx context.Context, find func() []int) (int, error) {
 	}
 }
 
-// successorMark follows a node's name in the folder of one that has replaced another.
+// successorMark follows the node's name in the folder name of a node that has replaced another.
 const successorMark = "-after-"
 
 func isNodeName(name string) bool {

@@ -16,7 +16,8 @@ const AnyPort = ":0"
 
 const gatewayLimit = 10_000_000_000 / 8
 
-// createGateways names the gateways in the network's file, and makes their folders. They are dealt over the relays' regions and volunteers.
+// createGateways names the gateways in the network's file, and makes their folders. The gateways take the relays'
+// regions and volunteers in turn.
 func createGateways(ctx context.Context, options Options, operator *authority.Authority, ports *portPool) (nodes []Node, _ error) {
 	var named []network.Gateway
 	var folders []*nodedir.Node

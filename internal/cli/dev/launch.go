@@ -179,15 +179,16 @@ func isRefused(ctx context.Context, client *transport.Client, at network.Peer, r
 	return wire.Conflict.Has(err)
 }
 
-// noQuorumToJoin lets relays be added while too many record nodes are down: they
-// join once those are back.
+// noQuorumToJoin reports whether nodes are relays that can't join because too many record nodes are down. Such relays
+// may still be added, and join once the record nodes are back.
 func noQuorumToJoin(n *network.Network, survey follow.Survey, nodes []Node) bool {
 	down := slices.DeleteFunc(slices.Clone(survey.Nodes), func(a follow.Answer) bool { return a.Err == nil || errors.Is(a.Err, context.DeadlineExceeded) })
 	return nodes[0].Role == nodedir.Relay && len(n.Records)-len(down) < n.Quorum()
 }
 
-// allListed reports a relay among nodes that a record node does not list under
-// its present boot, unless it rests or is refused for good. A record node may be silent unless it is among nodes.
+// allListed returns an error if a record node does not list one of the relays in nodes under its present boot, unless
+// that relay is resting or is refused for good. A record node that does not answer is an error only if it is in
+// nodes.
 func allListed(survey follow.Survey, nodes []Node, boots []roster.Boot, refused func(network.Peer, Node) bool) error {
 	for _, answer := range survey.Nodes {
 		if answer.Err != nil {

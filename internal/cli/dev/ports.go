@@ -9,10 +9,9 @@ import (
 	"slices"
 )
 
-// Ports come in blocks, from below the range that systems use for outgoing
-// connections. A block is taken only if all of it is free, so one live node
-// keeps the ports of its stopped neighbours. Its first port is no node's: it is
-// held until the nodes listen, against another cluster that is starting.
+// Ports are reserved in blocks, below the range that systems use for outgoing connections. A block is taken only if
+// all its ports are free, so one live node protects the ports of its stopped neighbours. A block's first port belongs
+// to no node. It is held until the nodes listen, to keep out another cluster that is starting.
 const (
 	firstPort  = 10000
 	lastPort   = 32767
@@ -29,14 +28,15 @@ func loopback(port int) string {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)).String()
 }
 
-// GuardOf returns the address that keeps other clusters out of the block of a node's address, while somebody listens there.
+// GuardOf returns the first address of the block that contains addr. While somebody listens there, other clusters
+// keep out of the block.
 func GuardOf(addr string) (guard string, ok bool) {
 	at, err := netip.ParseAddrPort(addr)
 	port := int(at.Port())
 	return loopback(port - (port-firstPort)%blockPorts), err == nil && port > firstPort && port <= lastPort
 }
 
-// reserve returns a pool with n addresses, none in a block with one of nodes.
+// reserve returns a pool of n addresses, from blocks that none of nodes uses.
 func reserve(ctx context.Context, n int, nodes []Node) (*portPool, error) {
 	pool := new(portPool)
 	for runner := runnerOf(ctx); runner != nil && len(pool.free) < n; {

@@ -8,8 +8,8 @@ import (
 	"strings"
 )
 
-// runningCommands finds the nodes in dir by their arguments. That also finds one
-// that has not taken its lock yet, or whose folder was deleted under it.
+// runningCommands finds the nodes in dir by their command lines. That also finds a node that has not taken its lock
+// yet, or whose folder was deleted while it ran.
 func runningCommands(dir string) (pids []int) {
 	entries, _ := os.ReadDir("/proc")
 	for _, entry := range entries {
@@ -29,8 +29,8 @@ func runningCommands(dir string) (pids []int) {
 	return pids
 }
 
-// lockedBy returns the process that holds the lock on path, or 0 if none is in sight. The one that
-// the lock names is only tried first: that may be an earlier holder's number, or another namespace's.
+// lockedBy returns the process that holds the lock on path, or 0 if no visible process does. The process that the
+// lock file names is tried first but not trusted, since its id may be an earlier holder's, or from another namespace.
 func lockedBy(path string, named int) int {
 	lock, err := os.Stat(path)
 	if err != nil {

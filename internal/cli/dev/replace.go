@@ -18,9 +18,9 @@ import (
 	"baton/internal/storage/nodedir"
 )
 
-// Replace puts a new record node in the place of the one with a name, id or address,
-// which may be dead. It runs the operators' own commands, and returns once the new
-// node serves. If it was cut short, running it again finishes that change.
+// Replace puts a new record node in place of the node with the given name, id or address, which may be dead. It runs
+// the operators' own commands, and returns once the new node serves. If it was cut short, running it again finishes
+// that change.
 func Replace(ctx context.Context, dir, name string, rescue bool) (*Cluster, error) {
 	unlock, err := lockExisting(dir, "replace")
 	if err != nil {
@@ -57,7 +57,7 @@ func Replace(ctx context.Context, dir, name string, rescue bool) (*Cluster, erro
 	return c, err
 }
 
-// A replacement is one record node's.
+// A replacement is the work of replacing one record node.
 type replacement struct {
 	Options
 	old, fresh Node
@@ -72,7 +72,8 @@ func (r *replacement) run(ctx context.Context, args ...string) error {
 	return nil
 }
 
-// makeNode makes the new node's folder, unless an earlier run did. It is named for the node that it follows.
+// makeNode makes the new node's folder, unless an earlier run did. The folder is named after the node that is
+// replaced.
 func (r *replacement) makeNode(ctx context.Context, addr string) error {
 	dir := filepath.Join(r.Dir, r.old.Name+successorMark+r.old.ID.Short())
 	node, err := nodedir.Inspect(dir)

@@ -36,7 +36,7 @@ type Options struct {
 	Dir          string
 	Binary       string // the baton program; by default, the running one
 	Relays       int    // [NoRelays] for none
-	OutboundOnly int    // of those
+	OutboundOnly int    // how many of the relays are outbound-only
 	Records      int
 	Gateways     []string // their addresses; see [AnyPort]
 	Users        []string
@@ -122,7 +122,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		c, err = create(ctx, options, ports)
 	} else if err == nil {
 		err = c.checkStopped(options.Dir)
-		for _, node := range c.Nodes { // the program that made it may be older, or gone
+		for _, node := range c.Nodes { // the program that made the cluster may be older, or gone
 			node.Command[0] = options.Binary
 		}
 	}

@@ -32,7 +32,8 @@ const maxBackupBytes = 1 << 30
 // nodeFiles are what a node can't get from the others.
 var nodeFiles = []string{"identity/key", "identity/*.json", "identity/" + lotstore.LedgerFile, relay.TrafficFile}
 
-// storeApart names an empty entry of a backup, which says that the node's store may not go with its folder.
+// storeApart is the name of an empty entry in a backup. Its presence says that the node's store may be kept apart
+// from the node's folder.
 const storeApart = "store-apart"
 
 // backupCommand saves the files that match patterns, in the folder that open returns.
@@ -94,9 +95,8 @@ func pack(dir fs.FS, patterns []string, apart bool) ([]byte, error) {
 	return archive.Bytes(), err
 }
 
-// unpack puts the files of a backup that match patterns in dir. It writes nothing
-// unless the backup is whole, and keeps the files that are there, which may be newer.
-// One that is no longer JSON is set aside.
+// unpack restores into dir the files of a backup that match patterns. It writes nothing unless the backup is whole.
+// It keeps existing files, which may be newer, but sets aside a JSON file that no longer parses.
 func unpack(backup, dir string, patterns []string, warn func(string)) (apart bool, _ error) {
 	var files map[string][]byte
 	err := nodedir.AsCaller(func() (err error) { files, apart, err = readBackup(backup, patterns); return err })

@@ -29,7 +29,7 @@ func checkBulk(ctx context.Context, n *network.Network, key *identity.Key, relay
 	for _, i := range rand.Perm(len(listed))[:min(len(listed), bulkPeers)] {
 		peers = append(peers, listed[i].Peer())
 	}
-	// Both echoes take one connection, so that a slow way to make it is not taken for dropped packets.
+	// Both echoes share one connection, so that a slow connection setup is not mistaken for dropped packets.
 	client := transport.NewUserClient(key, new(transport.Line), n).As(identity.NewKey())
 	defer client.Close()
 	small := echoing(ctx, client, peers, 1)
@@ -48,7 +48,7 @@ func checkBulk(ctx context.Context, n *network.Network, key *identity.Key, relay
 	return []finding{f}
 }
 
-// echoing returns those of peers that return so many bytes in time.
+// echoing returns the peers that echo the given number of bytes in time.
 func echoing(ctx context.Context, client *transport.Client, peers []network.Peer, bytes int) []network.Peer {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()

@@ -48,7 +48,7 @@ file, and the nodes that it adds are running. Members follow by themselves.`,
 	flags.StringVar(&c.spareDir, "new-spare", "", "make a spare root key in this `folder`, in place of any earlier one")
 	flags.BoolVar(&c.instead, "instead", false, "sign this in place of a draft that has not taken effect")
 	flags.StringVar(&c.known, "network", "", "on a machine that is offline: the network's current public `file`")
-	flags.Lookup("faulty").DefValue = "0" // which the help leaves out
+	flags.Lookup("faulty").DefValue = "0" // the help does not print a default of 0
 	c.inviters.addFlags(flags)
 	cmd.MarkFlagsOneRequired("add-inviter", "remove-inviter", "remove", "add", "faulty", "new-key", "new-spare")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -96,7 +96,7 @@ func (c change) sign(ctx context.Context, operator *authority.Authority) (none s
 	if draft.Inviters, err = c.inviters.apply(draft.Inviters); err != nil {
 		return none, err
 	}
-	if c.inviters.add != "" { // it comes last
+	if c.inviters.add != "" { // the added inviter is the last
 		if err := operator.CheckAllowable(ctx, draft.Inviters[len(draft.Inviters)-1]); err != nil {
 			return none, err
 		}
@@ -115,7 +115,7 @@ func (c change) sign(ctx context.Context, operator *authority.Authority) (none s
 	return operator.Sign(draft, c.spareDir)
 }
 
-// isCalled reports whether name is a node's address, its id or the start of that.
+// isCalled reports whether name is a node's address, its id, or a prefix of its id.
 func isCalled(p network.Peer, name string) bool {
 	const leastPrefix = 6
 	return p.Addr == name || p.ID.Short() == name || len(name) >= leastPrefix && strings.HasPrefix(p.ID.String(), name)
@@ -169,7 +169,7 @@ func reportDraft(cmd *cobra.Command, n *network.Network, m signed.Message, file,
 		r.Draft, r.Epoch, strings.Join(r.Changes, "\n  "), r.Approvals, len(n.Records), next))
 }
 
-// changesOf leaves out nothing that an operator approves.
+// changesOf describes every change in a draft, so that operators see all that they approve.
 func changesOf(n *network.Network, draft network.Epoch) (changes []string) {
 	list := func(verb string, peers, others []network.Peer) {
 		for _, p := range peers {
@@ -218,7 +218,7 @@ on an old disk, it can lose a receipt or an edit, or delete promised data.`,
 			if err := node.SetRescue(draft.Hash(), rescue); err != nil {
 				return fault.Local.Wrap(err)
 			}
-			if node.Network.Newest().Epoch > after.Epoch { // and an approval of the next draft stays
+			if node.Network.Newest().Epoch > after.Epoch { // this leaves any approval of the next draft in place
 				return reportDraft(cmd, after, *draft, args[0], "It has taken effect already.")
 			}
 			if err := node.Approve(after, *draft); err != nil {
@@ -231,7 +231,8 @@ on an old disk, it can lose a receipt or an edit, or delete promised data.`,
 	return cmd
 }
 
-// approveRetired answers a late approval of the draft that has removed the node. Any other fails with erased.
+// approveRetired answers a late approval of the draft that removed the node. For any other draft it returns the error
+// erased.
 func approveRetired(cmd *cobra.Command, dir, file string, erased error) error {
 	known, err := authority.ReadNetwork((&nodedir.Node{Dir: dir}).NetworkPath())
 	if err != nil {
@@ -244,7 +245,7 @@ func approveRetired(cmd *cobra.Command, dir, file string, erased error) error {
 	return reportDraft(cmd, after, *draft, file, "It has taken effect already, and this node has erased its key.")
 }
 
-// draftFor returns the draft in file, if node has a say on it.
+// draftFor returns the draft in file, if node may approve it.
 func draftFor(node *nodedir.Node, file string) (*network.Network, *signed.Message, error) {
 	if node.Network == nil {
 		return nil, nil, fault.WithHint(fault.Usage.Errorf("this record node has no network yet"), "a new node takes the draft with `baton record run --network`")

@@ -31,17 +31,18 @@ const (
 	leastFreeBytes = 100_000_000
 	probeBytes     = 64 << 10
 	slowSync       = time.Second
-	enoughFlows    = 256 // to fill a long, lossy path without BBR
+	enoughFlows    = 256 // enough to fill a long, lossy path without BBR
 )
 
-// probe finds the step at which the way to a node fails.
+// probe finds the step at which connecting to a node fails.
 func probe(ctx context.Context, n *network.Network, node network.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	return transport.NewUserClient(identity.NewKey(), new(transport.Line), n).Probe(ctx, node)
 }
 
-// checkRecords waits for the [probe] of one of them on way only if none has answered.
+// checkRecords reports how many record nodes answer. Only if none does, it waits for the result of a [probe] on the
+// channel way.
 func checkRecords(n *network.Network, survey follow.Survey, way <-chan error) finding {
 	n = n.Newest()
 	up := 0
@@ -64,7 +65,7 @@ func checkRecords(n *network.Network, survey follow.Survey, way <-chan error) fi
 	return f
 }
 
-// absenceHint goes by how a call to a record node failed, while up others answer.
+// absenceHint returns advice for a failed call to a record node. up is the number of record nodes that answer.
 func absenceHint(trouble error, up int) string {
 	const moved = chain.MovedHint
 	switch {
@@ -127,7 +128,7 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 	hint := fmt.Sprintf("let TCP connections in to %s: forward the port in the router, and open it in the firewall", node.Listen)
 	if node.Role == nodedir.Record {
 		at := slices.IndexFunc(survey.Nodes, func(a follow.Answer) bool { return a.Peer.ID == node.Key.ID() })
-		if err := recordHealth(ctx, node); err != nil || at < 0 { // which is no fault of the way to it
+		if err := recordHealth(ctx, node); err != nil || at < 0 { // the fault is in the node, not in the network path
 			return finding{"service", problem, cmp.Or(err, errors.New(stageText(wire.Retired))).Error(), "`baton network status` says what to do next"}
 		}
 		self := survey.Nodes[at]
@@ -176,7 +177,7 @@ func provenState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error
 
 func checkStore(ctx context.Context, node *nodedir.Node, running bool) finding {
 	check := node.CheckStore
-	if node.Role == nodedir.Relay && !running { // one that runs speaks for itself
+	if node.Role == nodedir.Relay && !running { // a running relay reports on its own store
 		check = func() error { return relay.CheckStore(node) }
 	}
 	if err := check(); err != nil {

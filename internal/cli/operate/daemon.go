@@ -48,8 +48,8 @@ func newDaemon(cmd *cobra.Command) *daemon {
 
 func (d *daemon) markReady() { d.ready.Store(true) }
 
-// run calls serve until cmd is told to stop. health says what is wrong with a
-// node that has started and has its store.
+// run calls serve until cmd is told to stop. health reports what is wrong with a node once it has started and has its
+// store.
 func (d *daemon) run(cmd *cobra.Command, node *nodedir.Node, serve, health func(context.Context) error) error {
 	output.NeverBlock(cmd, func(lines int64) { d.log.Warn("the log was not read, and lines were dropped", "lines", lines) })
 	d.log, d.metrics = d.logger(cmd), prometheus.NewRegistry()
@@ -86,7 +86,7 @@ func (d *daemon) logger(cmd *cobra.Command) *slog.Logger {
 
 func (d *daemon) serveMetrics(ctx context.Context, listener net.Listener, node *nodedir.Node, health func(context.Context) error) error {
 	check := func(ctx context.Context) error {
-		if !d.ready.Load() && node.Role == nodedir.Record { // which answers calls while it catches up
+		if !d.ready.Load() && node.Role == nodedir.Record { // a record node answers calls while it catches up
 			return fmt.Errorf("starting: %w", cmp.Or(health(ctx), errors.New("it has just caught up")))
 		} else if !d.ready.Load() {
 			return errors.New("starting")

@@ -123,7 +123,7 @@ func examineNode(ctx context.Context, dir string) []finding {
 
 const outsiderHint = "a new relay joins when it first runs; otherwise ask the network's operator"
 
-// explainOutsider replaces f for a running node that has a reason to be no member just now.
+// explainOutsider replaces the finding f if a running node has a good reason not to be a member at present.
 func explainOutsider(ctx context.Context, node *nodedir.Node, f finding) finding {
 	if node.Role == nodedir.Record {
 		return finding{f.Check, passed, "they answer, and this node is not one of them", ""}

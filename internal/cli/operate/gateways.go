@@ -102,7 +102,7 @@ func probeGateways(ctx context.Context, n *network.Network) []gatewayStatus {
 		group.Go(func() {
 			states[i] = gatewayStatus{Gateway: g, Up: true}
 			if err := probe(ctx, n, g.Peer()); err != nil {
-				states[i].Up, states[i].Problem = false, cmp.Or(errors.Unwrap(err), err).Error() // without its name
+				states[i].Up, states[i].Problem = false, cmp.Or(errors.Unwrap(err), err).Error() // without the gateway's name
 			}
 		})
 	}

@@ -94,10 +94,10 @@ func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, err
 	return append(inviters, added), nil
 }
 
-// keepRest gives a key that is allowed again its earlier limits, except for limits that were given again, and an
-// expiry that has passed.
+// keepRest applies when an invite key is allowed again. It keeps the key's earlier limits, except those that the
+// flags give anew and an expiry that has passed.
 func (c inviterChange) keepRest(added *network.Inviter, before network.Inviter) {
-	added.Serial = before.Serial // so that its count goes on
+	added.Serial = before.Serial // so that its earlier invites still count
 	if !c.given("roles") {
 		added.Roles = before.Roles
 	}

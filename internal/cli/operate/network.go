@@ -40,8 +40,8 @@ func networkInitCommand() *cobra.Command {
 	// This lets a network run on a LAN, and is only for that: otherwise a member could make others dial
 	// into their own private networks. See journal/operating.md.
 	cmd.Flags().BoolVar(&n.Private, "private", false, "allow private and loopback addresses")
-	// This makes relays count that have only IPv6. It is off since a recipient without IPv6 could then fetch
-	// nothing. Turn it on if every member has it. See journal/reach.md.
+	// This flag lets copies count on relays that have only IPv6. It is off by default, since a recipient without IPv6
+	// could then fetch nothing. Turn it on if every member has IPv6. See journal/reach.md.
 	cmd.Flags().BoolVar(&n.IPv6Only, "ipv6-only", false, "every member has IPv6: count the copies that IPv6 reaches, not those that IPv4 does")
 	cmd.Flags().IntVar(&n.Faulty, "faulty", 0, "how many record nodes may lie (default: the most that they can bear)")
 	// This plays hours of timers in minutes. It is only for tests, since probes and audits grow by the same

@@ -27,8 +27,8 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{networkCommand(), recordCommand(), relayCommand(), gatewayCommand(), doctorCommand()}
 }
 
-// ReadInvite reads the invite that arg is, or is the file of, or with "-" the
-// one in stdin. It never shows arg, which may be a mistyped secret.
+// ReadInvite reads an invite from arg itself, from the file that arg names, or from stdin if arg is "-". It never
+// shows arg, which may be a mistyped secret.
 func ReadInvite(stdin io.Reader, arg string) (network.Token, error) {
 	if arg != "-" {
 		file, err := os.Open(arg)
@@ -98,7 +98,8 @@ func (f *folder) edit(ctx context.Context, change func(*nodedir.Node) error) (*n
 	return nodedir.Edit(ctx, f.dir, change)
 }
 
-// actAsNode goes on as the user who runs the node: its folder's owner, unless root has written its data.
+// actAsNode switches to the user who runs the node. That is the owner of its folder, unless root has written its
+// data.
 func (f *folder) actAsNode() error {
 	node, err := nodedir.Inspect(f.dir)
 	if err == nil && (node.Role != f.role || !slices.ContainsFunc(writtenByRun(node), nodedir.IsRoots)) {
@@ -107,7 +108,7 @@ func (f *folder) actAsNode() error {
 	return err
 }
 
-// writtenByRun returns what only a running node writes. Some of it outlasts the store.
+// writtenByRun returns the paths that only a running node writes. Some of them remain when the store is lost.
 func writtenByRun(node *nodedir.Node) []string {
 	return []string{filepath.Join(node.StoreDir, dataOf[node.Role]), filepath.Join(node.Dir, relay.TrafficFile)}
 }

@@ -22,7 +22,7 @@ const (
 	programURLUsage = "the `URL` at which the operator offers baton, for the message that goes with a link"
 )
 
-// nameStore makes dir the node's store. It must be that already, so a slip hides no data.
+// nameStore sets dir as the node's store. The store must already be in dir, so that a mistyped path hides no data.
 func nameStore(node *nodedir.Node, dir string) (err error) {
 	former, formerErr := node.StoreDir, node.CheckStore()
 	if node.StoreDir, err = filepath.Abs(dir); err != nil {

@@ -63,7 +63,7 @@ func recordRunCommand(f *folder) *cobra.Command {
 	d := newDaemon(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := f.open()
-		if errors.Is(err, nodedir.ErrKeyErased) && *networkFile == "" { // no failure, or its service would start it again for ever
+		if errors.Is(err, nodedir.ErrKeyErased) && *networkFile == "" { // exit with success, or the service manager would restart the node for ever
 			output.For(cmd).Warn("this record node has nothing to do: " + nodedir.ErrKeyErased.Error())
 			return nil
 		} else if err != nil {
@@ -88,14 +88,14 @@ func adoptNetwork(ctx context.Context, node *nodedir.Node, file string) error {
 		} else if node.Network.Ever(func(n *network.Network) bool { return n.IsRecordNode(node.Key.ID()) }) {
 			return nil
 		}
-		file = node.NetworkPath() // a new node's may be the draft that adds it
+		file = node.NetworkPath() // for a new node, this file may be the draft that adds it
 	}
 	given, draft, err := authority.ReadDraft(file)
 	if err != nil {
 		return err
 	}
 	self, next := node.Key.ID(), network.Epoch{}
-	if draft != nil && !given.IsRecordNode(self) { // for a present node, to be given a draft is not to approve it
+	if draft != nil && !given.IsRecordNode(self) { // giving a draft to a present node does not approve it
 		next, _ = given.OpenDraft(*draft) // it was checked with its file
 	}
 	incoming := network.Lists(next.Records, self)
@@ -105,7 +105,7 @@ func adoptNetwork(ctx context.Context, node *nodedir.Node, file string) error {
 	if !incoming && file != node.NetworkPath() && !given.Ever(func(n *network.Network) bool { return n.IsRecordNode(self) }) {
 		return fault.Usage.Errorf("%s: %s is not a record node of the network %q", file, self.Short(), given.Name)
 	}
-	if node.Network == nil || node.Network.Newest().Hash() != given.Newest().Hash() { // so a node starts on a full disk
+	if node.Network == nil || node.Network.Newest().Hash() != given.Newest().Hash() { // write only a change, so that a node starts on a full disk
 		node.Network = given.Newest()
 		if _, err := nodedir.Edit(ctx, node.Dir, func(stored *nodedir.Node) error { stored.Network = node.Network; return nil }); err != nil {
 			return fmt.Errorf("%s: %w", file, err)

@@ -125,13 +125,14 @@ func (r *relayFlags) apply(cmd *cobra.Command, node *nodedir.Node) error {
 	return nil
 }
 
-// setOutboundOnly also moves the relay off the default port or back to its own, unless it was just given one.
+// setOutboundOnly changes the setting. Unless a port was just given, it also moves the relay off the default port, or
+// back to the port of its address.
 func setOutboundOnly(ctx context.Context, node *nodedir.Node, on, givenPort bool) (err error) {
 	was := node.Relay.OutboundOnly
 	node.Relay.OutboundOnly = on
 	switch _, running := nodedir.Running(node.Dir); {
 	case givenPort:
-	case on && !running && node.Listen == defaultRelayAddr: // one that runs has that port, and its commands need it
+	case on && !running && node.Listen == defaultRelayAddr: // a running relay listens on that port, and its commands call it there
 		node.Listen, err = operatorPort(ctx)
 	case was && !on && node.Listen == node.Local().Addr:
 		node.Listen = listenFor(node.Relay.Addr)
@@ -139,7 +140,7 @@ func setOutboundOnly(ctx context.Context, node *nodedir.Node, on, givenPort bool
 	return err
 }
 
-// spaceText gives the one figure for how much a relay holds, with its reason.
+// spaceText says how much a relay can hold, and why if that is less than its capacity.
 func spaceText(r nodedir.RelaySettings) string {
 	if r.Usable() >= r.Capacity {
 		return units.Size(r.Capacity).String()
@@ -193,7 +194,7 @@ func relayRunCommand(f *folder) *cobra.Command {
 			return err
 		}
 		if zone != time.Local {
-			time.Local = zone // for its hours, and so for its log
+			time.Local = zone // the relay's hours use this zone, and so does its log
 		}
 		if program.OwnsProcess(cmd) {
 			program.LimitMemory(relay.SoftMemoryBytes)

@@ -93,7 +93,7 @@ func relayText(s relay.Status, settings nodedir.RelaySettings) string {
 	if s.Reach.Attached > 0 || s.Reach.SplicedBytes > 0 {
 		line("Middle", "for %d outbound-only relays; %s spliced since its start", s.Reach.Attached, units.Size(s.Reach.SplicedBytes))
 	}
-	settings.Capacity = s.Capacity // which may have been set anew since its start
+	settings.Capacity = s.Capacity // the setting may have changed since the relay started
 	line("Space", "%s used of %s%s", units.Size(s.Used), spaceText(settings), roomText(s, settings))
 	if s.Trouble != "" {
 		line("Disk", "%s", s.Trouble)
@@ -129,7 +129,7 @@ func drainText(s relay.Status) string {
 	return "other relays have yet to take " + units.Count(s.DrainLeft, "lot")
 }
 
-// roomText says how much more a working relay takes, if that is clearly less than its space leaves.
+// roomText says how much more data a working relay accepts, if that is clearly less than its unused space.
 func roomText(s relay.Status, settings nodedir.RelaySettings) string {
 	if s.Resting != "" || s.Free >= settings.Usable()-settings.Usable()/100-s.Used {
 		return ""

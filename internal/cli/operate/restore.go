@@ -69,7 +69,7 @@ func unpackNode(cmd *cobra.Command, f *folder, backup string) (mayBeElsewhere bo
 	if err := nodedir.ActAsOwner(f.dir); err != nil {
 		return false, err
 	}
-	stale := nodedir.HasLostSettings(f.dir) // the backup's may name a place that the store has left
+	stale := nodedir.HasLostSettings(f.dir) // the backup's settings may name a place from which the store has moved
 	_, lost := nodedir.Inspect(f.dir)
 	apart, err := unpack(backup, f.dir, nodeFiles, output.For(cmd).Warn)
 	if err != nil {
@@ -82,14 +82,16 @@ func unpackNode(cmd *cobra.Command, f *folder, backup string) (mayBeElsewhere bo
 	}
 	apartNow := node.StoreLiesApart()
 	if f.role == nodedir.Relay && lost != nil && apart && !apartNow && node.CheckStore() == nil {
-		// This is the folder beneath the mount point. The backup's list is too old to show what it lacks.
+		// This is the folder beneath the mount point. The backup's list of lots is too old to show what the folder
+		// lacks.
 		err = node.Unmark()
 	}
 	return apart || stale || apartNow, err
 }
 
-// restoreStore marks the store anew if it needs that. A relay then gives up its missing lots, as it does for
-// a sound store if the operator has declared them gone. A marker that is only damaged says nothing of the lots.
+// restoreStore writes the store's marker again if needed. A relay then gives up its missing lots. It does the same
+// for a sound store if the operator has declared the lots gone. If the marker is only damaged, no lot is given up,
+// since that damage says nothing about the lots.
 func restoreStore(node *nodedir.Node, declared bool) (restored bool, text string, err error) {
 	before := node.CheckStore()
 	if restored, err = node.Restore(); err != nil {

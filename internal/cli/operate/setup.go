@@ -61,7 +61,8 @@ func (r *relayFlags) makeRelay(cmd *cobra.Command, dir, invite string) (*nodedir
 	return node, token, nodedir.Init(node)
 }
 
-// prepare leaves in f a relay with the given settings, for `relay run`. It reads the invite only if there is none yet.
+// prepare makes sure that f holds a relay with the given settings, for `relay run`. It reads the invite only if there
+// is no relay yet.
 func (r *relayFlags) prepare(cmd *cobra.Command, f *folder, invite string) error {
 	node, err := nodedir.Inspect(f.dir)
 	if invite != "" && errors.Is(err, fs.ErrNotExist) && !nodedir.HasLostSettings(f.dir) {
@@ -71,10 +72,10 @@ func (r *relayFlags) prepare(cmd *cobra.Command, f *folder, invite string) error
 		return nil //nolint:nilerr // opening the folder says what is wrong with it
 	}
 	if store, _ := filepath.Abs(r.store); store == node.StoreDir {
-		r.store = "" // it has not moved
+		r.store = "" // the store has not moved
 	}
 	stored := *node
-	if err := r.apply(cmd, node); err != nil || reflect.DeepEqual(&stored, node) { // so it starts on a full disk
+	if err := r.apply(cmd, node); err != nil || reflect.DeepEqual(&stored, node) { // write only a change, so that the relay starts on a full disk
 		return err
 	}
 	if err := f.actAsNode(); err != nil {
@@ -87,8 +88,8 @@ func (r *relayFlags) prepare(cmd *cobra.Command, f *folder, invite string) error
 	return err
 }
 
-// firstStart makes a relay and spends the invite on it. Nobody may be watching, so it refuses
-// wherever there is a sign that the relay exists already, on a disk that is missing.
+// firstStart makes a relay and spends the invite on it. It may run unattended, so it refuses if there is any sign
+// that the relay already exists on a missing disk.
 func (r *relayFlags) firstStart(cmd *cobra.Command, dir, invite string) error {
 	if !cmd.Flags().Changed("capacity") || !cmd.Flags().Changed("uplink") {
 		return fault.Usage.Errorf("%s holds no relay, and a new one needs --capacity and --uplink", dir)
@@ -139,7 +140,7 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// checkUnused fails if a relay has left data in planned's folders, or if the disk of one may be missing.
+// checkUnused fails if a relay has left data in planned's folders, or if the disk of either folder may be missing.
 // due reports whether the system should have a drive mounted on a folder, and has none.
 func checkUnused(planned *nodedir.Node, due func(folder string) bool) error {
 	traces := append(writtenByRun(planned), filepath.Join(planned.StoreDir, nodedir.MarkerFile))
@@ -156,7 +157,8 @@ func checkUnused(planned *nodedir.Node, due func(folder string) bool) error {
 	return nil
 }
 
-// signOfMissingDisk returns "" if there is none. Only folder and dir may be yet to be made.
+// signOfMissingDisk returns evidence that folder's disk is missing, or "". Only folder and dir are allowed not to
+// exist yet.
 func signOfMissingDisk(folder, dir string, due func(string) bool) string {
 	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) && exists(folder) {
 		return "that is a link to nothing"

@@ -96,7 +96,7 @@ func networkStatusCommand() *cobra.Command {
 			return err
 		}
 		survey, surveyErr := surveyNetwork(cmd.Context(), n, key)
-		if n.Newest() != n && *dir != "" { // the folder may have another key for that epoch
+		if n.Newest() != n && *dir != "" { // the folder may have another key for the newest epoch
 			if n, key, err = findNetwork(cmd.Context(), *dir, *file); err != nil {
 				return err
 			}

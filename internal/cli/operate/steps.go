@@ -19,7 +19,8 @@ import (
 // formerTimeout is short, since the address of a node that has left may be silent for good.
 const formerTimeout = time.Second
 
-// A rollCall is what the record nodes of an epoch, of the one before and of its draft say of themselves.
+// A rollCall holds the states reported by the record nodes of an epoch, of the previous epoch and of the next one's
+// draft.
 type rollCall struct {
 	net    *network.Network
 	states map[identity.ID]wire.NodeState // of those that answered
@@ -81,7 +82,7 @@ func (r *rollCall) consider(draft *signed.Message) {
 	}
 }
 
-// outside returns those of peers that are not the epoch's.
+// outside returns the peers that are not record nodes of the epoch.
 func (r rollCall) outside(peers []network.Peer) []network.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(p network.Peer) bool { return r.net.IsRecordNode(p.ID) })
 }
@@ -93,7 +94,7 @@ func (r rollCall) former() []network.Peer {
 	return nil
 }
 
-// those names the peers whose state holds. A silent one has the zero state.
+// those names the peers whose state satisfies holds. A peer that did not answer has the zero state.
 func (r rollCall) those(peers []network.Peer, holds func(wire.NodeState) bool) (names []string) {
 	for _, peer := range peers {
 		if holds(r.states[peer.ID]) {
@@ -103,11 +104,12 @@ func (r rollCall) those(peers []network.Peer, holds func(wire.NodeState) bool) (
 	return names
 }
 
-// silent sorts the peers that gave no state by the cause. One that refused the asker runs, and is in neither.
+// silent sorts the peers that reported no state by the cause. A peer that refused the caller is running, and is in
+// neither list.
 func (r rollCall) silent(peers []network.Peer) (stopped, unreached []string) {
 	for _, peer := range peers {
 		switch err := r.failed[peer.ID]; {
-		case transport.OnTheWay(err) != nil: // that says nothing of the node
+		case transport.OnTheWay(err) != nil: // a failure on the path says nothing about the node
 		case notListening(err):
 			stopped = append(stopped, peer.ID.Short())
 		case err != nil && !wire.Forbidden.Has(err):
@@ -178,7 +180,7 @@ func (r rollCall) steps() []string {
 		add(withKey, "keep %s running until a quorum has taken over")
 		if len(r.those(nodes, at(wire.Starting))) > 0 {
 			add(r.those(r.former(), at("")), "start the former node %s if you can: the others may still need its record")
-			if before := r.net.Previous(); before != nil && len(serving) <= r.net.Faulty { // or the rest take over from those
+			if before := r.net.Previous(); before != nil && len(serving) <= r.net.Faulty { // with more nodes serving, the rest take the record from them
 				steps = append(steps, r.awaitedHandover(before, r.net.Hash(), answers)...)
 			}
 		}

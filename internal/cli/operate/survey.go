@@ -44,7 +44,7 @@ func findNetwork(ctx context.Context, dir, file string) (*network.Network, *iden
 	if file != "" {
 		n, readErr := authority.ReadNetwork(file)
 		if err != nil {
-			return n, identity.NewKey(), readErr // the record nodes say why that won't do
+			return n, identity.NewKey(), readErr // the record nodes will explain why they refuse a new key
 		}
 		return n, h.Key, readErr
 	}
@@ -56,7 +56,7 @@ func findNetwork(ctx context.Context, dir, file string) (*network.Network, *iden
 	return h.Network, h.Key, nil
 }
 
-// followEpochs has node keep later epochs, and ask its relays for them.
+// followEpochs makes node store later epochs, and ask the relays on its saved roster for them.
 func followEpochs(node *nodedir.Node) {
 	node.Network.Hold(follow.Holder(node.KeepEpoch, func() *roster.Roster { return follow.Saved(node) }))
 }
@@ -114,8 +114,8 @@ func recordState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error
 	return transport.Do(ctx, client, node.Calling(), wire.RecordState, wire.None{})
 }
 
-// surveyNetwork asks every record node, as key. One that keeps the roster but can't
-// vote or write has that as its error.
+// surveyNetwork asks every record node, using key. A node that serves the roster but can't vote or write gets that as
+// its error.
 func surveyNetwork(ctx context.Context, n *network.Network, key *identity.Key) (follow.Survey, error) {
 	for {
 		asked := n.Newest()

@@ -58,7 +58,8 @@ Its deputies can still read and cancel its deliveries, unless you void them.`,
 	return cmd
 }
 
-// withdraw ends the invite that which names. The record says what that is, since the folder may be an old one.
+// withdraw ends the invite named by which. It looks the invite up on the record, since the operator's folder may be
+// out of date.
 func withdraw(ctx context.Context, operator *authority.Authority, which string, unused, void bool) (authority.Issued, error) {
 	err := operator.Consult(ctx, authority.LabelsOf(which), func() ([]authority.Issued, error) {
 		note, _, err := operator.Find(which)
@@ -83,7 +84,7 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	client := transport.NewUserClient(operator.Key, new(transport.Line), operator.Network)
 	defer client.Close()
 	records := quorum.New(operator.Network, operator.Key, client)
-	if void { // first, so that no deputy of a thief's outlasts the withdrawal
+	if void { // first, so that no deputy whom a thief appointed outlasts the withdrawal
 		if err := records.VoidDeputies(ctx, serial); err != nil {
 			return note, err
 		}
@@ -109,7 +110,7 @@ func withdrawShared(ctx context.Context, records *quorum.Client, note authority.
 		if err := records.Withdraw(ctx, note.Shared()); err != nil || unused {
 			return err
 		}
-	} else if note.IsWhole() { // and so does that of a shared invite
+	} else if note.IsWhole() { // withdrawing a whole shared invite also ends all its free seats
 		if err := records.WithdrawSeat(ctx, note.Shared(), network.Whole(note.First)); err != nil || unused {
 			return err
 		}
@@ -124,7 +125,7 @@ func withdrawShared(ctx context.Context, records *quorum.Client, note authority.
 	return nil
 }
 
-// withdrawSeats takes seats of one window, in order.
+// withdrawSeats withdraws seats, which must be sorted and lie within one [wire.SeatWindow].
 func withdrawSeats(ctx context.Context, records *quorum.Client, family network.Serial, seats []int, unused bool) error {
 	const atOnce = 16
 	free, err := records.FreeSeats(ctx, family, seats[0], seats[len(seats)-1]-seats[0]+1)

@@ -14,8 +14,8 @@ import (
 
 const systemZoneFile = "/etc/localtime"
 
-// pinZone notes in terms the zone that TZ names as their hours are given, since a service
-// seldom has its volunteer's environment.
+// pinZone saves in terms the zone that TZ names at the time when the hours are set, since a service seldom has its
+// volunteer's environment.
 func pinZone(terms *allowance.Terms) error {
 	if terms.Zone = ""; !terms.Hours.AllDay() {
 		terms.Zone = os.Getenv("TZ")
@@ -24,8 +24,8 @@ func pinZone(terms *allowance.Terms) error {
 	return err
 }
 
-// zoneOf returns the zone of a relay's hours: that of TZ, or else the one that was noted with
-// them, or else the machine's. Package time would take UTC for any that it can't load.
+// zoneOf returns the time zone of a relay's hours: the one in TZ, or else the one saved with the hours, or else the
+// machine's. It fails for a zone that it can't load, where package time would silently use UTC.
 func zoneOf(terms allowance.Terms) (zone *time.Location, err error) {
 	if terms.Hours.AllDay() {
 		return time.Local, nil

@@ -17,10 +17,10 @@ type Backlog struct {
 	failure atomic.Pointer[error] // the first
 
 	mu      sync.Mutex
-	written chan struct{} // closed once all that was given so far is
+	written chan struct{} // closed once everything given so far is written
 }
 
-// NewBacklog returns one that writes to to, and warns of its first failure.
+// NewBacklog returns a Backlog on the writer to. It calls warn for the first write that fails.
 func NewBacklog(to io.Writer, warn func(string)) *Backlog {
 	b := &Backlog{to: to, warn: warn, written: make(chan struct{})}
 	close(b.written)

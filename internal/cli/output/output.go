@@ -80,7 +80,7 @@ func Unread(err error) bool {
 	return is && failed.Path == os.Stdout.Name() && errors.Is(err, syscall.EPIPE)
 }
 
-// Notef tells the user something that is no result.
+// Notef prints a note, as opposed to a result, on standard error.
 func (p Printer) Notef(format string, args ...any) {
 	fmt.Fprintln(p.Err, Safe(fmt.Sprintf(format, args...)))
 }

@@ -41,7 +41,8 @@ func (m *meter) observe(state progress.Snapshot, now time.Time) {
 	}
 }
 
-// bytesPerSecond returns the rate to show, and that at which the work that is left goes down. They differ while files are read back beside a download.
+// bytesPerSecond returns the rate to show, and the rate at which the remaining work shrinks. They differ while files
+// are being read back during a download.
 func (m *meter) bytesPerSecond() (shown, working float64) {
 	first, last := m.samples[0], m.samples[len(m.samples)-1]
 	if span := last.at.Sub(first.at).Seconds(); span > 0 {

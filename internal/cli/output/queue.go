@@ -15,14 +15,14 @@ const (
 	flushTime = time.Second
 )
 
-// NeverBlock is for a command that runs unattended. From now on, a standard error that nobody
-// reads holds up neither its work nor its stop. lost is told how many lines that cost, once
-// it is read again.
+// NeverBlock is for a command that runs unattended. After the call, a standard error that nobody reads delays neither
+// the command's work nor its exit. Once standard error is read again, lost is called with the number of dropped
+// lines.
 func NeverBlock(cmd *cobra.Command, lost func(lines int64)) {
 	cmd.Root().SetErr(newLogQueue(cmd.ErrOrStderr(), lost))
 }
 
-// Unattended is [For] after [NeverBlock], unless a terminal shows the command.
+// Unattended returns cmd's printer. It first calls [NeverBlock], unless the command runs on a terminal.
 func Unattended(cmd *cobra.Command) Printer {
 	if !For(cmd).onTerminal() {
 		NeverBlock(cmd, func(lines int64) {

@@ -30,7 +30,8 @@ func Ask(ctx context.Context, what string) (string, error) {
 	return AskOrRead(ctx, what, os.Getenv(Variable), Variable)
 }
 
-// AskOrRead is like [Ask], with another setting that names the file, and its value.
+// AskOrRead is like [Ask], but reads the passphrase from file unless that is "". setting is the flag or variable that
+// names the file, for messages.
 func AskOrRead(ctx context.Context, what, file, setting string) (string, error) {
 	if file != "" {
 		return read(file)
@@ -98,7 +99,7 @@ func prompt(ctx context.Context, question, setting string) (string, error) {
 	case <-ctx.Done():
 		return "", ctx.Err()
 	case got := <-answered:
-		if errors.Is(got.err, io.EOF) { // Ctrl-C, which a raw terminal turns into no signal
+		if errors.Is(got.err, io.EOF) { // Ctrl-C, which raises no signal on a raw terminal
 			return "", program.ErrInterrupted
 		}
 		return got.line, got.err

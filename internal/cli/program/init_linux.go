@@ -58,7 +58,7 @@ func startAgain() (*os.Process, error) {
 	own := &syscall.SysProcAttr{}
 	if group, err := unix.IoctlGetInt(0, unix.TIOCGPGRP); err != nil {
 		own.Setpgid = true
-	} else if group == 1 { // with any other, the terminal's group lies outside the namespace, and could not be given back
+	} else if group == 1 { // any other group lies outside the namespace, so the terminal could not be given back to it
 		own.Foreground = true
 	}
 	return os.StartProcess(self, os.Args, &os.ProcAttr{Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}, Sys: own})

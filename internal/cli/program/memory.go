@@ -6,12 +6,12 @@ import (
 	"runtime/metrics"
 )
 
-// garbageBytes is the least room that the collector is left. With none it would
-// run without a pause, free nothing, and take half the processor.
+// garbageBytes is the least room for garbage under the memory limit. With no room the collector would run without a
+// pause, free nothing, and take half the processor.
 const garbageBytes = 16 << 20
 
-// LimitMemory has the collector keep the process under softBytes. While what is
-// in use leaves no room under that, the limit follows it from cycle to cycle.
+// LimitMemory makes the collector keep the process under softBytes. While the memory in use leaves no room under
+// softBytes, the limit is raised to follow it after each collection.
 func LimitMemory(softBytes int64) {
 	debug.SetMemoryLimit(max(softBytes, memoryInUse()+garbageBytes))
 	runtime.AddCleanup(new([64]byte), LimitMemory, softBytes)

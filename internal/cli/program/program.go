@@ -25,7 +25,7 @@ const Interrupted = 130
 // unread is the exit code of a command whose result had no reader, as if it had died of SIGPIPE.
 const unread = 141
 
-// ErrInterrupted stands for a Ctrl-C that came as no signal.
+// ErrInterrupted stands for a Ctrl-C that was read as a key, and raised no signal.
 var ErrInterrupted = errors.New("interrupted")
 
 // Run runs the command that the process's arguments name, and returns the exit
@@ -82,8 +82,8 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	return int(fault.ClassOf(err))
 }
 
-// prepare makes every command note its start, since all that fails before is
-// wrong usage. A group of commands refuses to run by itself.
+// prepare makes every command set started when it begins to run, since any failure before that is a usage error. A
+// group of commands refuses to run by itself.
 func prepare(cmd *cobra.Command, started *bool) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -130,8 +130,8 @@ func usageError(cmd *cobra.Command, err error) error {
 
 func isSecret(arg string) bool { return identity.IsSecret(arg) || network.IsToken(arg) }
 
-// repeats reports whether a message has a telling stretch of any argument. A secret that was
-// pasted with a space in it is several arguments, of which only the first can be recognized.
+// repeats reports whether a message contains a recognizable part of any argument. A secret that was pasted with a
+// space in it becomes several arguments, of which only the first looks like a secret.
 func repeats(message string, args []string) bool {
 	const telling = 10
 	for end := telling; end <= len(message); end++ {

@@ -19,7 +19,7 @@ const timeoutFlag = "timeout"
 const (
 	// NoTimeout is for work that waits out any temporary trouble.
 	NoTimeout time.Duration = 0
-	// Query is for all of a query, and keeps it within the promised 15 s.
+	// Query limits the whole of a query, and keeps it within the promised 15 s.
 	Query = progress.QueryTime
 )
 

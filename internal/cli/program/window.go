@@ -13,7 +13,8 @@ func init() { cobra.MousetrapHelpText = "" } // or cobra would only say to open 
 // DoubleClicked reports whether Windows' Explorer has started the program with no arguments.
 func DoubleClicked() bool { return len(os.Args) == 1 && mousetrap.StartedByExplorer() }
 
-// RunInOwnWindow is like [Run], with args, in a window that closes with the process. It keeps an error in sight.
+// RunInOwnWindow is like [Run], with args, in a window that closes with the process. After an error it waits for
+// Enter, so that the user can read the message.
 func RunInOwnWindow(root *cobra.Command, args ...string) int {
 	root.SetArgs(args)
 	code := Run(root)

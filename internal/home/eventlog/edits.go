@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/statement"
 )
 
-// editStream has the times of this home's edits, for the kinds of statement that hold none.
+// editStream records when this home made each edit, for the kinds of statement that carry no time.
 const editStream = "edits"
 
 type edit struct {

@@ -21,10 +21,10 @@ import (
 	"baton/internal/system/disk"
 )
 
-// Kind is the home's folder for memos, also those of what it sent.
+// Kind names the home's folder for memos. Despite its value, it also holds the memos of sent deliveries.
 const Kind = "received"
 
-// A Memo is of one delivery.
+// A Memo is what the home keeps of one delivery.
 type Memo struct {
 	Dir string
 	id  delivery.ID

@@ -14,7 +14,7 @@ func (m *Memo) Proposal() []byte { return m.read("proposal", record.MaxProofByte
 // KeepProposal stores the statements that the sender is about to put to the vote.
 func (m *Memo) KeepProposal(encoded []byte) error { return m.keep("proposal", encoded) }
 
-// ForgetProposal removes them once they are in effect. If that fails, they only take space.
+// ForgetProposal removes the proposed statements once they are in effect. If that fails, they only waste space.
 func ForgetProposal(h *home.Home, id delivery.ID) {
 	m := Memo{h.WorkPath(Kind, id.String()), id}
 	_ = os.Remove(m.file("proposal"))

@@ -18,7 +18,7 @@ const (
 	signalLag = 250 * time.Millisecond
 	// exitTempFail is the exit code with which a command asks for another try.
 	exitTempFail = int(fault.Later)
-	// outputLag is how long a child that a command has left running is taken for the command.
+	// outputLag is how long, after a command has exited, baton waits for the output of a child that it left running.
 	outputLag = time.Second
 )
 
@@ -55,12 +55,14 @@ func (c command) Tell(ctx context.Context, m Message) error {
 	} else if cmd.ProcessState.ExitCode() == exitTempFail || lacksMeans(err) {
 		return fault.Later.Wrap(err)
 	}
-	// A service manager signals the command too, and it may end first. If ctx follows, that is no failure.
+	// A service manager signals the command too, and the command may end first. If ctx ends soon after, the command
+	// has not failed.
 	_ = wait.Sleep(ctx, signalLag)
 	return Retryable(err)
 }
 
-// lacksMeans reports whether a command could not be started for now. It has then not failed, and later events wait.
+// lacksMeans reports whether a command could not be started for lack of files, memory or processes. That does not
+// count as the command's failure, and later events wait.
 func lacksMeans(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
 	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOMEM || errno == syscall.EAGAIN
