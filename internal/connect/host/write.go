@@ -8,17 +8,17 @@ import (
 )
 
 const (
-	// joinBytes is how much data of several frames goes in one write. The machine
-	// hears of none until the socket has taken it all.
+	// joinBytes is the most data from several frames that is joined into one write. The machine gets no Sent event
+	// for any of those frames until the socket has taken the whole write.
 	joinBytes = 64 << 10
-	// spareBytes is the most that an idle connection keeps for its next frames.
+	// spareBytes is the largest buffer that an idle connection keeps for its next frames.
 	spareBytes = 2 << 10
 )
 
 // An outbox is what a connection has to send: each chunk, and then the tail.
 type outbox struct {
 	chunks    []chunk
-	writing   int // how many of those the writer has in hand
+	writing   int // how many of the chunks the writer goroutine is writing now
 	tail      []byte
 	unwritten int // bytes of frames, without their data
 
@@ -26,7 +26,8 @@ type outbox struct {
 	written chan struct{} // closed once the writer has ended
 }
 
-// A chunk is the bytes of a Data, and the frames up to its own.
+// A chunk is the payload of a Data frame (data), and the encoded frames that go before it (head), of which that Data
+// frame is the last.
 type chunk struct {
 	head, data []byte
 	loan       *loan
@@ -66,7 +67,7 @@ func (c *conn) sendData(e machine.SendData) {
 	c.carry(e.Range.Length)
 }
 
-// discard drops all that the writer does not have in hand.
+// discard drops everything in the outbox that is not being written now.
 func (c *conn) discard() {
 	for _, chunk := range c.chunks[c.writing:] {
 		c.host.held -= c.host.buffers.unqueue(chunk.loan)

@@ -44,7 +44,7 @@ type lot struct {
 	asks     int           // [Ask] events that wait for the hashes
 	urgent   time.Time     // since when something has waited for the hashes
 	askAgain time.Time
-	hashless bool // no holder gave them, since the last search
+	hashless bool // no holder has supplied the hashes since the last search
 
 	// seen has the rows that were rebuilt without hashes. They can be checked only all together, against the root.
 	seen   delivery.RowSet
@@ -53,10 +53,10 @@ type lot struct {
 
 	stuck      delivery.RowSet
 	stuckAt    time.Time
-	pulledAt   time.Time       // since when some row has been pulled
+	pulledAt   time.Time       // since when pulled has not been empty
 	refusedAt  time.Time       // the last refusal by a holder that may yet give the lot
 	sought     bool            // the keepers were asked for other holders
-	blocked    delivery.RowSet // stuck, and their row can't rebuild them
+	blocked    delivery.RowSet // stuck rows that can't be rebuilt from parity either
 	failed     delivery.RowSet // rows that have failed as inputs since the last search
 	doubted    delivery.RowSet // rows that have ever failed as inputs
 	lastResort bool            // holders that have sent wrong bytes are asked too
@@ -82,7 +82,8 @@ func (m *Machine) findStripe(index int) (at int, open bool) {
 	return slices.BinarySearchFunc(m.stripes, index, func(s *stripe, index int) int { return s.index - index })
 }
 
-// openLot returns nil unless the lot, which a peer may have named, is in an open stripe.
+// openLot returns the named lot, or nil if it is not in an open stripe. The name may come from a peer, and need not
+// be valid.
 func (m *Machine) openLot(name frame.Lot) *lot {
 	if at, open := m.findStripe(m.g.Stripe(name.Index)); open && name.Delivery == m.config.Delivery {
 		return m.stripes[at].lots[m.g.Column(name.Index)]
@@ -187,8 +188,8 @@ func (m *Machine) pull(l *lot, rows delivery.RowSet) {
 	flush()
 }
 
-// pullOf says how a piece is to be pulled. Padding is left out of a piece that is only to be written, and is no
-// input of a rebuild.
+// pullOf returns the scheduler's request for a piece. The request leaves out the piece's padding, unless the piece
+// is pulled only as an input of a rebuild or for its hash, or its lot is marked careful.
 func (m *Machine) pullOf(l *lot, row int) sched.Pull {
 	pull := sched.Pull{Lot: l.name, Bytes: m.g.SealedBytes(), Rank: m.rank(l.stripe.index, row), Priority: wire.Receiving, Single: l.careful}
 	if !l.need.Has(row) {
@@ -212,7 +213,8 @@ func (m *Machine) unpull(l *lot, row int) {
 	}
 }
 
-// drop gives up a piece, as needed and as an input. No job may be using the piece.
+// drop stops fetching a piece, whether it was needed itself or as an input of a rebuild. No job may be using the
+// piece.
 func (m *Machine) drop(l *lot, row int) {
 	m.unpull(l, row)
 	m.discard(l, delivery.OneRow(row))

@@ -101,7 +101,7 @@ func (m *Machine) taken(e Taken) {
 	if e.Held {
 		m.held.Add(m.g.Index(l.name.Index, row))
 	}
-	if t.discard && !l.probes.Has(row) { // it has been wanted since
+	if t.discard && !l.probes.Has(row) { // the piece was fetched only for its hash, but its contents are wanted now
 		m.pull(l, delivery.OneRow(row))
 	} else {
 		m.satisfy(l, row)
@@ -112,8 +112,8 @@ func (m *Machine) taken(e Taken) {
 	m.tend(l.stripe, row)
 }
 
-// reject deals with a piece that missed its hash. Nobody is blamed for bytes that came from several holders, or
-// were padded here: from then on, each piece of the lot is fetched whole from one holder.
+// reject handles a piece that does not match its hash. No holder is blamed if the bytes came from several holders,
+// or if the padding was added here. Instead, each of the lot's pieces is from then on fetched whole from one holder.
 func (m *Machine) reject(a arrival) {
 	l := a.lot
 	if len(a.from) == 0 {
@@ -134,7 +134,7 @@ func (m *Machine) reject(a arrival) {
 	}
 }
 
-// discard drops those of the rows that wait in a buffer, and returns them.
+// discard drops the waiting arrivals of the given rows, and returns the rows that it dropped.
 func (m *Machine) discard(l *lot, rows delivery.RowSet) (dropped delivery.RowSet) {
 	kept := l.waiting[:0]
 	for _, a := range l.waiting {

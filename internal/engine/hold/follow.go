@@ -36,8 +36,8 @@ func (m *Machine) isAlone(f *fill) bool {
 	return f != nil && len(f.fellows) > 0 && !slices.ContainsFunc(m.followers[f.name()], func(c *conn) bool { return f.fellow(c.peer) != nil })
 }
 
-// tell sends a lot's state to its followers, each on the newest of its connections.
-// The sender knows what is coming, so it is told only of other news.
+// tell sends a lot's state to the peers that follow the lot, each on its newest connection. The sender is told only
+// if senderToo is set, since it already knows which pieces it is putting.
 func (m *Machine) tell(name frame.Lot, why *wire.Refusal, senderToo bool) {
 	followers := m.followers[name]
 	if len(followers) == 0 {
@@ -61,8 +61,8 @@ func (s *deliveryLots) isSender(c *conn) bool {
 	return s.admitted != nil && s.admitted.Sender == c.peer
 }
 
-// maxFollowers bounds the work of one change to a lot. It leaves room for every holder
-// and repairer, and an account that has a sixteenth of it gets no more.
+// maxFollowers bounds the frames that one change to a lot causes. It leaves room for every holder and repairer. One
+// account may use at most a sixteenth of it.
 const maxFollowers = 16 * wire.MaxPeers
 
 // mayFollow reports whether there is room for [Machine.follow].
@@ -79,7 +79,7 @@ func (m *Machine) mayFollow(c *conn, account share.Account, name frame.Lot) bool
 	return m.follows.Fits(account, 1) && len(followers) < maxFollowers && ofAccount < wire.MaxPeers
 }
 
-// follow has c told of each change to a lot.
+// follow subscribes c to a lot, so that c gets a Have frame for each change.
 func (m *Machine) follow(c *conn, account share.Account, name frame.Lot) {
 	if _, follows := c.follows[name]; follows {
 		return
@@ -99,8 +99,8 @@ func (m *Machine) unfollow(c *conn, name frame.Lot) {
 	}
 }
 
-// unfollowAll ends a connection's follows. Its last news may be lost, so the peer's
-// next connection that follows a lot is told again.
+// unfollowAll ends all of a connection's subscriptions. Its last Have frames may be lost. So if the same peer
+// follows a lot on another connection, that connection gets the lot's state again.
 func (m *Machine) unfollowAll(c *conn) {
 	names := slices.SortedFunc(maps.Keys(c.follows), func(a, b frame.Lot) int {
 		return cmp.Or(delivery.Compare(a.Delivery, b.Delivery), a.Index-b.Index)
@@ -118,7 +118,8 @@ func (m *Machine) unfollowAll(c *conn) {
 	}
 }
 
-// gotFollow keeps a relay's interest in lots that are not reserved yet, since it may be ahead of the sender.
+// gotFollow handles a Follow frame. A relay may follow lots that are not reserved here yet, since its frame may
+// arrive before the sender's reservation.
 func (m *Machine) gotFollow(c *conn, by caller, follow frame.Follow, refusal *wire.Refusal) {
 	if follow.Lots.Len() > wire.MaxOrders {
 		m.hangUp(c)
@@ -130,7 +131,7 @@ func (m *Machine) gotFollow(c *conn, by caller, follow frame.Follow, refusal *wi
 		switch {
 		case refusal != nil && (refusal != errAbsent || !by.isRelay):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(refusal)})
-			return // or a stranger's few bytes would draw a great many
+			return // refuse only once, or a stranger's short frame would cause a great many answers
 		case !m.mayFollow(c, by.account, name):
 			m.send(c, frame.Have{Lot: name, Refusal: m.refusing(errBusy)})
 			continue
@@ -165,7 +166,7 @@ func (m *Machine) gotWantHashes(c *conn, by caller, want frame.WantHashes, refus
 	m.send(c, answer)
 }
 
-// A roll is a sender's call that waits for lots to be signed for.
+// A roll is a sender's Roll frame, whose answer waits until none of its lots is still filling.
 type roll struct {
 	frame.Roll
 	conn *conn

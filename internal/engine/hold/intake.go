@@ -16,7 +16,7 @@ import (
 
 const (
 	freshBytes = tuning.ServeBytes * 2 / 3
-	// maxGaps bounds the parts in which a piece may lie about.
+	// maxGaps bounds the number of missing ranges in a piece that has partly arrived.
 	maxGaps = 256
 )
 
@@ -25,23 +25,23 @@ var errFalse = wire.Malformed.Refuse("the piece is not the one that its sender s
 // intake is the state of the pieces that senders put. A Put frame begins an [arrival], Data frames fill its
 // buffer, and the whole piece then goes to a [Write] job.
 type intake struct {
-	bytes           *share.Pool // of the arrivals
+	bytes           *share.Pool // the memory that the arrivals use
 	writes          map[machine.Buffer]write
-	uploads, behind int // deliveries that are being put, and those of them that wait to be passed on
+	uploads, behind int // how many deliveries are being uploaded, and how many of those have pieces that wait to be passed on
 
 	fresh      []*fresh // oldest first
 	freshOf    map[frame.Piece]*fresh
-	freshBytes int // also of those that only a turn still uses
+	freshBytes int // the memory of the fresh pieces, including dropped ones that a turn still uses
 }
 
 func newIntake() intake {
 	return intake{bytes: share.NewPool(tuning.IntakeBytes), writes: map[machine.Buffer]write{}, freshOf: map[frame.Piece]*fresh{}}
 }
 
-// taking is a fill's part in the intake.
+// taking is the state that a fill keeps about the pieces that its sender puts.
 type taking struct {
 	arrivals  []*arrival
-	refused   delivery.RowSet // lately, for want of room; their other parts may still be on the way
+	refused   delivery.RowSet // rows recently refused for lack of memory; more of their frames may still be on the way
 	refusedAt time.Time
 }
 
@@ -50,8 +50,8 @@ type arrival struct {
 	row       int
 	buffer    machine.Buffer
 	signature identity.Signature
-	gaps      []gap // in order
-	conn      *conn // of its latest Put
+	gaps      []gap // the ranges that are still missing, in order
+	conn      *conn // the connection that brought its latest Put
 	touched   time.Time
 	writing   bool
 }
@@ -128,7 +128,8 @@ func (m *Machine) expect(c *conn, f *fill, put frame.Put) *wire.Refusal {
 }
 
 func (m *Machine) gotData(c *conn, r frame.Range, more bool) {
-	// Each Ack wakes both ends and draws a packet from the sender. A window holds two frames or more.
+	// Acks are kept rare, since each wakes both ends and makes the sender's TCP send a packet. Skipping one does not
+	// stall the sender, whose window holds two frames or more.
 	if c.acked += int64(r.Length); !more || m.now.Sub(c.ackedAt) >= tuning.AnswerTimeout/4 {
 		c.ackedAt = m.now
 		m.send(c, frame.Ack{Bytes: c.acked})
@@ -170,7 +171,8 @@ func (a *arrival) fill(r frame.Range) (news bool) {
 	return news
 }
 
-// resumePut writes a row's arrival once it is whole, or ends it if a holder has given the row.
+// resumePut writes a row's arrival once it is whole. It discards the arrival if the row has meanwhile been pulled
+// from another holder.
 func (m *Machine) resumePut(f *fill, row int) {
 	switch a := f.arrival(row); {
 	case a == nil || f.writing.Has(row):
@@ -246,7 +248,8 @@ func (m *Machine) putWritten(w write, e Written) {
 	}
 }
 
-// A fresh piece is one that its sender has just put, and that other holders are about to want.
+// A fresh piece is one that its sender has just put. It stays in memory, because the other holders are about to pull
+// it.
 type fresh struct {
 	piece     frame.Piece
 	buffer    machine.Buffer
@@ -254,7 +257,7 @@ type fresh struct {
 	signature *identity.Signature
 	since     time.Time
 	unserved  int // the bytes that those holders have yet to fetch
-	users     int // turns, and one while it is listed
+	users     int // a reference count: one for each turn that uses it, and one while it is in intake.fresh
 }
 
 func (m *Machine) keepFresh(f *fill, a *arrival) bool {

@@ -25,7 +25,7 @@ type repairs struct {
 	orders   *share.Orders
 	of       map[*share.Repair]*fill
 	stale    bool          // a repair may be able to start
-	final    []frame.Lot   // the lots whose rebuild missed the signed root, oldest first
+	final    []frame.Lot   // the lots whose rebuild did not match the signed root, oldest first
 	rebuilds []*rebuilding // the first one runs
 	overtaking
 }
@@ -39,12 +39,13 @@ func newRepairs(config Config) repairs {
 	return repairs{orders: share.NewOrders(config.Capacity, bandwidth, hour), of: map[*share.Repair]*fill{}, overtaking: newOvertaking(bandwidth)}
 }
 
-// A repairTask is an order whose lot is reserved. It takes nobody's word that the lot is short.
+// A repairTask is a repair order whose lot is reserved here. The relay does not trust the order: it checks by its
+// own survey that the lot lacks copies.
 type repairTask struct {
 	share.Repair
 	order     wire.RepairOrder
-	stripe    [][]network.Peer // by column, as the order and the keepers say
-	began     time.Time        // when it was first found short
+	stripe    [][]network.Peer // the holders of the stripe's lots by column, according to the order and the keepers
+	began     time.Time        // when a survey first confirmed that the lot lacks copies
 	surveying bool
 	surveyed  time.Time
 	copied    time.Time // when a holder last gave a row
@@ -185,9 +186,9 @@ func (d *repairTask) charge() charge {
 	return c
 }
 
-// watchRepair turns a copy into a rebuild, which reads a stripe for one lot, only while
-// nothing else will do. A holder that is merely busy or slow is waited for, unless the
-// keeper doubts it and has named the stripe too.
+// watchRepair turns a copy into a rebuild only if nothing else works, since a rebuild reads a whole stripe for one
+// lot. It waits for a holder that is merely busy or slow, unless the keeper doubts that holder and has therefore
+// listed the stripe's holders in the order.
 func (m *Machine) watchRepair(f *fill) {
 	d := f.repair
 	if d == nil || d.began.IsZero() || f.missing().Len() == 0 && f.roots != nil {
@@ -208,7 +209,7 @@ func (m *Machine) watchRepair(f *fill) {
 	case m.now.Sub(f.supplied) < timeout && (!doubted || m.now.Sub(d.copied) < tuning.Starved):
 	case m.now.Sub(d.surveyed) > tuning.Starved:
 		m.survey(f)
-	case m.hearsSender(f.parent): // which puts the lot again, and so moves a lot and not a stripe
+	case m.hearsSender(f.parent): // the sender will put the lot again, which moves one lot instead of a whole stripe
 	default:
 		d.TurnToRebuild(f.parent.admitted.Geometry.Data)
 		d.rebuild = m.beginRebuild(f.lot, d.stripe, d.charge())
@@ -216,7 +217,7 @@ func (m *Machine) watchRepair(f *fill) {
 	}
 }
 
-// copied ends a fill's rebuild, since a holder has just given a row.
+// copied notes that a holder has just supplied a row. Copying works again, so it ends any rebuild of the fill.
 func (m *Machine) copied(f *fill) {
 	if d := f.repair; d != nil {
 		m.repairs.orders.Pulled(int64(f.parent.pieceBytes()), m.now)
@@ -227,7 +228,8 @@ func (m *Machine) copied(f *fill) {
 	}
 }
 
-// cameBack checks the need for the repairs that a holder could not serve.
+// cameBack handles a holder that answers again. It checks whether the repairs that follow this holder are still
+// needed.
 func (m *Machine) cameBack(id identity.ID) {
 	if h := m.pulls.holders[id]; h != nil {
 		for _, f := range h.fills {
@@ -253,7 +255,7 @@ func (m *Machine) giveUp(f *fill, outcome Outcome) {
 	}
 }
 
-// endRepair takes a fill's order off the queue. outcome counts unless the lot is signed for.
+// endRepair takes a fill's order off the queue. It reports outcome, or Copied or Rebuilt if the lot is signed for.
 func (m *Machine) endRepair(f *fill, outcome Outcome) {
 	d := f.repair
 	if d == nil {

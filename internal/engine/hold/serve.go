@@ -12,11 +12,11 @@ import (
 
 // A want is a range that is owed to a caller.
 type want struct {
-	frame.Range // what has not been handed to the socket
+	frame.Range // the part that has not been handed to the socket yet
 	lane        *lane
 	account     share.Account
 	granted     int   // the offset up to which it has had turns
-	waitsIn     *fill // while its piece is coming
+	waitsIn     *fill // the fill in which it waits, while its piece is still arriving
 	vouched     bool
 	ended       bool
 }
@@ -25,7 +25,7 @@ type want struct {
 type lane struct {
 	conn  *conn
 	claim *claim
-	wants []*want // that need a turn
+	wants []*want // the wants that still need a turn
 }
 
 func (m *Machine) gotWant(c *conn, by caller, w frame.Want, refusal *wire.Refusal) {
@@ -68,8 +68,8 @@ func (l *lot) serves(row int) bool {
 	return l.fill == nil || l.fill.rows.Has(row) && !l.fill.rebuilt.Has(row)
 }
 
-// wake looks again at the wants that wait for some rows of f. Those whose piece has
-// neither come nor is coming are refused.
+// wake goes through the wants that wait for the given rows of f. It queues a want whose piece has arrived, and
+// refuses a want whose piece is no longer expected.
 func (m *Machine) wake(f *fill, rows delivery.RowSet, why *wire.Refusal) {
 	for _, w := range slices.Clone(f.waiting) {
 		switch {
@@ -83,7 +83,7 @@ func (m *Machine) wake(f *fill, rows delivery.RowSet, why *wire.Refusal) {
 	}
 }
 
-// lack ends a want early. Its turns end as their reads and frames do.
+// lack ends a want early with a Lack frame. The want's turns end later, when their reads and writes finish.
 func (m *Machine) lack(w *want, refusal *wire.Refusal) {
 	m.send(w.lane.conn, frame.Lack{Range: w.Range, Refusal: refusal})
 	m.endWant(w)

@@ -13,32 +13,32 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// serving is a connection's part in the outlet.
+// serving is the state that a connection keeps about the ranges that it serves.
 type serving struct {
 	wants     []*want
 	lanes     []*lane
 	turns     []*turn // oldest first
-	unsent    []*turn // for each frame at the socket
+	unsent    []*turn // the turn of each frame that the socket has yet to send
 	turnBytes int
-	progress  time.Time // when the socket last took a frame, or had none
+	progress  time.Time // when the socket last took a frame, or last had none to send
 	listed    bool
 }
 
 func (s *serving) hasRoom() bool { return len(s.turns) < connTurns }
 
-// A turn is some bytes of a want, and the buffer that they lie in.
+// A turn is the part of a want that is served in one go, with the buffer that holds its bytes.
 type turn struct {
 	want     *want
-	end      int // the offset at which they end
+	end      int // the offset in the piece at which the turn ends
 	since    time.Time
 	buffer   machine.Buffer
 	start    int    // the offset of the buffer's first byte
-	bytes    int    // of the buffer, if it is the turn's own
-	fresh    *fresh // whose buffer it is otherwise
+	bytes    int    // the buffer's size, if the turn owns the buffer
+	fresh    *fresh // otherwise, the fresh piece that owns the buffer
 	vouch    *identity.Signature
 	reading  bool
 	refusal  *wire.Refusal
-	frames   int // at the socket
+	frames   int // how many of its frames the socket has yet to send
 	cost     int
 	isRepair bool
 }
@@ -50,7 +50,7 @@ func (m *Machine) grant(l *lane) {
 	var refusal *wire.Refusal
 	if held == nil || !held.serves(w.Row) || w.End() > held.parent.sealedOrZero() {
 		refusal = m.absence(w.Lot.Delivery)
-	} else if k.recipient != (identity.ID{}) { // it may have asked for hours' worth before it was barred
+	} else if k.recipient != (identity.ID{}) { // check again, since a recipient may have queued hours of wants before it was barred
 		refusal = m.barring(c, w.Lot.Delivery)
 	}
 	if refusal != nil {
@@ -66,7 +66,7 @@ func (m *Machine) grant(l *lane) {
 		c.turnBytes /= 2
 	}
 	t.end = min(w.End(), t.start+c.turnBytes)
-	if c.turnBytes == mostTurnBytes && w.End() <= t.end+geometry.Overhead { // or a whole piece would take two reads
+	if c.turnBytes == mostTurnBytes && w.End() <= t.end+geometry.Overhead { // include the encryption overhead, or a whole piece would take two reads
 		t.end = w.End()
 	}
 	if t.isRepair {
@@ -100,7 +100,7 @@ func (s *deliveryLots) sealedOrZero() int {
 	return s.pieceBytes()
 }
 
-// load finds a turn's bytes in a fresh piece, or has them read.
+// load takes a turn's bytes from a fresh piece in memory, or else starts a Read job for them.
 func (m *Machine) load(t *turn, l *lot) {
 	w := t.want
 	if l.fill != nil {
@@ -201,7 +201,7 @@ func (m *Machine) endTurn(c *conn, t *turn) {
 	} else {
 		m.giveBack(t.buffer, t.bytes)
 	}
-	// A turn waits for the one before it.
+	// Adapt the size of the next turns. The time of this turn includes its wait for the turn before it.
 	if took := m.now.Sub(t.since); took > connTurns*tuning.Turn {
 		c.turnBytes = max(c.turnBytes/2, BlockBytes)
 	} else if took < tuning.Turn {
@@ -225,8 +225,8 @@ func (m *Machine) stopServing(c *conn) {
 	}
 }
 
-// closeStalled cuts off the peers that take no frame for long. Under an upload limit
-// a socket may have to wait for all the others.
+// closeStalled closes the connections that have taken no frame for a long time. The timeout grows with the number of
+// turns, since under an upload limit one socket may have to wait for all the others.
 func (m *Machine) closeStalled() {
 	o := &m.outlet
 	timeout := tuning.Stall + time.Duration(int64(o.turns*frameBytes)/m.Uplink)*time.Second

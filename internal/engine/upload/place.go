@@ -17,21 +17,22 @@ import (
 // placing is the state of the choice of holders.
 type placing struct {
 	roster   *roster.Roster
-	rosterAt time.Time // when it was asked for
+	rosterAt time.Time // when the roster was requested
 	fetchAt  time.Time // when the fetch that is under way began, or zero
 	// placer is nil until the offer is admitted and the roster is fresh.
 	placer     *placement.Placer
 	counter    *placement.Counter
-	earlyPicks []pick // dialled during admission
+	earlyPicks []pick // the likely holders that were dialled while the offer awaited admission
 	remembered []identity.ID
-	// wary says that a lot was refused, so that pieces wait for the answer to a reservation.
+	// wary is set once a relay has refused a lot. From then on, a holder gets no pieces until it has answered its
+	// reservation.
 	wary      bool
 	surveying bool
-	asked     []identity.ID // by a first survey
+	asked     []identity.ID // the relays that the first survey asked
 	// spareBytes is what is left of [placement.SpareBytes].
 	spareBytes int64
-	// starved is why some lot found no holder since the last review, and trouble
-	// why the last relay fell out.
+	// starved is the reason why some lot has found no holder since the last review. trouble is the latest reason why
+	// a relay refused or lost a lot.
 	starved, trouble error
 	shortage         error // starved, as of the last review
 	unplaced         map[*lot]bool
@@ -48,8 +49,8 @@ func (m *Machine) newPlacer(relays *roster.Roster) *placement.Placer {
 	return placement.New(config, relays.Within(m.config.Holders), m.config.Rand)
 }
 
-// pickEarly dials likely holders of the first stripe, which saves two round trips. Each lot gets one holder before
-// any gets two, or the last lots would have only the slow relays that are left.
+// pickEarly dials the likely holders of the first stripe before the offer is admitted, which saves two round trips.
+// Each lot gets one holder before any lot gets two. Otherwise only the slow relays would be left for the last lots.
 func (m *Machine) pickEarly() {
 	placer, dialled := m.newPlacer(m.config.Cached), map[identity.ID]bool{}
 	for range m.config.Copies {
@@ -65,8 +66,9 @@ func (m *Machine) pickEarly() {
 	}
 }
 
-// keepEarlyPicks places the first stripe as it was picked, as far as the fresh roster agrees.
-// If that has grown much, the picks would crowd the old relays, and are only preferred.
+// keepEarlyPicks gives the first stripe the holders that were picked early, if the fresh roster still allows them.
+// If the roster has grown by more than a quarter, those picks would crowd the old relays, so the placer merely
+// prefers them.
 func (m *Machine) keepEarlyPicks() {
 	for _, p := range m.earlyPicks {
 		entry, listed := m.roster.Get(p.relay)
@@ -136,8 +138,9 @@ func (m *Machine) listed(relays *roster.Roster) {
 	m.recount(m.stripes)
 }
 
-// letGo stops dialling a relay that has left. A relay that was filling lots is tried for some time more: if it was
-// only frozen, it would go on and sign for them.
+// letGo stops dialling a relay that has left the roster. If the relay has yet to be told to forget some lots, the
+// sender keeps dialling it for a while: a relay that was only frozen would otherwise wake up and sign for those
+// lots.
 func (m *Machine) letGo(r *relay) {
 	const rests = 10
 	if r.forget.Len() == 0 || m.now.Sub(r.downAt) > rests*tuning.Rest {
@@ -176,8 +179,8 @@ func (m *Machine) survey(ids []identity.ID, repairers bool) {
 	m.out.Add(Survey{Relays: slices.Clone(ids), AtOnce: m.conns / 2, Repairers: repairers, Roster: m.roster})
 }
 
-// surveyed counts on what relays say they have. A lot that one is filling is taken
-// to be there, until its Have shows which rows are not.
+// surveyed records the lots that relays say they have. If a relay is still filling a lot, it is assumed to have
+// every row until its Have frame shows which rows it lacks.
 func (m *Machine) surveyed(found []Finding) {
 	m.surveying = false
 	for _, f := range found {
@@ -198,7 +201,8 @@ func (m *Machine) surveyed(found []Finding) {
 			}
 		}
 	}
-	// If many were silent, the sender's router or line may take only a few calls at once.
+	// If many relays were silent, the sender's router or line may allow only a few calls at once. Ask those relays
+	// again, a few at a time.
 	asked := len(m.asked)
 	silent := slices.DeleteFunc(m.asked, func(id identity.ID) bool {
 		_, listed := m.roster.Get(id)
@@ -248,7 +252,7 @@ func (m *Machine) use(entry roster.Relay) *relay {
 func (m *Machine) staff(l *lot) {
 	for l.count((*holding).reliable) < l.wanted && m.addHolder(l) {
 	}
-	for _, h := range l.copies { // a slow relay's signed copy will do, if it has no spare
+	for _, h := range l.copies { // keep a slow relay's signed copy if the lot lacks reliable holders without it
 		h.ousted = h.ousted && (h.state < whole || l.count((*holding).reliable) >= l.wanted)
 	}
 	for len(l.copies) > l.wanted {
@@ -256,21 +260,22 @@ func (m *Machine) staff(l *lot) {
 		if h == nil {
 			return
 		}
-		if h.working() { // it or its spare was charged, and only one of them will sign
+		if h.working() { // refund the budget for spares: only one of this holder and its spare will sign
 			m.spareBytes += m.g.LotBytes(l.name.Index)
 		}
 		m.dismiss(h)
 	}
 }
 
-// surplus returns an unsigned copy that l can do without: enough others that were
-// never late have come as far, and no piece is on its way to it.
+// surplus returns an unsigned copy that l does not need, or nil. That is the case if l is done, if the copy's holder
+// is absent and has no rows, or if enough holders that were never late have all its rows and no piece is on its way
+// to it.
 func (m *Machine) surplus(l *lot) *holding {
 	done := l.done()
 	for _, h := range slices.Backward(l.copies) {
 		rows := h.has()
 		if h.wasLate {
-			rows = rows.Union(l.out()) // or nothing would show that the fault is not its own
+			rows = rows.Union(l.out()) // the others must have every row that was sent, or the delay may not be this holder's fault
 		}
 		ahead := l.count(func(other *holding) bool {
 			return other != h && other.reliable() && !other.wasLate && rows.Without(other.surelyHas()) == delivery.RowSet{}
@@ -282,8 +287,8 @@ func (m *Machine) surplus(l *lot) *holding {
 	return nil
 }
 
-// addHolder reports whether l may have another holder, and got one. Spares beside
-// holders that are only slow have a budget, since all may sign.
+// addHolder tries to give l one more holder, and reports whether it did. A spare for a holder that is merely slow is
+// charged to a budget, since both may end up storing the lot.
 func (m *Machine) addHolder(l *lot) bool {
 	bytes := m.g.LotBytes(l.name.Index)
 	needed := l.count((*holding).working) < l.wanted
@@ -302,7 +307,7 @@ func (m *Machine) addHolder(l *lot) bool {
 		}
 	}
 	if m.starved != nil && m.unplaced[l] {
-		return false // until the next review
+		return false // don't try again before the next review
 	}
 	entry, err := m.placer.Pick(l.name.Index)
 	if err != nil {
@@ -337,9 +342,9 @@ func (m *Machine) waiting() error {
 	return nil
 }
 
-// rest keeps new lots from r for a while.
+// rest gives r no new lots for a while.
 func (m *Machine) rest(r *relay, lots int, why error) {
-	r.refused, r.granted = m.now, false // with its last lot it forgets the grant
+	r.refused, r.granted = m.now, false // a relay forgets the grant when it drops its last lot
 	m.blame(r, lots, why)
 }
 
@@ -349,7 +354,7 @@ func (m *Machine) blame(r *relay, lots int, why error) {
 	m.reconsider(r)
 }
 
-// bar ends the upload's use of r for as long as others can take its place.
+// bar stops using r, which has lied, for as long as other relays can take its lots.
 func (m *Machine) bar(r *relay, why error) {
 	r.barred, r.lies, r.liedAt = true, r.lies+1, m.now
 	r.audited, r.last = false, nil
@@ -383,7 +388,7 @@ func (m *Machine) isDown(id identity.ID) bool {
 	return m.byID[id] != nil && !m.byID[id].downAt.IsZero()
 }
 
-// reviewRelays ends rests, and renews the roster.
+// reviewRelays lets relays get lots again once their rest is over, and fetches the roster again when it is old.
 func (m *Machine) reviewRelays() {
 	if m.shortage, m.starved = m.starved, nil; m.shortage == nil && m.roster != nil {
 		m.shortage = placement.CheckAnsweringPorts(m.config.Copies, m.roster, m.isDown)
@@ -404,7 +409,7 @@ func (m *Machine) reviewRelays() {
 		if !r.refused.IsZero() && m.now.Sub(r.refused) >= rest {
 			r.refused = time.Time{}
 		}
-		// What looked like a lie may have been a passing fault. Each lie makes the next chance rarer.
+		// What looked like a lie may have been a temporary fault. Each lie lengthens the wait for the next chance.
 		if r.barred && m.shortage != nil && m.now.Sub(r.liedAt) >= tuning.Rest*time.Duration(r.lies) {
 			r.barred = false
 		}

@@ -20,11 +20,12 @@ type calling struct {
 	nonce    custody.Nonce
 	rolling  bool      // holders are asked for their receipts
 	provedAt time.Time // when a holder last passed its audit
-	// The roll call has gone on with no lull since steadySince. stirredAt is its last question or answer.
+	// steadySince is when the roll call last resumed after a pause longer than a receipt's life. stirredAt is the
+	// time of its last request or answer.
 	steadySince, stirredAt time.Time
 
 	named bool
-	short *lot // the lot that last kept the roll call from being clean
+	short *lot // the lot that was last found to have too few receipts
 
 	certifying, certified bool
 	uncredited            bool      // the record nodes want other holders, and a new roster will show which
@@ -34,19 +35,19 @@ type calling struct {
 	published             []*holding // the copies in the last roll call that went to the keepers
 }
 
-// A rollEntry is a relay's part in the roll call.
+// A rollEntry is the roll call's state for one relay.
 type rollEntry struct {
 	roll       *frame.Roll // asked, and not yet answered
 	rollSent   bool
-	askedAt    time.Time // when it last went out
+	askedAt    time.Time // when roll was last sent
 	checking   *answer   // an answer that a [Verify] job is checking
 	last       *answer   // its last answer that passed the check
 	audited    bool
-	evaded     bool // it has disowned a lot when asked to prove it
+	evaded     bool // the relay has denied having a lot that was audited
 	doubted    bool // a record node did not count it in the last roll call
 	uncounted  bool // it was replaced for that, and gets no lots while others can take them
 	debt       debt
-	answerTime time.Duration // of its last receipt
+	answerTime time.Duration // how long its last receipt took to arrive
 	tardy      int           // audits that it answered too late to count
 }
 
@@ -54,7 +55,7 @@ type answer struct {
 	roll   frame.Roll
 	signed delivery.LotSet // what the relay had said it had signed for
 	record signed.Message
-	at     time.Time // when it was asked for, since it may have waited to be read
+	at     time.Time // when the receipt was requested; its arrival time would be too late, since it may have waited to be read
 }
 
 func (m *Machine) age(a *answer) time.Duration { return m.now.Sub(a.at) }
@@ -69,8 +70,8 @@ func (m *Machine) life() time.Duration {
 	return min(tuning.ReceiptLife+pass, tuning.LongestLife)
 }
 
-// young reports whether a counts. Only the other holders' turns make it last longer than
-// usual, and not a sleep of the sender's, or a wait for the record nodes.
+// young reports whether the receipt a is recent enough to count. It may be older than [tuning.ReceiptLife] only
+// because other holders were taking their turns, and not because the sender slept or waited for the record nodes.
 func (m *Machine) young(a *answer) bool {
 	return m.age(a) <= tuning.ReceiptLife || m.age(a) <= m.life() && !a.at.Before(m.steadySince) && !m.inLull()
 }
@@ -84,12 +85,14 @@ func (m *Machine) stir() {
 	m.stirredAt = m.now
 }
 
-// rollIsDue reports whether the roll call should begin: receipts will still be young at the end.
+// rollIsDue reports whether the roll call should begin. It does once the upload is so near its end that receipts
+// signed now will still count then.
 func (m *Machine) rollIsDue() bool {
 	return !m.rolling && m.placer != nil && m.rootedStripes == len(m.stripes) && m.confirmed && m.timeLeft() < tuning.ReceiptLife/3
 }
 
-// callRoll begins the roll call, and renews receipts that won't be young at the end.
+// callRoll begins the roll call when it is due, and asks again for receipts that would be too old at the upload's
+// end.
 func (m *Machine) callRoll() {
 	if m.rollIsDue() {
 		m.rolling = true
@@ -132,7 +135,7 @@ func (m *Machine) wantsReceipt(r *relay) bool {
 	return m.age(r.last) > m.life()*2/3-r.answerTime && m.timeLeft() < tuning.ReceiptLife/3
 }
 
-// ask prepares a question for r, if one is due.
+// ask prepares a Roll frame for r, if a receipt is due from r.
 func (m *Machine) ask(r *relay) {
 	if m.wantsReceipt(r) {
 		roll := frame.Roll{Delivery: m.config.Delivery, Nonce: m.nonce, Lots: r.lots(func(*holding) bool { return true })}
@@ -157,7 +160,8 @@ func (m *Machine) spots(r *relay) (spots []custody.Spot) {
 	return spots
 }
 
-// chargeReceipt has r owe its receipt from when it has signed for the lots in question, and lets an old receipt lapse.
+// chargeReceipt updates r's debt: r owes a receipt from the moment that it has signed for all the lots in the Roll.
+// It also discards r's last receipt if that is too old.
 func (m *Machine) chargeReceipt(r *relay) {
 	owed := 0
 	awaited := func(h *holding) bool { return h.state < whole && r.roll.Lots.Has(h.lot.name.Index) }
@@ -206,19 +210,19 @@ func (m *Machine) receipt(r *relay, f frame.Receipt) {
 	}
 }
 
-// tooSlow reports whether proofs took so much longer than is usual that r may have
-// fetched them elsewhere, or would serve no better. It gets twice as long the second time,
-// and each further time while it is needed.
+// tooSlow reports whether r's audit proofs took much longer than usual. If so, r may have fetched the data from
+// elsewhere, or would be as slow to serve it. The limit doubles for r's second audit, and again for each further
+// audit while r is needed.
 func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	limit := 4 * (m.contact() + m.usualAnswer) << r.tardy
-	if r.debt.owed == 0 { // it has not said that it has signed, so its time has not begun, and only a second answer can show it
+	if r.debt.owed == 0 { // r has not reported its lots as signed, so its timer has not started, and only a second answer can show that it is slow
 		return len(roll.Spots) > 0 && m.now.Sub(r.askedAt) > limit
 	}
 	r.answerTime = r.debt.age(m.now)
 	slow := len(roll.Spots) > 0 && r.answerTime > limit
 	switch r.debt.since = m.now; {
 	case !slow:
-	case r.tardy == 0 && !r.debt.late: // a second question costs less than new copies of all its lots
+	case r.tardy == 0 && !r.debt.late: // a second audit costs less than new copies of all its lots
 		r.tardy++
 	default:
 		r.debt.late, r.suspected = true, m.now
@@ -227,8 +231,8 @@ func (m *Machine) tooSlow(r *relay, roll frame.Roll) bool {
 	return slow
 }
 
-// needed reports whether some lot of r's has too few holders whose answers are in time. After r's
-// first slow answer that is not enough: no other relay must be left to take the lot.
+// needed reports whether one of r's lots has too few holders that answer in time. Once r has had a slow answer, it
+// is needed only if, in addition, no other relay is left to take that lot.
 func (m *Machine) needed(r *relay) bool {
 	return slices.ContainsFunc(r.copies, func(h *holding) bool {
 		prompt := h.lot.count(func(other *holding) bool { return other.present() && !other.relay.debt.late })
@@ -236,7 +240,8 @@ func (m *Machine) needed(r *relay) bool {
 	})
 }
 
-// verified handles a checked receipt. It keeps in the ledger only the copies that the receipt confirms.
+// verified handles a checked receipt. It marks the copies that the receipt confirms as attested, and dismisses
+// signed copies that the receipt leaves out.
 func (m *Machine) verified(e Verified) {
 	r := m.byID[e.Relay]
 	a := r.checking
@@ -281,14 +286,14 @@ func (m *Machine) verified(e Verified) {
 	r.debt = debt{}
 }
 
-// counts reports whether h may stand in a roll call just now.
+// counts reports whether h counts as a copy now: its relay is up, and has confirmed it in a recent receipt.
 func (m *Machine) counts(h *holding) bool {
 	r := h.relay
 	return h.state == attested && r.downAt.IsZero() && m.young(r.last)
 }
 
-// handOff records a clean roll call, and ends the upload if a roll call that is on record and with the keepers
-// still holds.
+// handOff gives the roll call to the record nodes and the keepers, once every lot has enough receipts. It ends the
+// upload if they already have a roll call whose copies still count.
 func (m *Machine) handOff() {
 	if !m.rolling || !m.named || !m.sourceChecked || m.certifying || m.publishing || m.uncredited {
 		return
@@ -371,9 +376,9 @@ func (m *Machine) recorded(e Certified) {
 	}
 }
 
-// retryUncounted gives another chance to one relay that a record node did not list. A quorum can do without some
-// nodes, but not without every node that misses some relay. The relay is drawn at random, so that no useless order
-// of tries repeats.
+// retryUncounted gives another chance to one relay that a record node did not list. It tries one relay at a time,
+// because each such relay may cost the vote of a different node, and a quorum can spare only a few. It draws the
+// relay at random, so that a failing order of tries does not repeat.
 func (m *Machine) retryUncounted() {
 	out := slices.DeleteFunc(slices.Clone(m.relays), func(r *relay) bool { return !r.uncounted })
 	if len(out) > 0 && m.now.Sub(m.retriedAt) >= tuning.ShortRest {
@@ -382,7 +387,8 @@ func (m *Machine) retryUncounted() {
 	}
 }
 
-// canSpare reports whether others can pass on all of r's lots, so that no node's word makes the sender upload everything again.
+// canSpare reports whether other holders can supply all of r's lots. Only then is r replaced, so that a record node
+// can't make the sender upload everything again.
 func (m *Machine) canSpare(r *relay) bool {
 	return !slices.ContainsFunc(r.copies, func(h *holding) bool {
 		return h.lot.wanted > 1 && h.lot.count(func(other *holding) bool { return other != h && other.state >= whole }) == 0

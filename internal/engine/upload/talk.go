@@ -15,8 +15,8 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// greet begins a connection. What went out on an earlier home connection may be lost, so all of it is said again.
-// Other flows carry only pieces.
+// greet handles a new connection to a relay. If it is the relay's home connection, greet repeats every request,
+// since those sent on the previous home connection may be lost. Other connections carry only pieces.
 func (m *Machine) greet(conn machine.Conn, id identity.ID, home bool) {
 	if !home {
 		return
@@ -32,7 +32,7 @@ func (m *Machine) greet(conn machine.Conn, id identity.ID, home bool) {
 	}
 	m.update(r, func(f frame.Frame) { m.out.Add(machine.Send{Conn: conn, Frame: f}) })
 	if len(r.copies) == 0 {
-		m.touchRelay(r) // it may need no connection after this one
+		m.touchRelay(r) // the relay has no lots, so the sender may no longer need a connection to it
 	}
 }
 
@@ -46,13 +46,13 @@ func (r *relay) unsigned() (copies []*holding) {
 	return copies
 }
 
-// tell brings r up to date, and keeps a connection to it for as long as there is a use for one.
+// tell sends r the requests that it has not had yet. It stays connected to r for as long as the upload needs r.
 func (m *Machine) tell(r *relay) {
 	if m.needs(r) {
 		m.connect(r)
 	}
-	// A new connection is told everything as it begins. A roll that went out twice on one connection would leave a
-	// spare answer, which would be mistaken for the answer to a later question.
+	// Send nothing before the connection is open, since greet then sends everything. A Roll frame that went out
+	// twice on one connection would get an extra answer, which would be mistaken for the answer to a later Roll.
 	if _, connected := m.sched.PeerOf(r.home); connected && r.warm && r.downAt.IsZero() {
 		m.update(r, func(f frame.Frame) { m.sched.Send(r.Peer(), f) })
 	}
@@ -91,8 +91,9 @@ func (m *Machine) update(r *relay, send func(frame.Frame)) {
 	}
 }
 
-// owesRoots reports whether h is to be given its stripe's roots. The holders of the first lot get them at once,
-// and pass them on. Any other holder gets them if it lacks them at its last row.
+// owesRoots reports whether the sender should now give h its stripe's roots. The holders of the stripe's first lot
+// get them at once, and pass them on. Any other holder gets them only if it still lacks them when at most one row of
+// its lot is left to send.
 func (m *Machine) owesRoots(h *holding) bool {
 	l := h.lot
 	return !h.rooted && h.state < whole && l.stripe.roots != nil && m.confirmed && (l == l.stripe.lots[0] || l.all.Without(l.sent).Len() <= 1)
@@ -121,8 +122,9 @@ func (h *holding) fellows() (peers []network.Peer) {
 	return peers
 }
 
-// placement returns the sender's signed list of the lots that it has placed on r. The list keeps lots that the
-// sender has dismissed, since r may have signed for them, and accepts only a few placements that leave any out.
+// placement returns the sender's signed list of the lots that it has placed on r. The list keeps the lots that the
+// sender has dismissed, for two reasons: r may have signed for them, and r accepts only a few new lists that leave
+// out an earlier lot.
 func (m *Machine) placement(r *relay) custody.Placement {
 	r.named = r.named.Union(r.lots(func(h *holding) bool { return h.placed }))
 	if !m.config.Unplaced && !r.named.Equal(r.placement.Lots) {
@@ -172,9 +174,9 @@ func (m *Machine) have(h *holding, f frame.Have) {
 		h.taken = delivery.RowSet{}
 	}
 	d := &h.debt
-	rises := state > h.state && (d.oldest == owesAnswer || state == whole) // to answer again on a new connection ends no wait
+	rises := state > h.state && (d.oldest == owesAnswer || state == whole) // merely repeating an answer on a new connection is not progress
 	if d.paid += rows.Without(h.rows).Len(); d.owed > 0 && (rises || d.oldest >= 0 && rows.Has(d.oldest)) {
-		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // on a slow line they come in bursts
+		row := timeFor(m.g.Width()*m.g.SealedBytes(), max(m.sched.Totals().Rate, 1)) // the time to upload one row; on a slow line, a holder's pieces come in bursts
 		r.wait.note(d.age(m.now), m.now, tuning.Stall+min(row, 2*tuning.LongestQueue))
 	}
 	h.missed = h.missed.Union(h.rows.Without(rows))
@@ -185,7 +187,8 @@ func (m *Machine) have(h *holding, f frame.Have) {
 	m.touch(l)
 }
 
-// refusal returns a relay's refusal as an error, and has a refusal checked if it would end the upload.
+// refusal returns a relay's refusal as an error. A claim that the delivery is released would end the upload, so
+// refusal starts a job that checks it.
 func (m *Machine) refusal(refusal *wire.Refusal) error {
 	if refusal.Code == wire.Released {
 		m.out.Add(CheckRelease{Refusal: refusal})

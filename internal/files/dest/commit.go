@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// fewEntries are synced one by one. Syncing the whole file system instead
-	// would also wait for what other programs have written.
+	// Up to fewEntries entries are synced one by one. Syncing the whole file system instead would also wait for what
+	// other programs have written.
 	fewEntries = 256
 	// Syncing one more file takes about as long as writing this much.
 	entrySyncBytes = 64 << 10
@@ -25,9 +25,10 @@ const (
 )
 
 // Commit gives the package its final name, and returns that path. The caller must have written or verified every
-// wanted byte, and check must be able to verify them. Once Commit returns nil, all of the package was right at one
-// moment, has that name, and survives a power cut. A folder that is already there keeps what the package does not
-// have, and the files that are equal. After a [Changed] it may be called again.
+// wanted byte, and check must be able to verify them. If Commit succeeds, there was a moment at which the whole
+// package was correct, and the package has its final name and survives a power cut. A folder that already has that
+// name keeps its extra files, and its files that equal the package's. After a [Changed] error, Commit may be called
+// again.
 func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error) {
 	d.clock.lax = d.clock.keeping == noTimes // an earlier call may have given up on the change times
 	switch {
@@ -63,7 +64,7 @@ func (d *Dest) commitStage(ctx context.Context, check Check) error {
 		return err
 	}
 	d.stage.guards.release()
-	if d.present, d.stage = plan, nil; plan[0] != alike && d.clock.tells { // it was one rename
+	if d.present, d.stage = plan, nil; plan[0] != alike && d.clock.tells { // one rename moved the whole package, so no further check is needed
 		return nil
 	} else if !d.clock.tells && mayLoseMoved(d.area.dirPath) {
 		clear(d.prints)
@@ -121,7 +122,8 @@ func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err erro
 	}
 }
 
-// checkStage finishes some staged entries, syncs the stage, and reads those files and some in place.
+// checkStage finishes the files in staged, and syncs the stage. It then reads back those of them that are still
+// unread, and the files in inPlace.
 func (d *Dest) checkStage(ctx context.Context, staged, inPlace []int, check Check) error {
 	s := d.stage
 	unread, err := s.finishFiles(ctx, slices.DeleteFunc(staged, func(i int) bool { return d.listing.Entries[i].Kind != listing.File }), false)
@@ -159,7 +161,8 @@ func (d *Dest) lockFinal(ctx context.Context) error {
 	}
 }
 
-// commitExisting syncs a tree that anyone may have put there a moment ago.
+// commitExisting commits a tree that was already under the final name. It syncs the tree, since another program may
+// have written it just now.
 func (d *Dest) commitExisting(ctx context.Context, check Check) error {
 	if err := d.lockFinal(ctx); err != nil {
 		return err

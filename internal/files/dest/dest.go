@@ -55,7 +55,7 @@ type Dest struct {
 	present findings      // what was under the final name when the Dest was opened
 	prints  []fingerprint // fingerprints of those files, from before they were read
 	stage   *stage        // nil when the package is under its final name
-	moved   []int         // the entries that an earlier run gave their final names, and never saw synced
+	moved   []int         // the entries that an earlier run moved to their final names, but may not have synced
 
 	resumed, committed bool
 	published          bool // all that is wanted has been given its final name
@@ -220,7 +220,7 @@ func (d *Dest) ReadAt(p []byte, off int64) error {
 	return d.stage.tree.Reads.EachPart(d.layout, p, off, d.ifWanted(d.stage.withBorrowed(d.stage.read)))
 }
 
-// ifWanted makes use pass over the files that are not wanted.
+// ifWanted wraps use so that it skips the files that are not wanted.
 func (s *shape) ifWanted(use func(i int, part []byte, fileOff int64) error) func(int, []byte, int64) error {
 	return func(i int, part []byte, fileOff int64) error {
 		if !s.only.Has(i) {
@@ -230,8 +230,8 @@ func (s *shape) ifWanted(use func(i int, part []byte, fileOff int64) error) func
 	}
 }
 
-// Replace turns an existing Dest, whose consent replaces files, into a
-// writable one. Commit then replaces the files that differ.
+// Replace makes a Dest writable although it is [Dest.Existing]. Its consent must allow replacing files. Commit then
+// replaces the files that differ.
 func (d *Dest) Replace(ctx context.Context) error {
 	if !d.Existing() || !d.consent.ReplacesAny() || d.area.closed() {
 		return errors.New("only an existing package that may be overwritten can be replaced")
@@ -266,7 +266,7 @@ func (d *Dest) Close() error {
 	return nil
 }
 
-// abandon leaves the temporary area behind only if it can hold content.
+// abandon closes d without a commit. It removes the temporary area, unless the area may hold partial data.
 func (d *Dest) abandon() {
 	d.release()
 	if d.area.closed() {

@@ -5,10 +5,9 @@ import (
 	"baton/internal/files/tree"
 )
 
-// ReadAt fills p with the contents from off on. It fails with [fault.Local]
-// if a file can't be read, is gone, goes on past its size, or has another size or
-// modification time than it had. Subtler changes are left to [Source.Unchanged], so that the
-// caller can read again and see whether any byte differs.
+// ReadAt fills p with the package's contents, starting at off. It fails with [fault.Local] if a file can't be read,
+// is gone, has more bytes than its listed size, or has changed its size or modification time since the scan. Subtler
+// changes are left to [Source.Unchanged], so that the caller can read again and see whether any byte differs.
 func (s *Source) ReadAt(p []byte, off int64) error {
 	return s.tree.Reads.EachSpan(s.layout, p, off, s.readPart)
 }
@@ -20,7 +19,7 @@ func (s *Source) readPart(i int, part []byte, fileOff int64) error {
 	}
 	if err == nil && fileOff+int64(len(part)) == s.listing.Entries[i].Size {
 		if err = s.tree.CheckEnd(i); s.wasRead != nil && !s.wasRead[i].Swap(true) {
-			s.walker.advance() // a piece can hold thousands of files
+			s.walker.advance() // report progress for each file, since one piece can hold thousands of files
 		}
 	}
 	if err == nil {

@@ -82,13 +82,13 @@ func (r *reception) readBack(ctx context.Context, files *dest.View, ranges []des
 	return r.pkg.sums.readBack(ctx, files, ranges, r.hasRead)
 }
 
-// planRepair plans to fetch some ranges again, which another program has changed.
+// planRepair plans to fetch again the ranges that another program has changed.
 func (f *filling) planRepair(ranges []listing.Range) download.Plan {
 	f.Progress.Rename("repairing the files that changed")
 	return download.Plan{Fetch: setOf(slices.Values(piecesOf(f.geometry, ranges)))}
 }
 
-// recheck plans to fetch the kept pieces that do not pass.
+// recheck verifies the pieces that were kept, and plans to fetch those that fail.
 func (f *filling) recheck(ctx context.Context) (plan download.Plan, err error) {
 	if f.mayCheck != nil {
 		if err := wait.Until(ctx, f.mayCheck); err != nil {

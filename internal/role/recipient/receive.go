@@ -18,9 +18,9 @@ import (
 // maxRechecks bounds the race with a program that keeps changing the files.
 const maxRechecks = 2
 
-// Receive writes a delivery into opts.Out, and waits out passing trouble until ctx ends. On success every wanted
-// byte is verified against the root and synced under its final name and, for a whole package, the receipt is on a
-// quorum of record nodes. After a failure or a kill, the same call goes on from there.
+// Receive writes a delivery into opts.Out, and retries after temporary failures until ctx ends. On success, every
+// wanted byte is verified against the root and synced under its final name. For a whole package, a quorum of record
+// nodes also has the receipt. After a failure or a kill, the same call resumes the work.
 //
 // If receiving a part completes the folder, Receive goes on to check all of it, and signs the receipt.
 func Receive(ctx context.Context, opts Options) (Result, error) {
@@ -56,13 +56,14 @@ func (s *session) loadAndReceive(ctx context.Context) (Result, error) {
 	return result, nil
 }
 
-// A vetoError is from [Options.Vet]. It is about the command, and so no failure of the delivery.
+// A vetoError is an error from [Options.Vet]. It rejects the command, so it is not recorded as a failure of the
+// delivery.
 type vetoError struct{ error }
 
 func (e vetoError) Unwrap() error { return e.error }
 
-// A reception is the operation of [Receive]. It either fills the destination, or
-// compares what is there already, and may then fill it after all.
+// A reception is the operation of [Receive]. It fills the destination. If the package seems to be there already, it
+// first compares the files, and fills the destination only if they differ and may be replaced.
 type reception struct {
 	*transfer
 	dest     *dest.Dest
@@ -73,7 +74,7 @@ type reception struct {
 	path     string
 	earlier  []*earlier // see [reception.findEarlier]
 	outdated bool       // [reception.planOutdated] has found a file
-	rechecks int        // of files that other programs have changed
+	rechecks int        // how often files were checked again because another program changed them
 
 	reporter *tasks
 	opened   atomic.Bool // the destination has passed its checks
@@ -186,12 +187,12 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, err
 	}
 	options := dest.Options{Tag: r.Delivery.String(), Consent: r.updateConsent(), Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.recordWatcher.lookIfStale}
-	options.Staging = func(folder string) { _ = places.Note(folder) } // in case of a kill; a failure shows below
+	options.Staging = func(folder string) { _ = places.Note(folder) } // note the folder now, in case the process is killed; the same call below reports a failure
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
 	done()
 	if way, is := errors.AsType[*dest.InTheWay](err); is && r.released() && (way.Blocked || len(way.Entries) > 0) {
-		if err = ended(r.record); r.me.State == record.Complete { // nothing could replace those files, but they may be damaged copies of what was received
+		if err = ended(r.record); r.me.State == record.Complete { // the data is deleted, so those files can't be replaced; name them, since they may be damaged copies of what was received
 			err = fmt.Errorf("%w\n%s", err, way.Error())
 		}
 		return plan, err
@@ -203,7 +204,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	}
 	r.useFiles(ctx, r.dest)
 	r.opened.Store(true)
-	// A full home must not keep a package that is there from its receipt.
+	// If the package is already there, a full disk under the home must not prevent its receipt.
 	switch err := places.Note(r.dest.PartialPath()); {
 	case r.dest.Existing():
 		return download.Plan{Check: true}, nil
@@ -273,7 +274,7 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	if r.filling != nil {
 		r.filling.meter.finish()
 	}
-	_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full home must not keep a package from its receipt
+	_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full disk under the home must not prevent the receipt
 	if err := r.removeCut(ctx); err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func sign[T signed.Body](s *session, body T) signed.Message {
 	return signed.Sign(s.Home.Key, s.Home.Network.ID, body)
 }
 
-// collect signs for the package key, unless that is on record, and gets it.
+// collect returns the package key. It first signs the statement "collected", unless that is already on record.
 func (s *session) collect(ctx context.Context) (crypt.Key, error) {
 	if s.me.Collected {
 		return s.unwrap(ctx, s.me.PackageKey, s.record.Admitted.PackageKey)
@@ -67,7 +67,8 @@ func (s *session) lastSeen() record.Recipient {
 	return record.Recipient{}
 }
 
-// progress signs a progress statement. It is dated when the work last advanced, which was ago before now.
+// progress signs a progress statement. The statement is dated when the work last advanced, and ago says how long ago
+// that was.
 func (s *session) progress(ctx context.Context, step int, verified delivery.LotSet, ago time.Duration) signed.Message {
 	return sign(s, statement.Progress{
 		Delivery: s.Delivery, Seq: s.nextSeq(), Time: s.clock.Now(ctx).Add(-ago).UnixMilli(), Step: step,
@@ -116,8 +117,8 @@ func (s *session) complete(ctx context.Context) error {
 	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
 }
 
-// explain returns the error that a failed run should end with. Data that has vanished may
-// have been cancelled meanwhile. A failure that no waiting cures goes on record.
+// explain returns the error with which a failed run should end. If data has vanished, explain checks whether the
+// delivery has ended meanwhile. It puts a permanent failure on record.
 func (s *session) explain(ctx context.Context, cause error) error {
 	failed := fault.Integrity.Has(cause) || fault.Local.Has(cause) && !s.unasked && !errors.Is(cause, dest.ErrBusy) && !disk.Passing(cause)
 	if !failed && !fault.NotFound.Has(cause) {
@@ -164,7 +165,7 @@ func reasonOf(cause error) statement.Cause {
 	return statement.BadFolder
 }
 
-// whyEnded returns what the record says against a download now, or nil.
+// whyEnded reads the record again, and returns the reason why it now forbids the download, or nil.
 func (s *session) whyEnded(ctx context.Context, cause error) error {
 	rec, err := s.Records.Read(ctx, s.Delivery)
 	if barred := s.barred(rec, err); err != nil || barred != nil {

@@ -35,7 +35,7 @@ const (
 	foldLane
 )
 
-// laneWorkers lets a search run beside a step, and keeps a fast disk's queue full.
+// laneWorkers has enough workers to run a search during a step, and to keep a fast disk's queue full.
 var laneWorkers = []int{stepLane: 3, pieceLane: 32, foldLane: min(runtime.GOMAXPROCS(0), 8)}
 
 // An operation is what a command does with a delivery once its listing is known: receive it, check it or preview it.
@@ -54,7 +54,7 @@ type transfer struct {
 	pkg           *knownPackage
 	host          *host.Host
 	recordWatcher *recordWatcher
-	recipe        *patch.Patch // of a patch, once it is fetched
+	recipe        *patch.Patch // is set for a delivery that is a patch, once its recipe is fetched
 	locked        bool         // see [transfer.keepLock]
 	answers       sync.Map     // by lot, a channel for the hashes that were asked for
 	scratch       sync.Pool
@@ -62,7 +62,8 @@ type transfer struct {
 	waiting       atomic.Bool  // the download waits for a holder
 }
 
-// newTransfer gets the lot roots and the kept listing, and starts on all else that comes from the record.
+// newTransfer loads the lot roots and any listing that an earlier run saved. It also starts fetching everything else
+// that comes from the record.
 func (s *session) newTransfer(ctx context.Context) (*transfer, error) {
 	t, err := s.rootlessTransfer()
 	if err == nil {
@@ -71,7 +72,8 @@ func (s *session) newTransfer(ctx context.Context) (*transfer, error) {
 	return t, err
 }
 
-// rootlessTransfer leaves the lot roots to the caller, and so waits for no call.
+// rootlessTransfer is newTransfer without the lot roots, which the caller must load. So it waits for no network
+// call.
 func (s *session) rootlessTransfer() (*transfer, error) {
 	s.finder.aim(s.record, s.me.Ticket)
 	p, err := s.newPackage()
@@ -223,7 +225,7 @@ func (t *transfer) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
 		}
 		piece := job.Recipe.Piece(part.Column)
 		if ctx.Err() != nil || t.pkg.seal(ctx, t.geometry.Index(piece.Lot.Index, piece.Row), *scratch, nil) != nil {
-			return nil // the machine fetches it
+			return nil // the piece can't be read back, so the machine fetches it
 		}
 		return *scratch
 	})

@@ -97,7 +97,7 @@ func (r *relay) doAtOnce(job machine.Job) machine.Event {
 	switch j := job.(type) {
 	case hold.Allot:
 		name := frame.Lot{Delivery: j.Delivery.ID, Index: j.Lot}
-		lot, _ := r.reserve(j.Delivery, j.Lot) // the machine has checked the space by the same figures; a failure shows in the lot's state
+		lot, _ := r.reserve(j.Delivery, j.Lot) // the machine has already checked that there is room; a failure shows in the lot's state
 		if state := stateOf(lot); state != hold.Filling {
 			return hold.Changed{Lot: name, State: state}
 		}
@@ -223,7 +223,7 @@ func (r *relay) fold(ctx context.Context, job rebuild.Fold) rebuild.Folded {
 		}
 		piece, size := job.Recipe.Piece(part.Column), job.Recipe.Geometry.SealedBytes()
 		if sealed == nil {
-			sealed, _ = r.pool.Get(ctx, size) // it fails only as the relay stops
+			sealed, _ = r.pool.Get(ctx, size) // Get fails only when the relay is stopping
 		}
 		lot := r.lot(piece.Lot)
 		if lot == nil || sealed == nil {

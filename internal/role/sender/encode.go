@@ -230,8 +230,8 @@ func (e *encoder) sign(p *piece) {
 	p.signature = signed.Sign(e.sender, e.network, statement.Piece{Delivery: e.id, Lot: p.lot, Row: p.row, Hash: p.hash}).Signature
 }
 
-// addParity works on the same range of every piece at a time, so that all cores
-// share one row.
+// addParity computes a row's parity pieces. It splits the pieces into byte ranges and encodes the ranges in
+// parallel, so that several cores can work on one row.
 func (e *encoder) addParity(pieces []piece) error {
 	const rangeBytes = 64 << 10
 	size := e.g.SealedBytes()
@@ -307,7 +307,7 @@ func (e *encoder) roots(stripe int) (statement.StripeRoots, error) {
 	return roots, e.journal.sync()
 }
 
-// inParallel calls do for 0 to n-1 on as many cores as pay off.
+// inParallel calls do for each i from 0 to n-1, on up to 16 goroutines, since more do not pay off.
 func inParallel(n int, do func(i int) error) error {
 	var group errgroup.Group
 	var next atomic.Int64

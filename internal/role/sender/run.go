@@ -48,13 +48,13 @@ type run struct {
 	confirmed    atomic.Bool  // the offer is on record
 	certificates atomic.Int64 // that this run has put to the vote
 	comparing    atomic.Bool  // the progress display shows the source check
-	expires      time.Time    // by the record
+	expires      time.Time    // when the delivery expires, according to the record
 
 	showing sync.Mutex // guards shown, and the send's shownDone
 	shown   upload.Report
 }
 
-// Why a receipt is false.
+// These are the reasons for rejecting a custody receipt.
 var (
 	errStale    = errors.New("its receipt is not a fresh one of its own")
 	errCantShow = errors.New("it signed for lots that it can't show")
@@ -64,7 +64,7 @@ var (
 const (
 	calls = iota
 	work
-	roots // a resumed send has hundreds to sign, and its first row must not wait for them
+	roots // a resumed send signs the roots of hundreds of stripes, and its first row must not wait for that
 	notes // has one worker, so its jobs run in order
 )
 
@@ -86,7 +86,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if err := e.resumeList(config.Earlier); err != nil {
 		return Result{}, err
 	}
-	const callsAtOnce = 16 // more than the machine has kinds of call
+	const callsAtOnce = 16 // enough workers for every kind of call to run at once
 	uploading := upload.New(config)
 	r.host = host.New(host.Config{
 		Machine: uploading, Client: s.Client.Within(r.holders()), BufferBytes: tuning.BesideListing(e.g.ListingBytes, 0),
@@ -167,7 +167,7 @@ func (r *run) do(ctx context.Context, job machine.Job) machine.Event {
 	return event
 }
 
-// work does the jobs that need no peer.
+// work does the jobs that need no network call of their own.
 func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, err error) {
 	switch j := job.(type) {
 	case upload.Encode:

@@ -43,13 +43,13 @@ import (
 	"baton/internal/system/wait"
 )
 
-// Options describe one send. A send of the same paths to the same people resumes
-// one that was cut short, and reports one that is still in custody.
+// Options describe one send. If an earlier send had the same paths and recipients, this send resumes it if it was
+// cut short, and only reports it if its delivery is still in custody.
 type Options struct {
 	Home     *home.Home
 	Client   *transport.Client
 	Progress *progress.Tracker
-	Log      *slog.Logger // gets, at debug level, why relays lose lots; nil is slog.Default
+	Log      *slog.Logger // gets debug messages that say why a relay lost its lots; nil means slog.Default
 
 	Path        string
 	Parts       []string // if set, these paths are sent as one folder, and Path is that folder's name
@@ -106,37 +106,37 @@ type Result struct {
 	Delivery  delivery.ID
 	Root      digest.Hash
 	Bytes     int64
-	Copies    int  // of the lot with the fewest copies now; once the data is deleted, the number at the handoff
+	Copies    int  // the copies of the lot that has the fewest now; once the data is deleted, the number at the handoff
 	Safe      bool // every lot has all its copies now
 	Delivered bool // every recipient has signed
 	Repeated  bool // an earlier run handed it off
 	Links     []Link
-	Expires   time.Time // zero if it does not, or the record could not be read
+	Expires   time.Time // zero if the delivery never expires, or if the record could not be read
 
 	// These are set for a delivery that replaces another.
 	Lineage record.Lineage
 	To      Addressees
 
-	lapses time.Time // when the holders' answers on which Safe rests become too old
+	lapses time.Time // when the custody receipts behind Safe become too old to count
 }
 
 // A send is one run of [Send].
 type send struct {
 	Options
 	records   *quorum.Client
-	memo      *memoWriter // during an upload
+	memo      *memoWriter // is set once an upload has begun
 	journal   *journal
 	source    *source.Source
 	listing   []byte
 	patch     *patching   // nil unless the attempt is a patch; see resumePatch
-	badLoans  int         // the attempts that could not have all that they borrowed
-	hasher    *mhl.Hasher // of the attempt; see attemptsHasher
+	badLoans  int         // counts the attempts that could not borrow all the pieces that they had planned to
+	hasher    *mhl.Hasher // hashes the files of the current attempt; see attemptsHasher
 	shownDone int64       // the most bytes of the attempt that were shown as done
 	adopted   bool        // the listing is that of an earlier scan
 	touched   bool        // that earlier scan had other times or modes
 	unscanned bool        // the source came from [source.Assume], for a head start
-	unread    bool        // the delivery was found finished, with no look at the source
-	dry       bool        // it only says what a send would do, and changes no journal
+	unread    bool        // the delivery was found to be finished, so the source was never read
+	dry       bool        // this is a dry run, which says what a send would do and changes no journal
 	unsure    bool        // the source was touched between two runs, and is still to be read back
 
 	own        []*attempt                  // earlier attempts with the same paths and people, in the order in which they are tried
@@ -144,26 +144,26 @@ type send struct {
 	moved      []*attempt                  // the attempts in own that came from elsewhere
 	serial     int                         // the highest Serial of the home's attempts
 	passed     []passed                    // deliveries that were passed over, of which the user is still to be told
-	next       *edition                    // of the attempt that is about to be offered, if that replaces a delivery
-	attempt    *attempt                    // the present one, whose journal is open
-	earlier    *record.Record              // the attempt's, if a run before this one put it on record
+	next       *edition                    // the version details of the attempt that is about to be offered, if it replaces a delivery
+	attempt    *attempt                    // the current attempt, whose journal is open
+	earlier    *record.Record              // the attempt's record, if an earlier run put the attempt on record
 	discarded  delivery.ID                 // an attempt that has ended before its handoff
 	cancelling atomic.Pointer[delivery.ID] // see mayBeCancelled
 	// saved, if not nil, waits until the journal has the attempt. Nothing goes on record before then.
 	saved func() error
 
-	// firstRoster was fetched beside the scan, and is used once.
+	// firstRoster is the roster that was fetched during the scan. It is used only once.
 	firstRoster atomic.Pointer[roster.Roster]
 	caching     sync.WaitGroup
 	firstAt     time.Time
 	fetched     func() error // waits for firstRoster, and for the recipients' keys
-	lookedUp    bool         // fetched covers the recipients
+	lookedUp    bool         // fetched also waits for the recipients' keys
 	users       map[identity.ID]quorum.User
 }
 
-// Send returns once it is safe for the sender to go offline: every lot is synced
-// on Copies relays that signed for it, and a quorum of record nodes has their
-// receipts. It waits out passing trouble until ctx ends. Its result is Safe, or Delivered, or both.
+// Send returns once it is safe for the sender to go offline: every lot is synced on Copies relays that signed for
+// it, and a quorum of record nodes has their receipts. It retries after temporary failures until ctx ends. Its
+// result is Safe, or Delivered, or both.
 func Send(ctx context.Context, opts Options) (Result, error) {
 	if err := opts.normalize(); err != nil {
 		return Result{}, err
@@ -310,7 +310,8 @@ func (o *Options) scanOptions(warn func(string)) source.Options {
 	}
 }
 
-// run fetches the roster and the recipients' keys beside the scan and the offer.
+// run performs the send. It fetches the roster and the recipients' keys in the background, during the scan and the
+// offer.
 func (s *send) run(ctx context.Context) (result Result, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var fetching errgroup.Group
@@ -363,7 +364,7 @@ func (s *send) fetchPeers(ctx context.Context, resumed bool) error {
 	return group.Wait()
 }
 
-// lookUp makes sure that s.users has the people among to.
+// lookUp fetches the keys of the people in to, unless s.users already has them all.
 func (s *send) lookUp(ctx context.Context, to Addressees) (err error) {
 	if slices.ContainsFunc(to.people(), func(p person) bool { _, has := s.users[p.id]; return !has }) {
 		s.users, err = lookUp(ctx, s.records, s.Progress, to)

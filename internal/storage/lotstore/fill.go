@@ -26,9 +26,9 @@ type pieceInfo struct {
 	sums []byte
 }
 
-// Write hashes a piece and, if check passes that hash, writes it without a sync.
-// sealed is page-aligned, and its capacity ends with a page. For a lot that is signed
-// for it writes nothing. A failed write drops the lot, and starts [Store.Trouble].
+// Write hashes a piece and, if check accepts that hash, writes the piece without a sync. sealed must be
+// page-aligned, and its capacity must be a whole number of pages. Write writes nothing to a lot that is already
+// signed for. A failed write drops the lot, and starts [Store.Trouble].
 func (l *Lot) Write(row int, sealed []byte, check func(digest.Hash) error) error {
 	stream, info := merkle.NewStream(), pieceInfo{}
 	for block := range slices.Chunk(sealed, BlockBytes) { // hash and checksum both find the block in the processor's cache
@@ -116,7 +116,7 @@ func (l *Lot) create(f *fill) error {
 	return nil
 }
 
-// fail drops an unsigned lot that the disk would not take. The lock is held.
+// fail drops an unsigned lot after a failed write. The caller holds the store's lock.
 func (l *Lot) fail(err error) {
 	s := l.parent.store
 	s.Log.Warn("could not write a lot", "delivery", l.parent.ID.Short(), "lot", l.Index(), "err", err)
@@ -170,7 +170,7 @@ func (l *Lot) Commit(roots signed.Message, hashes []digest.Hash) (wrong delivery
 	return delivery.RowSet{}, l.sign(h, root)
 }
 
-// list puts a lot that is about to be signed for on the ledger, durably.
+// list adds a lot that is about to be signed for to the ledger, and saves the ledger durably.
 func (l *Lot) list() error {
 	s := l.parent.store
 	s.mu.Lock()
@@ -181,8 +181,9 @@ func (l *Lot) list() error {
 	return s.ledger.save()
 }
 
-// sign makes a whole lot durable, so that the relay may sign for it. The rename comes after the sync, so a file
-// with the final name is whole. The ledger comes last, so a power cut leaves no lot on it that the store lacks.
+// sign makes a whole lot durable, so that the relay may sign for it. It renames the file only after the sync, so a
+// file with the final name is always whole. It saves the ledger last, so that after a power cut the ledger lists no
+// lot that the store lacks.
 func (l *Lot) sign(h *header, root digest.Hash) error {
 	s := l.parent.store
 	err := errors.Join(l.put(h.pages(), 0, true), l.closeWriter())

@@ -29,10 +29,9 @@ func (l *Lot) Head() (custody.Head, error) {
 	return h.Head, nil
 }
 
-// Read returns checked bytes of a row from offset on: at least one and at most
-// length, as many as fit. They lie in scratch, a page-aligned buffer of whole
-// blocks or as long as the piece. The range must be within the piece. Bytes that
-// fail their checksum give [ErrDamaged], and withdraw the lot.
+// Read returns checked bytes of a row, starting at offset. It returns as many as fit in scratch: at least one, and
+// at most length. scratch must be page-aligned, and either a whole number of blocks or as long as the piece. The
+// range must be within the piece. If the bytes fail their checksum, Read withdraws the lot and returns [ErrDamaged].
 func (l *Lot) Read(row, offset, length int, scratch []byte) ([]byte, error) {
 	sums, err := l.sums(row)
 	if err != nil {
@@ -154,7 +153,7 @@ func (l *Lot) readHeader() (*header, error) {
 	return decodeHeader(pages)
 }
 
-// adoptHeader checks that h is this lot's, as its sender signed it.
+// adoptHeader checks that h is this lot's header and matches what the sender signed, and then caches it.
 func (l *Lot) adoptHeader(h *header) (err error) {
 	s, a := l.parent.store, l.parent.known()
 	if a == nil {
@@ -293,7 +292,7 @@ func (l *Lot) blame(err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && l.missing():
 		next = gone
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrAbsent), disk.Passing(err): // a file that was absent and is there now had its disk mounted again
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrAbsent), disk.Passing(err): // if the file was absent and is there now, its disk was mounted again
 		return err
 	}
 	l.withdraw(next, err)
