@@ -53,7 +53,7 @@ func (r *rig) watch(lasts time.Duration) (s steady) {
 			up, _ := relay.node.Carried()
 			sum += up
 		}
-		return sum - r.otherTraffic
+		return sum
 	}
 	_, crossed := r.node.Carried()
 	kept, sent, steps := r.user.s.Totals().Kept+r.node.Unread(), offered(), r.user.steps
