@@ -94,3 +94,27 @@ When every hole closed at once, a test download ended 15 s late, because the sil
 More flows use more of the relays' uplink. On `long-short --load 2`, seed 3, a trial build raised the reachable uplinks from 90% busy to 93%. Its median receive went from 1.012 to 1.010, and its worst from 1.019 to 1.025.
 A later build, with other changes too, gave the receives of `long-double` 1.040 and 1.094 on seeds 9001 and 9002.
 The further flows were suspected, wrongly. With the senders' rules mended, seed 2001 gives 1.009 and 1.015, and with `BusySpread` at 1 it gives 1.017 and 1.030. The sends pay a little for them: 1.025 and 1.034, against 1.021 and 1.026.
+
+## A later check on fresh seeds
+
+These runs of `rush` have the engine of commit 79442053, and seeds 9601 to 9603. With that engine, 10,000 runs of `random` on seeds 100001 to 110000 broke no promise.
+
+| Job | Stretch | Goal |
+|---|---|---|
+| 200 Gbit/s, p99 | 1.005, 1.005, 1.006 | 1.01 |
+| 400 Gbit/s with punches, p99; only the first seed, which took 40 minutes of a core | **1.011** | 1.01 |
+| One crowd among busy relays, worst | 1.004, 1.004, 1.003 | 1.01 |
+| Sends at 1 Gbit/s among busy relays, worst | 1.009, 1.007, 1.005 | 1.015 |
+| A receive at 10 Gbit/s | 1.019, 1.018, 1.012 | 1.2 |
+| A send at 10 Gbit/s | 1.196, 1.185, 1.145 | 1.2 |
+
+At commit d004e836, before the [bounds on connections](relay-connections.md) and the [changes for twice the load](double-load.md), the first two sends at 10 Gbit/s took 1.188 and 1.177.
+
+The goal at 400 Gbit/s had been met on three other seeds. This seed is harder, since its holders could carry 512 Gbit/s and theirs 570 to 580. But smaller runs showed that the [short windows](double-load.md#each-change) also slow the slowest recipients.
+
+| Worst receive, with `--punch 0.7 --size 1TB --for 30s` | d004e836 | 79442053 | That without short windows |
+|---|---|---|---|
+| `--busy 0.8 --busy-outbound 0.8 --lead 5s`, seeds 9601 and 9602 | 1.0032, 1.0050 | 1.0058, 1.0072 | 1.0032, 1.0050 |
+| `--relays 400 --crowds 2 --lead 4m30s`, seed 9601 | 1.0040 | 1.0060 | not run |
+
+So the short windows were taken out again. That costs the relays up to 4% more bytes sent in these runs. **The run at 400 Gbit/s has not been repeated since**, so it is not known whether this seed now meets the goal.

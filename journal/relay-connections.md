@@ -52,7 +52,22 @@ The differences are small, and go both ways. The runs include the bound on reade
 | A real handoff of 2 GB on loopback | 2.47 to 2.59 s | 2.18 to 2.36 s |
 | Eight real sends of 200 MB at 100 Mbit/s, to 16 relays at three sites | 18.9 to 20.1 s | 18.8 to 20.4 s |
 
-`long-double`, `jam`, `rush` and `mission` were not compared.
+`jam` and `mission` were not compared. [`long-double`](double-load.md#fresh-seeds-with-all-three-changes) and [`rush`](crowds.md#a-later-check-on-fresh-seeds) ran later, with other changes too.
+
+## On real processes, with lower limits
+
+A trial build had 200 places, 64 idle connections and 19 further flows. Senders at 1 or 2 Mbit/s each sent for a minute to 60 relays, and each package was then received. Half way through the sends, two relays were killed and one vanished.
+"Before" is commit d004e836 and "after" has the engine of 79442053. Each cell is one run, on a machine that other work kept up to 100% busy.
+
+| Senders; seed | Median and worst send, before | After | Holders taken for down after a closing, before; after | Most memory of a relay in MB, before; after |
+|---|---|---|---|---|
+| 30; 9601 | 1.18, 1.28 | 1.20, 1.25 | 96; 386 | 100; 95 |
+| 30; 9602 | 1.21, 1.35 | 1.23, 1.40 | 343; 400 | 102; 98 |
+| 30; 9603 | 1.17, 1.25 | 1.22, 1.37 | 164; 492 | 102; 100 |
+| 80; 9601 | 1.43, 1.62 | 1.39, 1.58 | 1,933; 1,784 | 123; 109 |
+
+Every transfer ended, and no promise was broken. **These runs show no clear gain in speed.** With 30 senders the median was a little worse on each seed, and more holders were taken for down.
+Closing splices first is the likely cause, since a splice is often a sender's only connection to that holder. That was not tested apart. Relays may also need few further flows at such low rates.
 
 ## What the model still does not show
 
