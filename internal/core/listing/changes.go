@@ -25,8 +25,8 @@ func (l *Listing) Counterparts(other *Listing) []int {
 // package's name.
 type Changes struct{ Added, Changed, Removed []string }
 
-// Since returns how l differs from earlier. otherBytes is asked about each file that has kept its path and
-// its size, and has bytes. It gets the file's entry in both.
+// Since returns how l differs from earlier. It calls otherBytes for each non-empty file that has kept its path and
+// its size, to learn whether its bytes differ. The arguments are the file's indexes in the two listings.
 func (l *Listing) Since(earlier *Listing, otherBytes func(now, then int) bool) Changes {
 	c := Changes{[]string{}, []string{}, []string{}}
 	path := func(of *Listing, i int) string {

@@ -8,9 +8,9 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 )
 
-// Junk has a pattern for each name under which desktops, NAS boxes and indexers write unasked. They change without the user's
-// doing, and wastebaskets hold what the user has deleted. So they are not sent, and count only in a package that has them.
-// A send does take a ._NAME that holds a resource fork.
+// Junk has a pattern for each name under which desktops, NAS boxes and indexers write files unasked. Such files
+// change without the user's doing, and wastebaskets hold what the user has deleted. So they are not sent, and count
+// only in a package that has them. A send does include a ._NAME that holds a resource fork.
 var Junk = []string{
 	// macOS, and file servers for it
 	".DS_Store", "._*", ".Spotlight-V100", ".fseventsd", ".Trashes", ".TemporaryItems", ".DocumentRevisions-V100", ".apdisk", ".fcpcache",

@@ -34,7 +34,8 @@ var (
 	metacharacter = regexp.MustCompile(`[\\*?\[{},]`)
 )
 
-// ParsePattern returns an error of class [fault.Usage] for a pattern that is empty, or that a shell would read otherwise.
+// ParsePattern returns an error of class [fault.Usage] for a pattern that is empty, or that a shell would read
+// differently.
 func ParsePattern(text string) (Pattern, error) {
 	text = strings.TrimRight(norm.NFC.String(text), "/")
 	clean := strings.TrimPrefix(path.Clean(text), "/")
@@ -136,8 +137,8 @@ func (p Pattern) Covers(path string) bool {
 	return p.Matches(path) || doublestar.MatchUnvalidated(p.glob+"/**", norm.NFC.String(path))
 }
 
-// Below returns the patterns that pick inside a folder what p picks there. If the folder is a symlink, ** does not
-// stand for it, as in a shell.
+// Below returns patterns, relative to folder, that match what p matches inside that folder. As in a shell, ** does
+// not match a folder that is a symlink.
 func (p Pattern) Below(folder string, isSymlink bool) (rests []Pattern) {
 	for i, last := range p.steps[:len(p.steps)-1] {
 		if last.glob != anyFolders && patternOf(p.steps[:i+1]).Matches(folder) {

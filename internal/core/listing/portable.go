@@ -15,7 +15,7 @@ import (
 	"baton/internal/core/printable"
 )
 
-// maxWarnings keeps a flaw that every frame's name shares from filling the screen.
+// maxWarnings keeps a flaw in the name of every file, such as a film's frames, from filling the screen.
 const maxWarnings = 100
 
 // Warnings returns a printable line for each name that some common file system refuses, each pair of names that

@@ -8,7 +8,8 @@ import (
 	"baton/internal/core/printable"
 )
 
-// WithSlashes returns a pattern that was typed on this system, for [ParsePattern]. On Windows a backslash parts folders.
+// WithSlashes converts a pattern that was typed on this system for [ParsePattern]. On Windows a backslash separates
+// folders.
 func WithSlashes(text string) (string, error) { return withSlashes(text, filepath.Separator) }
 
 func withSlashes(text string, separator rune) (string, error) {

@@ -51,7 +51,7 @@ func (x Index) At(n int) Print {
 	return Print{binary.BigEndian.Uint64(at), binary.BigEndian.Uint64(at[8:]), [geometry.NonceBytes]byte(at[16:])}
 }
 
-// Set replaces the nth print. Calls for different ones may overlap.
+// Set replaces the nth print. Calls for different n may run concurrently.
 func (x Index) Set(n int, p Print) {
 	at := x[n*PrintBytes:]
 	binary.BigEndian.PutUint64(at, p.Anchor)

@@ -51,10 +51,10 @@ func (y Layout) Parts(r listing.Range) iter.Seq[Part] {
 // A Map finds the bytes of one source in a version.
 type Map struct {
 	parts []Part  // by Off
-	reach []int64 // the furthest end of those up to each
+	reach []int64 // for each index, the furthest end of the parts up to it
 }
 
-// Map returns where the version has the base's bytes, or else the new ones.
+// Map returns where the version has the base's bytes if shared is true, and otherwise where it has the new bytes.
 func (y Layout) Map(shared bool) (m Map) {
 	for i, e := range y.extents {
 		if e.Shared == shared {

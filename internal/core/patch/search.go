@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	// After fullSearchPieces of new bytes in a row, only one piece's length in sparseEvery is searched at every
-	// offset. That still finds any longer run, and misses at most its first few pieces.
+	// After fullSearchPieces pieces of new bytes in a row, only one in sparseEvery piece-sized stretches is searched
+	// at every offset. That still finds any longer run of shared pieces, and misses at most its first few.
 	fullSearchPieces, sparseEvery = 256, 4
-	// mostTries bounds the pieces that are summed in vain within one piece's length.
+	// mostTries bounds the false candidates whose sum is computed within one piece's length.
 	mostTries = 16
-	// leastFilterWords fit a core's cache, and so spare look-ups at no cost.
+	// leastFilterWords is the filter's smallest size. That much fits a core's cache, and so saves look-ups at no
+	// cost.
 	leastFilterWords = 1 << 15
 )
 
@@ -68,11 +69,11 @@ func (b Base) Extents(matches []Match, bytes int64) (extents []Extent) {
 type Search struct {
 	Base
 	anchored []anchored // by anchor: the full pieces whose anchor no other has
-	filter   []uint64   // a bit for the low part of each
+	filter   []uint64   // a bit for the low part of each anchor
 
-	at     int64 // all before it is done
+	at     int64 // everything before this offset has been searched
 	next   int   // the piece that is there if nothing has moved since the last match
-	missed int   // pieces' lengths since then
+	missed int   // how many piece lengths have passed since the last match
 }
 
 type anchored struct {
@@ -100,7 +101,7 @@ func NewSearch(b Base) *Search {
 	return s
 }
 
-// Overlap is how many of the last bytes of one call of [Search.See] the next must begin with.
+// Overlap returns how many bytes from the end of one call of [Search.See] must be repeated at the start of the next.
 func (s *Search) Overlap() int { return 2 * s.Geometry.PieceBytes }
 
 // See takes the version's next bytes, which begin at start, and returns the matches that it has found, in order.

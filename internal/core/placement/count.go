@@ -14,7 +14,7 @@ type State uint8
 const (
 	Held    State = iota // signed for, by a relay that passes its probes and audits
 	Filling              // on its way
-	Leaving              // held by a relay that drains or is out of reach: a source, but no copy
+	Leaving              // held by a relay that drains or is out of reach: a source that does not count as a copy
 	Away                 // held by a relay that has just gone, and may be rebooting
 )
 
@@ -28,12 +28,12 @@ type Copy struct {
 
 // A Count is what one lot has. Each figure counts a volunteer once.
 type Count struct {
-	Copies   int // the copies that count: no strays, and within their volunteers' shares
+	Copies   int // the copies that count: not strays, and within their volunteers' shares
 	Anywhere int // those copies, and copies that don't count but are not leaving
-	Sure     int // sources that are no strays
+	Sure     int // sources that are not strays
 	Sources  int // the volunteers to copy it from
-	// Unreached says that some copies count, and all that mean to stay are on outbound-only relays.
-	// A stray will do for that, since a lot's window may have no open port.
+	// Unreached says that some copies count, but that all copies which are not leaving are on outbound-only relays. A
+	// reachable stray is enough to clear it, since a lot's window may have no open port.
 	Unreached bool
 }
 
@@ -62,8 +62,9 @@ func Tally(g geometry.Geometry, share int, lots [][]Copy, upTo State) []Count {
 type Tallies struct {
 	upTo    State
 	counts  []Count    // as if no volunteer were over its share
-	counted [][]string // the volunteers of the copies that are no strays, once each
-	// loads counts those by hash, which bounds what each volunteer has.
+	counted [][]string // by lot, the distinct volunteers of the copies that are not strays
+	// loads counts the entries of counted by the hash of the volunteer, which gives an upper bound on each
+	// volunteer's lots.
 	loads [256]int32
 	top   int32 // no load is higher
 }

@@ -32,8 +32,8 @@ type Counter struct {
 	// Share is the roster's [Share], unless the caller sets another.
 	Share  int
 	roster *roster.Roster
-	whole  *roster.Roster // with the relays that the terms leave out
-	usual  int            // the roster's
+	whole  *roster.Roster // the full roster, with the relays that the terms leave out
+	usual  int            // the roster's [Share]
 	// direct says that a lot needs a reachable holder.
 	direct  bool
 	ranking ranking
@@ -46,8 +46,8 @@ func NewCounter(t Terms, r *roster.Roster) *Counter {
 	return c
 }
 
-// SetRoster moves on to r. It returns the lots of which a copy that
-// [Counter.Stray] has passed may now be a stray, or for which [Counter.Indirect] has changed.
+// SetRoster switches to r. It returns the lots for which a copy that [Counter.Stray] has accepted may now be a stray,
+// or for which [Counter.Indirect] has changed.
 func (c *Counter) SetRoster(r *roster.Roster) (fallen []int) {
 	c.whole, r = r, r.Within(c.Holders)
 	known, direct := c.roster != nil, c.direct

@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/roster"
 )
 
-// A volunteer may count for this many halves of an even share of a stripe. A
-// sender that finds no other place gives it up to mostHalves.
+// A volunteer may count for shareHalves halves of an even share of a stripe. A sender that finds no other holder may
+// give a volunteer up to mostHalves halves.
 const shareHalves, mostHalves = 5, 6
 
 // tallyBuckets is the size of the tables that bound a count by volunteer.
@@ -36,8 +36,8 @@ func shareOf(g geometry.Geometry, want int, r *roster.Roster) int {
 	columnBytes := g.UploadBytes() / int64(g.Width())
 	lots := func(room int64, share int) int { return int(min(room/columnBytes, int64(share))) }
 
-	// In a large network the first hundred relays settle it. Volunteers that fall
-	// in one bucket count as one, which can only delay that.
+	// In a large network the first hundred relays are enough to decide. Volunteers that fall in one bucket count as
+	// one volunteer, which can only delay the decision.
 	var buckets [tallyBuckets]uint8
 	relays, atLeast := r.Relays(), 0
 	for i := range relays {
@@ -94,8 +94,8 @@ func creditStripe(share int, holders [][]string, copies []int) {
 	}
 }
 
-// dealShares counts again for the volunteers who may be over their share. All
-// others count wherever they are.
+// dealShares recounts the copies of the volunteers who may be over their share. All other volunteers count for every
+// lot that they hold.
 func dealShares(share int, holders [][]string, copies []int, mayBeOver func(string) bool) {
 	m, most := matching{share: share, holders: make([][]string, len(holders)), credited: map[string][]int{}}, slices.Max(copies)
 	for lot, volunteers := range holders {

@@ -23,13 +23,14 @@ func countVolunteers(r *roster.Roster, most int, fits func(*roster.Relay) bool) 
 	return len(found)
 }
 
-// answering returns fits for only the relays that are not silent, which may be nil. The roster lists a dead relay for a minute more.
+// answering narrows fits to the relays that are not silent, since the roster lists a dead relay for another minute.
+// silent may be nil.
 func answering(fits func(*roster.Relay) bool, silent func(identity.ID) bool) func(*roster.Relay) bool {
 	return func(r *roster.Relay) bool { return fits(r) && (silent == nil || !silent(r.ID)) }
 }
 
-// CheckPorts reports whether r has so many volunteers with an open port that the loss of
-// all but one of a lot's holders can't cut the last one off. If not, the error is of class [fault.Later].
+// CheckPorts returns an error of class [fault.Later] unless r has enough volunteers with an open port. With enough, a
+// lot's last holder can still be reached after all its other holders are lost.
 func CheckPorts(copies int, r *roster.Roster) error { return CheckAnsweringPorts(copies, r, nil) }
 
 // CheckAnsweringPorts is [CheckPorts] without the relays that are silent.
@@ -49,8 +50,8 @@ func CheckAnsweringPorts(copies int, r *roster.Roster, silent func(identity.ID) 
 		"try again when more volunteers have opened a port, or ask for fewer --copies")
 }
 
-// Exposed returns counts as recipients see them: no lot has more copies than there are volunteers with an open
-// port. Repair goes by the plain counts, since no further copy helps.
+// Exposed returns counts as recipients see them: no lot has more copies than there are volunteers with an open port.
+// Repair uses the unadjusted counts, since a further copy would not help.
 func (c *Counter) Exposed(counts []Count, silent func(identity.ID) bool) []Count {
 	open := countVolunteers(c.whole, c.Copies, answering((*roster.Relay).Reachable, silent))
 	if open == c.Copies {
@@ -71,8 +72,8 @@ func LonePort(r *roster.Roster, silent func(identity.ID) bool) bool {
 	return countVolunteers(r, 2, answering(func(relay *roster.Relay) bool { return !relay.OutboundOnly() }, silent)) < 2
 }
 
-// hasPortsForAll reports whether every lot can be given a reachable holder, with no volunteer over its share.
-// An upload gives a lot up to two of them while they last.
+// hasPortsForAll reports whether every lot can be given a reachable holder, with no volunteer over its share. It
+// allows for an upload giving each lot up to two reachable holders while they last.
 func hasPortsForAll(g geometry.Geometry, share int, r *roster.Roster) bool {
 	need := (2*g.Width() + share - 1) / max(share, 1)
 	return share >= g.Width() || countVolunteers(r, need, (*roster.Relay).Reachable) == need

@@ -11,8 +11,8 @@ import (
 const (
 	// Window is how many volunteers, from the top of a lot's ranking, count for it.
 	Window = 16
-	// preferred of those get repair's copies where they can take them. The other
-	// places are slack, so that a copy seldom drops out when volunteers join.
+	// preferred is how many of the window's first volunteers get repair's copies if they can take them. The other
+	// places are slack, so that a copy seldom drops out of the window when volunteers join.
 	preferred = 8
 )
 
@@ -119,7 +119,7 @@ func (k *ranking) within(lot int, key uint64) bool {
 
 // best returns the places in k.keys of those inside a lot's window, the best first.
 func (k *ranking) best(o order) []int {
-	// Scores are spread evenly, so about two windows of them pass this bar.
+	// Scores are spread evenly, so about 2*Window keys pass this threshold.
 	if n := uint64(len(k.keys)); n > 2*Window {
 		if best := o.bestFrom(math.MaxUint64/n*(n-2*Window), k.keys); len(best) == Window {
 			return best

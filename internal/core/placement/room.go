@@ -15,8 +15,8 @@ const (
 	// MeanLife is how long a relay is expected to stay, until that has been measured.
 	// All that it holds must be copied once in that time.
 	MeanLife = 20 * time.Hour
-	// LongestLife is the most that is ever counted on. A fuller network has no space for surplus
-	// or on its steady relays, so each further byte needs more repair than the last.
+	// LongestLife is the longest mean life that is ever assumed. A fuller network has no space for surplus copies,
+	// and none left on its long-lived relays, so each further byte needs more repair than the last.
 	LongestLife = 31 * time.Hour
 	// Repair may take one part in this many of a relay's uplink.
 	repairPart = 3
@@ -42,7 +42,7 @@ func Uplink(r *roster.Relay) int64 {
 // lesser of its disk and what a third of its uplink moves in a mean life.
 func Usable(r *roster.Relay) int64 { return UsableFor(r, MeanLife) }
 
-// UsableFor is [Usable] where relays stay for life on average.
+// UsableFor is like [Usable], for relays whose mean life is life.
 func UsableFor(r *roster.Relay, life time.Duration) int64 {
 	if !r.Counts() {
 		return 0
@@ -58,7 +58,7 @@ func Repairable(r *roster.Relay, life time.Duration) int64 {
 // Room returns the part of r's usable capacity that is free.
 func Room(r *roster.Relay) int64 { return RoomFor(r, MeanLife) }
 
-// RoomFor is [Room] where relays stay for life on average.
+// RoomFor is like [Room], for relays whose mean life is life.
 func RoomFor(r *roster.Relay, life time.Duration) int64 {
 	used := r.Capacity - min(max(r.Free, 0), r.Capacity)
 	return max(0, UsableFor(r, life)-used)
@@ -74,15 +74,16 @@ func HandoffSpread(g geometry.Geometry, copies int) int {
 	return min(max(g.Width()*sixteenths/16, min(g.Width(), fullWidth/2))*copies, mostSpread)
 }
 
-// ForUpload returns the [Config] of a send to so many recipients. They may all fetch at once, so a
-// package for a crowd lies on more relays than its handoff needs, and on more that they can call.
+// ForUpload returns the [Config] of a send to the given number of recipients. They may all fetch at once, so a
+// package for a crowd is spread over more relays than its handoff needs, and over more reachable relays.
 func ForUpload(g geometry.Geometry, copies, recipients int) Config {
 	const (
 		// relaysEach is the number of relays for each recipient, whose downlink is assumed to equal a few relays'
 		// spare uplink. Twice as many leave room for other crowds, but the sender can't keep connections to them
 		// all.
 		relaysEach = 8
-		// What a further relay must serve to be worth the sender's handshake, and its turns on the connections.
+		// The bytes that a further relay must serve to be worth the sender's handshake, and to be worth taking turns
+		// on the sender's connections.
 		bytesForAHandshake, bytesForTurns = 256 << 20, 2 << 30
 	)
 	relays, served := int64(recipients)*relaysEach, int64(recipients)*g.ContentBytes

@@ -45,12 +45,12 @@ type holding struct {
 // Holders are the copies of one stripe. The zero value has none.
 type Holders struct {
 	held []holding
-	// A pick looks for many volunteers among them. These have a byte for each copy, which
-	// is quick to search: its column, and the low byte of its volunteer.
+	// A pick looks up many volunteers in held. These slices have one byte for each copy, so they are quick to search:
+	// the copy's column, and the low byte of its volunteer's key.
 	columns, tags []uint8
 }
 
-// places yields where list has b.
+// places yields the indexes at which list has b.
 func places(list []uint8, b uint8) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for at := 0; ; at++ {
@@ -88,7 +88,7 @@ func (h *Holders) remove(at int) {
 // A stripe is a placer's view of one stripe of the delivery.
 type stripe struct {
 	*Holders
-	// recalled has what an upload took back. Its signed placements still stand.
+	// recalled has the copies that an upload took back. Their signed placements are still valid.
 	recalled []holding
 }
 
@@ -114,7 +114,8 @@ func (s *stripe) columnsOf(relay, volunteer key) (ofRelay, ofVolunteer columns) 
 	return ofRelay, ofVolunteer
 }
 
-// everGiven returns how many lots a volunteer that now holds these has ever been given.
+// everGiven returns how many of the stripe's lots a volunteer has ever been given. now has the lots that it holds at
+// present.
 func (s *stripe) everGiven(volunteer key, now columns) int {
 	for _, h := range s.recalled {
 		if h.volunteer == volunteer {

@@ -7,7 +7,7 @@ import (
 	"baton/internal/core/roster"
 )
 
-// trimPercent of its capacity is what a relay fills before it wants the room of its surplus.
+// trimPercent is how full, in percent of its capacity, a relay gets before it wants to drop surplus copies.
 const trimPercent = 85
 
 // Excess returns the bytes that a relay would drop if they were surplus.
@@ -20,7 +20,8 @@ func SpaceIsWanted(r *roster.Roster, region string) bool {
 	return !roomy(r) || !roomy(r.Within(roster.Filter{Regions: []string{region}}))
 }
 
-// roomy is false among few volunteers, where a lot may need any one of them.
+// roomy reports whether most of r's volunteers have space for new copies. It is always false among few volunteers,
+// where a lot may need any one of them.
 func roomy(r *roster.Roster) bool {
 	volunteers, withSpace := r.Volunteers().Relays, 0
 	for _, relays := range volunteers {

@@ -9,9 +9,8 @@ import (
 	"baton/internal/core/identity"
 )
 
-// Warm returns the one of a lot's holders that keeps it in its cache when it is new,
-// and that a recipient therefore asks first. It is only a hint: nothing but speed
-// is lost where they know different holders. There must be at least one.
+// Warm returns the holder that keeps a new lot in its cache, and that a recipient therefore asks first. It is only a
+// hint: if relays and recipients know different holders, nothing but speed is lost. holders must not be empty.
 func Warm(id delivery.ID, lot int, holders []identity.ID) identity.ID {
 	order := (&ranking{delivery: id}).order(lot)
 	score := func(holder identity.ID) uint64 { return order.score(binary.BigEndian.Uint64(holder[:])) }

@@ -8,13 +8,14 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Reporters is how many of a delivery's keepers, the first ones, report its loss.
+// Reporters is how many of a delivery's keepers, from the first in rank, report its loss.
 const Reporters = 2
 
 const (
-	// Churn alone keeps a few lots in a hundred short.
+	// Repair is behind if more than this percentage is overdue. Churn alone keeps a few percent of the lots short.
 	behindPercent = 15
-	// A sender can ask for more copies than there are volunteers left, so only so many count as strain.
+	// A sender can ask for more copies than there are volunteers left, so only a lot with fewer copies than this
+	// counts as strain.
 	strainCopies = 3
 )
 
@@ -98,8 +99,8 @@ func (d *Duty) remnantsMaySave() bool {
 	return true
 }
 
-// eachOverdue visits the short lots that repair is behind with. It leaves out those that
-// are being uploaded, wait for a reboot, have their copies anywhere, or are lost.
+// eachOverdue visits the short lots whose repair is overdue. It leaves out lots that are being uploaded, that wait
+// for a holder's reboot, that have enough copies counting strays, or that are lost.
 func (d *Duty) eachOverdue(now time.Time, visit func(l *shortage, count placement.Count)) {
 	for _, s := range d.troubled {
 		if s.young {
@@ -115,8 +116,8 @@ func (d *Duty) eachOverdue(now time.Time, visit func(l *shortage, count placemen
 	}
 }
 
-// A Strain says how far repair is behind. It goes by bytes, so that many small
-// deliveries which their senders have spoiled weigh nothing.
+// A Strain says how far repair is behind. It is measured in bytes, so that many small deliveries that their senders
+// have made unrepairable carry almost no weight.
 type Strain struct{ Kept, Overdue int64 }
 
 // Behind reports whether more is overdue than churn explains.

@@ -40,8 +40,8 @@ func (c Census) Witnesses(named []network.Peer, stripe [][]network.Peer) (witnes
 	return slices.DeleteFunc(slices.Clone(named), func(peer network.Peer) bool { return peer.ID == c.Self || held[volunteer(peer)] > share })
 }
 
-// Judge reports whether a copy on this relay is of use, beside what witnesses have proved.
-// It is sure once the silent ones, who have yet to answer, can't change that.
+// Judge reports whether a copy on this relay is needed, given the copies that the witnesses have proved. silent is
+// the number of witnesses yet to answer, and sure says that their answers can't change the result.
 func (c Census) Judge(proved []placement.Holding, silent int) (short, sure bool) {
 	g, counter := c.Geometry, placement.NewCounter(c.Terms, c.Roster)
 	counter.Share = g.Width()
@@ -53,7 +53,7 @@ func (c Census) Judge(proved []placement.Holding, silent int) (short, sure bool)
 	return true, silent == 0 || n.Anywhere+silent < c.Copies
 }
 
-// Union appends to a those of b that it lacks, up to the limit of a lot's peers.
+// Union appends to a the peers of b that it lacks, up to [wire.MaxPeers].
 func Union(a, b []network.Peer) []network.Peer {
 	for _, peer := range b {
 		if len(a) < wire.MaxPeers && !slices.ContainsFunc(a, func(p network.Peer) bool { return p.ID == peer.ID }) {

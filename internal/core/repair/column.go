@@ -11,8 +11,8 @@ import (
 // news of that lot, or while the lot is short.
 type column struct {
 	parts []part    // of the contacts that have a part in the lot, and of some that had one
-	short *shortage // nil while it has its copies
-	// These are followed until the stripe has had all its copies.
+	short *shortage // nil while the lot has all its copies
+	// The next fields are tracked until the stripe has had all its copies.
 	sure    uint8 // the lot's sure sources at the last count
 	hasLost bool  // its sure sources have ever become fewer
 }
@@ -40,7 +40,7 @@ func (d *Duty) join(c *contact, lot int) {
 	d.touchLot(lot, c)
 }
 
-// touchLot notes that c's copy of lot may have changed, or with nil that any may have.
+// touchLot notes that c's copy of lot may have changed. A nil c means that any copy may have.
 func (d *Duty) touchLot(lot int, c *contact) {
 	s, column := d.stripes[d.cfg.Geometry.Stripe(lot)], d.cfg.Geometry.Column(lot)
 	if s == nil {
@@ -76,7 +76,7 @@ func (d *Duty) review(s *stripe, now time.Time) {
 		if changed {
 			s.view.Set(i, s.columns[i].appendCopies(make([]placement.Copy, 0, 8)))
 		}
-		if changed || s.stale[i] { // a pick may have added a holder that came to nothing
+		if changed || s.stale[i] { // a pick may have added a holder that never made a copy
 			s.listHolders(i)
 		}
 	}

@@ -16,15 +16,15 @@ type contact struct {
 	holder   placement.Holder
 	listed   bool
 	listedAt time.Time // when its entry last changed
-	// shutOutAt is since when it has answered, though a fresh roster lacks it.
+	// shutOutAt is the time since which the relay has answered although a fresh roster lacks it.
 	shutOutAt time.Time
 
 	boot     roster.Boot
 	seq      uint64
 	lots     delivery.LotSet
-	news     int // counts what was heard outside probes, so that a slow answer can't undo it
+	news     int // counts the updates from outside probes, so that a probe's late answer can't undo them
 	draining bool
-	placed   delivery.LotSet // by the sender's signed word
+	placed   delivery.LotSet // the lots of the sender's signed placement
 	// dropped has the lots that the relay has withdrawn. If it claims such a lot again, the copy counts only once
 	// it is proved. restored has the lots that were proved in that way. forfeited has the restored lots that it
 	// withdrew again, which are strays until forfeitEnds.
@@ -33,7 +33,8 @@ type contact struct {
 	// distrusted. It may be zero.
 	forfeitEnds time.Time
 
-	// refusing has the lots for which it counts as no copy until refusalEnds, which is set only once; see [Duty.Refused].
+	// refusing has the lots for which the relay does not count as a copy until refusalEnds, which is set only once.
+	// See [Duty.Refused].
 	refusing    delivery.LotSet
 	refusalEnds time.Time
 
@@ -46,18 +47,18 @@ type contact struct {
 	strikes       int
 	struckAt      time.Time // when the first strike came
 	downAt        time.Time // zero while it answers
-	secondedAt    time.Time // when the other keepers vouched for it, while that holds
+	secondedAt    time.Time // when the other keepers vouched for it; zero once that has lapsed
 	distrustUntil time.Time // zero while it passes its audits
-	shunnedUntil  time.Time // before which it is given no order that is as pressing as refused, or less
+	shunnedUntil  time.Time // until then it gets only orders that are more urgent than refused
 	refused       urgency
-	avoidedUntil  time.Time // before which it is the last choice
+	avoidedUntil  time.Time // until then it is the last choice
 
 	place    int // in the queue, or -1
 	probeAt  time.Time
 	probedAt time.Time
 	urgent   bool // news came while a probe was under way
 	auditAt  time.Time
-	proofDue time.Time // if it has left an audit unanswered: from when a plain answer is no longer enough
+	proofDue time.Time // set by an unanswered audit: from then on, answering a plain probe is not enough
 	cursor   int       // the next of its lots to audit
 	sweep    int       // audits still owed since it lost a lot
 }
@@ -100,9 +101,9 @@ func (d *Duty) within(span time.Duration) time.Duration {
 	return time.Duration(d.rng.Int64N(int64(span)))
 }
 
-// Announced takes a record that its relay has just sent itself, and reports
-// whether it is now the one that counts. Its copies count until a probe fails;
-// those of a relay whose probes failed count again only after one succeeds.
+// Announced takes a custody record that the relay itself has just sent, and reports whether it is now the relay's
+// current record. Its copies count until a probe fails. If the relay's probes have failed, they count again only
+// after a probe succeeds.
 func (d *Duty) Announced(id identity.ID, record custody.Record, now time.Time) bool {
 	c := d.contact(id, now)
 	if c == nil {
@@ -120,9 +121,8 @@ func (d *Duty) Announced(id identity.ID, record custody.Record, now time.Time) b
 	return true
 }
 
-// Relayed is [Duty.Announced] for a record that came through the sender or a
-// fellow keeper. If it is not from the relay's current start, the relay is
-// probed instead.
+// Relayed is like [Duty.Announced], for a record that came through the sender or a fellow keeper. If the record is
+// not from the relay's current boot, the relay is probed instead.
 func (d *Duty) Relayed(id identity.ID, record custody.Record, now time.Time) bool {
 	c := d.contact(id, now)
 	if c == nil {
@@ -140,8 +140,8 @@ func (d *Duty) Relayed(id identity.ID, record custody.Record, now time.Time) boo
 	return true
 }
 
-// Placed takes the lots of a checked placement for a relay whose record it has
-// been given, and reports whether that placement is now the one that counts.
+// Placed takes the lots of a verified placement, for a relay whose record the duty already has. It reports whether
+// that is now the relay's current placement.
 func (d *Duty) Placed(id identity.ID, lots delivery.LotSet) bool {
 	c := d.contacts[id]
 	if c == nil || custody.Outdated(lots, c.placed, c.lots) {
@@ -152,7 +152,7 @@ func (d *Duty) Placed(id identity.ID, lots delivery.LotSet) bool {
 	return true
 }
 
-// withdraw keeps a relay from dodging audits, or putting repair off for ever,
+// withdraw records that c has given up lots. That keeps a relay from dodging audits, or putting repair off for ever,
 // by giving lots up and announcing them again.
 func (c *contact) withdraw(lots delivery.LotSet) {
 	c.dropped = c.dropped.Union(lots)
@@ -174,7 +174,7 @@ func (d *Duty) forgive(c *contact, now time.Time) {
 	}
 }
 
-// sweepRounds is how often each lot of a holder is audited after it lost one.
+// sweepRounds is how many times each lot of a holder is audited after the holder has lost a lot.
 const sweepRounds = 2
 
 func (d *Duty) setRecord(c *contact, record custody.Record) {
@@ -198,7 +198,7 @@ func (d *Duty) setRecord(c *contact, record custody.Record) {
 	}
 }
 
-// missed returns those of the lots that c has withdrawn which were not surplus, by the last count.
+// missed returns the lots in withdrawn for which c's copy was not surplus at the last count.
 func (d *Duty) missed(c *contact, withdrawn delivery.LotSet) delivery.LotSet {
 	var lots []int
 	for lot := range withdrawn.All() {

@@ -34,7 +34,7 @@ type Duty struct {
 	duties  int // see [Duty.SetDuties]
 	counter *placement.Counter
 
-	keepers []roster.Relay // the best in rank that answer; their free space is out of date
+	keepers []roster.Relay // the highest-ranked relays that answer; their free space is out of date
 	self    int            // this keeper's place among them, or -1
 	rerank  bool
 	ranked  int // counts the rankings
@@ -44,21 +44,21 @@ type Duty struct {
 	queue    probeQueue
 	ownLine  ownLine
 
-	stripes     []*stripe // nil until a lot of it is heard of
+	stripes     []*stripe // an entry is nil until the keeper hears of a lot of that stripe
 	dirty       []*stripe
-	troubled    map[int]*stripe // with short lots
+	troubled    map[int]*stripe // the stripes with short lots
 	seen        int             // the number of stripes that were signed for
-	seenAt      time.Time       // when the last of them was
+	seenAt      time.Time       // when the last of them was signed for
 	reviewAt    time.Time       // the earliest review of a troubled stripe, or zero
 	whole       int             // stripes that once had all their copies
 	uploaded    bool
-	attended    bool      // some holder has had the sender at work since this keeper began
+	attended    bool      // some holder has seen the sender uploading since this keeper began
 	activeAt    time.Time // no turn starts before this
-	ordered     []*order  // this keeper's, under way
+	ordered     []*order  // this keeper's orders that are under way
 	budget      Budget
 	triesFullAt time.Time // see tries.go
 	cohort      *cohort   // the latest
-	nextCheck   time.Time // before which no gap is due, unless a stripe changes
+	nextCheck   time.Time // until then no gap is due, unless a stripe changes
 }
 
 // NewDuty returns a duty that knows of no holder yet.
@@ -101,7 +101,7 @@ func (d *Duty) SetRoster(r *roster.Roster, fresh bool, now time.Time) {
 	d.rank(now)
 }
 
-// watchCloser brings the probes forward, since the roster no longer tells of the dead.
+// watchCloser brings the probes forward, since a stale roster no longer shows which relays have died.
 func (d *Duty) watchCloser(now time.Time) {
 	for _, c := range slices.SortedFunc(maps.Values(d.contacts), byID) {
 		if at := now.Add(d.within(d.period(c))); c.place >= 0 && at.Before(c.probeAt) {
@@ -126,7 +126,7 @@ func (d *Duty) Widen(holders roster.Filter, now time.Time) {
 	d.unpark(now)
 }
 
-// relist takes a relay's new entry on the roster, or that it has none.
+// relist handles a relay whose entry on the roster has changed or gone.
 func (d *Duty) relist(id identity.ID, now time.Time) {
 	relay, listed := d.roster.Get(id)
 	relay.ID, d.nextCheck = id, time.Time{}
@@ -139,7 +139,7 @@ func (d *Duty) relist(id identity.ID, now time.Time) {
 		c.listed, c.listedAt, c.shunnedUntil = listed, now, time.Time{}
 		d.hurry(c)
 	}
-	if listed && relay.Free == 0 && c.relay.Free > 0 && c.lots.Len() > 0 { // as it says once its disk is missing or hangs
+	if listed && relay.Free == 0 && c.relay.Free > 0 && c.lots.Len() > 0 { // a relay reports no free space once its disk is missing or hangs
 		d.hurry(c)
 	}
 	if listed {

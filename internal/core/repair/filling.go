@@ -11,7 +11,7 @@ func (d *Duty) Ready(now time.Time) bool {
 	return d.filled
 }
 
-// MarkFilled says that the keeper has heard all that it will.
+// MarkFilled says that the keeper has gathered all the knowledge of holders that it is going to get.
 func (d *Duty) MarkFilled(now time.Time) {
 	if !d.filled {
 		d.filled = true
@@ -19,5 +19,5 @@ func (d *Duty) MarkFilled(now time.Time) {
 	}
 }
 
-// Filled is [Duty.Ready] as it last stood.
+// Filled returns the last result of [Duty.Ready], without checking again.
 func (d *Duty) Filled() bool { return d.filled }

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// leastSuspicious holders must fail together before a keeper doubts its own line.
+// leastSuspicious is how many holders must fail together before a keeper suspects its own internet connection.
 const leastSuspicious = 3
 
 // An ownLine is what a keeper knows of its own internet connection. When that breaks, every holder looks dead.
@@ -14,10 +14,10 @@ const leastSuspicious = 3
 // [Policy.Distrust].
 type ownLine struct {
 	heardAt time.Time // when another relay last answered
-	fallen  int       // relays that have gone down with no answer from any since they first failed
+	fallen  int       // relays that have gone down while no relay at all has answered since their first failure
 
 	doubtedAt, regainedAt, secondedAt time.Time
-	// From partedAt to stillPartedAt it has had work while it was partly cut off, with no long break.
+	// From partedAt to stillPartedAt, with no long break, the keeper has had work while it was partly cut off.
 	partedAt, stillPartedAt time.Time
 }
 
@@ -67,8 +67,7 @@ func (d *Duty) doubtsOwnLine(now time.Time) bool {
 	return now.Sub(d.ownLine.regainedAt) < d.cfg.Policy.Probe
 }
 
-// mostFellSilent reports whether most relays have just stopped answering without
-// the roster bearing that out.
+// mostFellSilent reports whether most relays have just stopped answering, although the roster still lists them.
 func (d *Duty) mostFellSilent(now time.Time) bool {
 	if 2*len(d.down) <= len(d.contacts) {
 		return false

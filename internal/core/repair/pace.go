@@ -9,14 +9,15 @@ import (
 )
 
 const (
-	// checkShare is the most of a holder's uplink that all keepers' routine audits take together, and likewise their probes.
+	// checkShare is the largest share of a holder's uplink that all keepers' routine audits may take together. Their
+	// probes may take as much again.
 	checkShare = 0.02
-	// longestPeriod has one keeper audit a holder each hour, however slow an uplink the holder declares and
-	// however many deliveries there are. It is not scaled with the timers, since bandwidth is not.
+	// longestPeriod makes sure that at least one keeper audits a holder each hour, however slow an uplink the holder
+	// declares and however many deliveries there are. It is not scaled with the timers, since bandwidth is not.
 	longestPeriod = 30 * time.Minute
-	// probeBytes is what an answer takes without its proofs, with its share of a handshake.
+	// probeBytes is the size of an answer without its proofs, plus its share of a handshake.
 	probeBytes = 3 << 10
-	// bytesPerSpot of a holder's lots earn one spot in each audit.
+	// An audit checks one more spot for every bytesPerSpot that a holder stores.
 	bytesPerSpot = 1 << 20
 )
 
@@ -26,8 +27,8 @@ func (d *Duty) SetDuties(duties int) { d.duties = duties }
 // held returns about how many bytes of the delivery c holds.
 func (d *Duty) held(c *contact) int64 { return int64(c.lots.Len()) * d.cfg.Geometry.LotBytes(0) }
 
-// spots returns how many of c's lots a routine audit tries: one, and more as far as c's bytes earn them and its
-// uplink affords them.
+// spots returns how many of c's lots a routine audit checks: one, or more if c holds enough bytes and has the uplink
+// for it.
 func (d *Duty) spots(c *contact) int {
 	spots := min(1+int(d.held(c)/bytesPerSpot), d.cfg.Policy.Spots(len(d.contacts)), c.lots.Len())
 	for spots > 1 && d.affordable(c, spots) > d.cfg.Policy.Audit {
@@ -36,8 +37,8 @@ func (d *Duty) spots(c *contact) int {
 	return spots
 }
 
-// affordable returns the period at which probes with so many spots stay within this duty's part of c's
-// uplink. Every relay may be a keeper of as many deliveries as this one, and c may hold all of them.
+// affordable returns the period at which probes with the given number of spots stay within this duty's share of c's
+// uplink. It assumes that every relay keeps as many deliveries as this relay does, and that c holds lots of them all.
 func (d *Duty) affordable(c *contact, spots int) time.Duration {
 	bytes := probeBytes + spots*min(d.cfg.Geometry.SealedBytes(), merkle.SliceBytes)
 	askers := len(d.roster.Relays()) * max(d.duties, 1)
@@ -59,7 +60,8 @@ func (d *Duty) period(c *contact) time.Duration {
 	case c.repairing || !c.proofDue.IsZero():
 		return min(period, d.cfg.Policy.Turn)
 	case d.fresh:
-		// Probes find a dead holder a little sooner than the roster does. For a few bytes, the audits are enough.
+		// Probes find a dead holder only a little sooner than the roster does. For a holder of few bytes, the audits
+		// are enough.
 		bySize := d.cfg.Policy.Day.Seconds() * roster.KeeperCount * probeBytes / float64(max(d.held(c), 1))
 		audits := d.auditPeriod(c) * 8 / 7
 		return max(period, d.affordable(c, 0), time.Duration(min(bySize, audits.Seconds())*float64(time.Second)))

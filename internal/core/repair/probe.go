@@ -60,9 +60,9 @@ func (d *Duty) Probes(limit int, now time.Time) (probes []Probe) {
 	return probes
 }
 
-// Check returns a probe of a relay that is said to hold or fetch some lots, or
-// false if that is no news or the relay has just been found wanting. With no
-// lots, any relay that has not answered yet is news.
+// Check returns a probe of a relay that is said to hold or fetch some lots. It returns false if the keeper knows that
+// already, or if the relay is distrusted or has just failed its probes. With no lots, any relay that has not answered
+// yet is probed.
 func (d *Duty) Check(id identity.ID, lots delivery.LotSet, now time.Time) (Probe, bool) {
 	c := d.contact(id, now)
 	if c == nil || c.distrusted() || c.isDown() && now.Sub(c.probedAt) < d.cfg.Policy.Turn {
@@ -87,7 +87,7 @@ func (d *Duty) probe(c *contact, now time.Time) Probe {
 	}
 	switch {
 	case c.strikes > 0 && c.listed && (c.proofDue.IsZero() || now.Before(c.proofDue)) && !c.isDown():
-		return p // the smallest answer shows soonest that it is there
+		return p // a probe with no audit shows soonest that the relay is up
 	case c.sweep > 0:
 		spots = wire.MaxSpots
 	case !now.Before(c.auditAt):
@@ -104,8 +104,7 @@ func (d *Duty) probe(c *contact, now time.Time) Probe {
 	return p
 }
 
-// Answered takes the answer to a probe, and reports whether its record is now
-// the one that counts.
+// Answered takes the answer to a probe, and reports whether its record is now the relay's current one.
 func (d *Duty) Answered(p Probe, a Answer, now time.Time) (taken bool) {
 	c := d.contacts[p.Peer.ID]
 	if c == nil {
@@ -209,7 +208,7 @@ func (d *Duty) Failed(p Probe, f Failure, now time.Time) {
 	d.settle(c, before, now)
 }
 
-// settle draws the consequences of a probe, and plans the next one.
+// settle applies the result of a probe, and schedules the next probe.
 func (d *Duty) settle(c *contact, before contactStatus, now time.Time) {
 	if c.contactStatus() != before {
 		d.touchAll(c)
@@ -261,7 +260,7 @@ func (d *Duty) forget(c *contact) {
 	delete(d.down, c.relay.ID)
 }
 
-// hurry has c probed as soon as it may be.
+// hurry schedules c's next probe as early as is allowed.
 func (d *Duty) hurry(c *contact) {
 	if c.place < 0 {
 		c.urgent = true

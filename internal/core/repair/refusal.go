@@ -9,12 +9,13 @@ import (
 	"baton/internal/core/identity"
 )
 
-// A relay can pass every audit and refuse downloads, which only a recipient sees. But a recipient's word is a
-// claim too. So it is taken once for each holder, for one fixed period, and for one holder of a lot at a time:
-// whatever recipients say, no lot gets more than one copy beyond those that its sender asked for.
+// A relay can pass every audit and still refuse downloads, which only a recipient sees. But a recipient may lie too.
+// So its report is accepted once for each holder, for one fixed period, and for one holder of a lot at a time.
+// Whatever recipients say, no lot gets more than one copy beyond those that its sender asked for.
 
-// Refused takes a recipient's word that a holder refuses downloads, and reports whether that is news. For
-// Policy.Distrust the holder's lots are then sources and no copies, so each is ordered once more.
+// Refused takes a recipient's report that a holder refuses downloads, and returns whether the report is new. For
+// Policy.Distrust the holder then counts as a source of its lots but not as a copy, so one more copy of each is
+// ordered.
 func (d *Duty) Refused(id identity.ID, now time.Time) bool {
 	c := d.contacts[id]
 	if c == nil || c.lots.Len() == 0 || !c.refusalEnds.IsZero() {
@@ -30,7 +31,7 @@ func (d *Duty) Refused(id identity.ID, now time.Time) bool {
 	return true
 }
 
-// endRefusal has a holder count again once its period is over.
+// endRefusal lets a reported holder's copies count again once its period is over.
 func (d *Duty) endRefusal(c *contact, now time.Time) {
 	if c.refusing.Len() > 0 && now.After(c.refusalEnds) {
 		c.refusing = delivery.LotSet{}
@@ -38,7 +39,7 @@ func (d *Duty) endRefusal(c *contact, now time.Time) {
 	}
 }
 
-// Refusers returns the holders that count for less just now, on a recipient's word.
+// Refusers returns the holders with copies that don't count at present because a recipient has reported them.
 func (d *Duty) Refusers() (ids []identity.ID) {
 	for c := range maps.Values(d.contacts) {
 		if c.refusing.Len() > 0 {

@@ -8,8 +8,8 @@ import (
 	"baton/internal/core/identity"
 )
 
-// silent returns the contacts that are down though the roster has them, if they are a quarter
-// of all. The keeper is then probably the one that is cut off.
+// silent returns the contacts that are down although the roster lists them, if they are at least a quarter of all
+// contacts. It is then probably the keeper that is cut off.
 func (d *Duty) silent() []*contact {
 	least := max(leastSuspicious, len(d.contacts)/4)
 	if len(d.down) < least {
@@ -35,8 +35,8 @@ func (d *Duty) takesWord(now time.Time) bool {
 	return now.Sub(d.ownLine.partedAt) < d.cfg.Policy.Distrust
 }
 
-// NeedsSeconding reports whether the keeper should copy all that its fellows know before it
-// orders anything. Holders that it can't reach have never announced to it.
+// NeedsSeconding reports whether the keeper should fetch all that the other keepers know before it orders anything.
+// Holders that it can't reach have never announced their lots to it.
 func (d *Duty) NeedsSeconding(now time.Time) bool {
 	return now.Sub(d.ownLine.secondedAt) > d.cfg.Policy.Probe && d.takesWord(now)
 }
@@ -62,5 +62,5 @@ func (d *Duty) Seconded(answers [][]identity.ID, now time.Time) {
 	}
 }
 
-// isAway reports whether c's copies are out of the count for its silence.
+// isAway reports whether c's copies are left out of the count because c does not answer.
 func (c *contact) isAway() bool { return c.isDown() && c.secondedAt.IsZero() }

@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// maxRebuilds that came to nothing, by different volunteers, mean that the
-// sender's parity is bad.
+// maxRebuilds is how many rebuilds must fail, at different volunteers, before the sender's parity is taken to be bad.
 const maxRebuilds = 3
 
 // A shortage is a keeper's memory of a lot, for as long as it has too few copies.
@@ -23,15 +22,15 @@ type shortage struct {
 	best, worst int
 
 	sources int     // at the last count
-	waved   bool    // an earlier cohort of it was a wave
+	waved   bool    // an earlier cohort of the lot was a wave
 	cohort  *cohort // the cohort in which the lot last lost a holder
 
-	orders    []*order  // this keeper's, under way
+	orders    []*order  // this keeper's orders that are under way
 	tried     int       // how often this keeper has looked for a relay for a routine copy
-	failed    []string  // volunteers whose orders came to nothing
-	rebuilds  int       // of those orders
-	restUntil time.Time // after maxRebuilds
-	// housed says that no candidate took the lot, and it has its copies anywhere.
+	failed    []string  // volunteers whose orders made no copy
+	rebuilds  int       // how many of those orders were rebuilds
+	restUntil time.Time // the end of the pause after maxRebuilds failures
+	// housed says that no candidate in the lot's window took it, and that it has enough copies counting strays.
 	housed bool
 }
 
@@ -48,14 +47,15 @@ type order struct {
 	rebuild  bool
 	budgeted bool
 	urgency  urgency
-	from     time.Time // of the lot's turns
+	from     time.Time // when the lot's turns began
 	until    time.Time // until when the target is believed
 	over     bool
-	// restUntil keeps the place of an order that was refused in a wave, or the keeper would ask without end.
+	// Until restUntil, an order that was refused in a wave still counts as under way. Otherwise the keeper would ask
+	// without end.
 	restUntil time.Time
 }
 
-// believes reports whether c's word that it is fetching the lot still stands.
+// believes reports whether the keeper still believes c's claim to be fetching the lot.
 func (l *shortage) believes(c *contact, now time.Time) bool {
 	if l == nil {
 		return true
@@ -66,7 +66,7 @@ func (l *shortage) believes(c *contact, now time.Time) bool {
 	return !slices.Contains(l.failed, c.relay.Volunteer) && !l.overdue(now)
 }
 
-// overdue reports whether the lot has been waited for in vain.
+// overdue reports whether the time for a promised copy to arrive has run out.
 func (l *shortage) overdue(now time.Time) bool {
 	return !l.trustUntil.IsZero() && !now.Before(l.trustUntil)
 }
@@ -97,7 +97,7 @@ func (d *Duty) cancel(l *shortage, o *order) {
 	}
 }
 
-// fail is [Duty.cancel] for a target that has had its chance at the lot.
+// fail is like [Duty.cancel], and also records the target's volunteer as having failed at the lot.
 func (d *Duty) fail(l *shortage, o *order, now time.Time) {
 	d.cancel(l, o)
 	l.failed = append(l.failed, o.target.relay.Volunteer)
@@ -109,9 +109,9 @@ func (d *Duty) fail(l *shortage, o *order, now time.Time) {
 	}
 }
 
-// trust returns for how long this keeper believes relays that other keepers have ordered to fetch a lot.
-// Each keeper waits one period more than the one before it, whose own order needs that time.
-// Otherwise a lot that was late once would be ordered by all eight.
+// trust returns how long this keeper believes relays that other keepers have ordered to fetch a lot. Each keeper
+// waits one period longer than the keeper before it, whose own order needs that time. Otherwise all eight keepers
+// would order a lot that was late once.
 func (d *Duty) trust(l *shortage) time.Duration {
 	timeout := d.cfg.Policy.FetchTimeout(d.cfg.Geometry)
 	if !d.Keeping() {

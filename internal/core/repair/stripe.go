@@ -24,7 +24,7 @@ import (
 type Gap struct {
 	Lot        int
 	Missing    int  // copies to order, beyond those on their way
-	Homeless   int  // of those, the ones that are worth having even where they don't count
+	Homeless   int  // how many of those are worth making even as strays
 	Sources    int  // volunteers to copy it from; with none it is rebuilt from its stripe
 	Sure       int  // the sources that are not strays
 	Endangered bool // see [placement.Count.Endangered]
@@ -32,7 +32,7 @@ type Gap struct {
 	MayWait    bool // it may wait out the grace for a holder that is away
 }
 
-// isRoutine reports whether the gap is for a plain copy of a lot that can lose a holder.
+// isRoutine reports whether the gap needs a copy rather than a rebuild, and its lot is not endangered.
 func (g *Gap) isRoutine() bool { return !g.Endangered && g.Sources > 0 }
 
 // An Assessment is the health of one stripe.
@@ -50,7 +50,7 @@ func (a Assessment) Danger() int { return a.Gone*(geometry.MaxWidth+1) + a.Endan
 type View struct {
 	held, expected *placement.Tallies
 	states         []states
-	gaps           []Gap // room for those of its assessments
+	gaps           []Gap // a buffer that each assessment reuses
 }
 
 // states says in which states a lot has a copy.
@@ -89,7 +89,7 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 			continue
 		}
 		want := copies
-		if held.Sure == 0 { // one relay rebuilds it or gets it from a stray, and the others copy from that one
+		if held.Sure == 0 { // one relay rebuilds the lot or copies a stray, and the others copy from that relay
 			a.Gone, want = a.Gone+1, 1
 		}
 		gap := Gap{

@@ -21,8 +21,8 @@ const (
 	lookEvery   = 20 * time.Millisecond
 )
 
-// runWhole runs cmd as a group of processes, all of which end with ctx. They hold a lock on
-// file, which stands for their message, so that after a kill the next run waits for them.
+// runWhole runs cmd as a process group, which ends with ctx. The group holds a lock on file, which stands for its
+// message. If baton is killed, the next run therefore waits for those processes.
 func runWhole(ctx context.Context, cmd *exec.Cmd, file string) error {
 	if lock, err := os.OpenFile(file, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
 		defer func() { _ = os.Remove(file) }()
@@ -69,8 +69,8 @@ func readerIsGone(file *os.File) bool {
 
 const canStandBy = true
 
-// standBy starts a process that goes on reading a pipe once this one has ended, so that no writer gets SIGPIPE.
-// It passes the text on to a file, which may be nil. dismiss ends it, after the pipe's end.
+// standBy starts a process that goes on reading a pipe after this process has ended, so that no writer gets SIGPIPE.
+// It copies the text to the file to, which may be nil. Call dismiss to end it, once the pipe has ended.
 func standBy(pipe, to *os.File) (dismiss func()) {
 	cue, alive, err := os.Pipe()
 	if err != nil {

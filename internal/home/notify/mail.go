@@ -100,7 +100,8 @@ func (h mailer) Tell(ctx context.Context, m Message) error {
 	return Retryable(err)
 }
 
-// isPassing is false if the server refuses for good, or can't be trusted. Those need a person.
+// isPassing reports whether err is temporary. A permanent refusal or an untrusted server is not: a person must fix
+// those.
 func isPassing(err error) bool {
 	if refusal, is := errors.AsType[*mail.SendError](err); is {
 		return refusal.ErrorCode()/100 != 5

@@ -26,7 +26,8 @@ type oldFile struct {
 	made time.Time
 }
 
-// migrate needs the stream's lock. If it is cut short, the next call adds only what is missing.
+// migrate moves an old outbox into the log. The caller holds the stream's lock. If it is cut short, the next call
+// adds only what is missing.
 func (s stream) migrate(warn func(string)) error {
 	old := filepath.Join(s.dir, oldFolder)
 	folders, err := os.ReadDir(old)
@@ -60,7 +61,7 @@ func (s stream) migrate(warn func(string)) error {
 	if err := s.append(entries); err != nil {
 		return err
 	}
-	spent := disk.TempName(old) // half of a ledger would be misread
+	spent := disk.TempName(old) // renamed first, since a half-deleted ledger would be misread
 	if err := disk.SyncAfter(s.dir, func() error { return disk.Rename(old, spent) }); err != nil {
 		return err
 	}
@@ -73,7 +74,8 @@ func oldEntries(old string, kinds []string, warn func(string)) (entries []entry,
 	if err != nil {
 		return nil, err
 	}
-	// A mark holds its place among those of its subject. The first releases left it empty.
+	// A ledger's file holds its message's position among those of the same subject. The first releases left the file
+	// empty.
 	slices.SortStableFunc(marks, func(a, b oldFile) int {
 		return cmp.Or(cmp.Compare(oldNumber(string(a.data)), oldNumber(string(b.data))), a.made.Compare(b.made))
 	})
@@ -81,7 +83,7 @@ func oldEntries(old string, kinds []string, warn func(string)) (entries []entry,
 		entries = append(entries, entry{Message: Message{ID: mark.name}})
 	}
 	posted := historiesOf(entries)
-	var halfPosted []entry // a kill came before every hook had a file
+	var halfPosted []entry // baton was killed before every hook had a file
 	for _, kind := range kinds {
 		files, err := oldFiles(filepath.Join(old, kind))
 		if err != nil {
@@ -91,7 +93,7 @@ func oldEntries(old string, kinds []string, warn func(string)) (entries []entry,
 		for _, file := range files {
 			var letter struct {
 				entry
-				Place int // 0 in one that came from another outbox
+				Place int // 0 in a message that came from another outbox
 			}
 			if err := json.Unmarshal(file.data, &letter); err != nil {
 				warn(fmt.Sprintf("an event for the %s is lost: %s", kind, err))

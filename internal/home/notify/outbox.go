@@ -23,19 +23,19 @@ import (
 
 const (
 	lockName = "lock"
-	// The pauses between tries of a hook that is away.
+	// The pauses between tries of a hook that is temporarily unavailable.
 	firstPause, longestPause = 500 * time.Millisecond, time.Minute
 	// repeatAfter is the pause before a command gets an event on which it failed.
 	repeatAfter = time.Hour
-	// lateAfter is how long a message may keep others waiting before that is reported, and
-	// passAfter how long one call of a hook may do so at all.
+	// lateAfter is how long a message may keep others waiting before that is reported. passAfter is how long one call
+	// of a hook may keep them waiting before they go ahead.
 	lateAfter, passAfter = time.Minute, time.Hour
 	// longestCall ends a call of a hook that never returns. Its message is repeated.
 	longestCall = 7 * 24 * time.Hour
 )
 
-// errRetryable marks a failure that someone may put right. Its message stays
-// for the next run, or a later hour of this one, and holds up no other.
+// errRetryable marks a failure that someone may fix. The message is kept for the next run, or for a later hour of
+// this run, and does not hold up other messages.
 var errRetryable = errors.New("it is tried again later")
 
 // Retryable marks a hook's failure as one after which the message is tried again.
@@ -46,7 +46,8 @@ type Message struct {
 	ID   string   // the same in every run; a plain file name, whose part before any dot is its subject
 	Body []byte   `json:",omitempty"` // JSON
 	Env  [][]byte `json:",omitempty"` // NAME=value, for a command
-	// About is the kind of hook whose [Setback] this tells of, if it does. That hook does not get it.
+	// About is set if the message reports a [Setback], and is the kind of the hook that had it. That hook does not
+	// get the message.
 	About string `json:",omitempty"`
 	// Undoes lists the topics of the subject's earlier messages that this message supersedes. If such a message is
 	// retried after the hook has accepted this one, this one is sent again after it, so that the hook's last
@@ -54,7 +55,7 @@ type Message struct {
 	Topic  string   `json:",omitempty"`
 	Undoes []string `json:",omitempty"`
 
-	lock string // the file that a command locks while it works on it
+	lock string // the file that a command locks while it handles the message
 }
 
 // A Hook is told of messages, one at a time unless a call takes over an hour.
@@ -78,12 +79,12 @@ type Outbox struct {
 	unsaved []entry // oldest first
 	last    int64   // the highest number of an entry
 	refused bool    // the last save failed
-	failure error   // the first with which a hook failed on a message
+	failure error   // the first error with which a hook failed on a message
 }
 
-// Open takes the outbox in dir for the work named by what, and starts telling
-// hooks of what waits for them in log. A hook that fails or hangs holds up no other. Their
-// trouble goes to tracker, and to setback unless that is nil. The caller closes the outbox.
+// Open locks the outbox in dir for the work named by what, and starts giving hooks the messages that wait for them in
+// log. A hook that fails or hangs does not hold up the others. Its trouble is reported to tracker, and to setback
+// unless that is nil. The caller closes the outbox.
 func Open(ctx context.Context, log eventlog.Log, dir, what string, tracker *progress.Tracker, setback func(*Outbox, Setback), hooks ...Hook) (*Outbox, error) {
 	return OpenAsHeir(ctx, log, dir, what, "", tracker, setback, hooks...)
 }
@@ -171,8 +172,8 @@ func (o *Outbox) History(subject string) []string {
 	return slices.Clone(o.posted[subject])
 }
 
-// Post queues m for every hook, unless it was posted before. It then survives a power cut. While the
-// disk refuses it, the hooks get it from memory, and a later run takes it for not posted.
+// Post queues m for every hook, unless it was posted before. The message then survives a power cut. While it can't be
+// written to disk, the hooks get it from memory, and a later run treats it as not posted.
 func (o *Outbox) Post(m Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -203,7 +204,7 @@ func (o *Outbox) enter(e entry) {
 	}
 }
 
-// save writes the log before the cursors, so that none points past it.
+// save writes the log before the cursors, so that no cursor points past the log's end.
 func (o *Outbox) save() (err error) {
 	if err := o.append(o.unsaved); err != nil {
 		return err
@@ -261,8 +262,8 @@ func (o *Outbox) begin(q *queue) *telling {
 	return &telling{Message: l.Message, letter: l, done: make(chan struct{})}
 }
 
-// conclude takes a message off those that are due. It reports a failure first, so that
-// [Outbox.Drain] also waits for what is posted about it.
+// conclude removes a message from those that are due. It reports a failure first, so that [Outbox.Drain] also waits
+// for any message that is posted about the failure.
 func (o *Outbox) conclude(q *queue, t *telling, failure error) {
 	if failure != nil && t.letter.Taken { // the hook may well be unable to do its work twice
 		o.tracker.Warn(fmt.Sprintf("the %s had taken the event %s, and has failed on its repeat", q.Kind(), t.ID))

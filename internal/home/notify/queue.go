@@ -13,7 +13,7 @@ type letter struct {
 	running bool
 }
 
-// A queue holds in memory what lies before a hook's cursor.
+// A queue holds in memory the messages that a hook has yet to take.
 type queue struct {
 	Hook
 	wake    wait.Signal
@@ -50,7 +50,7 @@ func (q *queue) undoes(l *letter) bool {
 	})
 }
 
-// rests reports whether l only waits for the repeat of another.
+// rests reports whether the hook has taken l, and l only waits to follow the repeat of a letter that it undoes.
 func (q *queue) rests(l *letter) bool { return l.Taken && q.undoes(l) }
 
 // due returns the letters that the hook is to be told of next.

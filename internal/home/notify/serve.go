@@ -15,7 +15,7 @@ import (
 type Setback struct {
 	Hook    string // its kind
 	Message Message
-	Failed  bool // and not only late
+	Failed  bool // the hook has failed, and is not just late
 	Err     error
 }
 
@@ -103,7 +103,8 @@ func (o *Outbox) tell(ctx context.Context, q *queue, t *telling) error {
 	}
 }
 
-// call keeps a timeout from ending a hook that is at work. A server that takes long is only away.
+// call tells a hook of a message. A running command counts as progress, so that a timeout does not end it. A slow
+// server does not: it counts as unavailable.
 func (o *Outbox) call(ctx context.Context, q *queue, t *telling) error {
 	t.since.Store(new(time.Now()))
 	defer t.since.Store(nil)

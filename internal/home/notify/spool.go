@@ -9,8 +9,9 @@ import (
 
 const spoolEvery = 100 * time.Millisecond
 
-// spool gives cmd a temporary file for its output, and passes that on until flush. A write to it neither
-// waits for a reader nor fails for want of one. What cmd leaves running writes there unread.
+// spool gives cmd a temporary file for its output, and forwards the file's contents until flush is called. A write to
+// a file neither waits for a reader nor fails without one. Processes that cmd leaves running go on writing there,
+// unread.
 func (s *spout) spool(cmd *exec.Cmd) (flush func()) {
 	to, err := os.CreateTemp("", "baton-hook-*.log")
 	if err != nil {

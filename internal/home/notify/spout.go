@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// A spout takes the output of commands, which must neither die of it nor be held up by it.
+// A spout takes the output of commands. Writing that output must neither kill a command nor block it.
 type spout struct {
 	to     io.Writer // or nil
-	file   *os.File  // the same, if it is one
+	file   *os.File  // the same writer, if it is a file
 	spools bool      // it gives commands a file in place of a pipe
 
 	mu      sync.Mutex
@@ -60,8 +60,8 @@ func needsPipe(file *os.File) bool {
 	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
 }
 
-// attach gives cmd its output. Where that may have a reader to wait for, it is a pipe that is read to its end,
-// also if what cmd leaves running outlives this process, or else a spool.
+// attach sets cmd's output. If a write to the destination may block on a reader, cmd gets a spool file or a pipe. The
+// pipe is read to its end, even if a process that cmd leaves running outlives this process.
 func (s *spout) attach(cmd *exec.Cmd) (flush func(), _ error) {
 	if s.to == nil || s.file != nil && readerIsGone(s.file) {
 		return func() {}, nil

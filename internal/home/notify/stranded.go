@@ -19,7 +19,7 @@ const ownerName = "owner"
 
 // FirstOpened returns when the outbox in dir was made, or the zero time if it has never been opened.
 func FirstOpened(dir string) (time.Time, error) {
-	info, err := os.Stat(filepath.Join(dir, lockName)) // which nothing writes to
+	info, err := os.Stat(filepath.Join(dir, lockName)) // nothing writes to this file, so its time is that of its creation
 	if errors.Is(err, fs.ErrNotExist) {
 		return time.Time{}, nil
 	} else if err != nil {
@@ -76,7 +76,8 @@ func (s stream) ifClosed(work func() error) error {
 	return work()
 }
 
-// migrateFamily migrates this outbox and its owner's others. The oldest messages go first, since the log's order stands for age.
+// migrateFamily migrates this outbox and the other outboxes of its owner. The oldest messages go first, since a
+// message's position in the log stands for its age.
 func (o *Outbox) migrateFamily(owner string) error {
 	family, err := o.beside()
 	family = slices.DeleteFunc(family, func(s stream) bool {
@@ -97,7 +98,7 @@ func (o *Outbox) migrateFamily(owner string) error {
 
 // HistoriesBeside returns the [Outbox.History] of every subject, for each other outbox of an owner that can be read.
 func (o *Outbox) HistoriesBeside(owner string) (all []map[string][]string) {
-	others, _ := o.beside() // its heir has warned of an error
+	others, _ := o.beside() // OpenAsHeir has already warned of an error
 	for _, other := range others {
 		if !other.isOwnedBy(owner) {
 			continue
@@ -132,7 +133,7 @@ func (o *Outbox) inheritAll(owner string) error {
 	return fault.Local.Wrap(err)
 }
 
-// waitingIn returns what a kind of hook has yet to take of another stream, and the cursor that is past all that.
+// waitingIn returns the letters that wait for a kind of hook in another stream, and a cursor that is past them all.
 func (o *Outbox) waitingIn(other stream, kind string) (_ []*letter, past cursor, _ error) {
 	at, err := other.cursor(kind, o.tracker.Warn)
 	if err != nil {
@@ -149,7 +150,7 @@ func (o *Outbox) inherit(q *queue, from stream) error {
 		return err
 	}
 	for _, l := range letters {
-		if !slices.ContainsFunc(q.letters, func(own *letter) bool { return own.age == l.age }) { // or a kill came after the copy
+		if !slices.ContainsFunc(q.letters, func(own *letter) bool { return own.age == l.age }) { // a run that was killed may have copied it already
 			o.enter(entry{For: []string{q.Kind()}, Message: l.Message, Origin: l.age, Taken: l.Taken, age: l.age})
 		}
 	}

@@ -25,14 +25,15 @@ type entry struct {
 	// Origin is set in an entry that was taken over from another outbox. It is the offset in the log at which the
 	// original entry ends.
 	Origin int64 `json:",omitempty"`
-	// Taken says that the hook has had it, and that it is kept only to follow a repeat.
+	// Taken says that the hook has had the message, which is kept only to be sent again after the repeat of a message
+	// that it undoes.
 	Taken bool `json:",omitempty"`
 
 	age int64 // orders the entries that were read from the log, also those of several streams
 }
 
-// A cursor says how far one hook has come in a stream. It is done with every entry up
-// to Through, but for those in Open. Those that are in Taken too only wait to follow a repeat.
+// A cursor says how far one hook has come in a stream. The hook is done with every entry up to Through, except those
+// in Open. Open entries that are also in Taken only wait to follow the repeat of another.
 type cursor struct {
 	Through     int64
 	Open, Taken []int64 `json:",omitempty"`
@@ -44,12 +45,13 @@ type stream struct {
 	dir string
 }
 
-// name stays the same when the home is moved.
+// name returns the stream's name, which stays the same when the home is moved.
 func (s stream) name() string {
 	return streamPrefix + filepath.Base(filepath.Dir(s.dir)) + "/" + filepath.Base(s.dir)
 }
 
-// read returns the entries by their numbers. An append that was tried again may have left one twice.
+// read returns the entries in the order of their numbers. It skips the duplicates that a retried append may have
+// left.
 func (s stream) read() (entries []entry, _ error) {
 	own := s.name()
 	err := eventlog.Read(s.log, func(name string) bool { return name == own }, func(line eventlog.Line[entry]) {
@@ -75,7 +77,8 @@ func lastNumber(entries []entry) int64 {
 
 func (s stream) cursorPath(kind string) string { return filepath.Join(s.dir, kind+".cursor.1") }
 
-// cursor starts from the beginning if its file is damaged: a hook may get an event twice, but must not miss one.
+// cursor reads a hook's cursor. If the file is damaged, it starts from the beginning: a hook may get an event twice,
+// but must not miss one.
 func (s stream) cursor(kind string, warn func(string)) (c cursor, _ error) {
 	data, err := disk.ReadFile(s.cursorPath(kind))
 	if errors.Is(err, fs.ErrNotExist) {

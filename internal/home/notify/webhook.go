@@ -26,7 +26,7 @@ const leastSecretBytes = 24
 
 type webhook struct {
 	url       *url.URL
-	transport http.RoundTripper // a client's errors would quote the address, or where it redirects to
+	transport http.RoundTripper // not an http.Client, whose errors would quote the address or a redirect's target
 	timeouts  *atomic.Int64
 	signer    *standardwebhooks.Webhook // or nil
 }
@@ -95,7 +95,7 @@ func (w webhook) Tell(ctx context.Context, m Message) error {
 	case code/100 == 2:
 		return nil
 	case code == http.StatusBadRequest || code == http.StatusRequestEntityTooLarge || code == http.StatusUnprocessableEntity:
-		return err // it refuses this event, and may take the next
+		return err // the server refuses this event, and may take the next
 	}
 	return fault.Later.Wrap(err)
 }

@@ -47,9 +47,9 @@ type Config struct {
 	// the announcements until the next change, and after any other error it is asked again.
 	// A relay that lost its last lot should return an empty record.
 	Record func(delivery.ID) (statement.Grant, signed.Message, error)
-	// Placement returns the one to show with that record.
+	// Placement returns the placement to send with that record.
 	Placement func(delivery.ID) custody.Placement
-	// Placements returns those for [wire.Announcement.Placements].
+	// Placements returns the value for [wire.Announcement.Placements].
 	Placements func(delivery.ID) custody.Placements
 	// Attended reports whether the delivery's sender is placing lots on the relay.
 	Attended func(delivery.ID) bool
@@ -86,10 +86,10 @@ type holding struct {
 // A telling is what one keeper has been told of a holding.
 type telling struct {
 	keeper   *keeper
-	version  uint64 // 0: it needs the grant too
-	epoch    int    // the keeper's, at that time
+	version  uint64 // 0 means that the keeper needs the grant too
+	epoch    int    // the keeper's epoch when it was told
 	refresh  time.Time
-	silence  time.Duration // without a probe, after which the keeper is in doubt
+	silence  time.Duration // how long the keeper may go without probing before it is in doubt
 	doubtAt  time.Time
 	notUntil time.Time // after a refusal
 }

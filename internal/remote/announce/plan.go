@@ -17,17 +17,17 @@ const failuresToGiveUp = 2
 // A keeper is a relay that gets announcements.
 type keeper struct {
 	peer     network.Peer
-	listed   roster.Boot // by the roster
-	answered roster.Boot // by its last reply
-	epoch    int         // rises with each restart, which empties it
+	listed   roster.Boot // its boot according to the roster
+	answered roster.Boot // its boot according to its last reply
+	epoch    int         // rises with each restart, in which the keeper forgets everything
 	busy     bool
 	failures int
 	failedAt time.Time
 	notUntil time.Time
 }
 
-// open reports whether k may be called about h. A delivery that is newer than the
-// last failure ends the pause, which grows to minutes.
+// open reports whether k may be called about h. The pause after failures grows to minutes, so it does not apply to a
+// delivery that is newer than the last failure.
 func (k *keeper) open(h *holding, now time.Time) bool {
 	return !k.busy && (!now.Before(k.notUntil) || h.version == 1 && h.newsAt.After(k.failedAt))
 }

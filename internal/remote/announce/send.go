@@ -17,7 +17,7 @@ const (
 	// batchBytes keeps a request short enough for a slow uplink within sendTimeout.
 	batchBytes = 256 << 10
 	grantBytes = 2 << 10
-	// missedProbes in a row put a keeper in doubt.
+	// missedProbes is how many probes in a row a keeper may miss before it is in doubt.
 	missedProbes = 3
 	// A keeper that keeps failing is tried once in 1<<maxDoublings debounces.
 	maxDoublings = 7

@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// answerTime, and six round trips, is how long a keeper may take, or a holder's answer stand still.
+	// answerTime plus six round trips is how long a keeper may take to answer, and how long a holder's answer may
+	// stall.
 	answerTime = 2 * time.Second
-	// sweepTime bounds the asking of relays that nobody named as holders. Nobody waits for a routine census.
+	// sweepTime bounds the calls to relays that nobody named as holders. A routine census gets routineSweepTime,
+	// since nobody waits for it.
 	sweepTime, routineSweepTime = 5 * time.Second, 2 * time.Minute
 	// spareTime is how much of a query's 15 s may go to a closer look at the holders.
 	spareTime = 4 * time.Second
@@ -39,7 +41,7 @@ type Config struct {
 	Window    *holder.Window // shared by censuses that run at the same time
 	// Routine is for a record node, which asks about every delivery again and again, and is given no pieces.
 	Routine bool
-	// Checked is that of an earlier routine census of the delivery, if any. Each lookup replaces it.
+	// Checked comes from an earlier routine census of the delivery, if any. Each lookup replaces it.
 	Checked lookup.Checked
 	// Signers, if not nil, returns the holders at the time of the handoff.
 	Signers func(context.Context, *roster.Roster) (lookup.Holders, error)
@@ -53,7 +55,8 @@ type Census struct {
 	nonce   custody.Nonce
 	timeout time.Duration
 	calls   sync.WaitGroup
-	// vouched has the lots of the holders on which the keepers agree. They audit those, so no proof is asked for.
+	// vouched has the lots of the holders on which the keepers agree. The keepers audit those holders, so the census
+	// asks them for no proof.
 	vouched map[identity.ID]delivery.LotSet
 
 	mu      sync.Mutex
@@ -72,11 +75,11 @@ func New(config Config) *Census {
 	}
 }
 
-// Take asks those that the roll call and the keepers name and, if copies are
-// short then, the rest of the roster. Named holders that the roster lacks are
-// asked last: they count as no copy, but while one answers, its lots are not lost.
+// Take asks the holders that the roll call and the keepers name and, if copies are still short, the rest of the
+// roster. Named holders that the roster lacks are asked last. They don't count as copies, but while such a holder
+// answers, its lots are not lost.
 func (c *Census) Take(ctx context.Context) {
-	named := func(holders lookup.Holders, _ error) { // the rest of the roster makes up for an error
+	named := func(holders lookup.Holders, _ error) { // after an error, asking the rest of the roster finds the holders
 		for _, h := range holders.All() {
 			c.name(h)
 			if relay, listed := c.Roster.Get(h.ID); listed {
@@ -131,7 +134,8 @@ func (c *Census) name(h lookup.Holder) {
 	c.named[h.ID] = h
 }
 
-// ask starts to audit the relay, which is said to hold those lots. One that refuses the question counts as silent, and so as no copy.
+// ask starts to audit a relay that is said to hold the claimed lots. A relay that refuses the audit counts as silent,
+// so its copies don't count.
 func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.LotSet) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -144,7 +148,7 @@ func (c *Census) ask(ctx context.Context, relay network.Peer, claimed delivery.L
 		audit := func(ctx context.Context) bool {
 			var err error
 			answer, err = c.audit(ctx, relay, claimed)
-			return err == nil || wire.Unknown.Has(err) // only that says that the relay holds nothing
+			return err == nil || wire.Unknown.Has(err) // no other error says that the relay holds nothing
 		}
 		fetch := func(ctx context.Context) bool { return c.fetch(ctx, relay, answer) == nil }
 		if c.Window.Do(ctx, c.timeout, c.RoundTrip, audit, fetch) {
@@ -173,9 +177,9 @@ func (c *Census) afterReading(ctx context.Context, relay network.Peer, answer ho
 	return answer
 }
 
-// audit returns an answer that names all the lots which were audited, or none. A holder withdraws a lot in which
-// the audit finds damage, and must then prove several others, or it could go on withdrawing until it is asked for
-// one that it has. A holder for which the keepers vouch need prove nothing, as long as it has just the vouched
+// audit returns an answer that names either all the audited lots or no lot. A holder withdraws a lot in which the
+// audit finds damage. It must then prove several others, or it could go on withdrawing until it is asked for a lot
+// that it has. A holder for which the keepers vouch need prove nothing, as long as it claims exactly the vouched
 // lots.
 func (c *Census) audit(ctx context.Context, relay network.Peer, claimed delivery.LotSet) (holder.Answer, error) {
 	vouched := c.vouched[relay.ID]
@@ -199,7 +203,8 @@ func (c *Census) audit(ctx context.Context, relay network.Peer, claimed delivery
 	}
 }
 
-// fetch fails unless the relay gives some of its bytes as it would in a download. One that is vouched for has done so for the keepers.
+// fetch fails unless the relay serves some of its bytes as it would in a download. A relay for which the keepers
+// vouch has already done so for them.
 func (c *Census) fetch(ctx context.Context, relay network.Peer, answer holder.Answer) error {
 	if c.Routine || c.vouched[relay.ID].Len() > 0 && c.Window.Age() > spareTime {
 		return nil

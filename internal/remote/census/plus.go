@@ -31,12 +31,13 @@ func (r Report) Plus(lent Report) Report {
 		}
 	}
 	slices.SortFunc(r.Holders, func(a, b Holder) int { return identity.Compare(a.ID, b.ID) })
-	// One relay may have answered in both, so these are the fewest that have.
+	// A relay may have answered in both censuses, so these counts are lower bounds.
 	r.Checks.Sampled, r.Checks.Dated = max(r.Checks.Sampled-lent.Checks.Sampled, lent.Checks.Sampled), max(r.Checks.Dated-lent.Checks.Dated, lent.Checks.Dated)
 	return r
 }
 
-// narrowed returns the report of only some lots, which are then numbered from 0. Its verdict must be theirs already.
+// narrowed returns the report for only some lots, which are then numbered from 0. r's verdict must already be about
+// just those lots.
 func (r Report) narrowed(only delivery.LotSet) Report {
 	var copies, refused []int
 	for lot := range only.All() {

@@ -21,10 +21,10 @@ type Report struct {
 	Verdict   placement.Verdict // by [custody.Judge]
 	Silent    int               // relays on the roster that are said to hold lots, and gave no answer
 	Checks    custody.Checks
-	// Refused has the lots that are short unless the copies count which a recipient says it was refused. Verdict
+	// Refused has the lots that would be short without the copies that a recipient says it was refused. Verdict
 	// ignores such claims, so that they can't hold up a sender.
 	Refused delivery.LotSet
-	// Evidence and Roster are what was judged. They keep the delivery's own numbers of lots.
+	// Evidence and Roster are what was judged. They keep the delivery's own lot numbers.
 	Evidence custody.Evidence
 	Roster   *roster.Roster
 	Lent     *Report // the part of a patch's report that is about the lots which it borrows
@@ -37,8 +37,8 @@ type Holder struct {
 	ID                      identity.ID
 	Addr, Volunteer, Region string
 	Lots                    int
-	Draining                bool // it counts as no copy
-	Overdue                 bool // nor does one whose scrub is far behind
+	Draining                bool // its copies don't count
+	Overdue                 bool // its scrub is far behind, so its copies don't count either
 }
 
 // Report judges the answers so far.
@@ -90,7 +90,7 @@ func (c *Census) checks(report Report, silent int) custody.Checks {
 	return checks
 }
 
-// refusedLots takes at most one copy of each lot for refused, as the keepers do.
+// refusedLots treats at most one copy of each lot as refused, as the keepers do.
 func (c *Census) refusedLots(evidence custody.Evidence, report Report) delivery.LotSet {
 	var lots []int
 	for _, h := range evidence.Shown {

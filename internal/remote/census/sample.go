@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// sampleSize holders take about 60 KB to ask.
+	// sampleSize is how many holders a sample asks, which takes about 60 KB.
 	sampleSize = 12
-	// Among more than smallRoster relays, churn endangers a lot of some large delivery at any time. So there a
-	// routine census believes the keepers that no other relay has it.
+	// Among more than smallRoster relays, churn is always endangering some lot of some large delivery. There a
+	// routine census believes the keepers when they say that no other relay has that lot.
 	smallRoster = 128
 	// routineLookupTime is how long a routine census waits for the keepers.
 	routineLookupTime = 15 * time.Second
@@ -25,8 +25,9 @@ const (
 	sampleTime = 8 * time.Second
 )
 
-// Sample is like [Census.Take], for fewer bytes. It audits the holders on which the keepers differ, and has a sample of
-// the others look at their disks. If one of those fails, or the delivery seems to be in danger, it looks closer.
+// Sample is like [Census.Take], but moves fewer bytes. It audits the holders on which the keepers differ, and asks a
+// sample of the others to check their disks. If a sampled holder fails, or the delivery seems to be in danger, it
+// asks more holders.
 func (c *Census) Sample(ctx context.Context) Report {
 	began := time.Now()
 	holders, silent := c.compareKeepers(ctx)
@@ -49,8 +50,8 @@ func (c *Census) Sample(ctx context.Context) Report {
 	return c.Report()
 }
 
-// lookCloser is like [Census.Take], for some time, which may be too short for hundreds of holders.
-// The keepers still speak for those that it leaves out, if most of the sample has borne them out.
+// lookCloser is like [Census.Take] with a time limit, which may be too short for hundreds of holders. The keepers are
+// still believed about the holders that it leaves out, if most of the sample has confirmed what they said.
 func (c *Census) lookCloser(ctx context.Context, lasts time.Duration) {
 	lead := 0
 	for id := range c.vouched {

@@ -23,9 +23,9 @@ const (
 	askTimeout = 12 * time.Second
 )
 
-// FirstOf returns the first good answer of peers, for a question whose answer can be verified by itself. ask may
+// FirstOf returns the first good answer from peers, for a question whose answer can be verified by itself. ask may
 // refer to further peers, who are then asked next. The error is of class [fault.Later], and wraps
-// [transport.ErrOlder] if that is what one peer said.
+// [transport.ErrOlder] if some peer gave that error.
 func FirstOf[T any](ctx context.Context, peers []network.Peer, ask func(ctx context.Context, peer network.Peer, refer func(...network.Peer)) (T, error)) (none T, _ error) {
 	type outcome struct {
 		answer   T

@@ -32,8 +32,8 @@ func askAll(ctx context.Context, client *transport.Client, net *network.Network,
 	return transport.Blame(peer, net.TakeGateways(news.List))
 }
 
-// SwapGateways gives net's list of gateways to every record node, and takes up a later one.
-// It returns how many nodes have the list that it gave.
+// SwapGateways gives net's list of gateways to every record node, and adopts a later list if a node has one. It
+// returns how many nodes have the list that it gave.
 func SwapGateways(ctx context.Context, client *transport.Client, net *network.Network) (agreed int) {
 	own := wire.GatewayNews{List: net.SignedGateways()}
 	for news, err := range wait.Each(net.Newest().Records, func(node network.Peer) (wire.GatewayNews, error) {
@@ -50,12 +50,13 @@ func SwapGateways(ctx context.Context, client *transport.Client, net *network.Ne
 	return agreed
 }
 
-// TellGateways gives net's list to the gateways on it. A house behind a proxy learns a new gateway's key only from them.
+// TellGateways gives net's list to the gateways on it. A recipient behind a proxy can learn a new gateway's key only
+// from the gateways.
 func TellGateways(ctx context.Context, client *transport.Client, net *network.Network) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, gateway := range net.Gateways() {
-		group.Go(func() { // one that misses it gets it with the roster
+		group.Go(func() { // a gateway that misses the list gets it with the roster
 			_, _ = transport.Do(ctx, client, gateway.Peer(), wire.Gateways, wire.GatewayNews{List: net.SignedGateways()})
 		})
 	}

@@ -21,8 +21,8 @@ const (
 
 var errNotYet = errors.New("it has not checked in yet")
 
-// CheckInNow has the relay's report read at once, and sent if it has changed
-// enough to matter. It does not block.
+// CheckInNow makes the follower read the relay's report at once, and send it if it has changed enough to matter. It
+// does not block.
 func (f *Follower) CheckInNow() { f.report.Raise() }
 
 // SayDrained tells the record nodes at once that the relay has handed all its lots on, and leaves for good.
@@ -48,7 +48,7 @@ func (f *Follower) reportLoop(ctx context.Context) {
 	}
 }
 
-// tell makes now the report that check-ins carry, if it has changed enough.
+// tell adopts the report now for the check-ins, if it differs enough from the last report.
 func (f *Follower) tell(now Report, first bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -17,7 +17,7 @@ func TellTime(context.Context, identity.ID, wire.None) (int64, error) {
 	return time.Now().UnixMilli(), nil
 }
 
-// AskTime returns the time by the record nodes' clocks. It lies between those of two honest ones.
+// AskTime returns the time by the record nodes' clocks. The result lies between the times of two honest nodes.
 func AskTime(ctx context.Context, net *network.Network, client *transport.Client) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()

@@ -19,12 +19,11 @@ import (
 const (
 	// askTimeout is the timeout of a call for a view, not counting the time that its bytes take.
 	askTimeout = time.Minute
-	// linger is how long a fetch waits for more views once it has enough that
-	// leave a doubt.
+	// linger is how long a fetch waits for more views when it has enough of them but they leave a doubt.
 	linger = 300 * time.Millisecond
 )
 
-// ErrOutsider means that the asker is no member, or no longer one.
+// ErrOutsider means that the caller is not a member, or is no longer one.
 var ErrOutsider = errors.New("the record nodes don't show the roster")
 
 var errNoAnswer = errors.New("no answer in time")

@@ -173,7 +173,8 @@ func (f *Follower) pace() roster.Pace {
 	return roster.PaceFor(f.config.Node.Network.Timers, len(f.Roster().Relays()))
 }
 
-// mergeLoop lets the news of several record nodes share one merge.
+// mergeLoop merges the record nodes' views. It pauses between merges, so that updates from several nodes share one
+// merge.
 func (f *Follower) mergeLoop(ctx context.Context) {
 	for f.remerge.Await(ctx) {
 		f.merge()

@@ -9,8 +9,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// joinLoop spends the relay's invite whenever an honest record node says that it
-// has not joined. So the relay keeps no note of it, which could be lost or wrong.
+// joinLoop spends the relay's invite whenever an honest record node says that the relay has not joined. The relay
+// therefore keeps no local note of its join, which could be lost or wrong.
 func (f *Follower) joinLoop(ctx context.Context) {
 	node := f.config.Node
 	records := quorum.New(node.Network, node.Key, f.config.Client)

@@ -9,8 +9,8 @@ import (
 	"baton/internal/core/network"
 )
 
-// clockLife is how long a reading of the record nodes' time is used. This machine's
-// clock may be set meanwhile, or sleep.
+// clockLife is how long a reading of the record nodes' time is used. It is short, since this machine may sleep, or
+// have its clock set.
 const clockLife = time.Minute
 
 // A Clock tells the record nodes' time, so that what one user dates and another judges
@@ -31,7 +31,7 @@ func (c *Clock) Set(offset time.Duration) {
 	c.offset, c.readAt = offset, time.Now()
 }
 
-// Guess returns the time by the last reading, or with none by this machine. It asks nobody.
+// Guess returns the time according to the last reading, or this machine's time if there is none. It makes no call.
 func (c *Clock) Guess() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -51,8 +51,8 @@ func (f *Follower) process() wire.Process {
 	return wire.Process{Boot: f.config.Boot, Started: f.config.Started.UnixMilli()}
 }
 
-// meet stops the later of two processes. Both compare the same two numbers, so exactly one
-// stops, whatever their clocks say.
+// meet stops the later of two processes that run the same relay. Both compare the same two start times, so exactly
+// one stops, whatever their clocks say.
 func (f *Follower) meet(other wire.Process, where string) {
 	own := f.process()
 	if other.Boot == own.Boot || cmp.Or(cmp.Compare(own.Started, other.Started), bytes.Compare(own.Boot[:], other.Boot[:])) < 0 {

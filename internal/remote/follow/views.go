@@ -26,8 +26,8 @@ type nodeView struct {
 	settled bool
 	offset  time.Duration // of this machine's clock from the node's
 
-	// changed has the relays of the deltas since the last merge, or is nil if more
-	// has changed than that. counted is how that merge saw the node.
+	// changed has the relays named in deltas since the last merge, or is nil if the whole view must be merged.
+	// counted is the node's status at that merge.
 	changed map[identity.ID]bool
 	counted viewStatus
 }
@@ -109,8 +109,8 @@ func (v *views) clockOffset() time.Duration {
 	return offsets[len(offsets)/2]
 }
 
-// ClockWarning describes an offset of this machine's clock from the record
-// nodes'. It is "" for one that is too small to mention.
+// ClockWarning describes an offset of this machine's clock from the record nodes' clocks. It returns "" for an offset
+// that is too small to mention.
 func ClockWarning(offset time.Duration) string {
 	if offset.Abs() <= wire.ClockTolerance {
 		return ""

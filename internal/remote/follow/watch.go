@@ -27,9 +27,9 @@ type connection struct {
 	*nodeView
 	net        *network.Network
 	client     *transport.Client // its own, so that a failure can drop this node's connections alone
-	due        wait.Signal       // a check-in
+	due        wait.Signal       // raised when a check-in is due
 	checkInErr error
-	reach      roster.Reach // at which the node listed the relay at its last check-in
+	reach      roster.Reach // the addresses at which the node listed the relay at its last check-in
 	watchErr   error
 }
 

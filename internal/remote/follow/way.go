@@ -10,7 +10,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// ways is what the relay tells the record nodes of how to call it, and what they make of it.
+// ways holds what the relay tells the record nodes about how to call it, and signals what they find when they try.
 type ways struct {
 	way    wire.Way // guarded by [Follower.mu]
 	judged wait.Signal
@@ -19,7 +19,7 @@ type ways struct {
 
 func newWays() ways { return ways{judged: wait.NewSignal(), seen: make(chan netip.Addr, 1)} }
 
-// SetWay has the record nodes told of way, if it is new.
+// SetWay tells the record nodes how to call the relay, if that has changed.
 func (f *Follower) SetWay(way wire.Way) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -43,7 +43,8 @@ func (f *Follower) ownAddr() string {
 	return network.AddrList(f.config.Node.Relay.Addr, f.located[network.IPv4], f.located[network.IPv6])
 }
 
-// hasFixedAddr reports whether only its volunteer can fix a failed dial-back.
+// hasFixedAddr reports whether the relay's settings name its host, so that only its volunteer can fix a failed
+// dial-back.
 func (f *Follower) hasFixedAddr() bool {
 	return !f.config.Node.Relay.OutboundOnly && !strings.HasPrefix(f.config.Node.Relay.Addr, ":")
 }

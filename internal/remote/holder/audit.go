@@ -32,7 +32,7 @@ type Auditor struct {
 	Ticket   identity.Signature // a recipient's; zero for the sender or a relay
 }
 
-// An Answer is a relay's own word, fresh and checked.
+// An Answer is a relay's own reply, fresh and verified.
 type Answer struct {
 	custody.Record
 	Signed    signed.Message

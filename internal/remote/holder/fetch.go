@@ -18,7 +18,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// A relay that says it is busy is asked again so often, at the pace that relays ask for.
+// A relay that says it is busy is asked again up to busyTries times, after the pause that relays ask for.
 const busyTries, busyPause = 2, 500 * time.Millisecond
 
 // An excerpt is a slice of a piece, with its true bytes if they are known.
@@ -27,10 +27,10 @@ type excerpt struct {
 	data []byte
 }
 
-// Fetch takes a kilobyte of one of answer's lots from peer, in the way of a download or a repair, since an audit
-// shows only that it has them. After an audit that passed, the bytes must be the proof's. Any error is of class
-// [fault.Later], and says nothing of what the relay holds; of its refusals only [wire.Busy] shows. Fetch returns
-// nil for a relay that is credited with no lot.
+// Fetch takes a kilobyte of one of answer's lots from peer as a download or a repair would, since an audit shows only
+// that the relay has the lots. After an audit that passed, the bytes must match the proof. Any error is of class
+// [fault.Later], and says nothing about what the relay holds. Of the relay's refusals, only [wire.Busy] can be
+// recognized in the error. Fetch returns nil for a relay that is credited with no lot.
 func (a Auditor) Fetch(ctx context.Context, peer network.Peer, answer Answer) error {
 	if answer.Lots.Len() == 0 || len(answer.Failed) > 0 {
 		return nil

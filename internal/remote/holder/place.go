@@ -9,8 +9,8 @@ import (
 	"baton/internal/engine/frame"
 )
 
-// Place has peer copy some lots from their holders, which it goes on with alone. Only the delivery's sender may ask that,
-// with its placement for peer. The error is that of the first lot which peer refuses.
+// Place asks peer to copy some lots from their holders, and peer then does so on its own. Only the delivery's sender
+// may ask, with its placement for peer. The error is peer's first refusal of a lot.
 func (a Auditor) Place(ctx context.Context, peer network.Peer, placed custody.Placement, lots []wire.LotOrder) error {
 	answers, err := a.talk(ctx, peer, frame.Reserve{Delivery: a.Delivery.ID, Grant: &a.Delivery.Grant, Lots: lots, Placement: placed})
 	if err != nil {

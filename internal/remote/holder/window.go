@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// leastWindow audits with their proofs take a second at 2 Mbit/s.
+	// leastWindow is the smallest window. That many audits with their proofs take a second at 2 Mbit/s.
 	leastWindow = 8
 	// A line that has carried less than idleBytes for idleTime and three round trips is idle.
 	idleBytes, idleTime = 2 << 10, 250 * time.Millisecond
@@ -31,7 +31,7 @@ type Window struct {
 // A meter counts what arrives, as [transport.Line] does.
 type meter interface{ Received() int64 }
 
-// NewWindow returns one for the calls over line.
+// NewWindow returns a Window for the calls over line.
 func NewWindow(line meter) *Window { return NewWindowOf(line, transport.MaxFlows()) }
 
 // NewWindowOf is [NewWindow] for at most so many calls at a time.
@@ -51,9 +51,9 @@ func (w *Window) Age() time.Duration {
 	return time.Since(w.began)
 }
 
-// Do waits for a place, and makes calls in turn that may each stall for up to timeout. Each reports whether it got
-// an answer, and Do whether all did. They are timed apart, or their round trips would add up to look like a full
-// line.
+// Do waits for a place in the window, and then makes the calls in asks in turn. Each may stall for up to timeout, and
+// reports whether it got an answer. Do reports whether all did. The calls are timed separately, or their round trips
+// would add up and look like a saturated line.
 func (w *Window) Do(ctx context.Context, timeout, roundTrip time.Duration, asks ...func(context.Context) bool) bool {
 	w.Age()
 	select {

@@ -35,7 +35,7 @@ type calls[Reply any] struct {
 	outcomes chan outcome[Reply]
 	end      *time.Timer
 	endsAt   time.Time
-	sending  time.Duration // that the requests themselves may take
+	sending  time.Duration // the time that sending the requests may take
 	last     error
 	released error
 }

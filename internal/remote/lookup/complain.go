@@ -8,7 +8,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// Complain tells every keeper that a holder refuses downloads. Nothing waits for the outcome, so it has none.
+// Complain tells every keeper that a holder refuses downloads. It returns no result, since no caller depends on one.
 func (f Finder) Complain(ctx context.Context, r *roster.Roster, holder identity.ID) {
 	calls := startCalls(ctx, f, r, wire.Complain, wire.Complaint{Delivery: f.Delivery.ID, Ticket: f.Ticket, Holder: holder}, roster.KeeperCount)
 	defer calls.stop()

@@ -12,13 +12,13 @@ import (
 	"baton/internal/core/signed"
 )
 
-// A Holder is a relay and the best record of its that was found.
+// A Holder is a relay with the best of its custody records that was found.
 type Holder struct {
 	network.Peer
 	Record custody.Record
 	Signed signed.Message
-	// Current is false if the record is from another start of the relay than the
-	// roster knows, or if the roster lacks the relay. Either may be out of date.
+	// Current is false if the record is from another boot of the relay than the roster lists, or if the roster lacks
+	// the relay. Either the record or the roster may be out of date.
 	Current bool
 	// Agreed says that more than one keeper answered, and that each named it with just these lots.
 	Agreed bool

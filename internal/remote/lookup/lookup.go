@@ -24,8 +24,8 @@ import (
 const (
 	// attemptTimeout bounds one lookup or publication.
 	attemptTimeout = 20 * time.Second
-	// The slower keepers get as long again as the lookup has taken, plus one of
-	// these: little if every lot has a holder by then, more if not.
+	// The slower keepers get as long again as the lookup has taken, plus lingerCovered if every lot has a holder by
+	// then, or else plus lingerShort.
 	lingerCovered = 50 * time.Millisecond
 	lingerShort   = 2 * time.Second
 )
@@ -70,7 +70,7 @@ func (f Finder) find(ctx context.Context, r *roster.Roster, lots delivery.LotSet
 	found, answers, covered := claims{}, 0, false
 	var holders Holders
 	var said []map[identity.ID]delivery.LotSet // by each keeper
-	refusers := map[identity.ID]int{}          // how many keepers name each
+	refusers := map[identity.ID]int{}          // how many keepers report each holder as refusing
 	for !covered || answers < roster.FirstKeepers {
 		reply, ok := calls.next()
 		if !ok {

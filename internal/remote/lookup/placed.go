@@ -11,9 +11,10 @@ import (
 	"baton/internal/core/wire"
 )
 
-// CountPlaced returns how many copies of lots the sender has placed, or free if they are no more than that.
-// A copy counts only if a relay on the roster has signed for it, and the sender has signed that it chose
-// that relay for it. So keepers and holders can't add a copy that the sender did not ask for, and one honest keeper among the first is enough.
+// CountPlaced returns how many copies of lots the sender has placed, or the argument free if there are no more than
+// that. A copy counts only if a relay on the roster has signed for it, and the sender has signed that it chose that
+// relay for it. So keepers and holders can't add a copy that the sender did not ask for, and one honest keeper among
+// the first is enough.
 func (f Finder) CountPlaced(ctx context.Context, r *roster.Roster, free int) (int, error) {
 	start := time.Now()
 	calls := startCalls(ctx, f, r, wire.Lookup, wire.LookupRequest{Delivery: f.Delivery.ID, Placements: true}, roster.FirstKeepers)
@@ -27,7 +28,7 @@ func (f Finder) CountPlaced(ctx context.Context, r *roster.Roster, free int) (in
 		calls.endWithin(time.Since(start) + lingerShort)
 		records := reply.Records[:min(len(reply.Records), len(r.Relays()))]
 		if claimedCopies(records) <= free {
-			continue // which spares the signatures' checks for nearly every delivery
+			continue // this saves checking the signatures for nearly every delivery
 		}
 		for _, m := range records {
 			f.take(found, r, m, "", nil)
@@ -51,7 +52,7 @@ func (f Finder) CountPlaced(ctx context.Context, r *roster.Roster, free int) (in
 // claimedCopies adds up the lots of some records, without checking them.
 func claimedCopies(records []signed.Message) (copies int) {
 	for _, m := range records {
-		record, _ := signed.Decode[custody.Record](m) // a malformed one has no lots
+		record, _ := signed.Decode[custody.Record](m) // a malformed record has no lots
 		copies += record.Lots.Len()
 	}
 	return copies

@@ -17,14 +17,14 @@ import (
 	"baton/internal/system/cache"
 )
 
-// Through each middle relay, a relay begins at most so many punches a second, and twice as many at once.
-// Each middle relay has rates of its own, so that one that lies can't use up those of the others.
+// These are the most punches a second that a relay begins through each middle relay, with bursts of twice as many.
+// Each middle relay has its own limits, so that a lying middle relay can't use up the limits of the others.
 const (
 	addressRate = 8  // toward one address
 	senderRate  = 64 // for the recipients of one sender
 )
 
-// failingAfter is how many punches in a row must fail before one that worked no longer counts.
+// failingAfter is how many punches in a row must fail before an earlier success no longer counts.
 const failingAfter = 30
 
 var (
@@ -125,7 +125,7 @@ func (a *Answerer) Answer(ctx context.Context, middle string, callback wire.Call
 		return errTooFast
 	}
 	err := a.config.Punch(ctx, transport.Hole{Middle: middle, IP: ip}, callback, a.config.Listens)
-	if err == nil || errors.Is(err, transport.ErrNoCrossing) && grant.request.Steady { // other failures are not this router's
+	if err == nil || errors.Is(err, transport.ErrNoCrossing) && grant.request.Steady { // other failures are not the fault of this relay's router
 		a.count(err == nil)
 	}
 	return err

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// trialTimeout is for a call to itself: four round trips over a long distance, with losses.
+	// trialTimeout bounds the relay's call to itself: four round trips over a long distance, with losses.
 	trialTimeout = 8 * time.Second
-	// maxAnswers are being dialled at once for one middle relay.
+	// maxAnswers bounds the callbacks that are being dialled at once for one middle relay.
 	maxAnswers = 128
 	// leastPollGap keeps a middle relay from making the polls spin.
 	leastPollGap = 2 * time.Millisecond
@@ -30,7 +30,7 @@ type attachment struct {
 	*Service
 	middle roster.Relay
 	began  time.Time
-	retire time.Time // when another should take its place
+	retire time.Time // when another middle relay should take its place
 	among  int       // how many relays the roster had when it was drawn
 	stop   context.CancelFunc
 	proven atomic.Bool // a call has come through it
@@ -60,7 +60,7 @@ func (a *attachment) run(ctx context.Context) error {
 		if err != nil && !attached || ctx.Err() != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if attached = err == nil; !attached { // it gets one more chance: this machine's address may have changed
+		if attached = err == nil; !attached { // the middle relay gets one more chance: this machine's address may have changed
 			client.Close()
 		}
 		startTrials()
@@ -73,8 +73,8 @@ func (a *attachment) run(ctx context.Context) error {
 	}
 }
 
-// keepTrying has the relay call itself through the middle relay now and then, since
-// one that lies may answer every poll. It returns once that has failed.
+// keepTrying makes the relay call itself through the middle relay now and then, since a lying middle relay may answer
+// every poll and pass on no call. It returns once that test has failed.
 func (a *attachment) keepTrying(ctx context.Context) error {
 	self := network.Peer{ID: a.node.Key.ID(), Addr: network.Via(a.middle.Reach().Main)}
 	client := transport.NewClient(a.node.Key, a.line)
@@ -99,7 +99,7 @@ func (a *attachment) keepTrying(ctx context.Context) error {
 	}
 }
 
-// trialPause lies between two checks of what a relay can do through its middle relays.
+// trialPause returns the pause between two checks of what a relay can do through its middle relays.
 func (s *Service) trialPause() time.Duration { return max(s.node.Network.Timers.Grace, pollSlack) }
 
 // answerTo returns what a callback request asks for, and who pays. Callers that have no permit and are not on the

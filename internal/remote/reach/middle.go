@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxAttached is a quarter of a relay's connections. The mean is three.
+	// maxAttached is a quarter of a relay's connections. On average three relays are attached.
 	maxAttached = 256
 	// maxCallbacks wait for one attached relay's next poll.
 	maxCallbacks = 128
@@ -35,7 +35,7 @@ type middle struct {
 
 	mu         sync.Mutex
 	attached   map[identity.ID]*attachedRelay
-	volunteers *share.Pool // of the places
+	volunteers *share.Pool // shares the places among volunteers
 }
 
 // An attachedRelay keeps a poll open here.
@@ -46,7 +46,7 @@ type attachedRelay struct {
 	until     time.Time   // when it is gone, unless it polls again
 	wake      wait.Signal // of its latest poll
 	callbacks []wire.CallbackRequest
-	callers   *share.Pool // of those
+	callers   *share.Pool // shares the waiting callbacks among callers
 }
 
 func newMiddle(net *network.Network, relays func() *roster.Roster, confirm func(context.Context, network.Issued) error) *middle {
@@ -61,7 +61,7 @@ func (m *middle) validNow(ctx context.Context, invite network.Issued) (network.G
 		}
 		return m.confirm(ctx, invite)
 	})
-	if relay, listed := m.roster().Get(invite.Member); listed { // which does not show the invite itself
+	if relay, listed := m.roster().Get(invite.Member); listed { // the roster does not show the invite itself
 		good.Volunteer = relay.Volunteer
 	}
 	return good, err
@@ -128,7 +128,8 @@ func (m *middle) serve(ctx context.Context, from identity.ID, request wire.Attac
 	return slices.Clip(callbacks), nil
 }
 
-// admit takes no other relay's place: an invite that is valid now is of one relay.
+// admit attaches a relay. It never displaces another relay, since an invite that is valid now belongs to exactly one
+// relay.
 func (m *middle) admit(invite network.Issued, good network.Good) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

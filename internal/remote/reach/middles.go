@@ -49,7 +49,7 @@ func (s *Service) keepMiddles(ctx context.Context, agreed roster.Reach) (working
 	return working
 }
 
-// forgetLost gives the middle relays that have failed a rest.
+// forgetLost drops the attachments that have failed, and avoids their middle relays for a while.
 func (s *Service) forgetLost() {
 	s.attachments = slices.DeleteFunc(s.attachments, func(a *attachment) bool {
 		over := a.over.Load()
@@ -65,8 +65,9 @@ func (s *Service) forgetLost() {
 	}
 }
 
-// sound reports whether an attachment needs no successor. A middle relay that the record nodes don't list may let
-// only the relay's own calls through. While they are down, no successor could be made known.
+// sound reports whether an attachment needs no successor. If the record nodes don't list the middle relay for this
+// relay, it may be letting only the relay's own calls through. While the record nodes are down, every attachment is
+// sound, since no successor could be made known.
 func (s *Service) sound(a *attachment, agreed roster.Reach) bool {
 	now, listed := s.follower.Roster().Get(a.middle.ID)
 	unlisted := !slices.Contains(agreed.Middles[:], a.middle.Reach().Main) && time.Since(a.began) > 2*s.follower.Pace().Down
@@ -76,7 +77,7 @@ func (s *Service) sound(a *attachment, agreed roster.Reach) bool {
 // outgrown reports whether the roster has doubled since a was drawn. Without another draw, a
 // network's first reachable relays would pass on all calls to its early outbound-only ones.
 func (a *attachment) outgrown() bool {
-	const few = 16 // so many can't crowd a middle relay
+	const few = 16 // this few relays can't overload a middle relay
 	return len(a.follower.Roster().Relays()) >= 2*max(a.among, few)
 }
 
@@ -116,7 +117,7 @@ func (s *Service) attach(ctx context.Context, middle roster.Relay) *attachment {
 	return a
 }
 
-// minTenure is long beside a transfer in a test, at any time scale.
+// minTenure is much longer than a transfer in a test, at any time scale.
 const minTenure = 20 * time.Minute
 
 // detach ends an attachment once every roster has had time to leave it out.

@@ -13,7 +13,7 @@ import (
 	"baton/internal/system/wait"
 )
 
-// punches keeps an outbound-only relay's [punch.Answerer] told how its middle relays see it.
+// punches tells an outbound-only relay's [punch.Answerer] at which address its middle relays see it.
 type punches struct {
 	*punch.Answerer
 	client  *transport.Client
@@ -27,14 +27,14 @@ func newPunches(client *transport.Client, config punch.Config) *punches {
 	return p
 }
 
-// setMiddles takes their addresses, any of which may be empty.
+// setMiddles takes the middle relays' addresses, any of which may be empty.
 func (p *punches) setMiddles(middles [roster.MiddleCount]string) {
 	if *p.middles.Swap(&middles) != middles {
 		p.changed.Raise()
 	}
 }
 
-// run looks again after each pause, since a home's address can change at any time.
+// run looks up the relay's outside address after each pause, since a household's address can change at any time.
 func (p *punches) run(ctx context.Context, pause time.Duration) {
 	for ctx.Err() == nil {
 		middles := *p.middles.Load()

@@ -27,7 +27,7 @@ import (
 // splicePart says that splices take at most one part in this many of a middle relay's uplink.
 const splicePart = 2
 
-// A Service finds out what its relay can do, and changes over when things change.
+// A Service finds out how its relay can be called, and switches to another way when that changes.
 type Service struct {
 	// Rendezvous is for the relay's server.
 	Rendezvous *transport.Rendezvous
@@ -68,7 +68,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 	transport.Handle(mux, wire.Punch, s.punches.Serve)
 }
 
-// findsOut reports whether the relay's settings leave it to find its own way.
+// findsOut reports whether the relay's settings leave it to find out for itself how it can be called.
 func (s *Service) findsOut() bool {
 	return !s.node.Relay.OutboundOnly && strings.HasPrefix(s.node.Relay.Addr, ":")
 }

@@ -25,8 +25,8 @@ type router struct {
 
 type mapping struct {
 	portmap.Mapping
-	err     error  // why there is none
-	attempt uint32 // grows when a dial-back could end otherwise than the last
+	err     error  // why there is no mapping
+	attempt uint32 // grows whenever a dial-back could end differently from the last
 }
 
 func (m mapping) hindrance() string {
@@ -50,7 +50,8 @@ func (r *router) state() mapping {
 // doubt says that calls have stopped coming in, so that the router may have forgotten the port.
 func (r *router) doubt() { r.doubted.Raise() }
 
-// run renews far more often than the lease needs: a router that restarts tells nobody.
+// run renews the mapping far more often than its lease needs, since a router that restarts forgets it and tells
+// nobody.
 func (r *router) run(ctx context.Context) {
 	_, outside, _ := network.SplitAddr("host" + r.node.Relay.Addr)
 	secret := digest.Sum("port mapping", []byte(r.node.Key.Secret()))

@@ -48,7 +48,7 @@ type Pool struct {
 	owned    int      // bytes lent or idle
 }
 
-// trimInterval is how long a buffer stays idle at least, and half the most.
+// trimInterval is the time between trims. An idle buffer is dropped after one to two intervals.
 const trimInterval = 2 * time.Second
 
 // NewPool returns a pool of at most budgetBytes.

@@ -5,9 +5,9 @@ import (
 	"syscall"
 )
 
-// An Async is a file whose direct reads and writes, and whose syncs, take no thread
-// while they wait. Go would leave a waiting thread its turn for some milliseconds, and
-// then wake another. Where the kernel refuses, they are the file's own calls.
+// An Async is a file whose direct reads, direct writes and syncs occupy no thread while they wait. With a blocking
+// call, Go would let the waiting thread keep its processor for some milliseconds, and then wake another thread. If
+// the kernel refuses asynchronous I/O, the file's ordinary calls are used.
 type Async struct{ *os.File }
 
 // ReadAt implements [io.ReaderAt].
@@ -15,7 +15,7 @@ func (f Async) ReadAt(p []byte, offset int64) (int, error) {
 	if n, _ := submit(f.File, opRead, p, offset); n == int64(len(p)) {
 		return len(p), nil
 	}
-	return f.File.ReadAt(p, offset) // which tells an error from the end of the file
+	return f.File.ReadAt(p, offset) // this call tells an error from the end of the file
 }
 
 // WriteAt implements [io.WriterAt].

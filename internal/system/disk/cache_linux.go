@@ -26,7 +26,7 @@ func uncache(f *os.File, size int64) error {
 	if size > hugeBytes && isUncached(f) {
 		return nil
 	}
-	// That leaves the pages that some program has mapped.
+	// Pages that some program has mapped are still cached at this point.
 	return eachWindow(f, size, func(window []byte, off int64) error {
 		cached := make([]byte, (len(window)+os.Getpagesize()-1)/os.Getpagesize())
 		//nolint:gosec // the call has no wrapper
@@ -57,8 +57,8 @@ func writeOut(f *os.File) {
 	}
 }
 
-// hugeBytes is the size from which a look at each page takes long: a second for each terabyte.
-// Nodes have no such files, and their units forbid the call that spares it.
+// hugeBytes is the size from which checking every page takes long: a second for each terabyte. Nodes have no such
+// files, and their systemd units forbid cachestat, the call that avoids the check.
 const hugeBytes = 64 << 30
 
 // isUncached is false before Linux 6.5, which can't tell.
@@ -67,7 +67,8 @@ func isUncached(f *os.File) bool {
 	return unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0) == nil && stat.Cache == 0
 }
 
-// compareWithDevice passes a file system without direct reads, which has no other way to tell.
+// compareWithDevice compares cached bytes with a direct read. It returns nil on a file system without direct reads,
+// where there is no other way to tell.
 func compareWithDevice(f *os.File, off int64, length int) error {
 	direct, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", f.Fd()), os.O_RDONLY|unix.O_DIRECT, 0)
 	if err != nil {
@@ -97,8 +98,8 @@ func StartWriteback(f *os.File, off int64, length int) {
 
 // Prefetch starts to read a range into the cache, in order, and does not wait for it.
 func Prefetch(f *os.File, off, length int64) {
-	// Linux cuts each call to the device's longest request, and skips what it has. That
-	// is mostly over a chunk, which then is one request, and always a step at least.
+	// Linux cuts each call to the device's longest request, and skips what is already cached. That limit is usually
+	// more than a chunk, so that a chunk is one request, and is always at least a step.
 	const step, chunk = 128 << 10, 1<<20 + 128<<10
 	for at := int64(0); at < length; at += step {
 		_ = unix.Fadvise(int(f.Fd()), off+at, min(chunk-at%chunk, length-at), unix.FADV_WILLNEED)

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ChangeOf asks a share's server afresh, and not the cache.
+// ChangeOf returns f's last change. On a network share it asks the server, and not the cache.
 func ChangeOf(f *os.File) (Change, error) {
 	var fresh unix.Statx_t
 	_ = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, &fresh) // old kernels lack it

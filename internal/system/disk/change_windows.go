@@ -7,7 +7,8 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// ChangeOf has the change time, which package os does not report. It is due only once a writer has closed the file.
+// ChangeOf returns the change time, which package os does not report. Windows need not update it until a writer has
+// closed the file.
 func ChangeOf(f *os.File) (Change, error) {
 	var basic struct { // FILE_BASIC_INFO
 		_       [3]int64

@@ -52,8 +52,8 @@ func TempName(path string) string {
 	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text()[:10]+".tmp")
 }
 
-// Rewrite makes a small file that an earlier run wrote survive a power cut. A
-// sync would not do: if that run's failed, the next succeeds and writes nothing.
+// Rewrite makes a small file that an earlier run wrote survive a power cut. A sync is not enough: if that run's sync
+// failed, the next sync succeeds and writes nothing.
 func (d Disk) Rewrite(path string, perm fs.FileMode) error {
 	data, err := ReadFile(path)
 	if err != nil {

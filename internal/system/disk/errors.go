@@ -7,9 +7,9 @@ import (
 	"syscall"
 )
 
-// Passing reports whether err is transient, and so says nothing of a file or its disk: the process or the system
-// was short of something, and the call may be repeated. Disks fail with too many errors to list those, so every
-// other error is to be distrusted.
+// Passing reports whether err is transient, and so says nothing about a file or its disk: the process or the system
+// was short of some resource, and the call may be repeated. Failing disks give too many different errors to list, so
+// any other error may mean a failing disk.
 func Passing(err error) bool { return isAny(err, passingErrors) }
 
 // Full reports whether err says that a disk, or its user's quota, has no room.

@@ -9,7 +9,7 @@ import (
 
 // DriveTops returns the top folder of each drive that has a letter.
 func DriveTops() (tops []string) {
-	letters, _ := windows.GetLogicalDrives() // a path can still be typed
+	letters, _ := windows.GetLogicalDrives() // if this fails, the user can still type a path
 	for letter := 'A'; letter <= 'Z'; letter++ {
 		if letters&(1<<(letter-'A')) != 0 {
 			tops = append(tops, string(letter)+`:\`)

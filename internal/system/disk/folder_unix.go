@@ -18,7 +18,8 @@ func Sync(f *os.File) error {
 	return fullOrPlain(f.Sync, func() error { return syscall.Fsync(int(f.Fd())) })
 }
 
-// fullOrPlain syncs in the plain way only if the full one is missing. After a failed write, a second sync would succeed.
+// fullOrPlain falls back to the plain sync only if the full sync is not supported. After a failed write, a second
+// sync would falsely succeed.
 func fullOrPlain(full, plain func() error) error {
 	if err := full(); !unsupported(err) {
 		return err

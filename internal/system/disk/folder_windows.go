@@ -32,7 +32,7 @@ func SyncFolder(folder *os.File) error {
 
 const shareAll = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
 
-// open asks for what package os can't, and keeps nobody else out.
+// open opens a file with rights and flags that package os can't ask for, and shares it with all other handles.
 func open(path string, access, flags uint32) (*os.File, error) {
 	name, err := windows.UTF16PtrFromString(path)
 	if err != nil {

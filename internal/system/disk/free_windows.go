@@ -16,5 +16,5 @@ func Free(path string) (int64, error) {
 // CheckInodes has nothing to check on Windows.
 func CheckInodes(string) error { return nil }
 
-// CheckWritable can't tell on Windows, where only a write does.
+// CheckWritable returns nil on Windows, where only a write can tell.
 func CheckWritable(string) error { return nil }

@@ -7,24 +7,25 @@ import (
 	"strings"
 )
 
-// Awaited returns a test of whether a real path is an empty mount point on which
-// the system's table has a drive, and none is mounted.
+// Awaited returns a function that reports whether a real path is an empty folder on which /etc/fstab has a drive that
+// is not mounted.
 func Awaited() func(folder string) bool { return awaited(readTable()) }
 
-// Due is [Awaited] for the drives that the system mounts as it starts, whatever lies beneath them.
+// Due is like [Awaited], but only for the drives that the system mounts at boot, and whether or not the mount point
+// is empty.
 func Due() func(folder string) bool {
 	listed := mountPoints(readTable())
 	return func(folder string) bool { return listed[folder] && !IsMountPoint(folder) }
 }
 
 func readTable() string {
-	table, _ := ReadFile("/etc/fstab") // a system without one awaits none
+	table, _ := ReadFile("/etc/fstab") // a system without the file expects no drive
 	return string(table)
 }
 
 var fstabEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\134`, `\`)
 
-// mountPoints says of each in a table whether the system mounts it as it starts.
+// mountPoints maps each mount point in an fstab to whether the system mounts it at boot.
 func mountPoints(table string) map[string]bool {
 	listed := map[string]bool{}
 	for line := range strings.Lines(table) {

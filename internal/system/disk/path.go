@@ -38,7 +38,7 @@ func ResolveParents(path string) (string, error) {
 	for last > 0 && names[last-1] != ".." {
 		last--
 	}
-	if last == 0 || runtime.GOOS == "windows" { // which reads ".." as filepath does
+	if last == 0 || runtime.GOOS == "windows" { // Windows reads ".." as filepath does
 		return path, nil
 	}
 	head := strings.Join(names[:last], "/")
@@ -59,7 +59,7 @@ func RealPath(path string) (string, error) {
 	if err != nil || filepath.IsAbs(path) {
 		return path, err
 	}
-	here, err := os.Getwd() // which may name a symlink
+	here, err := os.Getwd() // the working directory's path may contain a symlink
 	if err == nil {
 		here, err = filepath.EvalSymlinks(here)
 	}

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// privateRights lets in those whom a user's profile folder does: the user, the administrators and the
-// system. It adds the owner, who on a share may be another account than the one that is signed in here.
-// Nothing is inherited from above, and all below inherits this.
+// privateRights gives access to the same accounts as a user's profile folder does: the user, the administrators and
+// the system. It adds the owner, who on a share may be a different account from the one that is signed in here.
+// Nothing is inherited from above, and everything below inherits these rights.
 var privateRights = sync.OnceValues(func() (*windows.SecurityAttributes, error) {
 	me, err := windows.GetCurrentProcessToken().GetTokenUser()
 	if err != nil {

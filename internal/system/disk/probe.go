@@ -16,6 +16,6 @@ func Probe(dir string, bytes int64) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(file, rand.Reader, bytes) // which no file system can compress
+	_, err = io.CopyN(file, rand.Reader, bytes) // random bytes, which no file system can compress
 	return errors.Join(err, Sync(file), file.Close(), os.Remove(file.Name()))
 }

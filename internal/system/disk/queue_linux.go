@@ -71,7 +71,7 @@ func (q *queue) open() bool {
 	return errno == 0
 }
 
-// collect hands out what has ended, and asks to be called at the next signal.
+// collect delivers the results of finished operations, and asks to be called again at the next signal.
 func (q *queue) collect(uintptr) (done bool) {
 	var ended [queueDepth]completion
 	var noWait unix.Timespec

@@ -5,21 +5,21 @@ import (
 	"strings"
 )
 
-// A block is a cause on the user's own side for which a way to the network is shut, such as a proxy's refusal.
+// A block is something on the user's own side that blocks a route to the network, such as a proxy's refusal.
 type block struct {
 	way   string
 	cause error
 }
 
-// Block notes why a way is shut. The work may get by without it, so the cause is
-// shown only once the work waits or gives up. Any progress forgets it.
+// Block notes why the route way is blocked. The work may succeed without that route, so the cause is shown only once
+// the work waits or gives up. Any progress clears it.
 func (t *Tracker) Block(way string, cause error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.block = block{way, cause}
 }
 
-// Unblock notes that some ways are open.
+// Unblock notes that some routes are open.
 func (t *Tracker) Unblock(ways ...string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -28,7 +28,8 @@ func (t *Tracker) Unblock(ways ...string) {
 	}
 }
 
-// WaitForPeers is [Tracker.Wait] with a list of the peers that were tried. While a way is shut, only the cause of that is shown.
+// WaitForPeers is like [Tracker.Wait], with a list of the peers that were tried. While a route is blocked, only the
+// block's cause is shown.
 func (t *Tracker) WaitForPeers(tried string) {
 	t.mu.Lock()
 	t.tried = tried
@@ -44,7 +45,7 @@ func (t *Tracker) waiting() string {
 	return t.block.before(t.state.Waiting)
 }
 
-// before puts the cause ahead of what the work says that it waits for, unless that names it too.
+// before puts the block's cause in front of the text waiting, unless that text already contains it.
 func (b block) before(waiting string) string {
 	switch {
 	case b.cause == nil || strings.Contains(waiting, b.cause.Error()):

@@ -19,8 +19,8 @@ type Snapshot struct {
 	Phase       string
 	Done, Total int64      // bytes; Total is 0 in a phase that has no measure
 	Unread      int64      // bytes that are still to be read back, before Done can reach Total
-	Waiting     string     // the passing trouble that holds the work up, or ""
-	Turn        fault.Turn // if that is a line
+	Waiting     string     // the temporary trouble that holds the work up, or ""
+	Turn        fault.Turn // the work's place, if it waits in a queue
 	LacksRelays bool       // see [fault.ForLackOfRelays]
 }
 
@@ -35,8 +35,8 @@ type Tracker struct {
 	state    Snapshot
 	moved    time.Time     // the last Phase or Advance
 	advanced time.Time     // the last Advance
-	excused  time.Duration // in all
-	covered  time.Time     // up to when
+	excused  time.Duration // the total time excused; see Excuse
+	covered  time.Time     // the end of the last excused time
 	busy     int           // calls of Busy that are not done
 	trouble  error         // the last failure in Retry
 	retried  time.Time     // when it was
@@ -93,7 +93,8 @@ func (t *Tracker) Expect(unread int64) {
 	t.state.Unread = unread
 }
 
-// HasRead takes some from those, which counts as progress. It does not end a wait, since reading goes on beside the rest.
+// HasRead subtracts from the bytes that are still to be read back, which counts as progress. It does not end a wait,
+// since reading goes on beside the other work.
 func (t *Tracker) HasRead(bytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -109,9 +110,8 @@ func (t *Tracker) Advance(bytes int64) {
 	t.advanced, t.block = t.moved, block{}
 }
 
-// Excuse keeps up to so much of the time since a message set out from counting against a
-// limit. No moment is excused twice, and it is no progress: work that moves the same message
-// again and again still ends.
+// Excuse keeps the time since a message was sent, up to most, from counting against a limit. No moment is excused
+// twice, and excused time is not progress: work that sends the same message again and again still ends.
 func (t *Tracker) Excuse(since time.Time, most time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -123,8 +123,8 @@ func (t *Tracker) Excuse(since time.Time, most time.Duration) {
 	t.moved, t.advanced = t.moved.Add(min(spent, time.Since(t.moved))), t.advanced.Add(min(spent, time.Since(t.advanced)))
 }
 
-// Busy stops the clock of [Tracker.Limit] until done is called. It is for work that can't
-// report its progress, and is none itself.
+// Busy stops the clock of [Tracker.Limit] until done is called. It is for work that can't report its progress. It
+// does not itself count as progress.
 func (t *Tracker) Busy() (done func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -177,10 +177,9 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 	})
 }
 
-// Deadline is [Tracker.Limit] for short work: the context ends after total,
-// however many phases there were. It lasts longer only while each Advance comes
-// within gap of the one before, or by what is excused. Once a try has failed nothing
-// is, since the next moves the same bytes again.
+// Deadline is like [Tracker.Limit], for short work: the context ends after total, however many phases there were. It
+// lasts longer only while each Advance comes within gap of the one before, or by the excused time. Once a try has
+// failed no time is excused, since the next try moves the same bytes again.
 func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (context.Context, context.CancelFunc) {
 	t.mu.Lock()
 	began, before := time.Now(), t.excused
@@ -197,7 +196,7 @@ func (t *Tracker) Deadline(ctx context.Context, total, gap time.Duration) (conte
 const (
 	// QueryTime keeps a query within the promised 15 s.
 	QueryTime = 11 * time.Second
-	// queryGap lets a long list go on past that while its items keep coming.
+	// queryGap lets a long list go on past QueryTime while its items keep coming.
 	queryGap = 3 * time.Second
 )
 

@@ -11,7 +11,7 @@ func init() {
 	Find = func(string) string {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
-		output, _ := exec.CommandContext(ctx, "/usr/sbin/scutil", "--proxy").Output() // with none there is no proxy
+		output, _ := exec.CommandContext(ctx, "/usr/sbin/scutil", "--proxy").Output() // no output means no proxy
 		return fromScutil(string(output))
 	}
 }

@@ -11,7 +11,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// keptFor spares most dials a search of the office's network, and lets a laptop change networks.
+// keptFor is how long an answer is cached. It saves most dials a search of the office's network, and still lets a
+// laptop change networks.
 const keptFor = time.Minute
 
 // Find is nil on a system that has no such setting. It may take seconds. Only a test replaces it.

@@ -2,13 +2,14 @@ package turns
 
 import "container/list"
 
-// A group is one caller who waits, or the groups under one name that have such a caller.
+// A group is a node in the tree of waiting callers: either one caller, or a name with the groups under it that have a
+// waiting caller.
 type group struct {
 	name   string
 	parent *group
 	place  *list.Element // among the parent's members
 
-	members list.List // of *group, whose turn is next first
+	members list.List // of *group, in the order of their turns
 	named   map[string]*group
 	called  chan struct{} // of a caller; closed when its turn comes
 }

@@ -5,7 +5,7 @@ import "context"
 // A Crew runs Work for each key of a set that changes. It is for one goroutine.
 type Crew[K comparable] struct {
 	Work    func(context.Context, K)
-	running map[K]func() // which ends the work, and waits
+	running map[K]func() // each function ends its key's work, and waits for it
 }
 
 // Set starts the work for the keys that are new, and ends that for all others. With no keys, nothing is left running.

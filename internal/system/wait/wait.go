@@ -9,7 +9,8 @@ import (
 // Sleep waits for d. If ctx ends first, it returns the cause.
 func Sleep(ctx context.Context, d time.Duration) error { return Until(ctx, time.After(d)) }
 
-// Since is [time.Since], but counts a time in which this computer slept. It counts none by which the clock was set back.
+// Since is like [time.Since], but includes any time for which this computer slept. Setting the clock back does not
+// reduce it.
 func Since(then time.Time) time.Duration { return max(time.Since(then), time.Since(then.Round(0))) }
 
 // Until waits for a receive on c. If ctx ends first, it returns the cause.
