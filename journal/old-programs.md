@@ -14,9 +14,15 @@ The rule is now that stored data opens for good, while an old program is told to
 | The old call for absent relays | Deleted. Its caller is told to upgrade |
 | A second list of readers, for relays that don't know a link's owner | Deleted. Refusing those relays would have kept every revocation from them, so they get the one list, and turn away the links of a withdrawn sender |
 | An old node's vote in place of its word that a release is due | Deleted. Record nodes of da7122e must all stop at once for the upgrade |
+| The keepers' figures in place of a record node's verdict, where holders refused its census as relays of da7122e do | Deleted in aec702da, with `census.Report.Refused` in that meaning and the registry's count `Unjudged`. [Liars could pose as old relays](what-was-checked.md#liars-who-pose-as-old-relays) and hide a loss. A holder that refuses now counts as silent, so old relays cost the operator a false `unknown`, and no data |
 | The refusal of version 1's calls | Kept, as the one place that tells any old program to upgrade |
 | "Upgrade it", for a node that does not say how many copies senders want | Kept. Taking no answer for zero let a needed relay drain |
+| An empty list of deputies from a record node that does not know the call (`internal/remote/quorum/deputy.go`) | Kept. Such a node has stored no deputation, so the empty list is its true answer, and counts toward the quorum |
+| No list of gateways from a node that does not know the call (`internal/remote/chain/gateways.go`) | Kept. Such a node knows no gateways. The question is part of fetching a network's file, which would otherwise fail at that node |
+| A receive by link that goes on when the relays are too old to show the file list first (`internal/role/account/look.go`) | Kept. It warns, and uses the link without checking the folder's room and names. So the link can be spent on a folder that can't take the package |
 | A second digest of a record; progress with no home's mark; votes with no sounding | Kept. They looked like code for old programs, but stores hold them |
+
+The fallbacks for deputies, gateways and links are exceptions to the rule. Each is one test for `transport.ErrOlder`, and serves only nodes up to b613c1b, which lack those calls.
 
 A network could also state its oldest allowed version. Released programs send no version with a call, so that would not reach the programs that are old today.
 
