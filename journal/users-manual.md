@@ -45,3 +45,25 @@ A comparison with the earlier guide, files page and section on backups showed ru
 A house still sees a correction without a title until it opens it, because lists fetch titles only from contacts. The pages now say so.
 
 These steps were not run: `ascmhl`, signing with real certificates, starting a unit under systemd, the SSH tunnel, the container, and all that needs a Mac or a desktop. The released Windows program could not receive under Wine 8, which lacks the call that it uses to delete files.
+
+## A second reading
+
+Another model that had not seen the code followed the README and the pages for a house, a coordinator and a volunteer on a local network. It received by a link in Chromium, and ran the other steps as commands. It then read the other six pages, and compared the pages on scripting, corrections, security and operating with their text at commit d6f08b78. All that it counted is fixed.
+
+| Page | Passages to decode | Missing steps | Differences from the program | Facts put back |
+|---|---|---|---|---|
+| README.md | 3 | 1 | 0 | 0 |
+| receive.md | 1 | 2 | 0 | 0 |
+| guide.md | 4 | 2 | 2 | 0 |
+| volunteers.md | 8 | 2 | 0 | 7 |
+| reference.md | 10 | 1 | 0 | 0 |
+| operators.md | 7 | 0 | 2 | 13 |
+| files.md | 5 | 0 | 0 | 0 |
+| versions.md | 4 | 0 | 1 | 10 |
+| scripting.md | 6 | 0 | 0 | 1 |
+| security.md | 1 | 0 | 0 | 2 |
+| In all | 49 | 8 | 5 | 33 |
+
+The worst fault came from making a sentence simpler. The rewrite had replaced "four of five, or six of seven" by "a quorum", which is five of seven. A new network of seven did not answer with five nodes running, and did with six. The security page had also lost the rule that cancelled data stays while a later version borrows it.
+
+Most facts that were put back rest on the earlier text, and were not tried again. The relay ran only with `--outbound-only`. The service, the container, a proxy and the coordinator's buttons were not tried in this reading.
