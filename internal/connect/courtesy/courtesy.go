@@ -1,6 +1,6 @@
-// Package courtesy has a relay's repair give way to the other traffic on its line. While it
-// repairs, the relay asks a few peers the time. A delay that all their answers share is
-// a queue on its own line, and it slows down in that direction until the queue is gone.
+// Package courtesy makes a relay's repair give way to the other traffic on its line. While it repairs, the relay
+// asks a few peers, its witnesses, for the time. A delay that all their answers share must be a queue on the relay's
+// own line, so the relay slows repair in that direction until the queue is gone.
 package courtesy
 
 import (
@@ -22,7 +22,8 @@ import (
 
 const (
 	witnesses = 3
-	// The pace of probes and steps while the relay is busy, and of both while it is not.
+	// busyPace is the interval of both probes and steps while the relay is busy. idleStep and idleProbe apply while
+	// it is idle.
 	busyPace, idleStep, idleProbe = 100 * time.Millisecond, time.Second, time.Minute
 	probeTimeout                  = 5 * time.Second
 	// A witness is replaced after this long, so that none can keep a queue hidden.
@@ -38,7 +39,8 @@ type Config struct {
 	Roster   func() *roster.Roster
 	Declared int64 // the uplink, in bytes a second
 	Moved    func() (up, down Bytes)
-	// Allow gives repair its bytes a second. They are 0, for no limit, until a witness has answered.
+	// Allow sets the rates that repair may use, in bytes a second. They are 0, for no limit, until a witness has
+	// answered.
 	Allow func(up, down float64)
 }
 
@@ -69,7 +71,7 @@ func Run(ctx context.Context, config Config) {
 	w.steer(ctx)
 }
 
-// fill keeps a witness in a seat. It looks less often while there is none to be had.
+// fill keeps one of the seats for witnesses filled. While no witness is available, it looks for one less often.
 func (w *watch) fill(ctx context.Context, seat int) {
 	pauses := wait.Backoff{First: idleStep, Longest: idleProbe}
 	for wait.Sleep(ctx, pauses.Next()) == nil {
@@ -141,7 +143,7 @@ func (w *watch) shared(now time.Time) (common reading, known bool) {
 	return common, known
 }
 
-// A count is what had been moved by some time.
+// A count is the bytes that had been moved at a given time.
 type count struct {
 	at       time.Time
 	up, down Bytes

@@ -2,10 +2,10 @@ package courtesy
 
 import "time"
 
-// drift is how fast two clocks may part, and so how fast the least delay is forgotten.
+// drift is how fast two clocks may drift apart. The smallest delay that was seen is forgotten at that rate.
 const drift = 1e-4
 
-// A least is the shortest of some delays, which is the path with no queue.
+// A least tracks the shortest delay that was seen, which is taken as the path's delay with no queue.
 type least struct {
 	delay time.Duration
 	at    time.Time
@@ -22,13 +22,13 @@ func (l *least) excess(delay time.Duration, now time.Time) time.Duration {
 	return delay - l.delay
 }
 
-// A gauge tells the queues on the way to one peer and back from the peer's clock,
+// A gauge measures the queueing delay to one peer and back, each direction by itself. It uses the peer's clock,
 // whose offset does not matter.
 type gauge struct {
 	out, back, both least
 }
 
-// A reading is what one probe met.
+// A reading is the delays that one probe met.
 type reading struct {
 	up, down, roundTrip time.Duration
 	at                  time.Time

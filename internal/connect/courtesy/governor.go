@@ -5,8 +5,8 @@ import (
 )
 
 const (
-	// crowded is the queue, in one direction, at which the relay slows down. Both
-	// directions together, and what builds up before it notices, stay within 50 ms.
+	// crowded is the queueing delay, in one direction, at which the relay slows repair. The total then stays within
+	// 50 ms, counting both directions and what builds up before the relay notices.
 	crowded = 15 * time.Millisecond
 	// A cut leaves this share of the rate, or less for a queue that it would take over a second to clear.
 	kept, leastKept = 0.88, 0.5
@@ -15,17 +15,17 @@ const (
 	// mostShare of the declared uplink is what repair gets on an idle line, each way. Finding
 	// out whether there is more would mean filling the queue.
 	mostShare = 0.8
-	// leastPart of the declared uplink is kept whatever others do, or a download in the
-	// house would stop the relay for hours.
+	// Repair always keeps 1/leastPart of the declared uplink, or another download in the house would stop it for
+	// hours.
 	leastPart = 16
 )
 
-// A governor finds the rate that one direction of the line has to spare. It cuts at a
-// queue, comes back to just under the rate that caused it, lingers, and then climbs ever faster.
+// A governor finds the rate that one direction of the line has to spare. When it sees a queue it cuts the rate. It
+// then returns to just under the rate that caused the queue, stays there for a while, and climbs ever faster.
 type governor struct {
 	rate, floor, ceiling float64
 	summit               float64       // the rate that was moved at the last cut
-	trough               float64       // as a share of that
+	trough               float64       // the rate after that cut, as a share of summit
 	pressed              time.Duration // how long since then the rate has held the traffic back
 	deaf                 time.Duration // how much longer the probes show the queue from before the cut
 }

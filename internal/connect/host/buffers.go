@@ -18,7 +18,7 @@ type buffers struct {
 	lent map[machine.Buffer]*loan
 }
 
-// A loan is one lent buffer. It lasts until it is returned, and no queued data lies in it.
+// A loan is one lent buffer. It lasts until the machine has returned it and no connection has data from it queued.
 type loan struct {
 	bytes    []byte
 	pooled   []byte // nil if the pool had no room
@@ -29,11 +29,12 @@ type loan struct {
 	coming []arriving // oldest first
 }
 
-// arriving bytes belong at to, and still lie in a reader's buffer. Copying them under the host's lock, to memory
-// that no cache has, would hold all flows to the speed of one core.
+// An arriving is bytes that are still in a reader's buffer (from), and have yet to be copied into a loan (to).
+// Copying them under the host's lock, into memory that is in no cache, would limit all flows to the speed of one
+// core.
 type arriving struct{ to, from []byte }
 
-// expect notes bytes for at. Their memory must last until [loan.fill] has been called.
+// expect notes that from is to be copied to the offset at. from must stay valid until [loan.fill] has been called.
 func (l *loan) expect(at int, from []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -70,7 +71,7 @@ func (b *buffers) lend(name machine.Buffer, bytes int) {
 	b.lent[name] = &loan{bytes: pages[b.skip:], pooled: pooled}
 }
 
-// find returns a loan with all that was kept in it.
+// find returns the named loan, once all the bytes that it expects have been copied into it.
 func (b *buffers) find(name machine.Buffer) *loan {
 	l := b.lookUp(name)
 	l.fill()

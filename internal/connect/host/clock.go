@@ -6,9 +6,9 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// A clock gives a machine its time, which counts sleep and never runs back. The system's monotonic clock stands
-// still while the computer sleeps, and only the date moves on. So a date that is set ahead looks like a sleep,
-// which makes evidence older than it is, and never younger.
+// A clock gives a machine its time, which includes sleep and never runs backwards. While the computer sleeps, the
+// system's monotonic clock stands still and only the wall clock moves on. So setting the wall clock ahead looks like
+// a sleep. That is safe, since it makes evidence seem older than it is, and never younger.
 type clock struct {
 	read func() (steady time.Duration, date time.Time)
 

@@ -22,7 +22,7 @@ type conn struct {
 	number machine.Conn
 	stream *transport.Stream // nil during the dial
 	cancel func()            // ends the dial
-	gone   bool              // the machine hears no more of it
+	gone   bool              // the machine gets no more events for it
 
 	filling []*loan // the buffers that expect bytes of its last read; only its reader uses this
 
@@ -121,7 +121,7 @@ func (c *conn) fail(why error) {
 	}
 }
 
-// leave ends c for the machine. Small frames that wait behind no data are still sent.
+// leave ends c as far as the machine is concerned. Small frames are still sent, unless they are queued behind data.
 func (c *conn) leave() {
 	if c.forget(); c.stream == nil || len(c.chunks) > 0 {
 		c.hangUp()
@@ -148,7 +148,7 @@ func (c *conn) hangUp() {
 	c.rouse()
 }
 
-// weight is c's part of [tuning.HeldBytes].
+// weight returns the bytes that c counts against [tuning.HeldBytes].
 func (c *conn) weight() int {
 	weight := c.partial + c.unwritten
 	for _, chunk := range c.chunks {
@@ -167,7 +167,8 @@ func (c *conn) work() {
 	}
 }
 
-// carry is work with so many bytes of a piece. An auditor takes only a chunk, and must not be turned away as one more flow.
+// carry is [conn.work] for a connection that moves bytes of a piece, and may mark c as a flow. An auditor takes only
+// one chunk, which does not make a flow, or a crowded server might turn the auditor away.
 func (c *conn) carry(bytes int) {
 	if c.work(); !c.flow && c.number < 0 && bytes > merkle.ChunkBytes {
 		c.flow = true

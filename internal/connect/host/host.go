@@ -1,7 +1,7 @@
 // Package host drives a [machine.Machine] with real sockets, memory, time and workers.
 //
-// Whichever goroutine has an event steps the machine, under one lock, and carries
-// out the effects. None of them waits: sockets and jobs have goroutines of their own.
+// Whichever goroutine has an event steps the machine, under one lock, and carries out the effects. No effect blocks,
+// since sockets and jobs have goroutines of their own.
 package host
 
 import (
@@ -89,8 +89,8 @@ func New(config Config) *Host {
 	}
 }
 
-// Run returns the error of the machine's [machine.Finish], or ctx's cause. By then
-// its connections are closed and its jobs have ended. Those not started are dropped.
+// Run drives the machine, and returns the error of its [machine.Finish], or ctx's cause. By then the connections are
+// closed and the running jobs have ended. Jobs that had not started are dropped.
 func (h *Host) Run(ctx context.Context) error {
 	work, stop := context.WithCancel(ctx)
 	defer stop()
@@ -107,8 +107,8 @@ func (h *Host) Run(ctx context.Context) error {
 	return h.result
 }
 
-// Post has the machine get an event soon. It runs no step itself, so its caller may
-// hold any lock. Events keep their order, and after the run are dropped.
+// Post queues an event for the machine. It runs no step itself, so its caller may hold any lock. Events keep their
+// order. Events that are posted after the run has ended are dropped.
 func (h *Host) Post(event machine.Event) {
 	if h.inbox.add(event) {
 		go h.Inspect(func() {})
@@ -126,7 +126,7 @@ func (h *Host) Inspect(look func()) {
 // Bytes returns a buffer that is lent. Its capacity reaches to the end of a page.
 func (h *Host) Bytes(b machine.Buffer) []byte { return h.buffers.find(b).bytes }
 
-// lock and unlock both step what was posted, so that no later event passes it.
+// lock and unlock both give the machine the posted events, so that no later event overtakes them.
 func (h *Host) lock() {
 	h.mu.Lock()
 	h.settle()
@@ -147,7 +147,7 @@ func (h *Host) settle() {
 
 func (h *Host) step(event machine.Event) { h.stepWith(event, nil, nil) }
 
-// stepWith steps the machine. data is what came with the event, on from.
+// stepWith steps the machine. data is the bytes that came with the event, on the connection from.
 func (h *Host) stepWith(event machine.Event, from *conn, data []byte) {
 	if h.phase != running {
 		return
@@ -226,7 +226,7 @@ func (h *Host) dismissWorkers() {
 	}
 }
 
-// shed closes the connections that hold most, until the rest fit.
+// shed closes the connections that hold the most memory, until the rest fit in [tuning.HeldBytes].
 func (h *Host) shed() {
 	for h.held > tuning.HeldBytes {
 		var worst *conn

@@ -8,8 +8,8 @@ import (
 	"baton/internal/engine/machine"
 )
 
-// AtOnce is the lane of jobs that never wait. Each is done in its place among the
-// effects of its step, while no other step can run.
+// AtOnce is the lane of jobs that never block. The host does each such job in order among the effects of its step,
+// while no other step can run.
 const AtOnce = -1
 
 // A lane is the jobs that wait for the same workers.
@@ -17,8 +17,8 @@ type lane struct {
 	queue   []machine.Job
 	workers int
 	free    int // of those, how many will look at the queue before they rest
-	// resting are the others that have no job, the latest last. A new goroutine
-	// for each job would grow a new stack, and have none of it in the cache.
+	// resting holds the other workers that have no job, the most recent last. Workers are reused because a new
+	// goroutine for each job would have to grow a new stack, none of which is in the cache.
 	resting []chan struct{}
 }
 
@@ -55,8 +55,8 @@ func (l *lane) dismiss() {
 	l.workers, l.resting = l.workers-len(l.resting), nil
 }
 
-// work does a lane's jobs until it is dismissed. A job that follows from the last one
-// so runs on the same core, and wakes no other.
+// work does a lane's jobs until it is dismissed. So a job that results from the previous job runs on the same core,
+// and wakes no other core.
 func (h *Host) work(ctx context.Context, l *lane) {
 	wake := make(chan struct{}, 1)
 	h.lock()

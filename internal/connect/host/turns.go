@@ -30,8 +30,9 @@ func turnPool(bytes int) *sync.Pool {
 	return &sync.Pool{New: func() any { return &turn{bytes: make([]byte, bytes)} }}
 }
 
-// turns lends a host's readers their memory. When the host is short of processor time, hundreds of them wait
-// for its lock, each with a turn. None waits for another's turn instead, since TLS may have to write during a read.
+// turns lends read buffers to a host's readers. When the host is short of processor time, hundreds of readers wait
+// for its lock, each holding a turn. A reader never waits for another's turn to come free, since TLS may have to
+// write during a read.
 type turns struct {
 	mostLong int64 // or 0
 	long     atomic.Int64

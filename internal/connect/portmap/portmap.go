@@ -39,7 +39,7 @@ type route struct {
 	inside  netip.AddrPort
 }
 
-// A protocol maps a port, preferably outside, or with a lease of 0 removes the mapping.
+// A protocol asks the router to forward a port, preferably the given outside port. A lease of 0 removes the mapping.
 type protocol interface {
 	name() string
 	forward(ctx context.Context, r route, outside uint16, lease time.Duration) (uint16, error)
@@ -106,7 +106,7 @@ func (m *Mapper) Close(ctx context.Context) {
 	}
 }
 
-// findRoute sends nothing.
+// findRoute finds the router to ask and the local address to forward to. It sends no packet.
 func findRoute(listen string, seenAt netip.Addr) (r route, err error) {
 	bound, err := net.ResolveTCPAddr("tcp", listen)
 	if err != nil {

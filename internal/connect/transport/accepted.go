@@ -23,11 +23,11 @@ const handshakeTime = 2 * time.Second
 // has the most, so idle and abandoned connections never keep a caller out. A client repeats a call that finds its
 // connection closed.
 //
-// A caller that waits for news on a connection would replace it at once, so closing that frees nothing. Such a
-// long-lived connection is never surplus, and goes last.
+// A connection is long-lived if its caller waits for updates on it. The caller would replace it at once, so closing
+// it frees nothing. It is therefore never surplus, and is closed last.
 //
-// With a share, the last quarter of the limit is kept for the origins that have less than that. Until then an
-// origin may have any number, as an office has.
+// If share is set, the last quarter of the limit is reserved for origins that have fewer connections than share.
+// Below that, one origin may have any number, as an office behind one address does.
 type accepted struct {
 	limit, share int
 	idle         int // if not 0, more spare connections than this are surplus
@@ -35,7 +35,7 @@ type accepted struct {
 
 	mu      sync.Mutex
 	open    map[net.Conn]*inbound
-	quiet   list.List // of *inbound, longest first
+	quiet   list.List // the idle connections, as *inbound, longest idle first
 	spare   list.List // those of quiet that are not long-lived
 	origins map[netip.Prefix]*origin
 }
@@ -103,7 +103,7 @@ func (c *accepted) admit(conn net.Conn) {
 	g := &inbound{conn: conn, origin: c.origins[prefix]}
 	c.open[conn] = g
 	if g.origin.open++; c.share > 0 && g.origin.open > c.share && len(c.open) > c.limit-c.limit/4 {
-		c.rest(g) // so it goes itself if all the source's others are at work
+		c.rest(g) // so the new connection is itself closed if all the others from its source are busy
 		c.closeHeaviest(&g.origin.quiet, 0)
 		return
 	}
@@ -162,10 +162,10 @@ func (c *accepted) makeRoom() {
 	}
 }
 
-// closeHeaviest closes one of the connections that have been idle for age: of the source that has the most idle
-// connections, and there of the key that has most. Up to the share all are equal. Among equals a spare one goes
-// first, and then a splice, which has other middle relays to go to, unless either may still be in its handshake.
-// After that it is the longest idle one.
+// closeHeaviest closes one of the connections that have been idle for age. It chooses the source with the most idle
+// connections, and within that source the key with the most. Counts up to the share are treated as equal. Among
+// equals it prefers a spare connection, and then a splice, whose caller can use another middle relay. Neither
+// preference applies to a connection that may still be in its handshake. The longest idle time breaks any tie.
 func (c *accepted) closeHeaviest(quiet *list.List, age time.Duration) {
 	now := time.Now()
 	weight := func(g *inbound) [3]int {
@@ -190,7 +190,7 @@ func (c *accepted) close(g *inbound) {
 	_ = g.conn.Close()
 }
 
-// dispensable is the higher, the less g's caller would miss it.
+// dispensable ranks g for closing. The higher the result, the less g's caller would miss it.
 func (g *inbound) dispensable(now time.Time) int {
 	switch {
 	case now.Sub(g.rested) < handshakeTime:
@@ -202,9 +202,10 @@ func (g *inbound) dispensable(now time.Time) int {
 	return 0
 }
 
-// ration notes that conn has become a flow. Once three quarters of the limit are long-lived or at work, a key that
-// has a few flows gets no more: its longest idle spare one is closed, or else conn. Flows at work can't be closed
-// to make room, so without this a few callers' extra flows would push out the only connections of all others.
+// ration notes that conn has become a flow. Once long-lived and busy connections take three quarters of the limit,
+// each key may have only a few flows. For a flow beyond those, ration closes the key's longest idle spare flow, or
+// else conn. Busy flows can't be closed to make room, so without this rule a few callers' extra flows would push out
+// the only connections of all other callers.
 func (c *accepted) ration(conn net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -250,7 +251,8 @@ func (c *accepted) markLongLived(conn net.Conn) {
 	}
 }
 
-// splice notes that conn is passed on to another relay. Its ends know whether it is spare, and close it then.
+// splice notes that conn is passed on to another relay. Only its two ends know whether it is still needed, and they
+// close it when it is not.
 func (c *accepted) splice(conn net.Conn) {
 	c.markLongLived(conn)
 	c.mu.Lock()

@@ -28,8 +28,8 @@ var spares = buffer.NewPool(24 * aheadBytes)
 type aheadConn struct {
 	net.Conn
 	raw syscall.RawConn
-	// paced says that a limit holds, so that a read takes no more than asked. The kernel would take a large read
-	// as the sign of a fast reader, and let the peer send megabytes at once.
+	// paced says that a speed limit applies, so a read takes no more than TLS asks for. The kernel would take a
+	// large read as the sign of a fast reader, and let the peer send megabytes at once.
 	paced bool
 
 	mu     sync.Mutex // held during a read
@@ -40,7 +40,8 @@ type aheadConn struct {
 	mark   int // how many bytes the kernel gathers before it wakes a reader, beyond the first
 }
 
-// mostMark bounds what a flow that stalls can leave unseen in the kernel. It is a relay's usual frame.
+// mostMark bounds the bytes that a stalled flow can leave unread in the kernel. It is the size of a relay's usual
+// frame.
 const mostMark = 128 << 10
 
 func expect(conn net.Conn, bytes int) {
@@ -51,8 +52,9 @@ func expect(conn net.Conn, bytes int) {
 	}
 }
 
-// wakeLate has the reader sleep until the bytes that are sure to come are there: the rest of
-// the record, of which TLS can open no part, or of what is due. A refusal only costs wake-ups.
+// wakeLate asks the kernel not to wake the reader until the bytes that are sure to come have arrived. Those are the
+// rest of the TLS record, since TLS can't decrypt part of one, or the rest of the bytes that are due. If the kernel
+// refuses, that only costs more wake-ups.
 func (c *aheadConn) wakeLate(fd int) {
 	mark := min(max(c.record.left, c.due-c.record.passed(), 1), mostMark) - 1
 	if mark == c.mark {
@@ -181,8 +183,8 @@ func (c *aheadConn) Close() error {
 	return err
 }
 
-// A record is the place in a stream of TLS records. Given bytes past the end of
-// one, TLS grows its buffer from 18 to 40 KB, and keeps that while it is idle.
+// A record tracks the position in a stream of TLS records, so that a read can stop at a record's end. If TLS gets
+// bytes beyond that end, it grows its buffer from 18 to 40 KB, and keeps the buffer while it is idle.
 type record struct {
 	header [5]byte // the last two are the body's length
 	got    int     // of the header

@@ -17,8 +17,8 @@ import (
 	"baton/internal/core/wire"
 )
 
-// callTimeout is the timeout of a call whose caller set no deadline, and for a peer that sends or reads a message.
-// The time for the message's bytes is added.
+// callTimeout bounds a call whose caller has set no deadline. It also bounds how long a peer may take to send or
+// read a message. In both cases, the time for the message's bytes is added.
 const callTimeout = time.Minute
 
 // Do makes one call. Its errors are those of [Client.Send], and name the peer.
@@ -53,7 +53,7 @@ func Do[Request, Reply any](ctx context.Context, c *Client, peer network.Peer, c
 	return reply, Blame(peer, err)
 }
 
-// Blame names peer in err. It returns nil for nil.
+// Blame adds peer's name to err. It returns nil for nil.
 func Blame(peer network.Peer, err error) error {
 	if err == nil {
 		return nil

@@ -44,15 +44,15 @@ type Client struct {
 	line *Line
 	pool *http.Transport
 	tcp  func(ctx context.Context, addr string) (net.Conn, error)
-	// rendezvous is nil but for a relay.
+	// rendezvous is set only in a relay's client.
 	rendezvous *Rendezvous
 	detour     detour
-	// sparing says that it is the result of [Client.Sparing].
+	// sparing says that this client came from [Client.Sparing].
 	sparing bool
 	shut    chan struct{} // see [Client.Shut]
 }
 
-// NewClient returns a client that proves key and uses line.
+// NewClient returns a client that authenticates with key, and whose traffic counts on line.
 func NewClient(key *identity.Key, line *Line) *Client {
 	c := &Client{tls: tlsConfig(key), line: line, tcp: dialTCP, shut: make(chan struct{})}
 	c.pool = &http.Transport{
@@ -66,8 +66,8 @@ func NewClient(key *identity.Key, line *Line) *Client {
 	return c
 }
 
-// NewLocalClient returns a client for a node on this machine. It uses no proxy,
-// which would reach its own machine instead.
+// NewLocalClient returns a client for a node on this machine. It uses no proxy, since a proxy would take a local
+// address to mean the proxy's own machine.
 func NewLocalClient(key *identity.Key) *Client {
 	c := NewClient(key, new(Line))
 	c.tcp = dialDirect
@@ -91,12 +91,12 @@ func (c *Client) Line() *Line { return c.line }
 // Close drops the connections that no caller waits on.
 func (c *Client) Close() { c.pool.CloseIdleConnections() }
 
-// Shut ends the calls of c and of its sparing client for good, also those that have gone on
-// without their callers and have yet to connect. It is called once.
+// Shut permanently ends the calls of c and of its sparing client. That includes calls whose callers have given up,
+// and that have yet to connect. Call it only once.
 func (c *Client) Shut() { close(c.shut) }
 
-// Warm makes a connection to peer unless one is idle, so that a later call need
-// not wait for the handshake. Calls side by side make one each.
+// Warm opens a connection to peer unless one is idle, so that a later call need not wait for the handshake.
+// Concurrent calls of Warm open one connection each.
 func (c *Client) Warm(ctx context.Context, peer network.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -179,14 +179,15 @@ func (c *Client) open(ctx context.Context, s *socket, peer identity.ID, protocol
 	return shakeHands(ctx, s, c.tls.Clone(), peer, protocols)
 }
 
-// naming returns a copy of config whose handshake shows addr's name, by which some firewalls let it pass.
+// naming returns a copy of config that sends addr's host name in the handshake (SNI), since some firewalls filter by
+// that name.
 func naming(config *tls.Config, addr string) *tls.Config {
 	config = config.Clone()
 	config.ServerName, _, _ = net.SplitHostPort(addr)
 	return config
 }
 
-// shakeHands changes config.
+// shakeHands does a client's TLS handshake on s, and checks the peer's identity. It modifies config.
 func shakeHands(ctx context.Context, s *socket, config *tls.Config, peer identity.ID, protocols []string) (net.Conn, error) {
 	config.NextProtos = protocols
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -237,7 +238,7 @@ func (c *Client) Send(req *http.Request) (*http.Response, error) {
 	refusal, err := codec.Decode[wire.Refusal](body)
 	if err != nil && resp.StatusCode == http.StatusNotFound {
 		return nil, ErrOlder
-	} else if err != nil { // TLS shows that the peer sent it so, which is an answer and no outage
+	} else if err != nil { // TLS proves that the peer sent these very bytes, so this is a bad answer and not an outage
 		refusal = *wire.Unavailable.Refuse(fmt.Sprintf("HTTP status %d: %v", resp.StatusCode, err))
 	}
 	return nil, refusal.Printable()
@@ -256,7 +257,8 @@ func decodeBody[T any](body io.Reader, length, limit int64) (none T, _ error) {
 	return codec.Decode[T](data)
 }
 
-// readBody takes memory only as the bytes arrive, not on the peer's word.
+// readBody reads a message's body. It allocates memory only as the bytes arrive, and not by the length that the peer
+// claims.
 func readBody(body io.Reader, length, limit int64) ([]byte, error) {
 	if length < 0 || length > limit {
 		return nil, fmt.Errorf("a message of %d bytes, where 0 to %d are allowed", length, limit)

@@ -165,8 +165,9 @@ func (c *secureConn) shakeHands(ctx context.Context) error {
 	return err
 }
 
-// roundTrip prefers TCP's handshake to that of TLS, which waits for a core at both ends. A round trip that is taken
-// for too long hides the line's queue from the scheduler. But a far quicker one was answered by some gateway.
+// roundTrip estimates the round trip from the two handshakes. It prefers TCP's, since that of TLS also waits for a
+// core at both ends, and too long an estimate hides the line's queue from the scheduler. But if TCP's handshake was
+// far quicker, some device on the way answered it, and the time of TLS is used.
 func roundTrip(ofTCP, ofTLS time.Duration) time.Duration {
 	if ofTCP < ofTLS/2 {
 		return ofTLS
@@ -174,7 +175,7 @@ func roundTrip(ofTCP, ofTLS time.Duration) time.Duration {
 	return min(ofTCP, ofTLS)
 }
 
-// Close skips TLS's farewell, which can block. Every message states its length.
+// Close skips TLS's close_notify alert, which can block. That is safe, since every message states its length.
 func (c *secureConn) Close() error { return c.socket.Close() }
 
 func (c *secureConn) Write(p []byte) (int, error) {

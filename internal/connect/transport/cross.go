@@ -47,8 +47,8 @@ func (tcpNetwork) listenBeside(ctx context.Context, at netip.AddrPort) (net.List
 
 // cross dials from f's port to an address that dials it at the same time. TCP makes one connection of the two.
 //
-// With listen, it also takes a call from any other port of that IP address, which reaches a caller whose
-// router changes ports, if this end's router lets it.
+// With listen set, cross also accepts a call from any other port of that IP address. That connects a caller whose
+// router changes ports, provided that this end's router lets the call in.
 func (f *foothold) cross(ctx context.Context, to netip.AddrPort, listen bool) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, crossTimeout)
 	defer cancel()

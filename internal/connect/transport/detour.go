@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	// detourHeadStart is what a whole connection gets, direct or not, before the next way is tried beside it.
+	// detourHeadStart is the time that one way of connecting gets, direct or not, before the next way is tried in
+	// parallel.
 	detourHeadStart = 1500 * time.Millisecond
 	// gatewayTries is how often one dial asks a gateway.
 	gatewayTries = 3
@@ -43,8 +44,8 @@ type noGatewayError struct{ error }
 
 func (e noGatewayError) Unwrap() error { return e.error }
 
-// OnTheWay returns the part of err that lies with the proxy or with all the gateways, or nil.
-// It says nothing of the node that was called, so it is to be shown once for all nodes.
+// OnTheWay returns the part of err that is the fault of the proxy or of all the gateways, or nil. That part says
+// nothing about the node that was called, so callers should show it once for all nodes.
 func OnTheWay(err error) error {
 	if byProxy, is := errors.AsType[*ProxyError](err); is {
 		return byProxy
@@ -219,7 +220,8 @@ func (d detour) plan(all []network.Gateway) (allowed []network.Gateway, blocked 
 	return append(allowed, failing...), blocked
 }
 
-// noteDetour counts a connection through a gateway, unless direct connections work too: the fault is then one node's.
+// noteDetour counts a connection through a gateway. It does not if direct connections work too, since the fault then
+// lies with one node.
 func (r *routes) noteDetour() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -245,7 +247,8 @@ func (d detour) explain(direct error, detours []error) error {
 			return err
 		}
 	}
-	// The gateways were tried in a random order, and every dial is to give the same words.
+	// The gateways were tried in a random order. Pick the error by its text, so that every dial gives the same
+	// message.
 	return d.explainEntry(slices.MinFunc(detours, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) }))
 }
 

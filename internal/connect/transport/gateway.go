@@ -23,7 +23,7 @@ type passage struct {
 	Delivery delivery.ID // see [wire.Caller]
 }
 
-// A GatewayError is any other answer to a passage.
+// A GatewayError is a gateway's nonzero answer to a passage, and says why it refuses.
 type GatewayError byte
 
 // The reasons for which a gateway passes no connection on.
@@ -59,7 +59,7 @@ type Permit struct {
 	Addr string // the node's, as the network lists it
 	// Payer is the member whose share it takes. Zero stands for a stranger.
 	Payer identity.ID
-	// Withdrawn ends once the connection must.
+	// Withdrawn is cancelled when the connection must be closed.
 	Withdrawn context.Context //nolint:containedctx // it is a signal, and no call's context
 	Release   func()
 }

@@ -34,9 +34,9 @@ type distance struct{ RoundTrip time.Duration }
 // farthest bounds the wait that one end's claim can cause the other.
 const farthest = time.Second
 
-// introduce sends a callback request to the relay that caller asks for, and tells each where the other is. The
-// nearer end is told later, so that both dial at once, and neither router meets a packet that it does not expect
-// yet.
+// introduce asks the relay that caller names to call back, and then tells each of the two the other's address. The
+// nearer end is told later, so that both dial at the same moment, and neither router gets a packet that it does not
+// expect yet.
 func (b *Rendezvous) introduce(ctx context.Context, caller *socket, n note) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

@@ -39,11 +39,11 @@ func (l *Line) Sent() int64 { return l.sent.Load() }
 func (l *Line) Received() int64 { return l.received.Load() }
 
 const (
-	// A throttled flow moves this much of a second's bytes in one turn.
+	// A throttled flow moves 1/turnsPerSecond of a second's bytes in one turn.
 	turnsPerSecond  = 250
 	burstsPerSecond = 10
-	// Handshakes and small calls are this short. They are counted, but go ahead
-	// of the pieces that wait, or a full line would look like a dead peer.
+	// Handshakes and small calls are at most expressBytes long. They count against the limit, but go ahead of the
+	// waiting pieces, or a full line would look like a dead peer.
 	expressBytes = 2048
 	// No socket gets further ahead than this, or small frames would evade the limit.
 	leadBytes = 4 * expressBytes

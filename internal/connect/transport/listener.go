@@ -53,7 +53,7 @@ func (d *frontListener) admitAnswered(ctx context.Context) {
 	}
 }
 
-// enter serves a connection that has a place.
+// enter serves a connection that has been given one of the server's slots.
 func (d *frontListener) enter(ctx context.Context, raw net.Conn) {
 	conn := secure(newSocket(raw, d.server.Line), tls.Server, d.config)
 	conn.socket.vacate = sync.OnceFunc(func() { d.places.Release(1) })
@@ -67,7 +67,7 @@ func (d *frontListener) enter(ctx context.Context, raw net.Conn) {
 	})
 }
 
-// greet reports whether it has passed conn on. Otherwise conn has been served.
+// greet reports whether it has passed conn on to another owner. If not, it has finished serving conn.
 func (d *frontListener) greet(ctx context.Context, conn *secureConn) bool {
 	_ = conn.SetDeadline(time.Now().Add(headerTimeout))
 	if first, err := conn.socket.peek(); err == nil && d.server.Rendezvous != nil && noteKind(first).valid() {

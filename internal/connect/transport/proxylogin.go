@@ -105,8 +105,8 @@ func (l *login) note(asked time.Time, answer *http.Response) error {
 	return refusal
 }
 
-// explain needs l.mu. A login that has worked may be refused only because the office's
-// directory is down for a moment, so that refusal is passing trouble.
+// explain returns the error for a refused login. The caller holds l.mu. If the login has worked before, the error is
+// temporary, since the office's directory may just be down for a moment.
 func (l *login) explain(header http.Header) error {
 	what, hint := "rejects the user name or password", "put your current password into HTTPS_PROXY, as "+LoginForm+", and start baton again"
 	if kinds := loginKinds(header); len(kinds) > 0 && !slices.Contains(kinds, "Basic") {

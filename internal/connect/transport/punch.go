@@ -24,8 +24,8 @@ var (
 	ErrElsewhere = errors.New("the middle relay and the other end disagree on its address")
 )
 
-// A foothold is a connection to a middle relay, from a port that further connections may share.
-// While it is open, the routers on its way keep a port of their own for that one.
+// A foothold is a connection to a middle relay, from a local port that further connections may share. While it is
+// open, the routers on its way keep their mapping for that port.
 type foothold struct {
 	*socket
 	ports     portSharer
@@ -55,7 +55,7 @@ func (f *foothold) port() netip.AddrPort { return addrPortOf(f.LocalAddr()) }
 // An Outside is how a machine's connections look from beyond its routers.
 type Outside struct {
 	IP netip.Addr
-	// Steady says that one port inside is one port outside, whoever is called.
+	// Steady says that the routers map an inside port to the same outside port, whatever the destination.
 	Steady bool
 }
 
@@ -103,7 +103,7 @@ type Hole struct {
 	IP netip.Addr
 }
 
-// punch leaves a note with the middle relay, and then dials whom that introduces.
+// punch sends a note to the middle relay, and then dials the address that the middle relay answers with.
 func (c *Client) punch(ctx context.Context, hole Hole, kind noteKind, n note, listen bool) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -19,7 +19,8 @@ const (
 	middleHeadStart = 1250 * time.Millisecond
 )
 
-// A way makes a whole connection. It calls accepted if no other need be tried while it goes on.
+// A way is one method of opening a connection, handshake included. It calls accepted once no other way needs to be
+// tried while it goes on.
 type way struct {
 	open      func(ctx context.Context, accepted func()) (net.Conn, error)
 	headStart time.Duration

@@ -18,10 +18,10 @@ import (
 	"baton/internal/core/wire"
 )
 
-// A Rendezvous is a relay's part in the connections that an outbound-only relay opens for
-// its callers: as that relay, as its middle relay, or as a caller that is called back.
-// Whoever wanted the connection is the client of TLS, whoever dialled. A rendezvous joins
-// one [Client] and one [Server], and is safe for concurrent use.
+// A Rendezvous handles the connections that an outbound-only relay opens at its callers' request. A relay uses it in
+// three roles: as that outbound-only relay, as its middle relay, or as a caller that is called back. The side that
+// wanted the connection is the TLS client, no matter who dialled. A Rendezvous serves one [Client] and one [Server],
+// and is safe for concurrent use.
 type Rendezvous struct {
 	// RequestCallback passes a callback request to a relay that is attached here, and reports whether there is one.
 	RequestCallback func(target identity.ID, callback wire.CallbackRequest, from netip.Prefix) bool
@@ -36,8 +36,8 @@ type Rendezvous struct {
 	waiting map[token]chan *socket
 }
 
-// NewRendezvous has client called back where it can be. Splices through the rendezvous move
-// at most spliceRate bytes a second. Call it before any request.
+// NewRendezvous returns a relay's Rendezvous, and makes client ask to be called back where that is possible. The
+// connections that the relay passes on move at most spliceRate bytes a second. Call it before any request.
 func NewRendezvous(self identity.ID, client *Client, spliceRate int64) *Rendezvous {
 	client.rendezvous = &Rendezvous{
 		self: self, client: client, answered: make(chan net.Conn),
@@ -76,7 +76,7 @@ func (b *Rendezvous) serve(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-// await sends a callback request by send, and returns the connection that answers it.
+// await calls send with a new callback request, and returns the connection that answers the request.
 func (b *Rendezvous) await(ctx context.Context, send func(wire.CallbackRequest) error) (answer *socket, err error) {
 	callback, answers := wire.CallbackRequest{Caller: b.self}, make(chan *socket, 1)
 	rand.Read(callback.Token[:])
@@ -97,7 +97,8 @@ func (b *Rendezvous) await(ctx context.Context, send func(wire.CallbackRequest) 
 	return nil, err
 }
 
-// claim ends the wait for a token. Whoever answers it must send a connection.
+// claim ends the wait for a token, and returns the waiter's channel, or nil. A caller that gets the channel must
+// send a connection on it.
 func (b *Rendezvous) claim(t token) chan<- *socket {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -135,9 +136,9 @@ func (c *Client) leaveNote(ctx context.Context, addr string, kind noteKind, n no
 	return s, nil
 }
 
-// waysThrough returns the ways to a peer through its middle relays. A call-back comes
-// first, since it costs them nothing. Each dial starts with another of them, so that
-// flows spread over their lines, and none that lies can take every connection.
+// waysThrough returns the ways to reach a peer through its middle relays. A callback comes first, since it costs the
+// middle relays nothing. Each dial starts with a different middle relay, so that flows spread over their lines, and
+// a lying one can't take every connection.
 func (c *Client) waysThrough(middles []string, target identity.ID, open func(context.Context, *socket) (net.Conn, error)) (ways []way) {
 	add := func(plain func(context.Context, string) (*socket, error)) {
 		for _, addr := range middles {

@@ -9,13 +9,13 @@ import (
 	"baton/internal/core/fault"
 )
 
-// sparingConns let a call pass one that is slow.
+// sparingConns is a sparing client's connections to one peer. With two, a call can overtake a slow call.
 const sparingConns = 2
 
-// Sparing returns a client like c for the many short calls between relays, which must cost
-// no more when lines are full. Calls to one peer take turns on a few connections, and one
-// that is given up leaves its connection open. Otherwise each late answer would bring
-// a handshake, which makes more answers late. It is not for calls that a peer holds.
+// Sparing returns a client like c for the many short calls between relays, whose cost must not rise when lines are
+// full. Calls to one peer take turns on a few connections, and a call that is given up leaves its connection open.
+// Otherwise each late answer would cause a new handshake, which makes more answers late. Don't use it for calls that
+// a peer answers only after a long wait.
 func (c *Client) Sparing() *Client {
 	sparing := *c
 	sparing.pool = c.pool.Clone()
@@ -33,8 +33,9 @@ func outwait(done <-chan struct{}, stop context.CancelFunc) {
 	}
 }
 
-// within returns when exchange does, or when ctx ends. A sparing client's exchange that has a connection
-// by then goes on for as long as a new one might take, since HTTP/1.1 cancels only by closing.
+// within runs exchange, and returns when that ends or when ctx does. HTTP/1.1 can cancel a call only by closing its
+// connection. So if a sparing client's exchange already has a connection when ctx ends, it goes on in the
+// background, for as long as opening a new connection might take.
 func within[Reply any](ctx context.Context, c *Client, exchange func(context.Context) (Reply, error)) (none Reply, _ error) {
 	if !c.sparing || ctx.Err() != nil {
 		return exchange(ctx)

@@ -37,8 +37,8 @@ func newSplices(rate int64) *splices {
 	return &splices{throttle: newThrottle(rate), queues: map[payer]*queue{}}
 }
 
-// join passes bytes both ways until either end closes, and calls moved for each step.
-// A step waits for the turn of each of payers, of which the narrowest comes first.
+// join copies bytes both ways until either end closes, and calls moved after each step. Each step waits for the turn
+// of every payer in payers, which lists the most specific payer first.
 func (s *splices) join(caller, target *socket, moved func(), payers ...payer) {
 	var queues []*queue
 	for _, p := range payers {

@@ -13,8 +13,8 @@ import (
 const (
 	// slowestLine is a quarter of the slowest line that users have.
 	slowestLine = 64 << 10
-	// slowestShare is the least that counts as movement. It lets several sets of calls
-	// share that line, and keeps a peer that only trickles from holding its caller.
+	// slowestShare is the lowest rate that counts as progress. It lets several sets of calls share the slowest line,
+	// but keeps a peer that only trickles from holding its caller for ever.
 	slowestShare = 16 << 10
 )
 
@@ -76,13 +76,14 @@ func (v *stallTimer) begin(bytes int) (end func()) {
 	}
 }
 
-// moved notes bytes of a call that began then.
+// moved records progress: bytes have moved in the call that started at began.
 func (v *stallTimer) moved(began time.Time, bytes int) {
 	v.change(func(now time.Time) { v.extend(now, bytes) })
 	v.tracker.Excuse(began, timeFor(int64(bytes), slowestLine))
 }
 
-// extend needs v.mu. Unused time is not carried over, so a stall after many bytes is noticed as soon as any other.
+// extend moves the deadline on after progress. The caller holds v.mu. Unused time is not carried over, so a stall
+// after many bytes is noticed as quickly as any other stall.
 func (v *stallTimer) extend(now time.Time, bytes int) {
 	v.until = now.Add(min(v.until.Sub(now)+timeFor(int64(bytes), slowestShare), v.timeout))
 }

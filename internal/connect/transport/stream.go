@@ -15,7 +15,7 @@ import (
 // streamProtocol is what a caller names in its handshake to get a [Stream] in place of HTTP.
 const streamProtocol = "baton"
 
-// ErrNoStreams means that a peer answers calls alone.
+// ErrNoStreams means that a peer answers only calls, and accepts no streams.
 var ErrNoStreams = errors.New("the peer moves no pieces in this protocol: it runs an older baton, or is no relay")
 
 // A Stream is a connection on which two identities exchange bytes. One goroutine
@@ -83,7 +83,7 @@ func (s *Stream) SetBusy(busy bool) {
 	}
 }
 
-// Stand says that the caller of an accepted stream waits for news on it, also while it is not at work.
+// Stand marks an accepted stream as long-lived: its caller waits for updates on it, even while it is not busy.
 func (s *Stream) Stand() {
 	if s.accepted != nil {
 		s.accepted.markLongLived(s.conn)

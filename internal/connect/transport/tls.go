@@ -32,8 +32,8 @@ func tlsConfig(key *identity.Key) *tls.Config {
 		MinVersion:         tls.VersionTLS13,
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, //nolint:gosec // peers are checked by id, in provenID
-		// Pieces and keys are sealed against quantum computers on their own, and
-		// a hybrid exchange would triple the bytes of each of many handshakes.
+		// Pieces and keys have their own encryption against quantum computers, so TLS needs none. A hybrid key
+		// exchange would triple the bytes of each of the many handshakes.
 		CurvePreferences:       []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled: true,
 	}

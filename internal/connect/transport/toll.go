@@ -6,10 +6,10 @@ import (
 	"sync"
 )
 
-// firstPayments is more than a handshake and a small call make.
+// firstPayments is more calls of a line's Toll than a handshake and a small call make.
 const firstPayments = 32
 
-// A tab is what one socket has first paid of its line's toll.
+// A tab records a socket's first payments of its line's toll, so that [Waive] can refund them.
 type tab struct {
 	mu     sync.Mutex
 	paid   []int

@@ -13,7 +13,8 @@ import (
 	"baton/internal/system/wait"
 )
 
-// gatewaySilence is how long a gateway may keep a caller waiting before it is called, and how long it then has to answer.
+// gatewaySilence is how long a gateway may keep a caller waiting before the client probes it, and how long it then
+// has to answer the probe.
 const gatewaySilence = 1500 * time.Millisecond
 
 // tunnels are the open connections through one gateway. If the gateway freezes they all stall together,

@@ -2,8 +2,8 @@
 // each data piece of a row from the piece's holders, adds it to one running sum for each
 // parity column, and checks the sums against the sender's signatures.
 //
-// It has a scheduler and connections of its own, since the relay may be filling the same
-// lots. Its steps have the shape of the scheduler's.
+// A builder has its own scheduler and connections, since the relay may be filling the same lots. As with a
+// scheduler, each step of the machine begins with [Builder.Step] and ends with [Builder.Run].
 package build
 
 import (
@@ -24,7 +24,7 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// firstConn is far beyond the numbers that the relay's other scheduler reaches.
+// firstConn is where the builder's connection numbers begin. The relay's other scheduler never counts that high.
 const firstConn machine.Conn = 1 << 48
 
 var (
@@ -48,15 +48,15 @@ type Config struct {
 	Own func(frame.Piece) (has, holds bool)
 }
 
-// Check is the job of checking a row's sums against the sender's signatures. A relay that passed on a false piece
-// would be distrusted for its sender's lie.
+// Check is the job that checks a row's sums against the sender's signatures. Without it, a lying sender could make
+// the relay pass on a false piece, and other relays would distrust the relay for it.
 type Check struct {
 	machine.Work
 	Delivery *statement.Admitted
 	Pieces   []Made
 }
 
-// Do is the job on real bytes.
+// Do performs the job. bytes returns the contents of a buffer.
 func (c Check) Do(bytes func(machine.Buffer) []byte) Checked {
 	return Checked{First: c.Pieces[0].Buffer, False: slices.ContainsFunc(c.Pieces, func(made Made) bool {
 		return c.Delivery.CheckPiece(made.Piece.Lot.Index, made.Piece.Row, merkle.Piece(bytes(made.Buffer)), made.Signature) != nil
@@ -66,7 +66,7 @@ func (c Check) Do(bytes func(machine.Buffer) []byte) Checked {
 // Checked ends a [Check].
 type Checked struct {
 	machine.News
-	First machine.Buffer // of the pieces
+	First machine.Buffer // the buffer of the first piece, which identifies the row
 	False bool
 }
 
@@ -77,22 +77,23 @@ type Made struct {
 	Signature identity.Signature
 }
 
-// A Result is news of a row. With Pieces it is built: their buffers are the relay's, and stay
-// charged until the row is scrapped. With a Refusal the builder has given it up, built or not.
+// A Result reports on a row. If Pieces is set, the row is built: the relay now owns their buffers, which stay
+// charged to the sender until the row is scrapped. If Refusal is set, the builder has given the row up, whether or
+// not it was built.
 type Result struct {
 	Row     frame.Row
 	Pieces  []Made
 	Refusal *wire.Refusal
 }
 
-// A Builder works on rows of any deliveries.
+// A Builder computes the parity of rows, for any number of deliveries.
 type Builder struct {
 	Config
 	now   time.Time
 	out   *machine.Effects
 	sched *sched.Scheduler
 
-	tasks        []*task // oldest first; also those that have ended while a job of theirs runs
+	tasks        []*task // oldest first; includes ended tasks that still have a job running
 	sums, inputs *share.Pool
 	offered      map[frame.Lot][]identity.ID
 	results      []Result
@@ -100,14 +101,14 @@ type Builder struct {
 	sweepAt      time.Time
 }
 
-// A task is one row.
+// A task is the work on one row.
 type task struct {
 	name       frame.Row
 	of         *statement.Admitted
 	signatures []identity.Signature
 	inputs     []input   // by column
 	taken      int       // inputs that are being pulled or wait to be added
-	fedAt      time.Time // when it last came further
+	fedAt      time.Time // when it last made progress
 
 	row      *rebuild.Row // until all inputs are in
 	checking []Made
@@ -126,7 +127,8 @@ func (t *task) piece(column int) frame.Piece {
 func New(config Config) *Builder {
 	return &Builder{
 		Config: config, sums: share.NewPool(tuning.BuildBytes / 2), inputs: share.NewPool(tuning.BuildBytes / 2), offered: map[frame.Lot][]identity.ID{},
-		// Each input comes from another relay, and memory bounds them already.
+		// Allow many busy flows, since each input comes from a different relay, and memory already bounds the
+		// inputs.
 		sched: sched.New(sched.Config{
 			Budget: config.Budget, Limit: config.Limit, CalledBack: config.CalledBack,
 			MaxConns: tuning.MostFlows, FurtherFlows: tuning.FurtherFlows, FirstConn: firstConn, LeastPlaces: 8 * tuning.LeastFlows,
@@ -220,19 +222,20 @@ func (b *Builder) Begin(of *statement.Admitted, order frame.Build) *wire.Refusal
 	return nil
 }
 
-// sumBytes is what t's sums are charged. Small pieces cost more in connections than in memory.
+// sumBytes returns the memory that is charged for t's sums. There is a minimum charge, since a row of small pieces
+// costs more in connections than in memory.
 func (t *task) sumBytes() int64 {
 	return max(t.pieceBytes()*int64(t.of.Geometry.Parity), tuning.BuildBytes/64)
 }
 
-// Scrap ends a row. The relay has given back the buffers of a row that was built.
+// Scrap ends a row. If the row was built, the relay must already have returned its buffers.
 func (b *Builder) Scrap(name frame.Row) {
 	if t := b.task(name); t != nil {
 		b.end(t, nil)
 	}
 }
 
-// end gives t up. why, if not nil, is told.
+// end gives t up. If why is not nil, it is reported in a [Result].
 func (b *Builder) end(t *task, why *wire.Refusal) {
 	t.ended = true
 	for column := range t.inputs {
@@ -300,7 +303,8 @@ func (b *Builder) checked(e Checked) {
 	}
 }
 
-// sweep gives up the rows that their senders have left, and asks further holders.
+// sweep gives up the rows that have made no progress for long, as when their sender has left. For the other rows, it
+// asks more holders for overdue inputs.
 func (b *Builder) sweep() {
 	if b.now.Before(b.sweepAt) {
 		return

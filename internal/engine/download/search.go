@@ -84,8 +84,8 @@ func (m *Machine) searched(e Searched) {
 	m.forgive()
 }
 
-// forgive gives holders another try. Wrong bytes may be the fault of the wire, or repaired since the audit, but
-// trying them again costs a piece, and so is rare.
+// forgive gives holders another try. Wrong bytes may have been damaged in transit, or repaired since the audit. But
+// asking for them again costs a piece, so that is done rarely.
 func (m *Machine) forgive() {
 	all := m.search.reach == Everyone && m.now.Sub(m.search.forgivenAt) >= tuning.Refresh
 	if all {

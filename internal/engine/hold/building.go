@@ -147,7 +147,8 @@ func (m *Machine) dropBuilt(row frame.Row) {
 	delete(b.rows, row)
 }
 
-// lotWith returns the lot from which a piece would be served, which for built parity is only a name.
+// lotWith returns the lot from which a piece would be served. For built parity that the relay does not hold, the
+// result is only a placeholder.
 func (m *Machine) lotWith(piece frame.Piece) *lot {
 	if l := m.lot(piece.Lot); l != nil || m.building.built[piece] == nil || m.deliveries[piece.Lot.Delivery] == nil {
 		return l

@@ -165,7 +165,7 @@ func deliveryOf(request frame.Frame) delivery.ID {
 
 // request answers a frame that needs a right to read, or parks it until the caller's right can be judged.
 func (m *Machine) request(c *conn, request frame.Frame) {
-	if c.closed { // by an earlier one of its parked frames
+	if c.closed { // an earlier parked frame may have closed it
 		return
 	}
 	by, refusal, wait := m.admit(c, deliveryOf(request))
@@ -274,7 +274,7 @@ func parkingCost(request frame.Frame) int {
 	return 1
 }
 
-// park keeps a frame whose sender has shown no right yet. All such frames share one account.
+// park sets a frame aside until its caller's right to read is known. All parked frames share one account.
 func (m *Machine) park(c *conn, request frame.Frame) bool {
 	if !m.charge(c, share.Account{}, parkingCost(request)) {
 		return false
@@ -307,7 +307,7 @@ func (m *Machine) cancelParked(c *conn, piece frame.Piece) {
 	}
 }
 
-// resume tries the parked frames again of the connections for which there is news.
+// resume retries the parked frames of the connections for which concerns returns true.
 func (m *Machine) resume(concerns func(*conn) bool) {
 	for _, c := range slices.Clone(m.parked) {
 		if concerns(c) {

@@ -85,7 +85,7 @@ func (m *Machine) creditFor(s *deliveryLots) int {
 	if !m.isUploading(s) {
 		uploads++
 	}
-	// The last quarter of the intake is for those that have nothing in it.
+	// The last quarter of the intake's memory is reserved for senders that use none of it yet.
 	return min(max(tuning.IntakeBytes*3/4/max(uploads, 1)/s.pieceBytes(), 1), m.freshRoom(s)/s.pieceBytes()) * s.pieceBytes()
 }
 
@@ -102,9 +102,9 @@ func (m *Machine) countUploads() {
 	}
 }
 
-// freshRoom returns how much more of s could stay in memory for the other holders,
-// if pieces come so fast that they would push out those that have only just come. A
-// sender that got ahead would have every piece read back from the disk, twice.
+// freshRoom returns how many more bytes of s could stay in memory for the other holders. It is a limit only if
+// pieces arrive so fast that they would push out others that have only just arrived. If the sender got that far
+// ahead, every piece would have to be read back from the disk, twice.
 func (m *Machine) freshRoom(s *deliveryLots) int {
 	young := 0
 	for _, p := range m.intake.fresh {

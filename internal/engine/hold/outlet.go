@@ -15,20 +15,20 @@ import (
 const (
 	// A connection has one turn that is being sent and one that is being read, and as many frames at its socket.
 	connTurns = 2
-	// frameBytes is the most that a small frame or a cancel waits for, twice. The
-	// fastest readers get frames of twice that.
+	// frameBytes is the usual size of a Data frame. A small frame or a cancel waits behind at most two of them. The
+	// fastest readers get frames of twice this size.
 	frameBytes    = 2 * BlockBytes
 	mostTurnBytes = 16 * BlockBytes
-	// payloadShare of a line is left by the headers of TLS, TCP and IP.
+	// payloadShare is the share of a line that is left for data after the headers of TLS, TCP and IP.
 	payloadShare = 0.94
-	// Sockets take about socketBytes each whether or not the line has room. So once it has
-	// been full, only a few connections try it again: all together would flood it for long.
+	// Each socket accepts about socketBytes whether or not the line has room. So once the line has been full, only
+	// mostProbes connections test it for more room. All of them together would flood it for a long time.
 	socketBytes, mostProbes = 4 * frameBytes, 2
 )
 
-// The outlet decides who gets the uplink, by weighted fair queueing. Wants are served in turns, each of one read.
-// While the line has room every connection gets all that it takes. Once turns are granted at the uplink's rate,
-// the claim that has had least for its weight goes next.
+// The outlet shares the uplink by weighted fair queueing. It serves wants in turns, each of which is one read. While
+// the line has room, every connection gets all that it can take. Once turns use up the uplink's rate, the next turn
+// goes to the claim that has had the fewest bytes for its weight.
 type outlet struct {
 	claims map[claimKey]*claim
 	groups map[claimKey]int // how many claims in each have wants
@@ -48,8 +48,9 @@ type outlet struct {
 	waited    time.Time // when one last did
 	full      time.Time // when it was last ahead of the clock
 
-	// The declared rate is on trial while turns wait for it. Unless free turns get the
-	// line to carry more, there are none for a while: they would only fill its queue.
+	// While turns have to wait for the declared rate, a trial tests whether the line is faster, by granting free
+	// turns beyond that rate. If the line carries no more with them, they stop for a while, since they would only
+	// fill its queue.
 	tried       time.Time // when the trial began
 	carried     int       // since then
 	strictUntil time.Time
@@ -78,8 +79,8 @@ type claim struct {
 	service float64 // bytes for each unit of weight
 }
 
-// group returns whose claims together weigh no more than most, so that no number of
-// keys or orders can crowd others out. Each by itself weighs at most 1.
+// group returns the group of a claim, and the most that the group's claims may weigh together. So no number of keys
+// or orders can crowd others out. One claim weighs at most 1.
 func (k claimKey) group() (group claimKey, most float64) {
 	switch k.priority {
 	case wire.Wave:
@@ -144,7 +145,7 @@ func (m *Machine) unqueue(w *want) {
 	}
 }
 
-// grantTurns ends every step.
+// grantTurns grants the turns that are possible now. It runs at the end of every step.
 func (m *Machine) grantTurns() {
 	o := &m.outlet
 	if o.stale || !o.retryAt.IsZero() && !m.now.Before(o.retryAt) {

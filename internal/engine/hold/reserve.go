@@ -55,7 +55,7 @@ func (m *Machine) gotReserve(c *conn, r frame.Reserve) {
 	}
 }
 
-// withPlacement returns the placements that the sender has given the relay, with p if that is true.
+// withPlacement returns the placements that the sender has given the relay, including p if it passes its check.
 func (m *Machine) withPlacement(a *statement.Admitted, p custody.Placement) custody.Placements {
 	var s deliveryLots
 	if known := m.deliveries[a.ID]; known != nil {
@@ -153,8 +153,8 @@ func (m *Machine) makeRoom(a *statement.Admitted, index int) *wire.Refusal {
 	return nil
 }
 
-// measureSpace adds up all deliveries. The sums then serve for about fifty times as long
-// as that took, so no flood of reservations can keep the machine at it.
+// measureSpace adds up the space of all deliveries. The sums are then reused for about fifty times as long as that
+// took, so that a flood of reservations can't keep the machine busy adding.
 func (m *Machine) measureSpace(free int64) {
 	if relays := m.Facts.Roster(); relays != m.crowdOf {
 		m.crowdOf, m.crowd = relays, share.CrowdOf(relays)

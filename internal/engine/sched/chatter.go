@@ -14,7 +14,8 @@ const (
 
 var errChatter = errors.New("it floods the link with frames that nobody asked for")
 
-// chatter is what a peer has said beyond its due. It is negative while answers are owed.
+// chatter is the bytes that a peer has sent beyond its allowance for answers. It is negative while answers are still
+// owed.
 type chatter struct {
 	excess int64
 	at     time.Time

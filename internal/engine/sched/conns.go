@@ -9,9 +9,9 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// routing finds a router that drops all connections beyond a number, and keeps under that.
+// routing detects a router that drops all connections beyond some number, and keeps the scheduler under that number.
 type routing struct {
-	mostConns int       // the limit, while there is none
+	mostConns int       // the limit on connections while no router's limit has been found
 	passedAt  time.Time // when the newest connection that has opened was dialled
 	foundAt   time.Time // or zero
 	wayConns  int       // the limit while it gives way to calls, or 0

@@ -9,7 +9,7 @@ import (
 	"baton/internal/engine/tuning"
 )
 
-// untold is a peer's credit until it names one. It allows one piece.
+// untold is a peer's credit until its first Credit frame arrives. It allows one piece.
 const untold = -1
 
 // A charge is a piece that was put and has not yet shown in a Have.

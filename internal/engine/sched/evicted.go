@@ -12,7 +12,7 @@ import (
 type eviction struct {
 	peer  identity.ID
 	at    time.Time
-	again bool // so it was no restart, and no short outage
+	again bool // the same peer has done so before, so it was not just a restart or a short outage
 }
 
 // noteEviction halves the connections once many peers keep closing them. If all callers only dialled again,

@@ -12,12 +12,12 @@ import (
 // behind its own peer's queue.
 const gauges = 2
 
-// gauging finds out whether the line has room. The line's rate does not tell, but its queue does.
-// So while places run short, flows without bulk are pinged: a pong that met no queue adds many
-// places, and any other takes a few.
+// gauging finds out whether the line has bandwidth to spare. The line's rate does not show that, but its queue does.
+// So while places are short, the scheduler pings flows that carry no piece data, its gauges. A pong that met no
+// queue adds many places, and any other pong removes a few.
 //
-// A longer route or a busy peer looks like a queue too, and would take places for ever. So after
-// a long run of slow pongs the places are doubled for a moment, and the rate decides.
+// A longer route or a busy peer also looks like a queue, and would remove places without end. So after a long run of
+// slow pongs, a trial doubles the places for a moment and sees whether the rate rises.
 type gauging struct {
 	gauges   []*flow
 	gaugeAt  time.Time // of their next ping
@@ -85,8 +85,9 @@ func (s *Scheduler) readGauge(f *flow, took time.Duration) {
 	s.fitPlaces()
 }
 
-// doubtRoute takes back the longer route that a trial has found, once that asks for more flows than the line can use.
-// A trial can gain by chance, or at the cost of other traffic. A queue that stays at its limit then passes for none, for good.
+// doubtRoute undoes a trial's conclusion that the route to p has become longer, once that leads to more flows than
+// the line can use. A trial can gain speed by chance, or at the cost of other traffic. A queue that stays full would
+// then be mistaken for no queue, for ever.
 func (s *Scheduler) doubtRoute(p *peer) {
 	if p.earlierTrip > 0 && s.width > tuning.LeastFlows+s.best/tuning.SlowFlow {
 		p.roundTrip, p.earlierTrip = min(p.roundTrip, p.earlierTrip), 0
@@ -101,8 +102,9 @@ func (s *Scheduler) believe() {
 	}
 }
 
-// checkGauges takes a trial's next step. If more flows carried more, the line was not full, and
-// the quickest of the slow pongs met no queue. Otherwise no trial is needed while that rate holds.
+// checkGauges takes a trial's next step. If more flows carried more, the line was not full, so the quickest of the
+// slow pongs is taken as the round trip with no queue. Otherwise the line was full, and no further trial is needed
+// while that rate holds.
 func (s *Scheduler) checkGauges() {
 	t := &s.trial
 	if s.opening() || t.width == 0 && (!s.short() || !s.lasting()) {

@@ -10,7 +10,7 @@ import (
 // sureWaste is the share of a transfer that may move twice for work that is sure to be late.
 const sureWaste = 2.5 * tuning.WasteShare
 
-// hedge has late work done again, as far as the waste allows.
+// hedge requests late work a second time, as far as the budget for wasted bytes allows.
 func (s *Scheduler) hedge() {
 	s.racing = 0
 	for f := range s.allFlows() {
@@ -37,8 +37,8 @@ func (f *flow) racing(now time.Time) (bytes int64) {
 	return bytes
 }
 
-// hedgeFlow judges a flow's spans, from the last. A silence is expected to last as long again.
-// A late span is left to race, and its flow gives way to another.
+// hedgeFlow checks a flow's spans for lateness, the last one first. It assumes that a silent flow will stay silent
+// for as long again. A late span is not cancelled but races its duplicate, and its flow gives its place to another.
 func (s *Scheduler) hedgeFlow(f *flow) {
 	p, ahead, spared := f.peer, f.owed, 0
 	silence, rate := f.silence(s.now), f.rate(s.rate(p))
@@ -51,7 +51,7 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 			continue
 		}
 		horizon, asked := s.horizon(c.lot), c.bytes-c.unasked.length()
-		// Nothing is lost with a want of which a silent peer has sent no byte.
+		// Repeating a want is free if its peer is silent and has sent no byte of the piece.
 		free := !a.pushed && c.missing.length() == c.bytes && p.silence(s.now) > 2*p.aim()+s.backlog()
 		if !c.mixed && s.peerIsLate(c, horizon) && (free || s.mayRedo(a, asked) || s.crawls(c) && s.MayRepeat(asked, true)) {
 			s.restart(c)
@@ -65,8 +65,8 @@ func (s *Scheduler) hedgeFlow(f *flow) {
 	}
 }
 
-// peerIsLate reports whether a piece that goes whole would be done sooner by another peer.
-// Each attempt that was given up shows that the cost of one is more than was thought.
+// peerIsLate reports whether a piece that must move whole with one peer would be done sooner by another peer. Each
+// abandoned attempt raises the estimated cost of the next.
 func (s *Scheduler) peerIsLate(c *piece, horizon time.Duration) bool {
 	p := c.bound
 	end := p.silence(s.now) + timeFor(c.missing.length(), s.rate(p))
@@ -86,8 +86,8 @@ func Bearable(roundTrip time.Duration) time.Duration {
 	return tuning.AnswerTimeout
 }
 
-// crawls reports whether a put has failed though it moves: it has taken longer than a busy machine
-// explains, and will go on as long.
+// crawls reports whether a put counts as failed although it still moves: it has taken longer than a busy machine
+// explains, and will take as long again.
 func (s *Scheduler) crawls(c *piece) bool {
 	p := c.bound
 	bearable := Bearable(p.roundTrip) + s.elsewhere(c, p, c.bytes)
@@ -110,7 +110,8 @@ func (s *Scheduler) mayRedo(a *span, bytes int) bool {
 	switch {
 	case !a.pushed || age > tuning.Standstill:
 		if age > 2*p.aim() {
-			// A relay spends its share while its line is full, and would then wait for its last few ranges.
+			// A relay uses up its budget for waste while its line is full, and would then have to wait for its last
+			// few ranges.
 			if !a.pushed && s.line.pace(s.now) < s.best/2 && (!a.piece.mixed || min(int64(s.line.owed), s.totals.Left) <= tuning.LeastFlows*tuning.FirstWindow) {
 				return true
 			}
@@ -133,9 +134,9 @@ func (s *Scheduler) full() bool {
 	return s.backlog() >= 2*tuning.Slack && s.line.silence(s.now) < 2*tuning.Slack && s.line.rate(0) > s.lineRate()/2
 }
 
-// MayRepeat charges bytes that are to be put again, if they fit the budget for guesses, or for work that has
-// failed. Unlike a want, a put can't be called off, so it counts in full and at once. A small package may repeat a
-// tenth of itself on guesses, up to most of a piece of a large package.
+// MayRepeat reports whether bytes may be put again, and charges them if so. The budget is larger for work that has
+// failed than for work that is only predicted to be late. Unlike a want, a put can't be called off, so it is charged
+// in full at once. On predictions, a small package may repeat a tenth of its size, up to most of a full-size piece.
 func (s *Scheduler) MayRepeat(bytes int, failed bool) bool {
 	all := s.totals.Kept + s.totals.Left
 	allowed := max(s.allowance(tuning.RepeatShare), min(all/10, mostSpan*3/4), 2*tuning.FirstWindow)

@@ -8,8 +8,8 @@ import (
 // never is later than any prediction.
 const never = 8 * 365 * 24 * time.Hour
 
-// late is the one rule: work is late if its end passes that of the transfer
-// by more than a fresh attempt takes.
+// late is the one rule for lateness: work is late if it will end after the rest of the transfer, by more than a
+// fresh attempt would take.
 func late(end, transferEnd, fresh time.Duration) bool { return end-transferEnd > fresh }
 
 // Late applies the rule for lateness to a machine's own work, which is predicted
@@ -18,8 +18,9 @@ func (s *Scheduler) Late(end time.Time, fresh time.Duration) bool {
 	return late(end.Sub(s.now), s.End().Sub(s.now), fresh)
 }
 
-// horizon returns the end against which a lot's pieces are late. That is the end of its delivery's
-// work in hand once the line runs short of it, since a machine may need it done before it gives more.
+// horizon returns the end time against which a lot's pieces are judged late. Once the line is running out of work,
+// that is the end of the delivery's work that the scheduler already has, since a machine may need that work done
+// before it adds more.
 func (s *Scheduler) horizon(l *lot) time.Duration {
 	var rate float64
 	for _, o := range l.sources {

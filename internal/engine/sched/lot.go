@@ -32,7 +32,7 @@ type lot struct {
 	strained      bool // its spliced sources are needed too
 }
 
-// A source is a peer's part in a lot.
+// A source is the scheduler's state for one peer of one lot.
 type source struct {
 	lot          *lot
 	peer         *peer
@@ -222,7 +222,8 @@ func (s *Scheduler) stuckRows(l *lot) delivery.RowSet {
 	return rows
 }
 
-// refuse rests a source. Only a pulled row can be lacking by itself.
+// refuse backs off from a source after a refusal. A refused pull covers only its row, unless the source is busy. A
+// refused push covers the whole lot.
 func (s *Scheduler) refuse(o *source, row int, refusal *wire.Refusal, pushed bool) {
 	if !o.rest.holds(s.now) {
 		o.refused = delivery.RowSet{}

@@ -24,8 +24,8 @@ func (m *meter) owe(now time.Time, bytes int) {
 	m.owed += bytes
 }
 
-// pay counts bytes of the debt that have moved. The past fades once it holds both
-// enough time and enough bytes, since a slow flow moves in lumps.
+// pay records that owed bytes have moved. Old measurements begin to fade only once the meter has seen both enough
+// time and enough bytes, since a slow flow moves in bursts.
 func (m *meter) pay(now time.Time, bytes int) {
 	m.bytes, m.seconds = m.bytes+float64(bytes), m.seconds+now.Sub(m.since).Seconds()
 	m.owed, m.since = m.owed-bytes, now
@@ -50,7 +50,7 @@ func (m *meter) rate(guess float64) float64 {
 	return m.bytes / m.seconds
 }
 
-// pace returns the rate as if a span were to end the present silence.
+// pace returns the rate including the present silence, as if a span arrived now.
 func (m *meter) pace(now time.Time) float64 {
 	return (m.bytes + leastSpan) / max(m.seconds+m.silence(now).Seconds(), tuning.Review.Seconds())
 }

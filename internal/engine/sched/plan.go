@@ -117,8 +117,8 @@ func (s *Scheduler) compareClaims(a, b *lot) int {
 	return cmp.Compare(b.weight/float64(other+1), a.weight/float64(has+1))
 }
 
-// weigh gives each lot its share of its delivery's work that is as urgent as its own, or more so.
-// With flows in proportion, the lots of a rank end together, and before those of the next.
+// weigh computes each lot's share of the work in its delivery that is at least as urgent as the lot's own. If lots
+// get flows in that proportion, the lots of one rank finish together, and before those of the next rank.
 func (s *Scheduler) weigh() {
 	slices.SortStableFunc(s.active, compareLots)
 	var left *int
@@ -136,8 +136,8 @@ func (s *Scheduler) weigh() {
 	}
 }
 
-// lead returns how many times its share a pulled lot needs to be asked for a window's time before the
-// end. A far lot's last ranges take so long, and near lots fill the line meanwhile.
+// lead returns the factor by which a pulled lot's share must grow, so that all of the lot is requested one window's
+// time before the end. A far lot's last ranges take that long to arrive, and near lots fill the line meanwhile.
 func (s *Scheduler) lead(l *lot, end time.Duration) float64 {
 	if end <= 0 || end > tuning.Stall || len(l.queue) == 0 || l.queue[0].push != nil {
 		return 1

@@ -1,3 +1,3 @@
-// Package tuning holds every number that steers a transfer, each with its reason.
-// The machines have no others but the limits of the formats.
+// Package tuning holds the main numbers that steer a transfer, each with its reason. A number that only one rule
+// uses may stand beside that rule instead. Package sched defines the words flow, span, place and line.
 package tuning

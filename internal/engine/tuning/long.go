@@ -1,9 +1,10 @@
 package tuning
 
-// Long windows, which save processor time. A span is half of a window.
+// These bound long windows, which save processor time. A span is half of a window.
 const (
-	// LongWindow is the most time that a flow may owe. A span then arrives before its peer's silence draws a ping.
+	// LongWindow is the longest time that a flow's window may cover. A span then arrives before its peer has been
+	// silent for long enough to be pinged.
 	LongWindow = 2 * AnswerTimeout
-	// LongWindowBytes is two of a relay's usual frames. A longer span would come in several.
+	// LongWindowBytes is twice a relay's usual frame. A longer span would arrive in several frames anyway.
 	LongWindowBytes = 256 << 10
 )

@@ -51,7 +51,7 @@ func (d *debt) left(now time.Time) time.Duration {
 	return max(now.Sub(d.began)/time.Duration(d.paid+1)*time.Duration(d.owed), d.age(now))
 }
 
-// postpone takes a time in which the sender could not hear out of the debt's age.
+// postpone makes the debt younger, to discount a time in which the sender could not hear from its holders.
 func (d *debt) postpone(by time.Duration, now time.Time) {
 	for _, at := range []*time.Time{&d.began, &d.since} {
 		*at = at.Add(min(by, now.Sub(*at)))
@@ -93,7 +93,7 @@ type wait struct {
 	lapses time.Time // when it lapses, unless another wait ends first; zero if there has been none
 }
 
-// note records a wait that has just ended. It counts for the time stands, plus as long as it took.
+// note records a wait that has just ended. The wait stays valid for stands plus its own length.
 func (w *wait) note(took time.Duration, now time.Time, stands time.Duration) {
 	if took = min(took, tuning.LongestQueue); took >= w.took || now.After(w.until) {
 		w.took, w.until = took, now.Add(stands+took)
@@ -101,8 +101,8 @@ func (w *wait) note(took time.Duration, now time.Time, stands time.Duration) {
 	w.lapses = now.Add(stands + w.took)
 }
 
-// at returns the wait, or zero once it has lapsed: in a small send no newer wait may come to replace the wait from
-// a fault that has passed.
+// at returns the wait, or zero once it has lapsed. Waits lapse because a small send may never see a newer wait to
+// replace one that a temporary fault caused.
 func (w *wait) at(now time.Time) time.Duration {
 	if now.After(w.lapses) {
 		return 0

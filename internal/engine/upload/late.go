@@ -134,13 +134,13 @@ func (m *Machine) jamDelay() time.Duration {
 	return max(m.queuedAt(max(m.usual, m.pending))-tuning.Standstill, 0)
 }
 
-// atLastLots reports whether the sender's line is idle, and only a few lots of many are left.
-// A jam may be over by then, and help for so few can't feed one.
+// atLastLots reports whether the sender's line is idle, and only a few of many lots are left. A jam may be over by
+// then, and help for so few lots can't make one worse.
 func (m *Machine) atLastLots() bool {
 	return m.unencoded == 0 && m.timeLeft() < tuning.AnswerTimeout && len(m.active) <= min(tuning.Rescues, m.g.Lots()/tuning.Rescues)
 }
 
-// idle reports whether the time that has passed since is too long to explain by round trips and queues.
+// idle reports whether more time has passed since the given time than round trips and queues can explain.
 func (m *Machine) idle(since time.Time) bool {
 	return m.now.Sub(since) > tuning.Standstill+4*m.roundTrip+m.queued()
 }
@@ -301,7 +301,7 @@ func (m *Machine) feed(h *holding, rows delivery.RowSet) {
 	h.fed = h.fed.Union(rows)
 	for _, other := range l.copies {
 		switch {
-		case other == h && !m.jammed(): // if it is slow to take them too, the whole wait was its own
+		case other == h && !m.jammed(): // if h is slow to take these rows too, the whole wait was its own fault
 			h.debt.since = m.now
 		case !other.has().Has(row):
 			other.debt.postpone(other.debt.age(m.now), m.now)

@@ -57,9 +57,9 @@ func (l *lot) acquit(row int) {
 	}
 }
 
-// oustSlowRelays gives a spare to every lot that a slow relay is filling. That does not wait for the
-// end of the upload: by then it would be behind by whole lots, and as slow to answer the roll call.
-// Where many hold rows up, the fault is not theirs, and spares would only add to the load.
+// oustSlowRelays gives a spare to every lot that a slow relay is filling. It does not wait for the end of the
+// upload, since by then the relay would be whole lots behind, and just as slow to answer the roll call. If many
+// relays delay rows, the fault is not theirs, and spares would only add to the load.
 func (m *Machine) oustSlowRelays() {
 	if m.crowded() || len(m.connQueue) > 0 { // what the holders have is not known between their turns
 		return

@@ -85,7 +85,8 @@ func (m *Machine) disconnect(r *relay) {
 
 // takeTurns gives the relays at the head of the queue the connections of relays that have had their turn.
 func (m *Machine) takeTurns() {
-	// The calls that hand in a roll call may find the router full of holders that have answered.
+	// The calls that hand in a roll call may fail because the router's table is full of connections to holders that
+	// have already answered.
 	if (m.certifying || m.publishing) && m.now.Sub(m.handedInAt) > 2*tuning.AnswerTimeout+m.contact() {
 		m.crowdedAt = m.now
 	}

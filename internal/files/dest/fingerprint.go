@@ -54,7 +54,8 @@ func newClock(ctx context.Context, a *area) *clock {
 	return c
 }
 
-// probe reports whether a write that puts the modification time back moves the fingerprint, and a sync does not.
+// probe reports whether fingerprints are reliable here: a write changes the fingerprint even if the modification
+// time is restored, and a sync does not change it.
 func (c *clock) probe(ctx context.Context, a *area) bool {
 	const name = "times"
 	defer a.own.Remove(name) //nolint:errcheck // it goes with the area
@@ -106,7 +107,8 @@ func (c *clock) same(a, b fingerprint) bool {
 	return a.written == b.written && a.written != 0 && (a.touched == b.touched || c.lax)
 }
 
-// awaitTick makes a later write move the fingerprints that were just taken.
+// awaitTick waits for the file system's clock to tick, so that any later write changes the fingerprints that were
+// just taken.
 func (c *clock) awaitTick(ctx context.Context) error {
 	if !c.tells {
 		return nil

@@ -123,8 +123,8 @@ func (d *Dest) followFinal() {
 	}
 }
 
-// syncMoves makes both ends of some entries' moves durable. With no journal, a folder that the area still
-// lists, or that still names its old parent, is put back there after a power cut.
+// syncMoves syncs the folders at both ends of some entries' moves. On a file system without a journal, a power cut
+// would otherwise put a moved folder back, if the area still lists it or it still names its old parent.
 func (d *Dest) syncMoves(moved []int) error {
 	defer d.final.tree.Release()
 	if err := d.area.syncDir(); err != nil {
@@ -148,7 +148,7 @@ func (d *Dest) syncMoves(moved []int) error {
 	return d.area.clear(readyMark, sealedMark, unsyncedMark)
 }
 
-// moveWithPrint carries a file's fingerprint over its move, which sets the change time.
+// moveWithPrint moves a file and updates its fingerprint, since the move alters the file's change time.
 func (d *Dest) moveWithPrint(ctx context.Context, i int, found finding) error {
 	printAt := func(name string) fingerprint {
 		if info, err := d.area.dir.Lstat(name); err == nil {

@@ -8,7 +8,7 @@ import (
 // neverThere is a name that no package may have.
 const neverThere = ".baton-none.partial"
 
-// A Pulse tells whether the disk under a folder works, during calls that show no progress for long.
+// A Pulse tells whether the disk under a folder still works. It is for long system calls that show no progress.
 type Pulse struct {
 	Dir string
 

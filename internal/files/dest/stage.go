@@ -70,8 +70,9 @@ type stage struct {
 	makers            [makers]*tree.Neighbours // by folder
 }
 
-// threadsPerTurn bounds the threads that create in one folder, or write to one file through the page cache. The
-// kernel lets in one at a time, and the others spin. With a few let in, its lock is never idle and the rest sleep.
+// threadsPerTurn bounds the threads that create files in one folder, or write to one file through the page cache.
+// The kernel admits one such thread at a time, and the others spin. A small bound keeps the kernel's lock busy,
+// while the remaining threads sleep.
 const threadsPerTurn = 3
 
 // Small files get their places on the disk in the order in which they are made. If all writers made theirs at

@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	// runBytes take a spinning disk five times as long as a seek.
+	// runBytes is the size of a run. A spinning disk takes five times as long to write it as to seek.
 	runBytes = 8 << 20
-	// backlogBytes of whole runs may wait for the disk before the writers are held back. It is more than a band,
-	// whose runs all become whole at once.
+	// backlogBytes is how many bytes of whole runs may wait for the disk before the writers are held back. It is
+	// more than a band, whose runs all become whole at once.
 	backlogBytes = 320 << 20
-	// gappedBytes may wait for their runs' missing pieces. That is two bands of a download.
+	// gappedBytes is how many bytes may wait in runs that still lack pieces. That is two bands of a download.
 	gappedBytes = 512 << 20
 	// Files under tinyFileBytes reach the disk faster all together.
 	tinyFileBytes = 16 << 10
-	// A disk that takes judgedBytes at fastDisk bytes a second does not spin. Writing to it past
-	// the page cache is then twice as quick, and order gains nothing.
+	// A disk that writes judgedBytes at fastDisk bytes a second is not a spinning disk. Direct writes to it are
+	// twice as fast as cached ones, and writing in order gains nothing.
 	judgedBytes, fastDisk = 128 << 20, 400e6
 )
 

@@ -98,7 +98,7 @@ func (disk) reserve(f *os.File, size int64) error {
 	return uninterrupted(func() error { return unix.Fallocate(int(f.Fd()), 0, 0, size) })
 }
 
-// cloneRange makes the file to share length bytes of blocks with the file from, starting at off.
+// cloneRange makes one file (to) share the blocks of another (from), for length bytes starting at off.
 func cloneRange(to, from *os.File, off, length int64) error {
 	return unix.IoctlFileCloneRange(int(to.Fd()), &unix.FileCloneRange{Src_fd: int64(from.Fd()), Src_offset: uint64(off), Src_length: uint64(length), Dest_offset: uint64(off)})
 }

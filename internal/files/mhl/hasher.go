@@ -15,7 +15,7 @@ const readBytes = 1 << 20
 // A reader fills part with the package's contents, end to end, from off on.
 type reader = func(part []byte, off int64) error
 
-// Hashes has one for each entry.
+// Hashes holds one hash for each entry of the listing.
 type Hashes []uint64
 
 // A Hasher makes a list's hashes from bytes that pass anyway, so that the list costs no read of its own.
@@ -30,7 +30,7 @@ type Hasher struct {
 	hashes Hashes
 }
 
-// NewHasher returns one that has taken nothing.
+// NewHasher returns a hasher that has hashed nothing yet.
 func (l List) NewHasher() *Hasher {
 	entries := len(l.Listing.Entries)
 	h := &Hasher{list: l, layout: l.Listing.Layout(), taken: make([]int64, entries), begun: map[int]*xxhash.Digest{}, hashes: make(Hashes, entries)}

@@ -64,7 +64,8 @@ type hash struct {
 
 func (l List) has(i int) bool { return l.Listing.Entries[i].Kind == listing.File && l.Only.Has(i) }
 
-// ignored returns the patterns of the junk that a checker is to pass over. A kind of which the package has a name counts.
+// ignored returns the patterns of the junk that a checker should skip. It leaves out any pattern that matches a name
+// in the package.
 func (l List) ignored() (patterns []string) {
 	sent := map[string]bool{}
 	for _, entry := range l.Listing.Entries {

@@ -21,10 +21,11 @@ type Neighbours struct {
 	callers atomic.Int32  // of [Neighbours.EachPart]
 }
 
-// NewNeighbours returns ones that allow so many calls at once.
+// NewNeighbours returns Neighbours that allow the given number of calls at once.
 func NewNeighbours(calls int) *Neighbours { return &Neighbours{calls: make(chan struct{}, calls)} }
 
-// EachSpan is [EachSpan], but uses many small files side by side, and begins on another caller's only after its own.
+// EachSpan is [EachSpan], but works on many small files in parallel. It finishes starting one caller's files before
+// it begins another caller's.
 func (n *Neighbours) EachSpan(layout listing.Layout, p []byte, off int64, use func(i int, part []byte, fileOff int64) error) error {
 	files := 0
 	for range layout.Spans(listing.Range{Off: off, Length: int64(len(p))}) {

@@ -11,18 +11,19 @@ import (
 const (
 	// readDepth is how many reads may be under way at once, however many cores there are.
 	readDepth = MaxFiles
-	// firstLead lets single reads seek a few times, unless that is much of a row's time.
-	// mostLead bounds how long they go on once they are the slower way.
+	// firstLead is the head start that reading one piece at a time gets when it is tried. It allows a few seeks,
+	// unless that is much of a row's time. mostLead bounds how long single reads go on once they have become the
+	// slower method.
 	firstLead, mostLead = 60 * time.Millisecond, time.Second
-	// The quicker way is kept for some rows before the other is tried, and longer after each win.
-	// Single reads start with more, since a row of many costs a disk most of a second, and a try costs a share only firstLead.
-	// For the same reason, many reads are kept for few rows.
+	// The faster method is kept for some rows before the other is tried again, and for longer after each win. Single
+	// reads start with more rows, since trying many reads costs a spinning disk most of a second, while trying
+	// single reads costs a share only firstLead. For the same reason, many reads are kept for only a few rows.
 	firstSingly, longestSingly, longestMany = 16, 1024, 16
 )
 
-// A Reader decides how many pieces of a row are read at once. A spinning disk is quickest with one at a
-// time, in order, and a share with many. Nothing but the rate tells them apart. So it times a row with many,
-// and then goes on with one for as long as that keeps up. Its zero value is ready.
+// A Reader decides how many pieces of a row are read at once. A spinning disk is fastest with one read at a time, in
+// order, and a network share with many at once. Only the rate tells the two apart. So a Reader times a row with many
+// reads, and then uses single reads for as long as they keep up. Its zero value is ready.
 type Reader struct {
 	mu   sync.Mutex    // held for a row, so that two don't make a disk seek between them
 	pace time.Duration // what a single read may take for a piece, and still count as the better way
@@ -102,7 +103,8 @@ type lap struct {
 	took   time.Duration
 }
 
-// learn takes a row, and the part of it before many reads began, if they did.
+// learn records how long a row took. If the row switched to many reads midway, widened is the part before the
+// switch.
 func (r *Reader) learn(row lap, widened *lap) {
 	switch {
 	case r.singly < 0 && row.took <= 2*time.Duration(row.pieces)*r.pace: // or else the reads have left some cache
@@ -125,8 +127,9 @@ func (r *Reader) learn(row lap, widened *lap) {
 	}
 }
 
-// trySingly takes a lap with many reads at once. Those must be clearly quicker to win, since the same disk varies from
-// row to row. One quick lap does not undo a slow one: it may have come from a cache, and the next from the disk again.
+// trySingly sets the pace that single reads must keep, from a lap with many reads at once. Many reads must be
+// clearly faster to win, since the same disk varies from row to row. One fast lap does not undo a slow one: it may
+// have come from a cache, and the next may come from the disk again.
 func (r *Reader) trySingly(many lap) {
 	pace := many.took / time.Duration(max(many.pieces, 1)) * 5 / 4
 	if r.pace = max(pace, r.pace/2); r.pace > pace { // it is timed again soon

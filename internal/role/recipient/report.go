@@ -33,8 +33,9 @@ func (r *reception) motion() motion { return motion{r.activity.Load(), r.Progres
 // receive has not stalled.
 //
 // A step is written to the ledger before it is sent, so that no later run signs it again as a new step, even if it
-// reached too few nodes to be read. The lease is also renewed during a wait for a holder, who may only be resting,
-// or for another merge. Such a renewal keeps the date of the last advance, and so shows as a stall.
+// reached too few nodes to be read. The lease is also renewed while the receive waits for a holder, which may only
+// be resting, or for another program's lock on the destination. Such a renewal keeps the date of the last advance,
+// and so shows as a stall.
 func (r *reception) report(ctx context.Context) {
 	if r.confirmed(ctx) != nil {
 		return

@@ -1,8 +1,8 @@
 package sender
 
-// Keepers take minutes to replace a holder, and among thousands of holders another has left by then. So a large
-// delivery never has all its copies at once by itself. An upload brings that about by replacing its holders at
-// once. This file does the same for borrowed lots.
+// Keepers take minutes to replace a holder, and among thousands of holders another has left by then. So repair alone
+// never gives a large delivery all its copies at the same moment. An upload achieves that by replacing its holders
+// at once. This file does the same for borrowed lots.
 
 import (
 	"context"

@@ -105,7 +105,7 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 	return fault.WithHint(fault.Usage.Wrap(&DiffersError{id, first, flags}), hint+"to make a new delivery beside it, add --again")
 }
 
-// retentionText writes a term as the flags take it.
+// retentionText formats an expiry or a keep period in the form that the flags accept.
 func retentionText(period time.Duration) string {
 	const day = 24 * time.Hour
 	if period > 0 && period%day == 0 {

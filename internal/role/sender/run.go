@@ -46,7 +46,7 @@ type run struct {
 	lotRoots []digest.Hash
 
 	confirmed    atomic.Bool  // the offer is on record
-	certificates atomic.Int64 // that this run has put to the vote
+	certificates atomic.Int64 // counts the certificates that this run has put to the vote
 	comparing    atomic.Bool  // the progress display shows the source check
 	expires      time.Time    // when the delivery expires, according to the record
 

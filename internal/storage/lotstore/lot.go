@@ -183,7 +183,7 @@ func (l *Lot) become(next state) {
 	}
 }
 
-// register adds a new lot to its delivery's lots, in the place of any other copy.
+// register adds a new lot to its delivery, replacing any other copy of that lot.
 func (l *Lot) register(as state) {
 	if l.former = l.parent.lots[l.Index()]; l.former != nil {
 		l.former.become(gone)

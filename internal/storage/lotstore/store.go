@@ -110,7 +110,7 @@ func Open(config Config) (*Store, error) {
 	if slices.Contains(names, hintsFile) {
 		s.takeHints()
 	}
-	// A killed relay may have left a name that is not synced, and is about to sign for it.
+	// A killed relay may have left a renamed file whose folder is not synced, and this run is about to sign for it.
 	if len(s.deliveries) > 0 {
 		if err := s.FS.SyncAfter(func() error { return nil }); err != nil {
 			s.health.trouble = err

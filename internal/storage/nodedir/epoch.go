@@ -12,7 +12,7 @@ import (
 	"baton/internal/system/disk"
 )
 
-// Each of these is a network's file with a draft.
+// Each of these files holds the network's file together with a draft of the next epoch.
 const (
 	approvedFile = "approved.json"
 	closedFile   = "closed.json"
@@ -21,13 +21,14 @@ const (
 // rescueFile has the hash of the draft that was last approved as a rescue.
 const rescueFile = "rescue"
 
-// places returns where the node keeps what it must never forget of an epoch: either
-// its identity or its store may come back from a backup.
+// places returns the paths at which the node keeps a file about an epoch that it must never forget. There are two,
+// since either its identity folder or its store may be restored from an old backup.
 func (n *Node) places(name string) []string {
 	return []string{identityPath(n.Dir, name), filepath.Join(n.StoreDir, name)}
 }
 
-// keep succeeds if one place has data, so that a node with a full disk still follows its network.
+// keep writes data to all [Node.places]. It succeeds if one write does, so that a node with a full disk still
+// follows its network.
 func (n *Node) keep(name string, data []byte) error {
 	places := n.places(name)
 	inIdentity, inStore := disk.WriteFile(places[0], data, 0o644), n.CheckStore()
@@ -43,7 +44,7 @@ func (n *Node) keep(name string, data []byte) error {
 // KeepEpoch stores the network's file of a later epoch.
 func (n *Node) KeepEpoch(newest *network.Network) error { return n.keep(networkFile, newest.Marshal()) }
 
-// read takes up the epochs in a file, and returns its draft if that is for the next.
+// read adopts the epochs in a file, and returns the file's draft if that is for the next epoch.
 func (n *Node) read(path string) *signed.Message {
 	data, err := disk.ReadFile(path)
 	if err != nil {

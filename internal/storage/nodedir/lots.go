@@ -64,7 +64,8 @@ func (n *Node) CheckMounted(due func(folder string) bool) error {
 	return nil
 }
 
-// diskOf has more than the mount point, which is the same whatever is mounted there.
+// diskOf identifies the disk under path. The mount point alone would not do, since it is the same whatever is
+// mounted there.
 func diskOf(path string) (string, error) {
 	_, mount, err := disk.Locate(path)
 	id, idErr := disk.VolumeID(mount)

@@ -48,7 +48,7 @@ func (n *Node) create() error {
 	if _, err := os.Lstat(identityPath(n.Dir, settingsFile)); err == nil {
 		return fmt.Errorf("%s already holds a node", n.Dir)
 	}
-	if _, err := os.Lstat(identityPath(n.Dir, keyFile)); err == nil { // a record node's can never be made anew
+	if _, err := os.Lstat(identityPath(n.Dir, keyFile)); err == nil { // a record node's key can never be made anew
 		return fault.WithHint(fmt.Errorf("%s already holds a node's key", n.Dir),
 			"put the rest of identity/ back from the backup, or delete the key if no node has run with it")
 	}
