@@ -67,6 +67,17 @@ A throwaway program on `go/packages` renamed in batches, for Linux, Windows and 
 
 Comments were rewritten in commits of their own, and a second program checked that such a commit changed no token. A model did the rewriting. On a piece's way from disk to disk it went sentence by sentence. In the lab and in tests it only replaced the words.
 
+## A second reading
+
+A model that was new to the code then followed a piece from disk to disk. It read the two pages below, and the 27 files that the architecture names and package `build` with their code. In the rest of the data path it read the comments with little of their code, and rewrote only the worst, so terse comments remain there.
+
+| Rewritten | Had to be decoded | Garbled | Contradicted by the code |
+|---|---|---|---|
+| Passages of `architecture.md` and `data-path.md` | 25 | 0 | 8 |
+| Comments | 548 | 16 | 3 |
+
+The classes are the model's own judgement. Most contradictions were rules stated without their exception. For example, a page and a comment both said that package `tuning` has every number that steers a transfer, though many stand beside their rule.
+
 ## What went wrong
 
 - The compiler does not see a name in a string. The test of layers looked for `wire.Mend`, and failed on the main branch until it was told the new name.
