@@ -171,6 +171,7 @@ These are gone, but their lessons shaped the present one.
 - [review-of-converted-scripts](review-of-converted-scripts.md): whether the tests that replaced 200 scripts fail when their bugs are put back.
 - [upgrade-test](upgrade-test.md): the upgrade test runs the old program.
 - [fault-testing](fault-testing.md): a history checker under overlapping faults, and what each check found.
+- [independent-check](independent-check.md): a separate driver and checker on versions, deputies, upload links, gateways and the log.
 - [faults-after-the-fixes](faults-after-the-fixes.md): 60 new seeds and the three searches, and a second look at the checker's excuses.
 - [who-has-what](who-has-what.md): random stories against a model of the manual, and what they found.
 - [lying-nodes](lying-nodes.md): lies are played by a front before an honest node.

@@ -1,0 +1,71 @@
+# An independent check of the promises
+
+A model that wrote none of the checked code listed what the manual promises, recorded what users' commands said while nodes failed, and compared the two.
+It used a driver and a checker in Python, which share no code with baton or with its [own fault runs](fault-testing.md), and are not in this repository.
+
+**No run lost data that a recipient was still owed, gave a wrong file, or took back a receipt.** The check found two wrong answers, which are mended, and some smaller faults, which are not. Its last run did not pass.
+
+## The method
+
+The driver runs the unchanged program as separate processes on one machine: 4 to 12 relays, 5 or 7 record nodes, and two gateways. The protocol's timers mostly run ten times as fast as usual.
+It kills, pauses and cuts off nodes, and brings them back with old or empty disks. Some runs take the quorum away, kill most nodes at once, drain relays, replace record nodes, or have two of seven record nodes lie.
+Users' commands are killed and paused too, and many go through a proxy that delays and breaks connections. The driver logs each command's times, exit code and output, the hashes of the received files, and the lots on each relay's disk.
+
+The checker already had rules for the first four [promises](../docs/promises.md), and for edits, terms, verdicts, links, teams, hooks and proofs. This check added 42 rules:
+
+| Subject | What the driver does | What must hold |
+|---|---|---|
+| Versions | It sends up to four versions, some with `--changes-only`. At any point the earlier one is edited, ends, or loses all but one copy of each lot. | "Safe" covers the borrowed lots, and they stay while the new version lives. An update leaves each file whole, keeps the user's own file, and deletes the cut ones. Whoever is revoked before the upload ends is not carried over. Changes go only to those who signed. |
+| Deputies | Deputies make half of two senders' edits, and are removed and named again meanwhile. | Each edit has its maker's name. No edit takes effect after the removal. A deputy sees every live delivery, and can't receive or widen. |
+| Upload links | Up to three houses race for a link, which may lapse or be revoked. | A link has one owner and gives one delivery, within its size and time. A revocation stops the handoff, or says that it may not have. |
+| Gateways | About one command in seven goes through a proxy that allows only the gateways, which fail too. | All other rules hold there. A restricted delivery can't be received through a gateway of another region. |
+| `baton log` | Senders, deputies and recipients read it during all this. | It has only what was done, with the right name and in a possible order, and all that a status had shown before. A recipient sees no other recipient. |
+
+To show that the checker can fail, we planted 60 violations in real histories, one at a time, including one for each new rule. It caught them all.
+
+## The runs
+
+Every run draws new random choices, and can't be replayed. Other work shared the machine's 32 cores, at a load of 10 to 290. The faults in the table leave out pauses of under half a second, of which there were over 20,000.
+
+| Commit | Networks | Deliveries | Commands | Faults | Result |
+|---|---|---|---|---|---|
+| d004e836, and later builds with the fix in ec15cef9 | 15 | 1,746 | 43,525 | 1,684 | the findings below |
+| 6ef53a97 | 3 | 261 | 7,886 | 281 | one unfinished correction, as below |
+| 638021cc | 3 | 254 | 7,201 | 310 | one unfinished correction |
+| 2ee1d197 | 3 | 262 | 7,439 | 260 | **two rules broken:** a revocation that raced a handoff, and the order of one log |
+
+No later commit was run. One more run was thrown away, because the driver's own shell had sent its nodes a hangup.
+
+## What was mended
+
+Commit ec15cef9 mends both of these. The model that did the check also wrote these fixes.
+
+| Fault | Cause | Test |
+|---|---|---|
+| `sent` called a delivery `lost` that was cancelled while the command ran. That was one verdict of about 14,000. | A relay looked for a release only when a question arrived. All holders hear of a release at once, so all of them could delete the lots and then answer that they had nothing. A relay now looks again before it answers, and the verdict is `unknown`. | `TestAQuestionThatAReleaseOvertakesGetsTheRelease` |
+| A repeated send of a correction exited 3 with "no such attachment". `custody` could do the same. | The delivery was released between the read of its record and the read of what it borrows. The count now reads the record again. | `TestAReleaseDuringACountIsNoError` |
+
+Our first two guesses about `lost` were wrong. The list did not ignore a release that it had read, and relays that had finished deleting gave `unknown`. The cause above fits the logs' times and the relay's test shows it, but the whole case was seen only once.
+
+## What was not mended
+
+- **A revocation that races a correction's handoff may not carry over.** The send reads the earlier version's revocations, and then puts its handoff on record. Once, a `revoke` that took 4 s ended while the new version still showed as `uploading`, about a second before its handoff. The recipient stayed in the new version.
+  `revoke` warned of that: "version 2 of this package … is still for p4; revoke them there too". That the send had already made its read is inferred from the code.
+- **Lists can take much longer than 11 s.** About one `sent` or `inbox` in 70 with live deliveries took over 17 s, and the longest took 28 s. A build that printed its clock showed why. The 11 s leave out the time for the answers' bytes and for checking their signatures.
+  In nine slow lists of 6 to 28 deliveries, 0.7 to 3.2 MB of answers added 5 to 10 s, at a load of about 200. The manual allows that, but some of those lists still called every delivery `unknown`.
+- **With `--keep 0`, a receive has no [lease](lease.md) at first.** If a second receive with the same key signs in that time, the first exits 3. In 141 tries the gap was at most 0.7 s. In 98 tries on a busier machine, at 45 kB/s, it was up to 1.8 s, and `status` may already show `receiving` by then. The key always had the files.
+- **A correction waits long while relays keep failing.** With a new fault on one of nine relays every 3.5 s, whole sends took at most 22 s. Five of 28 corrections took 72 to 133 s, and one more was stopped at 150 s. A correction needs one count in which its own lots and the borrowed ones all have their copies.
+- **A correction stays unfinished if its last recipient is revoked meanwhile.** The send rightly exits 2, but its delivery stays in `sent` as `uploading`.
+- **A new version shows the size of its changes at first,** until the statement that makes it a version is on record.
+- **Two deliveries' logs had `signed` before `collected`.** In the one that we traced, the times were right. Both lines had been moved behind a later-dated edit, and the tie seems to go to the receipt. Three tests failed to repeat it, so we left the code alone.
+- **A deputy's `add` once said only "no such attachment"** while she was being removed. Its exit code, 3, was right.
+
+## Changes to the checker
+
+The checker prints the slow lists, the unfinished corrections and the early sizes, but no longer fails for them. It does the same for a rerun that warns that it leaves an expired delivery. A list still fails if it takes more than 17 s plus a second for each verdict, and a correction may now wait until the faults end. We made all these changes after we had seen the cases.
+
+Several new rules were wrong at first, and were corrected from the manual. For example, a house that has used its link is carried over by its id, and `dev up` gives its gateways regions.
+
+## Not covered
+
+This check had no power cuts, wrong clocks, lying relays, overload or withdrawals, and did not look for plaintext in traffic. It used neither the page nor the Go package. Its versions had one stripe and about 10 MB, and no deputy was also a recipient. Only a handful of restricted deliveries tried a forbidden gateway.
