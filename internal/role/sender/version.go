@@ -294,16 +294,27 @@ func (r *run) followRevocations(ctx context.Context) error {
 	if r.attempt.Edition == nil || r.known != nil && r.known.Certificate != nil {
 		return nil
 	}
-	editor := r.editor()
-	replaced, err := editor.own(ctx, r.Replaces)
+	replaced, err := r.editor().own(ctx, r.Replaces)
 	if err != nil {
 		return err
 	}
-	gone := r.addressees().among(allRevokedIn(replaced)).except(r.attempt.Edition.Pardoned)
+	return r.revokeInNewVersion(ctx, r.admitted.ID, r.revokedMeanwhile(replaced))
+}
+
+// revokedMeanwhile returns the send's recipients whom the earlier version has revoked since the send began.
+func (s *send) revokedMeanwhile(replaced *record.Record) Addressees {
+	if s.attempt.Edition == nil {
+		return Addressees{}
+	}
+	return s.addressees().among(allRevokedIn(replaced)).except(s.attempt.Edition.Pardoned)
+}
+
+func (s *send) revokeInNewVersion(ctx context.Context, id delivery.ID, gone Addressees) error {
 	if gone.empty() {
 		return nil
 	}
-	known, err := editor.editable(ctx, r.admitted.ID)
+	editor := s.editor()
+	known, err := editor.editable(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -313,7 +324,7 @@ func (r *run) followRevocations(ctx context.Context) error {
 			keys = append(slices.Clip(keys), line.ID)
 		}
 	}
-	r.Progress.Warn(fmt.Sprintf("the new version is not for %s, revoked in delivery %s during this upload", gone.describe(r.Home), replaced.ID.Short()))
+	s.Progress.Warn(fmt.Sprintf("the new version is not for %s, revoked in delivery %s during this upload", gone.describe(s.Home), s.Replaces.Short()))
 	return editor.shutOut(ctx, known, keys)
 }
 
@@ -331,6 +342,14 @@ func (s *send) markReplaced(ctx context.Context, result *Result) error {
 	earlier, err := e.own(ctx, s.Replaces)
 	if err != nil || earlier.ReplacedBy == known.ID || earlier.Replaced() && s.attempt.HandedOff {
 		return err
+	}
+	// A revocation can fall between the read in [run.followRevocations] and the handoff.
+	if checkLive(known) == nil {
+		late := s.revokedMeanwhile(earlier).except(allRevokedIn(known))
+		if err := s.revokeInNewVersion(ctx, known.ID, late); err != nil {
+			return err
+		}
+		result.To = result.To.except(late)
 	}
 	if earlier.Replaced() && !slices.Contains(known.Earlier(), earlier.ReplacedBy) {
 		s.Progress.Warn(fmt.Sprintf("another send has replaced delivery %s meanwhile, by %s; cancel the version that you don't want", earlier.ID.Short(), earlier.ReplacedBy.Short()))
