@@ -339,3 +339,29 @@ The real runs are of a build from before a slow relay lost all its lots, in turn
 
 Useful work includes the further copies that senders make themselves, so it overstates what relays do. Their uplinks were 95, 97 and 91% busy.
 Sends of a minute or more upload 43, 47 and 24% extra in the median. [The journal](overload.md#the-least-share) has the causes of the least share, and the cures that failed.
+
+## Disks and distant connections before commit 2ee1d197
+
+These are three runs of `SIZE=1200 MEMORY=400 scripts/true-size` on a quiet 32-core machine, sorted by value. Commit e3ebfe73 recorded them.
+
+| Job | CASE | Now | b613c1b | Goal | Bound |
+|---|---|---|---|---|---|
+| Receive one file | `receive:file:local:1.5` | 1.00, 1.00, 1.00 | 1.67 to 1.69 | 1.01 | 1 |
+| Receive frames | `receive:frames:local:1.5` | 1.00, 1.00, 1.00 | 1.85 to 1.94 | 1.02 | 1 |
+| One file onto a share | `receive:file:share:1.5` | 1.69, 1.70, **1.71** | 3.62 to 3.76 | 1.70 | 1.67 |
+| Frames onto a share | `receive:frames:share:1.5` | 1.04, 1.23, **1.60** | 3.67 to 3.85 | 1.37 | 1.33 |
+| Send one file from a share | `send:file:share:1.5` | 1.32, 1.32, 1.35 | 1.55 to 1.57 | 1.37 | 1.33 |
+| Send frames from a share | `send:frames:share:1.5` | 1.35, 1.36, **1.43** | 1.55 to 1.58 | 1.37 | 1.33 |
+| 90% is there already | `receive:frames:local:1.5:merge` | **0.72, 0.74, 0.74** | over 4 | 0.70 | 0.67 |
+| Resume frames after a kill | `receive:frames:local:1.5:kill` | 0.76, **0.78, 0.80** | 1.62 to 1.66 | 0.76 | 0.67 |
+| `receive --mhl` | `receive:file:local:1.5:mhl` | **1.02, 1.12, 1.31** | 2.33 to 2.35 | 1.01 | 1 |
+
+The runs of commit 2ee1d197 that replaced them had `JOBS=5 LIMIT=100`, and the two connections below ran beside them. Four medians rose: frames from 1.00 to 1.07, frames onto a share from 1.23 to 1.63, the resume after a kill from 0.78 to 0.83, and `receive --mhl` from 1.12 to 1.25.
+The two builds did not run in turns, so either the code or the machine may be the cause. In those four cases, b613c1b was as fast as before, except on the share, where it was slower too.
+
+These are ranges of three runs of `batonlab far`, with both builds side by side on a busy 32-core machine.
+
+| Options | Send, s | b613c1b | Receive, s | b613c1b |
+|---|---|---|---|---|
+| `--size 300MB --link 30Mbit --rtt 200ms --loss 2 --congestion cubic` | 89.5 to 91.1 | 89.6 to 90.1 | 85.9 to 86.7 | 86.4 to 86.7 |
+| `--size 18MB --link 2Mbit`, with BBR and no loss | 81.6 to 82.2 | 81.3 to 84.5 | 77.5 to 78.2 | 77.8 to 78.0 |
