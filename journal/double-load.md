@@ -102,7 +102,7 @@ It would also delay the third copy whenever an outbound-only holder is slow, so 
 
 ## What is left
 
-- **The short windows of commit dfc30da7 were later taken out**, because they [slowed the slowest recipients of a crowd](crowds.md#a-later-check-on-fresh-seeds). `long-double` has not been run with the other two changes alone, and may be worse for it. Short windows for slow recipients only have not been tried.
+- **The short windows of commit dfc30da7 were later taken out**, because they [slowed the slowest recipients of a crowd](crowds.md#a-later-check-on-fresh-seeds). Without them, at c636f4b3, the worst sends of seeds 9601 to 9603 are 1.042, 1.026 and 1.074 (with them 1.032, 1.026 and 1.076), and the worst receives 1.022, 1.007 and 1.039 (1.024, 1.009 and 1.062). So on fresh seeds they gained nothing clear. The worst sends of `long` went from 1.011, 1.013 and 1.012 to 1.012, 1.015 and 1.012.
 - The third holder still waits only 6 s for the outbound-only one, however busy the relays are. That is the other half of the fourth step. A longer wait must stay within the sender's patience, which a relay does not know.
 - The lots that a rebooted relay loses are all copied again at once, even when the send has many minutes left.
 - The worst receives are all in the farthest region. I did not trace their idle seconds.

@@ -47,10 +47,12 @@ Commit ec15cef9 mends both of these. The model that did the check also wrote the
 
 Our first two guesses about `lost` were wrong. The list did not ignore a release that it had read, and relays that had finished deleting gave `unknown`. The cause above fits the logs' times and the relay's test shows it, but the whole case was seen only once.
 
+The last run showed a third fault. A `revoke` that took 4 s ended about a second before a correction's handoff, and the recipient stayed in the new version, though `revoke` warned of it. We infer from the code that the send had already read the earlier version's revocations.
+The two versions have separate records, so no read before the handoff can close that gap. The send already reads both records afterwards, to mark the earlier one as replaced, and it now carries revocations over there too. That costs no further call unless somebody was revoked. `TestARevocationThatRacesTheHandoffIsCarriedOver` revokes between the handoff and that read. It failed 3 times of 3 before, and passed 72 of 72 after.
+The recipient can still fetch the key in the moments between the handoff and that step. Closing this gap would need record nodes that vote on both records together.
+
 ## What was not mended
 
-- **A revocation that races a correction's handoff may not carry over.** The send reads the earlier version's revocations, and then puts its handoff on record. Once, a `revoke` that took 4 s ended while the new version still showed as `uploading`, about a second before its handoff. The recipient stayed in the new version.
-  `revoke` warned of that: "version 2 of this package … is still for p4; revoke them there too". That the send had already made its read is inferred from the code.
 - **Lists can take much longer than 11 s.** About one `sent` or `inbox` in 70 with live deliveries took over 17 s, and the longest took 28 s. A build that printed its clock showed why. The 11 s leave out the time for the answers' bytes and for checking their signatures.
   In nine slow lists of 6 to 28 deliveries, 0.7 to 3.2 MB of answers added 5 to 10 s, at a load of about 200. The manual allows that, but some of those lists still called every delivery `unknown`.
 - **With `--keep 0`, a receive has no [lease](lease.md) at first.** If a second receive with the same key signs in that time, the first exits 3. In 141 tries the gap was at most 0.7 s. In 98 tries on a busier machine, at 45 kB/s, it was up to 1.8 s, and `status` may already show `receiving` by then. The key always had the files.

@@ -122,7 +122,7 @@ func (c Contacts) Resolve(who string) (identity.ID, error) {
 	return id, err
 }
 
-// CheckName reports whether name can stand in a list of recipients, and can't
+// CheckName fails unless name can stand in a list of recipients, and can't
 // be taken for an id.
 func CheckName(name string) error {
 	switch {

@@ -32,7 +32,7 @@ Each of these was shown on real processes, but for the last.
 
 A model that ran faults also saw `custody` exit 75 when its time ended among silent holders, which the longer look made likelier. It now gives the verdict that it has.
 
-A tester showed that the record nodes' census broke the upgrade: old relays refuse it, so every delivery was `unknown`. Where refusals explain that, the keepers' figures now stand in, as they do until a node that has restarted has looked. It takes k refusing holders to explain a loss, so k liars who pose as old, with the first two keepers among them, can still hide one.
+A tester showed that the record nodes' census broke the upgrade: old relays refuse it, so every delivery was `unknown`. Where refusals explain that, the keepers' figures now stand in, as they do until a node that has restarted has looked. It takes k refusing holders to explain a loss, so k liars who pose as old, with the first two keepers among them, could still hide one. Commit aec702da has since deleted that fallback.
 
 Asking all eight keepers for their verdicts would have been cheaper, but eight liars would still hide a loss, and a small network has only three.
 A user asks everyone once a delivery is endangered. By arithmetic, churn keeps some lot of most 8 TB deliveries so, and a record node would make 600,000 calls a pass. So among many relays it does that only for a loss.

@@ -42,7 +42,7 @@ func (l *Listing) Validate() error {
 
 var errTooMuchText = fmt.Errorf("its names and link targets take more than %d MiB", MaxTextBytes>>20)
 
-// CheckLabels reports whether a listing can carry this title and note.
+// CheckLabels fails unless a listing can carry this title and note.
 func CheckLabels(title, note string) error {
 	if len(title) > MaxTitleBytes {
 		return fmt.Errorf("the title has %d bytes; the limit is %d", len(title), MaxTitleBytes)
