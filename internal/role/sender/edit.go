@@ -400,3 +400,45 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	}
 	return err
 }
+
+// liveVersions returns the other versions of known's package that have not ended.
+func (e Editor) liveVersions(ctx context.Context, known *record.Record) ([]*record.Record, error) {
+	all, err := progress.Await(ctx, e.Progress, func() ([]*record.Record, error) { return e.Records.Series(ctx, known, known.LentTo...) })
+	return slices.DeleteFunc(all, func(other *record.Record) bool { return other == known || other.Ended() }), err
+}
+
+// nameWhatStays runs after a cancel, and warns of the other versions that keep the delivery's bytes on the relays.
+func (e Editor) nameWhatStays(ctx context.Context, known *record.Record) error {
+	others, err := e.liveVersions(ctx, known)
+	for _, other := range others {
+		if slices.Contains(known.LentTo, other.ID) {
+			e.Progress.Warn(fmt.Sprintf("the data of delivery %s stays on the relays, because its later version %s needs it; only that one's recipients can fetch it, and it is deleted when that ends",
+				known.ID.Short(), other.ID.Short()))
+		} else {
+			e.Progress.Warn(fmt.Sprintf("version %d of this package stays on the relays under its own terms; `baton cancel %s` ends that too", other.Number(), other.ID.Short()))
+		}
+	}
+	return err
+}
+
+// warnOfOtherVersions runs after a revocation, and names the versions that are still for those people.
+func (e Editor) warnOfOtherVersions(ctx context.Context, known *record.Record, revoked []identity.ID) error {
+	others, err := e.liveVersions(ctx, known)
+	var gone Addressees
+	for _, who := range revoked {
+		line, _ := known.Recipient(who)
+		gone.To, gone.Links = append(gone.To, line.Signer()), append(gone.Links, line.Link)
+	}
+	for _, other := range others {
+		still := addresseesOf(other)
+		for _, line := range other.Recipients {
+			if !line.Revoked && line.Owner != (identity.ID{}) {
+				still.To = append(still.To, line.Owner)
+			}
+		}
+		if still = still.among(gone); !still.empty() {
+			e.Progress.Warn(fmt.Sprintf("version %d of this package, delivery %s, is still for %s; revoke them there too", other.Number(), other.ID.Short(), still.describe(e.Home)))
+		}
+	}
+	return err
+}

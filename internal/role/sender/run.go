@@ -286,3 +286,15 @@ func (r *run) checkReleased(err error) error {
 	}
 	return nil
 }
+
+// gate checks the conditions of a handoff, and certifies the roll call if they hold.
+func (r *run) gate(ctx context.Context, j upload.Certify) (machine.Event, error) {
+	if short := r.checkPorts(ctx, j.Call, j.Roster); short != nil {
+		r.Progress.WaitOut(short)
+		return upload.Certified{Short: true}, nil
+	}
+	if err := r.followRevocations(ctx); err != nil {
+		return nil, err
+	}
+	return r.certify(ctx, j.Call)
+}
