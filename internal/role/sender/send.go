@@ -250,11 +250,13 @@ func (o *Options) normalize() (err error) {
 	if o.Home.Guest() && o.link == nil {
 		return fault.WithHint(errors.New("this home has only received by link, and can't send"), "ask the recipient for an upload link, and add --request LINK; or ask the network's operator for an invite, and run `baton join`")
 	}
-	to, err := o.addressees().Distinct()
-	if o.inherits = o.replaces() && o.addressees().empty(); err != nil && !o.inherits {
-		return err
+	if o.inherits = o.replaces() && o.addressees().empty(); !o.inherits {
+		to, err := o.addressees().Distinct()
+		if err != nil {
+			return err
+		}
+		o.To, o.Teams, o.ToLinks = to.To, to.Teams, to.Links
 	}
-	o.To, o.Teams, o.ToLinks = to.To, to.Teams, to.Links
 	if o.Copies < 1 || o.Copies > statement.MaxCopies {
 		return fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies)
 	}
