@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"baton/internal/core/network"
@@ -21,7 +20,7 @@ func provesAfresh(t *testing.T, c *cluster.Cluster, archive, id string) {
 	prove := func(flags ...string) cluster.Result {
 		return alice.Run(t.Context(), append([]string{"proof", id, "--out", proof}, flags...)...)
 	}
-	if !strings.Contains(archive, "b613c1b") {
+	if name := filepath.Base(archive); name == "format2.zip" || name == "format2-da7122e.zip" {
 		ct.Fails(t, prove("--with-files"), 5, "--files PATH")
 		other := filepath.Join(t.TempDir(), "other")
 		ct.Check(t, os.CopyFS(other, os.DirFS(reel)))

@@ -64,7 +64,7 @@ func TestReleasedWorkGoesOn(t *testing.T) {
 	ct.Check(t, ct.Want("there is stored data", len(archives) > 0, true))
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			c, stored := restoreWork(t, archive)
+			c, stored := restoreAtDesk[workIndex](t, archive, ingest, watched)
 			alice, bob := c.User("alice"), c.User("bob")
 			for _, id := range []string{stored.Houses, stored.HalfReceived} {
 				awaitCopies(t, alice, id)
@@ -166,25 +166,8 @@ func fixAddrs(c *cluster.Cluster) (moves []string) {
 	return moves
 }
 
-func restoreWork(t *testing.T, archive string) (*cluster.Cluster, workIndex) {
-	t.Helper()
-	takeDesk(t)
-	stored := ct.Must(zip.OpenReader(archive))(t)
-	defer stored.Close()
-	var idx workIndex
-	ct.Check(t, json.Unmarshal(ct.Must(fs.ReadFile(stored, "index.json"))(t), &idx))
-	c := startEmptied(t)
-	fixAddrs(c)
-	unpack(t, stored, c.Dir)
-	unpack(t, ct.Must(fs.Sub(stored, "ingest"))(t), ingest)
-	if idx.Told != "" {
-		unpack(t, ct.Must(fs.Sub(stored, "watched"))(t), watched)
-	}
-	restartAll(t, c)
-	return c, idx
-}
-
-func storeWork(t *testing.T, archive string) {
+// startAtDesk starts a new network at the fixed ports.
+func startAtDesk(t *testing.T) *cluster.Cluster {
 	t.Helper()
 	takeDesk(t)
 	c := ct.Start(t, shape)
@@ -193,7 +176,45 @@ func storeWork(t *testing.T, archive string) {
 	}
 	moveAddrs(t, c.Dir, fixAddrs(c))
 	restartAll(t, c)
+	return c
+}
 
+// restoreAtDesk starts a stored network at the fixed ports, and puts back those of folders that were stored with it.
+func restoreAtDesk[Index workIndex | versionsIndex](t *testing.T, archive string, folders ...string) (*cluster.Cluster, Index) {
+	t.Helper()
+	takeDesk(t)
+	stored := ct.Must(zip.OpenReader(archive))(t)
+	defer stored.Close()
+	var idx Index
+	ct.Check(t, json.Unmarshal(ct.Must(fs.ReadFile(stored, "index.json"))(t), &idx))
+	c := startEmptied(t)
+	fixAddrs(c)
+	unpack(t, stored, c.Dir)
+	for _, folder := range folders {
+		if _, err := fs.Stat(stored, filepath.Base(folder)); err == nil {
+			unpack(t, ct.Must(fs.Sub(stored, filepath.Base(folder)))(t), folder)
+		}
+	}
+	restartAll(t, c)
+	return c, idx
+}
+
+// storeAtDesk stops a network, and saves it with its index and with folders of the desk.
+func storeAtDesk[Index workIndex | versionsIndex](t *testing.T, c *cluster.Cluster, archive string, idx Index, folders ...string) {
+	t.Helper()
+	for _, node := range c.Nodes() {
+		ct.Check(t, node.Kill())
+	}
+	for _, folder := range folders {
+		unpack(t, os.DirFS(folder), filepath.Join(c.Dir, filepath.Base(folder)))
+	}
+	write(t, filepath.Join(c.Dir, "index.json"), ct.Must(json.Marshal(idx))(t))
+	pack(t, c.Dir, archive)
+}
+
+func storeWork(t *testing.T, archive string) {
+	t.Helper()
+	c := startAtDesk(t)
 	alice, bob := c.User("alice"), c.User("bob")
 	idx := workIndex{Proved: ct.Must(alice.Send(t.Context(), reel, "bob", "--title", "Reel 1"))(t).Delivery}
 	receivesReel(t, bob, idx.Proved)
@@ -212,31 +233,9 @@ func storeWork(t *testing.T, archive string) {
 	leaveEvents(t, c, &idx)
 
 	idx.HalfReceived = ct.Must(alice.Send(t.Context(), halfReceived, "bob"))(t).Delivery
-	receiving := bob.Start(t.Context(), "receive", idx.HalfReceived, "--out", ingest, "--limit", "40kB")
-	ct.Eventually(t, stepTimeout, func() error {
-		return ct.Want("bob has half", regexp.MustCompile(`receiving [4-7]\d%`).MatchString(receiving.Stderr()), true)
-	})
-	ct.Fails(t, receiving.Kill(), -1)
-
-	sending := alice.Start(t.Context(), "send", halfSent, "--to", "bob", "--limit", "40kB")
-	ct.Eventually(t, stepTimeout, func() error {
-		for _, listed := range ct.Must(alice.Sent(t.Context()))(t) {
-			if listed.State == "uploading" {
-				idx.HalfSent = listed.Delivery
-				return ct.Want("a relay has signed for some lots", len(c.Relays()[0].Files(idx.HalfSent+"-*.lot")) > 2, true)
-			}
-		}
-		return errors.New("no upload is on record")
-	})
-	ct.Fails(t, sending.Kill(), -1)
-
-	for _, node := range c.Nodes() {
-		ct.Check(t, node.Kill())
-	}
-	unpack(t, os.DirFS(ingest), filepath.Join(c.Dir, "ingest"))
-	unpack(t, os.DirFS(watched), filepath.Join(c.Dir, "watched"))
-	write(t, filepath.Join(c.Dir, "index.json"), ct.Must(json.Marshal(idx))(t))
-	pack(t, c.Dir, archive)
+	killHalfway(t, bob, idx.HalfReceived, "--out", ingest)
+	idx.HalfSent = killUpload(t, c, halfSent, "--to", "bob")
+	storeAtDesk(t, c, archive, idx, ingest, watched)
 }
 
 // replaceRootKey begins the network's second epoch.
@@ -254,4 +253,32 @@ func awaitSecondEpoch(t *testing.T, c *cluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
 	defer cancel()
 	ct.Check(t, ct.Want("the second epoch serves", c.Operator().AwaitEpoch(ctx, c.Dir, 1), true))
+}
+
+// killHalfway starts a slow receive, and kills it when it has about half of the data.
+func killHalfway(t *testing.T, user *cluster.User, args ...string) {
+	t.Helper()
+	receiving := user.Start(t.Context(), append([]string{"receive", "--limit", "40kB"}, args...)...)
+	ct.Eventually(t, stepTimeout, func() error {
+		return ct.Want("half has arrived", regexp.MustCompile(`receiving [4-7]\d%`).MatchString(receiving.Stderr()), true)
+	})
+	ct.Fails(t, receiving.Kill(), -1)
+}
+
+// killUpload starts a slow send of alice's, kills it when a relay has signed for some lots, and returns its delivery.
+func killUpload(t *testing.T, c *cluster.Cluster, args ...string) (delivery string) {
+	t.Helper()
+	alice := c.User("alice")
+	sending := alice.Start(t.Context(), append([]string{"send", "--limit", "40kB"}, args...)...)
+	ct.Eventually(t, stepTimeout, func() error {
+		for _, listed := range ct.Must(alice.Sent(t.Context()))(t) {
+			if listed.State == "uploading" {
+				delivery = listed.Delivery
+				return ct.Want("a relay has signed for some lots", len(c.Relays()[0].Files(delivery+"-*.lot")) > 2, true)
+			}
+		}
+		return errors.New("no upload is on record")
+	})
+	ct.Fails(t, sending.Kill(), -1)
+	return delivery
 }

@@ -19,6 +19,7 @@ const (
 	format2          = "2609d00"
 	format2Additions = "da7122e"
 	format2Fixes     = "b613c1b"
+	format2Versions  = "9f0f77b"
 )
 
 func TestMain(m *testing.M) { ct.Main(m) }
