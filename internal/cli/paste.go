@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/term"
 
@@ -15,6 +16,9 @@ import (
 )
 
 const ctrlC, ctrlD = "\x03", "\x04"
+
+// pastePause is longer than the gaps between the lines of a paste, on a terminal that types it.
+const pastePause = 300 * time.Millisecond
 
 // askForLink reads a link, or a message with one, from a terminal. It uses raw mode, since a terminal's line buffer
 // holds only 4,095 bytes, and its echo would show the secret.
@@ -30,7 +34,12 @@ func askForLink(ctx context.Context, terminal *os.File, prompt io.Writer) ([]byt
 	done := make(chan error, 1)
 	go func() { // a read of the terminal can't be ended, but the process ends with ctx
 		var err error
-		pasted, err = readPaste(terminal)
+		pasted, err = readPaste(terminal, func() bool {
+			if !hasKeys(terminal) {
+				time.Sleep(pastePause)
+			}
+			return hasKeys(terminal)
+		})
 		done <- err
 	}()
 	select {
@@ -41,9 +50,9 @@ func askForLink(ctx context.Context, terminal *os.File, prompt io.Writer) ([]byt
 	}
 }
 
-// readPaste reads until an Enter that arrives by itself, or that ends a text with a whole link. Other line ends are
-// part of the pasted text.
-func readPaste(terminal io.Reader) (pasted []byte, _ error) {
+// readPaste reads until an Enter that arrives by itself, or that ends a text with a whole link, and after which the
+// paste does not go on. Other line ends are part of the pasted text.
+func readPaste(terminal io.Reader, goesOn func() bool) (pasted []byte, _ error) {
 	for buffer := make([]byte, 64<<10); len(pasted) < letter.MaxBytes; {
 		n, err := terminal.Read(buffer)
 		keys := buffer[:n]
@@ -54,8 +63,12 @@ func readPaste(terminal io.Reader) (pasted []byte, _ error) {
 			return nil, program.ErrInterrupted
 		case err != nil:
 			return nil, err
-		case bytes.Contains(keys, []byte(ctrlD)), len(typed) == 0, len(typed) < n && network.HasWholeLink(string(pasted)):
+		case bytes.Contains(keys, []byte(ctrlD)):
 			return pasted, nil
+		case len(typed) == 0, len(typed) < n && network.HasWholeLink(string(pasted)):
+			if !goesOn() {
+				return pasted, nil
+			}
 		}
 	}
 	return pasted, nil

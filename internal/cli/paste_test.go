@@ -10,16 +10,27 @@ import (
 	"baton/internal/core/network"
 )
 
+// keyboard gives each burst in a read of its own, with no pause between them, and then fails where a terminal would wait.
+func keyboard(bursts ...string) (_ io.Reader, goesOn func() bool) {
+	var readers []io.Reader
+	var last *strings.Reader
+	for _, burst := range bursts {
+		last = strings.NewReader(burst)
+		readers = append(readers, last)
+	}
+	return io.MultiReader(readers...), func() bool { return last.Len() > 0 }
+}
+
+func TestAPasteThatArrivesLineByLineIsReadToItsEnd(t *testing.T) {
+	link := network.DeliveryLink{Locator: network.Locator{Addrs: []string{"a.example:1"}}}.Secret()
+	got, err := readPaste(keyboard("Hello,\r", "\r", link+"\r", "\r", "Yours\r"))
+	if want := "Hello,\n\n" + link + "\n\nYours\n"; err != nil || string(got) != want {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
 func TestAPasteEndsAtTheUsersEnter(t *testing.T) {
 	link := network.DeliveryLink{Locator: network.Locator{Addrs: []string{"a.example:1"}}}.Secret()
-	// keyboard gives each burst in a read of its own, and then fails where a terminal would wait.
-	keyboard := func(bursts ...string) io.Reader {
-		var readers []io.Reader
-		for _, burst := range bursts {
-			readers = append(readers, strings.NewReader(burst))
-		}
-		return io.MultiReader(readers...)
-	}
 	for name, bursts := range map[string][]string{
 		"and then Enter":    {link, "\r"},
 		"with its line end": {link + "\r"},
