@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,19 +70,24 @@ func ignoresCase(path string) bool {
 	return err == nil && len(slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() != name && e.Name() != other })) < 2
 }
 
-// checkExclusions refuses a pattern that does not leave out what the user may have meant. matched has the text of
-// each pattern that has matched, and symlinks the real paths of the symlinks that the walk has met.
-func (s *Source) checkExclusions(matched map[string]bool, symlinks []string, warn func(string)) error {
+// sightings holds what a walk has met that bears on the patterns.
+type sightings struct {
+	matched            map[string]bool // the text of each pattern that has matched
+	symlinks, excluded []string        // the real paths of all symlinks, and of the folders that were left out
+}
+
+// checkExclusions refuses a pattern that does not leave out what the user may have meant.
+func (s *Source) checkExclusions(ctx context.Context, met sightings, warn func(string)) error {
 	w := s.walker
 	for _, e := range w.exclude {
 		hasSlash := strings.Contains(e.text, "/")
 		if hasSlash {
-			if err := s.checkOtherReadings(e, symlinks); err != nil {
+			if err := s.checkOtherReadings(ctx, e, met); err != nil {
 				return err
 			}
 		}
 		switch {
-		case matched[e.text]:
+		case met.matched[e.text]:
 		case hasSlash && !strings.HasPrefix(e.text, "**/"):
 			return refusal(e.text, "matches nothing in "+printable.Text(w.name),
 				w.fromTheTop()+`. Start it with **/ if it may match nothing. What lies in a folder that is left out needs no pattern`)

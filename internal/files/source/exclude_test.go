@@ -111,6 +111,21 @@ func TestAFollowedLinkDoesNotBringBackAnExcludedFile(t *testing.T) {
 	}
 }
 
+func TestAPatternThroughASymlinkThatIsNotSentIsRefused(t *testing.T) {
+	dir := film(t, treetest.Files{
+		"links/deep/current": treetest.Symlink("../../v3"), "old/current/a.key": "x", "v3/dcp.key": "k", "v3/reel": "r",
+		"../shortcuts/latest": treetest.Symlink("../film/v3"),
+	})
+	t.Chdir(filepath.Dir(dir))
+	for pattern, want := range map[string]string{
+		"**/current/*.key": `write "film/v3/*.key"`, "**/shortcuts/latest/*.key": `write "film/v3/*.key"`, "**/old/*/*.key": "kr",
+	} {
+		if got := outcome(t, "film", source.Options{Exclude: []string{"links", pattern}}); !strings.HasSuffix(got, want) {
+			t.Errorf("without %s it gives %s, want %s", pattern, got, want)
+		}
+	}
+}
+
 func TestAnExcludedFolderIsNeverOpened(t *testing.T) {
 	dir := film(t, treetest.Files{"cut": "c", "reel/c/a.tmp": "x", "mounts/nas/c/a.tmp": "x", "stock": treetest.Symlink("mounts/nas/c")})
 	t.Chdir(dir)

@@ -3,10 +3,11 @@ package source
 // A user may mean a pattern as the shell would read it: from the working folder, with a wildcard for the package's
 // name, or through a symlink. This file calls each such interpretation a reading. A reading never excludes
 // anything, but if it matches a file that would be sent, the send is refused. The check uses the names that the
-// walk has found, so it enters no excluded folder.
+// walk has found, and the symlinks of unseen.go.
 
 import (
 	"cmp"
+	"context"
 	"iter"
 	"os"
 	"path/filepath"
@@ -32,8 +33,9 @@ type way struct {
 	isSymlink bool // from is a symlink that the walk has not followed
 }
 
-func (s *Source) checkOtherReadings(e exclusion, symlinks []string) error {
-	w, all := s.walker, readings{}
+func (s *Source) checkOtherReadings(ctx context.Context, e exclusion, met sightings) error {
+	w, all, symlinks := s.walker, readings{}, met.symlinks
+	var beside []string
 	top := cmp.Or(w.top, filepath.Join(outside, w.name))
 	all.add(top, e.inner)
 	all.add(top, e.typed)
@@ -45,10 +47,18 @@ func (s *Source) checkOtherReadings(e exclusion, symlinks []string) error {
 		all.add(here, asPath)
 		if resolved, err := disk.RealPath(here); err == nil {
 			all.add(resolved, asPath)
-			symlinks = append(w.symlinksFrom(resolved), symlinks...)
+			symlinks, beside = w.onTheWayFrom(resolved)
+			symlinks = append(symlinks, met.symlinks...)
 		}
 	}
 	all.spread(s.ways(symlinks))
+	if s.couldMatchMore(e) {
+		unseen, err := w.unseenSymlinks(ctx, all, met.excluded, beside)
+		if err != nil {
+			return err
+		}
+		all.spread(s.ways(slices.Concat(symlinks, unseen)))
+	}
 	for i := range s.listing.Entries {
 		if i == 0 && w.gathered() {
 			continue
@@ -138,8 +148,9 @@ func resolve(path string, targets map[string]string) string {
 	return path
 }
 
-// symlinksFrom returns the symlinks in the real folder start, and in the folders between it and each part.
-func (w walker) symlinksFrom(start string) (symlinks []string) {
+// onTheWayFrom lists the real folder start, and the folders between it and each part. It returns their symlinks,
+// and their folders that lie beside the source.
+func (w walker) onTheWayFrom(start string) (symlinks, beside []string) {
 	folders := map[string]bool{start: true}
 	for _, p := range w.parts {
 		for _, path := range []string{p.given, p.path} {
@@ -151,12 +162,15 @@ func (w walker) symlinksFrom(start string) (symlinks []string) {
 	for folder := range folders {
 		entries, _ := os.ReadDir(folder) // no wildcard leads through a folder that can't be read
 		for _, e := range entries {
+			path := filepath.Join(folder, e.Name())
 			if e.Type() == os.ModeSymlink {
-				symlinks = append(symlinks, filepath.Join(folder, e.Name()))
+				symlinks = append(symlinks, path)
+			} else if e.IsDir() && !folders[path] && !slices.ContainsFunc(w.parts, func(p part) bool { return within(p.path, path) }) {
+				beside = append(beside, path)
 			}
 		}
 	}
-	return symlinks
+	return symlinks, beside
 }
 
 // add reports whether p is new in the folder.

@@ -140,8 +140,7 @@ func findParts(path string, parts []string) (w walker, err error) {
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
 	var skipped skipTally
-	var symlinks []string
-	matched := map[string]bool{}
+	met := sightings{matched: map[string]bool{}}
 	v := visitor{
 		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
@@ -159,10 +158,11 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 			return nil
 		},
 		skip:    skipped.add,
-		symlink: func(path string) { symlinks = append(symlinks, path) },
+		symlink: func(path string) { met.symlinks = append(met.symlinks, path) },
+		shut:    func(path string) { met.excluded = append(met.excluded, path) },
 		exclude: func(by exclusions) {
 			for _, e := range by {
-				matched[e.text] = true
+				met.matched[e.text] = true
 			}
 		},
 	}
@@ -172,7 +172,7 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		}
 	}
 	if !opts.Rescan {
-		if err := s.checkExclusions(matched, symlinks, opts.Warn); err != nil {
+		if err := s.checkExclusions(ctx, met, opts.Warn); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,7 @@ type visitor struct {
 	// exclude gets the patterns that match an entry. symlink gets each symlink, even an excluded one.
 	exclude func(by exclusions)
 	symlink func(path string)
+	shut    func(path string) // gets the real path of each excluded folder
 }
 
 // A spot is the folder that a walk is in.
@@ -80,7 +81,11 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 	}
 	for _, p := range w.parts {
 		why := w.skipsPart(p)
-		if k.excludes(p.name, p.given) || k.skipped(p.name, p.path, why) {
+		if k.excludes(p.name, p.given) {
+			k.leaveOut(p.path, p.mode)
+			continue
+		}
+		if k.skipped(p.name, p.path, why) {
 			continue
 		}
 		if err := k.take(ctx, spot{}, listing.Entry{Name: p.name, Kind: tree.KindOf(p.mode)}, p.path, why); err != nil {
@@ -113,6 +118,7 @@ func (k *walk) visit(ctx context.Context, in spot, parent int32, name string, mo
 		k.symlink(path)
 	}
 	if k.excludes(inner, path) {
+		k.leaveOut(path, mode)
 		return nil
 	}
 	followed, mode, why, err := k.resolve(in, name, mode)
@@ -153,6 +159,12 @@ func (k *walk) excludes(inner, path string) bool {
 		k.visitor.exclude(by)
 	}
 	return len(by) > 0
+}
+
+func (k *walk) leaveOut(path string, mode fs.FileMode) {
+	if mode.IsDir() && k.shut != nil {
+		k.shut(path)
+	}
 }
 
 // skipped reports whether an entry is left out, given the reason why, which may be "". Junk that the earlier
