@@ -2,6 +2,7 @@ package network
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -20,6 +21,12 @@ var (
 	notBase64 = regexp.MustCompile(`[^\w-]+`)
 	// numbered tells the text after a secret's prefix from that after a mention, such as baton-link-north.txt.
 	numbered = regexp.MustCompile(`^\W*\d+\W*\.`)
+	// extension tells a file's name, such as baton-link-2.txt, from a secret that is cut short.
+	extension = regexp.MustCompile(`^(txt|md|eml|msg|htm|doc|odt|rtf|pdf)`)
+	// preview matches the start of a secret that a program has shortened.
+	preview = regexp.MustCompile(`^([\w-]*)(…|\.\.\.)`)
+	// retyped undoes what editors do to a secret's characters. The checksum shows whether that was right.
+	retyped = strings.NewReplacer("Baton", "baton", `\`, "", "\u2010", "-", "\u2011", "-", "\u2212", "-", "\u2013", "--", "\u2014", "--")
 )
 
 // A secretForm is how a secret is written as one word, to be pasted: a prefix, a format, and
@@ -52,24 +59,38 @@ func (f secretForm) write(format string, body []byte) string {
 
 // read allows any text around a secret, and what mail and chat put between its lines. Its errors never repeat text.
 func (f secretForm) read(text string) (format string, body []byte, _ error) {
+	var broken []string
+	var why error
 	for _, rest := range strings.Split(visible(text), f.prefix())[1:] {
 		if !numbered.MatchString(rest) {
 			continue
 		}
 		its, rest, _ := strings.Cut(rest, ".")
-		format = notBase64.ReplaceAllString(its, "")
-		one, err := f.readFirst(format, rest)
-		if err != nil {
-			return "", nil, err
-		} else if body != nil && !bytes.Equal(one, body) {
+		its = notBase64.ReplaceAllString(its, "")
+		switch one, err := f.readFirst(its, rest); {
+		case err != nil:
+			broken, why = append(broken, rest), cmp.Or(why, err)
+		case body != nil && !bytes.Equal(one, body):
 			return "", nil, fmt.Errorf("that holds several %ss: give only your own", f.noun)
+		default:
+			format, body = its, one
 		}
-		body = one
 	}
 	if body == nil {
-		return "", nil, errors.New("that is not " + f.withArticle + ": one starts with " + f.prefix() + ", a number and a dot")
+		return "", nil, cmp.Or(why, errors.New("that is not "+f.withArticle+": one starts with "+f.prefix()+", a number and a dot"))
+	}
+	whole := f.encode(body)
+	if slices.ContainsFunc(broken, func(rest string) bool { return !isMention(rest, whole) }) {
+		return "", nil, fmt.Errorf("that holds a whole %s, and one that is mistyped or cut short: give only your own", f.noun)
 	}
 	return format, body, nil
+}
+
+// isMention reports whether the text after a format and its dot only names a file, or previews the secret whole.
+// Any other may be the user's own secret, and whole somebody else's.
+func isMention(text, whole string) bool {
+	start := preview.FindStringSubmatch(text)
+	return extension.MatchString(text) || start != nil && strings.HasPrefix(whole, start[1])
 }
 
 // readFirst takes the text after a format and its dot. The body's own encoding shows where the secret ends.
@@ -101,5 +122,5 @@ func visible(text string) string {
 			return -1
 		}
 		return r
-	}, text)
+	}, retyped.Replace(text))
 }

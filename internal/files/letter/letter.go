@@ -4,6 +4,7 @@ package letter
 
 import (
 	"archive/zip"
+	"bufio"
 	"bytes"
 	"encoding/base64"
 	"io"
@@ -25,6 +26,8 @@ const (
 	MaxBytes = 64 << 20
 	// maxDepth bounds the nesting, as of a document in a mail that is attached to a mail.
 	maxDepth = 8
+	// maxLineBytes bounds a line of a quoted-printable mail. Some programs write a paragraph as one line.
+	maxLineBytes = 64 << 10
 )
 
 // Words returns the text in a file's contents. Of a file that is damaged, it returns what can be read.
@@ -55,11 +58,17 @@ func (r *reader) file(data []byte, depth int) {
 	data, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if message, err := mail.ReadMessage(bytes.NewReader(data)); err == nil && message.Header.Get("Content-Type") != "" {
 		r.part(message.Header, message.Body, depth)
-	} else if kind := http.DetectContentType(data); strings.HasPrefix(kind, "text/html") || strings.HasPrefix(kind, "text/xml") {
+	} else if isMarkup(data) {
 		r.markup(data)
 	} else {
 		r.words.Write(data)
 	}
+}
+
+// isMarkup also knows the HTML that a browser copies, which starts with a meta tag.
+func isMarkup(data []byte) bool {
+	kind := http.DetectContentType(data)
+	return strings.HasPrefix(kind, "text/html") || strings.HasPrefix(kind, "text/xml") || bytes.HasPrefix(data, []byte("<meta "))
 }
 
 // part adds the words of a mail, or of one of its parts.
@@ -71,7 +80,7 @@ func (r *reader) part(header mail.Header, body io.Reader, depth int) {
 	case "base64":
 		body = base64.NewDecoder(base64.StdEncoding, body)
 	case "quoted-printable":
-		body = quotedprintable.NewReader(body)
+		body = quotedprintable.NewReader(bufio.NewReaderSize(body, maxLineBytes))
 	}
 	switch kind, params, _ := mime.ParseMediaType(header.Get("Content-Type")); {
 	case strings.HasPrefix(kind, "multipart/"):
@@ -104,10 +113,14 @@ func (r *reader) document(data []byte) {
 }
 
 // markup adds the text of HTML or XML without its tags, which editors put into the middle of a long word.
+// It leaves out the deleted text that a .docx keeps as a tracked change.
 func (r *reader) markup(data []byte) {
-	tokens := html.NewTokenizer(bytes.NewReader(data))
+	tokens, deleted := html.NewTokenizer(bytes.NewReader(data)), false
 	for kind := tokens.Next(); kind != html.ErrorToken; kind = tokens.Next() {
-		if kind == html.TextToken {
+		if kind != html.TextToken {
+			name, _ := tokens.TagName()
+			deleted = kind == html.StartTagToken && string(name) == "w:deltext"
+		} else if !deleted {
 			r.words.Write(tokens.Text())
 		}
 	}
