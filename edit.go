@@ -45,10 +45,29 @@ func (c *Client) SetTerms(ctx context.Context, delivery string, t Terms) (Status
 	})
 }
 
-// Widen adds regions or volunteers to the lists in a delivery's [Holders]. It can't be undone.
+// Widen adds regions or volunteers to the lists in a delivery's [Holders], also for the data that it borrows. It
+// can't be undone. It fails with [ErrUsage] if a live version that shares the data allows less: see
+// [Client.WidenTogether].
 func (c *Client) Widen(ctx context.Context, delivery string, more Holders) (Status, error) {
+	return c.WidenTogether(ctx, delivery, nil, more)
+}
+
+// WidenTogether is [Client.Widen] for a delivery and for others, such as the versions that share its data. It
+// returns the status of the first.
+func (c *Client) WidenTogether(ctx context.Context, delivery string, others []string, more Holders) (Status, error) {
 	return c.edit(ctx, "widen", delivery, func(user *account.Account, id deliveryID) error {
-		return user.Editor().Widen(ctx, id, roster.Filter(more))
+		ids := []deliveryID{id}
+		for _, other := range others {
+			if err := checkLongEnough("widen", other); err != nil {
+				return err
+			}
+			id, err := user.Find(ctx, other)
+			if err != nil {
+				return err
+			}
+			ids = append(ids, id)
+		}
+		return user.Editor().Widen(ctx, ids, roster.Filter(more))
 	})
 }
 
@@ -60,10 +79,8 @@ func (c *Client) Cancel(ctx context.Context, delivery string) (Status, error) {
 
 // edit applies a change to a delivery. No change can be undone, since even adding a recipient hands out the key.
 func (c *Client) edit(ctx context.Context, verb, delivery string, change func(*account.Account, deliveryID) error) (Status, error) {
-	if len(strings.TrimSpace(delivery)) < LeastToEnd {
-		return Status{}, public(fault.WithHint(
-			fault.Usage.Errorf("%s can't be undone, so it needs at least %d characters of the delivery's id", verb, LeastToEnd),
-			"`baton sent` lists your deliveries"))
+	if err := checkLongEnough(verb, delivery); err != nil {
+		return Status{}, public(err)
 	}
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (Status, error) {
 		if err := change(user, id); err != nil {
@@ -72,4 +89,13 @@ func (c *Client) edit(ctx context.Context, verb, delivery string, change func(*a
 		s, err := user.Status(ctx, id, "")
 		return statusOf(s), err
 	})
+}
+
+func checkLongEnough(verb, delivery string) error {
+	if len(strings.TrimSpace(delivery)) >= LeastToEnd {
+		return nil
+	}
+	return fault.WithHint(
+		fault.Usage.Errorf("%s can't be undone, so it needs at least %d characters of the delivery's id", verb, LeastToEnd),
+		"`baton sent` lists your deliveries")
 }

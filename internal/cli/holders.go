@@ -51,13 +51,14 @@ func (h holderFlags) read(cmd *cobra.Command) (f baton.Holders, err error) {
 func widenCommand() *cobra.Command {
 	var more holderFlags
 	var cmd *cobra.Command
-	cmd = editCommand("widen DELIVERY [--regions A,B] [--volunteers FILE]", "Let more relays hold a restricted delivery", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
+	cmd = editCommand("widen DELIVERY... [--regions A,B] [--volunteers FILE]", "Let more relays hold a restricted delivery", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
 		holders, err := more.read(cmd)
 		if err != nil {
 			return edited{}, err
 		}
-		return withoutLinks(client.Widen(ctx, delivery, holders))
+		return withoutLinks(client.WidenTogether(ctx, delivery, cmd.Flags().Args()[1:], holders))
 	})
+	cmd.Args, cmd.Long = cobra.MinimumNArgs(1), cmd.Short+".\nLive versions that share data must be named together."
 	more.addFlags(cmd, "also allow")
 	cmd.MarkFlagsOneRequired(regionsFlag, volunteersFlag)
 	return cmd

@@ -51,11 +51,18 @@ func (rs ReplicaState) tooLateFor(it *item, r *Record) bool {
 		return false
 	case kindCancellation: // a cancellation promises nothing, and may let the other nodes release
 		return r.Release != nil
-	case kindLoan: // what is kept for one patch can be kept for the next
+	}
+	if it.servesBorrowers(r) {
 		return r.Release != nil || rs.Ending()
 	}
 	frees := it.kind() == kindRevoke && !rs.Set.promises(it) // such a revocation promises nothing either
 	return r.Ended() || !frees && (rs.Ending() || rs.hasExpired(func(*item) bool { return true }))
+}
+
+// servesBorrowers reports whether the item is of use even if r has ended for its own recipients: what is kept for
+// one patch can be kept for the next, and can be moved for them.
+func (it *item) servesBorrowers(r *Record) bool {
+	return it.kind() == kindLoan || it.onlyWidens() && len(r.LentTo) > 0
 }
 
 // Expiring reports whether the node should sign its [statement.Expiry] at now.

@@ -52,6 +52,9 @@ func (f Filter) Widened(more Filter) Filter {
 	return Filter{join(f.Regions, more.Regions), join(f.Volunteers, more.Volunteers)}.Sorted()
 }
 
+// Includes reports whether widening f by more would add nothing.
+func (f Filter) Includes(more Filter) bool { return f.Widened(more).Key() == f.Key() }
+
 // Check refuses names that no invite can have, and too many.
 func (f Filter) Check() error {
 	bytes := 0

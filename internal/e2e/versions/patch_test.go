@@ -262,7 +262,7 @@ func TestAVersionBorrowsNothingThatIsHeldOnWeakerTerms(t *testing.T) {
 		v3 := s.send("--replaces", v2.id, "--volunteers", ct.Volunteers(s, 0, 1, 2, 3))
 		equal(s, "lenders", [2]baton.DeliveryID{v2.BorrowsFrom, v3.BorrowsFrom}, [2]baton.DeliveryID{})
 		v4 := s.patch(v3, v3)
-		ct.Fails(s, s.alice.Run(s.Context(), "widen", v3.id, "--volunteers", ct.Volunteers(s, 4)), 2, "widen that one first")
+		ct.Fails(s, s.alice.Run(s.Context(), "widen", v3.id, "--volunteers", ct.Volunteers(s, 4)), 2, "baton widen "+v3.Delivery.Short()+" "+v4.Delivery.Short())
 		s.receive(s.bob, v4.id, s.TempDir())
 	})
 }

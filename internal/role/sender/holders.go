@@ -8,13 +8,10 @@ import (
 	"sync"
 
 	"baton/internal/core/admission"
-	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/geometry"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
-	"baton/internal/core/signed"
-	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/engine/tuning"
 	"baton/internal/remote/follow"
@@ -119,26 +116,4 @@ func (r *run) widened(ctx context.Context) bool {
 	}
 	now, err := r.records.Holders(ctx, r.admitted)
 	return err == nil && holders.Widened(now).Key() != holders.Key() // after an error, the next FetchRoster job asks again
-}
-
-// Widen allows more regions or volunteers to hold a delivery, for good.
-func (e Editor) Widen(ctx context.Context, id delivery.ID, more roster.Filter) error {
-	known, err := e.live(ctx, id)
-	if err != nil {
-		return err
-	}
-	if err := e.checkSender(known.Record, "widen"); err != nil {
-		return err
-	}
-	if len(more.Regions) > 0 && len(known.Holders.Regions) == 0 || len(more.Volunteers) > 0 && len(known.Holders.Volunteers) == 0 {
-		return fault.Usage.Errorf("delivery %s is not restricted in that way: it may be held on any %s", id.Short(), known.Holders)
-	}
-	wider := known.Holders.Widened(more)
-	if err := wider.Check(); err != nil || wider.Key() == known.Holders.Key() {
-		return err
-	}
-	if err := e.checkWidening(ctx, known.Record, wider); err != nil {
-		return err
-	}
-	return e.propose(ctx, id, []signed.Message{sign(e, statement.Amendment{Delivery: id, Seq: known.NextSeq, Holders: more})}, nil)
 }

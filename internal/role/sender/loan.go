@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -15,7 +14,6 @@ import (
 	"baton/internal/core/identity"
 	"baton/internal/core/placement"
 	"baton/internal/core/record"
-	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/engine/tuning"
@@ -55,8 +53,28 @@ func (s *send) borrow(ctx context.Context) error {
 	}
 	e, id := s.editor(), s.attempt.lenderID()
 	err := e.propose(ctx, id, []signed.Message{sign(e, statement.Loan{Delivery: id, Seq: s.attempt.Edition.LoanSeq, To: s.attempt.id()})}, nil)
-	if errors.Is(err, quorum.ErrRefused) || errors.Is(err, quorum.ErrSplit) || errors.Is(err, quorum.ErrReleased) {
+	if err == nil {
+		err = s.checkLendersHolders(ctx)
+	}
+	if errors.Is(err, errUnborrowed) || errors.Is(err, quorum.ErrRefused) || errors.Is(err, quorum.ErrSplit) || errors.Is(err, quorum.ErrReleased) {
 		s.badLoans = mostBadLoans
+		return errUnborrowed
+	}
+	return err
+}
+
+// checkLendersHolders returns errUnborrowed if the lender has been widened beyond what the attempt allows, or may
+// yet be. It runs once the loan is on record, since from then on the record nodes refuse such a widening.
+func (s *send) checkLendersHolders(ctx context.Context) error {
+	if s.attempt.terms().Holders.IsZero() {
+		return nil
+	}
+	lender, err := s.editor().editable(ctx, s.attempt.lenderID())
+	if err != nil {
+		return err
+	}
+	own, err := s.editor().own(ctx, s.attempt.id()) // read last, since [Editor.Widen] widens it first
+	if err == nil && own.Certificate == nil && !own.Holders.Includes(lender.open.Widest(lender.Holders)) {
 		return errUnborrowed
 	}
 	return err
@@ -154,15 +172,4 @@ func (s *send) giveUpLoan(ctx context.Context) (Result, error) {
 	}
 	s.badLoans++
 	return Result{}, s.pass(known, unborrowed)
-}
-
-// checkWidening refuses to widen a lender beyond the relays that a patch which borrows from it allows.
-func (e Editor) checkWidening(ctx context.Context, known *record.Record, wider roster.Filter) error {
-	others, err := e.liveVersions(ctx, known)
-	for _, other := range others {
-		if slices.Contains(known.LentTo, other.ID) && other.Holders.Widened(wider).Key() != other.Holders.Key() {
-			return fault.WithHint(fault.Usage.Errorf("the later version %s shares bytes with delivery %s, and may be held only on %s", other.ID.Short(), known.ID.Short(), other.Holders), "widen that one first")
-		}
-	}
-	return err
 }
