@@ -94,6 +94,6 @@ func (s *send) explainEnd(ctx context.Context, cause error) (Result, error) {
 			return Result{}, fault.WithHint(fmt.Errorf("delivery %s can't be handed off: %w", known.ID.Short(), cause),
 				"its upload is kept; if this lasts, run `baton cancel "+known.ID.Short()+"` and send again")
 		}
-		return Result{}, s.pass(known, "was given up by some record nodes after the sender's long silence")
+		return Result{}, s.pass(known, givenUp)
 	}
 }

@@ -49,9 +49,14 @@ type attempt struct {
 	HandedOff bool        `cbor:",omitempty"` // a run has said that it is safe to go offline
 	Touched   digest.Hash `cbor:",omitzero"`  // hash of the source's entries at the handoff, if their times or modes were not the listing's
 
-	// Only a migrated journal has these: the earlier deliveries of its command, and the terms that its last run asked for.
+	Stated   stated `cbor:",omitzero"`  // by its first request, if it replaces a delivery
+	GaveWay  bool   `cbor:",omitempty"` // see [send.giveWay]
+	BadLoans int    `cbor:",omitempty"` // counts the attempts in a row that could not have what they borrowed
+
+	// Only a migrated journal has Former: the earlier deliveries of its command.
 	Former []delivery.ID `cbor:",omitempty"`
-	Edited *terms        `cbor:",omitempty"`
+	// Edited are the terms that its command asks for, where the offer may have others: in a migrated journal, and after a restart.
+	Edited *terms `cbor:",omitempty"`
 
 	dir          string // of its journal
 	legacyFields legacyFields
@@ -182,8 +187,10 @@ func (j *journal) forgetRows() error {
 	return fault.Local.Wrap(errors.Join(j.hashes.Truncate(0), j.relays.Truncate(0), j.forgetList()))
 }
 
-func (j *journal) save(a *attempt) error {
-	return fault.Local.Wrap(j.disk.WriteFile(attemptFile(j.dir), codec.Encode(a), 0o600))
+func (j *journal) save(a *attempt) error { return a.save(j.disk) }
+
+func (a *attempt) save(d disk.Disk) error {
+	return fault.Local.Wrap(d.WriteFile(attemptFile(a.dir), codec.Encode(a), 0o600))
 }
 
 func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }

@@ -3,6 +3,7 @@ package sender
 // The first request of a delivery is the command that began it. A rerun must ask for the same, since a send never edits.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/record"
 	"baton/internal/core/roster"
 	"baton/internal/core/statement"
 )
@@ -20,6 +22,79 @@ import (
 type terms struct {
 	Holders       roster.Filter
 	Expires, Keep time.Duration
+}
+
+func (o *Options) terms() terms { return terms{o.Holders, o.Expires, o.Keep} }
+
+func (o *Options) setTerms(t terms) { o.Holders, o.Expires, o.Keep = t.Holders, t.Expires, t.Keep }
+
+func (t terms) equal(other terms) bool {
+	return t.Holders.Key() == other.Holders.Key() && t.Expires == other.Expires && t.Keep == other.Keep
+}
+
+// flags returns each term in the words of the command line.
+func (t terms) flags() (expires, keep, holders string) {
+	expires, holders = "no --expires", "no --regions or --volunteers"
+	if t.Expires != 0 {
+		expires = "--expires " + retentionText(t.Expires)
+	}
+	if !t.Holders.IsZero() {
+		holders = "only " + t.Holders.String()
+	}
+	return expires, "--keep " + retentionText(t.Keep), holders
+}
+
+func (t terms) describe() string {
+	expires, keep, holders := t.flags()
+	return expires + ", " + keep + ", " + holders
+}
+
+// stated says which terms of a new version the user has set. It inherits the others. The field names are stored.
+type stated struct{ Holders, Expires, Keep bool }
+
+// inheritTerms fills in the terms that the user has not set, from the version that o replaces. Each period is the
+// longer of the one with which that version was sent and the one that it has now, since a later `expire` that
+// shortens it is often meant to end only that version.
+func (o *Options) inheritTerms(earlier *record.Record, open Unstated) {
+	offer := earlier.Admitted
+	o.stated = stated{Holders: !o.Holders.IsZero(), Expires: !open.Expires, Keep: !o.KeepByDefault}
+	if open.Copies {
+		o.Copies = offer.Copies
+	}
+	if !o.stated.Holders {
+		o.Holders = earlier.Holders
+	}
+	if !o.stated.Expires && offer.Expires != 0 && earlier.Expires != 0 { // otherwise it stays 0, which is never
+		o.Expires = max(offer.Expires, earlier.Expires)
+	}
+	if !o.stated.Keep {
+		o.Keep = max(offer.Keep, earlier.Keep)
+	}
+}
+
+// asked returns the terms that the attempt's command asked for.
+func (a *attempt) asked() terms {
+	offer := a.terms()
+	return *cmp.Or(a.Edited, &terms{offer.Holders, offer.Expires, offer.Keep})
+}
+
+// termsFor returns the terms that the command asks of the attempt a. A term is inherited only once, so an edit of the
+// replaced version does not make a rerun another request.
+func (o *Options) termsFor(a *attempt) terms {
+	t, first := o.terms(), a.asked()
+	if !o.replaces() {
+		return t
+	}
+	if !o.stated.Holders && !a.Stated.Holders {
+		t.Holders = first.Holders
+	}
+	if !o.stated.Expires && !a.Stated.Expires {
+		t.Expires = first.Expires
+	}
+	if !o.stated.Keep && !a.Stated.Keep {
+		t.Keep = first.Keep
+	}
+	return t
 }
 
 // A Request is what a send asks for, beside its files and its recipients.
@@ -48,15 +123,16 @@ func (e *DiffersError) Unwrap() error { return ErrDiffers }
 
 // checkRequest returns a [*DiffersError] unless the command asks for what a's first request did. title and note are a's.
 func (o *Options) checkRequest(a *attempt, title, note string) error {
-	offer := a.terms()
+	offer, rerun := a.terms(), *o
+	rerun.setTerms(o.termsFor(a))
 	first := Request{terms{offer.Holders, offer.Expires, offer.Keep}, title, note, offer.Copies, a.LinkTerms}
 	if offer.Format == statement.Format1 && o.KeepByDefault && offer.Keep == 0 { // that release had another default
 		first.Keep = o.Keep
 	}
-	if a.Edited != nil && o.compare(a.id(), Request{*a.Edited, title, note, offer.Copies, a.LinkTerms}) == nil {
+	if a.Edited != nil && rerun.compare(a.id(), Request{*a.Edited, title, note, offer.Copies, a.LinkTerms}) == nil {
 		return nil
 	}
-	return o.compare(a.id(), first)
+	return rerun.compare(a.id(), first)
 }
 
 // compare returns nil if the command asks for first. Otherwise its error names the commands that would give
@@ -69,13 +145,7 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 			flags, edits, editable = append(flags, flag), append(edits, "`baton "+edit+" "+id.Short()+"`"), editable && edit != ""
 		}
 	}
-	expires, holders := "no --expires", "no --regions or --volunteers"
-	if first.Expires != 0 {
-		expires = "--expires " + retentionText(first.Expires)
-	}
-	if !first.Holders.IsZero() {
-		holders = "only " + first.Holders.String()
-	}
+	expires, keep, holders := first.flags()
 	lapse, lock := "no --link-expires", "no --link-passphrase"
 	if first.LinkTerms.Expires != 0 {
 		lapse = "--link-expires " + retentionText(first.LinkTerms.Expires)
@@ -88,7 +158,7 @@ func (o *Options) compare(id delivery.ID, first Request) error {
 		widen = "widen"
 	}
 	differs(o.Expires != first.Expires, expires, "expire")
-	differs(o.Keep != first.Keep, "--keep "+retentionText(first.Keep), "expire")
+	differs(o.Keep != first.Keep, keep, "expire")
 	differs(o.Holders.Key() != first.Holders.Key(), holders, widen)
 	differs(o.Copies != first.Copies, fmt.Sprint("--copies ", first.Copies), "")
 	differs(o.Title != first.Title, fmt.Sprintf("--title %q", first.Title), "")

@@ -26,6 +26,7 @@ var errStartAnew = errors.New("the earlier attempt can't go on")
 
 const (
 	otherBytes    = "has other files: the source has changed"
+	givenUp       = "was given up by some record nodes after the sender's long silence"
 	scanningPhase = "scanning"
 )
 
@@ -74,7 +75,7 @@ func (s *send) goOn(ctx context.Context) (result Result, err error) {
 func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 	var differs error
 	for i, a := range s.own {
-		if _, ended := (journalled{id: a.id(), dir: a.dir}).ended(); i > 0 && (ended || a.HandedOff && a.bytes() != s.source.Listing().ContentBytes()) {
+		if _, ended := (journalled{id: a.id(), dir: a.dir}).ended(); i > 0 && (ended && (s.last != nil || !a.GaveWay) || a.HandedOff && a.bytes() != s.source.Listing().ContentBytes()) {
 			continue // that much shows without the network
 		}
 		if err := try(a); errors.Is(err, ErrDiffers) && a.id() != s.Resume {
@@ -92,6 +93,7 @@ func (s *send) tryEarlier(ctx context.Context, try func(*attempt) error) error {
 // beginNew offers a new delivery. It cancels no earlier upload until every check that could refuse the new
 // delivery has passed.
 func (s *send) beginNew(ctx context.Context) error {
+	s.keepTerms()
 	err := s.checkNew(ctx)
 	if err == nil && !s.lookedUp { // otherwise both go on beside the offer
 		err = cmp.Or(s.fetched(), s.lookUp(ctx, s.addressees()))
@@ -244,15 +246,23 @@ func (s *send) forgetUnoffered() error {
 // A passed is an earlier delivery that the send has passed over, with the reason.
 type passed struct {
 	*record.Record
-	why string
+	why         string
+	attempt     *attempt
+	sameListing bool // as the source has now
 }
 
 // pass records why the send passes over known, which may be nil, and returns errStartAnew. The user is told
 // nothing if why is empty, or if known is an older delivery that is no longer uploading.
 func (s *send) pass(known *record.Record, why string) error {
-	isOlder := slices.Index(s.own, s.attempt) > 0
-	if known != nil && why != "" && (!isOlder || known.State == record.Uploading) {
-		s.passed = append(s.passed, passed{known, why})
+	if known == nil {
+		return errStartAnew
+	}
+	p, isOlder := &passed{known, why, s.attempt, listingHash(s.listing) == s.attempt.Listing}, slices.Index(s.own, s.attempt) > 0
+	if s.last == nil || !isOlder {
+		s.last = p
+	}
+	if why != "" && (!isOlder || known.State == record.Uploading) {
+		s.passed = append(s.passed, p)
 	}
 	return errStartAnew
 }
@@ -262,7 +272,7 @@ func (s *send) pass(known *record.Record, why string) error {
 func (s *send) leavePassed(ctx context.Context, anew bool) error {
 	for ; len(s.passed) > 0; s.passed = s.passed[1:] {
 		p := s.passed[0]
-		cancels := (p.why == otherBytes || p.why == unborrowed) && p.State == record.Uploading
+		cancels := p.isCancelled()
 		var next []string
 		if cancels {
 			next = append(next, "cancelling it")
@@ -281,10 +291,13 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 			text += "; the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
 		}
 		if s.Progress.Warn(text); cancels {
-			if err := s.editor().Cancel(ctx, p.ID); err != nil {
+			if err := s.giveWay(ctx, p); err != nil {
 				return err
 			}
 		}
+	}
+	if anew {
+		s.settleTerms()
 	}
 	return nil
 }
@@ -296,9 +309,9 @@ func (s *send) warnOfEdits(ctx context.Context, known *record.Record) error {
 			s.Progress.Warn("delivery " + known.ID.Short() + " " + how)
 		}
 	}
-	revoked, first := s.addressees().revokedIn(known), known.Admitted
+	revoked, first, asked := s.addressees().revokedIn(known), known.Admitted, s.termsFor(s.attempt)
 	warn(!revoked.empty(), "is not for "+revoked.describe(s.Home)+", whom you have revoked; `baton add` undoes that")
-	warn(known.Expires != s.Expires || known.Keep != s.Keep && known.Keep != first.Keep, "keeps the terms that you have given it since it was sent")
-	warn(known.Holders.Key() != s.Holders.Key(), fmt.Sprintf("is held on %s", known.Holders))
+	warn(known.Expires != asked.Expires || known.Keep != asked.Keep && known.Keep != first.Keep, "keeps the terms that you have given it since it was sent")
+	warn(known.Holders.Key() != asked.Holders.Key(), fmt.Sprintf("is held on %s", known.Holders))
 	return s.editor().warnOfWithdrawn(ctx, known, s.addressees())
 }

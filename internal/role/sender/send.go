@@ -95,6 +95,7 @@ type Options struct {
 
 	link     *uploadLink // see [Options.ByLink]
 	inherits bool        // the recipients are those of Replaces
+	stated   stated      // is set by [Editor.Inherit]
 
 	// These are set by [send.scanAsBefore].
 	begunWith    *listing.Listing
@@ -143,7 +144,9 @@ type send struct {
 	elsewhere  []*attempt                  // attempts with the same paths on a drive that was mounted elsewhere, until a scan tells whether it was this source
 	moved      []*attempt                  // the attempts in own that came from elsewhere
 	serial     int                         // the highest Serial of the home's attempts
-	passed     []passed                    // deliveries that were passed over, of which the user is still to be told
+	last       *passed                     // the newest of the command's deliveries that the send has passed over
+	asked      *terms                      // the command's own terms, once a restart has put others in their place
+	passed     []*passed                   // deliveries that were passed over, of which the user is still to be told
 	next       *edition                    // the version details of the attempt that is about to be offered, if it replaces a delivery
 	attempt    *attempt                    // the current attempt, whose journal is open
 	earlier    *record.Record              // the attempt's record, if an earlier run put the attempt on record

@@ -38,9 +38,7 @@ type Unstated struct{ Copies, Expires bool }
 
 func (o *Options) replaces() bool { return o.Replaces != delivery.ID{} }
 
-// Inherit fills in what o leaves unset from the delivery that it replaces: the title, the note and the terms. The
-// expiry and the keep period come from that delivery's offer, since a later `expire` is often meant to end the
-// earlier version soon.
+// Inherit fills in what o leaves unset from the delivery that it replaces: the title, the note and the terms.
 func (e Editor) Inherit(ctx context.Context, o *Options, open Unstated) error {
 	earlier, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, o.Replaces) })
 	switch {
@@ -58,19 +56,7 @@ func (e Editor) Inherit(ctx context.Context, o *Options, open Unstated) error {
 	} else if o.Title == "" || o.Note == "" {
 		e.Progress.Warn("this home has no note of delivery " + earlier.ID.Short() + ", so its title and its note are not carried over")
 	}
-	offer := earlier.Admitted
-	if o.Holders.IsZero() {
-		o.Holders = earlier.Holders
-	}
-	if open.Copies {
-		o.Copies = offer.Copies
-	}
-	if open.Expires {
-		o.Expires = offer.Expires
-	}
-	if o.KeepByDefault {
-		o.Keep = offer.Keep
-	}
+	o.inheritTerms(earlier, open)
 	return nil
 }
 

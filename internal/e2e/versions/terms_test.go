@@ -1,0 +1,108 @@
+package versions_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"baton"
+	"baton/internal/core/delivery"
+	"baton/internal/core/record"
+	"baton/internal/home"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
+	"baton/internal/remote/quorum"
+)
+
+const day = 24 * time.Hour
+
+func (s *studio) recordOf(id baton.DeliveryID) *record.Record {
+	alice := ct.Must(home.Open(s.alice.Home))(s)
+	client := front.NewClient(alice.Key)
+	defer client.Close()
+	return ct.Must(quorum.New(alice.Network, alice.Key, client).Read(s.alice.Context(s.Context()), delivery.ID(id)))(s)
+}
+
+func (s *studio) hasTerms(sent handoff, expires, keep time.Duration, volunteers int) {
+	s.Helper()
+	known := s.recordOf(sent.Delivery)
+	equal(s, "expiry, keep period and volunteers", fmt.Sprint(known.Expires, known.Keep, len(known.Holders.Volunteers)), fmt.Sprint(expires, keep, volunteers))
+}
+
+// loseLots takes more of a delivery's lots from all relays than parity rebuilds.
+func (s *studio) loseLots(id string) {
+	for _, relay := range s.Relays() {
+		ct.Check(s, relay.Kill())
+		for _, file := range relay.Files(id + "-1?-*") {
+			ct.Check(s, os.Remove(file))
+		}
+	}
+	for _, relay := range s.Relays() {
+		ct.Check(s, relay.Restart(s.Context()))
+	}
+}
+
+func TestACorrectionInheritsTheLongerOfTheOriginalAndThePresentTerms(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		last := s.send("--to", "bob", "--expires", "2d", "--keep", "2d")
+		for _, step := range []struct {
+			expires, keep         string
+			wantExpires, wantKeep time.Duration
+		}{{"30d", "1d", 30 * day, 2 * day}, {"1d", "9d", 30 * day, 9 * day}, {"0", "9d", 0, 9 * day}, {"1d", "1d", 0, 9 * day}} {
+			s.edit("expire", last.id, "--expires", step.expires, "--keep", step.keep)
+			s.render(frame(5))
+			last = s.send("--replaces", last.id)
+			s.hasTerms(last, step.wantExpires, step.wantKeep, 0)
+		}
+	})
+}
+
+func TestAnEditOfTheReplacedVersionDoesNotRefuseARerun(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob", "--expires", "2d")
+		s.edit("expire", v1.id, "--expires", "30d")
+		s.correct()
+		first := s.stopPatch(v1.id)
+		s.edit("expire", v1.id, "--expires", "1d")
+		v2 := s.send("--replaces", v1.id)
+		equal(s, "the upload that goes on", v2.id, first)
+		s.hasTerms(v2, 30*day, day, 0)
+	})
+}
+
+func TestARestartKeepsTheTermsOfItsAttempt(t *testing.T) {
+	for name, cause := range map[string]func(s *studio, v1 string){
+		"the lender is lost":     (*studio).loseLots,
+		"the source has changed": func(s *studio, _ string) { s.render(frame(6)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				v1 := s.send("--to", "bob", "--expires", "2d", "--volunteers", ct.Volunteers(s, 0, 1, 2))
+				s.correct()
+				flags := []string{"--replaces", v1.id, "--expires", "3d", "--volunteers", ct.Volunteers(s, 0, 1, 2)}
+				sending := s.alice.Start(s.Context(), append([]string{"send", s.reel, "--limit", "20kB"}, flags...)...)
+				first := s.awaitUpload()
+				sending.Kill()
+				s.edit("expire", first, "--expires", "30d", "--keep", "9d")
+				s.edit("widen", first, v1.id, "--volunteers", ct.Volunteers(s, 3))
+				cause(s, v1.id)
+				v2 := s.send(flags...)
+				equal(s, "the first try", s.status(s.alice, first).State, baton.Cancelled)
+				s.hasTerms(v2, 30*day, 9*day, 4)
+				equal(s, "what a rerun reports", s.send(flags...).id, v2.id)
+			})
+		})
+	}
+}
+
+func TestASendAfterACancelKeepsNoTerms(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob", "--expires", "2d")
+		s.correct()
+		first := s.stopPatch(v1.id)
+		s.edit("expire", first, "--expires", "30d")
+		s.edit("cancel", first)
+		s.hasTerms(s.send("--replaces", v1.id), 2*day, day, 0)
+	})
+}

@@ -1,0 +1,66 @@
+package sender
+
+// A send restarts when it gives up an unfinished upload of its own for a new delivery. The new delivery then keeps
+// the terms of that upload, as `expire` and `widen` have left them.
+
+import (
+	"cmp"
+	"context"
+
+	"baton/internal/core/record"
+)
+
+// isCancelled reports whether the send cancels p, which it does only to its own unfinished uploads.
+func (p passed) isCancelled() bool {
+	return (p.why == otherBytes || p.why == unborrowed) && p.State == record.Uploading
+}
+
+// restarts reports whether a new delivery takes the place of the command's last one.
+func (s *send) restarts() bool {
+	p := s.last
+	if p == nil || p.Certificate != nil {
+		return false
+	}
+	dropped := p.State == record.Expired || p.why == givenUp
+	return p.isCancelled() || p.attempt.GaveWay || dropped && p.sameListing
+}
+
+// keepTerms gives a restart each term of the last delivery, unless the command now asks for another than it did then.
+func (s *send) keepTerms() {
+	if !s.restarts() {
+		return
+	}
+	s.asked = cmp.Or(s.asked, new(s.terms()))
+	s.setTerms(*s.asked)
+	now, then := s.termsFor(s.last.attempt), s.last.attempt.asked()
+	if now.Holders.Key() == then.Holders.Key() {
+		s.Holders = s.last.Holders
+	}
+	if now.Expires == then.Expires {
+		s.Expires = s.last.Expires
+	}
+	if now.Keep == then.Keep {
+		s.Keep = s.last.Keep
+	}
+	s.badLoans = max(s.badLoans, s.last.attempt.BadLoans)
+}
+
+// giveWay cancels an unfinished upload. Its journal says so first, so that a rerun can tell that from a cancel by
+// the user, after which nothing is kept.
+func (s *send) giveWay(ctx context.Context, p *passed) (err error) {
+	p.attempt.GaveWay, p.attempt.BadLoans = true, s.badLoans
+	if err := p.attempt.save(s.Home.Disk); err != nil {
+		return err
+	} else if err := s.editor().Cancel(ctx, p.ID); err != nil {
+		return err
+	}
+	p.Record, err = s.editor().own(ctx, p.ID) // it may have been edited while the source was read
+	return err
+}
+
+// settleTerms is [send.keepTerms] just before the offer, and tells the user what differs from the command.
+func (s *send) settleTerms() {
+	if s.keepTerms(); s.restarts() && !s.terms().equal(*s.asked) {
+		s.Progress.Warn("the new delivery keeps the terms of delivery " + s.last.ID.Short() + ": " + s.terms().describe())
+	}
+}
