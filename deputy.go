@@ -51,7 +51,7 @@ func (c *Client) Deputies(ctx context.Context) ([]Deputy, error) {
 }
 
 // RemoveDeputy ends a deputy's rights. Once it returns nil, no new edit of hers takes effect. Her earlier edits
-// stand, and one that she had begun is finished first. She keeps the keys that she has fetched.
+// stand, and one that she had only begun is overruled. She keeps the keys that she has fetched.
 func (c *Client) RemoveDeputy(ctx context.Context, who string) (FormerDeputy, error) {
 	return call(ctx, c.query, func(user *account.Account) (FormerDeputy, error) {
 		party, added, err := user.RemoveDeputy(ctx, who)

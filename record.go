@@ -118,8 +118,8 @@ type Recipient struct {
 	// Stalled says that the recipient is receiving, but has reported no progress for a long time: half an hour, on
 	// most networks.
 	Stalled bool `json:"stalled,omitempty"`
-	// Withdrawn says that the recipient has no valid invite left. It is set only for the sender, in the status of
-	// a single delivery.
+	// Withdrawn says that the recipient has no valid invite left. For an unused link, it says that of the deputy
+	// who made it, and the link is then void. It is set only for the sender, in the status of a single delivery.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// HasVersion is the latest version of the package that the recipient has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`

@@ -189,6 +189,8 @@ func teamText(team baton.Recipient) string {
 
 func recipientState(r baton.Recipient) string {
 	switch {
+	case r.Withdrawn && r.Link && r.Owner == baton.ID{}:
+		return string(r.State) + ", but its link is void, since the deputy who made it is withdrawn"
 	case r.Withdrawn:
 		return string(r.State) + ", but its invite is withdrawn"
 	case r.Lapsed:

@@ -87,11 +87,18 @@ func (d Deputation) Outranks(other Deputation) bool {
 	return cmp.Or(cmp.Compare(d.Time, other.Time), digest.Compare(d.Signed.Hash(), other.Signed.Hash())) > 0
 }
 
+// EverNamed reports whether d, which may be zero, is about someone who has been a deputy. She has not if her
+// history is a single removal.
+func (d Deputation) EverNamed() bool { return d.Time != 0 && (!d.Removed || len(d.Turns) != 1) }
+
 // maxTurns bounds the history in one deputation.
 const maxTurns = 1000
 
 // Next returns a statement that outranks d. d is zero if there has been no deputation yet. The caller adds its membership.
 func (d Deputation) Next(deputy identity.ID, removed bool, now time.Time) statement.Deputation {
+	if d.Time != 0 && len(d.Turns) == 0 { // the history is optional
+		d.Turns = []int64{d.Time}
+	}
 	word := statement.Deputation{Deputy: deputy, Time: max(now.UnixMilli(), d.Time+1), Removed: removed, Turns: d.Turns, Settled: removed && d.Settled}
 	if len(d.Turns) == 0 || d.Removed != removed {
 		word.Turns = append(slices.Clone(d.Turns[max(0, len(d.Turns)+1-maxTurns):]), word.Time)

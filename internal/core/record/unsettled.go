@@ -29,13 +29,15 @@ func (rs ReplicaState) Unsettled() (edits []signed.Message) {
 // stay good, and one node may have them. A later edit must outrank them.
 type Unsettled struct {
 	open           []*item
-	next           int                 // the next Seq, going by the record alone
-	named, revoked map[identity.ID]int // the highest Seq on record
+	next           int                   // the next Seq, going by the record alone
+	named, revoked map[identity.ID]int   // the highest Seq on record
+	expires, keep  int                   // the highest Seq on record that sets each term
+	namings        map[identity.ID]*item // each key's naming that counts
 }
 
 // Unsettled keeps those of the nodes' proposals that the sender has signed, and that s lacks.
 func (s *Set) Unsettled(proposals []signed.Message) Unsettled {
-	u := Unsettled{next: s.head().NextSeq, named: map[identity.ID]int{}, revoked: map[identity.ID]int{}}
+	u := Unsettled{next: s.head().NextSeq, named: map[identity.ID]int{}, revoked: map[identity.ID]int{}, namings: map[identity.ID]*item{}}
 	seen := map[digest.Hash]bool{}
 	for _, m := range proposals {
 		if !isEdit(m.Kind) || seen[m.Hash()] {
@@ -52,6 +54,15 @@ func (s *Set) Unsettled(proposals []signed.Message) Unsettled {
 		}
 		for _, id := range it.parties() {
 			last[id] = max(last[id], it.seq)
+			if other := u.namings[id]; it.kind() == kindRecipients && (other == nil || compareItems(it, other) > 0) {
+				u.namings[id] = it
+			}
+		}
+		if it.expires != nil {
+			u.expires = max(u.expires, it.seq)
+		}
+		if it.keep != nil {
+			u.keep = max(u.keep, it.seq)
 		}
 	}
 	return u

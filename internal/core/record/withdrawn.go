@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,12 @@ import (
 
 // Served reports whether the recipient has signed, or a teammate who is not revoked has.
 func (r Recipient) Served() bool { return r.served }
+
+// Excusable reports whether a withdrawal lets the delivery stop waiting for line. It still waits for an unused link
+// of a withdrawn deputy, as for one that has lapsed, because the sender can give that house a new link.
+func (r *Record) Excusable(line Recipient, withdrawn func(identity.ID) bool) bool {
+	return withdrawn(cmp.Or(line.Signer(), r.Sender))
+}
 
 // Excuse returns rs after it has learned, at now, which recipients are not served and have no valid invite left.
 func (rs ReplicaState) Excuse(withdrawn []identity.ID, now time.Duration) ReplicaState {

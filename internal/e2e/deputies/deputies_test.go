@@ -11,6 +11,7 @@ import (
 	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/lab/kit/sample"
 )
 
@@ -24,10 +25,13 @@ type studio struct {
 	packages                uint64
 }
 
-func inStudio(t *testing.T, test func(*testing.T, *studio)) {
+func inStudio(t *testing.T, test func(*testing.T, *studio)) { inStudioWith(t, cluster.Options{}, test) }
+
+func inStudioWith(t *testing.T, options cluster.Options, test func(*testing.T, *studio)) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {
-		c := ct.Start(t, cluster.Options{Relays: 4, Users: []string{"alice", "bob", "carol", "dora"}})
+		options.Relays, options.Users = 4, []string{"alice", "bob", "carol", "dora"}
+		c := ct.Start(t, options)
 		test(t, &studio{Cluster: c, t: t, alice: c.User("alice"), bob: c.User("bob"), carol: c.User("carol"), dora: c.User("dora")})
 	})
 }
@@ -352,5 +356,23 @@ func TestWhoCanBeADeputy(t *testing.T) {
 		s.run(s.alice, "deputy", "add", "dora")
 		s.run(s.dora, "deputy", "add", "carol")
 		s.wantSent(s.carol, 0)
+	})
+}
+
+func TestADeputyIsAppointedToLaterVersionsFirst(t *testing.T) {
+	inStudio(t, func(t *testing.T, s *studio) {
+		first, _ := s.send()
+		second, _ := s.send("--replaces", first)
+		third, _ := s.send("--replaces", second)
+		s.alice.Host.SetLine(memnet.Line{Delay: 100 * time.Millisecond})
+		s.run(s.alice, "deputy", "add", "dora")
+		var later time.Time
+		for _, id := range []string{third, second, first} {
+			e := last[baton.LogEntry](t, s.alice, "log", id)
+			if e.Kind != baton.EventDeputyAdded || e.Time.Sub(later) < 400*time.Millisecond { // an appointment takes two round trips
+				t.Errorf("a later version got her at %v, and this one's log ends with %+v", later, e)
+			}
+			later = e.Time
+		}
 	})
 }

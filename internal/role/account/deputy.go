@@ -1,10 +1,12 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -127,24 +129,64 @@ func (a *Account) AddDeputy(ctx context.Context, who string) (Deputy, error) {
 	if err := a.depute(ctx, word); err != nil {
 		return Deputy{}, err
 	}
-	if _, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) {
-		return nil, a.appoint(ctx, live, user)
-	}); err != nil {
+	if err := a.appointEverywhere(ctx, user); err != nil {
 		return Deputy{}, err
 	}
 	return a.describeDeputy(ctx, id, word.Time)
 }
 
-func (a *Account) appoint(ctx context.Context, id delivery.ID, deputy quorum.User) error {
-	known, err := a.Read(ctx, id, "")
-	switch {
-	case err != nil || known.Appointed(deputy.Card().ID()) || known.Cancelled:
+// appointEverywhere appoints a deputy to the live deliveries, later versions first. So once she can revoke someone
+// in one version, she sees every correction to which she must carry that over.
+func (a *Account) appointEverywhere(ctx context.Context, deputy quorum.User) error {
+	live, err := a.liveSent(ctx)
+	if err != nil {
 		return err
+	}
+	waves := map[int][]Status{}
+	for _, s := range live {
+		wave := s.Version
+		if s.State == record.Uploading { // it may not have declared its version yet
+			wave = math.MaxInt
+		}
+		waves[wave] = append(waves[wave], s)
+	}
+	var patches []*record.Record
+	for _, wave := range slices.Backward(slices.Sorted(maps.Keys(waves))) {
+		appointed, err := onEach(ctx, a, waves[wave], func(ctx context.Context, id delivery.ID) ([]*record.Record, error) {
+			known, err := a.Read(ctx, id, "")
+			if err != nil || known.Cancelled {
+				return nil, err
+			} else if err = a.appoint(ctx, known, deputy); known.Patch() == nil {
+				return nil, err
+			}
+			return []*record.Record{known}, err
+		})
+		if err != nil {
+			return err
+		}
+		patches = append(patches, appointed...)
+	}
+	for _, known := range patches {
+		if err := a.unlessRefused(known.ID, a.Editor().AppointToBase(ctx, known.Patch(), deputy)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Account) appoint(ctx context.Context, known *record.Record, deputy quorum.User) error {
+	switch {
+	case known.Appointed(deputy.Card().ID()):
+		return nil
 	case !sender.TakesDeputies(known.Admitted):
-		a.Progress.Warn(fmt.Sprintf("delivery %s is of format 1, which has no deputies", id.Short()))
+		a.Progress.Warn(fmt.Sprintf("delivery %s is of format 1, which has no deputies", known.ID.Short()))
 		return nil
 	}
-	err = a.Editor().Appoint(ctx, known.Admitted, known.Patch(), deputy)
+	return a.unlessRefused(known.ID, a.Editor().Appoint(ctx, known.Admitted, deputy))
+}
+
+// unlessRefused turns the refusal of an appointment into a warning.
+func (a *Account) unlessRefused(id delivery.ID, err error) error {
 	if errors.Is(err, quorum.ErrRefused) {
 		a.Progress.Warn(fmt.Sprintf("delivery %s is not covered: %v", id.Short(), err))
 		return nil
@@ -153,15 +195,13 @@ func (a *Account) appoint(ctx context.Context, id delivery.ID, deputy quorum.Use
 }
 
 // RemoveDeputy ends a deputy's rights. It returns whom she has named in the live deliveries, since those stay named.
+// It signs a removal even for someone who is no deputy, since a stopped command may have told one node that she is.
 func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Addition, error) {
 	id, err := a.oneColleague(who)
 	if err != nil {
 		return Party{}, nil, err
 	}
 	all, err := a.deputations(ctx, a.Home.ID())
-	if _, named := all[id]; err == nil && !named {
-		err = fault.WithHint(fault.Usage.Errorf("%s has never been your deputy", id), "`baton deputy list` shows who is")
-	}
 	if err != nil {
 		return Party{}, nil, err
 	}
@@ -169,20 +209,28 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	if err := a.depute(ctx, word); err != nil {
 		return Party{}, nil, err
 	}
-	added, err := onLive(ctx, a, func(ctx context.Context, live delivery.ID) ([]Addition, error) {
-		// Once a removal is settled, any edit that a node shows as begun must be new, and that node must be lying.
+	live, err := a.liveSent(ctx)
+	if err != nil {
+		return Party{}, nil, err
+	}
+	added, err := onEach(ctx, a, live, func(ctx context.Context, live delivery.ID) (_ []Addition, unsettled error) {
+		// Once a removal is settled, any edit that a node shows as begun is harmless, or that node is lying.
 		if !word.Settled {
-			if err := a.Editor().Settle(ctx, live, id); err != nil {
-				return nil, err
-			}
+			unsettled = a.Editor().Settle(ctx, live, id)
 		}
-		return a.additions(ctx, live, id)
+		added, err := a.additions(ctx, live, id)
+		return added, cmp.Or(unsettled, err)
 	})
 	if word.Settled = true; err == nil {
 		err = a.depute(ctx, word)
 	}
 	if err != nil {
+		for _, one := range added {
+			a.Progress.Warn(fmt.Sprintf("the deputy has added %s to delivery %s, who stays until revoked", one.Recipient.ID, one.Delivery.Short()))
+		}
 		return Party{}, nil, err
+	} else if !all[id].EverNamed() {
+		return Party{}, nil, fault.WithHint(fault.Usage.Errorf("%s has never been your deputy", id), "`baton deputy list` shows who is")
 	}
 	former, err := a.describeDeputy(ctx, id, 0)
 	return former.Party, added, err
@@ -206,26 +254,25 @@ func (a *Account) additions(ctx context.Context, id delivery.ID, deputy identity
 	return added, nil
 }
 
-// onLive runs work on each delivery that the user has sent as a member and that is not released, and joins the results in their order.
-func onLive(ctx context.Context, a *Account, work func(context.Context, delivery.ID) ([]Addition, error)) ([]Addition, error) {
+// liveSent returns the deliveries that the user has sent as a member, and that are not released.
+func (a *Account) liveSent(ctx context.Context) ([]Status, error) {
 	all, err := a.Deliveries(ctx)
-	if err != nil {
-		return nil, err
-	}
-	results := make([][]Addition, len(all))
+	return slices.DeleteFunc(all, func(s Status) bool { return s.From != a.Home.ID() || s.Released || s.Request != (Origin{}) }), err
+}
+
+// onEach runs work on each delivery, and joins the results in their order.
+func onEach[T any](ctx context.Context, a *Account, all []Status, work func(context.Context, delivery.ID) ([]T, error)) ([]T, error) {
+	results := make([][]T, len(all))
 	var group errgroup.Group // one delivery's failure must not leave the others undone
 	group.SetLimit(parallelReads)
 	for i, s := range all {
-		if s.From != a.Home.ID() || s.Released || s.Request != (Origin{}) {
-			continue
-		}
 		group.Go(func() (err error) {
 			defer a.Progress.Advance(0)
 			results[i], err = work(ctx, s.Delivery)
 			return err
 		})
 	}
-	err = group.Wait()
+	err := group.Wait()
 	return slices.Concat(results...), err
 }
 

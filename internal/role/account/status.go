@@ -104,6 +104,7 @@ type Recipient struct {
 	// most networks.
 	Stalled bool `json:"stalled,omitempty"`
 	// Withdrawn tells a sender, in the status of one delivery, that the recipient has no valid invite left.
+	// For an unused link, it says that of the deputy who made it.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// HasVersion is the latest version of the package that it has signed for, if there are several.
 	HasVersion int `json:"has_version,omitempty"`

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -27,8 +28,8 @@ func (a *Account) withWithdrawals(ctx context.Context, viewer Viewer, r *record.
 	var others []identity.ID
 	if viewer.Manages(s) {
 		for _, recipient := range r.Recipients {
-			if recipient.Pending() && recipient.Signer() != (identity.ID{}) {
-				others = append(others, recipient.Signer())
+			if needed := cmp.Or(recipient.Signer(), recipient.AddedBy); recipient.Pending() && needed != (identity.ID{}) {
+				others = append(others, needed)
 			}
 		}
 	}
@@ -40,6 +41,9 @@ func (a *Account) withWithdrawals(ctx context.Context, viewer Viewer, r *record.
 	}
 	withdrawn, err := progress.Await(ctx, a.Progress, func() ([]identity.ID, error) { return a.Records.Withdrawn(ctx, others) })
 	s.FromWithdrawn = slices.Contains(withdrawn, r.Sender)
-	s.eachPerson(func(r *Recipient) { r.Withdrawn = slices.Contains(withdrawn, r.ID) })
+	s.eachPerson(func(r *Recipient) {
+		unused := r.Link && r.Owner == identity.ID{} && !r.Revoked
+		r.Withdrawn = slices.Contains(withdrawn, r.ID) || unused && slices.Contains(withdrawn, r.AddedBy.ID)
+	})
 	return s, err
 }

@@ -101,8 +101,10 @@ func (n *node) consider(offer admission.Offer) error {
 // proposals open, and their attachments have been checked.
 func (n *node) checkProposals(rs record.ReplicaState, request wire.VoteRequest) error {
 	offer := toAdmit(rs.Set.ID(), rs.Set.Admitted().Offer)
-	if n.store.isWithdrawn(offer.Invite) && !deputyCancels(rs.Set, request) {
-		return errWithdrawn
+	if n.store.isWithdrawn(offer.Invite) {
+		if err := n.checkWithoutInvite(rs.Set, request); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(n.checkNames(request.Proposals), n.checkLoans(rs, request.Proposals)); err != nil {
 		return err

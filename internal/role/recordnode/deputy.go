@@ -16,7 +16,6 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
-	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
 
@@ -153,6 +152,25 @@ func (s *store) isFormerDeputy(set *record.Set, user identity.ID) (bool, error) 
 	return query(s, func(tx *bolt.Tx) (bool, error) { return isFormerDeputy(tx, set, user), nil })
 }
 
+// dismissed returns a test for the deputies whose removal is settled, for [record.ReplicaState.SetAside].
+func dismissed(tx *bolt.Tx, set *record.Set) func(identity.ID) bool {
+	return func(deputy identity.ID) bool {
+		d, _ := deputationIn(tx, record.DeputationKey(set.Admitted().Sender, deputy))
+		return d != nil && d.Removed && d.Settled
+	}
+}
+
+// withoutDismissed returns rs without the cancellations that can no longer get a quorum. It is not for storing.
+func (s *store) withoutDismissed(rs record.ReplicaState) (record.ReplicaState, error) {
+	if !rs.Cancelling() { // so that nobody else waits for a commit
+		return rs, nil
+	}
+	return query(s, func(tx *bolt.Tx) (record.ReplicaState, error) {
+		rs, _ := rs.SetAside(dismissed(tx, rs.Set))
+		return rs, nil
+	})
+}
+
 // seenBy returns what reader may see of set now, and reader if that is a slice. A former deputy sees what any recipient would.
 func (s *store) seenBy(set *record.Set, reader identity.ID) (_ *record.Set, slice identity.ID, _ error) {
 	if former, err := s.isFormerDeputy(set, reader); err != nil {
@@ -180,7 +198,8 @@ func (s *store) checkDeputysKey(r *record.Record, reader identity.ID, hash diges
 }
 
 // checkDeputies refuses the proposals of a former deputy. It runs in the commit of the vote, so a removal comes
-// wholly before it or after it. Only the sender may still submit her proposals, to settle what she had begun.
+// wholly before it or after it. Only the sender may still submit her proposals, as earlier programs do to
+// settle what she had begun.
 func (t *txn) checkDeputies(set *record.Set, from identity.ID, proposals []signed.Message) error {
 	former := func(m signed.Message) bool { return isFormerDeputy(t.tx, set, m.Author.ID()) }
 	if from != set.Admitted().Sender && slices.ContainsFunc(proposals, former) {
@@ -193,11 +212,6 @@ func (t *txn) checkDeputies(set *record.Set, from identity.ID, proposals []signe
 func bringsOwn(set *record.Set, from identity.ID, request wire.VoteRequest) bool {
 	others := slices.ContainsFunc(request.Proposals, func(m signed.Message) bool { return m.Author.ID() != from })
 	return (set.Appointed(from) || set.Admitted().MayDecline(from)) && len(request.Proposals) > 0 && !others
-}
-
-// deputyCancels reports whether request is only a deputy's cancellation, which counts also after the sender is withdrawn.
-func deputyCancels(set *record.Set, request wire.VoteRequest) bool {
-	return len(request.Proposals) == 1 && request.Proposals[0].Kind == statement.Cancellation{}.Kind() && set.Appointed(request.Proposals[0].Author.ID())
 }
 
 func rowsOfAppointed(set *record.Set) (rows []derivedRow) {

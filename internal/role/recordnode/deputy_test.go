@@ -35,9 +35,11 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 		check(t, n.propose(d, d.Appoint(dora)))
 		// She asks all five nodes next, and only a quorum is sure to have her appointment.
 		time.Sleep(time.Second)
+		want := inEffect(n.read(d))
+		var saved []func()
 		d.As(dora, func() (none signed.Message) { // she saves the votes for later
-			n.interrupted(d, d.Name(erin))
-			n.interrupted(d, d.Revoke(n.bob))
+			saved = append(saved, n.interrupted(d, d.Name(erin)), n.interrupted(d, d.Name(n.bob)), n.interrupted(d, d.Revoke(n.bob)),
+				n.interrupted(d, d.Terms(statement.Terms{Expires: time.Hour})))
 			return none
 		})
 
@@ -46,11 +48,10 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 		editor := n.editor()
 		editor.Progress = progress.New(func(warning string) { t.Log(warning) })
 		check(t, editor.Settle(t.Context(), d.ID, dora.ID()))
-		settled := n.read(d)
-		added, _ := settled.Line(erin.ID())
-		revoked, _ := settled.Line(n.bob.ID())
-		if added.AddedBy != dora.ID() || revoked.RevokedBy != dora.ID() {
-			t.Errorf("edits with a quorum's votes are still to come: %+v", settled.Recipients)
+		for i, arrive := range saved {
+			if arrive(); inEffect(n.read(d)) != want {
+				t.Errorf("her edit %d has changed\n%s to\n%s", i, want, inEffect(n.read(d)))
+			}
 		}
 
 		n.stop(0)
@@ -74,26 +75,29 @@ func TestARemovedDeputyHasNoEditLeftToShow(t *testing.T) {
 
 // withDeputy returns a delivery of alice's with a deputy, and a function that removes her as the command does.
 func (n *testNet) withDeputy(t *testing.T) (_ *recordtest.Delivery, _ *recordtest.Member, remove func() error) {
-	d, dora, h := n.handOff(keep, n.bob), n.User("dora", 0), n.editor().Home
-	h.Member = n.alice.Membership
+	d, dora := n.handOff(keep, n.bob), n.User("dora", 0)
 	n.joinEverywhere(n.alice)
 	n.joinEverywhere(dora)
 	check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 1, Member: n.alice.Membership}))
 	time.Sleep(time.Second)
 	check(t, n.propose(d, d.Appoint(dora)))
 	time.Sleep(time.Second)
-	return d, dora, func() error {
-		alice := account.New(h, transport.NewLine(0, 0), progress.New(func(warning string) { t.Log(warning) }))
-		defer alice.Close()
-		alice.Records = n.as(n.alice)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		_, _, err := alice.RemoveDeputy(ctx, dora.ID().String())
-		if ctx.Err() != nil {
-			t.Fatal("it still waits: ", alice.Progress.Snapshot().Waiting)
-		}
-		return err
+	return d, dora, func() error { return n.removeDeputy(dora) }
+}
+
+func (n *testNet) removeDeputy(deputy *recordtest.Member) error {
+	h := n.editor().Home
+	h.Member = n.alice.Membership
+	alice := account.New(h, transport.NewLine(0, 0), progress.New(func(warning string) { n.t.Log(warning) }))
+	defer alice.Close()
+	alice.Records = n.as(n.alice)
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	defer cancel()
+	_, _, err := alice.RemoveDeputy(ctx, deputy.ID().String())
+	if ctx.Err() != nil {
+		n.t.Fatal("it still waits: ", alice.Progress.Snapshot().Waiting)
 	}
+	return err
 }
 
 func TestARemovalFailsWhileAnEditOfHersMayYetTakeEffect(t *testing.T) {
@@ -102,19 +106,17 @@ func TestARemovalFailsWhileAnEditOfHersMayYetTakeEffect(t *testing.T) {
 	inFakeTime(t, func(t *testing.T) {
 		n := startNet(t, netOptions{timers: noGossip})
 		d, dora, remove := n.withDeputy(t)
-		d.As(dora, func() (none signed.Message) {
-			n.interrupted(d, d.Revoke(n.bob))
-			return none
-		})
+		arrive := n.interrupted(d, d.As(dora, func() signed.Message { return d.Revoke(n.bob) }))
 		n.stop(1)
 		n.lieAbout(d)
-		if err := remove(); err == nil || !strings.Contains(err.Error(), "can't be finished") {
+		if err := remove(); err == nil || !strings.Contains(err.Error(), "one that she had begun") {
 			t.Fatalf("the removal in a split vote: %v", err)
 		}
 		n.start(1)
 		check(t, remove())
-		if bob, _ := must(n.as(n.alice).Read(t.Context(), d.ID))(t).Line(n.bob.ID()); bob.RevokedBy != dora.ID() {
-			t.Errorf("the rerun has not finished her edit: %+v", bob)
+		arrive()
+		if bob, _ := must(n.as(n.alice).Read(t.Context(), d.ID))(t).Line(n.bob.ID()); bob.Revoked {
+			t.Errorf("the rerun has not overruled her edit: %+v", bob)
 		}
 	})
 }

@@ -65,7 +65,11 @@ func (n *node) show(ctx context.Context, reader identity.ID, request wire.ReadRe
 		reply.Held = rs.Held(n.store.clock.now())
 	}
 	if request.Open && set.Len() > 0 && (set.Admitted().Sender == reader || set.Appointed(reader)) {
-		reply.Open = rs.Unsettled()
+		open, err := n.store.withoutDismissed(rs)
+		if err != nil {
+			return reply, nil, err
+		}
+		reply.Open = open.Unsettled()
 	}
 	view := record.View{Delivery: request.Delivery, Nonce: request.Nonce, Slice: slice, Epoch: n.now().Epoch}
 	if view.Slice != (identity.ID{}) {

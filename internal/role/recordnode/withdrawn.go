@@ -91,7 +91,7 @@ func (t *txn) noteWithdrawals(rs record.ReplicaState, r *record.Record) record.R
 	var excused []identity.ID
 	withdrawn := withdrawals(t.tx)
 	for _, recipient := range r.Recipients {
-		if !recipient.Served() && r.Void(recipient, withdrawn) {
+		if !recipient.Served() && r.Excusable(recipient, withdrawn) {
 			excused = append(excused, recipient.ID)
 		}
 	}
@@ -127,6 +127,19 @@ func (n *node) reviewWithdrawn(ctx context.Context) error {
 		return err
 	}
 	return n.store.updateAll(ctx, reviews)
+}
+
+// checkWithoutInvite judges a request about a delivery that is charged to a withdrawn invite. It allows only a
+// cancellation by someone else who is not withdrawn: a deputy, or the sender by an upload link.
+func (n *node) checkWithoutInvite(set *record.Set, request wire.VoteRequest) error {
+	if len(request.Proposals) != 1 || request.Proposals[0].Kind != (statement.Cancellation{}).Kind() {
+		return errWithdrawn
+	}
+	a, author := set.Admitted(), request.Proposals[0].Author.ID()
+	if set.Appointed(author) || a.Requested() != nil && author == a.Sender {
+		return n.refuseWithdrawn(errWithdrawn, author)
+	}
+	return errWithdrawn
 }
 
 // checkCancel refuses a new cancellation of format 1 from a sender whose invite is withdrawn. A cancellation from

@@ -140,6 +140,9 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		}
 		return rs, err
 	}
+	if rs, err = n.store.withoutDismissed(rs); err != nil {
+		return wire.Votes{}, err
+	}
 	if rs, err = cast(rs, 0); err != nil { // a dry run, which also gives a certificate its seal
 		return wire.Votes{}, err
 	}
@@ -154,7 +157,11 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 		if err := cmp.Or(t.checkDeputies(rs.Set, from, request.Proposals), t.checkHandoff(rs.Set, request.Proposals)); err != nil {
 			return err
 		}
-		if err := t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) { return cast(rs, t.now) }); err != nil {
+		if err := t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+			rs, putBack := rs.SetAside(dismissed(t.tx, rs.Set))
+			rs, err := cast(rs, t.now)
+			return putBack(rs), err
+		}); err != nil {
 			return err
 		}
 		for hash, data := range attachments {

@@ -3,19 +3,16 @@ package sender
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"baton/internal/core/crypt"
-	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
-	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
@@ -66,7 +63,10 @@ func (r *run) appointDeputies(ctx context.Context) error {
 			deputies = append(deputies, user)
 		}
 	}
-	return r.editor().Appoint(ctx, r.admitted, r.attempt.patch(), deputies...)
+	if err := r.editor().AppointToBase(ctx, r.attempt.patch(), deputies...); err != nil {
+		return err
+	}
+	return r.editor().Appoint(ctx, r.admitted, deputies...)
 }
 
 // TakesDeputies reports whether a delivery can have deputies.
@@ -74,24 +74,22 @@ func TakesDeputies(a *statement.Admitted) bool {
 	return a.Format != statement.Format1 && a.Requested() == nil
 }
 
-// Appoint gives deputies the keys of one of the user's deliveries. patch is that delivery's patch, or nil. A
-// changes-only version is only for recipients who have signed for its base, so the deputies are first appointed to
-// the base, even if it has ended.
-func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, patch *statement.Patch, deputies ...quorum.User) error {
-	if patch != nil && !patch.Borrows() && len(deputies) > 0 {
-		base, err := e.own(ctx, patch.Base)
-		if err != nil {
-			return err
-		}
-		strangers := slices.DeleteFunc(slices.Clone(deputies), func(deputy quorum.User) bool { return base.Appointed(deputy.Card().ID()) })
-		if err := e.appoint(ctx, base.Admitted, strangers); err != nil {
-			return err
-		}
+// AppointToBase appoints deputies to the base of a changes-only version, even if the base has ended. Such a version
+// is only for recipients who have signed for its base. For any other patch, or nil, it does nothing.
+func (e Editor) AppointToBase(ctx context.Context, patch *statement.Patch, deputies ...quorum.User) error {
+	if patch == nil || patch.Borrows() || len(deputies) == 0 {
+		return nil
 	}
-	return e.appoint(ctx, a, deputies)
+	base, err := e.own(ctx, patch.Base)
+	if err != nil {
+		return err
+	}
+	strangers := slices.DeleteFunc(slices.Clone(deputies), func(deputy quorum.User) bool { return base.Appointed(deputy.Card().ID()) })
+	return e.Appoint(ctx, base.Admitted, strangers...)
 }
 
-func (e Editor) appoint(ctx context.Context, a *statement.Admitted, deputies []quorum.User) error {
+// Appoint gives deputies the keys of one of the user's deliveries.
+func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, deputies ...quorum.User) error {
 	if len(deputies) == 0 || !TakesDeputies(a) {
 		return nil
 	}
@@ -105,44 +103,6 @@ func (e Editor) appoint(ctx context.Context, a *statement.Admitted, deputies []q
 		p.Statements, p.Attachments = append(p.Statements, sign(e, appointment)), append(p.Attachments, wrapped...)
 	}
 	return e.Progress.Retry(ctx, func() error { return e.Records.Propose(ctx, a.ID, p.Statements, p.Attachments) })
-}
-
-// Settle finishes the edits that a removed deputy had begun. The deputy may hold a quorum's votes for them, which
-// stay valid, and could otherwise make them take effect at any later time.
-func (e Editor) Settle(ctx context.Context, id delivery.ID, deputy identity.ID) error {
-	known, err := e.editable(ctx, id)
-	if err != nil || known.Ended() {
-		return err
-	}
-	var failure error
-	for _, edit := range known.open.By(deputy) {
-		switch err := e.finish(ctx, id, edit); {
-		case err == nil:
-			e.Progress.Warn(fmt.Sprintf("the deputy had begun a change to delivery %s, which is now in effect; `baton log %[1]s` shows it", id.Short()))
-		case fault.NotFound.Has(err), errors.Is(err, quorum.ErrReleased): // a node that votes keeps the attachments, so this had no quorum
-		default:
-			failure = err
-		}
-	}
-	if failure == nil {
-		return nil
-	} else if now, err := e.own(ctx, id); err != nil || now.Ended() {
-		return err
-	}
-	return fault.WithHint(fmt.Errorf("the deputy can begin no more changes, but one that she had begun can't be finished: %w", failure),
-		"run this again once `baton network status` shows every record node up; if that fails too, first run `baton cancel "+id.Short()+"`")
-}
-
-func (e Editor) finish(ctx context.Context, id delivery.ID, edit signed.Message) error {
-	var attachments [][]byte
-	for _, hash := range record.Attachments(edit) {
-		data, err := progress.Await(ctx, e.Progress, func() ([]byte, error) { return e.Records.Attachment(ctx, id, hash) })
-		if err != nil {
-			return err
-		}
-		attachments = append(attachments, data)
-	}
-	return e.propose(ctx, id, []signed.Message{edit}, attachments)
 }
 
 // issuedByAnother reports whether the record known, which may be nil, has an unrevoked link of that name, and

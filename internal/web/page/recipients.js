@@ -36,7 +36,7 @@ export function recipientsCard(edit) {
   const row = (r) => h("tr",
     h("td", h("bdi", { title: r.id }, r.id === me.id && !r.team && !r.link ? "You" : called(r)), about(r)),
     h("td", recipientBadge(d, r), r.reason && h("small", r.reason_text), r.standing !== "waiting" && h("small", when(r.revoked_at ?? r.time)),
-      r.state === "complete" ? r.revoked && h("small", `took the files and signed on ${when(r.time)}, which does not count`) : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", "left the network"),
+      r.state === "complete" ? r.revoked && h("small", `took the files and signed on ${when(r.time)}, which does not count`) : r.key_collected && h("small", "has the key"), r.withdrawn && h("small", r.link && !r.owner ? "the link is void: its maker left the network" : "left the network"),
       r.added_by && h("small", h("bdi", `added by ${called(r.added_by)}`)), r.revoked_by && h("small", h("bdi", `revoked by ${called(r.revoked_by)}`))),
     h("td.end", h(".tools", keepOwner(r), mayEdit() && actions(r))));
   const rows = paged(50, (page) => (page.length > 0 ? table(".recipients", ["Recipient", "Status", ""], page.map(row)) : empty("Nobody", filter ? "No recipient matches." : "Recipients are named once the upload is whole.")));

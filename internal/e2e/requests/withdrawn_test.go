@@ -1,0 +1,29 @@
+package requests
+
+import (
+	"testing"
+
+	"baton"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+func (s studio) withdraw(name string) {
+	ct.Check(s.t, s.Operator().Run(s.t.Context(), "network", "withdraw", "--dir", s.Dir, name).Err())
+}
+
+func TestAHouseCancelsAfterTheMakersWithdrawalUnlessItIsWithdrawnToo(t *testing.T) {
+	inStudio(t, cluster.Options{Users: []string{"alice", "bob", "carol"}}, func(t *testing.T, s studio) {
+		path, _ := ct.Package(t, 0, 1000, 1)
+		north, carol := s.house(), s.User("carol")
+		first := last[struct{ Delivery string }](t, north, send(path, s.request("North", "--team", "bob"))...).Delivery
+		second := last[struct{ Delivery string }](t, carol, send(path, s.request("Carol", "--team", "bob"))...).Delivery
+		s.withdraw("alice")
+		s.withdraw("carol")
+		ct.Check(t, north.Run(t.Context(), "cancel", first).Err())
+		ct.Fails(t, s.User("bob").Run(t.Context(), "receive", first, "--out", t.TempDir()), 3, "cancelled")
+		if carol.Run(t.Context(), "cancel", second).Err() == nil || last[baton.Status](t, s.User("bob"), "status", second).Cancelled {
+			t.Error("a withdrawn key has cancelled a delivery")
+		}
+	})
+}

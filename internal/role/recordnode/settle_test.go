@@ -1,0 +1,164 @@
+package recordnode
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/core/wire"
+	"baton/internal/lab/kit/recordtest"
+	"baton/internal/role/sender"
+)
+
+// begin gets the votes of some nodes for a deputy's edit, as a command does that then loses its connection.
+func (n *testNet) begin(d *recordtest.Delivery, deputy *recordtest.Member, edit signed.Message, nodes ...int) {
+	for _, i := range nodes {
+		must(call(n, deputy.Key, i, wire.RecordVote, wire.VoteRequest{Delivery: d.ID, Proposals: []signed.Message{edit}, Attachments: d.Attachments}))(n.t)
+	}
+}
+
+// inEffect describes all of a record that a deputy's edit can change.
+func inEffect(r *record.Record) string {
+	text := fmt.Sprint(r.State, " expires ", r.Expires, " keep ", r.Keep)
+	for _, line := range r.Recipients {
+		if !line.Revoked {
+			text += fmt.Sprintf("; %s in %q by %s at %s with %s", line.ID.Short(), line.Team, line.AddedBy.Short(), line.Added(), line.PackageKey)
+		}
+	}
+	return text
+}
+
+func TestARemovalRevivesNoFailedEdit(t *testing.T) {
+	for _, voters := range [][]int{{0}, {0, 2}} { // a node that restarts takes over a peer's votes
+		t.Run(fmt.Sprint(len(voters), " votes"), func(t *testing.T) {
+			t.Parallel()
+			inFakeTime(t, func(t *testing.T) {
+				n := startNet(t, netOptions{timers: noGossip})
+				d, dora, remove := n.withDeputy(t)
+				want := inEffect(n.read(d))
+				d.As(dora, func() (none signed.Message) {
+					for _, edit := range []signed.Message{d.Name(n.carol), d.Revoke(n.bob), d.Terms(statement.Terms{Expires: time.Hour})} {
+						n.begin(d, dora, edit, voters...)
+					}
+					return none
+				})
+				n.stop(1)
+				check(t, remove())
+				if got := inEffect(n.read(d)); got != want {
+					t.Errorf("the removal has changed\n%s to\n%s", want, got)
+				}
+			})
+		})
+	}
+}
+
+func TestACancelWithOneVoteEndsWithTheRemoval(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		n.begin(d, dora, d.CancelAs(dora), 0)
+		n.stop(1)
+		check(t, remove())
+		must(n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}))(t)
+
+		again := statement.Deputation{Deputy: dora.ID(), Time: time.Now().Add(time.Minute).UnixMilli(), Member: n.alice.Membership}
+		check(t, n.as(n.alice).Depute(t.Context(), again))
+		if n.editor().CheckOpen(t.Context(), d.ID) == nil {
+			t.Error("the node has forgotten a vote that she can use again")
+		}
+	})
+}
+
+func TestARemovalNeitherFinishesNorHidesACancelThatMayHaveItsVotes(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		n.begin(d, dora, d.CancelAs(dora), 0, 2)
+		n.stop(1)
+		for range 2 {
+			if err := remove(); err == nil || !strings.Contains(err.Error(), "it is a cancel") || n.read(d).Cancelled {
+				t.Fatalf("the removal gives %v, and the delivery is %s", err, n.read(d).State)
+			}
+		}
+		check(t, n.propose(d, d.Cancel()))
+		check(t, remove())
+	})
+}
+
+func TestOverrulingATermKeepsTheDateOfExpiry(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		check(t, n.propose(d, d.Terms(statement.Terms{Expires: time.Hour})))
+		want := n.read(d).ExpiresAt
+		arrive := n.interrupted(d, d.As(dora, func() signed.Message { return d.Terms(statement.Terms{Expires: time.Second}) }))
+		time.Sleep(20 * time.Second)
+		check(t, remove())
+		if arrive(); n.read(d).ExpiresAt.Before(want) || n.read(d).ExpiresAt.After(want.Add(5*time.Second)) {
+			t.Errorf("it expires at %v, want %v", n.read(d).ExpiresAt, want)
+		}
+	})
+}
+
+func TestARemovalNeverMakesHerAdditionTheSendersOwn(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		check(t, n.propose(d, d.As(dora, func() signed.Message { return d.Name(n.carol) })))
+		n.interrupted(d, d.As(dora, func() signed.Message { return d.Revoke(n.carol) }))
+		err := remove()
+		if carol, _ := n.read(d).Line(n.carol.ID()); err == nil || carol.Revoked || carol.AddedBy != dora.ID() {
+			t.Fatalf("the removal gives %v, and leaves %+v", err, carol)
+		}
+		check(t, n.editor().Revoke(t.Context(), d.ID, []identity.ID{n.carol.ID()}))
+		check(t, remove())
+	})
+}
+
+func TestADeputationThatWasReadOnceIsReadAgain(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		_, dora, _ := n.withDeputy(t)
+		must(call(n, n.alice.Key, 0, wire.RecordDepute, n.Depute(n.alice, dora, 2, true)))(t)
+		for _, slow := range []int{1, 0} {
+			n.nodes[slow].lag.Store(int64(time.Second))
+			if !must(n.as(n.alice).Deputations(t.Context(), n.alice.ID()))(t)[dora.ID()].Removed {
+				t.Errorf("without node %d, she is a deputy", slow)
+			}
+			n.nodes[slow].lag.Store(0)
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+func TestARemovalOutranksANamingThatOnlyAnAbsentNodeHas(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		dora := n.User("dora", 0)
+		n.joinEverywhere(n.alice)
+		n.joinEverywhere(dora)
+		must(call(n, n.alice.Key, 0, wire.RecordDepute, n.Depute(n.alice, dora, 1, false)))(t)
+		n.stop(0)
+		for range 2 {
+			if err := n.removeDeputy(dora); err == nil || !strings.Contains(err.Error(), "never been your deputy") {
+				t.Fatalf("the removal gives %v", err)
+			}
+		}
+		n.start(0)
+		n.stop(1)
+		if !must(n.as(n.alice).Deputations(t.Context(), n.alice.ID()))(t)[dora.ID()].Removed {
+			t.Error("she has become a deputy")
+		}
+	})
+}
