@@ -45,7 +45,9 @@ a gateway, and members learn of it with their next transfer.`,
 			return err
 		}
 		n := operator.Network
-		operator.SwapGateways(cmd.Context()) // the folder may be from a backup
+		if err := c.learn(cmd.Context(), operator); err != nil {
+			return err
+		}
 		gateways, err := c.apply(n.Gateways())
 		if err == nil {
 			err = operator.SetGateways(gateways)
@@ -53,7 +55,7 @@ a gateway, and members learn of it with their next transfer.`,
 		if err != nil {
 			return err
 		}
-		if agreed := operator.SwapGateways(cmd.Context()); n.SignedGateways() != nil && agreed < n.Quorum() {
+		if agreed := operator.SwapGateways(cmd.Context()).Agreed; n.SignedGateways() != nil && agreed < n.Quorum() {
 			output.For(cmd).Warn(fmt.Sprintf("only %d of the %d record nodes have this list: run `baton network gateways` again when they can be reached, "+
 				"or give this folder's %s to a gateway with `baton network update`", agreed, len(n.Records), authority.NetworkFile))
 		}
@@ -63,10 +65,31 @@ a gateway, and members learn of it with their next transfer.`,
 		telling.Wait()
 		return output.For(cmd).Result("gateways", struct {
 			Gateways []gatewayStatus `json:"gateways"`
-		}{states}, cmp.Or(gatewaysText(states), "The network has no gateways."))
+		}{states}, cmp.Or(gatewaysText(states), noGateways))
 	}
 	return cmd
 }
+
+// learn brings the folder's list up to date, since it may be a spare key's or from a backup. The first list that a
+// new root key signs outranks all earlier ones, so learn fails if that would be a list which the operator has not seen.
+func (c gatewayChange) learn(ctx context.Context, operator *authority.Authority) error {
+	n := operator.Network
+	before := n.Gateways()
+	swap := operator.SwapGateways(ctx)
+	switch known := n.SignedGateways(); {
+	case known == nil || known.Author.ID() == n.Root():
+	case !slices.Equal(before, n.Gateways()):
+		return fault.WithHint(fmt.Errorf("nothing is signed yet, because the former root key had signed a later list than this folder knew:\n%s",
+			strings.TrimSpace(cmp.Or(gatewaysText(probeGateways(ctx, n)), noGateways))),
+			"run this again to sign that list; if the former key was stolen, first check it, and correct it with --add and --remove")
+	case swap.Answered < n.Quorum() && c.add == "" && len(c.remove) == 0:
+		return fault.WithHint(fault.Later.Errorf("only %d of the %d record nodes answer, so this folder's list of gateways may be out of date", swap.Answered, len(n.Records)),
+			"run this again when they can be reached; on an offline machine, first give this folder a record node's "+authority.NetworkFile+" with `baton network update`, and then repeat one gateway's --add")
+	}
+	return nil
+}
+
+const noGateways = "The network has no gateways."
 
 func (c gatewayChange) apply(known []network.Gateway) ([]network.Gateway, error) {
 	gateways := slices.Clone(known)

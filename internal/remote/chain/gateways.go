@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/digest"
 	"baton/internal/core/network"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
@@ -32,22 +33,35 @@ func askAll(ctx context.Context, client *transport.Client, net *network.Network,
 	return transport.Blame(peer, net.TakeGateways(news.List))
 }
 
-// SwapGateways gives net's list of gateways to every record node, and adopts a later list if a node has one. It
-// returns how many nodes have the list that it gave.
-func SwapGateways(ctx context.Context, client *transport.Client, net *network.Network) (agreed int) {
-	own := wire.GatewayNews{List: net.SignedGateways()}
+// A Swap is the outcome of [SwapGateways].
+type Swap struct {
+	Answered int // the record nodes that answered
+	Agreed   int // those that have the list which they were given
+}
+
+// SwapGateways gives net's list of gateways to every record node, and adopts a later list if a node has one. A
+// replaced root key may be stolen, so its list is adopted only from more nodes than may lie.
+func SwapGateways(ctx context.Context, client *transport.Client, net *network.Network) (swap Swap) {
+	own, shown := wire.GatewayNews{List: net.SignedGateways()}, map[digest.Hash]int{}
 	for news, err := range wait.Each(net.Newest().Records, func(node network.Peer) (wire.GatewayNews, error) {
 		return transport.Do(ctx, client, node, wire.Gateways, own)
 	}) {
+		if err == nil {
+			swap.Answered++
+		}
 		if err != nil || news.List == nil {
 			continue
 		}
 		if own.List != nil && news.List.Hash() == own.List.Hash() {
-			agreed++
+			swap.Agreed++
 		}
-		_ = net.TakePresentGateways(news.List) // one node may lie
+		take := net.TakePresentGateways
+		if shown[news.List.Hash()]++; shown[news.List.Hash()] > net.Newest().Faulty {
+			take = net.TakeGateways
+		}
+		_ = take(news.List) // one node may lie
 	}
-	return agreed
+	return swap
 }
 
 // TellGateways gives net's list to the gateways on it. A recipient behind a proxy can learn a new gateway's key only

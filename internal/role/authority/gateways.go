@@ -26,7 +26,7 @@ func (a *Authority) SetGateways(gateways []network.Gateway) error {
 }
 
 // SwapGateways is [chain.SwapGateways], if the network can be reached.
-func (a *Authority) SwapGateways(ctx context.Context) (agreed int) {
+func (a *Authority) SwapGateways(ctx context.Context) chain.Swap {
 	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
