@@ -2,18 +2,19 @@ package home
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 )
 
-// Import adds the people who have a name as contacts, and returns those that are new. A name loses its commas,
-// which separate recipients.
+// Import adds the people who have a name as contacts, and returns those that are new.
 func (c Contacts) Import(people []Listed) (added []Listed, err error) {
 	lines := map[string]int{}
 	for _, person := range people {
-		person.Name = strings.Join(strings.Fields(strings.ReplaceAll(person.Name, ",", " ")), " ")
+		person.Name = contactName(person.Name)
 		if old, known := c[person.Name]; known && old == person.ID || person.Name == "" && c.NameOf(person.ID) != "" {
 			continue
 		}
@@ -36,4 +37,26 @@ func (c Contacts) Import(people []Listed) (added []Listed, err error) {
 		added, lines[person.Name] = append(added, person), person.Line
 	}
 	return added, nil
+}
+
+// contactName returns a list's name as a contact has it: with plain spaces, and without commas, which separate recipients.
+func contactName(listed string) string {
+	return strings.Join(strings.Fields(strings.ReplaceAll(listed, ",", " ")), " ")
+}
+
+// hasOtherID reports whether a list's name is that of a contact, and id is not that contact's. In a list that is not
+// in UTF-8, each letter that was lost may be any letter.
+func (c Contacts) hasOtherID(listed string, id identity.ID) (other bool) {
+	listed = contactName(listed)
+	if known, has := c[listed]; !strings.ContainsRune(listed, unicode.ReplacementChar) {
+		return has && known != id
+	}
+	for name, known := range c {
+		if slices.EqualFunc([]rune(listed), []rune(name), func(a, b rune) bool { return a == b || a == unicode.ReplacementChar }) {
+			if other = known != id; !other {
+				break
+			}
+		}
+	}
+	return other
 }

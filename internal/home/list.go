@@ -165,7 +165,7 @@ func (b Book) readEntry(line int, entry, name string) (people []Listed, _ error)
 		people = append(people, person)
 	}
 	for _, name := range []string{name, label} {
-		if b.namesOthers(name, people) {
+		if b.namesOthers(name, people) || len(ids) == 1 && b.Contacts.hasOtherID(name, ids[0]) {
 			return nil, fmt.Errorf("%.80q is already your name for someone other than the id beside it", name)
 		}
 	}

@@ -72,16 +72,17 @@ var lists = map[string]string{
 	"ann\n\"# Ko, Ben <$B>\"":   "!line 2: is that a comment",
 	"ann\n// Ben <$B>":          "!line 2: is that a comment",
 	"ann\n~~Ben~~ <$B>":         "!line 2: is that a comment",
-	"Cat <ann>":                 "!line 1",
-	"ann <$B>":                  "!line 1: \"ann\" is already your name for someone other",
-	"anm\n$B":                   "!line 1",
-	"$B\n$TYPO":                 "!line 2",
-	"Recipients\nann":           "!line 1",
-	"Names, reel 2\nann,Bén":    "!line 2: it has several cells",
-	"name,role\nann,mix":        "!line 2",
-	"name,kennung\nBen,$B":      "!line 2",
-	"ID\nann,Bén":               "!line 2",
-	"ann\n```$B":                "!line 2",
+	"Sent\tName\tID\n########\tBen\t$B\n1 May\tCat\t$C": "!line 2: is that a comment or a row",
+	"Cat <ann>":              "!line 1",
+	"ann <$B>":               "!line 1: \"ann\" is already your name for someone other",
+	"anm\n$B":                "!line 1",
+	"$B\n$TYPO":              "!line 2",
+	"Recipients\nann":        "!line 1",
+	"Names, reel 2\nann,Bén": "!line 2: it has several cells",
+	"name,role\nann,mix":     "!line 2",
+	"name,kennung\nBen,$B":   "!line 2",
+	"ID\nann,Bén":            "!line 2",
+	"ann\n```$B":             "!line 2",
 
 	// Titles that name someone.
 	"ann\nName,ID\nBen,$B":                          "!line 1: it names \"ann\"",
@@ -141,6 +142,18 @@ func TestAContactIsNeverTakenForAHeaderOrForCells(t *testing.T) {
 	}
 	if people, err := odd.parseList("R|D"); err != nil || people[0].ID != ben.ID() {
 		t.Errorf("got %v and %v", people, err)
+	}
+}
+
+func TestAnOldIDIsRefusedHoweverTheListSpellsItsName(t *testing.T) {
+	rekeyed := Book{Contacts: Contacts{"Lee Ann": ann.ID(), "Müller": ann.ID(), "Möller": ben.ID()}}
+	for _, name := range []string{`"Lee, Ann"`, "Lee\u00a0Ann", "Lee  Ann", "M\uFFFDller"} {
+		if _, err := rekeyed.parseList(spelled.Replace("Name,ID\n" + name + ",$C")); !strings.Contains(fmt.Sprint(err), "already your name") {
+			t.Errorf("%s beside an old id gives %v", name, err)
+		}
+		if _, err := rekeyed.parseList(spelled.Replace("Name,ID\n" + name + ",$A")); err != nil {
+			t.Errorf("%s beside the right id gives %v", name, err)
+		}
 	}
 }
 

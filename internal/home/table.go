@@ -57,8 +57,8 @@ func readLines(text string) ([]string, error) {
 		if line = trim(line); !comment.MatchString(line) {
 			continue
 		}
-		// A spreadsheet writes "#N/A" for a name that it has not found.
-		if rest := strings.TrimLeft(line, "#"); rest != line && rest == trim(rest) && (strings.ContainsAny(rest, separators) || hasID(rest)) {
+		// A spreadsheet writes "#N/A" for a name that it has not found, and "########" for a date that does not fit.
+		if rest := strings.TrimLeft(line, "#"); rest != line && (rest == trim(rest) || rest[0] == '\t') && (strings.ContainsAny(rest, separators) || hasID(rest)) {
 			return nil, fault.Usage.Errorf("line %d: %w", i+1, errCommentOrRow)
 		}
 		lines[i] = ""
