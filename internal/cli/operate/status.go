@@ -120,8 +120,8 @@ func networkStatusCommand() *cobra.Command {
 		if surveyErr == nil && status.RecordsUp < status.Quorum {
 			return fault.Later.Errorf("%d record nodes are up, and a quorum is %d", status.RecordsUp, status.Quorum)
 		}
-		if surveyErr == nil && status.RelaysUp == 0 && status.UnknownDeliveries > 0 {
-			return fault.Later.Errorf("no relay is up, so %s in custody can't be read", units.Count(status.UnknownDeliveries, "delivery"))
+		if stranded := status.UnknownDeliveries + status.LostDeliveries + status.EndangeredDeliveries; surveyErr == nil && status.RelaysUp == 0 && stranded > 0 {
+			return fault.Later.Errorf("no relay is up, so %s in custody can't be read", units.Count(stranded, "delivery"))
 		}
 		return surveyErr
 	}
