@@ -82,6 +82,11 @@ vouch that all who get the invite are different people.`,
 		if err := operator.SkipTaken(cmd.Context()); err != nil {
 			return err
 		}
+		if terms.Apart {
+			if err := operator.LearnGroup(cmd.Context(), name); err != nil {
+				return err
+			}
+		}
 		token, note, err := operator.Invite(terms, name)
 		if err != nil {
 			return err

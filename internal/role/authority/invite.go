@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -126,6 +127,22 @@ func (a *Authority) SkipTaken(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// LearnGroup notes the members of a group of volunteers whom another folder has invited, so that no name is given
+// twice. Offline it goes by the notes, and fails for a spare's or a restored folder, which lacks some.
+func (a *Authority) LearnGroup(ctx context.Context, group string) error {
+	if a.Key.ID() != a.Network.Root() { // an invite key numbers its volunteers by its own seats
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	err := a.noteLabelled(ctx, []wire.Label{wire.Named(group)})
+	if _, noOrigin := os.Stat(a.originPath()); err == nil || noOrigin == nil {
+		return nil
+	}
+	return fault.WithHint(fault.Later.Errorf("this folder may not know which names of the group %q are given: %w", group, err),
+		"run this where the record nodes can be reached")
 }
 
 // CheckAllowable refuses an invite key that is withdrawn, which no epoch brings back. Offline it goes by the notes.
