@@ -1,0 +1,45 @@
+#!/bin/bash
+# Promise (Go, Link): a link's "secrets are left out when it is printed or logged".
+# A Go program sends to a link with a passphrase. It logs Handoff.Links with slog's JSON handler, and prints one link with %#v.
+# Right: neither line has the link or its passphrase, as with the text handler and %+v (CONTROL=1). Needs go, and BATON_SRC.
+B=${BATON:?}; D=$(mktemp -d); N=$D/n; cd $D || exit 2
+trap 'exec 2>/dev/null; $B dev down --dir $N >/dev/null; cd /; rm -rf $D' EXIT
+as() { BATON_HOME=$N/users/$1 $B "${@:2}"; }
+field() { tail -n 1 | python3 -c 'import json,sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
+$B dev up --dir $N --relays 4 --users alice,bob,carol >/dev/null || exit 2
+cat >main.go <<'G'
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"baton"
+)
+
+func main() {
+	client, err := baton.Open("")
+	if err != nil {
+		panic(err)
+	}
+	to := baton.Who{Links: []string{"North"}, LinkPassphrase: true}
+	sent, err := client.Send(context.Background(), baton.SendOptions{Paths: []string{"reel"}, To: to})
+	if err != nil {
+		panic(err)
+	}
+	log, verb := slog.New(slog.NewJSONHandler(os.Stdout, nil)), "%#v\n"
+	if os.Getenv("CONTROL") != "" {
+		log, verb = slog.New(slog.NewTextHandler(os.Stdout, nil)), "%+v\n"
+	}
+	log.Info("sent", "links", sent.Links)
+	fmt.Printf(verb, sent.Links[0])
+}
+G
+echo "{\"Replace\":{\"${BATON_SRC:?}/cmd/logger/main.go\":\"$D/main.go\"}}" >overlay.json
+go -C $BATON_SRC build -trimpath -overlay $D/overlay.json -o $D/logger ./cmd/logger || exit 2
+echo 1 >reel; BATON_HOME=$N/users/alice ./logger >log && [ $(grep -c North log) = 2 ] || exit 2
+count=$(grep 'baton-link-' log | grep -ci 'passphrase"\?:')
+grep -q 'baton-link-' log || { echo "the log has no secret"; exit 0; }
+echo "$count of the 2 lines have both the unused link and its passphrase"; exit 1
