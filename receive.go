@@ -20,11 +20,16 @@ import (
 
 // ReceiveOptions describe one receive. Only Out is needed.
 type ReceiveOptions struct {
-	Out       string // the folder that gets the package, under the sender's name for it
-	Overwrite bool   // replace whatever files are in the way
+	Out string // the folder that gets the package, under the sender's name for it
+	// Overwrite replaces whatever files are in the way. For a later version it replaces only the files that are as an
+	// earlier version had them, and deletes those of them that the sender has removed.
+	Overwrite bool
 	// Replace allows overwriting only these entries: the Entries of an [InTheWay] error that the user has seen.
+	// It deletes nothing.
 	Replace []int
-	// AddBeside lets the package join a folder that holds other files, and replaces nothing. Overwrite and Replace imply it.
+	// ReplacePaths is like Replace, by paths on disk or in the package. A folder stands for all that the package has in it.
+	ReplacePaths []string
+	// AddBeside lets the package join a folder that holds other files, and replaces nothing. The options above imply it.
 	AddBeside bool
 	// Only and Entries choose a part of the package, by patterns and by indexes in its [Listing].
 	Only     []string
@@ -97,7 +102,7 @@ func findAndReceive(ctx context.Context, user *account.Account, delivery string,
 // receiving converts o to the recipient role's options. It also returns the hash list that the receive fills in.
 func (o ReceiveOptions) receiving(user *account.Account, id deliveryID) (recipient.Options, *mhl.List) {
 	options := user.Receiving(id)
-	options.Out, options.Only, options.Entries = o.Out, o.Only, o.Entries
+	options.Out, options.Only, options.Entries, options.ReplacePaths = o.Out, o.Only, o.Entries, o.ReplacePaths
 	options.Consent = dest.Consent{Overwrite: o.Overwrite, Replace: o.Replace, AddBeside: o.AddBeside}
 	list := newHashList(id)
 	if options.Hashed = o.HashList != ""; options.Hashed { // a preview here would wait for holders without a lease on the data
@@ -116,6 +121,11 @@ func receive(ctx context.Context, user *account.Account, id deliveryID, o Receiv
 		err = saveHashList(ctx, user, *list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
 	}
 	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Line().Received(), got.Complete, got.Path, got.Extra, optional(got.Changes, changesOf)}, err
+}
+
+// ReceivedInto returns the folders into which this home has received all of a delivery. They may be gone by now.
+func (c *Client) ReceivedInto(id DeliveryID) []string {
+	return recipient.ReceivedInto(c.home, deliveryID(id))
 }
 
 // Hold keeps a lease on a delivery until ctx ends. It is for programs that queue their receives: a queued delivery

@@ -73,7 +73,8 @@ holds the link, such as the saved e-mail, or - for standard input.`,
 		},
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "the folder `DIR` to write into; it is made if need be")
-	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way")
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace files that are in the way; a correction replaces only its earlier version")
+	cmd.Flags().StringArrayVar(&options.ReplacePaths, "replace", nil, "replace the file at `PATH`, whatever it holds; may be repeated")
 	cmd.Flags().BoolVar(&options.AddBeside, "add-beside", false, "add the package to a folder of its name that holds other files, and replace nothing")
 	cmd.Flags().StringArrayVar(&options.Only, "only", nil, "take only what matches `PATTERN`, such as '*.wav'; may be repeated")
 	addHashListFlag(cmd, &options.HashList)

@@ -36,7 +36,8 @@ func moved(t *testing.T, user *cluster.User, args ...string) (read, written floa
 	return read, written
 }
 
-func TestASmallChangeToALargeFileCostsOneReadAndAtMostOneCopy(t *testing.T) {
+// One read gives the unchanged bytes, and one shows that the file is the earlier version's.
+func TestASmallChangeToALargeFileCostsTwoReadsAndAtMostOneCopy(t *testing.T) {
 	t.Parallel()
 	const size, slack = 48e6, 0.25
 	for _, scene := range []struct {
@@ -56,7 +57,7 @@ func TestASmallChangeToALargeFileCostsOneReadAndAtMostOneCopy(t *testing.T) {
 			t.Logf("the send has read the file %.3f times", read/size)
 			v2 := ct.Must(cluster.Last[cluster.Transfer](alice.JSON(t.Context(), "send", dir, "--replaces", v1)))(t).Delivery
 			read, written := moved(t, bob, "receive", v2, "--out", d.Dir, "--overwrite")
-			if t.Logf("the update has read it %.3f times, and written it %.3f times", read/size, written/size); read/size > 1+slack || written/size > scene.copies+slack {
+			if t.Logf("the update has read it %.3f times, and written it %.3f times", read/size, written/size); read/size > 2+slack || written/size > scene.copies+slack {
 				t.Fail()
 			}
 			d.PowerCut()

@@ -150,7 +150,8 @@ func TestAnUpdateNeverReplacesAFileThatTheSenderDidNotPutThere(t *testing.T) {
 				ct.Check(s, os.Remove(own))
 				s.receive(s.bob, next.id, out, "--overwrite")
 				s.write(own, "damaged")
-				s.receive(s.bob, next.id, out, "--overwrite")
+				ct.Fails(s, s.bob.Run(s.Context(), "receive", next.id, "--out", out, "--overwrite"), 5, name, "--replace")
+				s.receive(s.bob, next.id, out, "--overwrite", "--replace", own)
 			})
 		})
 	}

@@ -89,9 +89,12 @@ func TestConsentReplacesOnlyWhatWasNamed(t *testing.T) {
 func TestARespelledNameIsExtraOnlyIfItIsAnotherFile(t *testing.T) {
 	const composed, decomposed = "\u00e9", "e\u0301"
 	for sent, listed := range map[string]string{composed: decomposed, decomposed: composed, "Renders": "renders"} {
-		v := (&shape{listing: pack(t, files{"film/" + sent: "1"}).listing}).view("")
+		p := pack(t, files{"film/" + sent: "1"})
 		extra := func(opens bool, names ...string) []string {
-			return v.unlisted(names, []int32{1}, func(int) bool { return opens })
+			v := (&shape{listing: p.listing}).view(map[bool]string{true: filepath.Join(p.dir, "film"), false: t.TempDir()}[opens])
+			defer v.Close()
+			folder := v.spellingsAmong(names, 0, []int32{1})
+			return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return folder.entryOf(name) >= 0 })
 		}
 		if alone, beside, instead := extra(true, listed), extra(true, sent, listed), extra(false, listed); len(alone) > 0 || len(beside) != 1 || len(instead) != 1 {
 			t.Errorf("extra are %q alone, %q beside the listed name, and %q where that is missing", alone, beside, instead)

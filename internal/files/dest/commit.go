@@ -40,6 +40,9 @@ func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error)
 		err = d.commitStage(ctx, check)
 	}
 	if err == nil {
+		err = d.removeCut(ctx)
+	}
+	if err == nil {
 		err = d.setMetadataOfEqual(ctx)
 	}
 	if err != nil {

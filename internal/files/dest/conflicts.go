@@ -22,9 +22,14 @@ const fewDoubts = 5
 type Consent struct {
 	Overwrite bool  // any file or symlink that is in the way may be replaced
 	Replace   []int // these entries may be replaced, by their index in the listing
-	AddBeside bool  // the package may join a folder that has other files; the two above imply it
-	// Update says that an earlier version is there, so that most files of the right size will stay.
-	Update bool
+	AddBeside bool  // the package may join a folder that has other files; all the others imply it
+	Update    bool  // what an earlier version had may be replaced, or removed if this version lacks it
+}
+
+// ForUpdate returns what c means for a later version, which overwrites only the earlier versions.
+func (c Consent) ForUpdate() Consent {
+	c.Update, c.Overwrite = c.Update || c.Overwrite, false
+	return c
 }
 
 func (c Consent) sorted() Consent {
@@ -33,9 +38,13 @@ func (c Consent) sorted() Consent {
 }
 
 // ReplacesAny reports whether anything may be replaced.
-func (c Consent) ReplacesAny() bool { return c.Overwrite || len(c.Replace) > 0 }
+func (c Consent) ReplacesAny() bool { return c.Overwrite || c.Update || len(c.Replace) > 0 }
 
-func (c Consent) replaces(i int) bool {
+// replaces reports whether entry i may come to be replaced.
+func (c Consent) replaces(i int) bool { return c.Update || c.names(i) }
+
+// names reports whether entry i may be replaced whatever it holds.
+func (c Consent) names(i int) bool {
 	_, named := slices.BinarySearch(c.Replace, i)
 	return c.Overwrite || named
 }
@@ -56,22 +65,37 @@ func (d *Dest) Conflicts(wrong []Difference) error {
 	return &InTheWay{error: fault.WithHint(err, overwriteHint), Entries: entries}
 }
 
-// refuseConflicts lists everything in the way that may not be replaced.
-func (d *Dest) refuseConflicts(ctx context.Context, found findings, uncompared bool) error {
+// refuseConflicts lists everything in the way that may not be replaced, and sets d.proved. Before the download it
+// goes by times, and afterwards by bytes.
+func (d *Dest) refuseConflicts(ctx context.Context, found findings, how scrutiny) (err error) {
+	if err := d.fitAncestors(ctx, found); err != nil {
+		return err
+	}
+	if d.proved, err = d.prove(ctx, found, how); err != nil {
+		return err
+	}
+	return d.refuseUnproved(ctx, found, how == byTime && !d.consent.Update)
+}
+
+func (d *Dest) refuseUnproved(ctx context.Context, found findings, uncompared bool) error {
 	var problems tree.Problems
 	refusal := &InTheWay{}
 	for i, f := range found {
 		switch {
 		case f == isFullFolder:
 			refusal.Blocked = true
-		case f >= otherContent && !d.consent.replaces(i):
+		case f >= otherContent && !d.consent.names(i) && d.proved[i] == nil:
 			refusal.Entries = append(refusal.Entries, i)
 		default:
 			continue
 		}
 		problems.Add(d.final.tree.Path(i), f.describe(&d.listing.Entries[i]))
 	}
-	conflicts := problems.Err("these are in the way, and nothing was changed")
+	heading := "these are in the way, and nothing was changed"
+	if d.consent.Update && !refusal.Blocked {
+		heading = "these are in the way and can't be shown to be an earlier version's, so nothing was changed"
+	}
+	conflicts := problems.Err(heading)
 	extra, err := d.foreignFiles(ctx, found)
 	if err != nil {
 		return err

@@ -1,93 +1,152 @@
 package dest
 
-// An update turns an earlier version of a package into this one. This file finds and removes the entries that the
-// sender has cut, that is, left out of the new version.
+// An update turns an earlier version of a package into this one. This file finds the entries that the sender has
+// cut, that is, left out of the new version.
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
+	"baton/internal/files/source"
 	"baton/internal/files/tree"
 )
 
-// Cut returns the entries of an earlier version that are under the final name with their kind, size and symlink
-// target, and that are no part of this package. It reads no file.
-func (d *Dest) Cut(ctx context.Context, earlier *listing.Listing) (cut []int, _ error) {
-	same := earlier.Counterparts(d.listing)
-	if !slices.Contains(same, -1) || d.listing.Entries[0].Kind != listing.Folder {
-		return nil, nil
+// fitAncestors sets d.ancestors for the tree under the final name, in which found is what was found.
+func (d *Dest) fitAncestors(ctx context.Context, found findings) error {
+	if d.series == nil {
+		return nil
 	}
-	found, _, err := d.examine(ctx, d.final.tree, nil)
-	if err != nil || found[0] != alike {
-		return nil, err
-	}
-	// A drive may treat a cut name and a new name as the same. So only what the drive lists beside the package
-	// counts as cut.
-	extra, err := d.final.extra(ctx, found.isAlike, listing.Selection{})
-	if err != nil || len(extra) == 0 {
-		return nil, err
-	}
-	old := d.Earlier(earlier)
-	present, _, err := old.examine(ctx, old.tree, nil)
-	isCut := make([]bool, len(same))
-	for i := range present {
-		if same[i] < 0 && present[i] == alike {
-			_, beside := slices.BinarySearch(extra, old.tree.Path(i))
-			if isCut[i] = beside || isCut[earlier.Entries[i].Parent]; isCut[i] {
-				cut = append(cut, i)
-			}
+	defer d.final.tree.Release()
+	f := fitting{Dest: d, found: found, inside: d.children(), folders: map[int]*spellings{}}
+	d.ancestors = nil
+	for _, v := range d.series.Earlier {
+		a, err := f.fit(ctx, v)
+		if err != nil {
+			return err
 		}
-	}
-	return cut, err
-}
-
-// Earlier returns a view of what is under the final name, as if that were an earlier version. The caller must verify what it reads.
-func (d *Dest) Earlier(earlier *listing.Listing) *View {
-	return (&shape{listing: earlier, layout: earlier.Layout()}).view(d.final.tree.Path(0))
-}
-
-// RefuseCut returns the error for cut entries that may be neither removed nor left.
-func (d *Dest) RefuseCut(earlier *listing.Listing, cut []int) error {
-	return &InTheWay{Extra: len(cut), error: fault.Local.Errorf("%s holds files that the sender has removed from this version, such as %s",
-		printable.Text(d.final.tree.Path(0)), printable.Text(earlier.Path(cut[0])))}
-}
-
-// RemoveCut runs after the commit. It deletes the cut symlinks, the cut files for which unchanged holds, and the
-// cut folders that are then empty. What it can't delete stays, and [Dest.Extra] names it.
-func (d *Dest) RemoveCut(ctx context.Context, earlier *listing.Listing, unchanged func(files *View, i int) bool) error {
-	cut, err := d.Cut(ctx, earlier)
-	if err != nil || !d.committed {
-		return err
-	}
-	old, emptied := d.Earlier(earlier), map[string]bool{}
-	for _, i := range slices.Backward(cut) {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		name := filepath.FromSlash(earlier.Path(i))
-		before, err := d.area.dir.Lstat(name)
-		e := &earlier.Entries[i]
-		mayGo := err == nil && tree.KindOf(before.Mode()) == e.Kind && (e.Kind != listing.File || before.Size() == e.Size && unchanged(old, i))
-		old.tree.Release() // Windows deletes no file that is open
-		if after, err := d.area.dir.Lstat(name); mayGo && err == nil && after.ModTime().Equal(before.ModTime()) && d.area.dir.Remove(name) == nil {
-			delete(emptied, name)
-			emptied[filepath.Dir(name)] = true
-		}
-	}
-	for folder := range emptied {
-		if err := d.volume.syncFolder(d.area.dir, folder); err != nil {
-			return tree.Failure("sync", filepath.Join(d.area.dirPath, folder), err)
-		}
+		d.ancestors = append(d.ancestors, a)
 	}
 	return nil
 }
 
-// Replaced reports whether the commit has put entry i in the place of something else. known is false if it had nothing to compare.
-func (d *Dest) Replaced(i int) (replaced, known bool) {
-	replaced = d.present[i] >= otherContent
-	return replaced, d.published && (replaced || d.present[i] == alike)
+// A fitting matches the entries of earlier versions with those of the package, as the drive does.
+type fitting struct {
+	*Dest
+	found   findings
+	inside  map[int32][]int32
+	folders map[int]*spellings
+}
+
+func (f *fitting) fit(ctx context.Context, v *Version) (*ancestor, error) {
+	a := &ancestor{Version: v, entryAt: slices.Repeat([]int{-1}, len(f.listing.Entries))}
+	heirs, isFolder := make([]int, len(v.Listing.Entries)), make([]bool, len(v.Listing.Entries))
+	a.entryAt[0], isFolder[0] = 0, f.hasFolder(0)
+	for i := 1; i < len(heirs) && ctx.Err() == nil; i++ {
+		e := &v.Listing.Entries[i]
+		if heirs[i] = f.child(heirs[e.Parent], e.Name); heirs[i] < 0 && isFolder[e.Parent] {
+			name := f.nameOf(v.Listing, i)
+			path := filepath.Join(f.area.dirPath, name)
+			now, err := f.area.stateAt(name, f.clock)
+			if isNameless(err) {
+				continue
+			} else if err == nil {
+				heirs[i], err = f.respelled(heirs[e.Parent], e.Name)
+			}
+			if err != nil {
+				return nil, tree.Failure("examine", path, err)
+			}
+			// What a send skips is missing from the new version even if the sender still has it.
+			if heirs[i] < 0 && now.resembles(v.state(i)) && !source.IsJunk(path) && !listing.IsPartial(e.Name) {
+				a.cut, isFolder[i] = append(a.cut, i), e.Kind == listing.Folder
+			}
+		}
+		if heir := heirs[i]; heir >= 0 {
+			if isFolder[i] = f.hasFolder(heir); a.entryAt[heir] < 0 || f.listing.Entries[heir].Name == e.Name {
+				a.entryAt[heir] = i
+			}
+		}
+	}
+	return a, context.Cause(ctx)
+}
+
+// isNameless reports whether err says that nothing has a name, or that nothing could have it on this drive.
+func isNameless(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EILSEQ) || errors.Is(err, syscall.ENAMETOOLONG)
+}
+
+func (f *fitting) hasFolder(i int) bool {
+	return f.found[i] == alike && f.listing.Entries[i].Kind == listing.Folder
+}
+
+// child returns the entry of that name in a folder of the package, or -1.
+func (f *fitting) child(folder int, name string) int {
+	inside := f.inside[int32(folder)]
+	if at, has := slices.BinarySearchFunc(inside, name, func(i int32, name string) int { return strings.Compare(f.listing.Entries[i].Name, name) }); has {
+		return int(inside[at])
+	}
+	return -1
+}
+
+// respelled returns the entry in a folder of the package to which the drive takes another name, or -1.
+func (f *fitting) respelled(folder int, name string) (_ int, err error) {
+	if folder < 0 {
+		return -1, nil
+	} else if f.folders[folder] == nil {
+		f.folders[folder], err = f.final.spellingsOf(folder, f.inside[int32(folder)])
+	}
+	return f.folders[folder].entryOf(name), err
+}
+
+// cutNames returns what each cut name held when it was sent. What only a version before the base has is not among
+// them: an update has removed that once, so the user may have put it back.
+func (d *Dest) cutNames() map[string][]state {
+	sent := map[string][]state{}
+	for n, a := range d.ancestors {
+		for _, i := range a.cut {
+			if name := d.nameOf(a.Listing, i); n <= d.base || sent[name] != nil {
+				sent[name] = append(sent[name], a.state(i))
+			}
+		}
+	}
+	return sent
+}
+
+// refuseCut fails if cut files may be neither removed nor left. Nobody should sign unasked for a version with a cut
+// frame among its files.
+func (d *Dest) refuseCut() error {
+	if d.series == nil || d.series.This.Signed || !d.only.All() || d.consent.AddBeside || d.consent.ReplacesAny() {
+		return nil
+	}
+	cut := slices.Sorted(maps.Keys(d.cutNames()))
+	if len(cut) == 0 {
+		return nil
+	}
+	return &InTheWay{Extra: len(cut), error: fault.Local.Errorf("%s holds files that the sender has removed from this version, such as %s",
+		printable.Text(d.final.tree.Path(0)), printable.Text(cut[0]))}
+}
+
+// proveCut returns the cut files, symlinks and folders that an update may remove, since they are as they were sent.
+func (d *Dest) proveCut(ctx context.Context) ([]step, error) {
+	if !d.consent.Update || !d.only.All() {
+		return nil, nil
+	}
+	sent := d.cutNames()
+	names := slices.Sorted(maps.Keys(sent))
+	steps := make([]step, len(names))
+	err := tree.Each(ctx, len(names), func(at int) (err error) {
+		summed := slices.DeleteFunc(sent[names[at]], func(s state) bool { return !s.Summed })
+		steps[at].Path = []byte(filepath.ToSlash(names[at]))
+		steps[at].Old, err = d.area.match(ctx, names[at], d.clock, byBytes, summed...)
+		return err
+	})
+	return slices.DeleteFunc(steps, func(s step) bool { return s.Old == nil }), err
 }

@@ -34,6 +34,7 @@ type Options struct {
 	Tag     string // names the delivery: only an Open with the same tag resumes
 	Consent Consent
 	Only    listing.Selection
+	Series  *Series      // nil for a first version
 	Warn    func(string) // gets printable lines, one at a time; may be nil
 	Wait    func(string) // is told what holds the work up, and then ""; may be nil
 	Staging func(string) // is told the [Dest.PartialPath] before that is made; may be nil
@@ -56,6 +57,11 @@ type Dest struct {
 	prints  []fingerprint // fingerprints of those files, from before they were read
 	stage   *stage        // nil when the package is under its final name
 	moved   []int         // the entries that an earlier run moved to their final names, but may not have synced
+
+	series    *Series
+	ancestors []*ancestor    // one for each earlier version
+	base      int            // see [Dest.findBase]
+	proved    map[int]*state // see [Dest.prove]
 
 	resumed, committed bool
 	published          bool // all that is wanted has been given its final name
@@ -86,7 +92,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if err := l.Validate(); err != nil {
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
-	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), warn: &warner{to: opts.Warn}, volume: v}
+	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), series: opts.Series, warn: &warner{to: opts.Warn}, volume: v}
 	if d.proceed = opts.Proceed; d.proceed == nil {
 		d.proceed = context.Cause
 	}
@@ -135,11 +141,19 @@ func (d *Dest) begin(ctx context.Context) error {
 	if err := d.survey(ctx); err != nil {
 		return err
 	}
+	if d.series != nil {
+		if d.base, err = d.findBase(ctx); err != nil {
+			return err
+		}
+	}
+	if err := d.refuseConflicts(ctx, found, byTime); err != nil {
+		return err
+	}
+	if err := d.refuseCut(); err != nil {
+		return err
+	}
 	if found.complete() {
 		return d.readyToRead(ctx, d.filesThat(found.isAlike), true)
-	}
-	if err := d.refuseConflicts(ctx, found, true); err != nil {
-		return err
 	}
 	if strings.HasPrefix(d.listing.Name, ".") {
 		d.warn.once("the sender chose a hidden name, such as programs keep their settings under", d.final.tree.Path(0))

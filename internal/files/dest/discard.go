@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"baton/internal/core/digest"
@@ -11,6 +12,12 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/files/tree"
 )
+
+// HalfMerged reports whether the [Dest.PartialPath] of an earlier run holds the rest of a merge that was stopped.
+func HalfMerged(path string) bool {
+	_, err := os.Lstat(filepath.Join(path, sealedMark))
+	return err == nil
+}
 
 // DiscardAt is [Dest.Discard] for the [Dest.PartialPath] of an earlier run, and needs
 // no listing. It fails if a process is receiving there.

@@ -46,7 +46,7 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	return found, d.refuseConflicts(ctx, found, false)
+	return found, d.refuseConflicts(ctx, found, byBytes)
 }
 
 // equalContent compares a staged file with the file under its final name. It begins where the two most likely differ.

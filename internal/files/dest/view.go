@@ -6,11 +6,12 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
+	"baton/internal/files/source"
 	"baton/internal/files/tree"
 )
 
@@ -74,6 +75,30 @@ func Inspect(ctx context.Context, path string, l *listing.Listing) (*View, error
 	})
 }
 
+// A Look is what shows of an entry on disk without reading it.
+type Look struct {
+	Alike    bool // it has its kind, size and symlink target
+	SameTime bool // it is also a file with bytes, and has its modification time
+}
+
+// Glance looks for each entry of l at path.
+func Glance(ctx context.Context, path string, l *listing.Listing) ([]Look, error) {
+	v := (&shape{listing: l}).view(path)
+	defer v.Close()
+	present, err := Present(ctx, path, l)
+	if err != nil {
+		return nil, err
+	}
+	looks := make([]Look, len(present))
+	return looks, tree.Each(ctx, len(looks), func(i int) error {
+		if looks[i].Alike = present[i]; present[i] && l.Entries[i].Size > 0 {
+			info, err := v.tree.Lstat(i)
+			looks[i].SameTime = err == nil && sameTime(info.ModTime(), time.Unix(0, l.Entries[i].ModTime))
+		}
+		return nil
+	})
+}
+
 // Present reports for each entry of l whether it is at path, with its kind, size and symlink target.
 func Present(ctx context.Context, path string, l *listing.Listing) ([]bool, error) {
 	v := (&shape{listing: l}).view(path)
@@ -99,15 +124,15 @@ func (v *View) Extra(ctx context.Context) ([]string, error) {
 // extra returns what is in some of the folders and is not among the expected entries.
 func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected listing.Selection) (extra []string, err error) {
 	defer v.tree.Release()
-	children := v.children()
+	children, inJunk := v.children(), map[int]bool{}
 	err = v.eachFolder(ctx, func(i int) error {
-		if !lookIn(i) || slices.ContainsFunc(strings.Split(v.listing.Inner(i), "/"), listing.IsJunk) { // earlier releases sent some junk
+		// Earlier releases sent some junk.
+		if inJunk[i] = i > 0 && (inJunk[int(v.listing.Entries[i].Parent)] || source.IsJunk(v.tree.Path(i))); inJunk[i] || !lookIn(i) {
 			return nil
 		}
-		names, err := v.tree.Names(i, 0)
-		listed := slices.DeleteFunc(children[int32(i)], func(child int32) bool { return !expected.Has(int(child)) })
-		for _, name := range v.unlisted(names, listed, v.opens) {
-			if path := filepath.Join(v.tree.Path(i), name); !listing.IsHomeTrash(path) {
+		folder, err := v.spellingsOf(i, slices.DeleteFunc(children[int32(i)], func(child int32) bool { return !expected.Has(int(child)) }))
+		for _, name := range folder.names {
+			if path := filepath.Join(v.tree.Path(i), name); folder.entryOf(name) < 0 && !source.IsJunk(path) {
 				extra = append(extra, path)
 			}
 		}
@@ -121,30 +146,6 @@ func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected
 func (v *View) opens(i int) bool {
 	_, err := v.tree.Lstat(i)
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// unlisted returns the names that are neither junk nor those of some entries, which are in order.
-func (v *View) unlisted(names []string, entries []int32, opens func(i int) bool) []string {
-	byName := func(entry int32, name string) int { return strings.Compare(v.listing.Entries[entry].Name, name) }
-	met := make([]bool, len(entries))
-	names = slices.DeleteFunc(names, func(name string) bool {
-		at, listed := slices.BinarySearchFunc(entries, name, byName)
-		if listed {
-			met[at] = true
-		}
-		return listed || listing.IsJunk(name)
-	})
-	if len(names) == 0 {
-		return nil
-	}
-	// A drive may list a name in another case, or with its accents in another form, and find it under both.
-	respelled := map[string]bool{}
-	for at, entry := range entries {
-		if !met[at] && opens(int(entry)) {
-			respelled[listing.Fold(v.listing.Entries[entry].Name)] = true
-		}
-	}
-	return slices.DeleteFunc(names, func(name string) bool { return respelled[listing.Fold(name)] })
 }
 
 // children returns the entries in each folder, in the order of their names.

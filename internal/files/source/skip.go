@@ -38,6 +38,16 @@ func skipsName(name, path string, mode fs.FileMode) reason {
 	return ""
 }
 
+// IsJunk reports whether a send would skip what is at path as some program's notes or deleted files.
+func IsJunk(path string) bool {
+	name := filepath.Base(path)
+	if !strings.HasPrefix(name, macNotePrefix) {
+		return listing.IsJunk(name) || listing.IsHomeTrash(path)
+	}
+	info, err := os.Lstat(path)
+	return err != nil || isMacNote(path, info.Mode())
+}
+
 // skips returns why the entry at a real path is never sent, or "". The walk has judged the folders above it.
 func (w walker) skips(path string, mode fs.FileMode) reason {
 	if why := skipsName(filepath.Base(path), path, mode); why != "" || !mode.IsDir() {

@@ -8,10 +8,15 @@ import (
 
 // Files returns the listing that the home keeps of a delivery, or nil.
 func Files(h *home.Home, id delivery.ID) *listing.Listing {
-	kept := Memo{h.WorkPath(Kind, id.String()), id}
-	list, err := listing.Decode(kept.Listing())
-	if err != nil {
-		return nil
-	}
+	list, _ := ReadFiles(h, id)
 	return list
+}
+
+// ReadFiles is like [Files], but fails if the listing is there and can't be read.
+func ReadFiles(h *home.Home, id delivery.ID) (*listing.Listing, error) {
+	encoded, err := (&Memo{h.WorkPath(Kind, id.String()), id}).ReadListing()
+	if encoded == nil {
+		return nil, err
+	}
+	return listing.Decode(encoded)
 }

@@ -24,6 +24,8 @@ import (
 // Kind names the home's folder for memos. Despite its value, it also holds the memos of sent deliveries.
 const Kind = "received"
 
+const formatSuffix = ".1"
+
 // A Memo is what the home keeps of one delivery.
 type Memo struct {
 	Dir string
@@ -93,7 +95,7 @@ func (m *Memo) keep(name string, data []byte) error {
 	return fault.Local.Wrap(disk.WriteFile(m.file(name), slices.Concat(sum[:], data), 0o600))
 }
 
-func (m *Memo) file(name string) string { return filepath.Join(m.Dir, name+".1") }
+func (m *Memo) file(name string) string { return filepath.Join(m.Dir, name+formatSuffix) }
 
 func (m *Memo) sum(name string, data []byte) digest.Hash {
 	return digest.Sum("kept "+name, m.id[:], data)

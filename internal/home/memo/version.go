@@ -15,23 +15,14 @@ type fileHash struct {
 	Hash  digest.Hash
 }
 
-// FileHashes returns what [Memo.KeepFileHashes] stored. It is never nil.
-func (m *Memo) FileHashes() map[int]digest.Hash {
+// CutHashes returns, by entry, the hashes that commit 9f0f77b kept of the files that a later version had cut.
+func (m *Memo) CutHashes() map[int]digest.Hash {
 	kept, _ := codec.Decode[[]fileHash](m.read("cut", listing.MaxEntries*2*digest.Size)) // a missing file gives none
 	hashes := map[int]digest.Hash{}
 	for _, file := range kept {
 		hashes[file.Entry] = file.Hash
 	}
 	return hashes
-}
-
-// KeepFileHashes stores, by entry, the hashes of the files that a later version has cut.
-func (m *Memo) KeepFileHashes(hashes map[int]digest.Hash) error {
-	var kept []fileHash
-	for entry, hash := range hashes {
-		kept = append(kept, fileHash{Entry: entry, Hash: hash})
-	}
-	return m.keep("cut", codec.Encode(kept))
 }
 
 // Index returns what the sender knows of the delivery's pieces, or nil.

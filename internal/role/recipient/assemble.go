@@ -98,7 +98,7 @@ func (a *assembly) openCopies() (closeAll func()) {
 	for _, e := range a.into.earlier {
 		places, related := e.places(a.record.Patch().Base)
 		for _, path := range e.paths {
-			if view, err := dest.ViewOf(path, e.listing, listing.Selection{}); related && err == nil {
+			if view, err := dest.ViewOf(path, e.Listing, listing.Selection{}); related && err == nil {
 				views, a.copies = append(views, view), append(a.copies, localCopy{view, places})
 			}
 		}
@@ -272,7 +272,7 @@ func (a *assembly) lay(ctx context.Context, index int, shared bool, data []byte,
 func (a *assembly) nameMissing() error {
 	base, files := a.record.Patch().Base, a.pkg.listing
 	if at := slices.IndexFunc(a.into.earlier, func(e *earlier) bool { return e.record.ID == base }); at >= 0 {
-		files = a.into.earlier[at].listing
+		files = a.into.earlier[at].Listing
 	}
 	type suspect struct{ piece, entry int }
 	var suspects []suspect

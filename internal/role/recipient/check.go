@@ -73,6 +73,7 @@ func (c *inspection) step(ctx context.Context, job machine.Job) (_ machine.Event
 	}
 	c.pkg.sums.awaitTrail()
 	c.keepLock()
+	c.keepSums()
 	return download.Ended{}, refuseExtra(ctx, c.view)
 }
 

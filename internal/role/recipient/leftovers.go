@@ -11,7 +11,6 @@ import (
 	"baton/internal/core/printable"
 	"baton/internal/files/dest"
 	"baton/internal/home"
-	"baton/internal/home/memo"
 )
 
 // Leftovers returns a line for the user on each hidden folder that holds partial
@@ -25,8 +24,6 @@ func Leftovers(h *home.Home, id delivery.ID) (lines []string) {
 
 // PartialPaths returns the hidden folders that hold partial data of a delivery.
 func PartialPaths(h *home.Home, id delivery.ID) []string { return placesOf(h, id).Remaining() }
-
-func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memo.Kind, id.String()) }
 
 // nameLeftovers adds the [Leftovers] to an error that no rerun is likely to cure.
 func (s *session) nameLeftovers(cause error) error {
@@ -43,12 +40,10 @@ func (s *session) nameLeftovers(cause error) error {
 
 // discardParts deletes what interrupted receives of parts have left beside the whole package.
 func (r *reception) discardParts() {
-	out, err := os.Stat(r.Out)
-	if err != nil {
-		return
-	}
-	for _, folder := range PartialPaths(r.Home, r.Delivery) {
-		if around, err := os.Stat(filepath.Dir(folder)); err != nil || !os.SameFile(around, out) || folder == r.dest.PartialPath() {
+	for _, folder := range placesOf(r.Home, r.Delivery).Folders() {
+		if folder == r.dest.PartialPath() || !r.isOut(filepath.Dir(folder)) {
+			continue
+		} else if _, err := os.Lstat(folder); err != nil {
 			continue
 		}
 		if err := dest.DiscardAt(folder); err != nil && !errors.Is(err, dest.ErrBusy) {

@@ -121,6 +121,9 @@ func Rehearse(ctx context.Context, opts Options, list *listing.Listing) error {
 	if err == nil && opts.Vet != nil {
 		err = opts.Vet(list, only)
 	}
+	if err == nil {
+		opts.Consent, err = opts.consentFor(list)
+	}
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,7 @@ import (
 const markBytes = 4
 
 // marks keep a few bytes of each piece's nonce. They tell which pieces have changed, once a lot's root has shown
-// that some did. They never verify a piece for a receipt, so losing them costs only precision, and an update then
-// leaves the removed files in place.
+// that some did. They never verify a piece for a receipt, so losing them costs only precision.
 type marks struct{ file *os.File }
 
 func openMarks(m *memo.Memo) (marks, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 
@@ -72,9 +73,11 @@ type reception struct {
 	differs  differences
 	compared download.Pieces // pieces that were found right under the final name
 	path     string
-	earlier  []*earlier // see [reception.findEarlier]
-	outdated bool       // [reception.planOutdated] has found a file
-	rechecks int        // how often files were checked again because another program changed them
+	series   *dest.Series           // nil for a first version
+	earlier  []*earlier             // the latest first
+	visited  map[string]fs.FileInfo // see [reception.visit]
+	outdated bool                   // [reception.planOutdated] has found a file
+	rechecks int                    // how often files were checked again because another program changed them
 
 	reporter *tasks
 	opened   atomic.Bool // the destination has passed its checks
@@ -90,7 +93,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &reception{transfer: t, reporter: newTasks(ctx)}
+	r := &reception{transfer: t, reporter: newTasks(ctx), visited: map[string]fs.FileInfo{}}
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
@@ -104,7 +107,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
 		return Result{}, r.suggestUpdate(err)
 	}
-	extra := r.nameExtra(ctx)
+	extra, changes := r.nameExtra(ctx), r.dest.Changes()
 	if r.filling != nil {
 		r.filling.ledger.close() // Windows and FUSE keep the folder of a file that is open
 	}
@@ -113,9 +116,10 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	}
 	p := r.pkg
 	if p.only.All() {
+		r.noteArrival(extra)
 		r.discardParts()
 	}
-	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums, Changes: r.changes()}
+	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums, Changes: changes}
 	if !result.Complete && r.me.State != record.Complete {
 		result.looksWhole = r.reportPart(ctx)
 	}
@@ -178,15 +182,19 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 			return plan, vetoError{err}
 		}
 	}
+	if r.Consent, err = r.consentFor(p.listing); err != nil {
+		return plan, vetoError{err}
+	}
+	r.limitConsent()
 	r.warnIfReplaced()
-	if err := r.findEarlier(ctx); err != nil {
+	if err := r.findSeries(ctx); err != nil {
 		return plan, err
 	}
 	places := placesOf(r.Home, r.Delivery)
 	if err := places.CheckMounted(r.Out); err != nil {
 		return plan, err
 	}
-	options := dest.Options{Tag: r.Delivery.String(), Consent: r.updateConsent(), Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.recordWatcher.lookIfStale}
+	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Series: r.series, Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.recordWatcher.lookIfStale}
 	options.Staging = func(folder string) { _ = places.Note(folder) } // note the folder now, in case the process is killed; the same call below reports a failure
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
@@ -197,9 +205,6 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		}
 		return plan, err
 	} else if err != nil {
-		return plan, err
-	}
-	if err := r.judgeCut(ctx); err != nil {
 		return plan, err
 	}
 	r.useFiles(ctx, r.dest)
@@ -261,6 +266,9 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	defer r.localWork(ctx)()
 	r.pkg.sums.awaitTrail()
 	r.keepLock()
+	if sums := r.keepSums(); r.series != nil {
+		r.series.This.Sums = sums
+	}
 	r.path, err = r.dest.Commit(ctx, func(ctx context.Context, files *dest.View, ranges []dest.Range) ([]dest.Range, error) {
 		_, bytes := r.pkg.bytes(slices.Values(piecesOf(r.geometry, ranges)))
 		r.Progress.Expect(bytes)
@@ -273,10 +281,6 @@ func (r *reception) commit(ctx context.Context) (err error) {
 	}
 	if r.filling != nil {
 		r.filling.meter.finish()
-	}
-	_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full disk under the home must not prevent the receipt
-	if err := r.removeCut(ctx); err != nil {
-		return err
 	}
 	r.recordWatcher.stop()
 	if r.pkg.only.All() && r.me.State != record.Complete { // in an outage, the wait for the receipt begins here

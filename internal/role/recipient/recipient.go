@@ -38,6 +38,7 @@ type Options struct {
 	// The rest is for [Receive].
 	Out            string          // the folder that gets the package
 	Consent        dest.Consent    // what may happen to files that are in the way
+	ReplacePaths   []string        // more entries for Consent.Replace; a folder stands for all that is in it
 	Only           []string        // patterns of the wanted entries
 	SingleNodeRead *SingleNodeRead // if not nil, the record and the holders to begin with
 	Entries        []int           // more wanted entries, by index in the listing; with neither, all are wanted

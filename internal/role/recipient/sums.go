@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/filesum"
 	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
 	"baton/internal/core/opening"
@@ -41,11 +42,12 @@ type Sums struct {
 
 	noting  sync.Mutex // keeps the sampler in step with the checksums
 	sampler *opening.Sampler
+	parts   []filesum.Sum // of each file's part of each piece, at the entry's index plus the piece's, which no other part has
 }
 
 func newSums(p *knownPackage) *Sums {
 	s := &Sums{geometry: p.geometry, listing: p.listing, layout: p.listing.Layout(), only: p.only, byPiece: make([]atomic.Uint64, p.geometry.Pieces())}
-	s.sampler = opening.NewSampler(s.geometry.ContentBytes)
+	s.sampler, s.parts = opening.NewSampler(s.geometry.ContentBytes), make([]filesum.Sum, len(s.layout)+len(s.byPiece))
 	s.rooms.New = func() any { return new(buffer.New(s.geometry.SealedBytes())) }
 	return s
 }
@@ -77,13 +79,42 @@ func (s *Sums) of(index int, plain []byte) uint64 {
 // noted before the sums are used.
 func (s *Sums) note(index int, plain []byte) (sum uint64) {
 	sum = s.of(index, plain)
+	parts := filesum.ByEntry{}
+	for span := range s.layout.Spans(rangeOf(s.geometry, index)) {
+		parts[span.Entry] = filesum.Of(plain[span.From:span.To])
+	}
 	s.noting.Lock()
+	for entry, part := range parts {
+		s.parts[entry+index] = part
+	}
 	s.sampler.Add(plain, s.geometry.Span(index).Offset)
 	old := s.byPiece[index].Swap(sum)
 	if s.noting.Unlock(); old != 0 && old != sum {
 		s.forget(index)
 	}
 	return sum
+}
+
+// ofFiles returns the sums of the wanted files. All their pieces must be noted.
+func (s *Sums) ofFiles() filesum.ByEntry {
+	s.noting.Lock()
+	defer s.noting.Unlock()
+	sums := filesum.ByEntry{}
+	for index := range between(s.geometry.ListingPieces(), s.geometry.Pieces()) {
+		for span := range s.layout.Spans(rangeOf(s.geometry, index)) {
+			if s.only.Has(span.Entry) {
+				sums[span.Entry] = sums[span.Entry].Append(s.parts[span.Entry+index], span.To-span.From)
+			}
+		}
+	}
+	return sums
+}
+
+// keepSums stores and returns the sums by which an update knows the wanted files again. All must be verified.
+func (t *transfer) keepSums() filesum.ByEntry {
+	sums := t.pkg.sums.ofFiles()
+	_ = t.pkg.memo.AddSums(sums) // a full home must not prevent the receipt, and the marks can stand in
+	return sums
 }
 
 // read reads a piece into room, and reports whether it is as it was noted.

@@ -1,49 +1,37 @@
 package recipient
 
-// A delivery may be a later version of one that the user has. This file finds the user's copies of the earlier
-// versions, removes from them what the sender has removed (cut), and says what has changed.
+// A delivery may be a later version of one that the user has. This file gathers what the home knows of the earlier
+// versions, by which package dest judges the files in the destination.
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/digest"
 	"baton/internal/core/fault"
-	"baton/internal/core/listing"
-	"baton/internal/core/merkle"
 	"baton/internal/core/patch"
+	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/core/statement"
 	"baton/internal/files/dest"
-	"baton/internal/home"
 	"baton/internal/home/memo"
-	"baton/internal/system/buffer"
 	"baton/internal/system/progress"
 )
 
 // An earlier is a version before this one, of which the home has received some or all.
 type earlier struct {
-	record  *record.Record
-	listing *listing.Listing
-	memo    *memo.Memo
-	paths   []string // where its files may be, the likeliest first
-	signed  bool     // by the user
-	here    bool     // it was received into the destination
-	inPlace bool     // something is under the path that it shares with this version
-	// cut has the hashes of those of its files that this version lacks, as far as they are known.
-	cut map[int]digest.Hash
+	dest.Version
+	record *record.Record
+	memo   *memo.Memo
+	paths  []string // where its files may be, the likeliest first
 }
 
 // Changes say how a version differs from an earlier version that the user has received.
-type Changes struct {
-	Since delivery.ID
-	listing.Changes
-}
+type Changes = dest.Changes
 
 func (s *session) warnIfReplaced() {
 	rec := s.record
@@ -55,54 +43,87 @@ func (s *session) warnIfReplaced() {
 	}
 }
 
-// findEarlier sets r.earlier, in the order of [earlier.rank] and then the latest first.
-func (r *reception) findEarlier(ctx context.Context) error {
-	for _, id := range r.record.Earlier() {
-		e := &earlier{listing: memo.Files(r.Home, id)}
-		if e.listing == nil {
-			continue
-		}
-		rec, err := progress.Await(ctx, r.Progress, func() (*record.Record, error) { return r.Records.Read(ctx, id) })
-		if fault.NotFound.Has(err) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		// Any sender who knows a delivery's id can name it as an earlier version. That must not get another
-		// sender's files read or deleted.
-		me, _ := rec.Recipient(r.Home.ID())
-		if rec.Sender != r.record.Sender || !me.Collected {
-			continue
-		}
-		if e.memo, err = memo.Open(r.Home, id); err != nil {
-			return err
-		}
-		e.record, e.signed, e.here = rec, me.State == record.Complete, r.arrivedHere(id)
-		e.inPlace = e.lookIn(r.Out) && e.listing.Name == r.pkg.listing.Name
-		for _, partial := range placesOf(r.Home, id).Folders() {
-			if !r.isHere(partial) {
-				e.lookIn(filepath.Dir(partial))
-			}
-		}
-		r.earlier = append(r.earlier, e)
+// target returns the path that the package gets.
+func (r *reception) target() string { return filepath.Join(r.Out, r.pkg.listing.Name) }
+
+// findSeries sets r.earlier and r.series, if the record says that the delivery is a later version.
+func (r *reception) findSeries(ctx context.Context) error {
+	if r.record.Version == nil {
+		return nil
 	}
-	slices.SortStableFunc(r.earlier, func(a, b *earlier) int { return a.rank() - b.rank() })
+	ids, err := r.earlierIDs(ctx)
+	if err != nil {
+		return err
+	}
+	_, absent := os.Lstat(r.target())
+	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete, Arrived: r.arrivedHere(r.Delivery)}
+	this.Sums, _ = r.pkg.memo.Sums() // the commit brings them too
+	r.series = &dest.Series{This: this}
+	for _, id := range ids {
+		e, err := r.loadEarlier(ctx, id)
+		if fault.Local.Has(err) && absent != nil && !r.record.ChangesOnly() { // it could only have saved a download
+			continue
+		}
+		if err != nil {
+			return err
+		} else if e == nil {
+			continue
+		}
+		e.paths = r.copiesOf(e)
+		r.earlier, r.series.Earlier = append(r.earlier, e), append(r.series.Earlier, &e.Version)
+	}
+	if absent == nil && r.Consent.ReplacesAny() {
+		return r.deriveSums(ctx)
+	}
 	return nil
 }
 
-// rank is lower for a version that the user more likely has.
-func (e *earlier) rank() int {
-	nowhereElse := e.inPlace && len(e.paths) == 1
-	return slices.Index([]bool{e.signed && e.here, e.signed && nowhereElse, e.signed, e.here, true}, true)
+// earlierIDs returns the versions before this one, the latest first. A record names only so many, and so the oldest
+// of those are asked for the rest.
+func (r *reception) earlierIDs(ctx context.Context) ([]delivery.ID, error) {
+	ids := slices.Clone(r.record.Earlier())
+	for asked, at := 0, len(ids)-1; len(ids) >= statement.MaxEarlier && at >= asked; at-- {
+		rec, err := r.readVersion(ctx, ids[at])
+		if err != nil {
+			return nil, err
+		} else if rec != nil {
+			asked = len(ids)
+			ids = append(ids, slices.DeleteFunc(slices.Clone(rec.Earlier()), func(id delivery.ID) bool { return slices.Contains(ids, id) })...)
+			at = len(ids)
+		}
+	}
+	return ids, nil
 }
 
-func (e *earlier) lookIn(folder string) (found bool) {
-	path := filepath.Join(folder, e.listing.Name)
-	if _, err := os.Lstat(path); err != nil || slices.Contains(e.paths, path) {
-		return false
+// readVersion returns the record of another version, or nil if the user may not read it. Any sender who knows a
+// delivery's id can name it as an earlier version. That must not get another sender's files read or deleted.
+func (r *reception) readVersion(ctx context.Context, id delivery.ID) (*record.Record, error) {
+	rec, err := progress.Await(ctx, r.Progress, func() (*record.Record, error) { return r.Records.Read(ctx, id) })
+	if fault.NotFound.Has(err) || err == nil && rec.Sender != r.record.Sender {
+		return nil, nil
 	}
-	e.paths = append(e.paths, path)
-	return true
+	return rec, err
+}
+
+// loadEarlier returns nil for a version of which the home has received nothing.
+func (r *reception) loadEarlier(ctx context.Context, id delivery.ID) (_ *earlier, err error) {
+	e := &earlier{Version: dest.Version{ID: id}}
+	if e.Listing, err = memo.ReadFiles(r.Home, id); e.Listing == nil {
+		return nil, err
+	}
+	if e.record, err = r.readVersion(ctx, id); err != nil || e.record == nil {
+		return nil, err
+	}
+	me, _ := e.record.Recipient(r.Home.ID())
+	if !me.Collected {
+		return nil, nil
+	}
+	if e.memo, err = memo.Open(r.Home, id); err != nil {
+		return nil, err
+	}
+	e.Signed, e.Arrived = me.State == record.Complete, r.arrivedHere(id)
+	e.Sums, err = e.memo.Sums()
+	return e, err
 }
 
 // places returns where e has the bytes of a patch's base, if e is that base or another patch on it.
@@ -110,188 +131,39 @@ func (e *earlier) places(base delivery.ID) (_ patch.Map, related bool) {
 	if own := e.record.Patch(); own != nil && own.Base == base {
 		return patch.NewLayout(e.memo.Extents()).Map(true), true
 	}
-	return patch.Identity(e.listing.ContentBytes()), e.record.ID == base
+	return patch.Identity(e.Listing.ContentBytes()), e.ID == base
 }
 
-// updateConsent returns the user's consent. In an update, that covers only the paths which the sender has
-// put into that folder: whatever else has the name of one of this version's files is the user's own.
-func (r *reception) updateConsent() dest.Consent {
-	if !r.Consent.Overwrite || !slices.ContainsFunc(r.earlier, func(e *earlier) bool { return e.inPlace }) {
-		return r.Consent
+// isPartOfChanges reports whether only a part is wanted of a version that relies on the user's files.
+func (r *reception) isPartOfChanges() bool { return r.record.ChangesOnly() && !r.pkg.only.All() }
+
+// limitConsent narrows the user's consent to what it means for a later version.
+func (r *reception) limitConsent() {
+	if r.isPartOfChanges() { // the rest may need the bytes of any file, and no relay has them
+		r.Consent = dest.Consent{AddBeside: r.Consent.AddBeside || r.Consent.ReplacesAny()}
+	} else if r.record.Version != nil {
+		r.Consent = r.Consent.ForUpdate()
 	}
-	consent := dest.Consent{Update: true}
-	for _, files := range r.inFolder() {
-		for i, at := range r.pkg.listing.Counterparts(files) {
-			if at >= 0 {
-				consent.Replace = append(consent.Replace, i)
-			}
-		}
-	}
-	return consent
 }
 
-// inFolder returns the versions whose files may be in the destination: the latest earlier version that was
-// received there and signed for, and what has come there since. A folder that was moved or copied there is judged
-// by [earlier.rank].
-func (r *reception) inFolder() (versions []*listing.Listing) {
-	for _, id := range append([]delivery.ID{r.Delivery}, r.record.Successors...) {
-		if files := memo.Files(r.Home, id); files != nil && r.arrivedHere(id) {
-			versions = append(versions, files)
-		}
-	}
-	likeliest := r.earlier[slices.IndexFunc(r.earlier, func(e *earlier) bool { return e.inPlace })]
-	for _, e := range r.earlier {
-		if e == likeliest || e.here && e.inPlace && (!likeliest.here || e.record.Number() >= likeliest.record.Number()) {
-			versions = append(versions, e.listing)
-		}
-	}
-	return versions
-}
-
-// arrivalsOf returns the places, among those of [placesOf], where the files got their final names. A receive that
-// was refused has none.
-func arrivalsOf(h *home.Home, id delivery.ID) home.Places { return placesOf(h, id).Arrivals() }
-
-func (r *reception) arrivedHere(id delivery.ID) bool {
-	return slices.ContainsFunc(arrivalsOf(r.Home, id).Folders(), r.isHere)
-}
-
-// isHere reports whether a receive's hidden folder is, or was, in the destination.
-func (r *reception) isHere(partial string) bool {
-	out, _ := os.Stat(r.Out) // it may not be there yet
-	around, err := os.Stat(filepath.Dir(partial))
-	return err == nil && os.SameFile(around, out)
-}
-
-// suggestUpdate adds a hint for a user whose earlier version is in the way.
+// suggestUpdate gives the next step to a user in whose folder something is in the way of a later version.
 func (r *reception) suggestUpdate(err error) error {
 	way, inTheWay := errors.AsType[*dest.InTheWay](err)
-	if !inTheWay || way.Blocked || !slices.ContainsFunc(r.earlier, func(e *earlier) bool { return e.inPlace }) {
+	if !inTheWay || way.Blocked || r.series == nil {
 		return err
 	}
-	if r.Consent.Overwrite {
-		return fault.WithHint(err, "no earlier version had these, so they may be your own: move them away, and run the same command again")
+	replaced := r.record.Replaces()
+	check := fmt.Sprintf("if the folder holds the earlier version, show that with `baton check %s %s`, and run the same command again", replaced.Short(), printable.Text(r.target()))
+	const yours = "they may be your own: move them away, or give up each with --replace PATH, and run the same command again"
+	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return e.ID == replaced }); {
+	case r.isPartOfChanges() && len(way.Entries) > 0:
+		return fault.WithHint(err, "this version carries only changes, and its other files may need these as they are: receive all of it with --overwrite, or this part into another folder")
+	case !r.Consent.Update:
+		return fault.WithHint(err, "if that is an earlier version, add --overwrite to turn it into this one; or receive into another folder")
+	case len(r.earlier) == 0:
+		return fault.WithHint(err, "this home has received no earlier version: "+check+"; or receive into another folder")
+	case at < 0 || len(r.earlier[at].Sums) == 0:
+		return fault.WithHint(err, check+"; otherwise "+yours)
 	}
-	return fault.WithHint(err, "that looks like an earlier version: add --overwrite to turn it into this one, or receive into another folder")
-}
-
-// judgeCut looks at what the earlier versions have left in the destination. It comes before the commit, since a file's bytes can be checked
-// only together with its neighbours'. Without consent such files are in the way: nobody should sign for a version with a cut frame among its files.
-func (r *reception) judgeCut(ctx context.Context) error {
-	removes := r.Consent.ReplacesAny()
-	if len(r.earlier) == 0 || !r.pkg.only.All() || !removes && (r.Consent.AddBeside || r.me.State == record.Complete) {
-		return nil
-	}
-	defer r.localWork(ctx)()
-	for _, e := range r.earlier {
-		if !e.inPlace {
-			continue
-		}
-		cut, err := r.dest.Cut(ctx, e.listing)
-		if err == nil && len(cut) > 0 && !removes {
-			err = r.dest.RefuseCut(e.listing, cut)
-		} else if err == nil && len(cut) > 0 {
-			err = r.hashCut(ctx, e, cut)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// hashCut sets e.cut for the files that still have the bytes which were delivered. It encrypts their pieces again,
-// and compares them with the marks that the home keeps. The hashes are kept for a rerun.
-func (r *reception) hashCut(ctx context.Context, e *earlier, cut []int) error {
-	e.cut = e.memo.FileHashes()
-	layout, hashes := e.listing.Layout(), map[int]digest.Hash{}
-	var ranges []listing.Range
-	for _, i := range cut {
-		if size := e.listing.Entries[i].Size; size > 0 && e.cut[i] == (digest.Hash{}) {
-			ranges, hashes[i] = append(ranges, listing.Range{Off: layout[i] - size, Length: size}), digest.Hash{}
-		}
-	}
-	if len(ranges) == 0 {
-		return nil
-	}
-	key, err := PackageKey(ctx, Options{Home: r.Home, Client: r.Client, Progress: progress.New(r.Progress.Warn), Delivery: e.record.ID, Records: r.Records, Record: e.record})
-	if err != nil { // the user may have been revoked from it, and the files then stay
-		return context.Cause(ctx)
-	}
-	marks, err := openMarks(e.memo)
-	if err != nil {
-		return err
-	}
-	defer marks.close()
-	files, g := r.dest.Earlier(e.listing), e.record.Whole()
-	defer files.Close()
-	p, sealed := &knownPackage{geometry: g, packageKey: key, files: files}, buffer.New(g.SealedBytes())
-	for _, index := range piecesOf(g, ranges) {
-		spans := layout.Spans(rangeOf(g, index))
-		err := p.seal(ctx, index, sealed, func(plain []byte) {
-			for span := range spans {
-				if before, wanted := hashes[span.Entry]; wanted {
-					hashes[span.Entry] = chained(before, plain[span.From:span.To])
-				}
-			}
-		})
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if err != nil || !marks.has(index) || !marks.match(index, [markBytes]byte(sealed)) {
-			for span := range spans {
-				delete(hashes, span.Entry)
-			}
-		}
-	}
-	maps.Copy(e.cut, hashes)
-	_ = e.memo.KeepFileHashes(e.cut) // at worst a rerun leaves the files
-	return nil
-}
-
-// chained extends a file's hash by the file's part of one more piece.
-func chained(before digest.Hash, part []byte) digest.Hash {
-	hash := merkle.Piece(part)
-	return digest.Sum("cut file", before[:], hash[:])
-}
-
-// removeCut deletes the unchanged files that this version no longer has. It runs after the commit, and before the
-// receipt.
-func (r *reception) removeCut(ctx context.Context) error {
-	for _, e := range r.earlier {
-		if e.cut == nil {
-			continue
-		}
-		g, layout := e.record.Whole(), e.listing.Layout()
-		room := make([]byte, g.PieceBytes)
-		err := r.dest.RemoveCut(ctx, e.listing, func(files *dest.View, i int) bool {
-			var hash digest.Hash
-			for off, size := layout[i]-e.listing.Entries[i].Size, int64(g.PieceBytes); off < layout[i]; {
-				part := room[:min(size-off%size, layout[i]-off)]
-				if files.ReadAt(part, off) != nil {
-					return false
-				}
-				hash, off = chained(hash, part), off+int64(len(part))
-			}
-			return hash == e.cut[i]
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// changes returns nil unless the user has an earlier version and all of this one. Where it had no earlier file in
-// place to compare with, a file of the same size counts as changed if its time has changed.
-func (r *reception) changes() *Changes {
-	if len(r.earlier) == 0 || !r.pkg.only.All() {
-		return nil
-	}
-	e, now := r.earlier[0], r.pkg.listing
-	return &Changes{e.record.ID, now.Since(e.listing, func(i, then int) bool {
-		if replaced, known := r.dest.Replaced(i); known {
-			return replaced
-		}
-		return now.Entries[i].ModTime != e.listing.Entries[then].ModTime
-	})}
+	return fault.WithHint(err, yours)
 }

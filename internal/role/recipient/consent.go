@@ -1,0 +1,60 @@
+package recipient
+
+import (
+	"path/filepath"
+	"slices"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/dest"
+)
+
+// consentFor returns o.Consent, with the entries of l that o.ReplacePaths name.
+func (o Options) consentFor(l *listing.Listing) (dest.Consent, error) {
+	consent := o.Consent
+	if len(o.ReplacePaths) == 0 {
+		return consent, nil
+	}
+	out, err := filepath.Abs(o.Out)
+	if err != nil {
+		return consent, fault.Local.Wrap(err)
+	}
+	entries := make(map[string]int, len(l.Entries))
+	for i := range l.Entries {
+		entries[filepath.Join(out, l.Path(i))] = i
+	}
+	named := make([]bool, len(l.Entries))
+	for _, path := range o.ReplacePaths {
+		meant := entriesAt(entries, path, out, filepath.Join(out, l.Name))
+		if len(meant) != 1 {
+			problem := map[bool]string{true: "the package has nothing at \"%s\"", false: "\"%s\" can mean several files of the package"}[len(meant) == 0]
+			return consent, fault.WithHint(fault.Usage.Errorf(problem, printable.Text(path)), "give --replace the whole path, as the refusal shows it")
+		}
+		named[meant[0]] = true
+	}
+	consent.Replace = slices.Clone(consent.Replace)
+	for i, e := range l.Entries {
+		if named[i] = named[i] || named[e.Parent]; named[i] {
+			consent.Replace = append(consent.Replace, i)
+		}
+	}
+	return consent, nil
+}
+
+// entriesAt returns the entries that a path leads to, from the working folder or from any of some others.
+func entriesAt(entries map[string]int, path string, from ...string) (meant []int) {
+	plain, _ := filepath.Abs(path) // without a working folder, the other readings remain
+	readings := []string{plain}
+	for _, folder := range from {
+		if filepath.IsLocal(path) && filepath.Clean(path) != "." {
+			readings = append(readings, filepath.Join(folder, path))
+		}
+	}
+	for _, reading := range readings {
+		if i, has := entries[reading]; has && path != "" && !slices.Contains(meant, i) {
+			meant = append(meant, i)
+		}
+	}
+	return meant
+}

@@ -1,0 +1,101 @@
+package recipient
+
+// The home notes where each delivery went. The notes say where to look for a copy, and never what may be replaced.
+
+import (
+	"crypto/rand"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/printable"
+	"baton/internal/home"
+	"baton/internal/home/memo"
+)
+
+// placePatience is how long a folder that the command does not name may take to answer. A disk needs that to spin up.
+const placePatience = 15 * time.Second
+
+func placesOf(h *home.Home, id delivery.ID) home.Places { return h.Places(memo.Kind, id.String()) }
+
+// arrivalsOf returns the places, among those of [placesOf], that came to hold the whole delivery.
+func arrivalsOf(h *home.Home, id delivery.ID) home.Places { return placesOf(h, id).Arrivals() }
+
+// ReceivedInto returns the folders into which the home has received all of a delivery. It does not look at them.
+func ReceivedInto(h *home.Home, id delivery.ID) []string { return foldersAround(arrivalsOf(h, id)) }
+
+// foldersAround returns the folders in which the noted hidden folders are, or were.
+func foldersAround(places home.Places) (folders []string) {
+	for _, partial := range places.Folders() {
+		folders = append(folders, filepath.Dir(partial))
+	}
+	slices.Sort(folders)
+	return slices.Compact(folders)
+}
+
+// noteArrival notes that the destination is now this version, unless cut files may be left among the extra ones.
+func (r *reception) noteArrival(extra []string) {
+	if r.series == nil || r.Consent.Update || len(extra) == 0 {
+		_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full disk under the home must not fail the receive
+	}
+}
+
+func (r *reception) arrivedHere(id delivery.ID) bool {
+	return slices.ContainsFunc(ReceivedInto(r.Home, id), r.isOut)
+}
+
+// isOut reports whether a folder that an earlier run used is the destination.
+func (r *reception) isOut(folder string) bool {
+	out, err := os.Stat(r.Out)
+	return err == nil && os.SameFile(r.visit(folder), out)
+}
+
+// visit describes a folder that an earlier run used. It returns nil if that is gone, or does not answer.
+func (r *reception) visit(folder string) fs.FileInfo {
+	info, known := r.visited[folder]
+	if !known {
+		info, _ = patiently(r.session, folder, func() fs.FileInfo {
+			_, _ = os.Lstat(filepath.Join(folder, rand.Text())) // no cache of a share answers this
+			info, _ := os.Stat(folder)
+			return info
+		})
+		r.visited[folder] = info
+	}
+	return info
+}
+
+// patiently returns what a call on the files at path gives. Nothing ends a call on a share that hangs, so after a
+// while the call is left behind, and the user is told.
+func patiently[T any](s *session, path string, call func() T) (_ T, answered bool) {
+	answer := make(chan T, 1)
+	go func() { answer <- call() }()
+	for range placePatience / time.Second {
+		select {
+		case result := <-answer:
+			return result, true
+		case <-time.After(time.Second):
+			s.Progress.Advance(0) // or a short timeout would end every run here
+		}
+	}
+	s.Progress.Warn(printable.Text(path) + ", where an earlier run put files, does not answer, and is passed over")
+	return *new(T), false
+}
+
+// copiesOf returns the paths at which there may be files of e, the likeliest first.
+func (r *reception) copiesOf(e *earlier) (paths []string) {
+	candidates := []string{r.target(), filepath.Join(r.Out, e.Listing.Name)}
+	for _, folder := range foldersAround(placesOf(r.Home, e.ID)) {
+		if r.record.Patch() != nil && r.visit(folder) != nil && !r.isOut(folder) {
+			candidates = append(candidates, filepath.Join(folder, e.Listing.Name))
+		}
+	}
+	for _, path := range slices.Compact(candidates) {
+		if _, err := os.Lstat(path); err == nil {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}

@@ -1,0 +1,20 @@
+# An update replaced the user's own files
+- Rows: A1 of the list at 9f0f77b
+- Scripts: the eight that end in `replaces-own-file`, update-overwrites-another-senders-folder
+- Tests: TestAnUpdateDestroysNoBytesOfTheUsersUnlessTheyAreNamed, TestAnUpdateJudgesAFolderByItsFiles, TestEitherKindOfNoteLetsAnUntouchedFolderUpdate, TestReleasedVersionsGoOn
+- State: mended
+- Cost: each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first
+
+Found by a model that tested updates. `--overwrite` replaced a grade of the user's, or all of another sender's folder, and signed. It took only a renamed or copied folder, a part taken first, a second drive, another home, a read error in the home, or 33 missed versions.
+
+The update asked its notes which version had once gone to that path, and allowed every name of that version. With no answer it overwrote everything. Five earlier fixes had each added a guess.
+
+Now the bytes decide. The record says whether a delivery is a later version. If so, a path is replaced only if it holds what some earlier version had there, or the user named it. The home keeps a sum of each verified file, before the first rename. Sums for old homes are derived from the marks.
+
+What was tried on the way:
+- The first trial chained one hash for each piece of a file. Each version cuts a file elsewhere, so a file had to be read once for each version, and two versions could not be compared. CRCs can be joined in any order, which solved both. They are no defence against forgery, and need not be: a forger would have to know the user's bytes.
+- The plan was to delete the notes of arrivals. They stay, but only as a reason to keep a cut file, and for the page to offer a folder.
+- An update that 9f0f77b had half done can't be proved by marks, since the neighbours are gone. Its remaining files count if they have their size and time. The stored test data has no times, and was refused, so a folder in which no file has its time goes by sizes, as that release would have.
+- The refusal of cut files first applied to parts too, which an old test caught.
+
+A file of the right size is known to be in the way only after the download, so a second refusal can follow the first. The download is kept.
