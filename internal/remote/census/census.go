@@ -35,6 +35,7 @@ type Config struct {
 	Finder    lookup.Finder
 	Terms     placement.Terms
 	Only      delivery.LotSet // the lots that a report is about; empty means all
+	Copies    int             // that a report asks of each lot, if a borrower wants fewer than Terms has
 	Roster    *roster.Roster
 	Settled   bool // see [custody.Evidence.Unsettled]
 	RoundTrip time.Duration

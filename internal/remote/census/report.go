@@ -1,6 +1,7 @@
 package census
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/core/custody"
@@ -107,7 +108,7 @@ func (c *Census) refusedLots(evidence custody.Evidence, report Report) delivery.
 }
 
 func (c *Census) reportOf(evidence custody.Evidence) Report {
-	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: c.Terms.Copies, Evidence: evidence, Roster: c.Roster}
+	report := Report{Lots: c.Terms.Geometry.Lots(), Wanted: cmp.Or(c.Copies, c.Terms.Copies), Evidence: evidence, Roster: c.Roster}
 	for _, h := range evidence.Shown {
 		relay, overdue := h.Relay, c.answers[h.Relay.ID].Overdue
 		if c.Only.Len() > 0 {
@@ -115,11 +116,13 @@ func (c *Census) reportOf(evidence custody.Evidence) Report {
 		}
 		report.Holders = append(report.Holders, Holder{relay.ID, relay.Addr, relay.Volunteer, relay.Region, h.Lots.Len(), relay.Draining && !overdue, overdue})
 	}
-	finding := custody.Judge(placement.NewCounter(c.Terms, c.Roster), evidence)
+	counter := placement.NewCounter(c.Terms, c.Roster) // with the share by which the lots were placed
+	counter.Copies = report.Wanted
+	finding := custody.Judge(counter, evidence)
 	for _, n := range finding.Counts {
 		report.Copies = append(report.Copies, n.Copies)
 	}
 	report.MinCopies, report.Health, report.Verdict = slices.Min(report.Copies), finding.Health, finding.Verdict
-	report.seemsLost = placement.Judge(c.Terms.Geometry, c.Terms.Copies, finding.Counts).Lost > 0
+	report.seemsLost = placement.Judge(c.Terms.Geometry, report.Wanted, finding.Counts).Lost > 0
 	return report
 }

@@ -43,15 +43,15 @@ func (s *session) lender(ctx context.Context) (*session, delivery.LotSet, error)
 }
 
 // CustodyOfLots is [Custody] for some lots of a delivery of the user's own, whether or not it has ended. An empty
-// set means all lots.
-func CustodyOfLots(ctx context.Context, opts Options, lots delivery.LotSet) (census.Report, error) {
+// set means all lots. Each is judged by whether it has so many copies.
+func CustodyOfLots(ctx context.Context, opts Options, lots delivery.LotSet, copies int) (census.Report, error) {
 	s := newSession(ctx, opts)
 	defer s.close()
 	c, err := s.newCensus(ctx, holder.NewWindow(opts.Client.Line()))
 	if err != nil {
 		return census.Report{}, err
 	}
-	c.Only = lots
+	c.Only, c.Copies = lots, copies
 	c.Take(ctx)
 	return c.Report(), context.Cause(ctx)
 }
@@ -64,5 +64,6 @@ func (s *session) lendersCensus(ctx context.Context, own *census.Census) (*censu
 	}
 	config := own.Config
 	config.Finder, config.Terms, config.Signers, config.Only = lender.finder.lookup, lender.record.Placement(), nil, lots
+	config.Copies = own.Terms.Copies
 	return census.New(config), nil
 }

@@ -1,8 +1,10 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"baton/internal/core/codec"
@@ -16,21 +18,48 @@ import (
 	"baton/internal/engine/upload"
 )
 
+// gate checks the conditions of a handoff, and certifies the roll call if they hold.
+func (r *run) gate(ctx context.Context, j upload.Certify) (machine.Event, error) {
+	if short := r.checkPorts(ctx, j.Call, j.Roster); short != nil {
+		r.Progress.WaitOut(short)
+		return upload.Certified{Short: true}, nil
+	}
+	return r.certify(ctx, j.Call)
+}
+
+// checkPromises checks all that a handoff promises beside the upload's own copies. It runs before each try to put
+// the certificate on record, and the checks that may take longest come first.
+func (r *run) checkPromises(ctx context.Context) error {
+	if err := r.awaitLender(ctx); err != nil {
+		return err
+	}
+	if same, err := r.source.Unchanged(ctx); !same {
+		return cmp.Or(err, errTouched)
+	}
+	return r.followRevocations(ctx)
+}
+
 // certify puts the seal and the certificate on record.
 func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event, error) {
 	r.Log.Debug("the roll call is clean", "holders", len(call.Receipts))
 	id, key, network, root := r.admitted.ID, r.Home.Key, r.Home.Network.ID, r.root()
 	lotRoots, receipts := digest.Join(r.attempt.sealed(r.roots())), codec.Encode(call)
-	statements := []signed.Message{
-		signed.Sign(key, network, statement.Seal{Delivery: id, Seq: sealSeq, Root: root, LotRoots: statement.AttachmentHash(lotRoots)}),
-		signed.Sign(key, network, statement.Certificate{
-			Delivery: id, Seq: certificateSeq + int(r.certificates.Load()), Time: time.Now().UnixMilli(),
-			Root: root, Receipts: statement.AttachmentHash(receipts),
-		}),
-	}
+	certificate := sync.OnceValue(func() []signed.Message {
+		return []signed.Message{
+			signed.Sign(key, network, statement.Seal{Delivery: id, Seq: sealSeq, Root: root, LotRoots: statement.AttachmentHash(lotRoots)}),
+			signed.Sign(key, network, statement.Certificate{
+				Delivery: id, Seq: certificateSeq + int(r.certificates.Load()), Time: time.Now().UnixMilli(),
+				Root: root, Receipts: statement.AttachmentHash(receipts),
+			}),
+		}
+	})
 	attachments := [][]byte{lotRoots, receipts}
 	var result upload.Certified
 	err := r.Progress.Retry(ctx, func() (err error) {
+		if err := r.checkPromises(ctx); err != nil {
+			return err
+		}
+		statements := certificate()
 		// Each certificate counts against the delivery's limit at the nodes that vote for it, also if too few do.
 		if r.known != nil || r.certificates.Load() > 0 {
 			err = r.records.Try(ctx, id, statements, attachments)

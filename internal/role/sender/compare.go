@@ -16,6 +16,12 @@ import (
 
 const comparingPhase = "comparing the source with what was sent"
 
+// rereads is how often a source that is touched again and again is read anew, before it counts as changed.
+const rereads = 2
+
+// errTouched ends a run of the upload's machine whose source was touched after its last read.
+var errTouched = errors.New("the source must be compared with what was sent")
+
 // A bookmark records which stripes, from Next up to End, must still be compared with a source that may have been
 // written to.
 type bookmark struct {
@@ -157,7 +163,6 @@ func (r *run) checkSource(ctx context.Context) error {
 // checkUntouched reads the whole source again if it was touched since its scan, or if unproven says that the
 // read-back has not covered it.
 func (s *send) checkUntouched(ctx context.Context, e *encoder, unproven bool) error {
-	const rereads = 2
 	compare := func() error { return s.compareAll(ctx, e) }
 	for read := 0; ; read++ {
 		switch same, err := s.source.Unchanged(ctx); {
@@ -184,6 +189,16 @@ func (s *send) checkUntouched(ctx context.Context, e *encoder, unproven bool) er
 			return err
 		}
 	}
+}
+
+// recheckSource is [send.checkUntouched] between two runs of the upload's machine.
+func (s *send) recheckSource(ctx context.Context) error {
+	_ = s.memo.writing.Wait() // which reads the source; [memoWriter.end] reports its error
+	e, err := s.newEncoder()
+	if err != nil {
+		return err
+	}
+	return s.checkUntouched(ctx, e, false)
 }
 
 // compareAll returns errChanged unless the source gives the rows that the journal has.

@@ -30,11 +30,7 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 	defer func() { s.memo.end(err == nil) }()
 	ctx, stop := s.whileWorthWaiting(ctx)
 	defer stop()
-	for result, err = s.uploadAndCount(ctx, known); errors.Is(err, errWidened); result, err = s.uploadAndCount(ctx, known) {
-		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
-			return Result{}, err
-		}
-	}
+	result, err = s.keepUploading(ctx, known)
 	switch {
 	case errors.Is(err, errChanged) && s.unsure, errors.Is(err, errOtherRoots):
 		if known, err = s.read(ctx); err != nil {
@@ -49,6 +45,25 @@ func (s *send) handOff(ctx context.Context, known *record.Record) (result Result
 		return s.explainEnd(ctx, err)
 	}
 	return result, err
+}
+
+// keepUploading repeats [send.uploadAndCount] after a widening, and after a touch that left the source's bytes as they were.
+func (s *send) keepUploading(ctx context.Context, known *record.Record) (Result, error) {
+	for touches := 0; ; {
+		result, err := s.uploadAndCount(ctx, known)
+		if errors.Is(err, errTouched) {
+			if touches++; touches > rereads {
+				return Result{}, errChanged
+			} else if err := s.recheckSource(ctx); err != nil {
+				return Result{}, err
+			}
+		} else if !errors.Is(err, errWidened) {
+			return result, err
+		}
+		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
+			return Result{}, err
+		}
+	}
 }
 
 // withdraw cancels an attempt whose source has changed, unless it is handed off.

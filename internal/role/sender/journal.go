@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,6 +32,7 @@ const journalVersion = 3
 // exported field names are stored, and must not change.
 type attempt struct {
 	Version int
+	Sum     digest.Hash `cbor:",omitzero"` // see [attempt.encode]; releases up to 9f0f77b wrote none
 	Offer   signed.Message
 	Listing digest.Hash // of the encoded listing
 	Stamp   digest.Hash // the source's fingerprint, when the journal's hashes were last known to match it
@@ -49,9 +51,10 @@ type attempt struct {
 	HandedOff bool        `cbor:",omitempty"` // a run has said that it is safe to go offline
 	Touched   digest.Hash `cbor:",omitzero"`  // hash of the source's entries at the handoff, if their times or modes were not the listing's
 
-	Stated   stated `cbor:",omitzero"`  // by its first request, if it replaces a delivery
-	GaveWay  bool   `cbor:",omitempty"` // see [send.giveWay]
-	BadLoans int    `cbor:",omitempty"` // counts the attempts in a row that could not have what they borrowed
+	Stated   stated        `cbor:",omitzero"`  // by its first request, if it replaces a delivery
+	GaveWay  bool          `cbor:",omitempty"` // see [send.giveWay]
+	BadLoans int           `cbor:",omitempty"` // counts the attempts in a row that could not have what they borrowed
+	Waited   time.Duration `cbor:",omitempty"` // for missing copies of the borrowed lots, in all its runs
 
 	// Only a migrated journal has Former: the earlier deliveries of its command.
 	Former []delivery.ID `cbor:",omitempty"`
@@ -163,7 +166,9 @@ func readAttempt(dir string) (*attempt, error) {
 		return nil, fault.Local.Wrap(err)
 	}
 	a, err := codec.Decode[attempt](data)
-	if err == nil && (a.Version < 1 || a.Version > journalVersion) {
+	if err == nil && !a.isIntact(data) {
+		err = errors.New("it is damaged")
+	} else if err == nil && (a.Version < 1 || a.Version > journalVersion) {
 		err = fmt.Errorf("format %d, where this program reads up to format %d", a.Version, journalVersion)
 	}
 	if a.dir = dir; err == nil && a.Version < journalVersion {
@@ -190,7 +195,23 @@ func (j *journal) forgetRows() error {
 func (j *journal) save(a *attempt) error { return a.save(j.disk) }
 
 func (a *attempt) save(d disk.Disk) error {
-	return fault.Local.Wrap(d.WriteFile(attemptFile(a.dir), codec.Encode(a), 0o600))
+	return fault.Local.Wrap(d.WriteFile(attemptFile(a.dir), a.encode(), 0o600))
+}
+
+// blankSum stands in the place of an attempt's checksum while that is computed.
+var blankSum = digest.Sum("attempt's blank sum")
+
+// encode returns the attempt's file. Its checksum is over the bytes, so that it holds whichever fields a reader knows.
+func (a *attempt) encode() []byte {
+	summed := *a
+	summed.Sum = blankSum
+	summed.Sum = digest.Sum("attempt", codec.Encode(summed))
+	return codec.Encode(summed)
+}
+
+// isIntact reports whether data, from which a was decoded, has the checksum that it states.
+func (a *attempt) isIntact(data []byte) bool {
+	return a.Sum == digest.Hash{} || a.Sum == digest.Sum("attempt", bytes.Replace(data, a.Sum[:], blankSum[:], 1))
 }
 
 func rowEntryBytes(g geometry.Geometry) int { return (1 + g.Width()) * digest.Size }

@@ -4,9 +4,11 @@ package sender
 // makes "safe" cover the borrowed lots too.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton/internal/core/delivery"
@@ -82,16 +84,15 @@ func (s *send) checkLendersHolders(ctx context.Context) error {
 
 func (s *send) custodyOf(ctx context.Context, lender *record.Record, lots delivery.LotSet) (census.Report, error) {
 	return progress.Await(ctx, s.Progress, func() (census.Report, error) {
-		return recipient.CustodyOfLots(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: progress.New(s.Progress.Warn), Delivery: lender.ID, Records: s.records}, lots)
+		return recipient.CustodyOfLots(ctx, recipient.Options{Home: s.Home, Client: s.Client, Progress: progress.New(s.Progress.Warn), Delivery: lender.ID, Records: s.records}, lots, s.Copies)
 	})
 }
 
 // tendLender orders the missing copies of the borrowed lots, until a census finds them all. It returns
-// errUnborrowed if some lots are lost, or after timeout, unless timeout is 0. count takes the census, and may end
-// the wait by returning no report.
-func (s *send) tendLender(ctx context.Context, timeout time.Duration, count func(*refill) (*census.Report, error)) (err error) {
-	f := &refill{send: s, placed: map[int][]placedCopy{}, named: map[identity.ID]delivery.LotSet{}}
-	for began := time.Now(); ; {
+// errUnborrowed if some lots are lost. count takes the census, and may end the wait by returning no report.
+func (s *send) tendLender(ctx context.Context, count func(*refill) (*census.Report, error)) (err error) {
+	f := &refill{send: s, placed: map[int][]placedCopy{}, named: map[identity.ID]delivery.LotSet{}, orderedAt: time.Now()}
+	for {
 		if f.lender, err = s.editor().own(ctx, s.attempt.lenderID()); err != nil {
 			return err
 		} else if f.lender.Release != nil {
@@ -101,9 +102,13 @@ func (s *send) tendLender(ctx context.Context, timeout time.Duration, count func
 		}
 		countedAt := time.Now()
 		held, err := count(f)
-		if err != nil || held == nil || held.Verdict == placement.Safe {
+		switch {
+		case err != nil || held == nil:
 			return err
-		} else if held.Verdict == placement.Lost || timeout > 0 && wait.Since(began) > timeout {
+		case held.Verdict == placement.Safe:
+			s.patch.lapses = countedAt.Add(tuning.ReceiptLife)
+			return nil
+		case held.Verdict == placement.Lost:
 			return errUnborrowed
 		}
 		s.Progress.Wait(fmt.Sprintf("%d parts of the earlier version lack a copy, which the relays make again", held.Health.Short))
@@ -111,37 +116,49 @@ func (s *send) tendLender(ctx context.Context, timeout time.Duration, count func
 		if f.order(ctx, *held, countedAt) { // count often, so as not to miss the moment at which all copies exist
 			longest = tuning.ReceiptLife / 2
 		}
-		if err := wait.Sleep(ctx, min(tuning.SearchPause+wait.Since(began)/4, longest)); err != nil {
+		if err := wait.Sleep(ctx, min(tuning.SearchPause+wait.Since(f.orderedAt)/4, longest)); err != nil {
 			return err
 		}
 	}
 }
 
-// awaitLender holds the handoff back until every borrowed lot has all its copies, for about as long as a new attempt would take.
+// awaitLender holds the handoff back until every borrowed lot has all its copies. The attempt's runs together wait
+// for about as long as a new attempt would take.
 func (r *run) awaitLender(ctx context.Context) error {
-	if !r.attempt.patch().Borrows() || r.known != nil && r.known.Certificate != nil {
+	if !r.attempt.patch().Borrows() {
 		return nil
 	}
 	t := r.Home.Network.Timers
 	timeout := max(2*(t.RelayDown+t.Grace+2*t.Turn), time.Duration(float64(r.attempt.bytes())/newTryRate*float64(time.Second)))
-	return r.tendLender(ctx, timeout, func(f *refill) (*census.Report, error) {
+	began, earlier := time.Now(), r.attempt.Waited
+	return r.tendLender(ctx, func(f *refill) (*census.Report, error) {
 		held, err := r.custodyOf(ctx, f.lender, f.lots)
-		return &held, err
+		if err != nil || held.Verdict == placement.Safe {
+			return &held, err
+		}
+		if r.attempt.Waited = earlier + time.Since(began); r.attempt.Waited > timeout {
+			err = errUnborrowed
+		}
+		return &held, cmp.Or(r.journal.save(r.attempt), err)
 	})
 }
 
-// uploadAndCount is [send.upload]. For a patch that borrows, it then counts its own copies and the borrowed ones at one time.
-// The version is on record by then, so it waits as long as any upload would.
+// uploadAndCount is [send.upload]. For a patch that borrows, it ends once the receipts for its own copies and for
+// the borrowed ones all count. The version is on record by then, so it waits as long as any upload would.
 func (s *send) uploadAndCount(ctx context.Context, known *record.Record) (Result, error) {
 	for {
 		result, err := s.upload(ctx, known)
 		if err != nil || !s.attempt.patch().Borrows() {
 			return result, err
 		}
+		if wait.Since(s.patch.lapses) < 0 {
+			result.lapses = slices.MinFunc([]time.Time{result.lapses, s.patch.lapses}, time.Time.Compare)
+			return result, nil
+		}
 		if known, err = s.editor().own(ctx, s.attempt.id()); err != nil {
 			return Result{}, err
 		}
-		err = s.tendLender(ctx, 0, func(*refill) (_ *census.Report, err error) {
+		err = s.tendLender(ctx, func(*refill) (_ *census.Report, err error) {
 			var held recipient.CustodyReport
 			if result, held, err = s.count(ctx, known); result.Delivered {
 				held.Lent = nil
@@ -170,6 +187,6 @@ func (s *send) giveUpLoan(ctx context.Context) (Result, error) {
 		return Result{}, fault.WithHint(fmt.Errorf("the relays have lost parts that delivery %s takes from the earlier version", known.ID.Short()),
 			"to upload those, send the files with --replaces "+known.ID.Short())
 	}
-	s.badLoans++
+	s.badLoans = max(s.badLoans, s.attempt.BadLoans+1)
 	return Result{}, s.pass(known, unborrowed)
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,7 @@ type patching struct {
 	index  patch.Index // of the whole version
 	lender []byte      // see [statement.Patch]
 	reread bool        // the parts of the source that need a second read have had it
+	lapses time.Time   // when the last census that found all copies of the borrowed lots becomes too old to count
 }
 
 // patch returns the attempt's patch statement, or nil if the attempt is not a patch.
@@ -232,18 +234,19 @@ func (s *send) keepPatch(a *attempt, p *patching) error {
 	return errors.Join(m.KeepRecipe(p.Encode()), m.KeepIndex(p.index), m.KeepLender(p.lender), m.KeepWholeRoots(digest.Join(roots)))
 }
 
-// resumePatch sets s.patch to the attempt's. It returns errChanged if the home has lost the patch.
+// resumePatch sets s.patch to the attempt's. It returns errChanged if the home has lost the patch, or has another.
 func (s *send) resumePatch() error {
 	stated := s.attempt.patch()
 	if stated == nil || s.patch != nil {
 		return nil
 	}
-	m, err := memo.Open(s.Home, s.attempt.id())
+	id := s.attempt.id()
+	m, err := memo.Open(s.Home, id)
 	if err != nil {
 		return err
 	}
 	p := &patching{recipe: m.Recipe(), index: m.Index(), lender: m.Lender()}
-	if p.Patch, err = patch.Decode(stated.Whole, p.recipe); err != nil || !p.index.Fits(stated.Whole) {
+	if p.Patch, err = patch.Decode(stated.Whole, p.recipe); err != nil || !p.index.Fits(stated.Whole) || merkle.Root(id, p.LotRoots(id)) != stated.Root {
 		return errChanged
 	}
 	if stated.Borrows() {

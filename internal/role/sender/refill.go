@@ -34,6 +34,8 @@ type refill struct {
 	lots   delivery.LotSet                 // that are borrowed
 	placed map[int][]placedCopy            // the copies that were ordered, by lot, while the lot has too few
 	named  map[identity.ID]delivery.LotSet // the lots in the placement that the refill has signed for each relay
+
+	orderedAt time.Time // of the last order, or of the refill's start
 }
 
 type placedCopy struct {
@@ -48,7 +50,7 @@ func (f *refill) order(ctx context.Context, held census.Report, countedAt time.T
 	counts, placer := placement.NewCounter(terms, held.Roster).Count(held.Evidence.Shown), f.newPlacer(held)
 	room := min(transport.MaxFlows(), wire.MaxOrders) // this also bounds what a fault of the sender's own line can set off
 	for lot := range f.lots.All() {
-		missing := counts[lot].Missing(terms.Copies)
+		missing := counts[lot].Missing(held.Wanted)
 		if missing == 0 || counts[lot].Sources == 0 { // keepers rebuild a lot with no source at once
 			delete(f.placed, lot)
 			continue
@@ -69,7 +71,9 @@ func (f *refill) order(ctx context.Context, held census.Report, countedAt time.T
 			orders[relay.ID], coming = append(orders[relay.ID], wire.LotOrder{Lot: lot, Peers: sourcesOf(held, lot)}), true
 		}
 	}
-	f.place(ctx, held, orders)
+	if f.place(ctx, held, orders); len(orders) > 0 {
+		f.orderedAt = time.Now()
+	}
 	return coming
 }
 

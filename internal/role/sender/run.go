@@ -184,8 +184,6 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 		}
 		if err := wait.Until(ctx, r.declared); err != nil {
 			return nil, err
-		} else if err := r.awaitLender(ctx); err != nil {
-			return nil, err
 		}
 		if err := r.checkSource(ctx); err != nil {
 			return nil, err
@@ -285,16 +283,4 @@ func (r *run) checkReleased(err error) error {
 		return quorum.ErrReleased
 	}
 	return nil
-}
-
-// gate checks the conditions of a handoff, and certifies the roll call if they hold.
-func (r *run) gate(ctx context.Context, j upload.Certify) (machine.Event, error) {
-	if short := r.checkPorts(ctx, j.Call, j.Roster); short != nil {
-		r.Progress.WaitOut(short)
-		return upload.Certified{Short: true}, nil
-	}
-	if err := r.followRevocations(ctx); err != nil {
-		return nil, err
-	}
-	return r.certify(ctx, j.Call)
 }
