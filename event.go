@@ -16,6 +16,7 @@ import (
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
+	"baton/internal/core/identity"
 	"baton/internal/core/printable"
 	"baton/internal/home/eventlog"
 	"baton/internal/home/notify"
@@ -118,7 +119,7 @@ func (c *Client) newEvent(e watch.Event) Event {
 	}
 	shown.Text = fmt.Sprintf("%s: delivery %s, %s from %s", e.Kind, s.Delivery.Short(), humanize.Bytes(uint64(s.Bytes)), shown.sender())
 	if e.About != nil {
-		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, shown.recipient(), s.Delivery.Short())
+		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, c.recipientIn(shown), s.Delivery.Short())
 	}
 	if e.About != nil && e.About.Team != nil && shown.Kind != EventRevoked {
 		shown.Text += ", by " + e.About.ID.String()
@@ -129,7 +130,8 @@ func (c *Client) newEvent(e watch.Event) Event {
 		shown.Text += ": " + e.About.ReasonText
 	}
 	if len(e.Late) > 0 {
-		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, firstFew(each(shown.Unsigned, Recipient.nameOrID)), s.Delivery.Short())
+		names := each(shown.Unsigned, func(r Recipient) string { return c.ownName(s.From, r) })
+		shown.Text = fmt.Sprintf("%s: %s, delivery %s", e.Kind, firstFew(names), s.Delivery.Short())
 	}
 	if s.Delivery == (DeliveryID{}) {
 		shown.Text = fmt.Sprintf("%s: the watch", e.Kind)
@@ -142,38 +144,22 @@ func (c *Client) newEvent(e watch.Event) Event {
 
 func (e Event) sender() string { return printable.Text(cmp.Or(e.FromName, e.From.String())) }
 
-func (e Event) recipient() string {
+// recipientIn is [Client.ownName] for the recipient that e is about, or "".
+func (c *Client) recipientIn(e Event) string {
 	if e.Recipient == nil {
 		return ""
 	}
-	return e.Recipient.nameOrID()
+	return c.ownName(e.From, *e.Recipient)
 }
 
-// nameOrID returns the user's own name for r, or else its id. The result holds no text that another user wrote.
-func (r Recipient) nameOrID() string { return printable.Text(cmp.Or(r.Name, r.ID.String())) }
-
-// topic returns e's subject, and the subjects of the delivery's earlier events that e supersedes.
-func (e Event) topic() (topic string, undoes []string) {
-	const arrival, hindrance = "arrival", "hindrance"
-	switch e.Kind {
-	case EventArrived:
-		return arrival, []string{hindrance}
-	case EventReceived:
-		return "", []string{hindrance}
-	case EventUntrusted, EventFailed, EventEnded, EventBlocked, EventUnblocked:
-		return hindrance, []string{arrival, hindrance}
-	case EventSafe, EventShort, EventEndangered, EventLost, EventUnknown:
-		topic = "custody"
-	case EventDelivered, EventCancelled, EventExpired:
-		topic = "end"
-	case EventSigned, EventRecipientFailed, EventRevoked:
-		if topic = e.Recipient.ID.String(); e.Recipient.Team != nil {
-			topic = e.Recipient.Team[0].ID.String()
-		}
-	default:
-		return "", nil
+// ownName returns the user's own name for a recipient of sender's, or else its id. The result holds no text that
+// another user wrote: a link or a team has its name only for the user who added it.
+func (c *Client) ownName(sender ID, r Recipient) string {
+	if (r.Link || r.Team != nil) && identity.ID(cmp.Or(r.AddedBy.ID, sender)) != c.home.ID() {
+		contacts, _ := c.home.Contacts() // the id will do
+		r.Name = contacts.NameOf(identity.ID(r.ID))
 	}
-	return topic, []string{topic}
+	return printable.Text(cmp.Or(r.Name, r.ID.String()))
 }
 
 // Hooks say where events are sent. Each event is appended to a log in the home, in which each hook has a cursor.
@@ -270,6 +256,10 @@ func outboxDir(user *account.Account, kind, subject string) (string, error) {
 	return user.Home.WorkDir(kind, outboxName(subject))
 }
 
+func spellsIn(outbox string) *account.Spells {
+	return account.OpenSpells(filepath.Join(outbox, "spells.1"))
+}
+
 func outboxName(subject string) string { return digest.Sum("outbox", []byte(subject)).String() }
 
 // waitDir returns the outbox folder of a [Client.Wait]. Earlier versions derived the folder's name from Exec as
@@ -286,18 +276,17 @@ func (h Hooks) waitDir(user *account.Account, id deliveryID) (string, error) {
 }
 
 // post queues an event for all hooks except the kind that aboutHook names.
-func post(outbox *notify.Outbox, e Event, aboutHook string) error {
+func (c *Client) post(outbox *notify.Outbox, e Event, aboutHook string) error {
 	body, err := e.JSON()
 	if err != nil {
 		return err
 	}
 	m, delivery, from := notify.Message{ID: e.ID, Body: body, About: aboutHook}, "", ""
-	m.Topic, m.Undoes = e.topic()
 	if e.Delivery != (DeliveryID{}) {
 		delivery, from = e.Delivery.String(), e.sender()
 	}
 	for _, variable := range []string{
-		"EVENT=" + string(e.Kind), "EVENT_ID=" + e.ID, "DELIVERY=" + delivery, "FROM=" + from, "RECIPIENT=" + e.recipient(),
+		"EVENT=" + string(e.Kind), "EVENT_ID=" + e.ID, "DELIVERY=" + delivery, "FROM=" + from, "RECIPIENT=" + c.recipientIn(e),
 		"PATH=" + e.Path, "TITLE=" + printable.Text(e.Title), "MHL=" + e.HashList,
 	} {
 		m.Env = append(m.Env, []byte("BATON_"+variable))
@@ -325,7 +314,7 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 	}
 	status, err := on(ctx, c, delivery, func(user *account.Account, id deliveryID) (account.Status, error) {
 		if len(hooks) == 0 {
-			return user.AwaitDelivered(ctx, id, o.Node, nil, func(account.Status) error { return nil })
+			return user.AwaitDelivered(ctx, id, o.Node, nil, new(account.Spells), func(account.Status) error { return nil })
 		}
 		dir, err := o.waitDir(user, id)
 		if err != nil {
@@ -336,13 +325,13 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 			return account.Status{}, err
 		}
 		defer outbox.Close()
-		status, err := user.AwaitDelivered(ctx, id, o.Node, outbox.History(id.String()), func(s account.Status) error {
+		status, err := user.AwaitDelivered(ctx, id, o.Node, outbox.History(id.String()), spellsIn(dir), func(s account.Status) error {
 			viewer, err := user.Viewer()
 			if err != nil {
 				return err
 			}
 			for _, e := range viewer.Events(s, outbox.History(id.String())) {
-				if err := post(outbox, c.newEvent(watch.Event{Event: e}), ""); err != nil {
+				if err := c.post(outbox, c.newEvent(watch.Event{Event: e}), ""); err != nil {
 					return err
 				}
 			}

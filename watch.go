@@ -139,7 +139,7 @@ func (w *watcher) run(ctx context.Context, user *account.Account, hooks []notify
 		w.Started(w.Out)
 	}
 	return w.serve(ctx, outbox, watch.Run, watch.Config{
-		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, pastName),
+		Account: user, Folder: folder, Began: began, PastFile: filepath.Join(dir, pastName), Spells: spellsIn(dir),
 		Trusted: w.trusted, Requests: w.Requests, Fetch: w.fetch,
 		Hold:    func(ctx context.Context, id deliveryID) { w.client.Hold(ctx, DeliveryID(id)) },
 		Discard: func(id deliveryID, out string) error { return w.client.DiscardPartial(DeliveryID(id), out) },
@@ -218,7 +218,7 @@ func (w *watcher) trusted() ([]identity.ID, error) { return w.client.home.People
 
 func (w *watcher) tell(outbox *notify.Outbox, e watch.Event) error {
 	shown := w.client.newEvent(e)
-	if err := post(outbox, shown, ""); err != nil {
+	if err := w.client.post(outbox, shown, ""); err != nil {
 		return err
 	}
 	w.see(shown)
@@ -241,7 +241,7 @@ func (w *watcher) tellSetback(outbox *notify.Outbox, s notify.Setback) error {
 		return err
 	}
 	e.Text, e.Error, e.Code = fmt.Sprintf("%s: the %s, on %s", e.Kind, s.Hook, e.Text), s.Err.Error(), int(fault.Other)
-	if err = post(outbox, e, s.Hook); err == nil {
+	if err = w.client.post(outbox, e, s.Hook); err == nil {
 		w.see(e)
 	}
 	return err

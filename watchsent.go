@@ -52,6 +52,8 @@ func (c *Client) WatchSent(ctx context.Context, o WatchSentOptions) error {
 			o.Started()
 		}
 		readTitles := func(ctx context.Context, all []account.Status) { c.ReadLabels(ctx, each(all, statusOf)...) }
-		return w.serve(ctx, outbox, watch.RunSent, watch.Config{Account: user, PastFile: filepath.Join(dir, pastName), Overdue: o.Overdue, ReadTitles: readTitles})
+		return w.serve(ctx, outbox, watch.RunSent, watch.Config{
+			Account: user, PastFile: filepath.Join(dir, pastName), Spells: spellsIn(dir), Overdue: o.Overdue, ReadTitles: readTitles,
+		})
 	})
 }

@@ -45,7 +45,7 @@ func TestAFailedHookFailsTheWaitForReceipts(t *testing.T) {
 	ct.Fails(t, s.try(s.alice, args...), 1, "not every event was taken")
 	fix()
 	s.run(s.alice, args)
-	ct.Check(t, ct.Want("the events", taken(), "handed_off collected delivered signed"))
+	ct.Check(t, ct.Want("the events", taken(), "handed_off collected delivered signed delivered"))
 }
 
 func TestAHookIsToldOfADeliveryInDanger(t *testing.T) {

@@ -10,17 +10,18 @@ import (
 	"net"
 	"net/textproto"
 	"net/url"
+	"os"
+	"slices"
 	"strconv"
-	"time"
+	"strings"
+	"sync/atomic"
 
 	"github.com/wneessen/go-mail"
+	"golang.org/x/net/idna"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 )
-
-// mailTimeout is how long a mail server may take to answer.
-const mailTimeout = 2 * time.Minute
 
 // MailOptions say who gets mails, and through which server.
 type MailOptions struct {
@@ -37,7 +38,9 @@ type mailer struct {
 	server  *url.URL
 	address string // to dial
 	tls     *tls.Config
-	local   bool // the server is on this machine
+	local   bool   // the server is on this machine
+	name    string // of this machine
+	refused *atomic.Pointer[loginRefusal]
 }
 
 // Mail returns a hook that mails each message. It insists on TLS unless the server is on this machine.
@@ -60,7 +63,9 @@ func Mail(o MailOptions) (Hook, error) {
 	}
 	o.From = cmp.Or(o.From, o.To[0])
 	host := server.Hostname()
+	name, _ := os.Hostname() // else the greeting has the address
 	hook := mailer{
+		name: name, refused: new(atomic.Pointer[loginRefusal]),
 		MailOptions: o, server: server, address: net.JoinHostPort(host, strconv.FormatUint(port, 10)),
 		tls: &tls.Config{ServerName: host, MinVersion: tls.VersionTLS12}, local: host == "localhost" || net.ParseIP(host).IsLoopback(),
 	}
@@ -74,7 +79,18 @@ func (mailer) Kind() string { return "mail" }
 
 func (h mailer) envelope() (*mail.Msg, error) {
 	msg := mail.NewMsg(mail.WithNoDefaultUserAgent())
-	return msg, cmp.Or(msg.To(h.To...), msg.From(h.From))
+	if err := cmp.Or(msg.To(h.To...), msg.From(h.From)); err != nil {
+		return nil, err
+	}
+	for _, address := range slices.Concat(msg.GetTo(), msg.GetFrom()) {
+		at := strings.LastIndex(address.Address, "@") + 1
+		domain, err := idna.Punycode.ToASCII(strings.ToLower(address.Address[at:]))
+		if err != nil {
+			return nil, err
+		}
+		address.Address = address.Address[:at] + domain
+	}
+	return msg, nil
 }
 
 func (h mailer) Tell(ctx context.Context, m Message) error {
@@ -86,11 +102,11 @@ func (h mailer) Tell(ctx context.Context, m Message) error {
 	if err != nil {
 		return err
 	}
-	msg.Subject(subject)
+	msg.Subject(strings.ReplaceAll(subject, "=?", "= ?")) // a reader would decode what looks like an encoded word
 	msg.SetBodyString(mail.TypeTextPlain, text)
 	msg.SetMessageIDWithValue(digest.Sum("mail", []byte(m.ID), m.Body).String()[:40] + "@baton.invalid") // a repeat is the same mail
 	msg.SetGenHeader("Auto-Submitted", "auto-generated")
-	if err = h.send(ctx, msg); err == nil || msg.IsDelivered() {
+	if err = h.send(ctx, msg, m.notes); err == nil {
 		return nil
 	}
 	err = fmt.Errorf("%s: %w", h.server.Host, err)
@@ -103,42 +119,9 @@ func (h mailer) Tell(ctx context.Context, m Message) error {
 // isPassing reports whether err is temporary. A permanent refusal or an untrusted server is not: a person must fix
 // those.
 func isPassing(err error) bool {
-	if refusal, is := errors.AsType[*mail.SendError](err); is {
-		return refusal.ErrorCode()/100 != 5
-	} else if refusal, is := errors.AsType[*textproto.Error](err); is {
+	if refusal, is := errors.AsType[*textproto.Error](err); is {
 		return refusal.Code/100 != 5
 	}
 	_, ofNetwork := errors.AsType[net.Error](err)
 	return ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-}
-
-func (h mailer) send(ctx context.Context, msg *mail.Msg) error {
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	host, dial, policy := h.server.Hostname(), new(net.Dialer).DialContext, mail.TLSMandatory
-	if h.server.Scheme == "smtps" {
-		dial, policy = (&tls.Dialer{Config: h.tls}).DialContext, mail.NoTLS // the policy is only about STARTTLS
-	} else if h.local {
-		policy = mail.NoTLS
-	}
-	options := []mail.Option{
-		mail.WithTLSPolicy(policy), mail.WithTLSConfig(h.tls), mail.WithTimeout(mailTimeout),
-		// The library heeds a context only while it dials.
-		mail.WithDialContextFunc(func(dialling context.Context, network, _ string) (net.Conn, error) {
-			conn, err := dial(dialling, network, h.address)
-			if err == nil {
-				context.AfterFunc(ctx, func() { _ = conn.Close() })
-			}
-			return conn, err
-		}),
-	}
-	if h.Password != "" {
-		options = append(options, mail.WithUsername(h.server.User.Username()), mail.WithPassword(h.Password),
-			mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin))
-	}
-	client, err := mail.NewClient(host, options...)
-	if err != nil {
-		return err
-	}
-	return client.DialAndSendWithContext(ctx, msg)
 }

@@ -41,7 +41,7 @@ func TestWhatAMailServersAnswersLeadTo(t *testing.T) {
 		h, _ := hook.(mailer)
 		h.local, h.tls.RootCAs = false, roots
 		c.change(&h)
-		err = h.Tell(t.Context(), Message{ID: "d.a"})
+		err = h.Tell(t.Context(), Message{ID: "d.a", notes: t.TempDir()})
 		mails := c.server.Take()
 		if !map[string]bool{sent: err == nil, retried: fault.Later.Has(err), passed: errors.Is(err, errRetryable)}[c.want] || (len(mails) == 1) != (c.want == sent) {
 			t.Errorf("%s gives %d mails and %v, want it %s", name, len(mails), err, c.want)

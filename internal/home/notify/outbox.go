@@ -49,13 +49,9 @@ type Message struct {
 	// About is set if the message reports a [Setback], and is the kind of the hook that had it. That hook does not
 	// get the message.
 	About string `json:",omitempty"`
-	// Undoes lists the topics of the subject's earlier messages that this message supersedes. If such a message is
-	// retried after the hook has accepted this one, this one is sent again after it, so that the hook's last
-	// message is true.
-	Topic  string   `json:",omitempty"`
-	Undoes []string `json:",omitempty"`
 
-	lock string // the file that a command locks while it handles the message
+	lock  string // the file that a command locks while it handles the message
+	notes string // the folder in which a hook keeps what all of the home's runs must know
 }
 
 // A Hook is told of messages, one at a time unless a call takes over an hour.
@@ -71,6 +67,7 @@ type Outbox struct {
 	stream
 	tracker *progress.Tracker
 	queues  []*queue
+	absent  []string // the kinds of hook that earlier runs had, and this one lacks
 	stop    func()
 	setback func(*Outbox, Setback)
 
@@ -141,18 +138,20 @@ func (o *Outbox) load(hooks []Hook) error {
 	}
 	o.posted, o.last = historiesOf(entries), lastNumber(entries)
 	for _, hook := range hooks {
-		at, err := o.cursor(hook.Kind(), o.tracker.Warn)
+		at, err := o.cursorOf(hook)
 		if err != nil {
 			return err
 		}
 		if missing := at.missing(entries); missing > 0 {
 			o.tracker.Warn(fmt.Sprintf("%s is damaged, and lacks %d events that the %s had not taken", printable.Text(o.log.Path()), missing, hook.Kind()))
 		}
-		o.queues = append(o.queues, &queue{Hook: hook, wake: wait.NewSignal(), letters: at.waiting(hook.Kind(), entries), through: at.Through})
+		o.queues = append(o.queues, &queue{Hook: hook, wake: wait.NewSignal(), letters: at.waiting(hook.Kind(), entries), through: at.Through, moved: true})
 		o.last = max(o.last, at.Through) // the log may be an older copy
 	}
+	o.saveOrWarn() // a cursor is what tells later runs of its hook
 	o.warnOfStranded(entries)
-	return nil
+	o.absent, err = o.absentKinds()
+	return err
 }
 
 // Close stops the hooks. What they have not been told stays for the next run.
@@ -172,8 +171,8 @@ func (o *Outbox) History(subject string) []string {
 	return slices.Clone(o.posted[subject])
 }
 
-// Post queues m for every hook, unless it was posted before. The message then survives a power cut. While it can't be
-// written to disk, the hooks get it from memory, and a later run treats it as not posted.
+// Post queues m for every hook of this and earlier runs, unless it was posted before. The message then survives a
+// power cut. While it can't be written to disk, the hooks get it from memory, and a later run treats it as not posted.
 func (o *Outbox) Post(m Message) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -181,7 +180,7 @@ func (o *Outbox) Post(m Message) {
 		return
 	}
 	o.posted.add(m.ID)
-	e := entry{Message: m}
+	e := entry{Message: m, Absent: o.absent}
 	for _, q := range o.queues {
 		if q.Kind() != m.About {
 			e.For = append(e.For, q.Kind())
@@ -257,7 +256,7 @@ func (o *Outbox) begin(q *queue) *telling {
 		return nil
 	}
 	l := due[0]
-	l.running = true
+	l.running, l.notes = true, o.log.Dir
 	l.lock = filepath.Join(o.dir, fmt.Sprintf("%s.%d.running", q.Kind(), l.Number))
 	return &telling{Message: l.Message, letter: l, done: make(chan struct{})}
 }

@@ -23,7 +23,7 @@ type queue struct {
 }
 
 func (q *queue) cursor() cursor {
-	c := cursor{Through: q.through}
+	c := cursor{Through: q.through, Target: targetOf(q.Hook)}
 	for _, l := range q.letters {
 		if l.Number <= q.through {
 			c.Open = append(c.Open, l.Number)
@@ -35,23 +35,24 @@ func (q *queue) cursor() cursor {
 	return c
 }
 
-// finish takes l off the queue, unless it undoes a letter that is still to be repeated.
+// finish takes l off the queue, unless it has overtaken a letter of its subject. It is then sent again after that
+// one, so that the hook's last message about the subject is the latest.
 func (q *queue) finish(l *letter) {
-	if l.Taken = true; !q.undoes(l) {
+	if l.Taken = true; !q.overtakes(l) {
 		q.letters = slices.DeleteFunc(q.letters, func(other *letter) bool { return other == l })
 	}
 	q.through, q.moved = max(q.through, l.Number), true
 	q.wake.Raise()
 }
 
-func (q *queue) undoes(l *letter) bool {
+func (q *queue) overtakes(l *letter) bool {
 	return slices.ContainsFunc(q.letters[:slices.Index(q.letters, l)], func(earlier *letter) bool {
-		return slices.Contains(l.Undoes, earlier.Topic) && subjectOf(earlier.ID) == subjectOf(l.ID)
+		return subjectOf(earlier.ID) == subjectOf(l.ID)
 	})
 }
 
-// rests reports whether the hook has taken l, and l only waits to follow the repeat of a letter that it undoes.
-func (q *queue) rests(l *letter) bool { return l.Taken && q.undoes(l) }
+// rests reports whether the hook has taken l, and l only waits to follow the repeat of a letter that it has overtaken.
+func (q *queue) rests(l *letter) bool { return l.Taken && q.overtakes(l) }
 
 // due returns the letters that the hook is to be told of next.
 func (q *queue) due() []*letter {

@@ -41,11 +41,17 @@ func (o *Outbox) warnOfStranded(entries []entry) {
 			}
 			seen[kind] = true
 			at, _ := o.cursor(kind, o.tracker.Warn) // the run that has the hook says what is wrong
-			if waiting := at.waiting(kind, entries); len(waiting) > 0 {
-				o.tracker.Warn(fmt.Sprintf("this run has no %s, and %d of the earlier events wait for one", kind, len(waiting)))
+			if waiting := stranded(kind, at.waiting(kind, entries)); waiting > 0 {
+				o.tracker.Warn(fmt.Sprintf("this run has no %s, and %d of the earlier events wait for one", kind, waiting))
 			}
 		}
 	}
+}
+
+// stranded counts the letters that were posted while a hook of that kind was in use. The others are worth no
+// warning, since the user may have given the hook up for good.
+func stranded(kind string, letters []*letter) int {
+	return len(slices.DeleteFunc(letters, func(l *letter) bool { return !slices.Contains(l.For, kind) }))
 }
 
 // beside returns the streams of the other outboxes in the same folder.
@@ -111,7 +117,7 @@ func (o *Outbox) HistoriesBeside(owner string) (all []map[string][]string) {
 }
 
 func (o *Outbox) inheritAll(owner string) error {
-	if !o.isOwnedBy(owner) {
+	if byHand := len(o.queues) == 0 && len(o.absent) > 0; !byHand && !o.isOwnedBy(owner) {
 		if err := disk.WriteFile(filepath.Join(o.dir, ownerName), []byte(owner), 0o600); err != nil {
 			o.tracker.Warn(err.Error())
 		}
@@ -121,11 +127,11 @@ func (o *Outbox) inheritAll(owner string) error {
 		for _, q := range o.queues {
 			letters, _, unread := o.waitingIn(other, q.Kind())
 			unmigrated, _ := oldFiles(filepath.Join(other.dir, oldFolder, q.Kind()))
-			if count := len(letters) + len(unmigrated); count == 0 {
+			if len(letters)+len(unmigrated) == 0 {
 				err = errors.Join(err, unread)
 			} else if other.isOwnedBy(owner) {
 				err = errors.Join(err, other.ifClosed(func() error { return o.inherit(q, other) }))
-			} else {
+			} else if count := stranded(q.Kind(), letters) + len(unmigrated); count > 0 {
 				o.tracker.Warn(fmt.Sprintf("%d events of %s wait for the %s of a watch on another folder", count, printable.Text(other.dir), q.Kind()))
 			}
 		}
@@ -140,7 +146,7 @@ func (o *Outbox) waitingIn(other stream, kind string) (_ []*letter, past cursor,
 		return nil, past, err
 	}
 	entries, err := other.read()
-	return at.waiting(kind, entries), cursor{Through: max(at.Through, lastNumber(entries))}, err
+	return at.waiting(kind, entries), cursor{Through: max(at.Through, lastNumber(entries)), Target: at.Target}, err
 }
 
 // inherit copies what waits in a closed stream into this one, and then moves the other's cursor past it.

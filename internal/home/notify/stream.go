@@ -21,12 +21,14 @@ const streamPrefix = "hooks/"
 type entry struct {
 	Number int64    // counts the stream's entries, from 1
 	For    []string `json:",omitempty"` // the kinds of hook that are to get it
+	// Absent are more kinds that are to get it. The run that posted it had no such hook, but an earlier run had.
+	Absent []string `json:",omitempty"`
 	Message
 	// Origin is set in an entry that was taken over from another outbox. It is the offset in the log at which the
 	// original entry ends.
 	Origin int64 `json:",omitempty"`
 	// Taken says that the hook has had the message, which is kept only to be sent again after the repeat of a message
-	// that it undoes.
+	// that it has overtaken.
 	Taken bool `json:",omitempty"`
 
 	age int64 // orders the entries that were read from the log, also those of several streams
@@ -37,6 +39,7 @@ type entry struct {
 type cursor struct {
 	Through     int64
 	Open, Taken []int64 `json:",omitempty"`
+	Target      string  `json:",omitempty"` // whose cursor it is; see [targetOf]
 }
 
 // A stream is one outbox's part of the log. Its folder has its lock and its hooks' cursors.
@@ -75,7 +78,9 @@ func lastNumber(entries []entry) int64 {
 	return entries[len(entries)-1].Number
 }
 
-func (s stream) cursorPath(kind string) string { return filepath.Join(s.dir, kind+".cursor.1") }
+const cursorSuffix = ".cursor.1"
+
+func (s stream) cursorPath(kind string) string { return filepath.Join(s.dir, kind+cursorSuffix) }
 
 // cursor reads a hook's cursor. If the file is damaged, it starts from the beginning: a hook may get an event twice,
 // but must not miss one.
@@ -101,7 +106,7 @@ func (s stream) setCursor(kind string, c cursor) error {
 // waiting returns the letters that a hook at c has yet to take.
 func (c cursor) waiting(kind string, entries []entry) (letters []*letter) {
 	for _, e := range entries {
-		if slices.Contains(e.For, kind) && c.awaits(e.Number) {
+		if (slices.Contains(e.For, kind) || slices.Contains(e.Absent, kind)) && c.awaits(e.Number) {
 			e.Taken = e.Taken || slices.Contains(c.Taken, e.Number)
 			letters = append(letters, &letter{entry: e})
 		}
@@ -113,11 +118,11 @@ func (c cursor) awaits(number int64) bool {
 	return number > c.Through || slices.Contains(c.Open, number)
 }
 
-// missing counts the entries that c awaits, and that the log has lost.
+// missing counts the entries that the hook at c has never taken, and that the log has lost.
 func (c cursor) missing(entries []entry) int64 {
-	missing := int64(len(c.Open)) + max(lastNumber(entries)-c.Through, 0)
+	missing := int64(len(c.Open)-len(c.Taken)) + max(lastNumber(entries)-c.Through, 0)
 	for _, e := range entries {
-		if c.awaits(e.Number) {
+		if c.awaits(e.Number) && !slices.Contains(c.Taken, e.Number) {
 			missing--
 		}
 	}

@@ -64,10 +64,10 @@ func (s site) run(failOn string, want outcome, ids ...string) {
 	}
 }
 
-func TestACursorKeepsOnlyTheEventThatItsHookFailedOn(t *testing.T) {
+func TestACursorKeepsTheEventThatItsHookFailedOnAndThoseAfterIt(t *testing.T) {
 	s, all := newSite(t), "d.z d.a d.m"
 	s.run("d.a", outcome{all, all, all, "failed on"}, "d.z", "d.a", "d.m")
-	s.run("", outcome{first: "d.a", history: all}, "d.a")
+	s.run("", outcome{first: "d.a d.m", history: all}, "d.a")
 	s.run("", outcome{history: all})
 }
 

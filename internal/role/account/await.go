@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
-	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
@@ -17,11 +17,11 @@ import (
 
 // AwaitDelivered returns the status once every recipient has signed. It fails if the delivery ends in another way.
 // A recipient's step counts as progress. see is called with each status that is read, which includes the latest
-// verdict if that is worth reporting after the events in h.
-func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, h History, see func(Status) error) (Status, error) {
+// verdict. h has the events that were reported before.
+func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node string, h History, spells *Spells, see func(Status) error) (Status, error) {
 	const first, longest = 100 * time.Millisecond, 5 * time.Second
 	var seen string
-	relays, toldLapsed := Lookouts{}, map[identity.ID]bool{}
+	relays, toldLapsed := NewLookouts(spells), map[identity.ID]bool{}
 	for pause := first; ; pause = min(pause*5/4, longest) {
 		s, err := a.Status(ctx, id, node)
 		if err == nil {
@@ -57,14 +57,19 @@ func (a *Account) AwaitDelivered(ctx context.Context, id delivery.ID, node strin
 type lookout struct {
 	told   placement.Verdict
 	latest placement.Verdict
-	since  time.Time // when latest was first found
 	next   time.Time
 }
 
 // Lookouts follow the verdicts on several deliveries.
-type Lookouts map[delivery.ID]*lookout
+type Lookouts struct {
+	of     map[delivery.ID]*lookout
+	spells *Spells // of the verdicts that may pass
+}
 
-// Judge sets, in each status that awaits receipts, the latest verdict that is worth reporting after its history.
+// NewLookouts returns lookouts that go on from spells.
+func NewLookouts(spells *Spells) Lookouts { return Lookouts{map[delivery.ID]*lookout{}, spells} }
+
+// Judge sets the latest verdict in each status that awaits receipts, and whether it is worth an event.
 // It asks once in each of the keepers' rounds, since they learn nothing sooner. It warns when a delivery is in
 // danger, and when the danger is over.
 func (all Lookouts) Judge(ctx context.Context, a *Account, statuses []Status, history func(delivery.ID) History) {
@@ -72,15 +77,16 @@ func (all Lookouts) Judge(ctx context.Context, a *Account, statuses []Status, hi
 	var due []Status
 	for _, s := range statuses {
 		if !awaited(s) {
+			all.spells.End(s.Delivery)
 			continue
 		}
-		l := all[s.Delivery]
+		l := all.of[s.Delivery]
 		if l == nil {
 			l = &lookout{}
 			if h := history(s.Delivery); len(h) > 0 {
 				l.told, _ = s.lastVerdict(h)
 			}
-			all[s.Delivery] = l
+			all.of[s.Delivery] = l
 		}
 		if !time.Now().Before(l.next) {
 			due = append(due, s)
@@ -91,33 +97,31 @@ func (all Lookouts) Judge(ctx context.Context, a *Account, statuses []Status, hi
 	}
 	for _, s := range due {
 		if ctx.Err() == nil && s.Custody != Released && s.Custody != Uploading { // the record tells of those
-			all[s.Delivery].take(a, s)
+			all.of[s.Delivery].take(a, s, all.spells)
 		}
 	}
 	for i, s := range statuses {
 		if awaited(s) {
-			statuses[i].Custody = all[s.Delivery].told
+			l := all.of[s.Delivery]
+			statuses[i].Custody = cmp.Or(l.latest, l.told)
+			statuses[i].passing = statuses[i].Custody != l.told
 		}
 	}
+	all.spells.Save()
 }
 
-func (l *lookout) take(a *Account, judged Status) {
-	timers, before := a.Home.Network.Timers, l.told
-	l.note(judged.Custody, time.Now(), timers)
-	if l.next = time.Now().Add(timers.Probe); l.told != before && (worrying(l.told) || worrying(before)) {
-		a.Progress.Warn(fmt.Sprintf("delivery %s is %s: %s", judged.Delivery.Short(), l.told, Explain(l.told)))
-	}
-}
-
-// note records a verdict. A relay that reboots makes a safe delivery short, and a relay that leaves is silent
+// take records a verdict. A relay that reboots makes a safe delivery short, and a relay that leaves is silent
 // until the roster drops it. So those verdicts are reported only if they last well beyond such causes.
-func (l *lookout) note(verdict placement.Verdict, now time.Time, timers network.Timers) {
-	if verdict != l.latest {
-		l.latest, l.since = verdict, now
+func (l *lookout) take(a *Account, judged Status, spells *Spells) {
+	timers, before := a.Home.Network.Timers, l.told
+	l.latest, l.next = judged.Custody, time.Now().Add(timers.Probe)
+	mayPass := l.latest == Unknown && l.told != Unknown || l.latest == placement.Short && l.told == placement.Safe
+	if mayPass && time.Since(spells.Since(judged.Delivery, EventKind(l.latest))) < timers.Audit {
+		return
 	}
-	mayPass := verdict == Unknown || verdict == placement.Short && l.told == placement.Safe
-	if !mayPass || now.Sub(l.since) >= timers.Audit {
-		l.told = verdict
+	spells.End(judged.Delivery)
+	if l.told = l.latest; l.told != before && (worrying(l.told) || worrying(before)) {
+		a.Progress.Warn(fmt.Sprintf("delivery %s is %s: %s", judged.Delivery.Short(), l.told, Explain(l.told)))
 	}
 }
 

@@ -73,7 +73,7 @@ func (v Viewer) Events(s Status, h History) (events []Event) {
 		v.eventsOf(s, line, h, add)
 	}
 	last, turns := s.lastVerdict(h)
-	add(s.Custody != "" && s.Custody != last, s.verdictEvent(s.Custody, turns), nil)
+	add(s.Custody != "" && !s.passing && s.Custody != last, s.verdictEvent(s.Custody, turns), nil)
 	if end := EventKind(s.Standing); slices.Contains(ends, end) {
 		add(true, Event{Kind: end, Status: s}, func(t Told) bool {
 			return t.Kind == Signed && !s.signedSecond(t, h) || t.Kind == Revoked || slices.Contains(ends, t.Kind)

@@ -28,6 +28,16 @@ func (h History) Has(kind EventKind) bool {
 	return slices.ContainsFunc(h, func(id string) bool { return parseID(id).Kind == kind })
 }
 
+// Turns returns the turn of each event of a kind that is about no recipient.
+func (h History) Turns(kind EventKind) (turns []string) {
+	for _, id := range h {
+		if told := parseID(id); told.Kind == kind {
+			turns = append(turns, told.about)
+		}
+	}
+	return turns
+}
+
 // Anew reports whether e is new: it was never reported, or something that undoes it has been reported since. If
 // so, it returns e with an unused id. undoes may be nil.
 func (h History) Anew(e Event, undoes func(Told) bool) (_ Event, news bool) {

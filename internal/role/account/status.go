@@ -76,6 +76,8 @@ type Status struct {
 	Recipients []Recipient           `json:"recipients"`
 	Mine       record.RecipientState `json:"my_state,omitempty"` // if the viewer is a recipient
 	MyStanding record.RecipientState `json:"my_standing,omitempty"`
+
+	passing bool // Custody has not lasted long enough for an event of its own
 }
 
 // A Recipient is one line of a [Status]: a person, a link or a team. A team shows the state of the member who has

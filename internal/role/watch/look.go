@@ -1,13 +1,10 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -26,20 +23,14 @@ func (w *watch) look(ctx context.Context) error {
 		}
 		return err
 	}
-	catalog, err := w.Account.Catalog(ctx)
-	if err != nil {
-		return err
-	}
-	w.ids = slices.Clone(catalog.IDs)
-	catalog.IDs = slices.DeleteFunc(catalog.IDs, func(id delivery.ID) bool {
+	statuses, err := w.read(ctx, func(id delivery.ID) bool {
 		e := w.entries[id]
-		if e != nil && !w.trusts(trusted, e.status) && (e.status.Mine == "" || w.told(e.status, Untrusted) && !w.told(e.status, Arrived)) {
+		if e != nil && !w.trusts(trusted, e.status) && w.told(e.status, Untrusted) && !w.told(e.status, Arrived) {
 			e.wanted = false
 			return true
 		}
 		return e != nil && e.settled
 	})
-	statuses, err := w.Account.Statuses(ctx, catalog)
 	if w.past == nil && err == nil {
 		err = w.notePast(statuses)
 	}
@@ -56,6 +47,22 @@ func (w *watch) look(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// read tries once to read the user's deliveries, except those to skip. With an error, it returns those that could be read.
+func (w *watch) read(ctx context.Context, skip func(delivery.ID) bool) ([]account.Status, error) {
+	if w.Once {
+		var cancel func()
+		ctx, cancel = w.Account.Progress.Limit(ctx, w.Timeout)
+		defer cancel()
+	}
+	catalog, err := w.Account.Catalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w.ids = slices.Clone(catalog.IDs)
+	catalog.IDs = slices.DeleteFunc(catalog.IDs, skip)
+	return w.Account.Statuses(ctx, catalog)
 }
 
 // trusts takes what comes by an upload link only if the user has asked for that, whoever sent it:
@@ -182,44 +189,4 @@ func (w *watch) tell(s account.Status, e Event, kind account.EventKind) error {
 		return w.Tell(e)
 	}
 	return nil
-}
-
-// A trouble keeps the watch from looking.
-type trouble struct {
-	since  time.Time
-	warned fault.Class
-}
-
-// note records the outcome of a poll. It warns when trouble starts, and tells the hooks once the trouble needs a
-// person: at once if waiting can't fix it, and otherwise when it has lasted for a while.
-func (w *watch) note(ctx context.Context, err error) {
-	if ctx.Err() != nil {
-		return
-	}
-	if err == nil {
-		w.trouble = trouble{}
-	} else if class := fault.ClassOf(err); w.trouble.since.IsZero() || class != w.trouble.warned {
-		w.trouble = trouble{cmp.Or(w.trouble.since, time.Now()), class}
-		w.Account.Progress.Warn("the watch goes on, but: " + err.Error())
-	}
-	var none account.Status
-	spell := w.openSpell()
-	_, unblocked := w.news(none, spell, Blocked)
-	switch spell.Err = err; {
-	case err == nil && !unblocked:
-		_ = w.tell(none, spell, Unblocked) // or at the next look
-	case err != nil && (!fault.Later.Has(err) || time.Since(w.trouble.since) >= w.Account.Home.Network.Timers.Heartbeat):
-		_ = w.tell(none, spell, Blocked) // likewise
-	}
-}
-
-// openSpell returns an event whose turn numbers the current period of trouble, or the next one. An earlier run may
-// have begun that period.
-func (w *watch) openSpell() (spell Event) {
-	for ; ; w.spells++ {
-		spell.Turn = strconv.Itoa(w.spells + 1)
-		if _, open := w.news(account.Status{}, spell, Unblocked); open {
-			return spell
-		}
-	}
 }

@@ -24,9 +24,9 @@ type sentWatch struct {
 }
 
 // RunSent is like [Run], for the user's own deliveries: it reports what happens to them, and fetches nothing. Of
-// config it needs only Account, PastFile, Every, Timeout, Once, Overdue, ReadTitles, Tell and History.
+// config it needs only Account, PastFile, Spells, Every, Timeout, Once, Overdue, ReadTitles, Tell and History.
 func RunSent(ctx context.Context, config Config) (err error) {
-	w := &sentWatch{watch: &watch{Config: config}, lookouts: account.Lookouts{}, ended: map[delivery.ID]bool{}}
+	w := &sentWatch{watch: &watch{Config: config}, lookouts: account.NewLookouts(config.Spells), ended: map[delivery.ID]bool{}}
 	if w.before, err = readPast[account.History](w.PastFile); err != nil {
 		return err
 	} else if w.Once {
@@ -43,12 +43,7 @@ func (w *sentWatch) look(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	catalog, err := w.Account.Catalog(ctx)
-	if err != nil {
-		return err
-	}
-	catalog.IDs = slices.DeleteFunc(catalog.IDs, w.settled)
-	statuses, err := w.Account.Statuses(ctx, catalog)
+	statuses, err := w.read(ctx, w.settled)
 	statuses = slices.DeleteFunc(statuses, func(s account.Status) bool {
 		w.ended[s.Delivery] = !viewer.Manages(s) && s.Released // a recipient may yet be made a deputy
 		return !viewer.Manages(s)

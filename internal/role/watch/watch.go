@@ -3,7 +3,6 @@
 package watch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,8 +49,9 @@ type Config struct {
 	// Account reads the records. Its tracker gets the warnings.
 	Account  *account.Account
 	Folder   *Folder
-	Began    time.Time     // when an earlier run first watched it, if one has
-	PastFile string        // keeps what had ended before the first look
+	Began    time.Time // when an earlier run first watched it, if one has
+	PastFile string    // keeps what had ended before the first look
+	Spells   *account.Spells
 	Every    time.Duration // between looks at the record nodes
 	Timeout  time.Duration // how long Once waits out an outage; 0 or less is forever
 	Once     bool          // try what is there now, and return
@@ -99,13 +99,13 @@ type outcome struct {
 
 type watch struct {
 	Config
-	entries  map[delivery.ID]*entry
-	ids      []delivery.ID // all of the user's, at the last look
-	fetching *entry
-	queue    wait.Crew[delivery.ID] // holds those that wait for it
-	past     past
-	trouble  trouble
-	spells   int // of trouble, whose end has been told
+	entries   map[delivery.ID]*entry
+	ids       []delivery.ID // all of the user's, at the last look
+	fetching  *entry
+	queue     wait.Crew[delivery.ID] // holds those that wait for it
+	past      past
+	trouble   error           // of the last look
+	inherited account.History // see [watch.outagesElsewhere]
 }
 
 // Run watches until ctx ends, and then returns nil, unless that was for a timeout. No outage and no delivery
@@ -117,7 +117,7 @@ func Run(ctx context.Context, config Config) error {
 	if w.past, err = readPast[bool](w.PastFile); err != nil {
 		return err
 	}
-	if w.Once {
+	if w.inherited = w.outagesElsewhere(); w.Once {
 		return w.once(ctx)
 	}
 	looks, outcomes := time.NewTimer(0), make(chan outcome, 1)
@@ -217,10 +217,10 @@ func (w *watch) endIfGone(ctx context.Context, e *entry) bool {
 
 // withRetries looks, and waits out temporary trouble for as long as a try would.
 func (w *watch) withRetries(ctx context.Context, look func(context.Context) error) error {
-	var since time.Time
-	for {
+	w.Account.Progress.Advance(0)
+	for since := time.Now(); ; {
 		err := look(ctx)
-		if since = cmp.Or(since, time.Now()); !fault.Later.Has(err) || w.Timeout > 0 && time.Since(since) >= w.Timeout {
+		if w.note(ctx, err); !fault.Later.Has(err) || w.Timeout > 0 && time.Since(since) >= w.Timeout {
 			return err
 		}
 		if err := wait.Sleep(ctx, min(w.Every, time.Second)); err != nil {

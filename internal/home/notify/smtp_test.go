@@ -1,0 +1,117 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/textproto"
+	"strings"
+	"sync"
+	"testing"
+
+	"baton/internal/core/fault"
+	"baton/internal/lab/kit/treetest"
+)
+
+// A scriptedServer answers each command by its first word, and with 250 by default. It hangs up after a 550.
+type scriptedServer struct {
+	addr  string
+	mu    sync.Mutex
+	heard string
+}
+
+func startScripted(t *testing.T, answers map[string]string) *scriptedServer {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	treetest.Must(t, err)
+	context.AfterFunc(t.Context(), func() { listener.Close() })
+	s := &scriptedServer{addr: listener.Addr().String()}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go s.serve(textproto.NewConn(conn), answers)
+		}
+	}()
+	return s
+}
+
+func (s *scriptedServer) serve(conn *textproto.Conn, answers map[string]string) {
+	defer conn.Close()
+	usual := map[string]string{"EHLO": "250-mock\r\n250 AUTH PLAIN", "AUTH": "235 ok", "QUIT": "221 bye"}
+	for answer := "220 mock"; conn.PrintfLine("%s", answer) == nil && !strings.HasPrefix(answer, "550"); {
+		line, err := conn.ReadLine()
+		if err != nil {
+			return
+		}
+		verb, _, _ := strings.Cut(line, " ")
+		if verb == "DATA" && conn.PrintfLine("354 go on") == nil {
+			data, _ := conn.ReadDotBytes()
+			line = string(data)
+		}
+		s.mu.Lock()
+		s.heard += line + "\n"
+		s.mu.Unlock()
+		answer = cmp.Or(answers[verb], usual[verb], "250 ok")
+	}
+}
+
+func (s *scriptedServer) count(text string) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return strings.Count(s.heard, text)
+}
+
+// mailer returns a hook that knows the server by a loopback address which is not the usual one.
+func (s *scriptedServer) mailer(t *testing.T, password, subject string) mailer {
+	hook, err := Mail(MailOptions{
+		To: []string{"desk@example.org", "j@müller.test"}, Server: "smtp://desk@127.0.1.1", Password: password,
+		Compose: func(Message) (string, string, error) { return subject, "text", nil },
+	})
+	treetest.Must(t, err)
+	h, _ := hook.(mailer)
+	h.address = s.addr
+	h.name = "ingest1"
+	return h
+}
+
+func TestMailSuitsStrictAndOddServers(t *testing.T) {
+	for name, answers := range map[string]map[string]string{
+		"a usual server": nil, "no NOOP": {"NOOP": "502 no"}, "small letters": {"EHLO": "250-mock\r\n250 auth plain"},
+	} {
+		s := startScripted(t, answers)
+		err := s.mailer(t, "right", "Reel").Tell(t.Context(), Message{notes: t.TempDir()})
+		if err != nil || s.count("EHLO [127.0.0.1]") != 1 || s.count("RCPT TO:<j@xn--mller-kva.test>") != 1 || s.count("ü") > 0 {
+			t.Errorf("%s gives %v, or hears a wrong greeting or address", name, err)
+		}
+	}
+}
+
+func TestARefusalIsJudgedByItsOwnCode(t *testing.T) {
+	busy := startScripted(t, map[string]string{"EHLO": "451 later"})
+	if err := busy.mailer(t, "right", "Reel").Tell(t.Context(), Message{notes: t.TempDir()}); !fault.Later.Has(err) {
+		t.Errorf("451 to the greeting gives %v", err)
+	}
+	rude := startScripted(t, map[string]string{"RCPT": "550 nobody"})
+	if err := rude.mailer(t, "right", "Reel").Tell(t.Context(), Message{notes: t.TempDir()}); !errors.Is(err, errRetryable) || !strings.Contains(err.Error(), "550") {
+		t.Errorf("550 and a hang-up give %v", err)
+	}
+}
+
+func TestARefusedPasswordRestsAcrossRuns(t *testing.T) {
+	s, m := startScripted(t, map[string]string{"AUTH": "535 wrong"}), Message{notes: t.TempDir()}
+	for _, password := range []string{"old", "old", "old", "new", "new"} {
+		if err := s.mailer(t, password, "Reel").Tell(t.Context(), m); !errors.Is(err, errRetryable) {
+			t.Errorf("it gives %v", err)
+		}
+	}
+	if logins := s.count("AUTH"); logins != 2 {
+		t.Errorf("%d logins with two passwords", logins)
+	}
+}
+
+func TestASubjectStaysText(t *testing.T) {
+	s := startScripted(t, nil)
+	treetest.Must(t, s.mailer(t, "right", "Reel =?utf-8?q?=0A?=").Tell(t.Context(), Message{notes: t.TempDir()}))
+	if s.count("Subject: Reel") != 1 || s.count("=?") > 0 {
+		t.Error("the subject is missing, or has an encoded word")
+	}
+}
