@@ -12,7 +12,7 @@ import (
 	"baton/internal/core/wire"
 )
 
-// payer tells a gateway whose share a key may use: a member's own, or that of whoever gave the key a valid link.
+// payer tells a gateway whose share a key may use: a member's own, or that of whoever has sent the key a delivery or a link.
 func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (wire.Payer, error) {
 	key := caller.Key
 	if !n.net.IsGateway(from) {
@@ -39,7 +39,7 @@ func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (w
 			if err != nil {
 				return wire.Payer{}, err
 			}
-			if r := rs.Set.Record(); hasGoodLink(r, key, withdrawals(tx)) {
+			if r := rs.Set.Record(); isGoodGuest(r, key, withdrawals(tx)) {
 				return wire.Payer{Member: r.Sender}, nil
 			}
 		}
@@ -47,12 +47,12 @@ func (n *node) payer(_ context.Context, from identity.ID, caller wire.Caller) (w
 	})
 }
 
-// hasGoodLink reports whether key owns a link to r, or is that of a link which can still be used.
-func hasGoodLink(r *record.Record, key identity.ID, withdrawn func(identity.ID) bool) bool {
+// isGoodGuest reports whether r names key or a link that it owns, or key is that of a link which can still be used.
+func isGoodGuest(r *record.Record, key identity.ID, withdrawn func(identity.ID) bool) bool {
 	line, named := r.Recipient(key)
 	if !named || line.Revoked || r.Void(line, withdrawn) {
 		return false
 	}
 	_, spent := r.Unused(key, time.Now())
-	return line.Owner == key || spent == nil
+	return line.Signer() == key || spent == nil
 }
