@@ -16,7 +16,8 @@ const LeastToEnd = 8
 
 // Add adds recipients to a delivery, or restores revoked ones, with no new upload. It returns the new status, and
 // a link for each name in who.Links: the existing link if it is still valid, and otherwise a new one. A new link
-// takes its expiry and passphrase only from who, even if it replaces a revoked or lapsed link.
+// takes its expiry and passphrase only from who, even if it replaces a revoked or lapsed link. A group or a
+// list restores nobody.
 func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Status, links []Link, err error) {
 	status, err = c.edit(ctx, "add", delivery, func(user *account.Account, id deliveryID) error {
 		issued, err := user.Add(ctx, id, who.internal())
@@ -27,7 +28,8 @@ func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Stat
 }
 
 // Revoke removes recipients from a delivery. who.People may also hold the names of the delivery's links and teams.
-// Revoke can't take back a key that a recipient has already collected, and warns in that case.
+// Revoke can't take back a key that a recipient has already collected, and warns in that case. It also covers the
+// package's versions whose sends have not ended, and warns of any other version that is still for these recipients.
 func (c *Client) Revoke(ctx context.Context, delivery string, who Who) (Status, error) {
 	return c.edit(ctx, "revoke", delivery, func(user *account.Account, id deliveryID) error { return user.Revoke(ctx, id, who.internal()) })
 }

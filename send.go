@@ -38,16 +38,18 @@ type SendOptions struct {
 	// Request is an upload link, or a text that holds one. It takes the place of To and of an invite, and it sets
 	// the number of copies and the terms.
 	Request string
-	// Replaces names an earlier delivery of the user's, of which this send is the next version. Any of To, Title,
-	// Note, Copies, Holders, Expires and Keep that is not set takes the value with which the earlier version was
-	// sent, except that revoked recipients are not carried over. While the relays still hold the earlier version,
-	// only what has changed is uploaded.
+	// Replaces names an earlier delivery of the user's, of which this send is the next version. Any of To, its links'
+	// protections, Title, Note, Exclude, Copies, Holders, Expires and Keep that is not set is inherited from the
+	// earlier version, except that revoked recipients are not carried over. While the relays still hold the earlier
+	// version, only what has changed is uploaded.
 	Replaces string
 	// ChangesOnly uploads only the changes even if the relays no longer hold the earlier version. Recipients take
 	// the rest from their own copies, so all of them must have signed for Replaces.
 	ChangesOnly bool
 	// NeverExpires keeps a new version from inheriting a time to expire.
 	NeverExpires bool
+	// These keep a new version from inheriting a title, a note, the patterns of Exclude, and its links' protections.
+	NoTitle, NoNote, NoExclude, LinksNeverExpire, NoLinkPassphrase bool
 
 	Title, Note string   // recipients can read them before they download
 	Exclude     []string // patterns, such as "*.tmp" or "proxies/*"

@@ -59,8 +59,15 @@ func (o SendOptions) checkReplaces() error {
 
 // inherit fills in the options that o leaves unset, from the delivery that it replaces.
 func (o SendOptions) inherit(ctx context.Context, user *account.Account, options *sender.Options) (err error) {
+	if len(o.To.People)+len(o.To.Lists) > 0 && len(options.To)+len(options.Teams)+len(options.ToLinks) == 0 {
+		return fault.WithHint(fault.Usage.Errorf("--to names nobody"), "leave it out to send to the earlier version's recipients")
+	}
 	if options.Replaces, err = user.Find(ctx, o.Replaces); err != nil {
 		return err
 	}
-	return user.Editor().Inherit(ctx, options, sender.Unstated{Copies: o.Copies == 0, Expires: o.Expires == 0 && !o.NeverExpires})
+	return user.Editor().Inherit(ctx, options, sender.Unstated{
+		Copies: o.Copies == 0, Expires: o.Expires == 0 && !o.NeverExpires,
+		Title: o.Title == "" && !o.NoTitle, Note: o.Note == "" && !o.NoNote, Exclude: len(o.Exclude) == 0 && !o.NoExclude,
+		LinkExpires: o.To.LinkExpires == 0 && !o.LinksNeverExpire, LinkPassphrase: !o.To.LinkPassphrase && !o.NoLinkPassphrase,
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -60,11 +62,17 @@ enough relays have signed for every part of it: you may then go offline.`,
 			if options.Copies < 1 || options.Copies > statement.MaxCopies {
 				return fault.Usage.Errorf("--copies is %d, and must be 1 to %d", options.Copies, statement.MaxCopies)
 			}
+			if slices.ContainsFunc(who.who, func(text string) bool { return strings.Trim(text, ", \t\r\n") == "" }) {
+				return fault.Usage.Errorf("--to is empty")
+			}
 			return refuseEmpty("name", "mhl", "replaces")(cmd, args)
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Paths, options.To, options.Keep = args, who.parse(), given(cmd, keepFlag, &keep)
 			options.NeverExpires = cmd.Flags().Changed("expires") && options.Expires == 0
+			options.NoTitle, options.NoNote = cmd.Flags().Changed("title") && options.Title == "", cmd.Flags().Changed("note") && options.Note == ""
+			options.LinksNeverExpire = cmd.Flags().Changed("link-expires") && who.linkExpires == 0
+			options.NoLinkPassphrase = cmd.Flags().Changed("link-passphrase") && !who.linkPassphrase
 			if followSymlinks {
 				options.Symlinks = baton.FollowSymlinks
 			} else if keepSymlinks {
@@ -116,10 +124,12 @@ enough relays have signed for every part of it: you may then go offline.`,
 	flags.StringVar(&options.Note, "note", "", "a longer `TEXT` for the recipients")
 	flags.BoolVar(&verbose, "verbose", false, "say which relays fall out, and why")
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, "leave out what matches `PATTERN`, such as '*.tmp'; may be repeated")
+	flags.BoolVar(&options.NoExclude, "no-exclude", false, "with --replaces: also send what the earlier version left out")
 	flags.BoolVar(&options.Portable, "portable", false, "refuse symbolic links, and names that Windows or macOS can't hold")
 	flags.BoolVar(&followSymlinks, "follow-links", false, "send what links out of the package lead to")
 	flags.BoolVar(&keepSymlinks, "keep-links", false, "send links out of the package as links")
 	flags.BoolVar(&options.Again, "again", false, "make a new delivery, though the same files are still in custody for these people, or you have revoked one of them")
 	cmd.MarkFlagsMutuallyExclusive("follow-links", "keep-links")
+	cmd.MarkFlagsMutuallyExclusive("exclude", "no-exclude")
 	return cmd
 }

@@ -127,6 +127,9 @@ type Recipient struct {
 // Added returns when the recipient was last named, by the sender's clock.
 func (r Recipient) Added() time.Time { return r.issued }
 
+// NamedAt returns the Seq of the recipient's latest naming.
+func (r Recipient) NamedAt() int { return r.namedAt }
+
 // Pending reports whether the delivery waits for the recipient.
 func (r Recipient) Pending() bool { return !r.Revoked && !r.served }
 

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
 )
 
 func TestARevocationCoversAllThatWasMeantAndLasts(t *testing.T) {
@@ -72,5 +73,16 @@ func TestNobodyIsRevokedAfterTheRelease(t *testing.T) {
 		ct.Receive(t, c.User("bob"), id, want)
 		ct.AwaitRelease(t, alice, id)
 		ct.Fails(t, alice.Run(ctx, "revoke", id, "--to", "bob"), 1, "its record is final")
+	})
+}
+
+func TestARevocationSparesATeamThatHasAnotherNameOfThePerson(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}}, func(c console.Console) {
+		c.Do("alice contact add South", c.User("bob").ID)
+		id := c.Send("film", 1000, "--to-any South=bob,carol")
+		c.Do("alice revoke", id, "--to bob")
+		ct.Fails(c, c.Try("bob receive --out ./in", id), 3, "revoked")
+		c.Receives("carol", id, "film")
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
 )
 
 func TestALateDeputyAddsThoseWhoSignedToTheChangesAlone(t *testing.T) {
@@ -106,4 +107,45 @@ func TestADeputySeesNoLessForBeingARecipient(t *testing.T) {
 		s.edit("revoke", v1, "--to", "dave")
 		equal(s, "the verdict that she sees", s.status(s.dave, v1).Custody, baton.Safe)
 	})
+}
+
+func TestADeputysAdditionStaysHersInLaterVersions(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		addErin := func(c console.Console) string {
+			c.Do("alice deputy add dave")
+			v1 := sendFresh(c, "1", "--to bob").id
+			c.Do("dave add", v1, "--to erin")
+			return v1
+		}
+		c.Case("her removal lists it", func(c console.Console) {
+			v1 := addErin(c)
+			v2 := sendFresh(c, "2", "--replaces", v1).id
+			c.Do("alice cancel", v1)
+			listed := c.Do("alice deputy remove dave")
+			c.Says(listed, "erin")
+			c.Says(listed, v2[:12])
+		})
+		c.Case("she is removed while a correction is interrupted", func(c console.Console) {
+			v1 := addErin(c)
+			v2 := interruptCorrection(c, v1)
+			c.Do("alice deputy remove dave")
+			c.Says(c.Try("alice send ./2/film --replaces", v1).Stderr, "not for erin")
+			console.Equal(c, "the heirs", standing(c, v2), "bob")
+		})
+		c.Case("she is withdrawn, and so is a recipient", func(c console.Console) {
+			v1, hers := addErin(c), sendFresh(c, "other", "--to bob,dave").id
+			c.Do("operator network withdraw --dir $net dave")
+			ct.Fails(c, c.Try("alice send ./1/film --replaces", v1), 2, "former deputy", "erin")
+			console.Equal(c, "the heirs", standing(c, sendFresh(c, "2", "--replaces", hers).id), "bob")
+		})
+	})
+}
+
+// interruptCorrection kills the send of ./2/film once it has named its recipients, and returns its delivery.
+func interruptCorrection(c console.Console, replaced string) (id string) {
+	c.Write("2/film", 1_000_000)
+	sending := c.Start("alice send ./2/film --limit 20kB --replaces", replaced)
+	defer sending.Kill()
+	return (&studio{T: c.T, alice: c.User("alice")}).awaitUpload()
 }

@@ -1,13 +1,19 @@
 package versions_test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"baton"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
 )
 
 func TestACorrectionOfSeveralPathsGoesToTheEarlierRecipients(t *testing.T) {
+	ct.Quick(t)
 	inStudio(t, func(s *studio) {
 		send := []string{"send", filepath.Join(s.reel, frame(1)), filepath.Join(s.reel, frame(2)), "--name", "Pack"}
 		v1 := result[baton.Handoff](s, s.alice, append(send, "--to", "bob")...)
@@ -15,5 +21,60 @@ func TestACorrectionOfSeveralPathsGoesToTheEarlierRecipients(t *testing.T) {
 		v2 := result[baton.Handoff](s, s.alice, append(send, "--replaces", v1.Delivery.String())...)
 		got := result[baton.Receipt](s, s.bob, "receive", v2.Delivery.String(), "--out", s.TempDir())
 		equal(s, "the corrected file", s.files(filepath.Join(got.Path, frame(2)))[""], "corrected")
+	})
+}
+
+func TestACorrectionIsNoMoreOpenThanWhatItReplaces(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		c.Case("a link that the correction names", func(c console.Console) {
+			protections := func(sent handoff) [2]bool {
+				return [2]bool{sent.Links[0].Passphrase != "", !sent.Links[0].Lapses.IsZero()}
+			}
+			v1 := sendFresh(c, "1", "--to bob --to-link North --link-passphrase --link-expires 1h").id
+			v2 := sendFresh(c, "2", "--to carol --to-link North --replaces", v1)
+			console.Equal(c, "its passphrase and limit", protections(v2), [2]bool{true, true})
+			c.Says(c.Do("alice send ./2/film --to carol --to-link North --replaces", v1), v2.Links[0].Passphrase)
+			v3 := sendFresh(c, "3", "--to carol --replaces", v2.id).id
+			v4 := sendFresh(c, "4", "--to-link North --link-expires 0 --replaces", v3)
+			console.Equal(c, "those after a version without it, and with a flag", protections(v4), [2]bool{true, false})
+		})
+		c.Case("empty flags", func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to bob --title Heading --note Embargo").id
+			ct.Fails(c, c.Try("alice send ./1/film --to= --replaces", v1), 2, "--to is empty")
+			ct.Fails(c, c.Try("alice send ./1/film --to , --to-link North --replaces", v1), 2, "--to is empty")
+			ct.Fails(c, c.Try("alice send ./1/film --exclude= --replaces", v1), 2)
+			_, err := ct.Client(c.T, c.User("alice")).Send(c.User("alice").Context(c.Context()), baton.SendOptions{Paths: []string{c.Path("1/film")}, Replaces: v1, To: baton.Who{People: []string{""}}})
+			c.Says(fmt.Sprint(err), "names nobody")
+			shown := c.Do("bob show", sendFresh(c, "2", "--note= --replaces", v1).id)
+			c.Says(shown, "Heading")
+			c.Omits(shown, "Embargo")
+		})
+	})
+}
+
+func TestACorrectionLeavesOutWhatWasLeftOut(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		send := func(folder string, flags ...string) (id, files string) {
+			c.Write(folder+"/film", 1000)
+			id = console.Last[baton.Handoff](c, "alice send ./"+folder, strings.Join(flags, " ")).Delivery.String()
+			return id, c.Do("bob show", id)
+		}
+		for _, name := range []string{"reel/pay.private", "reel/office/fees", "recut/pay.private", "recut/office/fees"} {
+			c.Write(name, 10)
+		}
+		v1, _ := send("reel", "--to bob --exclude *.private --exclude reel/office/fees")
+		c.Says(c.Try("alice send ./reel --dry-run --replaces", v1).Stderr, `leaving out "*.private"`)
+		v2, _ := send("bare", "--replaces", v1) // in which the patterns match nothing
+		v3, files := send("recut", "--replaces", v2)
+		c.Omits(files, "pay.private")
+		c.Omits(files, "fees")
+
+		notes := ct.Must(filepath.Glob(filepath.Join(c.User("alice").Home, "*", "*", v3, "excluded.*")))(c)
+		ct.Check(c, os.Remove(notes[0])) // an earlier release kept only their hash
+		ct.Fails(c, c.Try("alice send ./recut --replaces", v3), 2, "--no-exclude")
+		_, files = send("recut", "--no-exclude --replaces", v3)
+		c.Says(files, "pay.private")
 	})
 }

@@ -1,10 +1,14 @@
 package versions_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
@@ -33,5 +37,58 @@ func TestARevocationThatRacesTheHandoffIsCarriedOver(t *testing.T) {
 		}
 		c.Says(c.Finish(sending, time.Minute).Stderr, "the new version is not for carol")
 		ct.Fails(c, c.Try("carol receive --out ./in", second), 3, "revoked")
+	})
+}
+
+// The sender is far away, so the kills and the revocations fall between all steps of her send.
+func TestARevocationHoldsWhereverACorrectionIsKilled(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		c.Do("alice deputy add bob")
+		c.Who("alice").Host.SetLine(memnet.Line{Delay: 20 * time.Millisecond})
+		measured, began := sendFresh(c, "1", "--to carol").id, time.Now()
+		sendFresh(c, "2", "--replaces", measured)
+		whole, random := time.Since(began), rand.New(rand.NewPCG(1, 1))
+		const kills = 16
+		for i := range kills {
+			killAt, revoker := whole*time.Duration(i+kills/2)/(kills+kills/2), []string{"alice", "bob"}[i%2]
+			c.Case(fmt.Sprint("a kill after ", killAt), func(c console.Console) {
+				first := sendFresh(c, "1", "--to carol,dave --to-link North").id
+				c.Write("2/film", 1000)
+				sending := c.Start("alice send ./2/film --replaces", first)
+				time.AfterFunc(killAt, func() { sending.Kill() })
+				time.Sleep(killAt - time.Duration(random.Int64N(int64(whole/4))))
+				revoked := c.Try(revoker, "revoke --to carol,North", first)
+				ct.Check(c, revoked.Err())
+				sending.Wait()
+				if c.Status("alice", first).Replaced() && strings.Contains(revoked.Stderr, "is still for carol") {
+					return // the send had ended before the revocation began
+				}
+				for _, s := range console.Lines[baton.Status](c, "alice sent") {
+					if s.Replaces.String() == first {
+						c.Omits(standing(c, s.Delivery.String()), "carol")
+					}
+				}
+				second := console.Last[baton.Handoff](c, "alice send ./2/film --replaces", first)
+				console.Equal(c, "the houses after a rerun", standing(c, second.Delivery.String()), "dave")
+			})
+		}
+	})
+}
+
+func TestEditsOfAVersionSpeakOfACorrectionThatIsUnderWay(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob,dave")
+		for i := range frames { // so that nothing is borrowed
+			s.render(frame(i))
+		}
+		sending := s.alice.Start(s.Context(), "send", s.reel, "--replaces", v1.id, "--limit", "40kB")
+		v2 := s.awaitUpload()
+		sending.Kill()
+		s.run(s.alice, []string{"revoke", v1.id, "--to", "dave"}, v2[:12], "holds there too")
+		s.run(s.alice, []string{"add", v1.id, "--to", "carol"}, "not for carol", v2[:12])
+		s.run(s.alice, []string{"cancel", v1.id}, "baton cancel "+v2[:12])
+		s.run(s.alice, []string{"send", s.reel, "--replaces", v1.id}, "not for carol", "not for dave")
 	})
 }

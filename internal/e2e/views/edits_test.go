@@ -52,12 +52,16 @@ func TestEditsByGroup(t *testing.T) {
 			ct.Check(c, added.Err())
 			c.Omits(added.Stderr, "revoked alone")
 		})
-		c.Case("a group comes back though it has grown", func(c console.Console) {
+		c.Case("a group that has grown brings only its newcomer, and names bring the others back", func(c console.Console) {
 			c.Do("alice group add houses bob carol")
 			id := c.Send("film", 1000, "--to @houses,erin")
 			c.Do("alice revoke", id, "--to @houses")
 			c.Do("alice group add houses dave")
 			c.Do("alice add", id, "--to @houses")
+			for _, r := range c.Status("alice", id).Recipients {
+				console.Equal(c, "whether "+r.Name+" is revoked", r.Revoked, r.Name == "bob" || r.Name == "carol")
+			}
+			c.Do("alice add", id, "--to bob,carol")
 			recipients := c.Status("alice", id).Recipients
 			console.Equal(c, "the number of recipients", len(recipients), 4)
 			for _, r := range recipients {

@@ -19,9 +19,11 @@ func (v *version) appoint() {
 
 // inheritsFromDeputy reports whether v would carry over someone whom the deputy has added, and the sender has not named since her removal.
 func (all series) inheritsFromDeputy(v *version) bool {
-	return v.inherits && !v.replaces.vetted && slices.ContainsFunc(v.good(), func(who string) bool {
-		return slices.ContainsFunc(all.handedOff(), func(other *version) bool { return other.deputys[who] })
-	})
+	return v.inherits && slices.ContainsFunc(v.good(), func(who string) bool { return all.owesToDeputy(v.replaces, who) })
+}
+
+func (all series) owesToDeputy(v *version, who string) bool {
+	return v.deputys[who] || !v.vetted && !v.added[who] && slices.ContainsFunc(all, func(other *version) bool { return other.number < v.number && other.deputys[who] })
 }
 
 func (p *seriesPlay) manages(v *version) bool { return p.deputed && v.appointed }

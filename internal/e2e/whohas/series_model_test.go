@@ -20,6 +20,8 @@ type version struct {
 
 	revoked map[string]bool // has everyone who was ever named
 	signed  map[string]bool
+	bars    map[string]bool // who was revoked here, and has not been added to any version since
+	added   map[string]bool // whose last naming is not the send's
 
 	appointed bool            // the deputy is
 	deputys   map[string]bool // whose last naming is hers
@@ -76,18 +78,18 @@ func (all series) next(old *version, to []string, changesOnly bool) *version {
 	sent := all.handedOff()
 	v := &version{
 		number: sent[len(sent)-1].number + 1, replaces: old, changesOnly: changesOnly, inherits: to == nil,
-		revoked: map[string]bool{}, signed: map[string]bool{}, deputys: map[string]bool{}, uploading: true, vetted: true,
+		revoked: map[string]bool{}, signed: map[string]bool{}, deputys: map[string]bool{}, bars: map[string]bool{}, added: map[string]bool{},
+		uploading: true, vetted: true,
 	}
 	if v.inherits {
 		to = old.good()
 	}
-	for _, later := range sent[slices.Index(sent, old):] {
-		rest := slices.DeleteFunc(slices.Clone(to), func(who string) bool { return later.revoked[who] })
-		if later != old && later.state() != "cancelled" && later.state() != "expired" || !v.inherits && len(rest) < len(to) {
-			return nil
-		}
-		to = rest
+	if slices.ContainsFunc(sent[slices.Index(sent, old)+1:], func(later *version) bool { return later.state() != "cancelled" && later.state() != "expired" }) {
+		return nil
+	} else if !v.inherits && slices.ContainsFunc(to, all.bar) {
+		return nil
 	}
+	to = slices.DeleteFunc(slices.Clone(to), all.bar)
 	if len(to) == 0 || changesOnly && !old.allSigned(to) {
 		return nil
 	}
@@ -103,12 +105,33 @@ func (all series) next(old *version, to []string, changesOnly bool) *version {
 	return v
 }
 
-func (v *version) handOff() {
-	v.uploading, v.replaces.replacedBy = false, v
-	for who := range v.revoked {
-		v.revoked[who] = v.revoked[who] || v.inherits && v.replaces.revoked[who]
+func (all series) bar(who string) bool {
+	return slices.ContainsFunc(all, func(v *version) bool { return v.bars[who] })
+}
+
+func (v *version) revoke(who string) {
+	if slices.Contains(v.good(), who) {
+		v.revoked[who], v.bars[who] = true, true
 	}
 }
+
+// revoke takes someone off v, and off the version that is being uploaded.
+func (all series) revoke(v *version, who string) {
+	for _, other := range all {
+		if other == v || other.uploading && !other.ended() {
+			other.revoke(who)
+		}
+	}
+}
+
+func (all series) add(v *version, who string, byDeputy bool) {
+	v.revoked[who], v.added[who], v.deputys[who] = false, true, byDeputy
+	for _, other := range all {
+		delete(other.bars, who)
+	}
+}
+
+func (v *version) handOff() { v.uploading, v.replaces.replacedBy = false, v }
 
 // latest returns the number of the latest version that someone has signed for, or 0.
 func (all series) latest(who string) (number int) {

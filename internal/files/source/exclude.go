@@ -77,7 +77,7 @@ type sightings struct {
 }
 
 // checkExclusions refuses a pattern that does not leave out what the user may have meant.
-func (s *Source) checkExclusions(ctx context.Context, met sightings, warn func(string)) error {
+func (s *Source) checkExclusions(ctx context.Context, met sightings, opts Options) error {
 	w := s.walker
 	for _, e := range w.exclude {
 		hasSlash := strings.Contains(e.text, "/")
@@ -88,11 +88,11 @@ func (s *Source) checkExclusions(ctx context.Context, met sightings, warn func(s
 		}
 		switch {
 		case met.matched[e.text]:
-		case hasSlash && !strings.HasPrefix(e.text, "**/"):
+		case hasSlash && !strings.HasPrefix(e.text, "**/") && !opts.Inherited:
 			return refusal(e.text, "matches nothing in "+printable.Text(w.name),
 				w.fromTheTop()+`. Start it with **/ if it may match nothing. What lies in a folder that is left out needs no pattern`)
 		default:
-			warn("the pattern \"" + printable.Text(e.text) + "\" matches nothing, so it leaves nothing out")
+			opts.Warn("the pattern \"" + printable.Text(e.text) + "\" matches nothing, so it leaves nothing out")
 		}
 	}
 	return nil

@@ -20,6 +20,7 @@ type Options struct {
 	Parts       []string // if set, these paths are sent as one folder, and the scan's path is that folder's name
 	Title, Note string
 	Exclude     []string // see [listing.Pattern]
+	Inherited   bool     // the patterns come from an earlier version, so they may match nothing
 	Symlinks    SymlinkPolicy
 	// Earlier is the listing of the delivery that this scan resumes, or nil. Junk files that it lists are
 	// included, since earlier releases skipped less, and a file that is in the package must stay in it.
@@ -172,7 +173,7 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		}
 	}
 	if !opts.Rescan {
-		if err := s.checkExclusions(ctx, met, opts.Warn); err != nil {
+		if err := s.checkExclusions(ctx, met, opts); err != nil {
 			return err
 		}
 	}

@@ -218,7 +218,7 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 		if !word.Settled {
 			unsettled = a.Editor().Settle(ctx, live, id)
 		}
-		added, err := a.additions(ctx, live, id)
+		added, err := a.additions(ctx, live, word)
 		return added, cmp.Or(unsettled, err)
 	})
 	if word.Settled = true; err == nil {
@@ -236,8 +236,8 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	return former.Party, added, err
 }
 
-// additions returns whom a deputy has named in a delivery.
-func (a *Account) additions(ctx context.Context, id delivery.ID, deputy identity.ID) (added []Addition, _ error) {
+// additions returns whom a deputy has named in a delivery, or in an earlier version from which it has inherited them.
+func (a *Account) additions(ctx context.Context, id delivery.ID, removal statement.Deputation) (added []Addition, _ error) {
 	viewer, err := a.Viewer()
 	if err != nil {
 		return nil, err
@@ -246,8 +246,13 @@ func (a *Account) additions(ctx context.Context, id delivery.ID, deputy identity
 	if err != nil || known.Cancelled {
 		return nil, err
 	}
+	versions, err := a.Series(ctx, known)
+	if err != nil {
+		return nil, err
+	}
+	hers := sender.Series(versions).AddedBy(removal.Deputy, sender.RemovedAt(removal.Time, removal.Turns), known)
 	viewer.Status(known).eachPerson(func(r *Recipient) {
-		if r.AddedBy.ID == deputy && !r.Revoked {
+		if slices.Contains(hers, r.ID) && !r.Revoked {
 			added = append(added, Addition{id, *r})
 		}
 	})

@@ -41,12 +41,19 @@ type Team struct {
 
 // HasGroups reports whether who has groups or lists, and so may stand for other people at another time.
 func (who Who) HasGroups() bool {
+	return len(who.Lists) > 0 || slices.ContainsFunc(who.words(), isGroup)
+}
+
+// words returns the contacts, ids and groups in who, those of its teams included.
+func (who Who) words() []string {
 	named := who.People
 	for _, team := range who.Teams {
 		named = slices.Concat(named, team.Members)
 	}
-	return len(who.Lists) > 0 || slices.ContainsFunc(home.Words(named), func(word string) bool { return strings.HasPrefix(word, home.GroupMark) })
+	return home.Words(named)
 }
+
+func isGroup(word string) bool { return strings.HasPrefix(word, home.GroupMark) }
 
 // Address returns whom who stands for.
 func (a *Account) Address(who Who) (to sender.Addressees, err error) {
@@ -67,18 +74,26 @@ func (a *Account) Address(who Who) (to sender.Addressees, err error) {
 // Add adds recipients, or restores revoked ones, and returns a link for each name in who.Links: the existing link
 // if it is still valid, and otherwise a new one.
 func (a *Account) Add(ctx context.Context, id delivery.ID, who Who) ([]sender.Link, error) {
-	to, err := a.Address(Who{Teams: who.Teams, Links: who.Links})
-	if err == nil {
-		to.To, err = a.withoutOutcasts(ctx, id, who)
-	}
+	to, err := a.Address(who)
 	if err != nil {
 		return nil, err
-	} else if len(to.To)+len(to.Teams)+len(to.Links) == 0 && len(home.Words(who.People))+len(who.Lists) > 0 { // all were left out, and the user has been warned
-		return nil, a.Editor().CheckOpen(ctx, id)
 	}
 	editor := a.Editor()
 	editor.LinkTerms = who.LinkTerms()
+	if editor.Grouped, err = a.grouped(who); err != nil {
+		return nil, err
+	}
 	return editor.Add(ctx, id, to)
+}
+
+// grouped returns the people whom who names only through a group or a list.
+func (a *Account) grouped(who Who) ([]identity.ID, error) {
+	byName, err := a.Home.People(slices.DeleteFunc(who.words(), isGroup))
+	if err != nil {
+		return nil, err
+	}
+	all, err := a.Home.People(who.words(), who.Lists...)
+	return slices.DeleteFunc(all, func(id identity.ID) bool { return slices.Contains(byName, id) }), err
 }
 
 // Revoke is [sender.Editor.Revoke] in the user's words. A name in People or Lists takes all that it means
@@ -140,13 +155,39 @@ func (a *Account) revoked(known *record.Record, contacts home.Contacts, who Who)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range contacts.Names() { // also those in a group or a list
-		if slices.Contains(named, contacts[name]) {
-			ids = append(ids, houseKeys(known, name)...)
-		}
+	names, err := a.namesIn(words, who.Lists)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		ids = append(ids, houseKeys(known, name)...)
 	}
 	keys, err := a.Home.People(exact)
 	return slices.Concat(ids, named, keys), err
+}
+
+// namesIn returns the names by which the groups among words, and the lists, hold their people. A person's other
+// names may be those of other houses.
+func (a *Account) namesIn(words, lists []string) (names []string, _ error) {
+	book, err := a.Home.Book()
+	if err != nil {
+		return nil, err
+	}
+	for _, word := range words {
+		if group, is := strings.CutPrefix(word, home.GroupMark); is {
+			names = append(names, book.Groups[group]...)
+		}
+	}
+	for _, list := range lists {
+		listed, err := book.ReadList(list)
+		if err != nil {
+			return nil, err
+		}
+		for _, person := range listed {
+			names = append(names, person.Contact)
+		}
+	}
+	return names, nil
 }
 
 // houseKeys returns the keys that known names as the link or the team called name.

@@ -69,7 +69,7 @@ func TestACancelWithOneVoteEndsWithTheRemoval(t *testing.T) {
 
 		again := statement.Deputation{Deputy: dora.ID(), Time: time.Now().Add(time.Minute).UnixMilli(), Member: n.alice.Membership}
 		check(t, n.as(n.alice).Depute(t.Context(), again))
-		if n.editor().CheckOpen(t.Context(), d.ID) == nil {
+		if _, err := n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}); err == nil {
 			t.Error("the node has forgotten a vote that she can use again")
 		}
 	})

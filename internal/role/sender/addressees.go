@@ -46,6 +46,13 @@ func (a Addressees) people() (people []person) {
 	return people
 }
 
+func (a Addressees) ids() (ids []identity.ID) {
+	for _, p := range a.people() {
+		ids = append(ids, p.id)
+	}
+	return ids
+}
+
 // Distinct returns a without duplicates, or an error if a is not a valid set of recipients.
 func (a Addressees) Distinct() (d Addressees, _ error) {
 	groups := map[identity.ID]string{}
@@ -197,30 +204,32 @@ func (a Addressees) with(others Addressees) (all Addressees) {
 	return all
 }
 
-// withoutRevokedAlone removes from a's teams the members who were revoked individually, and returns them as out. A
-// person who is given as a team's only member stays, since the user then clearly means that person.
-func (a Addressees) withoutRevokedAlone(known *record.Record) (rest Addressees, out []person) {
-	rest = Addressees{To: a.To, Links: a.Links}
-	for _, team := range a.Teams {
-		lines := slices.DeleteFunc(slices.Clone(known.Recipients), func(line record.Recipient) bool { return line.Team != team.Name })
-		revokedAlone := map[identity.ID]bool{}
-		for _, line := range lines {
-			revokedAlone[line.ID] = known.RevokedAlone(line.ID) ||
-				line.Revoked && slices.ContainsFunc(lines, func(other record.Recipient) bool { return !other.Revoked || other.RevokedAt > line.RevokedAt })
-		}
-		for _, id := range team.Members {
-			if _, own := known.Line(id); !own { // the member may have received by a link
-				line, _ := known.Recipient(id)
-				revokedAlone[id] = line.Revoked
-			}
-			if revokedAlone[id] && len(team.Members) > 1 {
-				out = append(out, person{id, team.Name})
-			} else {
-				rest.add(person{id, team.Name})
-			}
+// except returns a without the people, of whatever team, that others.To names, and without the links in others.Links.
+func (a Addressees) except(others Addressees) (rest Addressees) {
+	for _, p := range a.people() {
+		if !slices.Contains(others.To, p.id) {
+			rest.add(p)
 		}
 	}
-	return rest, out
+	rest.Links = a.without(Addressees{Links: others.Links}).Links
+	return rest
+}
+
+// namedIn returns the people and the houses in a for which known has a line, revoked or not.
+func (a Addressees) namedIn(known *record.Record) Addressees {
+	var named Addressees
+	for _, line := range known.Recipients {
+		named.To, named.Links = append(named.To, line.Signer()), append(named.Links, line.Link, line.Team)
+	}
+	return a.among(named)
+}
+
+// absentFrom returns the people and the houses in a for which known has no line.
+func (a Addressees) absentFrom(known *record.Record) Addressees { return a.except(a.namedIn(known)) }
+
+// lackedBy returns the people and the houses in a that known does not name, or has revoked.
+func (a Addressees) lackedBy(known *record.Record) Addressees {
+	return a.except(a.namedIn(known).except(Series{known}.barred()))
 }
 
 // fits returns why a can't be added to the record known, or nil.
@@ -234,7 +243,7 @@ func (a Addressees) fits(known *record.Record) error {
 	}
 	teams := map[identity.ID]string{}
 	for _, line := range known.Recipients {
-		if a.teamAt(line.Link) >= 0 || slices.Contains(a.Links, line.Team) {
+		if !line.Revoked && (a.teamAt(line.Link) >= 0 || slices.Contains(a.Links, line.Team)) {
 			return oneName(line.Link + line.Team)
 		}
 		teams[line.ID] = line.Team

@@ -49,10 +49,7 @@ func (r *run) call(ctx context.Context, job machine.Job) (machine.Event, error) 
 		r.Log.Debug("the offer is on record")
 		return nil, r.beat(ctx)
 	case upload.Name:
-		if err := r.nameRecipients(ctx); err != nil {
-			return upload.Named{}, err
-		}
-		return upload.Named{}, r.appointDeputies(ctx)
+		return upload.Named{}, r.nameParties(ctx)
 	case upload.Greet:
 		r.greet(ctx, j.Roster)
 		return nil, nil //nolint:nilnil // it has no event
@@ -98,6 +95,20 @@ func (r *run) admit(ctx context.Context) (machine.Event, error) {
 		err = r.declare(ctx)
 	}
 	return upload.Admitted{Grant: grant}, err
+}
+
+// nameParties puts the recipients and the deputies on record. carry.go explains the order for a new version.
+func (r *run) nameParties(ctx context.Context) error {
+	steps := []func(context.Context) error{r.nameRecipients, r.appointDeputies}
+	if r.attempt.Edition != nil {
+		steps = []func(context.Context) error{r.appointDeputies, r.followRevocations, r.nameRecipients}
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // nameRecipients puts on record the recipients that an earlier run did not.

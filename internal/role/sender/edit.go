@@ -33,7 +33,8 @@ type Editor struct {
 	Records  *quorum.Client
 	Progress *progress.Tracker
 
-	LinkTerms LinkTerms // of the links that it issues
+	LinkTerms LinkTerms     // of the links that it issues
+	Grouped   []identity.ID // the people whom the user has named only through a group or a list
 }
 
 // A basis is what an edit starts from: a record that the user may edit, and the statements that may yet get onto it.
@@ -81,12 +82,6 @@ func (e Editor) live(ctx context.Context, id delivery.ID) (basis, error) {
 		err = mayBeCancelled(id)
 	}
 	return known, err
-}
-
-// CheckOpen returns why a delivery can take no more recipients, or nil.
-func (e Editor) CheckOpen(ctx context.Context, id delivery.ID) error {
-	_, err := e.live(ctx, id)
-	return err
 }
 
 // halfCancelled says why a live delivery can no longer be relied on.
@@ -158,24 +153,25 @@ func sign[T signed.Body](e Editor, body T) signed.Message {
 
 // Add names more recipients, or revoked ones again, and returns the share links among them. A link that is revoked
 // or has lapsed stays so, and its name gets a new link. A team comes back without the members who were revoked
-// individually.
+// individually, and nobody in [Editor.Grouped] comes back.
 func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link, error) {
 	to, err := to.Distinct()
 	if err != nil {
 		return nil, err
 	}
-	known, err := e.live(ctx, id)
+	known, err := e.declared(ctx, id)
 	if err != nil {
 		return nil, err
 	}
+	all, err := e.Series(ctx, known.Record)
+	if err != nil {
+		return nil, err
+	}
+	to = e.withoutBarred(all, to)
 	var lapsed []record.Recipient
 	known.Record, lapsed = e.withoutLapsed(ctx, known.Record, to.Links)
 	if err := cmp.Or(e.LinkTerms.Check(to.Links), to.fits(known.Record), e.checkLinks(known.Record, to.Links), e.checkLapsing(ctx)); err != nil {
 		return nil, err
-	}
-	to, out := to.withoutRevokedAlone(known.Record)
-	for _, p := range out {
-		e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
 	}
 	if err := cmp.Or(e.checkExpiry(ctx, known.Record, to), e.checkNewcomers(ctx, known.Record, to)); err != nil {
 		return nil, err
@@ -183,8 +179,13 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	if err := e.warnOfWithdrawn(ctx, known.Record, to); err != nil {
 		return nil, err
 	}
-	if err := e.add(ctx, known, to); err != nil {
+	if err := e.add(ctx, known, to, all.barred().To); err != nil {
 		return nil, err
+	}
+	for _, other := range all.liveBeside(known.Record) {
+		if out := to.lackedBy(other); other.Number() > known.Number() && !out.empty() {
+			e.Progress.Warn(notFor(other, out.describe(e.Home)))
+		}
 	}
 	if err := e.retire(ctx, id, lapsed); err != nil { // last, since a delivery with nobody to wait for may be deleted
 		return nil, err
@@ -197,9 +198,53 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	return e.freshLinks(ctx, known.Record, to.Links), nil
 }
 
-// add names each addressee in to that is not named yet, is revoked, or may yet be revoked by an unsettled edit.
-func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
-	id, missing := known.ID, to.missing(known.Record, true).with(e.inDoubt(known, to))
+// declareTimeout bounds the wait for a send's first statements. The send may have died before them.
+const declareTimeout = time.Minute
+
+// declared is [Editor.live] once the delivery is [Declared]. Until then it is not known whether a new recipient
+// needs a lender's ticket, or a copy of an earlier version.
+func (e Editor) declared(ctx context.Context, id delivery.ID) (known basis, err error) {
+	began := time.Now()
+	err = e.Progress.Retry(ctx, func() (err error) {
+		if known, err = e.live(ctx, id); err != nil || Declared(known.Record) {
+			return err
+		}
+		err = fmt.Errorf("the send of delivery %s has not named its own recipients yet", id.Short())
+		if time.Since(began) < declareTimeout {
+			return fault.Later.Wrap(err)
+		}
+		return fault.WithHint(err, "if that send was interrupted, run it again first")
+	})
+	return known, err
+}
+
+// withoutBarred returns to without the barred people whom the user may not have meant, and warns of each. A
+// person who is named alone, or as a team's only member, is meant. So is a team that was revoked as a whole.
+func (e Editor) withoutBarred(all Series, to Addressees) Addressees {
+	bars, meant := all.bars(), Addressees{Links: to.Links}
+	for _, p := range to.people() {
+		isBarred := func(b bar) bool { return b.person == p.id }
+		byThemselves := func(b bar) bool { return isBarred(b) && !b.withTeam(p.team) }
+		switch {
+		case p.team != "" && len(to.Teams[to.teamAt(p.team)].Members) > 1 && slices.ContainsFunc(bars, byThemselves):
+			e.Progress.Warn(fmt.Sprintf("%s was revoked alone, and stays out of the team \"%s\"; to undo that, add the team with only that member", p.id, printable.Text(p.team)))
+		case slices.Contains(e.Grouped, p.id) && slices.ContainsFunc(bars, isBarred):
+			why := " is revoked"
+			if slices.ContainsFunc(bars, func(b bar) bool { return isBarred(b) && b.in.RevokedAlone(b.ID) }) {
+				why = " was revoked alone"
+			}
+			e.Progress.Warn(p.id.String() + why + ", and stays out; to undo that, add that person by name")
+		default:
+			meant.add(p)
+		}
+	}
+	return meant
+}
+
+// add names each addressee in to that is not named yet, is revoked here or barred by another version, or may yet
+// be revoked by an unsettled edit.
+func (e Editor) add(ctx context.Context, known basis, to Addressees, barred []identity.ID) error {
+	id, missing := known.ID, to.missing(known.Record, true).with(e.inDoubt(known, to)).with(to.without(to.except(Addressees{To: barred})))
 	if missing.empty() {
 		return nil
 	}
@@ -212,7 +257,8 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 		return err
 	}
 	keys := missing.namings(e, id, known.Record, users, known.Patch())
-	named, err := nameOnce(e.Home, by, known.Admitted, known.open.NextSeq, keys, e.now(ctx, known.Record))
+	afterSend := func(except ...signed.Message) int { return max(known.open.NextSeq(except...), recipientsSeq+1) }
+	named, err := nameOnce(e.Home, by, known.Admitted, afterSend, keys, e.now(ctx, known.Record))
 	if err != nil {
 		return err
 	}
@@ -235,10 +281,12 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees) error {
 	return nil
 }
 
-// inDoubt returns the addressees in to that an unsettled edit would revoke or move to another team.
+// inDoubt returns the addressees in to that an unsettled edit would revoke or move to another team, and those
+// whom an earlier release has named without the lender's ticket.
 func (e Editor) inDoubt(known basis, to Addressees) (doubted Addressees) {
 	for _, p := range to.people() {
-		if known.open.MayRevoke(p.id) || known.open.MayMove(p.id, p.team) {
+		line, _ := known.Line(p.id)
+		if known.open.MayRevoke(p.id) || known.open.MayMove(p.id, p.team) || known.Borrows() && line.LenderTicket == (identity.Signature{}) {
 			doubted.add(p)
 		}
 	}
@@ -273,7 +321,8 @@ func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, key
 }
 
 // Revoke keeps recipients from collecting the key, and their receipts from releasing the data. Revoking the owner
-// of a link revokes the link. Revoke warns of recipients who have the key already.
+// of a link revokes the link. Revoke warns of recipients who have the key already. See carry.go for the package's
+// other versions.
 func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) error {
 	once, err := Addressees{To: to}.Distinct()
 	if err != nil {
@@ -288,11 +337,19 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 			return fault.Usage.Errorf("%s is no recipient of delivery %s", who, id.Short())
 		}
 	}
-	err = e.shutOut(ctx, known, once.To)
-	if err == nil || known.Ended() { // it is not too late for the other versions
-		err = cmp.Or(err, e.warnOfOtherVersions(ctx, known.Record, once.To))
+	before, err := progress.Await(ctx, e.Progress, func() ([]*record.Record, error) { return e.Records.Series(ctx, known.Record) })
+	if err != nil {
+		return err
+	} else if err = e.shutOut(ctx, known, once.To); err == nil {
+		return e.carryOver(ctx, known.Record, before, once.To)
+	} else if !known.Ended() {
+		return err
 	}
-	return err
+	all, unread := e.Series(ctx, known.Record) // it is not too late for the other versions
+	for _, other := range all.liveBeside(known.Record) {
+		e.warnIfStillFor(other, all.behind(known.Record, once.To))
+	}
+	return errors.Join(err, unread)
 }
 
 // shutOut does the work of Revoke. It also accepts people who are not named yet.
@@ -355,9 +412,9 @@ func restated(known *record.Record, to, active []identity.ID) (keys []identity.I
 
 // now returns the date for a naming or a revocation. After the handoff such a statement restarts the keep period,
 // whose end is computed from the statement's date. So the date is then taken from the record nodes' clocks, if
-// they answer, and likewise for a link that lapses. known may be nil.
+// they answer. The same goes for a link that lapses, and for a later version: see [entry.outranks]. known may be nil.
 func (e Editor) now(ctx context.Context, known *record.Record) time.Time {
-	if (known == nil || known.Certificate == nil) && e.LinkTerms.Expires == 0 {
+	if (known == nil || known.Certificate == nil && known.Version == nil) && e.LinkTerms.Expires == 0 {
 		return time.Now()
 	}
 	return e.nodesTime(ctx)
@@ -403,8 +460,8 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 
 // liveVersions returns the other versions of known's package that have not ended.
 func (e Editor) liveVersions(ctx context.Context, known *record.Record) ([]*record.Record, error) {
-	all, err := progress.Await(ctx, e.Progress, func() ([]*record.Record, error) { return e.Records.Series(ctx, known, known.LentTo...) })
-	return slices.DeleteFunc(all, func(other *record.Record) bool { return other == known || other.Ended() }), err
+	all, err := e.Series(ctx, known)
+	return all.liveBeside(known), err
 }
 
 // nameWhatStays runs after a cancel, and warns of the other versions that keep the delivery's bytes on the relays.
@@ -416,28 +473,6 @@ func (e Editor) nameWhatStays(ctx context.Context, known *record.Record) error {
 				known.ID.Short(), other.ID.Short()))
 		} else {
 			e.Progress.Warn(fmt.Sprintf("version %d of this package stays on the relays under its own terms; `baton cancel %s` ends that too", other.Number(), other.ID.Short()))
-		}
-	}
-	return err
-}
-
-// warnOfOtherVersions runs after a revocation, and names the versions that are still for those people.
-func (e Editor) warnOfOtherVersions(ctx context.Context, known *record.Record, revoked []identity.ID) error {
-	others, err := e.liveVersions(ctx, known)
-	var gone Addressees
-	for _, who := range revoked {
-		line, _ := known.Recipient(who)
-		gone.To, gone.Links = append(gone.To, line.Signer()), append(gone.Links, line.Link)
-	}
-	for _, other := range others {
-		still := addresseesOf(other)
-		for _, line := range other.Recipients {
-			if !line.Revoked && line.Owner != (identity.ID{}) {
-				still.To = append(still.To, line.Owner)
-			}
-		}
-		if still = still.among(gone); !still.empty() {
-			e.Progress.Warn(fmt.Sprintf("version %d of this package, delivery %s, is still for %s; revoke them there too", other.Number(), other.ID.Short(), still.describe(e.Home)))
 		}
 	}
 	return err

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -36,6 +37,11 @@ func (t LinkTerms) Check(names []string) error {
 	return nil
 }
 
+// and returns the weakest terms that are as strict as both t and other.
+func (t LinkTerms) and(other LinkTerms) LinkTerms {
+	return LinkTerms{min(cmp.Or(t.Expires, other.Expires), cmp.Or(other.Expires, t.Expires)), t.Locked || other.Locked}
+}
+
 // A Link is a share link: the secret with which someone who has not joined the network receives a delivery.
 type Link struct {
 	Name, Secret string
@@ -65,11 +71,7 @@ type linkKey struct {
 // next link to issue.
 func (e Editor) linkKey(id delivery.ID, known *record.Record, name string) linkKey {
 	for issue, lines := 0, linksOf(known, name); ; issue++ {
-		derive := func(purpose string) digest.Hash {
-			return e.Home.Key.Derive(purpose, id[:], []byte(name), digest.Number(issue))
-		}
-		plain := linkKey{Key: identity.FromSeed(identity.Seed(derive("link")))}
-		locked := linkKey{identity.FromSeed(identity.Seed(derive("locked link"))), network.NewPassphrase(derive("link passphrase"))}
+		plain, locked := e.linkKeys(id, name, issue)
 		spent := false
 		for _, key := range []linkKey{locked, plain} {
 			at := slices.IndexFunc(lines, func(line record.Recipient) bool { return line.ID == key.ID() })
@@ -84,6 +86,26 @@ func (e Editor) linkKey(id delivery.ID, known *record.Record, name string) linkK
 			return plain
 		}
 	}
+}
+
+// linkKeys returns the two keys that one issue of name's link may have.
+func (e Editor) linkKeys(id delivery.ID, name string, issue int) (plain, locked linkKey) {
+	derive := func(purpose string) digest.Hash {
+		return e.Home.Key.Derive(purpose, id[:], []byte(name), digest.Number(issue))
+	}
+	return linkKey{Key: identity.FromSeed(identity.Seed(derive("link")))},
+		linkKey{identity.FromSeed(identity.Seed(derive("locked link"))), network.NewPassphrase(derive("link passphrase"))}
+}
+
+// termsOf returns those of a link. Only a deputy knows whether her link has a passphrase, so such a link is assumed
+// to have one.
+func (e Editor) termsOf(link entry) LinkTerms {
+	for issue := range linksOf(link.in, link.Link) {
+		if plain, _ := e.linkKeys(link.in.ID, link.Link, issue); plain.ID() == link.ID {
+			return LinkTerms{Expires: link.Lapse}
+		}
+	}
+	return LinkTerms{link.Lapse, true}
 }
 
 // checkLinks refuses to change the terms of an unrevoked link, since the link may have been passed on under its

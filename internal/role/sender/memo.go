@@ -21,10 +21,13 @@ type memoWriter struct {
 	writing errgroup.Group
 }
 
-// beginMemo starts to keep the attempt's listing.
+// beginMemo starts to keep the attempt's listing, and the patterns of what it leaves out.
 func (s *send) beginMemo() *memoWriter {
 	w, encoded := &memoWriter{send: s, id: s.attempt.id()}, s.listing
 	w.write(func(m *memo.Memo) error { return m.KeepListing(encoded) })
+	if patterns := (excluded{[]byte(s.source.Listing().Name), bytesOf(s.Exclude)}); len(s.Exclude) > 0 {
+		w.writing.Go(func() error { return writeNote(s.Home, memo.Kind, w.id.String(), excludedFile, patterns) })
+	}
 	return w
 }
 

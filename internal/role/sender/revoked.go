@@ -34,26 +34,41 @@ type RevokedError struct {
 func (e *RevokedError) Error() string { return e.text }
 
 // checkRevoked refuses a new delivery for anyone who is revoked from an earlier one of overlapping paths.
-// With Again it warns of them.
+// With Again it warns of them. The versions of the same package are left to [send.checkNamed].
 func (s *send) checkRevoked(ctx context.Context) error {
 	earlier, err := s.overlapping()
 	if err != nil {
 		return err
-	} else if !s.Again {
-		return s.refuseRevoked(ctx, earlier)
 	}
-	// Again was given before the delivery of Resume was made, and so before any revocation in it.
-	if err := s.refuseRevoked(ctx, slices.DeleteFunc(slices.Clone(earlier), func(d journalled) bool { return d.id != s.Resume })); err != nil {
+	if s.Again { // it was given before the delivery of Resume was made, and so before any revocation in it
+		resumed := slices.DeleteFunc(slices.Clone(earlier), func(d journalled) bool { return d.id != s.Resume })
+		if refusal, err := s.findRevoked(ctx, resumed); err != nil || !refusal.Who.empty() {
+			return cmp.Or(err, refusal.withHint())
+		}
+	}
+	refusal, err := s.findRevoked(ctx, slices.DeleteFunc(earlier, func(d journalled) bool { return s.versions.find(d.id) != nil }))
+	if err != nil || refusal.Who.empty() {
 		return err
 	}
-	if refusal, is := errors.AsType[*RevokedError](s.refuseRevoked(ctx, earlier)); is {
-		s.Progress.Warn(refusal.text + "; the new delivery is for them all the same")
+	return s.unlessAgain(&refusal)
+}
+
+func (e *RevokedError) withHint() error {
+	return fault.WithHint(e, "leave them out, or add --again to send to them after all")
+}
+
+// unlessAgain returns refusal, or with Again only warns of it.
+func (s *send) unlessAgain(refusal *RevokedError) error {
+	if !s.Again {
+		return refusal.withHint()
 	}
+	s.Progress.Warn(refusal.text + "; the new delivery is for them all the same")
 	return nil
 }
 
-// refuseRevoked returns a [*RevokedError] if the command names anyone who is revoked from one of earlier.
-func (s *send) refuseRevoked(ctx context.Context, earlier []journalled) error {
+// findRevoked returns the refusal for those whom the command names, and who are revoked from one of earlier. Its
+// Who is empty if there are none.
+func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal RevokedError, _ error) {
 	revoked := make([]Addressees, len(earlier))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
@@ -64,9 +79,8 @@ func (s *send) refuseRevoked(ctx context.Context, earlier []journalled) error {
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return refusal, err
 	}
-	var refusal RevokedError
 	var clauses []string
 	for i, d := range earlier {
 		more := s.addressees().among(revoked[i]).without(refusal.Who)
@@ -77,11 +91,8 @@ func (s *send) refuseRevoked(ctx context.Context, earlier []journalled) error {
 		}
 		refusal.Who, clauses = refusal.Who.with(more), append(clauses, more.describe(s.Home)+" in delivery "+d.id.Short())
 	}
-	if clauses == nil {
-		return nil
-	}
 	refusal.text = fmt.Sprintf("you have revoked %s, which may have had some of these files", strings.Join(clauses, ", and "))
-	return fault.WithHint(&refusal, "leave them out, or add --again to send to them after all")
+	return refusal, nil
 }
 
 // withRevoked adds to a [*DiffersError], whose hint offers --again, the revoked recipients to whom --again would send.
@@ -182,7 +193,7 @@ func (s *send) revokedFrom(ctx context.Context, d journalled) (Addressees, error
 		return Addressees{}, err
 	}
 	s.Progress.Advance(0)
-	revoked := allRevokedIn(known)
+	revoked := Series{known}.barred()
 	if known.Release != nil {
 		_ = s.Home.Disk.WriteFile(d.endedFile(), codec.Encode(revoked), 0o600) // without it, the next send asks again
 		if _, id, _ := parseJournalDir(d.dir); id == d.id && known.Certificate == nil {
@@ -192,7 +203,7 @@ func (s *send) revokedFrom(ctx context.Context, d journalled) (Addressees, error
 	return revoked, nil
 }
 
-func (d journalled) endedFile() string { return filepath.Join(d.dir, "ended-"+d.id.String()) }
+func (d journalled) endedFile() string { return filepath.Join(d.dir, "ended.2-"+d.id.String()) }
 
 // ended returns what [send.revokedFrom] has kept of a delivery that is released.
 func (d journalled) ended() (revoked Addressees, kept bool) {
@@ -201,22 +212,4 @@ func (d journalled) ended() (revoked Addressees, kept bool) {
 		revoked, err = codec.Decode[Addressees](data)
 	}
 	return revoked, err == nil
-}
-
-// allRevokedIn returns the people, as To, and the names of links for which known has only revoked entries. The
-// owner of a link is one of the people.
-func allRevokedIn(known *record.Record) (revoked Addressees) {
-	stands := func(line record.Recipient) bool { return !line.Revoked }
-	for _, line := range known.Recipients {
-		if stands(line) {
-			continue
-		}
-		if who := line.Signer(); !slices.ContainsFunc(known.Lines(who), stands) {
-			revoked.To = append(revoked.To, who)
-		}
-		if line.Link != "" && !slices.ContainsFunc(linksOf(known, line.Link), stands) {
-			revoked.Links = append(revoked.Links, line.Link)
-		}
-	}
-	return revoked
 }

@@ -96,6 +96,7 @@ type Options struct {
 	link     *uploadLink // see [Options.ByLink]
 	inherits bool        // the recipients are those of Replaces
 	stated   stated      // is set by [Editor.Inherit]
+	unstated Unstated    // see [Editor.Inherit]
 
 	// These are set by [send.scanAsBefore].
 	begunWith    *listing.Listing
@@ -148,6 +149,7 @@ type send struct {
 	asked      *terms                      // the command's own terms, once a restart has put others in their place
 	passed     []*passed                   // deliveries that were passed over, of which the user is still to be told
 	next       *edition                    // the version details of the attempt that is about to be offered, if it replaces a delivery
+	versions   Series                      // the series that next joins
 	attempt    *attempt                    // the current attempt, whose journal is open
 	earlier    *record.Record              // the attempt's record, if an earlier run put the attempt on record
 	discarded  delivery.ID                 // an attempt that has ended before its handoff
@@ -310,7 +312,7 @@ func (o *Options) scanOptions(warn func(string)) source.Options {
 	}
 	return source.Options{
 		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Symlinks: symlinks, Earlier: o.begunWith, Home: o.Home.Dir,
-		Warn: warn, Rescan: warn == nil,
+		Warn: warn, Rescan: warn == nil, Inherited: o.unstated.Exclude,
 		Advance: func() { o.Progress.Advance(0) },
 	}
 }

@@ -1,0 +1,160 @@
+package sender
+
+// This file says whom the revocations in a series keep out. Every command decides by it:
+//
+//   - Whoever is revoked in any version is barred, until `add` names them again in some version.
+//   - A house is its name, be it a link or a team. Barring it bars whoever has used its link to any version.
+//   - A link of another house lets nobody back.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+)
+
+// A revocation names one revoked line of a record. The line has another if it is added and revoked again.
+type revocation struct {
+	Delivery delivery.ID
+	Key      identity.ID
+	Seq      int
+}
+
+// An entry is a recipient's line, with the version that it is in.
+type entry struct {
+	record.Recipient
+	in *record.Record
+}
+
+func (n entry) revocation() revocation { return revocation{n.in.ID, n.ID, n.RevokedAt} }
+
+// house returns the name of the entry's link or team, or "".
+func (n entry) house() string { return cmp.Or(n.Link, n.Team) }
+
+// outranks reports whether n, which stands, is the later word. Two records have no order but their edits' dates,
+// which come from the record nodes' clocks.
+func (n entry) outranks(revoked entry) bool {
+	return n.in == revoked.in || n.NamedAt() > recipientsSeq && n.Added().After(revoked.RevokedWhen)
+}
+
+func (all Series) entries() (standing, revoked []entry) {
+	for _, version := range all {
+		for _, line := range version.Recipients {
+			if line.Revoked {
+				revoked = append(revoked, entry{line, version})
+			} else {
+				standing = append(standing, entry{line, version})
+			}
+		}
+	}
+	return standing, revoked
+}
+
+func (all Series) revocations() (made []revocation) {
+	_, revoked := all.entries()
+	for _, n := range revoked {
+		made = append(made, n.revocation())
+	}
+	return made
+}
+
+// A bar is a revoked entry that still keeps out a person or, if that is zero, the entry's house.
+type bar struct {
+	entry
+	person identity.ID
+}
+
+// bars returns those of the series, but none for the revocations in ignored.
+func (all Series) bars(ignored ...revocation) (bars []bar) {
+	standing, revoked := all.entries()
+	ofPerson, ofHouse := map[identity.ID][]entry{}, map[string][]entry{}
+	for _, n := range standing {
+		ofPerson[n.Signer()], ofHouse[n.house()] = append(ofPerson[n.Signer()], n), append(ofHouse[n.house()], n)
+	}
+	for _, r := range revoked {
+		if slices.Contains(ignored, r.revocation()) {
+			continue
+		}
+		people := []identity.ID{r.Signer()}
+		if r.house() != "" && !slices.ContainsFunc(ofHouse[r.house()], func(n entry) bool { return n.outranks(r) }) {
+			bars = append(bars, bar{entry: r})
+			people = append(people, all.ownersOf(r.house())...)
+		}
+		letsBack := func(n entry) bool { return n.outranks(r) && (n.Link == "" || n.Link == r.house()) }
+		for _, who := range people {
+			if who != (identity.ID{}) && !slices.ContainsFunc(ofPerson[who], letsBack) {
+				bars = append(bars, bar{r, who})
+			}
+		}
+	}
+	return bars
+}
+
+// ownersOf returns the people who have some version only by the link of a house.
+func (all Series) ownersOf(house string) (owners []identity.ID) {
+	for _, version := range all {
+		for _, line := range version.Recipients {
+			if line.Link != house || line.Owner == (identity.ID{}) {
+				continue
+			} else if _, named := version.Line(line.Owner); !named {
+				owners = append(owners, line.Owner)
+			}
+		}
+	}
+	return owners
+}
+
+// barred returns whom [Series.bars] keep out: the people as To, and the houses as Links.
+func (all Series) barred(ignored ...revocation) (out Addressees) {
+	for _, b := range all.bars(ignored...) {
+		if b.person == (identity.ID{}) {
+			out.Links = append(out.Links, b.house())
+		} else {
+			out.To = append(out.To, b.person)
+		}
+	}
+	slices.SortFunc(out.To, identity.Compare)
+	slices.Sort(out.Links)
+	return Addressees{To: slices.Compact(out.To), Links: slices.Compact(out.Links)}
+}
+
+// withTeam reports whether the person was revoked together with all that was left of a team.
+func (b bar) withTeam(name string) bool {
+	outlasts := func(other record.Recipient) bool {
+		return other.Team == name && (!other.Revoked || other.RevokedAt > b.RevokedAt)
+	}
+	return b.Team == name && b.ID == b.person && !b.in.RevokedAlone(b.ID) && !slices.ContainsFunc(b.in.Recipients, outlasts)
+}
+
+// keysIn returns the keys of known's standing lines for the people in a.To and the links in a.Links.
+func (a Addressees) keysIn(known *record.Record) (keys []identity.ID) {
+	for _, line := range known.Recipients {
+		if !line.Revoked && (slices.Contains(a.To, line.Signer()) || slices.Contains(a.Links, line.Link)) {
+			keys = append(keys, line.ID)
+		}
+	}
+	return keys
+}
+
+// AddedBy returns the people in known who owe their place to a deputy. A new version's recipients are named with
+// the sender's key, so those whom the deputy added to an earlier version count too, unless the sender began known
+// after the deputy's removal, or has added them to it. removed is zero if there was no removal.
+func (all Series) AddedBy(deputy identity.ID, removed time.Time, known *record.Record) (added []identity.ID) {
+	hers := map[identity.ID]bool{}
+	for _, version := range all {
+		for _, line := range version.Recipients {
+			if line.AddedBy == deputy && version.Number() < known.Number() && (removed.IsZero() || known.Admitted.Time <= removed.UnixMilli()) {
+				hers[line.Signer()] = true
+			}
+		}
+	}
+	for _, line := range known.Recipients {
+		if !line.Revoked && (line.AddedBy == deputy || hers[line.ID] && line.NamedAt() == recipientsSeq) {
+			added = append(added, cmp.Or(line.Owner, line.ID))
+		}
+	}
+	return added
+}

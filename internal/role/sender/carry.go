@@ -1,0 +1,132 @@
+package sender
+
+// A revocation holds for every version whose send has not ended, even if that send dies. Each side writes first and
+// then reads the other, and quorums overlap, so at least one of them carries the revocation over:
+//
+//   - `revoke` revokes, and then looks for such versions.
+//   - A send declares its version and appoints the deputies, and then looks for revocations. It does so before it
+//     names anyone, since a recipient can collect the key before the handoff. It looks again before the handoff,
+//     since only the naming shows `revoke` the keys of the links.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/identity"
+	"baton/internal/core/record"
+)
+
+// followRevocations revokes the recipients whom any version has revoked since the send began, and the heirs that
+// a deputy has added who was removed since.
+func (r *run) followRevocations(ctx context.Context) error {
+	if r.attempt.Edition == nil || r.known != nil && r.known.Certificate != nil {
+		return nil
+	}
+	e := r.editor()
+	known, err := e.editable(ctx, r.admitted.ID)
+	if err != nil || known.Ended() { // the next write finds out why it has ended
+		return err
+	}
+	all, err := e.Series(ctx, known.Record)
+	if err != nil {
+		return err
+	}
+	gone := all.barred(r.attempt.Edition.Seen...)
+	if r.inherits {
+		doubted, err := r.addedByFormerDeputies(ctx, all, known.Record)
+		if err != nil {
+			return err
+		}
+		gone.To = append(gone.To, r.addressees().among(Addressees{To: doubted}).To...)
+	}
+	unnamed := r.addressees().missing(known.Record, false).among(gone)
+	return e.shutOut(ctx, known, append(gone.keysIn(known.Record), unnamed.To...))
+}
+
+// carryOver runs after keys are revoked in known. It revokes the same people and houses in the versions whose sends
+// had not ended before, which is the series as it was then, and warns of the other versions that are still for them.
+func (e Editor) carryOver(ctx context.Context, known *record.Record, before Series, keys []identity.ID) error {
+	all, err := e.Series(ctx, known)
+	if err != nil {
+		return err
+	}
+	gone := all.behind(known, keys)
+	for _, other := range all.liveBeside(known) {
+		if sendEnded(other, slices.Concat(before, all)) {
+			e.warnIfStillFor(other, gone)
+		} else {
+			err = cmp.Or(err, e.revokeInUnfinished(ctx, other, gone)) // one failure must not leave the others undone
+		}
+	}
+	return err
+}
+
+// behind returns the people whom keys stand for in known, as To, and as Links the houses that have no other key there.
+func (all Series) behind(known *record.Record, keys []identity.ID) (gone Addressees) {
+	for _, key := range keys {
+		for _, line := range known.Lines(key) {
+			if line.Signer() != (identity.ID{}) && !slices.ContainsFunc(known.Lines(line.Signer()), spared(keys)) {
+				gone.To = append(gone.To, line.Signer())
+			}
+			house := entry{Recipient: line}.house()
+			stays := func(other record.Recipient) bool {
+				return entry{Recipient: other}.house() == house && spared(keys)(other)
+			}
+			if house != "" && !slices.Contains(gone.Links, house) && !slices.ContainsFunc(known.Recipients, stays) {
+				gone.To, gone.Links = append(gone.To, all.ownersOf(house)...), append(gone.Links, house)
+			}
+		}
+	}
+	return gone
+}
+
+// spared reports whether a line still stands once keys are revoked.
+func spared(keys []identity.ID) func(record.Recipient) bool {
+	return func(line record.Recipient) bool {
+		return !line.Revoked && !slices.Contains(keys, line.ID) && !slices.Contains(keys, line.Owner)
+	}
+}
+
+// sendEnded reports whether the send of a version has taken its last step, the mark in the version that it replaces.
+// A deputy who can't read that version goes by the handoff.
+func sendEnded(version *record.Record, all Series) bool {
+	if replaced := all.find(version.Replaces()); replaced != nil {
+		return slices.Contains(replaced.Successors, version.ID)
+	}
+	return version.Certificate != nil
+}
+
+func (e Editor) revokeInUnfinished(ctx context.Context, version *record.Record, gone Addressees) error {
+	known, err := e.editable(ctx, version.ID)
+	if err != nil || known.Ended() {
+		return err
+	}
+	keys := gone.keysIn(known.Record)
+	if known.Certificate == nil && !slices.ContainsFunc(known.Recipients, func(line record.Recipient) bool { return line.NamedAt() == recipientsSeq }) {
+		keys = append(keys, gone.To...) // the send may be about to name them
+	}
+	if err := e.shutOut(ctx, known, keys); err != nil {
+		return fault.WithHint(fmt.Errorf("the revocation is not in effect in version %d, delivery %s: %w", known.Number(), known.ID.Short(), err), "run the same command again")
+	} else if len(keys) > 0 {
+		e.Progress.Warn(fmt.Sprintf("the send of version %d, delivery %s, had not ended, so the revocation holds there too", known.Number(), known.ID.Short()))
+	}
+	return nil
+}
+
+func (e Editor) warnIfStillFor(version *record.Record, gone Addressees) {
+	var still Addressees
+	standing, _ := Series{version}.entries()
+	for _, n := range standing {
+		if slices.Contains(gone.Links, n.house()) {
+			still = still.with(Addressees{Links: []string{n.house()}})
+		} else if slices.Contains(gone.To, n.Signer()) && !slices.Contains(still.To, n.Signer()) {
+			still.To = append(still.To, n.Signer())
+		}
+	}
+	if !still.empty() {
+		e.Progress.Warn(fmt.Sprintf("version %d of this package, delivery %s, is still for %s; revoke them there too", version.Number(), version.ID.Short(), still.describe(e.Home)))
+	}
+}

@@ -1,0 +1,31 @@
+package sender
+
+import (
+	"path/filepath"
+
+	"baton/internal/core/codec"
+	"baton/internal/core/digest"
+	"baton/internal/home"
+	"baton/internal/system/disk"
+)
+
+// writeNote stores a value, after its checksum, in a file of one of the home's work folders.
+func writeNote[T any](h *home.Home, kind, key, file string, value T) error {
+	dir, err := h.WorkDir(kind, key)
+	if err != nil {
+		return err
+	}
+	data := codec.Encode(value)
+	sum := digest.Sum(file, data)
+	return h.Disk.WriteFile(filepath.Join(dir, file), append(sum[:], data...), 0o600)
+}
+
+// readNote returns what [writeNote] has stored. It reports false if that is missing or damaged.
+func readNote[T any](h *home.Home, kind, key, file string) (value T, kept bool) {
+	data, err := disk.ReadFile(filepath.Join(h.WorkPath(kind, key), file))
+	if err != nil || len(data) < digest.Size || digest.Hash(data) != digest.Sum(file, data[digest.Size:]) {
+		return value, false
+	}
+	value, err = codec.Decode[T](data[digest.Size:])
+	return value, err == nil
+}
