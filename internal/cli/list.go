@@ -11,7 +11,6 @@ import (
 	"baton"
 	"baton/internal/cli/output"
 	"baton/internal/cli/program"
-	"baton/internal/cli/units"
 	"baton/internal/core/printable"
 )
 
@@ -114,7 +113,7 @@ func listCommand(use, short string, list func(*baton.Client, context.Context) ([
 				header, cells = withSenders(header, cells)
 			}
 			return output.List(printer, "delivery", all, slices.Concat([]string{"TITLE", "SENT", "SIZE", "STATE"}, header, []string{"CUSTODY", "DELIVERY"}), func(s titled) []string {
-				return slices.Concat([]string{titleCell(s.heading()), when(s.Sent()), units.Size(s.Bytes).String(), stateCell(s.Status)}, cells(me, s.Status), []string{string(s.Custody), s.Delivery.Short()})
+				return slices.Concat([]string{titleCell(s.heading()), when(s.Sent()), sizeText(s.Status), stateCell(s.Status)}, cells(me, s.Status), []string{string(s.Custody), s.Delivery.Short()})
 			})
 		},
 	}

@@ -93,7 +93,7 @@ func statusText(s titled) string {
 	field("delivery", s.Delivery.String())
 	field("version", lineageText(s.Lineage))
 	field("root", s.Root)
-	field("size", units.Size(s.Bytes).String())
+	field("size", sizeText(s.Status))
 	field("state", string(s.Standing))
 	field("custody", custodyLine(s.Status))
 	field("checked", s.Checked.Text)

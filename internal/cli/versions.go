@@ -44,6 +44,14 @@ func stateCell(s baton.Status) string {
 	return string(s.Standing)
 }
 
+// sizeText is a delivery's size, which is not on record in the first moments of its send.
+func sizeText(s baton.Status) string {
+	if s.Bytes == 0 && len(s.Recipients) == 0 {
+		return "unknown"
+	}
+	return units.Size(s.Bytes).String()
+}
+
 // versionsText says who has which version, or returns "".
 func versionsText(s baton.Status) string {
 	if len(s.Versions) < 2 {

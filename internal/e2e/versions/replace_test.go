@@ -122,3 +122,15 @@ func TestALinksOwnerNeedsNoNewLinkAndAnUnusedOneKeepsItsTerms(t *testing.T) {
 		equal(s, "who has which", whoHas(s.status(s.alice, v1.id)), "North=2 South=2")
 	})
 }
+
+func TestEverySignerOfATeamIsShownWithThatVersion(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob,dave")
+		s.correct()
+		v2 := s.send("--replaces", v1.id, "--to-any", "Sound=bob,dave")
+		s.receive(s.bob, v2.id, s.TempDir())
+		s.receive(s.dave, v2.id, s.TempDir())
+		equal(s, "who has which", whoHas(s.status(s.alice, v1.id)), "bob=2 dave=2")
+	})
+}

@@ -137,7 +137,7 @@ func (a *Account) Viewer() (Viewer, error) {
 func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
-		Bytes: r.Whole().ContentBytes, Copies: r.Admitted.Copies,
+		Bytes: sizeOf(r), Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0, OnlyLent: r.OnlyLent(), Cancelled: endsByCancel(r), Declined: endsByCancel(r) && r.Declined,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,

@@ -7,6 +7,7 @@ import (
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
+	"baton/internal/role/sender"
 	"baton/internal/system/progress"
 )
 
@@ -36,6 +37,14 @@ func LineageOf(l record.Lineage) Lineage {
 // Replaced reports whether the sender has handed off a later version.
 func (l Lineage) Replaced() bool { return l.ReplacedBy != delivery.ID{} }
 
+// sizeOf returns the size of a delivery's files, or 0 while its offer may be that of a version's changes alone.
+func sizeOf(r *record.Record) int64 {
+	if !sender.Declared(r) {
+		return 0
+	}
+	return r.Whole().ContentBytes
+}
+
 // An Edition is one of the versions of a package.
 type Edition struct {
 	Version  int          `json:"version"`
@@ -57,18 +66,23 @@ func (v Viewer) Among(s Status, series []*record.Record) Status {
 	for _, r := range series {
 		other := v.Status(r)
 		s.Versions = append(s.Versions, Edition{r.Number(), r.ID, other.Standing})
-		for _, signer := range other.Recipients {
-			if signer.State == record.Complete {
-				s.noteSigner(signer, other, r.Number())
+		for _, house := range other.Recipients {
+			if house.State == record.Complete && !s.noteSigner(house, other, r.Number()) && !s.Partial {
+				house.HasVersion, house.HasDelivery = r.Number(), r.ID
+				s.Others = append(s.Others, house)
+			}
+			for _, member := range house.Team { // a team's line has only its first signer's id
+				if member.State == record.Complete {
+					s.noteSigner(member, other, r.Number())
+				}
 			}
 		}
 	}
 	return s
 }
 
-// noteSigner takes a receipt for a version that is later than any before.
-func (s *Status) noteSigner(signer Recipient, version Status, number int) {
-	named := false
+// noteSigner takes a receipt for a version that is later than any before, and reports whether s has a line for it.
+func (s *Status) noteSigner(signer Recipient, version Status, number int) (named bool) {
 	for _, lines := range [][]Recipient{s.Recipients, s.Others} {
 		for i := range lines {
 			if lines[i].isHouseOf(signer, !s.revokes(signer.ID) && !version.revokes(lines[i].ID)) {
@@ -76,10 +90,7 @@ func (s *Status) noteSigner(signer Recipient, version Status, number int) {
 			}
 		}
 	}
-	if !named && !s.Partial {
-		signer.HasVersion, signer.HasDelivery = number, version.Delivery
-		s.Others = append(s.Others, signer)
-	}
+	return named
 }
 
 func (s Status) revokes(key identity.ID) bool {
