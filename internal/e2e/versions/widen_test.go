@@ -1,13 +1,19 @@
 package versions_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"baton"
 	"baton/internal/core/delivery"
 	"baton/internal/core/roster"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/home"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/sender"
 )
 
@@ -61,5 +67,18 @@ func TestACorrectionBorrowsNothingThatWasWidenedWhileItBegan(t *testing.T) {
 		})
 		equal(s, "its lender", s.status(s.alice, v2.String()).BorrowsFrom, baton.DeliveryID{})
 		equal(s, "its volunteers", s.allowed(v2.String()), 3)
+	})
+}
+
+// This is what a widen writes that has looked just before the loan.
+func TestRecordNodesRefuseToWidenALenderBeyondItsBorrower(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, _ := s.restrictedPair()
+		alice, id := ct.Must(home.Open(s.alice.Home))(s), delivery.ID(v1.Delivery)
+		client := front.NewClient(alice.Key)
+		defer client.Close()
+		widening := signed.Sign(alice.Key, alice.Network.ID, statement.Amendment{Delivery: id, Seq: 9, Holders: roster.Filter{Volunteers: []string{"another"}}})
+		err := quorum.New(alice.Network, alice.Key, client).Write(s.alice.Context(s.Context()), id, widening)
+		equal(s, "it is refused", errors.Is(err, quorum.ErrRefused), true)
 	})
 }

@@ -38,6 +38,23 @@ func (n *node) checkLoans(rs record.ReplicaState, proposals []signed.Message) er
 	return nil
 }
 
+// checkWidenings refuses to widen a lender beyond what a live borrower allows. It runs within the commit of the
+// vote, so either the node knows of a loan here, or the borrower's send finds this vote.
+func (t *txn) checkWidenings(rs record.ReplicaState, proposals []signed.Message) error {
+	for _, m := range proposals {
+		amendment, err := signed.Decode[statement.Amendment](m)
+		if err != nil || amendment.Holders.IsZero() {
+			continue
+		}
+		for _, borrower := range t.recordsOf(rs.Borrowers()) {
+			if borrower.Restricts(amendment.Holders) {
+				return fmt.Errorf("%w: the later version %s shares its data, and must be widened with it", record.ErrConflict, borrower.ID.Short())
+			}
+		}
+	}
+	return nil
+}
+
 // withRepaid returns rs with Repaid set to the borrowers that are released. A release is never undone.
 func (n *node) withRepaid(rs record.ReplicaState, err error) (record.ReplicaState, error) {
 	if err != nil || len(rs.Borrowers()) == 0 {

@@ -158,6 +158,9 @@ func (n *node) vote(ctx context.Context, from identity.ID, request wire.VoteRequ
 			return err
 		}
 		if err := t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+			if err := t.checkWidenings(rs, request.Proposals); err != nil {
+				return rs, err
+			}
 			rs, putBack := rs.SetAside(dismissed(t.tx, rs.Set))
 			rs, err := cast(rs, t.now)
 			return putBack(rs), err
