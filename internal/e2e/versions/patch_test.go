@@ -319,3 +319,17 @@ func TestAReleaseDuringACountIsNoError(t *testing.T) {
 		}
 	})
 }
+
+func TestAVersionThatIsMostlyCutIsDeletedAtItsCancel(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob")
+		for i := frames / 4; i < frames; i++ {
+			ct.Check(s, os.Remove(filepath.Join(s.reel, frame(i))))
+		}
+		v2 := s.send("--replaces", v1.id)
+		equal(s, "its lender", v2.BorrowsFrom, baton.DeliveryID{})
+		s.edit("cancel", v1.id)
+		s.awaitRelease(v1.id)
+		s.receive(s.bob, v2.id, s.TempDir())
+	})
+}

@@ -49,8 +49,20 @@ func (s *send) planPatch(ctx context.Context, whole geometry.Geometry, key crypt
 	if saved := whole.ContentBytes - stated.RecipeBytes - p.NewBytes; saved <= whole.ContentBytes/leastSavedOneIn || len(p.Extents) > patch.MaxExtents || stated.RecipeBytes > statement.MaxRecipeBytes {
 		return s.uploadAll("the files have too little in common with delivery "+known.ID.Short(), nil)
 	}
+	if stated.Borrows() && dropsMost(p.Patch, base.Geometry) {
+		return s.uploadAll("borrowing would keep all of delivery "+known.ID.Short()+" on the relays, though most of it is cut or changed", nil)
+	}
 	s.next.Version.Patch = stated
 	return p, nil
+}
+
+// dropsMost reports whether p needs less than half of its base's contents. Relays delete a delivery only as a whole.
+func dropsMost(p *patch.Patch, base geometry.Geometry) bool {
+	var needed int64
+	for index := range p.Map(true).Pieces(base) {
+		needed += int64(base.Span(index).Length)
+	}
+	return needed < base.ContentBytes/2
 }
 
 func (s *send) uploadAll(why string, err error) (*patching, error) {
