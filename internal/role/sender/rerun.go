@@ -192,6 +192,8 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 		return s.pass(known, "has ended ("+string(known.State)+")")
 	case s.mayBeCancelled(known.ID):
 		return s.pass(known, halfCancelled)
+	case s.Again && !a.Again && known.ID != s.Resume:
+		return s.pass(known, "is an unfinished upload")
 	case then == nil && a.Choice == s.choice():
 		return s.pass(known, otherBytes)
 	case then == nil && s.choosesAs(a): // its release did not note the patterns, so the source may be unchanged
@@ -204,8 +206,6 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 		return s.pass(known, "has no recipient left")
 	case differs != nil && s.Again && known.ID != s.Resume:
 		return s.pass(known, "was sent with other options")
-	case s.Again && !a.Again && known.ID != s.Resume && !s.addressees().revokedIn(known).empty():
-		return s.pass(known, "is not for those whom you have revoked")
 	}
 	return differs
 }
@@ -270,6 +270,11 @@ func (s *send) pass(known *record.Record, why string) error {
 // leavePassed tells the user of the deliveries that the send has passed over, and cancels the unfinished uploads
 // whose files have changed. anew says that a new delivery follows.
 func (s *send) leavePassed(ctx context.Context, anew bool) error {
+	if anew && s.last != nil && !slices.Contains(s.passed, s.last) {
+		if text := s.sayAdded("the earlier delivery "+s.last.ID.Short()+" has more recipients; ", s.last); text != "" {
+			s.Progress.Warn(text)
+		}
+	}
 	for ; len(s.passed) > 0; s.passed = s.passed[1:] {
 		p := s.passed[0]
 		cancels := p.isCancelled()
@@ -287,8 +292,8 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 			continue
 		}
 		text := fmt.Sprintf("the earlier delivery %s %s; %s", p.ID.Short(), p.why, strings.Join(next, ", and "))
-		if added := addresseesOf(p.Record).without(s.addressees()).without(s.Later); anew && !added.empty() {
-			text += "; the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
+		if anew {
+			text += s.sayAdded("; ", p)
 		}
 		if s.Progress.Warn(text); cancels {
 			if err := s.giveWay(ctx, p); err != nil {
@@ -300,6 +305,15 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 		s.settleTerms()
 	}
 	return nil
+}
+
+// sayAdded returns lead and a clause that names those who were added to p, or "" if the new delivery lacks nobody.
+func (s *send) sayAdded(lead string, p *passed) string {
+	added := addresseesOf(p.Record).without(s.addressees()).without(s.Later)
+	if added.empty() {
+		return ""
+	}
+	return lead + "the new one is not for " + added.describe(s.Home) + " until you run `baton add` again"
 }
 
 // warnOfEdits warns where later edits have made known differ from what the command asks for. The edits stay in effect.
