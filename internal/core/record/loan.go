@@ -67,7 +67,7 @@ func (it *item) servesBorrowers(r *Record) bool {
 
 // Expiring reports whether the node should sign its [statement.Expiry] at now.
 func (rs ReplicaState) Expiring(now time.Duration) bool {
-	if len(rs.Set.Lineage().LentTo) == 0 || !rs.lent() || rs.Set.head().Ended() || rs.hasExpired(func(it *item) bool { return it.epoch == rs.Epoch }) {
+	if len(rs.Set.Lineage().LentTo) == 0 || !rs.lent() || rs.Set.head().Ended() || rs.Expired() {
 		return false
 	}
 	at, _ := rs.Lapse(now).deadline()
@@ -80,6 +80,11 @@ func (rs ReplicaState) Expire(key *identity.Key, now time.Duration) ReplicaState
 		return rs
 	}
 	return rs.Merge(rs.Set.signedHere(signed.Sign(key, rs.Set.net.ID, statement.Expiry{Delivery: rs.Set.id, Epoch: rs.Epoch})), now)
+}
+
+// Expired reports whether the node has signed its [statement.Expiry] in rs.Epoch.
+func (rs ReplicaState) Expired() bool {
+	return rs.hasExpired(func(it *item) bool { return it.epoch == rs.Epoch })
 }
 
 // hasExpired reports whether the node has signed an expiry for which fits returns true.

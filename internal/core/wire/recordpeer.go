@@ -9,11 +9,13 @@ import (
 	"baton/internal/core/statement"
 )
 
-// The calls between record nodes. A node serves all but the first even while it is starting.
+// The calls between record nodes. A node serves all but the first two even while it is starting.
 var (
 	// RecordRelease asks for a pre-vote ([statement.Due]), or for the vote to release. [Busy] means that the
 	// release is not due.
 	RecordRelease = Call[ReleaseRequest, Votes]{"/v2/record/release", 16 << 10, 4 << 10}
+	// RecordExpire asks whether a lent delivery's expiry is due, or has the node sign it. [Busy] means that it is not due.
+	RecordExpire = Call[ExpireRequest, None]{"/v2/record/expire", 256, 64}
 	// MergeSums finds the hash buckets in which two nodes differ.
 	MergeSums = Call[SumsRequest, SumsReply]{"/v2/merge/sums", 4 << 10, 4 << 20}
 	// MergeIndex lists the items in some hash buckets.
@@ -49,6 +51,12 @@ type ReleaseRequest struct {
 	Delivery delivery.ID
 	Vote     bool               `cbor:",omitempty"`
 	PreVotes statement.PreVotes `cbor:"Sounding,omitempty"` // needed if Vote is set
+}
+
+// An ExpireRequest changes nothing unless Sign is set. The node then asks the others itself, and signs if a quorum agrees.
+type ExpireRequest struct {
+	Delivery delivery.ID
+	Sign     bool `cbor:",omitempty"`
 }
 
 // A SumsRequest has the caller's sums.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -69,6 +70,25 @@ func (n *node) withRepaid(rs record.ReplicaState, err error) (record.ReplicaStat
 		}
 	}
 	return rs, nil
+}
+
+// serveExpire signs only once a quorum finds the expiry due. A node that signed alone would vote for no edit of a
+// delivery that the others keep alive.
+func (n *node) serveExpire(ctx context.Context, _ identity.ID, request wire.ExpireRequest) (wire.None, error) {
+	rs, err := n.withRepaid(n.store.replicaState(request.Delivery))
+	rs.Epoch = n.now().Epoch
+	switch {
+	case err != nil || rs.Set.Len() > 0 && rs.Expired():
+		return wire.None{}, err
+	case rs.Set.Len() == 0 || !n.live.judged(rs).Expiring(n.store.clock.now()):
+		return wire.None{}, errNotDue
+	case !request.Sign:
+		return wire.None{}, nil
+	}
+	if err := n.quorum.CheckExpiring(ctx, request.Delivery); err != nil {
+		return wire.None{}, errNotDue
+	}
+	return wire.None{}, n.expire(ctx, request.Delivery)
 }
 
 // expire signs the expiry of a lent delivery. Reads and merges bring the nodes' expiries together.

@@ -133,7 +133,7 @@ func (n *node) release(ctx context.Context, id delivery.ID) error {
 	if _, due := n.live.judged(rs).Due(now); due {
 		return n.quorum.Release(ctx, id)
 	} else if n.live.judged(rs).Expiring(now) {
-		return n.expire(ctx, id)
+		return n.quorum.Expire(ctx, id)
 	}
 	if len(rs.Lapse(now).Open) == len(rs.Open) {
 		return nil
