@@ -192,8 +192,8 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 		return s.pass(known, "has ended ("+string(known.State)+")")
 	case s.mayBeCancelled(known.ID):
 		return s.pass(known, halfCancelled)
-	case s.Again && !a.Again && known.ID != s.Resume:
-		return s.pass(known, "is an unfinished upload")
+	case s.Again && !a.Again && known.ID != s.Resume && (then == nil || s.isEdited(known)):
+		return s.pass(known, "has other files, recipients or terms")
 	case then == nil && a.Choice == s.choice():
 		return s.pass(known, otherBytes)
 	case then == nil && s.choosesAs(a): // its release did not note the patterns, so the source may be unchanged
@@ -215,6 +215,12 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 func (s *send) isUnfitForAgain(known *record.Record) bool {
 	a := s.attempt
 	return a.HandedOff || known.Certificate != nil && known.ID != s.Resume && (!a.Again || checkLive(known) != nil)
+}
+
+// isEdited reports whether known has other recipients than the command names, or other terms than its first request.
+func (s *send) isEdited(known *record.Record) bool {
+	to := s.addressees()
+	return !to.revokedIn(known).empty() || !addresseesOf(known).without(to).empty() || !s.attempt.asked().equal(terms{known.Holders, known.Expires, known.Keep})
 }
 
 // inLeaseExtension reports whether known is past its expiry while someone has not signed, so that its data may be
