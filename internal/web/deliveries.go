@@ -18,13 +18,15 @@ type card struct {
 	Named  int `json:"named"`
 	// TeamSigned says that a member of the user's own team has signed.
 	TeamSigned bool `json:"team_signed,omitempty"`
+	// EarlierIn is where the user has received an earlier version. Only a single delivery's card has it.
+	EarlierIn *place `json:"earlier_in,omitempty"`
 }
 
 func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
 	label := cmp.Or(s.client().Label(status.Delivery), s.transfers.uploadLabel(status.Delivery))
 	teamSigned := status.Partial && slices.ContainsFunc(status.Recipients, func(r baton.Recipient) bool { return r.Team != nil && r.Standing == baton.Complete })
-	return card{Status: status, Label: label, Signed: signed, Named: named, TeamSigned: teamSigned}
+	return card{Status: status, Label: label, Signed: signed, Named: named, TeamSigned: teamSigned, EarlierIn: s.earlierPlace(status)}
 }
 
 // A line is a card in a list, with only the names of its recipients.

@@ -62,12 +62,13 @@ type receiveJob struct {
 	Delivery baton.DeliveryID `json:"delivery"`
 	Entries  []int            `json:"entries"`          // none means all
 	Signed   bool             `json:"signed,omitempty"` // the user had signed before the job began, so a receipt does not end it
+	Later    bool             `json:"later,omitempty"`  // the delivery is a later version
+	Update   bool             `json:"update,omitempty"` // the user has asked to turn an earlier version into this one
 
 	// These hold what the user allowed after seeing which files are in the way. They are not stored, so after a
 	// restart the page asks again.
 	replace   []int
 	addBeside bool
-	update    bool // the user has asked to turn an earlier version into this one
 }
 
 // An outcome is what a finished job has done.
@@ -81,6 +82,7 @@ type outcome struct {
 	Safe      bool     `json:"safe,omitempty"`     // see [baton.Handoff] for this field and the next two
 	Delivered bool     `json:"delivered,omitempty"`
 	Copies    int      `json:"copies,omitempty"`
+	SentBytes int64    `json:"sent_bytes,omitempty"`
 	Changes   *changes `json:"changes,omitempty"`
 	// ChangesOnly says that the relays hold only what has changed since the earlier version.
 	ChangesOnly bool `json:"changes_only,omitempty"`
@@ -89,11 +91,11 @@ type outcome struct {
 func (j job) run(ctx context.Context, client *baton.Client) (outcome, error) {
 	if j.Send != nil {
 		sent, err := j.send(ctx, client)
-		return outcome{Bytes: sent.Bytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies, ChangesOnly: sent.ChangesOnly}, err
+		return outcome{Bytes: sent.Bytes, SentBytes: sent.SentBytes, Repeated: sent.Repeated, Safe: sent.Safe, Delivered: sent.Delivered, Copies: sent.Copies, ChangesOnly: sent.ChangesOnly}, err
 	}
 	r := j.Receive
-	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Overwrite: r.update, Limit: j.Limit})
-	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete, Changes: changesOf(got.Changes)}, err
+	got, err := client.Receive(ctx, r.Delivery.String(), baton.ReceiveOptions{Out: string(j.Path), Entries: r.Entries, Replace: r.replace, AddBeside: r.addBeside, Overwrite: r.Update, Limit: j.Limit})
+	return outcome{Bytes: got.Bytes, Path: placeOf(got.Path).Text, Partial: !got.Complete, Changes: changesOf(got)}, err
 }
 
 func (j job) send(ctx context.Context, client *baton.Client) (baton.Handoff, error) {

@@ -40,7 +40,11 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 		}
 		j.Receive.Delivery, j.Receive.Entries = earlier.Receive.Delivery, earlier.Receive.Entries
 	}
-	j.Receive.update = f.Update
+	if j.Receive.Update = f.Update; f.Update {
+		if err := s.checkUpdatable(ctx, j); err != nil {
+			return transferView{}, err
+		}
+	}
 	if f.Runs != nil {
 		t, err := s.fileList(ctx, f.Delivery)
 		if err != nil {
@@ -66,7 +70,8 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 	if err != nil {
 		return transferView{}, err
 	}
-	j.Receive.Signed = status.Mine == baton.Complete
+	j.Receive.Signed, j.Receive.Later = status.Mine == baton.Complete, status.Replaces != baton.DeliveryID{}
+	j.Receive.Update = j.Receive.Update && j.Receive.Later // a first version would replace any file
 	if s.client().Label(id) == (baton.Label{}) {
 		_, _ = s.fileList(ctx, id) // only for the title; the receive itself reports any error
 	}

@@ -29,7 +29,7 @@ func (j job) work() job {
 	}
 	if j.Receive != nil {
 		receive := *j.Receive
-		receive.Signed = false
+		receive.Signed, receive.Later, receive.Update = false, false, false
 		j.Receive = &receive
 	}
 	return j

@@ -42,7 +42,7 @@ func (ts *transfers) start(ctx context.Context, t *transfer) func() {
 		var overwritten [][]byte
 		var after *baton.Status
 		if err == nil {
-			overwritten = ts.replacedBy(j)
+			overwritten = ts.replacedBy(j, result.Changes)
 			ts.nameLeftOut(j, &result)
 		} else if j.Receive != nil && errors.Is(err, baton.ErrNotFound) { // the record shows whether it was cancelled, revoked or failed
 			if s, err := query(ctx, func(ctx context.Context) (baton.Status, error) { return ts.read(ctx, j.Receive.Delivery.String()) }); err == nil {

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"os"
 	"path"
@@ -40,19 +41,23 @@ func (ts *transfers) savings(id baton.DeliveryID) (all []saving) {
 // mostOverwritten bounds the paths that a row keeps. Beyond it, the whole package counts as replaced.
 const mostOverwritten = 1000
 
-// replacedBy returns the paths that the user has let j replace.
-func (ts *transfers) replacedBy(j job) (paths [][]byte) {
-	if j.Receive == nil || len(j.Receive.replace) == 0 {
+// replacedBy returns the paths that the user has let j replace, by name or by an update. since may be nil.
+func (ts *transfers) replacedBy(j job, since *changes) (paths [][]byte) {
+	changed := cmp.Or(since, new(changes)).changed
+	if j.Receive == nil || len(j.Receive.replace)+len(changed) == 0 {
 		return nil
 	}
 	list := ts.keptListing(j.Receive)
 	if list == nil {
 		return nil
-	} else if len(j.Receive.replace) > mostOverwritten {
+	} else if len(j.Receive.replace)+len(changed) > mostOverwritten || len(list.Entries) == 1 {
 		return [][]byte{[]byte(list.Path(0))}
 	}
 	for _, i := range j.Receive.replace {
 		paths = append(paths, []byte(list.Path(i)))
+	}
+	for _, inner := range changed {
+		paths = append(paths, []byte(path.Join(list.Path(0), inner)))
 	}
 	return paths
 }

@@ -74,6 +74,10 @@ func (ts *transfers) steer(number int, action string) error {
 			r.replace, r.addBeside = slices.Concat(r.replace, t.InTheWay), true
 			t.Job.Receive = &r
 			t.resume()
+		case action == "update" && (t.offers(overwrite) || t.offers(addBeside)) && t.Job.Receive != nil && t.Job.Receive.Later:
+			r := *t.Job.Receive
+			r.Update, t.Job.Receive = true, &r
+			t.resume()
 		case (action == second || action == despiteRevocation) && t.offers(action) && t.Job.Send != nil:
 			s := *t.Job.Send // a copy, since other goroutines may be reading the original
 			s.Second, s.Again, t.Job.Send = true, s.Again || action == despiteRevocation, &s

@@ -45,6 +45,8 @@ type transferView struct {
 	Links   int           `json:"links,omitempty"`   // how many recipients are links that are not used yet
 	ByLink  bool          `json:"by_link,omitempty"` // it is a send by an upload link, which has no form to edit
 	Earlier string        `json:"earlier,omitempty"` // the previous version's delivery; such a send has no form to edit either
+	Later   bool          `json:"later,omitempty"`   // see [receiveJob] for this field and the next
+	Update  bool          `json:"update,omitempty"`
 	Copies  int           `json:"copies,omitempty"`
 	Holders baton.Holders `json:"holders,omitzero"`
 
@@ -96,6 +98,8 @@ func (t *transfer) view() transferView {
 	v := t.transferView
 	if v.Limit = t.Job.Limit; t.Job.Send != nil {
 		v.Copies = t.Job.Send.Copies
+	} else if r := t.Job.Receive; r != nil {
+		v.Later, v.Update = r.Later, r.Update
 	}
 	return v
 }

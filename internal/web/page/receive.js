@@ -21,13 +21,17 @@ export function destination({ place = JSON.parse(localStorage.out ?? '{"text":"~
   };
 }
 
+export const updates = "Files that the sender has changed are replaced, and those that the sender has removed are deleted. Your own and edited files stay.";
+
+const updateBox = (ticked) => tickBox("update", `Turn the earlier version in that folder into this one. ${updates}`, ticked);
+
 // askReceive receives what is chosen, which it then clears, or else the whole package.
 export function askReceive(d, chosen) {
-  const to = destination();
+  const to = destination({ place: d.earlier_in });
   ask({
     title: `Receive ${size((chosen ?? d).bytes)}`, verb: "Receive",
     content: [strangerNotice(d), h("p", chosen ? "The sender sees that you opened it. You sign only if you take the whole package." : signs), to.el,
-      d.replaces && tickBox("update", "Turn the earlier version in that folder into this one. Files that differ are replaced, also if I have edited them")],
+      d.replaces && updateBox()],
     async submit(values, signal) {
       await to.post("receive", values, { delivery: d.delivery, runs: chosen?.runs(), update: Boolean(values.update) }, signal);
       chosen?.clear();
@@ -39,5 +43,8 @@ export function askReceive(d, chosen) {
 // editReceive tries a download again, in another way.
 export async function editReceive(t) {
   const to = destination({ ...(await get(`transfers/${t.number}/form`)), limit: t.limit });
-  ask({ title: "Change this download", verb: "Receive", content: to.el, submit: (values, signal) => to.post("receive", values, { replaces: t.number }, signal) });
+  ask({
+    title: "Change this download", verb: "Receive", content: [to.el, t.later && updateBox(t.update)],
+    submit: (values, signal) => to.post("receive", values, { replaces: t.number, update: Boolean(values.update) }, signal),
+  });
 }

@@ -28,6 +28,7 @@ function safety(d, verdict, upload) {
 
 function waiting(d, upload) {
   if (d.standing === "uploading") return ["The upload", upload?.to && [", and then ", h("bdi", some(upload.to, upload.named))], "."];
+  if (d.replaced_by) return "Nobody: a later version has replaced it.";
   if (!manages(d)) {
     if (d.my_standing === "complete") return "Nothing from you: you have signed.";
     if (!isHeld(d)) return "Nothing from you.";

@@ -41,6 +41,7 @@ function planned(keep, deadline) {
 
 // deletion says when the data goes.
 export function deletion(d) {
+  if (d.kept_for_later_version) return "It has ended, and the relays delete it once no later version needs it. The record stays.";
   if (d.declined) return "The maker of its upload link has cancelled it, so the relays delete it. The record stays.";
   if (d.cancelled && d.cancelled_by) return `The deputy ${called(d.cancelled_by)} has cancelled it, so the relays delete it. The record stays.`;
   if (d.cancelled) return "It was cancelled, so the relays delete it. The record stays.";

@@ -6,7 +6,7 @@ import { count, duration, sentence, size, some } from "./format.js";
 import { ask, limitField } from "./forms.js";
 import { holdersText } from "./holders.js";
 import { showLinks } from "./links.js";
-import { editReceive } from "./receive.js";
+import { editReceive, updates } from "./receive.js";
 import { editSend } from "./send.js";
 import { dangerBadge, dangerOf } from "./verdicts.js";
 import { changesText, onlyChanges } from "./versions.js";
@@ -32,9 +32,9 @@ const sequels = {
 
 const sequelOf = (t) => t.sending && (t.since?.standing ?? t.since?.danger);
 
-function handoffText({ bytes, repeated, safe, delivered, copies, changes_only }, sequel) {
+function handoffText({ earlier, outcome: { bytes, sent_bytes = 0, repeated, safe, delivered, copies, changes_only } }, sequel) {
   if (sequels[sequel]) return `Handed off ${size(bytes)}. ${sequels[sequel]}`;
-  const done = repeated ? `The same ${size(bytes)} are already in custody.` : `Handed off ${size(bytes)}.`;
+  const done = repeated ? `The same ${size(bytes)} are already in custody.` : `Handed off ${size(bytes)}.${earlier && sent_bytes > 0 ? ` This run uploaded ${size(sent_bytes)}.` : ""}`;
   if (safe) return `${done} It is safe to go offline.${changes_only ? ` ${onlyChanges}` : ""}`;
   if (delivered) return `${done} ${sequels.delivered}`;
   return copies ? `${done} Some parts are down to ${copies} copies, and the relays make the missing ones where there is room.` : done;
@@ -51,7 +51,7 @@ function summary(t) {
   if (t.arrived && t.state !== "done") return `All files have arrived and are verified. ${isIdle(t) ? "Resume to sign your receipt." : `${endings[t.state][1]} Your receipt may not be on record.`}`;
   if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
   if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
-  if (t.sending) return handoffText(t.outcome, sequelOf(t));
+  if (t.sending) return handoffText(t, sequelOf(t));
   if (!t.outcome.partial) return `Verified ${size(t.outcome.bytes)}. Your receipt is on record.${changesText(t.outcome.changes)}`;
   if (t.since?.signed) return `Verified ${size(t.outcome.bytes)}. That was a part. You have since signed for the whole.`;
   const lacking = t.outcome.left_out ? ` It leaves out ${some(t.outcome.left_out, t.outcome.lacks, 5)}.` : "";
@@ -92,10 +92,12 @@ function tools(t) {
     title: "Send to someone whom you have revoked?", verb: "Send to them", tone: ".danger", submit: () => steer("revoked"),
     content: h("p", `${sentence(withNames(t.problem.error))}. The new delivery would be for them too.`),
   });
+  const update = () => ask({ title: "Turn the earlier version into this one?", verb: "Update", submit: () => steer("update"), content: h("p", updates) });
   const remove = () => steer("remove").catch((error) => (error.remedy === "abandon" ? abandon() : toast(error.message)));
   if (isActive(t)) return [act("Speed", speed), act("Stop", () => steer("stop"), "steer")];
   return [
     t.state === "done" && t.links > 0 && !t.since?.closed && act(t.links > 1 ? `Get the ${t.links} links` : "Get the link", () => showLinks(t.delivery), "links", ".small.primary"),
+    isIdle(t) && t.later && !t.update && ["overwrite", "beside"].includes(t.problem?.remedy) && act("Update that copy", update),
     isIdle(t) && t.problem?.remedy === "overwrite" && act("Replace them", () => steer("overwrite")),
     isIdle(t) && t.problem?.remedy === "beside" && act("Add beside", () => steer("beside")),
     isIdle(t) && t.problem?.other && h("a.button.small", { href: `#/sent/${t.problem.other}` }, "Show that delivery"),
@@ -135,7 +137,7 @@ export function transferList(signal, wanted, none) {
     const shown = board.transfers.filter(wanted);
     for (const t of shown) {
       const row = rows.get(t.number) ?? rows.set(t.number, { el: h("article.transfer") }).get(t.number);
-      const shape = [t.state, t.heading, t.arrived, t.silent, t.since?.closed, t.lacks_relays, t.delivery, t.warnings?.length, t.limit, t.leftover, t.to, t.named, t.links, sequelOf(t), t.problem?.error, Boolean(t.waiting), board.offline].join();
+      const shape = [t.state, t.heading, t.arrived, t.silent, t.since?.closed, t.lacks_relays, t.delivery, t.warnings?.length, t.limit, t.leftover, t.to, t.named, t.links, sequelOf(t), t.problem?.error, t.update, Boolean(t.waiting), board.offline].join();
       if (row.shape !== shape) fill(row.el, build(t)).dataset.state = t.state;
       row.shape = shape;
       row.el.querySelector(".summary").textContent = summary(t);

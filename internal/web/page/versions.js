@@ -55,6 +55,8 @@ export function versionsCard(d, box) {
   return card("Versions", null, table(".versions", ["Version", "The latest that these have signed for"], d.versions.map(row)));
 }
 
+const keptText = (kept) => kept?.count > 0 ? ` ${count(kept.count, "item")} that this version lacks ${kept.count > 1 ? "stay" : "stays"} (${some(kept.first, kept.count, 5)}).` : "";
+
 // changesText tells a recipient how a version differs from the one that it had.
 export const changesText = (c) => c ? ` Since the earlier version: ${["added", "changed", "removed"]
-  .map((how) => `${count(c[how].count, "file")} ${how}${c[how].count > 0 ? ` (${some(c[how].first, c[how].count, 5)})` : ""}`).join(", ")}.` : "";
+  .map((how) => `${count(c[how].count, "file")} ${how}${c[how].count > 0 ? ` (${some(c[how].first, c[how].count, 5)})` : ""}`).join(", ")}.${keptText(c.kept)}` : "";

@@ -1,0 +1,19 @@
+# The page offered the wrong folder for an update, and forgot that it was one
+- Rows: A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20)
+- Scripts: page-replace-deletes-unnamed-files
+- Tests: TestAnUpdateOnThePageTouchesOnlyWhatItSays, TestACorrectionOnThePageIsNoMoreOpenThanTheLast
+- State: mended
+- Cost: one read of the file list before an update is queued
+
+Found by a model that used the page in Chromium. The losses came from the update's own rules, which have their own page. The page added these faults:
+
+| Fault | Fix |
+|---|---|
+| It offered the folder that was used last, which could hold another sender's package of that name | It offers the folder where the latest earlier version went |
+| Without the tick box, the refusal led to "Replace them", and never to the update | The row offers **Update that copy** |
+| The tick was lost at a restart or an Edit | It is stored with the job, and the Edit dialog shows it |
+| With the box ticked, a folder that had no copy got a second one | That is refused in the dialog |
+| A kept file was named only in a folded warning, and a replaced one stayed marked "Saved" | The row names what stays, and an update's changed files lose the mark |
+| A replaced version was "waiting for" people, and a lender was said to be deleted | Each has its own sentence |
+
+The tick used to be left unsaved on purpose, since it allowed replacing any file. It now allows replacing only an earlier version's bytes, so it is safe to keep. Consent to replace named files is still forgotten at a restart.
