@@ -1,0 +1,47 @@
+package sending
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
+	"baton/internal/lab/kit/memnet"
+	"baton/internal/lab/lies/front"
+)
+
+// stallEdit runs a command of Alice's until a quorum has voted for it, and then cuts its line.
+func stallEdit(c console.Console, id string, args ...string) (edit *cluster.Process, mend func()) {
+	c.Helper()
+	alice, laptop := ct.Must(front.AsUser(c.User("alice").Home))(c), *c.User("alice")
+	defer alice.Close()
+	laptop.Host = cluster.NewHost()
+	laptop.Host.SetLine(memnet.Line{Delay: 100 * time.Millisecond})
+	edit = laptop.Start(c.Context(), append(args, id)...)
+	request := wire.ReadRequest{Delivery: ct.Must(delivery.ParseID(id))(c), Open: true}
+	for voted := map[network.Peer]bool{}; len(voted) < alice.Network.Quorum(); time.Sleep(20 * time.Millisecond) {
+		c.Runs(edit)
+		for _, node := range alice.Network.Records {
+			if len(ct.Must(front.Ask(c.Context(), alice, node, wire.RecordView, request))(c).Open) > 0 {
+				voted[node] = true
+			}
+		}
+	}
+	laptop.Host.CutOff()
+	return edit, laptop.Host.Reconnect
+}
+
+func TestARepeatedAddGivesItsLinkItsWholeTime(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		id := c.Send("film", 100, "--to bob")
+		edit, _ := stallEdit(c, id, "add", "--to-link", "North", "--link-expires", "1m")
+		edit.Kill()
+		time.Sleep(2 * time.Minute)
+		c.Do("alice add --to-link North --link-expires 1m", id)
+		console.Equal(c, "the link's time", time.Until(c.Status("alice", id).Recipients[1].LinkLapses).Round(time.Minute), time.Minute)
+	})
+}
