@@ -1,6 +1,7 @@
 package recordnode
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/core/custody"
 	"baton/internal/core/delivery"
 	"baton/internal/core/placement"
+	"baton/internal/core/record"
 	"baton/internal/core/repair"
 	"baton/internal/remote/census"
 	"baton/internal/remote/holder"
@@ -94,16 +96,40 @@ func (j *judge) sample(ctx context.Context, id delivery.ID, window *holder.Windo
 		return
 	}
 	rec := rs.Set.Record()
+	c := j.censusOf(rec, window)
+	report := c.Sample(ctx)
+	if rec.Borrows() {
+		lostLots := report.Health.Lost // the lender's own finding counts those that are borrowed
+		report = report.Plus(j.sampleBorrowed(ctx, rec, window))
+		report.Health.Lost = lostLots
+	}
+	if ctx.Err() == nil && j.live.has(id) {
+		j.note(id, report, c.Checked)
+	}
+}
+
+// sampleBorrowed judges the lots that rec borrows. The verdict is unknown while the node does not know which they are.
+func (j *judge) sampleBorrowed(ctx context.Context, rec *record.Record, window *holder.Window) census.Report {
+	stated := rec.Patch()
+	encoded, readErr := j.store.attachment(rec.ID, stated.Lender)
+	opened, openErr := stated.OpenLender(j.net, rec.Sender, encoded)
+	lender, err := j.store.replicaState(stated.Base)
+	if cmp.Or(readErr, openErr, err) != nil || lender.Set.Len() == 0 {
+		return census.Report{Verdict: custody.Unknown}
+	}
+	c := j.censusOf(lender.Set.Record(), window)
+	c.Only, c.Copies = opened.Lots, rec.Admitted.Copies
+	return c.Sample(ctx)
+}
+
+func (j *judge) censusOf(rec *record.Record, window *holder.Window) *census.Census {
 	j.mu.Lock()
-	claims := j.findings[id].claims
+	claims := j.findings[rec.ID].claims
 	j.mu.Unlock()
-	c := census.New(census.Config{
+	return census.New(census.Config{
 		Finder: lookup.Finder{Client: j.client, Network: j.net, Delivery: rec.Admitted}, Terms: rec.Placement(),
 		Settled: j.registry.Settled(), Roster: j.registry.Roster(), RoundTrip: censusTrip, Window: window, Routine: true, Checked: claims,
 	})
-	if report := c.Sample(ctx); ctx.Err() == nil && j.live.has(id) {
-		j.note(id, report, c.Checked)
-	}
 }
 
 func (j *judge) note(id delivery.ID, report census.Report, claims lookup.Checked) {
