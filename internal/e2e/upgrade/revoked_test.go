@@ -19,17 +19,18 @@ func TestRevocationsOfTheLastReleaseHold(t *testing.T) {
 	for name, story := range map[string]struct {
 		first, next []string
 		changed     string // a file that is saved again in between
-		allowed     bool
+		unrelated   bool   // nothing ties the two sends together, so one --again settles it
 	}{
-		"the same command":        {first: []string{"reel"}, next: []string{"reel", "--to", "bob"}, changed: "reel/sound/mix.wav"},
-		"a folder inside":         {first: []string{"reel"}, next: []string{"reel/sound"}, changed: "reel/sound/mix.wav"},
-		"the folder above":        {first: []string{"reel/sound"}, next: []string{"reel"}, changed: "reel/sound/mix.wav"},
-		"sent through a link":     {first: []string{"latest"}, next: []string{"reel"}},
-		"through a followed link": {first: []string{"picks", "--follow-links"}, next: []string{"reel/sound"}},
-		"one of several paths":    {first: []string{"reel", "cut.mov", "--name", "One"}, next: []string{"cut.mov"}, changed: "cut.mov"},
-		"inside one of several":   {first: []string{"reel", "cut.mov", "--name", "Two"}, next: []string{"reel/sound"}, changed: "reel/sound/mix.wav"},
-		"under another name":      {first: []string{"reel", "cut.mov", "--name", "Three"}, next: []string{"reel", "cut.mov", "--name", "Four"}},
-		"other files":             {first: []string{"reel"}, next: []string{"trailer"}, allowed: true},
+		"the same command":           {first: []string{"reel"}, next: []string{"reel", "--to", "bob"}, changed: "reel/sound/mix.wav"},
+		"a folder inside":            {first: []string{"reel"}, next: []string{"reel/sound"}, changed: "reel/sound/mix.wav"},
+		"the folder above":           {first: []string{"reel/sound"}, next: []string{"reel"}, changed: "reel/sound/mix.wav"},
+		"sent through a link":        {first: []string{"latest"}, next: []string{"reel"}},
+		"through a followed link":    {first: []string{"picks", "--follow-links"}, next: []string{"reel/sound"}},
+		"one of several paths":       {first: []string{"reel", "cut.mov", "--name", "One"}, next: []string{"cut.mov"}, changed: "cut.mov"},
+		"inside one of several":      {first: []string{"reel", "cut.mov", "--name", "Two"}, next: []string{"reel/sound"}, changed: "reel/sound/mix.wav"},
+		"under another name":         {first: []string{"reel", "cut.mov", "--name", "Three"}, next: []string{"reel", "cut.mov", "--name", "Four"}},
+		"other files":                {first: []string{"reel"}, next: []string{"trailer"}, unrelated: true},
+		"above several that changed": {first: []string{"reel/sound/mix.wav", "--name", "Five"}, next: []string{"reel"}, changed: "reel/sound/mix.wav", unrelated: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -50,10 +51,13 @@ func TestRevocationsOfTheLastReleaseHold(t *testing.T) {
 			if story.changed != "" {
 				write(story.changed, "the second take")
 			}
-			if next := upgraded.Run(t.Context(), append([]string{"send", "--to", "carol"}, story.next...)...); story.allowed {
-				ct.Check(t, next.Err())
+			next, refusal := append([]string{"send", "--to", "carol"}, story.next...), "you have revoked carol in delivery "+sent.Delivery[:12]
+			ct.Fails(t, upgraded.Run(t.Context(), next...), 1, refusal)
+			ct.Check(t, upgraded.Run(t.Context(), append(next, "--again")...).Err())
+			if later := upgraded.Run(t.Context(), append(next, "--to-link", "North")...); story.unrelated {
+				ct.Check(t, later.Err())
 			} else {
-				ct.Fails(t, next, 1, "you have revoked carol in delivery "+sent.Delivery[:12])
+				ct.Fails(t, later, 1, refusal)
 			}
 		})
 	}

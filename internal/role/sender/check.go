@@ -21,8 +21,7 @@ func newCheck(opts Options, found *source.Source) (*send, error) {
 
 // Foresee returns who would get the files after a send of found, or the error with which the earlier deliveries
 // would refuse it. It reads no file, so it assumes that files with the same names, sizes and times have the same
-// bytes. It calls the record nodes only if the home has sent overlapping paths before, or anything with an earlier
-// release, or if either send is of a whole drive.
+// bytes.
 func Foresee(ctx context.Context, opts Options, found *source.Source) (Addressees, error) {
 	s, err := newCheck(opts, found)
 	if err != nil {

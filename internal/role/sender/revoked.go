@@ -36,10 +36,15 @@ func (e *RevokedError) Error() string { return e.text }
 // checkRevoked refuses a new delivery for anyone who is revoked from an earlier one of overlapping paths.
 // With Again it warns of them. The versions of the same package are left to [send.checkNamed].
 func (s *send) checkRevoked(ctx context.Context) error {
-	earlier, err := s.overlapping()
+	all, err := s.readIndex()
 	if err != nil {
 		return err
 	}
+	earlier, err := s.unjournalled(ctx, all)
+	if err != nil {
+		return err
+	}
+	earlier = append(s.overlapping(all), earlier...)
 	if s.Again { // it was given before the delivery of Resume was made, and so before any revocation in it
 		resumed := slices.DeleteFunc(slices.Clone(earlier), func(d journalled) bool { return d.id != s.Resume })
 		if refusal, err := s.findRevoked(ctx, resumed); err != nil || !refusal.Who.empty() {
@@ -68,7 +73,7 @@ func (s *send) unlessAgain(refusal *RevokedError) error {
 
 // findRevoked returns the refusal for those whom the command names, and who are revoked from one of earlier. Its
 // Who is empty if there are none.
-func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal RevokedError, _ error) {
+func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal RevokedError, unsettled error) {
 	revoked := make([]Addressees, len(earlier))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
@@ -83,16 +88,24 @@ func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal R
 	}
 	var clauses []string
 	for i, d := range earlier {
-		more := s.addressees().among(revoked[i]).without(refusal.Who)
-		if more.empty() || d.byFiles != nil && !s.sharesFiles(d) {
+		named, where := s.addressees().among(revoked[i]), " in delivery "+d.id.Short()
+		switch {
+		case named.empty() || d.overlaps || d.id == s.Resume || d.byFiles != nil && s.sharesFiles(d):
+		case !d.pathless:
 			continue
-		} else if clauses == nil {
-			refusal.Delivery = d.id
+		default:
+			named, where = named.without(s.settled(d)), where+" (whose paths this home does not know)"
+			if s.Again && !s.dry && !named.empty() {
+				unsettled = cmp.Or(unsettled, s.settle(d, named))
+			}
 		}
-		refusal.Who, clauses = refusal.Who.with(more), append(clauses, more.describe(s.Home)+" in delivery "+d.id.Short())
+		if more := named.without(refusal.Who); !more.empty() {
+			refusal.Delivery = cmp.Or(refusal.Delivery, d.id)
+			refusal.Who, clauses = refusal.Who.with(more), append(clauses, more.describe(s.Home)+where)
+		}
 	}
 	refusal.text = fmt.Sprintf("you have revoked %s, which may have had some of these files", strings.Join(clauses, ", and "))
-	return refusal, nil
+	return refusal, unsettled
 }
 
 // withRevoked adds to a [*DiffersError], whose hint offers --again, the revoked recipients to whom --again would send.
@@ -109,35 +122,36 @@ type journalled struct {
 	id  delivery.ID
 	dir string
 	// byFiles is that journal's attempt, if only [send.sharesFiles] can tell whether the delivery bears on the send.
-	byFiles *attempt
+	byFiles  *attempt
+	overlaps bool // its paths may overlap the send's, as far as the home knows them
+	pathless bool // see pathless.go
 }
 
 // overlapping returns the home's deliveries whose paths may overlap those of the last scan, the newest first. It
 // includes any delivery whose journal can't be read.
-func (s *send) overlapping() (found []journalled, _ error) {
-	all, err := s.readIndex()
+func (s *send) overlapping(all index) (found []journalled) {
 	places, onDrives := s.places(s.source), s.keyOnDrives()
 	inner, whole := fromDriveTops(places, s.source.MountPoints())
 	for _, a := range all.attempts {
-		d := journalled{dir: a.dir}
+		d := journalled{dir: a.dir, pathless: a.isOfEarlierRelease()}
 		innerThen, wholeThen := fromDriveTops(stringsOf(a.Paths), stringsOf(a.Mounts))
-		overlaps := a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places) ||
+		d.overlaps = a.Paths == nil && s.mayOverlap(a, places) || overlap(stringsOf(a.Paths), places) ||
 			overlap(innerThen, inner) || slices.Contains(a.Keys, onDrives) && s.hasMoved(a)
-		if !overlaps {
-			if d.byFiles = a; !a.isOfEarlierRelease() && !whole && !wholeThen { // a whole drive may hold any path
+		if !d.overlaps {
+			if d.byFiles = a; !d.pathless && !whole && !wholeThen { // a whole drive may hold any path
 				continue
 			}
 		}
-		for _, d.id = range append([]delivery.ID{a.id()}, a.Former...) {
+		for _, d.id = range a.deliveries() {
 			found = append(found, d)
 		}
 	}
 	for dir := range all.unread {
 		if _, id, named := parseJournalDir(dir); named {
-			found = append(found, journalled{id: id, dir: dir})
+			found = append(found, journalled{id: id, dir: dir, overlaps: true})
 		}
 	}
-	return found, err
+	return found
 }
 
 // places returns the command's paths as they were typed and as they are on disk, and

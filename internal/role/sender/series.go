@@ -30,7 +30,7 @@ func (e Editor) Series(ctx context.Context, known *record.Record) (Series, error
 	if known.Version == nil && known.Certificate == nil || known.Admitted.Requested() != nil { // nothing can replace it
 		return Series{known}, nil
 	}
-	pedigrees, err := e.pedigrees(ctx)
+	pedigrees, err := e.pedigrees(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -101,20 +101,19 @@ func relatives(first pedigree, all []pedigree) (found []delivery.ID) {
 	return found
 }
 
-// pedigrees returns those of all the declared deliveries in the user's list. The home keeps them, so that each
-// record is read only once. That is a cache: losing it costs only time.
-func (e Editor) pedigrees(ctx context.Context) ([]pedigree, error) {
+// pedigrees returns those of the declared deliveries in the user's list, but none of skipped. The home keeps them,
+// so that each record is read only once. That is a cache: losing it costs only time.
+func (e Editor) pedigrees(ctx context.Context, skipped map[delivery.ID]bool) (all []pedigree, _ error) {
 	listed, err := progress.Await(ctx, e.Progress, func() ([]delivery.ID, error) { return e.Records.List(ctx) })
-	if err != nil {
+	if listed = slices.DeleteFunc(listed, func(id delivery.ID) bool { return skipped[id] }); err != nil || len(listed) == 0 {
 		return nil, err
 	}
-	const kind, file = "finished", "pedigrees.1"
-	noted, _ := readNote[[]pedigree](e.Home, kind, e.Home.ID().String(), file)
+	const file = "pedigrees.1"
+	noted, _ := readNote[[]pedigree](e.Home, accountKind, e.Home.ID().String(), file)
 	kept := make(map[delivery.ID]pedigree, len(noted))
 	for _, p := range noted {
 		kept[p.ID] = p
 	}
-	var all []pedigree
 	var unknown []delivery.ID
 	for _, id := range listed {
 		if p, has := kept[id]; has {
@@ -126,9 +125,9 @@ func (e Editor) pedigrees(ctx context.Context) ([]pedigree, error) {
 	read, err := e.readAll(ctx, unknown)
 	if read = read.only(Declared); len(read) > 0 {
 		for _, known := range read {
-			all = append(all, pedigreeOf(known))
+			all, noted = append(all, pedigreeOf(known)), append(noted, pedigreeOf(known))
 		}
-		_ = writeNote(e.Home, kind, e.Home.ID().String(), file, all)
+		_ = writeNote(e.Home, accountKind, e.Home.ID().String(), file, noted)
 	}
 	return all, err
 }

@@ -1,0 +1,25 @@
+package houses
+
+import (
+	"os"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
+)
+
+func TestAHomeWithoutItsJournalsStillRefusesTheRevoked(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol", "dana"}}, func(c console.Console) {
+		id := c.Send("film", 1000, "--to bob,carol,dana")
+		c.Do("alice revoke", id, "--to carol,dana")
+		ct.Check(c, os.RemoveAll(c.Path("$net/users/alice/work/send"))) // which no backup has
+		c.Do("alice send ./film --to carol --again --dry-run")
+		ct.Fails(c, c.Try("alice send ./film --to carol"), 1, "you have revoked carol in delivery "+id[:12])
+		c.Send("trailer", 1000, "--to bob")
+		c.Send("poster", 1000, "--to carol --again")
+		c.Send("stills", 1000, "--to carol")
+		ct.Fails(c, c.Try("alice send ./film --to dana"), 1, "you have revoked dana")
+	})
+}
