@@ -5,14 +5,18 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"baton"
+	"baton/internal/core/delivery"
+	"baton/internal/files/source"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
 	"baton/internal/lab/kit/memnet"
+	"baton/internal/role/sender"
 )
 
 // The sender is far away and its deputy is near, so the revocation ends between two steps of the send.
@@ -90,5 +94,18 @@ func TestEditsOfAVersionSpeakOfACorrectionThatIsUnderWay(t *testing.T) {
 		s.run(s.alice, []string{"add", v1.id, "--to", "carol"}, "not for carol", v2[:12])
 		s.run(s.alice, []string{"cancel", v1.id}, "baton cancel "+v2[:12])
 		s.run(s.alice, []string{"send", s.reel, "--replaces", v1.id}, "not for carol", "not for dave")
+	})
+}
+
+func TestAgainOverridesNoRevocationThatIsMadeDuringTheScan(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob")
+		s.correct()
+		revoke := sync.OnceValue(func() error { return s.alice.Run(s.Context(), "revoke", v1.id, "--to", "bob").Err() })
+		v2 := s.sendWith(sender.Options{Replaces: delivery.ID(v1.Delivery), Again: true, Scanned: []func(*source.Source) error{
+			func(*source.Source) error { return revoke() },
+		}})
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.String(), "--out", s.TempDir()), 3, "revoked")
 	})
 }

@@ -19,6 +19,20 @@ import (
 	"baton/internal/core/record"
 )
 
+// noteRevocations reads the revocations that Again overrides. It runs before the scan, which may take minutes.
+func (s *send) noteRevocations(ctx context.Context) error {
+	if !s.Again || !s.replaces() {
+		return nil
+	}
+	replaced, err := s.editor().own(ctx, s.Replaces)
+	if err != nil {
+		return err
+	}
+	all, err := s.editor().Series(ctx, replaced)
+	s.seen = all.revocations()
+	return err
+}
+
 // followRevocations revokes the recipients whom any version has revoked since the send began, and the heirs that
 // a deputy has added who was removed since.
 func (r *run) followRevocations(ctx context.Context) error {

@@ -150,6 +150,7 @@ type send struct {
 	passed     []*passed                   // deliveries that were passed over, of which the user is still to be told
 	next       *edition                    // the version details of the attempt that is about to be offered, if it replaces a delivery
 	versions   Series                      // the series that next joins
+	seen       []revocation                // see [edition]
 	attempt    *attempt                    // the current attempt, whose journal is open
 	earlier    *record.Record              // the attempt's record, if an earlier run put the attempt on record
 	discarded  delivery.ID                 // an attempt that has ended before its handoff
@@ -346,6 +347,9 @@ func (s *send) run(ctx context.Context) (result Result, err error) {
 // conclude delivers the package and makes any hash list. After a hash list it counts the copies again, so that the
 // result is fresh.
 func (s *send) conclude(ctx context.Context) (Result, error) {
+	if err := s.noteRevocations(ctx); err != nil {
+		return Result{}, err
+	}
 	result, err := s.deliver(ctx)
 	if err != nil || s.Hashed == nil {
 		return result, err

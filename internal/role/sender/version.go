@@ -27,7 +27,7 @@ type edition struct {
 	Version statement.Version // without its delivery
 	// Heirs are the recipients that it has taken from the version that it replaces, if the command named none.
 	Heirs *Addressees `cbor:",omitempty"`
-	// Seen are the revocations that the series had when the send began. Any other is carried over.
+	// Seen are the revocations that the series had when a send with Again began. Any other is carried over.
 	Seen    []revocation `cbor:",omitempty"`
 	LoanSeq int          `cbor:",omitempty"` // so that a rerun signs the same loan
 }
@@ -109,7 +109,7 @@ func (s *send) addressEdition(ctx context.Context, replaced *record.Record) (err
 	if s.versions, err = s.editor().Series(ctx, replaced); err != nil {
 		return err
 	}
-	if s.next.Seen = s.versions.revocations(); s.inherits {
+	if s.next.Seen = s.seen; s.inherits {
 		err = s.inheritRecipients(ctx, replaced, s.versions)
 	}
 	if err != nil {
