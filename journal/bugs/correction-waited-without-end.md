@@ -9,4 +9,4 @@ Found by a model that repeated a send with `--timeout 10m`. Each run began the w
 
 The independent check had also seen corrections take 72 to 150 s with a fault on one of nine relays every 3.5 s. The send wanted one count in which its own lots and the borrowed ones were all whole. Now a count of the borrowed lots holds for ten seconds, as a receipt does, and the send counts again sooner after it has ordered copies.
 
-That helped less than we expected. In fake time, with such faults of 8 s each, eight corrections took 34 to 68 s, against 40 to 80 s before. No test pins this. One count must still find all borrowed lots whole. We did not let each lot keep its own proof, since the send would then say "safe" just after it has seen a holder fail.
+That helped less than we expected. In fake time, with such faults of 8 s each, eight corrections took 34 to 68 s, against 40 to 80 s before. In three that we traced, each count took about 7 s while a relay was silent, and the fifth found all copies. No test pins this. One count must still find all borrowed lots whole. We did not let each lot keep its own proof, since the send would then say "safe" just after it has seen a holder fail.
