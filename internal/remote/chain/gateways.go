@@ -33,6 +33,22 @@ func askAll(ctx context.Context, client *transport.Client, net *network.Network,
 	return transport.Blame(peer, net.TakeGateways(news.List))
 }
 
+// LearnGateways adopts the latest list by the present root key that a quorum of the record nodes shows.
+func LearnGateways(ctx context.Context, client *transport.Client, net *network.Network) {
+	present, answered := net.Newest(), 0
+	for news, err := range wait.Each(present.Records, func(node network.Peer) (wire.GatewayNews, error) {
+		return transport.Do(ctx, client, node, wire.Gateways, wire.GatewayNews{})
+	}) {
+		if err != nil {
+			continue
+		}
+		_ = net.TakePresentGateways(news.List) // one node may lie
+		if answered++; answered == present.Quorum() {
+			return
+		}
+	}
+}
+
 // A Swap is the outcome of [SwapGateways].
 type Swap struct {
 	Answered int // the record nodes that answered

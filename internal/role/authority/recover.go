@@ -181,7 +181,7 @@ func (a *Authority) readRoll(ctx context.Context, readings []reading) error {
 		a.roll = roll{}
 	}
 	asker, asked := a.Key, a.Network
-	client := transport.NewClient(asker, new(transport.Line))
+	client := transport.NewUserClient(asker, new(transport.Line), asked)
 	defer client.Close()
 	records := quorum.New(a.Network, asker, client)
 	var mu sync.Mutex
