@@ -117,3 +117,18 @@ func TestOneRunKeepsItsTimeoutWhileTheNodesHang(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatchThatBeginsOfflineTellsOfAnExpiry(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		id := c.Send("reel", 1000, "--to bob --expires 20s")
+		time.Sleep(3 * time.Second)
+		c.User("bob").Host.CutOff()
+		running := c.Start("bob watch --from alice --json --out ./running")
+		ct.Fails(c, c.Try("bob watch --from alice --out ./cron --once --timeout 3s"), 75)
+		c.Await("the expiry", 5*time.Minute, func() bool { return c.Status("alice", id).Released })
+		c.User("bob").Host.Reconnect()
+		time.Sleep(time.Minute)
+		c.Says(storyIn(interrupt(c, running)), "ended")
+		c.Says(storyIn(c.Try("bob watch --from alice --out ./cron --once --json").Stdout), "ended")
+	})
+}

@@ -1,10 +1,12 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -16,6 +18,11 @@ import (
 
 // look reads the records that may have changed, and reports what is new.
 func (w *watch) look(ctx context.Context) error {
+	defer func(began time.Time) {
+		if w.past == nil {
+			w.Began = cmp.Or(w.Began, began)
+		}
+	}(time.Now())
 	trusted, err := w.Trusted()
 	if err != nil {
 		for _, e := range w.entries {

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -46,13 +47,11 @@ func writePast[T any](file string, p map[delivery.ID]T) error {
 	return fault.Local.Wrap(err)
 }
 
-// notePast records the past at the first look, given all of the user's deliveries. An earlier run may have
-// recorded none, and deliveries that have come and gone since that run began don't belong to it.
+// notePast records the past at the first look, given all of the user's deliveries.
 func (w *watch) notePast(statuses []account.Status) error {
 	p, elsewhere := past{}, w.Elsewhere()
 	for _, s := range statuses {
-		cameSince := !w.Began.IsZero() && s.Mine != record.Complete && !s.HandedOff.Before(w.Began.Truncate(time.Second))
-		if closed(s) && !w.told(s, Arrived) && !cameSince && !leftOpen(s.Delivery, elsewhere) {
+		if closed(s) && !w.told(s, Arrived) && !w.missed(s) && !leftOpen(s.Delivery, elsewhere) {
 			p[s.Delivery] = over(s) || s.Mine == record.Complete
 		}
 	}
@@ -61,6 +60,15 @@ func (w *watch) notePast(statuses []account.Status) error {
 		w.past = p
 	}
 	return err
+}
+
+// missed reports whether the user could have fetched s at some time after a start that did not get to its first look.
+func (w *watch) missed(s account.Status) bool {
+	if w.Began.IsZero() || s.Mine == record.Complete {
+		return false
+	}
+	ranOutSince := !s.Cancelled && over(s) && s.MyStanding != record.Revoked && cmp.Or(s.KeptUntil, s.Expires).After(w.Began)
+	return ranOutSince || !s.HandedOff.Before(w.Began.Truncate(time.Second))
 }
 
 // leftOpen reports whether a watch on another folder has told that a delivery arrived, and none what became of it.
