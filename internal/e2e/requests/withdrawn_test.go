@@ -2,6 +2,7 @@ package requests
 
 import (
 	"testing"
+	"time"
 
 	"baton"
 	"baton/internal/lab/cluster"
@@ -24,6 +25,19 @@ func TestAHouseCancelsAfterTheMakersWithdrawalUnlessItIsWithdrawnToo(t *testing.
 		ct.Fails(t, s.User("bob").Run(t.Context(), "receive", first, "--out", t.TempDir()), 3, "cancelled")
 		if carol.Run(t.Context(), "cancel", second).Err() == nil || last[baton.Status](t, s.User("bob"), "status", second).Cancelled {
 			t.Error("a withdrawn key has cancelled a delivery")
+		}
+	})
+}
+
+func TestAWithdrawalEndsAMembersUploadByALink(t *testing.T) {
+	inStudio(t, cluster.Options{Users: []string{"alice", "carol"}, TimeScale: 20}, func(t *testing.T, s studio) {
+		path, _ := ct.Package(t, 0, 5e6, 1)
+		sending, id := s.beginSlowly(s.User("carol"), path, s.request("Carol"))
+		s.withdraw("carol")
+		ct.Fails(t, sending.Wait(), 3, "withdrawn")
+		time.Sleep(30 * time.Second)
+		if status := last[baton.Status](t, s.alice, "status", id.String()); !status.Released {
+			t.Errorf("the upload is %s", status.State)
 		}
 	})
 }

@@ -123,5 +123,5 @@ func unusable(err error) error {
 	}
 	_, reason, _ := strings.Cut(err.Error(), record.ErrConflict.Error()+": ")
 	reason, _, _ = strings.Cut(reason, ";")
-	return fault.NotFound.Errorf("the link can't be used: %s", reason)
+	return fault.NotFound.Errorf("the link can't be used: %s", cmp.Or(reason, err.Error()))
 }

@@ -154,6 +154,8 @@ func (a *Account) Request(ctx context.Context, name string, asked statement.Requ
 			return Request{}, fault.WithHint(fault.Usage.Errorf("the upload link for %s is made already, with other terms", printable.Text(name)),
 				"give this one another name, or first end that one with `baton request --revoke`")
 		}
+	} else if err := a.checkTeam(ctx, asked.Team); err != nil {
+		return Request{}, err
 	}
 	if quota := a.Home.Member.Terms().Quota; quota > 0 && asked.MaxBytes > quota {
 		a.Progress.Warn("your quota is " + humanize.Bytes(uint64(quota)) + ", so nothing larger can come by the link")
@@ -162,6 +164,18 @@ func (a *Account) Request(ctx context.Context, name string, asked statement.Requ
 	all := []Request{made}
 	a.writeOut(ctx, all)
 	return all[0], err
+}
+
+// checkTeam refuses colleagues who could receive nothing by a new link.
+func (a *Account) checkTeam(ctx context.Context, team []identity.ID) error {
+	for _, id := range team {
+		if _, err := a.user(ctx, id); fault.NotFound.Has(err) {
+			return fault.Usage.Errorf("everyone in the team must be able to receive, but %s", err.Error())
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *Account) signRequest(asked statement.Request, name network.Name, at int64) record.Filing {

@@ -95,8 +95,11 @@ func (u uses) checkAlone(id delivery.ID) error {
 	return nil
 }
 
-// checkOwner refuses a sender unless it owns the link, and the link is valid at the given time.
+// checkOwner refuses a sender unless it is not withdrawn, owns the link, and the link is valid at the given time.
 func checkOwner(tx *bolt.Tx, request delivery.ID, sender identity.ID, at time.Time) error {
+	if withdrawnIn(tx, sender) {
+		return errOldKey
+	}
 	f, err := filingIn(tx, request)
 	if f == nil {
 		return cmp.Or(err, error(errNoOwnerYet))
@@ -117,9 +120,7 @@ func (s *store) checkNewUse(id delivery.ID, offer statement.Offer, sender identi
 		return nil
 	}
 	all, err := query(s, func(tx *bolt.Tx) (uses, error) {
-		if withdrawnIn(tx, sender) {
-			return nil, errOldKey
-		} else if err := checkOwner(tx, asked.ID, sender, time.Now()); err != nil {
+		if err := checkOwner(tx, asked.ID, sender, time.Now()); err != nil {
 			return nil, err
 		}
 		return s.usesIn(tx, asked.ID)
@@ -152,10 +153,22 @@ func (t *txn) checkHandoff(set *record.Set, proposals []signed.Message) error {
 		return err
 	}
 	r := set.Record()
-	if slices.ContainsFunc(asked.Recipients(), func(id identity.ID) bool { _, named := r.Line(id); return !named }) {
+	leftOut := func(id identity.ID) bool {
+		_, named := r.Line(id)
+		return !named && (id == asked.By || canReceive(t.tx, id))
+	}
+	if slices.ContainsFunc(asked.Recipients(), leftOut) {
 		return fmt.Errorf("%w: the namings of the upload link's recipients", record.ErrContext)
 	}
 	return nil
+}
+
+// canReceive reports whether user has keys on record, as a member or a guest, and is not withdrawn.
+func canReceive(tx *bolt.Tx, user identity.ID) bool {
+	for range scan(tx.Bucket(membersBucket), user[:], nil) {
+		return !withdrawnIn(tx, user)
+	}
+	return get(tx, guestsBucket, user[:]) != nil
 }
 
 // retracted reports whether a delivery came by an upload link that is revoked.

@@ -87,7 +87,7 @@ func (t *txn) noteWithdrawals(rs record.ReplicaState, r *record.Record) record.R
 		return rs
 	}
 	invite := inviteOf(r.Admitted.Offer).Serial
-	rs.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil
+	rs.Unwanted = t.tx.Bucket(withdrawnBucket).Get(invite[:]) != nil || withdrawnIn(t.tx, r.Sender) // by an upload link, the invite is the maker's
 	var excused []identity.ID
 	withdrawn := withdrawals(t.tx)
 	for _, recipient := range r.Recipients {

@@ -171,6 +171,23 @@ func (s *send) explainByLink(ctx context.Context, failure error) error {
 	return failure
 }
 
+// reachable returns the addressees in to whom the send must name. A send by an upload link can't choose others, so
+// it leaves out the maker's colleagues who are withdrawn or have never joined, and passes each reason to warn.
+func (s *send) reachable(ctx context.Context, to Addressees, warn func(string)) (kept Addressees, _ error) {
+	if s.link == nil {
+		return to, nil
+	}
+	for _, p := range to.people() {
+		_, err := progress.Await(ctx, s.Progress, func() (quorum.User, error) { return s.records.User(ctx, p.id) })
+		if fault.NotFound.Has(err) && p.id != s.link.Terms().By {
+			warn("a colleague of the link's maker is left out, since " + err.Error())
+		} else if kept.add(p); err != nil {
+			return kept, err
+		}
+	}
+	return kept, nil
+}
+
 // senderName returns the name that the send's namings show: the link's, or the one in the sender's invite.
 func (o *Options) senderName() network.Name {
 	if o.link != nil {

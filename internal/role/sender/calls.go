@@ -113,9 +113,10 @@ func (r *run) nameParties(ctx context.Context) error {
 
 // nameRecipients puts on record the recipients that an earlier run did not.
 func (r *run) nameRecipients(ctx context.Context) error {
-	a, missing := r.admitted, r.addressees().missing(r.known, false)
-	if missing.empty() {
-		return nil
+	a := r.admitted
+	missing, err := r.reachable(ctx, r.addressees().missing(r.known, false), r.Progress.Warn)
+	if err != nil || missing.empty() {
+		return err
 	}
 	if err := r.lookUp(ctx, missing); err != nil {
 		return err
