@@ -2,6 +2,7 @@ package baton
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -85,10 +86,15 @@ func (c *Client) edit(ctx context.Context, verb, delivery string, change func(*a
 		return Status{}, public(err)
 	}
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (Status, error) {
-		if err := change(user, id); err != nil {
-			return Status{}, err
+		var s account.Status
+		err := change(user, id)
+		if err == nil {
+			s, err = user.Status(ctx, id, "")
 		}
-		s, err := user.Status(ctx, id, "")
+		if fault.NotFound.Has(err) && user.Changed() { // that class would say that the change was refused
+			err = fault.WithHint(fmt.Errorf("your change to delivery %s is on record, but the command could not go on: %s", id.Short(), err.Error()),
+				"if you were removed as a deputy meanwhile, ask the sender to look at `baton status`")
+		}
 		return statusOf(s), err
 	})
 }

@@ -79,6 +79,8 @@ func (a *Account) Custody(ctx context.Context, id delivery.ID) (Custody, error) 
 	report, err := recipient.Custody(ctx, a.Receiving(id))
 	if late := report.Lots > 0 && fault.Later.Has(err); err != nil && !late { // holders that ran out of time count as silent
 		return Custody{}, err
+	} else if late && report.Verdict != placement.Safe { // the copies that seem missing may be theirs
+		report.Verdict = Unknown
 	}
 	return custodyOf(id, report), nil
 }

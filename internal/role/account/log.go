@@ -134,15 +134,22 @@ func (h *Historian) wordsOf(ctx context.Context, member identity.ID) (map[identi
 	return words, err
 }
 
-// turnOf puts the offer and the appointments first, then the edits as their signers numbered them, and then what recipients signed.
+// turnOf puts the offer and the appointments first, then the edits as their signers numbered them, and then what
+// recipients signed, in the order of a download. That order decides between lines that are sorted by the same time.
 func turnOf(act record.Act) int {
 	switch act.Body.(type) {
 	case statement.Offer, statement.Appointment:
 		return 0
 	case statement.Cancellation: // that of a deputy or an upload link's maker has a fixed number
 		return record.MaxSeq
-	case statement.LinkClaim, statement.Collected, statement.Progress, statement.Failed, statement.Complete:
+	case statement.LinkClaim, statement.Collected:
 		return record.MaxSeq + 1
+	case statement.Failed:
+		return record.MaxSeq + 2
+	case statement.Complete:
+		return record.MaxSeq + 3
+	case statement.Progress: // the log shows only that of a signer who fetches again
+		return record.MaxSeq + 4
 	}
 	return act.Seq
 }

@@ -31,6 +31,10 @@ func (e Editor) issuer(ctx context.Context, known *record.Record) (issuer, error
 		return issuer{crypt.PackageKey(e.Home.Key, known.Admitted.Salt), e.Home.Member.Name}, nil
 	}
 	wrapped, err := progress.Await(ctx, e.Progress, func() ([]byte, error) { return e.Records.Attachment(ctx, known.ID, deputy.PackageKey) })
+	if fault.NotFound.Has(err) { // the record says why: she is removed, or the delivery has ended
+		_, why := e.live(ctx, known.ID)
+		err = cmp.Or(why, err)
+	}
 	if err != nil {
 		return issuer{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -32,6 +33,7 @@ type Editor struct {
 	Client   *transport.Client
 	Records  *quorum.Client
 	Progress *progress.Tracker
+	Changed  *atomic.Bool // if it is not nil, it is set once a change is on record
 
 	LinkTerms LinkTerms     // of the links that it issues
 	Grouped   []identity.ID // the people whom the user has named only through a group or a list
@@ -137,8 +139,14 @@ func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed
 		return fault.WithHint(fmt.Errorf("the change to delivery %s may yet take effect, but its data may be deleted all the same: %w", id.Short(), cmp.Or(split, err)),
 			"run the same command again once `baton network status` shows every record node up, and send the package again if it is released")
 	case errors.Is(err, quorum.ErrRefused):
+		if known, why := e.own(ctx, id); fault.NotFound.Has(why) && (known == nil || !known.Admitted.MayDecline(e.Home.ID())) {
+			return why // a deputy has been removed meanwhile
+		}
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	case err == nil:
+		if e.Changed != nil {
+			e.Changed.Store(true)
+		}
 		memo.ForgetProposal(e.Home, id)
 		if err := eventlog.Of(e.Home).NoteEdits(statements); err != nil {
 			e.Progress.Warn("the change is on record, but its time is not kept for `baton log`: " + err.Error())
