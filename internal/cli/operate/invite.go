@@ -46,7 +46,7 @@ vouch that all who get the invite are different people.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		operator, err := authority.Open(*dir)
 		if err == nil {
-			err = operator.Refresh(cmd.Context())
+			err = operator.RefreshToInvite(cmd.Context())
 		}
 		if err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -79,23 +78,14 @@ func (a *Authority) hold() {
 	})
 }
 
-// Refresh asks the network for later epochs and gateways, if it can be reached, and takes up the
+// Refresh asks the network for later epochs, if it can be reached, and takes up the
 // newest that is known. No other call may be under way.
 func (a *Authority) Refresh(ctx context.Context) error {
 	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
 	defer client.Close()
-	ask := func(question func(context.Context)) {
-		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-		defer cancel()
-		question(ctx)
-	}
-	known, gateways := a.Network.Newest(), func(ctx context.Context) { chain.LearnGateways(ctx, client, a.Network) }
-	var asking sync.WaitGroup
-	asking.Go(func() { ask(gateways) })
-	ask(func(ctx context.Context) { chain.Seek(ctx, client, a.Network) })
-	if asking.Wait(); a.Network.Newest() != known { // a list of the new epoch could not be checked before
-		ask(gateways)
-	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	chain.Seek(ctx, client, a.Network)
 	return a.choose()
 }
 

@@ -42,3 +42,17 @@ func (a *Authority) TellGateways(ctx context.Context) {
 	defer cancel()
 	chain.TellGateways(ctx, client, a.Network)
 }
+
+// RefreshToInvite is like [Authority.Refresh], and also asks for the gateways, which an invite names. A change of
+// the root key must not do that, since it could adopt a thief's list unseen.
+func (a *Authority) RefreshToInvite(ctx context.Context) error {
+	if err := a.Refresh(ctx); err != nil {
+		return err
+	}
+	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	chain.LearnGateways(ctx, client, a.Network)
+	return nil
+}
