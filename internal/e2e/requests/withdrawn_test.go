@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -39,5 +40,21 @@ func TestAWithdrawalEndsAMembersUploadByALink(t *testing.T) {
 		if status := last[baton.Status](t, s.alice, "status", id.String()); !status.Released {
 			t.Errorf("the upload is %s", status.State)
 		}
+	})
+}
+
+func TestAWithdrawnColleagueIsLeftOutOfAnUpload(t *testing.T) {
+	inStudio(t, cluster.Options{Users: []string{"alice", "bob", "carol"}}, func(t *testing.T, s studio) {
+		path, files := ct.Package(t, 0, 1000, 1)
+		north, link := s.house(), s.request("North", "--team", "bob,carol")
+		s.withdraw("carol")
+		sent := north.Run(t.Context(), send(path, link)...)
+		if sent.Err() != nil || !strings.Contains(sent.Stderr, "is left out") {
+			t.Fatalf("the send gives %v: %s", sent.Err(), sent.Stderr)
+		}
+		ct.Check(t, north.Run(t.Context(), send(path, link)...).Err())
+		ct.Receive(t, s.User("bob"), last[baton.Status](t, north, "sent").Delivery.String(), files)
+		s.wantState(baton.RequestSpent)
+		ct.Fails(t, s.alice.Run(t.Context(), "request", "South", "--max", "1MB", "--team", "carol"), 2, "withdrawn")
 	})
 }

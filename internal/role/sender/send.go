@@ -377,6 +377,9 @@ func (s *send) fetchPeers(ctx context.Context, resumed bool) error {
 
 // lookUp fetches the keys of the people in to, unless s.users already has them all.
 func (s *send) lookUp(ctx context.Context, to Addressees) (err error) {
+	if to, err = s.reachable(ctx, to, func(string) {}); err != nil { // the naming warns
+		return err
+	}
 	if slices.ContainsFunc(to.people(), func(p person) bool { _, has := s.users[p.id]; return !has }) {
 		s.users, err = lookUp(ctx, s.records, s.Progress, to)
 	}
