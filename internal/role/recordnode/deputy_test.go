@@ -141,6 +141,7 @@ func (n *testNet) lieAbout(d *recordtest.Delivery, begun ...signed.Message) {
 	n.impersonate(0, func(mux *http.ServeMux) {
 		n.mountOpponent(mux, d, begun)
 		transport.Handle(mux, wire.RecordDepute, func(context.Context, identity.ID, signed.Message) (wire.None, error) { return wire.None{}, nil })
+		passOn(n, mux, wire.RecordList)
 		passOn(n, mux, wire.RecordKey)
 	})
 }
