@@ -112,6 +112,13 @@ func (s *Set) straddles(views []map[digest.Hash]bool) bool {
 // release, or has taken over from an epoch that may have released the delivery.
 func (rs ReplicaState) Ending() bool { return rs.Inherited || rs.Set.releaseOf(rs.Node) != nil }
 
+// Misses reports whether news has a promise that the node lacks, although it has voted to release or knows of the release.
+func (rs ReplicaState) Misses(news *Set) bool {
+	return !news.SameOutline(rs.Set) && (rs.Ending() || rs.Set.ending().release != nil) && slices.ContainsFunc(news.since(rs.Set), func(it *item) bool {
+		return !rs.Set.holds(it) && rs.Set.promises(it)
+	})
+}
+
 // Seconded reports whether more than f nodes of one epoch, no earlier than since, have voted to release. That
 // proves that the release was due, just as a pre-vote certificate does.
 func (s *Set) Seconded(since statement.Epoch) bool {

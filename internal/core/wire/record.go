@@ -102,6 +102,9 @@ type WriteRequest struct {
 	Delivery delivery.ID
 	Entries  codec.List[record.Entry]
 	Date     codec.List[digest.Hash] `cbor:",omitempty"` // statements whose timestamps a party wants
+	// UnlessLate asks a node to store nothing if a promise among the entries comes too late. Their author sets it.
+	// A reader who writes back what some node has stored does not.
+	UnlessLate bool `cbor:",omitempty"`
 }
 
 // A WriteReply is sent once the entries are synced.

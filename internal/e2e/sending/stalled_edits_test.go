@@ -45,3 +45,32 @@ func TestARepeatedAddGivesItsLinkItsWholeTime(t *testing.T) {
 		console.Equal(c, "the link's time", time.Until(c.Status("alice", id).Recipients[1].LinkLapses).Round(time.Minute), time.Minute)
 	})
 }
+
+func TestAnEditThatTheReleaseOvertakesChangesNothing(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}}, func(c console.Console) {
+		const expires = 40 * time.Minute // after Bob's lease
+		for name, edit := range map[string][]string{"add": {"add", "--to", "carol"}, "revoke": {"revoke", "--to", "bob"}} {
+			for _, end := range []string{"cancel", "expiry"} {
+				c.Case(name+" and "+end, func(c console.Console) {
+					id := c.Send(name+end, 100, "--to bob --expires "+expires.String())
+					due := time.Now().Add(expires)
+					if c.Receives("bob", id, name+end); end == "expiry" {
+						time.Sleep(time.Until(due) - 6*time.Second)
+					}
+					command, mend := stallEdit(c, id, edit...)
+					if end == "cancel" {
+						c.Do("alice cancel", id)
+					}
+					for !c.Status("alice", id).Released {
+						time.Sleep(time.Second)
+					}
+					mend()
+					ct.Fails(c, c.Finish(command, time.Minute), 1)
+					after := c.Status("alice", id)
+					console.Equal(c, "the state", after.State, "delivered")
+					console.Equal(c, "the number of recipients", len(after.Recipients), 1)
+				})
+			}
+		}
+	})
+}

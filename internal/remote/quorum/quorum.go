@@ -36,7 +36,7 @@ var (
 	// ErrSplit means that some record nodes will never vote for a statement, and the others
 	// make a quorum only with nodes that don't answer. It is of class [fault.Later].
 	ErrSplit = errors.New("the record nodes are split")
-	// ErrUnsettled accompanies a temporary failure to write a statement that already had its votes, and that some
+	// ErrUnsettled accompanies a failure to write a statement that already had its votes, and that some
 	// nodes may have stored. The statement may be in effect, and the delivery may be released all the same.
 	ErrUnsettled = errors.New("some record nodes may have stored it")
 	// ErrShort means that a certificate's roll call credits too few copies by the

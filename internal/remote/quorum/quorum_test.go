@@ -81,6 +81,7 @@ func TestASplitVoteIsToldFromARefusalAndFromAnOutage(t *testing.T) {
 		"two down":                  {faults: []func(*node){down, down}, later: true},
 		"one against, one down":     {faults: []func(*node){ending, down}, later: true, split: true},
 		"one can't write, one down": {faults: []func(*node){func(n *node) { n.unwritable = true }, down}, later: true, unsettled: true},
+		"two late":                  {faults: []func(*node){late, late}, refused: true, unsettled: true},
 		"one late, one down":        {faults: []func(*node){late, down}, later: true, split: true, unsettled: true},
 	} {
 		t.Run(name, func(t *testing.T) {

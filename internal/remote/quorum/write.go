@@ -90,14 +90,16 @@ func (c *Client) Propose(ctx context.Context, id delivery.ID, statements []signe
 	err := gather(ctx, c, round[wire.WriteReply]{
 		what: "write the record", delivery: id,
 		ask: func(ctx context.Context, node network.Peer) (wire.WriteReply, error) {
-			reply, err := taught(ctx, teach, node, func() (wire.WriteReply, error) { return c.store(ctx, node, id, entries) })
+			reply, err := taught(ctx, teach, node, func() (wire.WriteReply, error) {
+				return c.write(ctx, node, wire.WriteRequest{Delivery: id, Entries: entries, UnlessLate: true})
+			})
 			if err == nil && reply.Late {
 				err = &wire.Refusal{Code: wire.Conflict, Reason: "the delivery is ending", Ending: true}
 			}
 			return reply, err
 		},
 	})
-	if fault.Later.Has(err) {
+	if fault.Later.Has(err) || errors.Is(err, ErrEnding) {
 		return unsettled{err}
 	}
 	return err
@@ -123,11 +125,15 @@ func (u unsettled) Unwrap() []error { return []error{u.error, ErrUnsettled} }
 // store writes entries to one node, and checks its signature for them. The reply
 // has its timestamps on the statements in date.
 func (c *Client) store(ctx context.Context, node network.Peer, id delivery.ID, entries []record.Entry, date ...digest.Hash) (wire.WriteReply, error) {
-	reply, err := do(ctx, c, node, wire.RecordWrite, wire.WriteRequest{Delivery: id, Entries: entries, Date: date})
+	return c.write(ctx, node, wire.WriteRequest{Delivery: id, Entries: entries, Date: date})
+}
+
+func (c *Client) write(ctx context.Context, node network.Peer, request wire.WriteRequest) (wire.WriteReply, error) {
+	reply, err := do(ctx, c, node, wire.RecordWrite, request)
 	if err != nil {
 		return reply, err
 	}
-	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: id, Digest: record.Digest(entries), Epoch: c.net.Epoch}))
+	return reply, transport.Blame(node, record.CheckVote(c.net, reply.Stored, node.ID, record.Stored{Delivery: request.Delivery, Digest: record.Digest(request.Entries), Epoch: c.net.Epoch}))
 }
 
 // A teacher writes the record to a node that lags behind. It reports false if a quorum shows no record.

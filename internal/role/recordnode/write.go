@@ -17,6 +17,8 @@ import (
 	"baton/internal/core/wire"
 )
 
+var errEnding = &wire.Refusal{Code: wire.Conflict, Reason: "the delivery is ending", Ending: true}
+
 // write accepts entries from anyone, since they carry their own signatures and votes.
 func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRequest) (wire.WriteReply, error) {
 	id := request.Delivery
@@ -39,6 +41,9 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if _, heard := rs.Hear(from, request.Entries, 0); heard || rs.Set.Merge(verified) != rs.Set || len(rs.Set.UndatedAmong(request.Date, n.key.ID())) > 0 {
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
+				if request.UnlessLate && rs.Misses(verified) {
+					return rs, errEnding
+				}
 				rs, _ = n.learn(rs, verified, t.now, request.Date...).Hear(from, request.Entries, t.now)
 				return rs, nil
 			})

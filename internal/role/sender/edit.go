@@ -270,7 +270,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees, barred []id
 	if err != nil {
 		return err
 	}
-	if err = e.propose(ctx, id, named.Statements, named.Attachments); errors.Is(err, quorum.ErrRefused) {
+	if err = e.propose(ctx, id, named.Statements, named.Attachments); errors.Is(err, quorum.ErrRefused) && !errors.Is(err, quorum.ErrUnsettled) {
 		return cmp.Or(e.withdraw(ctx, id, missing, keys, named), err)
 	} else if err != nil {
 		return err
@@ -306,7 +306,7 @@ func (e Editor) inDoubt(known basis, to Addressees) (doubted Addressees) {
 	return doubted
 }
 
-// withdraw revokes namings that were refused, so that the nodes which voted for them are free to release the data.
+// withdraw revokes namings that got no quorum, so that the nodes which voted for them are free to release the data.
 // It spares recipients whom another command has named meanwhile, and returns an error if that command caused the
 // refusal.
 func (e Editor) withdraw(ctx context.Context, id delivery.ID, to Addressees, keys []naming, refused proposal) error {

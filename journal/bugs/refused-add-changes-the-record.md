@@ -1,0 +1,16 @@
+# A refused `add` changed the record
+- Rows: new
+- Scripts: refused-add-shows-as-revoked, refused-add-undelivers-for-good
+- Tests: TestAnEditThatTheReleaseOvertakesChangesNothing, TestASplitVoteIsToldFromARefusalAndFromAnOutage
+- State: mended
+- Cost: one optional field in a write, which older nodes ignore
+
+Found by a model that stalled an `add` between its votes and its write, while a `cancel` or the expiry released the delivery. The `add` exited 1 with "can't be changed". After the cancel, its person showed as revoked, which barred the send that the hint advised. After the expiry, a delivery that had been `delivered` was `expired` for good. The Go test found a third form: the late revocation of the only signer turned `delivered` into `cancelled`.
+
+A node stored a late promise and then answered "late". That kept the sender from being told yes, but readers saw the promise.
+
+An author's write now asks the node to store nothing if it has voted to release, or knows of the release. Write-backs and merges store everything as before, so sets still converge. And a write that fails as late now says that the change may yet take effect, since the sender can't know whether some node stored it first. For the same reason such an `add` no longer signs a revocation to take itself back.
+
+The first plan was to leave late namings out when a record is read, as is done for terms. It failed on paper three times. A vote's `Seen` covers open proposals, and the cancellation's number too, so it does not show these namings as late. A line that is left out could take a receipt with it. And old proofs would have read differently. With the present fix no rule for reading changes. In the release model, a write that is turned away is a move that the node does not make, and all of those orders were explored already.
+
+What remains: a node that has not heard of the release yet, or runs an earlier version, stores the naming, and the record then shows it as before. The command has then said that it may take effect.
