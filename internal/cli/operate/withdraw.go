@@ -27,6 +27,7 @@ func withdrawCommand() *cobra.Command {
 name of an invite key; or one volunteer of a group, such as club#7.
 
 A relay drops off the roster, and its lots are repaired from other copies.
+Nobody copies from it any more, so several volunteers must drain first.
 A user can't send, change or cancel a delivery, or be named as a recipient.
 What it has handed off goes on, and its unfinished uploads are released.
 Its deputies can still read and cancel its deliveries, unless you void them.`,
@@ -34,13 +35,14 @@ Its deputies can still read and cancel its deliveries, unless you void them.`,
 	dir := authorityFlag(cmd)
 	unused := cmd.Flags().Bool("unused", false, "of a shared invite or an invite key: keep those who have joined")
 	void := cmd.Flags().Bool("void-deputies", false, "of one user: end its deputies too, as after a theft of its key")
+	undrained := cmd.Flags().Bool("undrained", false, "of several volunteers: withdraw them though deliveries may be lost with their relays")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		operator, err := authority.Open(*dir)
 		if err != nil {
 			return err
 		}
 		note, err := program.Track(cmd, program.NoTimeout, func(ctx context.Context, tracker *progress.Tracker) (authority.Issued, error) {
-			return progress.Await(ctx, tracker, func() (authority.Issued, error) { return withdraw(ctx, operator, args[0], *unused, *void) })
+			return progress.Await(ctx, tracker, func() (authority.Issued, error) { return withdraw(ctx, operator, args[0], *unused, *void, *undrained) })
 		})
 		if err != nil {
 			return err
@@ -60,7 +62,7 @@ Its deputies can still read and cancel its deliveries, unless you void them.`,
 
 // withdraw ends the invite named by which. It looks the invite up on the record, since the operator's folder may be
 // out of date.
-func withdraw(ctx context.Context, operator *authority.Authority, which string, unused, void bool) (authority.Issued, error) {
+func withdraw(ctx context.Context, operator *authority.Authority, which string, unused, void, undrained bool) (authority.Issued, error) {
 	err := operator.Consult(ctx, authority.LabelsOf(which), func() ([]authority.Issued, error) {
 		note, _, err := operator.Find(which)
 		if err == nil && !note.Known() {
@@ -83,6 +85,11 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	}
 	client := transport.NewUserClient(operator.Key, new(transport.Line), operator.Network)
 	defer client.Close()
+	if note.Count > 1 && !unused && !undrained {
+		if err := checkStranded(ctx, operator, client, note); err != nil {
+			return note, err
+		}
+	}
 	records := quorum.New(operator.Network, operator.Key, client)
 	if void { // first, so that no deputy whom a thief appointed outlasts the withdrawal
 		if err := records.VoidDeputies(ctx, serial); err != nil {

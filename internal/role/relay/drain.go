@@ -111,9 +111,14 @@ func toldToDrain(node *nodedir.Node) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (r *relay) beginDrain() {
+// lotsHeld returns the number of lots that the relay answers for.
+func (r *relay) lotsHeld() int {
 	usage := r.store.Usage()
-	r.drain.left.Store(int64(usage.Signed + usage.Damaged + usage.Missing))
+	return usage.Signed + usage.Damaged + usage.Missing
+}
+
+func (r *relay) beginDrain() {
+	r.drain.left.Store(int64(r.lotsHeld()))
 	r.drain.begin()
 	r.reserveLimit(r.allowanceStatus.Load().ForLimit)
 }
@@ -151,8 +156,9 @@ func CancelDrain(node *nodedir.Node) (bool, error) {
 	return true, fault.Local.Wrap(err)
 }
 
-// awaitDrain returns [ErrDrained] once one round has shown k other holders for every lot. The keepers order the
-// new copies, as they no longer count this relay.
+// awaitDrain ends the shift once one round has shown k other holders for every lot. The keepers order the new copies,
+// as they no longer count this relay. Only a round that began after the operator's order returns [ErrDrained], since
+// the rounds before a rest check less.
 func (r *relay) awaitDrain(ctx context.Context) error {
 	select {
 	case <-r.drain.begun:
@@ -163,22 +169,23 @@ func (r *relay) awaitDrain(ctx context.Context) error {
 	d, policy := r.drain, repair.NewPolicy(r.net.Timers)
 	d.began, d.advanced = time.Now(), time.Now()
 	for interval := leastDrainInterval; wait.Sleep(ctx, interval) == nil; interval = min(interval*9/8, mostDrainInterval) {
-		left := r.lotsLeft(ctx, policy)
+		forGood := d.ordered.Load()
+		left := r.lotsLeft(ctx, policy, forGood)
 		if d.left.Swap(int64(left)) > int64(left) {
 			d.advanced = time.Now()
 		}
 		r.reserveLimit(r.allowanceStatus.Load().ForLimit && r.mayHandOn(ctx, policy))
-		if d.portNeeded.Store(left == 0 && d.ordered.Load() && r.portIsNeeded(ctx)); left == 0 && !d.portNeeded.Load() {
-			if r.diskIsNew() {
-				return errShiftOver
-			}
-			if d.ordered.Load() { // a relay that only rests keeps its lots, and comes back
-				r.sayDrained(ctx)
-			}
-			d.finished.Store(true)
-			_ = wait.Sleep(ctx, drainLinger)
-			return ErrDrained
+		d.portNeeded.Store(left == 0 && forGood && r.portIsNeeded(ctx))
+		if left > 0 || d.portNeeded.Load() || forGood != d.ordered.Load() {
+			continue
 		}
+		if !forGood || r.diskIsNew() { // a relay that only rests keeps its lots, and comes back
+			return errShiftOver
+		}
+		r.sayDrained(ctx)
+		d.finished.Store(true)
+		_ = wait.Sleep(ctx, drainLinger)
+		return ErrDrained
 	}
 	return nil
 }
@@ -210,11 +217,11 @@ func (r *relay) portIsNeeded(ctx context.Context) bool {
 
 // lotsLeft returns how many lots the drain still waits for. Missing lots count if the relay leaves for good, since
 // they may be on a disk that its volunteer would then erase.
-func (r *relay) lotsLeft(ctx context.Context, policy repair.Policy) (left int) {
+func (r *relay) lotsLeft(ctx context.Context, policy repair.Policy, forGood bool) (left int) {
 	for _, id := range r.store.Deliveries() {
 		left += r.stillNeeded(ctx, id, policy)
 	}
-	if !r.drain.ordered.Load() {
+	if !forGood {
 		return left
 	}
 	for id, lots := range r.store.Missing() { // after the others, since a lot may be found missing meanwhile
@@ -226,6 +233,10 @@ func (r *relay) lotsLeft(ctx context.Context, policy repair.Policy) (left int) {
 		} else {
 			left += lots.Len()
 		}
+	}
+	// A relay that the record nodes no longer answer keeps its last roster, whose relays may have been withdrawn since.
+	if !r.follower.Fresh() || r.follower.Refused() {
+		return max(left, r.lotsHeld())
 	}
 	return left
 }

@@ -25,6 +25,10 @@ var errNotOperator = wire.Forbidden.Refuse("only the relay's operator may ask")
 
 var errDrainCancelled = fault.Other.Errorf("the drain was cancelled")
 
+var errDrainRefused = fault.WithHint(
+	fault.Other.Errorf("the record nodes refuse this relay, as they do after a withdrawal, so it can't hand its lots on or learn whether others hold them"),
+	"ask the network's operator whether any delivery is short or lost before you delete its folder")
+
 // Status is a relay's report on itself.
 type Status = wire.RelayStatus
 
@@ -98,6 +102,8 @@ func Drain(ctx context.Context, node *nodedir.Node, see func(Status)) error {
 		}
 		if status.Drained {
 			return nil
+		} else if status.Refused && status.DrainLeft > 0 {
+			return errDrainRefused
 		}
 		if wait.Sleep(ctx, leastDrainInterval) != nil {
 			return ctx.Err()

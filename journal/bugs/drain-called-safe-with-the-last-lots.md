@@ -1,0 +1,16 @@
+# A drain said "safe to delete its folder" while the relay had a delivery's last lots
+- Rows: A4
+- Scripts: drain-at-a-rest-skips-its-checks, withdrawn-group-drains-to-itself
+- Tests: TestADrainThatIsOrderedAsARestBeginsWaitsForMissingLots, TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself
+- State: mended
+- Cost: an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing several volunteers at once needs `--undrained`
+
+Found by a model that tested drains, in two ways.
+
+**As a rest began.** Handing on for a rest skips missing lots and the open port. It shared its "finished" flag and a linger of one second with the drain, so an order in that second took the rest's result for its own. A round now reads the order once, at its start, and only such a round can end a drain. A rest has no linger.
+
+**After a withdrawal.** A withdrawn relay keeps its last roster. Relays that were withdrawn together copied lots among themselves, and counted those copies. A drain's count now holds only while the record nodes answer the relay, and the command fails if they refuse it. Asking only whether they refuse would not do: a relay that has just started has not been refused yet.
+
+`withdraw` had stranded those lots without a word. It now refuses to take two or more volunteers off the roster while the network has deliveries. We wanted to refuse only when a lot would really be stranded, but the operator's key may ask neither who holds a lot nor how many copies senders want. A withdrawal must stay possible against dishonest volunteers, hence the flag.
+
+Several single withdrawals in quick succession are not caught. They count among the k-1 holders that a delivery can lose.
