@@ -3,7 +3,6 @@
 package admission
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -39,43 +38,67 @@ type Capacity struct {
 // number of copies of each, and relays that stay for the time life. It ignores how much space the relays say is in
 // use.
 func Measure(r *roster.Roster, copies int, lotBytes int64, life time.Duration) Capacity {
-	var c Capacity
-	var volunteers []string
-	var sizes, repairs []int64
-	var aways []roster.HourSet
-	var reachable []bool
-	relays := r.Relays()
+	offered, usable := offersOf(r, lotBytes, life)
+	c := Capacity{Usable: usable, Limit: math.MaxInt64}
+	for _, hour := range leanHours(r) {
+		if limit := offered.limitAt(hour, copies); limit < c.Limit {
+			c.Limit, c.Hour = limit, hour
+		}
+	}
+	return c
+}
+
+// relayOffers are what the relays with room for a lot are believed to offer.
+type relayOffers struct {
+	roster         *roster.Roster
+	relays         []*roster.Relay
+	volunteers     []int // numbered from 0
+	sizes, repairs []int64
+}
+
+func offersOf(r *roster.Roster, lotBytes int64, life time.Duration) (o relayOffers, usable int64) {
+	o.roster = r
+	numbers, relays := map[string]int{}, r.Relays()
 	for i := range relays {
-		if usable := placement.UsableFor(&relays[i], life); usable >= max(lotBytes, 1) {
-			c.Usable += usable
-			volunteers, sizes = append(volunteers, relays[i].Volunteer), append(sizes, usable)
-			aways = append(aways, relays[i].Away)
-			repairs, reachable = append(repairs, placement.Repairable(&relays[i], life)), append(reachable, relays[i].Reachable())
+		relay := &relays[i]
+		if size := placement.UsableFor(relay, life); size >= max(lotBytes, 1) {
+			number, known := numbers[relay.Volunteer]
+			if !known {
+				number = len(numbers)
+				numbers[relay.Volunteer] = number
+			}
+			o.relays, o.volunteers, usable = append(o.relays, relay), append(o.volunteers, number), usable+size
+			o.sizes, o.repairs = append(o.sizes, size), append(o.repairs, placement.Repairable(relay, life))
 		}
 	}
-	byVolunteer := map[string]int64{}
-	c.Hour = leanestHour(believed(sizes), aways)
-	for i, size := range sizes {
-		if !aways[i].Has(c.Hour) {
-			byVolunteer[volunteers[i]] += size
+	o.sizes, o.repairs = believed(o.sizes), believed(o.repairs)
+	return o, usable
+}
+
+// limitAt returns what may be promised of the space of the relays that work in an hour.
+func (o relayOffers) limitAt(hour, copies int) int64 {
+	sizes := make([]int64, len(o.relays)) // by volunteer
+	for i, relay := range o.relays {
+		if !relay.Away.Has(hour) {
+			sizes[o.volunteers[i]] += o.sizes[i]
 		}
 	}
-	if len(byVolunteer) < copies {
-		return c
+	sizes = slices.DeleteFunc(sizes, func(size int64) bool { return size == 0 })
+	if len(sizes) < copies || placement.PortsRest(copies, o.roster, hour) {
+		return 0
 	}
-	sizes = believed(slices.Sorted(maps.Values(byVolunteer)))
-	space := fit(sizes, copies)
+	slices.Sort(sizes)
+	space := fit(believed(sizes), copies)
 	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
 		space = min(space, fit(sizes[:len(sizes)-1], copies))
 	}
 	var repaired int64
-	for i, bytes := range believed(repairs) {
-		if reachable[i] && !aways[i].Has(c.Hour) {
-			repaired = min(space, repaired+percent(bytes, reachablePercent))
+	for i, relay := range o.relays {
+		if repaired < space && !relay.Away.Has(hour) && relay.Reachable() {
+			repaired = min(space, repaired+percent(o.repairs[i], reachablePercent))
 		}
 	}
-	c.Limit = fillable(repaired, len(sizes))
-	return c
+	return fillable(repaired, len(sizes))
 }
 
 // checkHours is called for an offer that r is too small for. It returns an error if the cause is the volunteers'
@@ -102,17 +125,21 @@ func fillable(space int64, volunteers int) int64 {
 	return max(percent(space, fillPercent), percent(space, mostFillPercent)-space/int64(math.Sqrt(float64(volunteers))))
 }
 
-// leanestHour returns the hour in which most space is away.
-func leanestHour(sizes []int64, aways []roster.HourSet) int {
-	var away [24]int64
-	for i, hours := range aways {
-		for hour := 0; hours != 0 && hour < len(away); hour++ {
-			if hours.Has(hour) {
-				away[hour] += sizes[i]
-			}
+// leanHours returns the hours in which some relay begins to rest, and hour 0. Any other hour has all the relays of the
+// hour before it.
+func leanHours(r *roster.Roster) []int {
+	var begun roster.HourSet
+	relays := r.Relays()
+	for i := range relays {
+		begun |= relays[i].Away &^ (relays[i].Away << 1)
+	}
+	hours := []int{0}
+	for hour := 1; hour < 24; hour++ {
+		if begun.Has(hour) {
+			hours = append(hours, hour)
 		}
 	}
-	return slices.Index(away[:], slices.Max(away[:]))
+	return hours
 }
 
 // believed caps the largest of some declared sizes at the next largest, in place.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/network"
 	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
@@ -89,5 +90,27 @@ func TestTheReachableRelaysUplinksBoundTheLimit(t *testing.T) {
 		if got, want := admission.Measure(roster.New(relays), 3, 1<<28, placement.MeanLife).Limit, c.want/10*9; got != want {
 			t.Errorf("%s: the limit is %d, want %d", c.name, got, want)
 		}
+	}
+}
+
+// The hour in which most space is away need not be the worst.
+func TestEveryHourNeedsItsVolunteersAndOpenPorts(t *testing.T) {
+	const nights, days roster.HourSet = 0xff000f, 0xff0
+	measure := func(others ...roster.Relay) admission.Capacity {
+		relays := append([]roster.Relay{{Away: nights}, {Away: nights}, {Away: nights}}, others...)
+		for i := range relays {
+			r := &relays[i]
+			r.ID[0], r.Volunteer, r.Capacity, r.Uplink = byte(i), fmt.Sprint(i), max(r.Capacity, 1e9), 1e10
+		}
+		return admission.Measure(roster.New(relays), 3, 1<<20, placement.MeanLife)
+	}
+	open, shut := roster.Relay{Away: days, Capacity: 1e10}, roster.Relay{Away: days, Addr: network.Via("192.0.2.1:7440")}
+	for name, c := range map[string]admission.Capacity{"one volunteer": measure(open), "one open port": measure(open, shut, shut)} {
+		if c.Limit != 0 || !nights.Has(c.Hour) {
+			t.Errorf("with %s at night: %+v", name, c)
+		}
+	}
+	if c := measure(open, open, open); c.Limit == 0 {
+		t.Errorf("with three volunteers at night: %+v", c)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	notice = 10 * time.Minute
 	// A lot that comes in is passed to its other holders, and handed on in the end.
 	costPerNewByte = 4
+	// repairShare is the most of an uplink that repair uses.
+	repairShare = 0.8
 )
 
 // Terms are what a volunteer gives beside disk space. The zero value has no limit.
@@ -71,9 +73,9 @@ type Status struct {
 func (s Status) Lasts(now time.Time) bool { return now.Before(s.Until) && s.Until.Sub(now) < 2*day }
 
 // Judge returns the status of a relay that holds the given bytes and has the given uplink. now is in the
-// volunteer's time zone.
-func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64) Status {
-	byLimit, byHours := t.judgeLimit(l, now, held), t.judgeHours(now, held, uplink)
+// volunteer's time zone, and rush is from [Terms.Rush].
+func (t Terms) Judge(l *Ledger, now time.Time, held, uplink int64, rush time.Duration) Status {
+	byLimit, byHours := t.judgeLimit(l, now, held), t.judgeHours(now, max(timeToMove(float64(held), float64(uplink)), rush))
 	if byHours.State > byLimit.State {
 		return byHours
 	}
@@ -100,7 +102,7 @@ func (t Terms) judgeLimit(l *Ledger, now time.Time, held int64) Status {
 	return short
 }
 
-func (t Terms) judgeHours(now time.Time, held, uplink int64) Status {
+func (t Terms) judgeHours(now time.Time, handOn time.Duration) Status {
 	if t.Hours.AllDay() {
 		return Status{}
 	}
@@ -108,7 +110,7 @@ func (t Terms) judgeHours(now time.Time, held, uplink int64) Status {
 	if now.Before(opens) {
 		return Status{State: Resting, Until: opens}
 	}
-	lead := min(notice+time.Duration(float64(held)/float64(uplink)*float64(time.Second)), t.Hours.length()/2)
+	lead := min(notice+handOn, t.Hours.length()/2)
 	if now.Before(closes.Add(-lead)) {
 		return Status{}
 	}
@@ -120,7 +122,7 @@ func (t Terms) judgeHours(now time.Time, held, uplink int64) Status {
 // this much don't count throughout.
 func (t Terms) Away(now time.Time, held, uplink int64) (away roster.HourSet) {
 	for step := time.Duration(0); step < day && !t.Hours.AllDay(); step += notice {
-		if at := now.Add(step); t.judgeHours(at, held, uplink).State != Working {
+		if at := now.Add(step); t.judgeHours(at, timeToMove(float64(held), float64(uplink))).State != Working {
 			away = away.With(at.UTC().Hour())
 		}
 	}

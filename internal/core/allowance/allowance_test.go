@@ -37,7 +37,7 @@ func TestARelayLeavesInTimeAndRestsByTheWallClock(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const uplink, held = 1e6, 3600e6 // an hour to hand on
+	const uplink, held = 1e6, 2880e6 // an hour to hand on, at the 80% that repair gets
 	terms := allowance.Terms{Hours: hours(t, "22-8")}
 	for _, c := range []struct {
 		at, until string
@@ -50,7 +50,7 @@ func TestARelayLeavesInTimeAndRestsByTheWallClock(t *testing.T) {
 		{"03-28 08:00", "03-28 22:00", allowance.Resting},
 	} {
 		now, _ := time.ParseInLocation("2006-01-02 15:04", "2027-"+c.at, berlin)
-		got := terms.Judge(new(allowance.Ledger), now, held, uplink)
+		got := terms.Judge(new(allowance.Ledger), now, held, uplink, 0)
 		if got.State != c.want || c.until != "" && got.Until.Format("01-02 15:04") != c.until {
 			t.Errorf("at %s: %+v", c.at, got)
 		}
@@ -79,7 +79,7 @@ func TestNoMonthPassesTheLimit(t *testing.T) {
 			}
 			now = now.Add(step)
 			ledger.Pass(step)
-			status, bytes := terms.Judge(ledger, now, held, 1e7), int64(0)
+			status, bytes := terms.Judge(ledger, now, held, 1e7, 0), int64(0)
 			if status.State == allowance.Resting && last == allowance.Working {
 				t.Fatalf("seed %d: it rests with no time to leave", seed)
 			}
@@ -112,7 +112,7 @@ func TestARelayThatSpendsTooFastTakesNoLotsUntilItIsBackOnPace(t *testing.T) {
 	ledger.Spend(1e11)
 	for days, takes := range []bool{false, false, true} {
 		ledger.Date(now.Add(time.Duration(days) * day))
-		if got := terms.Judge(ledger, now, 1e9, 1e7); got.State != allowance.Working || got.Intake > 0 != takes {
+		if got := terms.Judge(ledger, now, 1e9, 1e7, 0); got.State != allowance.Working || got.Intake > 0 != takes {
 			t.Errorf("after %d days: %+v", days, got)
 		}
 	}

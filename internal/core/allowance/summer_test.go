@@ -22,7 +22,7 @@ func TestHoursThatBeginInTheSkippedHourOpenAsSummerTimeBegins(t *testing.T) {
 			t.Fatal(err)
 		}
 		terms := allowance.Terms{Hours: hours(t, c.hours)}
-		judge := func(now time.Time) allowance.Status { return terms.Judge(&allowance.Ledger{}, now.In(zone), 0, 1e6) }
+		judge := func(now time.Time) allowance.Status { return terms.Judge(&allowance.Ledger{}, now.In(zone), 0, 1e6, 0) }
 		if got := judge(c.change.Add(-30 * time.Minute)); got.State != allowance.Resting || !got.Until.Equal(c.change) {
 			t.Errorf("%s, half an hour before the change: %+v", name, got)
 		}

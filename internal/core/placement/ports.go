@@ -50,6 +50,12 @@ func CheckAnsweringPorts(copies int, r *roster.Roster, silent func(identity.ID) 
 		"try again when more volunteers have opened a port, or ask for fewer --copies")
 }
 
+// PortsRest reports whether the volunteers' hours leave fewer open ports in some hour than the copies have at present.
+func PortsRest(copies int, r *roster.Roster, hour int) bool {
+	working := countVolunteers(r, copies, func(relay *roster.Relay) bool { return !relay.Away.Has(hour) && relay.Reachable() })
+	return working < countVolunteers(r, copies, (*roster.Relay).Reachable)
+}
+
 // Exposed returns counts as recipients see them: no lot has more copies than there are volunteers with an open port.
 // Repair uses the unadjusted counts, since a further copy would not help.
 func (c *Counter) Exposed(counts []Count, silent func(identity.ID) bool) []Count {

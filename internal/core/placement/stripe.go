@@ -27,11 +27,12 @@ type Holder struct {
 	relay, volunteer key
 	region           uint32
 	reach            float32 // see [reachOf]
+	away             roster.HourSet
 }
 
 // HolderOf returns r as a holder.
 func HolderOf(r *roster.Relay) Holder {
-	return Holder{idKey(&r.ID), nameKey(r.Volunteer), uint32(nameKey(r.Region)), reachOf(r)}
+	return Holder{idKey(&r.ID), nameKey(r.Volunteer), uint32(nameKey(r.Region)), reachOf(r), r.Away}
 }
 
 // A holding is one copy of a lot.
@@ -40,6 +41,7 @@ type holding struct {
 	region           uint32
 	column           uint8
 	reach            float32
+	away             roster.HourSet
 }
 
 // Holders are the copies of one stripe. The zero value has none.
@@ -64,7 +66,7 @@ func places(list []uint8, b uint8) iter.Seq[int] {
 
 // Add notes a copy.
 func (h *Holders) Add(column int, by Holder) {
-	h.held = append(h.held, holding{by.relay, by.volunteer, by.region, uint8(column), by.reach})
+	h.held = append(h.held, holding{by.relay, by.volunteer, by.region, uint8(column), by.reach, by.away})
 	h.columns, h.tags = append(h.columns, uint8(column)), append(h.tags, uint8(by.volunteer))
 }
 

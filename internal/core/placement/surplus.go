@@ -43,7 +43,8 @@ type Witness struct {
 // Surplus returns k of others whose copies make own's surplus, or nil if there are not so many.
 // They are of k other volunteers, count, are within their shares, and come before own: placed
 // copies first, and then by rank. That order is the same on every roster, so the first k are never
-// surplus, even when all ask at once. One of them is reachable. Nothing of format 1 is surplus.
+// surplus, even when all ask at once. One of them is reachable, and in each of own's hours one of them works.
+// Nothing of format 1 is surplus.
 //
 // That alone is no licence to delete. The relay has them prove the lot, withdraws its copy, and
 // has them prove it again before it deletes, since a holder can lose its placement and so its place.
@@ -51,7 +52,7 @@ func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witn
 	if c.Unplaced || len(others) < c.Copies {
 		return nil
 	}
-	order := c.ranking.order(lot)
+	order, alone := c.ranking.order(lot), ^own.Relay.Away // the hours in which only own works
 	for _, reachable := range []bool{true, false} {
 		for _, w := range others {
 			before := w.Placed && !own.Placed || w.Placed == own.Placed && order.score(w.Relay.RankWord()) > order.score(own.Relay.RankWord())
@@ -61,7 +62,10 @@ func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witn
 				!w.Placed && c.Stray(lot, w.Relay, delivery.LotSet{}) {
 				continue
 			}
-			if enough = append(enough, w); len(enough) == c.Copies {
+			if len(enough) == c.Copies-1 && alone&w.Relay.Away != 0 {
+				continue
+			}
+			if enough, alone = append(enough, w), alone&w.Relay.Away; len(enough) == c.Copies {
 				return enough
 			}
 		}

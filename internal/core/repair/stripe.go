@@ -27,7 +27,8 @@ type Gap struct {
 	Homeless   int  // how many of those are worth making even as strays
 	Sources    int  // volunteers to copy it from; with none it is rebuilt from its stripe
 	Sure       int  // the sources that are not strays
-	Endangered bool // see [placement.Count.Endangered]
+	Endangered bool // see [placement.Count.Endangered]; or it is Deserted
+	Deserted   bool // all its holders are leaving, so it has no copy that stays
 	Leaving    bool // a draining holder explains it
 	MayWait    bool // it may wait out the grace for a holder that is away
 }
@@ -88,13 +89,17 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 		if held.Missing(copies) == 0 {
 			continue
 		}
-		want := copies
+		// A deserted lot gets one copy first. More would take the time that the other deserted lots need.
+		want, deserted := copies, held.Sources > 0 && held.Anywhere == 0
+		if deserted {
+			want = 1
+		}
 		if held.Sure == 0 { // one relay rebuilds the lot or copies a stray, and the others copy from that relay
 			a.Gone, want = a.Gone+1, 1
 		}
 		gap := Gap{
 			Lot: g.Lot(stripe, column), Missing: expected[column].Missing(want), Sources: held.Sources, Sure: held.Sure,
-			Endangered: held.Endangered(copies), Leaving: v.states[column][placement.Leaving],
+			Endangered: held.Endangered(copies) || deserted, Deserted: deserted, Leaving: v.states[column][placement.Leaving],
 		}
 		if held.Sources > 0 {
 			want = copies

@@ -142,7 +142,7 @@ func TestALastCopyWaitsForNoRebuildAndNoRoutineCopy(t *testing.T) {
 			t.Errorf("a mend of precedence %d waits behind %d others", m.Precedence(), o.Len())
 		}
 	}
-	if last.TurnToRebuild(64); last.Recount(1, 3) || last.Precedence() != share.Rebuild {
+	if last.TurnToRebuild(64); last.Recount(1, 1, 3) || last.Precedence() != share.Rebuild {
 		t.Error("a copy keeps its urgency as a rebuild")
 	}
 }

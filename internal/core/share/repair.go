@@ -38,11 +38,11 @@ func (m *Repair) Precedence() Precedence {
 	}
 }
 
-// Recount takes how many holders of the lot the relay itself still finds, and reports whether that
-// has changed m's precedence. So a copy moves up when the lot loses a holder while it waits, and no
-// keeper has to order a second one.
-func (m *Repair) Recount(holders, copies int) (changed bool) {
-	last := holders == 1 && copies > 1
+// Recount takes how many holders of the lot the relay itself still finds, and how many of those are not leaving.
+// It reports whether that has changed m's precedence. So a copy moves up when the lot loses a holder while it
+// waits, and no keeper has to order a second one.
+func (m *Repair) Recount(holders, staying, copies int) (changed bool) {
+	last := holders == 1 && copies > 1 || staying == 0
 	if holders == 0 || m.Fetch > m.Bytes || last == m.Endangered {
 		return false
 	}

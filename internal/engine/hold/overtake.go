@@ -32,7 +32,11 @@ func newOvertaking(bandwidth int64) (o overtaking) {
 func (m *Machine) rankRepairs() {
 	for _, s := range m.active {
 		for _, f := range s.filling {
-			if d := f.repair; d != nil && d.Recount(m.holdersLeft(f), s.admitted.Copies) {
+			d := f.repair
+			if d == nil {
+				continue
+			}
+			if holders, staying := m.holdersLeft(f); d.Recount(holders, staying, s.admitted.Copies) {
 				if m.repairs.stale = true; !d.began.IsZero() && !f.placed {
 					m.setCharge(f, d.charge())
 				}
@@ -42,19 +46,22 @@ func (m *Machine) rankRepairs() {
 	m.findForemost()
 }
 
-// holdersLeft counts the holders of a repair's lot that are on the roster and not known to be down. Once the repair
-// has begun they include those that the keepers have named, so the orderer's word no longer decides.
-func (m *Machine) holdersLeft(f *fill) (holders int) {
+// holdersLeft counts the holders of a repair's lot that are on the roster and not known to be down, and those of
+// them that don't drain. Once the repair has begun they include those that the keepers have named, so the orderer's
+// word no longer decides.
+func (m *Machine) holdersLeft(f *fill) (holders, staying int) {
 	peers := f.repair.order.Peers
 	if f.repair.stripe != nil {
 		peers = f.repair.stripe[f.parent.admitted.Geometry.Column(f.index)]
 	}
 	for _, peer := range peers {
-		if _, _, listed := m.listed(peer.ID); listed && peer.ID != m.Self && !m.sched.Peer(peer.ID).Down {
-			holders++
+		if relay, listed := m.Facts.Roster().Get(peer.ID); listed && peer.ID != m.Self && !m.sched.Peer(peer.ID).Down {
+			if holders++; !relay.Draining {
+				staying++
+			}
 		}
 	}
-	return holders
+	return holders, staying
 }
 
 // findForemost notes the highest precedence that is being fetched. What lesser repairs have asked

@@ -139,7 +139,8 @@ func (w *world) recount() {
 			if !f.ordered {
 				return false
 			}
-			f.repairTask.Recount(f.listedHolders(), f.delivery.copies())
+			holders, staying := f.listedHolders()
+			f.repairTask.Recount(holders, staying, f.delivery.copies())
 			if f.class = classOf(&f.repairTask); f.class != c {
 				w.fills[f.class] = append(w.fills[f.class], f)
 				w.startRepairs(&w.all[f.target])
@@ -150,13 +151,15 @@ func (w *world) recount() {
 }
 
 // listedHolders returns how many of the holders that f's target knows of are on the roster. Colluders always are.
-func (f *fill) listedHolders() int {
-	holders := int(f.stripe.lots[f.column].hostile)
+func (f *fill) listedHolders() (holders, staying int) {
+	holders = int(f.stripe.lots[f.column].hostile)
+	staying = holders
 	for _, i := range f.sources[:f.nSources] {
 		r := &f.delivery.w.all[i]
 		holders += one(r.listed && !r.colludes)
+		staying += one(r.listed && !r.colludes && !r.Draining)
 	}
-	return holders
+	return holders, staying
 }
 
 func (w *world) move(c class, spareHalves int64) {

@@ -34,6 +34,7 @@ func (f *fleet) limit(r *relay) {
 
 // keepTerms charges the last tick's traffic, and has each limited relay do as its terms say.
 func (w *world) keepTerms() {
+	rushes := map[*time.Location]time.Duration{} // all hours of a zone end together
 	for place := len(w.live) - 1; place >= w.staying && w.Limited > 0; place-- {
 		r := &w.all[w.live[place]]
 		s, now := r.shift, w.clock()
@@ -42,7 +43,10 @@ func (w *world) keepTerms() {
 		}
 		s.ledger.Date(now)
 		if !r.Draining || !s.standing.Lasts(now) || s.terms.MonthlyLimit > 0 && s.ledger.Month() >= s.terms.Ceiling() {
-			s.standing = s.terms.Judge(&s.ledger, now.In(s.zone), r.Capacity-r.Free, s.line)
+			if _, known := rushes[s.zone]; !known && !s.terms.Hours.AllDay() {
+				rushes[s.zone] = s.terms.Rush(now.In(s.zone), w.roster)
+			}
+			s.standing = s.terms.Judge(&s.ledger, now.In(s.zone), r.Capacity-r.Free, s.line, rushes[s.zone])
 		}
 		if r.Draining = s.standing.State == allowance.Leaving; s.standing.State == allowance.Resting {
 			w.sendAway(place, w.now, s.standing.Until.Sub(now))

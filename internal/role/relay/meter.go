@@ -16,6 +16,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/fault"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
@@ -253,9 +254,9 @@ func (m *meter) read() (tally, time.Time) {
 }
 
 // judge returns the relay's status under its limit and hours, given the bytes that it holds.
-func (m *meter) judge(held int64) (allowance.Status, time.Time) {
+func (m *meter) judge(held int64, others *roster.Roster) (allowance.Status, time.Time) {
 	tally, now := m.read()
-	allowanceStatus := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate())
+	allowanceStatus := m.terms.Judge(&tally.Ledger, now, held, m.node.Relay.Rate(), m.terms.Rush(now, others))
 	if m.trouble() != nil && m.settle() != nil { // a restart would forget what the relay spends, so it takes no new lots
 		allowanceStatus.Intake = 0
 	}

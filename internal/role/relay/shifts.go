@@ -14,6 +14,7 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/allowance"
 	"baton/internal/core/identity"
+	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/system/wait"
 )
@@ -86,7 +87,7 @@ func (s *shifts) work(ctx context.Context) error {
 	err = r.serve(ctx)
 	s.last, s.left = r.status(), *r.allowanceStatus.Load()
 	_ = s.meter.settle() // a crash at rest must not lose what the shift carried; a failure shows in trouble
-	if errors.Is(err, errShiftOver) || errors.Is(err, ErrDrained) && !r.drain.ordered.Load() {
+	if errors.Is(err, errShiftOver) {
 		return nil
 	}
 	return err
@@ -98,7 +99,7 @@ func (r *relay) judge() error {
 		return nil
 	}
 	was := r.allowanceStatus.Load()
-	allowanceStatus, now := r.meter.judge(r.store.Usage().Bytes)
+	allowanceStatus, now := r.meter.judge(r.store.Usage().Bytes, r.follower.Roster())
 	switch {
 	case was.State == allowance.Leaving && !was.Lasts(now):
 		return errShiftOver
@@ -134,7 +135,7 @@ func (s *shifts) explain(allowanceStatus allowance.Status) string {
 
 // resting reports whether the relay must stay off the network, and why.
 func (s *shifts) resting() (allowance.Status, bool) {
-	allowanceStatus, now := s.meter.judge(s.last.Used)
+	allowanceStatus, now := s.meter.judge(s.last.Used, roster.New(nil))
 	if allowanceStatus.State != allowance.Resting && s.left.State == allowance.Leaving && s.left.Lasts(now) {
 		return s.left, true
 	}
