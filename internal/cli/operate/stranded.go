@@ -11,7 +11,7 @@ import (
 )
 
 // checkStranded refuses to withdraw a shared invite or an invite key whose volunteers may have all copies of a lot
-// between them. The operator can't see who holds what, so that is any two volunteers while the network has deliveries.
+// between them. The operator can't see who holds what, so that is any two volunteers on the roster.
 func checkStranded(ctx context.Context, operator *authority.Authority, client *transport.Client, note authority.Issued) error {
 	if note.Role == network.User {
 		return nil
@@ -26,16 +26,16 @@ func checkStranded(ctx context.Context, operator *authority.Authority, client *t
 			seats[part.Shared().Seat(seat)] = true
 		}
 	}
-	volunteers, inUse := map[string]bool{}, survey.Backlog.Keeping > 0
+	volunteers := map[string]bool{}
 	for _, relay := range survey.Roster.Relays() {
 		if seats[relay.Serial] {
-			volunteers[relay.Volunteer], inUse = true, inUse || relay.Free < relay.Capacity
+			volunteers[relay.Volunteer] = true
 		}
 	}
-	if len(volunteers) < 2 || !inUse {
+	if len(volunteers) < 2 {
 		return nil
 	}
 	return fault.WithHint(
 		fault.Usage.Errorf("%d volunteers of %s have relays on the network, which may hold a delivery's only copies, and nobody copies from a withdrawn relay", len(volunteers), note.Name),
-		"have them run `baton relay drain` first; or withdraw one volunteer at a time, whenever `baton network status` shows no repair; or give --undrained to risk the loss")
+		"have them run `baton relay drain` first, and wait until they have left the roster; or withdraw one volunteer at a time, whenever `baton network status` shows no repair; or give --undrained to risk the loss")
 }

@@ -21,7 +21,6 @@ func TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself(t *testing.T) {
 		}
 		time.Sleep(70 * time.Second)
 		c.Send("film", 1e6, "--to bob --copies 2")
-		time.Sleep(5 * time.Second)
 		ct.Fails(c, c.Try("operator network withdraw --dir $net club"), 2, "4 volunteers", "drain")
 		console.Equal(c, "the relays that are up", c.Network().RelaysUp, 7)
 
