@@ -19,13 +19,17 @@ func LeaseDuration(net *network.Network) time.Duration {
 	return max(3*net.Timers.Heartbeat, minLeaseDuration)
 }
 
+// LeaseHeld returns how long a node holds the data after it has heard of progress. A download that is stopped may have
+// advanced for a third of a lease since its last report, and for a little longer if the next report was late.
+func LeaseHeld(net *network.Network) time.Duration { return LeaseDuration(net) * 3 / 2 }
+
 // extendedByLease returns at, or the end of the lease if that is later. The extension has a limit, so renewals
-// can't postpone a release forever.
+// can't postpone a release forever. New terms may put at in the past, so the limit counts from them at the earliest.
 func (rs ReplicaState) extendedByLease(at time.Duration) time.Duration {
 	if rs.Fetched == 0 {
 		return at
 	}
-	return min(max(at, after(rs.Fetched, LeaseDuration(rs.Set.net))), after(at, rs.Set.lapse()))
+	return min(max(at, after(rs.Fetched, LeaseHeld(rs.Set.net))), after(max(at, rs.Termed), rs.Set.lapse()))
 }
 
 // renewed returns rs with the lease renewed at now, if signer has progress on record and is not revoked.

@@ -192,9 +192,14 @@ func (m *model) successors(w world) (next []world) {
 // An outcome counts the worlds of each kind.
 type outcome struct{ worlds, promised, released, inEffectAndReleased, promisedAndReleased int }
 
-func explore(r race, liars int, lapses bool) (o outcome) {
+func explore(r race, liars int, lapses bool) outcome {
+	return exploreFrom(disk{r.replicaState(r.start, 0), r.Net.Timers.Abandon}, r, liars, lapses)
+}
+
+// exploreFrom is [explore] with every honest node on the disk first.
+func exploreFrom(first disk, r race, liars int, lapses bool) (o outcome) {
 	m := &model{race: r, liars: liars, honest: len(r.Nodes) - liars, lapses: lapses, numbers: map[string]uint8{}, moves: map[move]modelNode{}}
-	m.number(disk{r.replicaState(r.start, 0), r.Net.Timers.Abandon})
+	m.number(first)
 	count := func(counter *int, if1, if2 bool) {
 		if if1 && if2 {
 			*counter++

@@ -38,6 +38,7 @@ type Notes struct {
 	Handoff time.Duration // when the node learned of the certificate
 	Settled time.Duration // when the node last learned who must sign, or who has
 	Amended time.Duration `cbor:",omitempty"` // when the node last learned of a new expiry
+	Termed  time.Duration `cbor:",omitempty"` // when the node last learned of a new expiry or keep period
 	Fetched time.Duration `cbor:",omitempty"` // when the node last learned of a download's progress
 	Revoked time.Duration `cbor:",omitempty"` // when the node last learned of a revocation
 	Overdue []digest.Hash `cbor:",omitempty"` // the promises that the node learned of after its vote to release
@@ -79,6 +80,9 @@ func (rs ReplicaState) Merge(set *Set, now time.Duration) ReplicaState {
 		}
 		if isProposed(it.kind()) {
 			rs.Heard = now
+		}
+		if it.expires != nil || it.keep != nil {
+			rs.Termed = now
 		}
 		switch it.kind() {
 		case kindCertificate:

@@ -56,7 +56,7 @@ func TestARevokedRecipientsReceiptReleasesNothing(t *testing.T) {
 func TestADownloadHoldsOffTheExpiryForABoundedTime(t *testing.T) {
 	const period = 24 * time.Hour
 	s := newScene(5, statement.Offer{Expires: period})
-	expiry, lease, last := period+time.Second, 3*s.Net.Timers.Heartbeat, period-time.Minute
+	expiry, lease, last := period+time.Second, record.LeaseHeld(s.Net), period-time.Minute
 	handedOff := s.replicaState(s.after(s.Name(s.carol)), 0)
 	fetching := handedOff.Merge(s.after(s.Progress(s.bob, 1, 7)), last)
 	endless := fetching
@@ -78,7 +78,7 @@ func TestADownloadHoldsOffTheExpiryForABoundedTime(t *testing.T) {
 func TestADownloadHoldsOffTheReleaseOfADeliveredOne(t *testing.T) {
 	const now, again = time.Hour, statement.ProgressSteps
 	s := newScene(5, statement.Offer{})
-	lease, team, link := record.LeaseDuration(s.Net), statement.Recipients{Team: "team"}, s.User("link", 0)
+	lease, team, link := record.LeaseHeld(s.Net), statement.Recipients{Team: "team"}, s.User("link", 0)
 	teamed := s.replicaState(s.after(s.NameAs(s.bob, team), s.NameAs(s.carol, team), s.Progress(s.carol, 1, 7)), now).Merge(s.after(s.Complete(s.bob)), now)
 	south := s.NameAs(link, statement.Recipients{Link: "South"})
 	twice := s.replicaState(s.after(s.Complete(s.bob), south, s.Progress(s.bob, 1, again)), now-1).Merge(s.after(south, s.Claim(link, s.bob, 1, true)), now)
@@ -189,7 +189,7 @@ func TestTheEndIsFinal(t *testing.T) {
 func TestOneDownloadEndsNoOthersLease(t *testing.T) {
 	const now = time.Hour
 	s := newScene(5, statement.Offer{})
-	lease := record.LeaseDuration(s.Net)
+	lease := record.LeaseHeld(s.Net)
 	step := func(seq, step int) signed.Message { return s.Progress(s.bob, seq, step) }
 	then := func(rs record.ReplicaState, statements ...signed.Message) record.ReplicaState {
 		return rs.Merge(s.after(statements...), now)

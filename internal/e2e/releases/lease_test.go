@@ -29,7 +29,7 @@ func TestAReceiveHasALeaseBeforeItHasTheFileList(t *testing.T) {
 			})
 		}
 		slow := bob.Start(t.Context(), "receive", id, "--out", t.TempDir())
-		time.Sleep(time.Second)
+		time.Sleep(100 * time.Millisecond)
 		ct.Receive(t, other, id, manifest)
 		ct.Check(t, slow.Wait().Err())
 	})

@@ -47,8 +47,8 @@ func isInFakeTime(t testing.TB) bool {
 	return is
 }
 
-// Lease is for how long a download's last progress holds the data, with true timers.
-const Lease = 30 * time.Minute
+// Lease is for how long a download's last report of progress holds the data, with true timers.
+const Lease = 45 * time.Minute
 
 // AwaitRelease waits until user sees that a delivery is released. A receive that was slow enough
 // to sign progress puts that off for a [Lease], so the test must run in fake time.

@@ -95,7 +95,7 @@ func Run(ctx context.Context, config Config, done func(Phase)) (err error) {
 		step{Name: "rest", Do: r.rest},
 		step{Name: "catch up", Do: r.catchUp},
 		step{Name: "relist", Do: func(ctx context.Context) error { return r.awaitRoster(ctx, 0) }},
-		step{Name: "leases end", Do: func(ctx context.Context) error { return wait.Sleep(ctx, record.LeaseDuration(r.troupe.Net)) }},
+		step{Name: "leases end", Do: func(ctx context.Context) error { return wait.Sleep(ctx, record.LeaseHeld(r.troupe.Net)) }},
 		step{Name: "complete", Do: func(ctx context.Context) error { return r.eachParcel(ctx, r.complete) }},
 	)
 }
