@@ -80,7 +80,7 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	if unused && note.Count == 0 {
 		return note, fault.Usage.Errorf("--unused is for a shared invite or an invite key")
 	}
-	if void && (note.Count > 0 || note.Role == network.Relay || operator.Key.ID() != operator.Network.Newest().Root()) {
+	if void && (note.Count > 1 || note.Serial == note.Family || note.Role == network.Relay || operator.Key.ID() != operator.Network.Newest().Root()) {
 		return note, fault.Usage.Errorf("--void-deputies is for one user's invite, and needs the network's own key")
 	}
 	client := transport.NewUserClient(operator.Key, new(transport.Line), operator.Network)
