@@ -38,6 +38,7 @@ func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
 						passed.Add(1)
 						time.Sleep(12 * time.Second)
 						_, _ = c.User("bob").Receive(ctx, sent.Delivery, t.TempDir(), "--timeout", "30s") // the test's end cuts some short
+						c.User(name).Run(ctx, "cancel", sent.Delivery)                                    // which does not wait for the download's lease
 					}
 				}
 			})

@@ -47,7 +47,7 @@ func TestAReceiptEndsNoOtherDownloadOfItsKey(t *testing.T) {
 				if copied {
 					other = copyOf(t, bob)
 				}
-				source, manifest := ct.Package(t, 0, 44e6, 1)
+				source, manifest := ct.Package(t, 0, 60e6, 1)
 				id, out := ct.Must(s.alice.Send(t.Context(), source, "bob", "--keep", "0"))(t).Delivery, t.TempDir()
 				slow := bob.Start(t.Context(), "receive", id, "--out", out, "--limit", "20kB")
 				time.Sleep(30 * time.Second)
@@ -57,7 +57,7 @@ func TestAReceiptEndsNoOtherDownloadOfItsKey(t *testing.T) {
 				ct.Check(t, manifest.Check(filepath.Join(out, filepath.Base(source))))
 				ct.Check(t, ct.Want("whether it had to renew its lease", time.Since(signed) > ct.Lease, true))
 
-				time.Sleep(ct.Lease * 2 / 3) // it renews after each third
+				time.Sleep(30 * time.Minute) // as promised, however long ago it last renewed
 				ct.Check(t, ct.Want("released before the lease has run out", s.status(id).Released, false))
 				ct.AwaitRelease(t, s.alice, id)
 			})

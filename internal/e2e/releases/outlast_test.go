@@ -27,7 +27,7 @@ func TestALeaseOutlastsAFailureOfItsKeyAndAnOutage(t *testing.T) {
 			ct.InFakeTime(t, func(t *testing.T) {
 				s := smallStage(t, timeScale)
 				bob, other := s.User("bob"), copyOf(t, s.User("bob"))
-				source, manifest := ct.Package(t, 0, 6e6, 1)
+				source, manifest := ct.Package(t, 0, 9e6, 1)
 				id, out := ct.Must(s.alice.Send(t.Context(), source, "bob", append(terms, "--copies", "1")...))(t).Delivery, t.TempDir()
 				slow := bob.Start(t.Context(), "receive", id, "--out", out, "--limit", "20kB")
 				time.Sleep(10 * time.Second)

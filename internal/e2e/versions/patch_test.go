@@ -121,13 +121,16 @@ func TestTheEarlierVersionMayEndAtAnyStage(t *testing.T) {
 	endings := map[baton.State]func(*studio, string){
 		baton.Cancelled: func(s *studio, id string) { s.edit("cancel", id) },
 		baton.Expired:   func(s *studio, id string) { s.edit("expire", id, "--expires", "1s") },
-		baton.Delivered: func(s *studio, id string) { s.run(s.bob, []string{"receive", id, "--out", s.TempDir()}) }, // too quick to take a lease
+		baton.Delivered: func(s *studio, id string) {
+			s.run(s.bob, []string{"receive", id, "--out", s.TempDir()}) // too quick to take a lease, since the keep is not short yet
+			s.edit("expire", id, "--keep", "0")
+		},
 	}
 	for state, end := range endings {
 		for _, stage := range []string{"before", "at the start", "during", "after"} {
 			t.Run(fmt.Sprint(state, " ", stage), func(t *testing.T) {
 				inStudio(t, func(s *studio) {
-					v1 := s.send("--to", "bob", "--keep", "0")
+					v1 := s.send("--to", "bob")
 					s.correct()
 					next := []string{"--replaces", v1.id, "--to", "carol"}
 					switch stage {

@@ -152,7 +152,7 @@ func TestVolunteersShareAnInviteKeysInviteUpToItsCount(t *testing.T) {
 	g.refusesVolunteer(late, "withdrawn the key")
 	ct.Fails(t, g.try("network", "withdraw", "--dir", g.dir, "club", "--timeout", "20s"), 1, "withdrawn")
 	g.awaitVolunteers(7, 6, stepTimeout)
-	g.run("network", "withdraw", "--dir", g.Dir, "guild")
+	g.run("network", "withdraw", "--dir", g.Dir, "guild", "--undrained")
 	g.awaitVolunteers(0, 0, stepTimeout)
 }
 
