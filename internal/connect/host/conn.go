@@ -109,7 +109,7 @@ func greet(r *reader) error {
 func (c *conn) open(stream *transport.Stream) {
 	c.stream, c.written = stream, make(chan struct{})
 	c.host.spawn(func(context.Context) { c.write() })
-	c.host.step(machine.Opened{Conn: c.number, Peer: stream.Peer, RoundTrip: stream.RoundTrip})
+	c.host.step(machine.Opened{Conn: c.number, Peer: stream.Peer, RoundTrip: stream.RoundTrip, Spliced: stream.Spliced})
 }
 
 // fail ends c, and tells the machine.

@@ -146,6 +146,7 @@ type secureConn struct {
 	socket    *socket
 	pace      pace
 	roundTrip time.Duration
+	dialled   identity.ID // see [answer]
 	// peer returns the identity that the handshake proved. Nobody may call it before that.
 	peer func() identity.ID
 }
@@ -157,6 +158,9 @@ func secure(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.C
 		return id
 	})}
 }
+
+// isSpliced reports whether a server's connection leads to a middle relay, and not to the caller itself.
+func (c *secureConn) isSpliced() bool { return c.dialled != identity.ID{} && c.dialled != c.peer() }
 
 func (c *secureConn) shakeHands(ctx context.Context) error {
 	began := time.Now()

@@ -55,9 +55,6 @@ func OnTheWay(err error) error {
 	return nil
 }
 
-var errRestricted = fault.WithHint(errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none"),
-	"use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again")
-
 // A detour is a client's way through gateways. The zero value has none.
 type detour struct {
 	*routes
@@ -101,16 +98,6 @@ func (c *Client) As(key *identity.Key) *Client {
 func (c *Client) ShowingLink(key *identity.Key, to delivery.ID) *Client {
 	d := c.detour
 	d.proof, d.linkTo = tlsConfig(key), to
-	return c.withDetour(d)
-}
-
-// Within returns a client like c for a delivery's pieces. It uses only the gateways that the delivery's restriction allows.
-func (c *Client) Within(only roster.Filter) *Client {
-	if only.IsZero() {
-		return c
-	}
-	d := c.detour
-	d.only = only
 	return c.withDetour(d)
 }
 
@@ -284,7 +271,13 @@ type entryError struct{ error }
 func (e entryError) Unwrap() error { return e.error }
 
 func (c *Client) connectThrough(ctx context.Context, g network.Gateway, peer identity.ID, protocols []string) (net.Conn, error) {
-	outer, err := c.enter(ctx, g)
+	var outer net.Conn
+	err := c.checkCarries(ctx, g)
+	if errors.Is(err, errRestricted) {
+		return nil, err
+	} else if err == nil {
+		outer, err = c.enter(ctx, g)
+	}
 	if err != nil {
 		c.detour.noteFailure(g)
 		return nil, entryError{err}
@@ -295,8 +288,10 @@ func (c *Client) connectThrough(ctx context.Context, g network.Gateway, peer ide
 		_ = outer.Close()
 		return nil, fmt.Errorf("the gateway %s: %w", g.Addr, err)
 	}
-	conn, err := c.open(ctx, newSocket(outer, new(Line)), peer, protocols) // the outer socket counts the bytes
+	inner := newSocket(outer, new(Line)) // the outer socket counts the bytes
+	conn, err := c.open(ctx, inner, peer, protocols)
 	if err == nil {
+		go c.keepWithin(ctx, g, inner)
 		c.detour.noteDetour()
 	}
 	return conn, err

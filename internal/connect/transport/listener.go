@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"baton/internal/core/identity"
 )
 
 // A frontListener does the TLS handshake with each caller. It gives the connections that ask for a stream to the
@@ -33,7 +35,7 @@ type caller struct {
 func (d *frontListener) admit(ctx context.Context) {
 	for ctx.Err() == nil && d.places.Acquire(ctx, 1) == nil {
 		if raw, err := d.Listener.Accept(); err == nil {
-			d.enter(ctx, raw)
+			d.enter(ctx, raw, identity.ID{})
 		} else {
 			d.places.Release(1)
 			d.pass(caller{err: err}) // net/http knows which errors to wait out
@@ -45,8 +47,8 @@ func (d *frontListener) admit(ctx context.Context) {
 func (d *frontListener) admitAnswered(ctx context.Context) {
 	for d.places.Acquire(ctx, 1) == nil {
 		select {
-		case raw := <-d.server.Rendezvous.answered:
-			d.enter(ctx, raw)
+		case answered := <-d.server.Rendezvous.answered:
+			d.enter(ctx, answered.Conn, answered.dialled)
 		case <-ctx.Done():
 			return
 		}
@@ -54,8 +56,9 @@ func (d *frontListener) admitAnswered(ctx context.Context) {
 }
 
 // enter serves a connection that has been given one of the server's slots.
-func (d *frontListener) enter(ctx context.Context, raw net.Conn) {
+func (d *frontListener) enter(ctx context.Context, raw net.Conn, dialled identity.ID) {
 	conn := secure(newSocket(raw, d.server.Line), tls.Server, d.config)
+	conn.dialled = dialled
 	conn.socket.vacate = sync.OnceFunc(func() { d.places.Release(1) })
 	d.accepted.note(conn, http.StateNew)
 	d.visitors.Go(func() {
@@ -82,7 +85,7 @@ func (d *frontListener) greet(ctx context.Context, conn *secureConn) bool {
 	if !conn.isStream() {
 		return d.pass(caller{conn: conn})
 	}
-	d.server.Streams(&Stream{Peer: conn.peer(), RoundTrip: conn.roundTrip, conn: conn, accepted: d.accepted})
+	d.server.Streams(&Stream{Peer: conn.peer(), RoundTrip: conn.roundTrip, Spliced: conn.isSpliced(), conn: conn, accepted: d.accepted})
 	return false
 }
 

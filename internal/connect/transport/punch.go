@@ -144,5 +144,5 @@ func (b *Rendezvous) AnswerPunch(ctx context.Context, hole Hole, callback wire.C
 	if err != nil {
 		return err
 	}
-	return b.serve(ctx, conn)
+	return b.serve(ctx, answer{Conn: conn})
 }

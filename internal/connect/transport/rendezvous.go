@@ -29,18 +29,24 @@ type Rendezvous struct {
 	self      identity.ID
 	client    *Client
 	reachable atomic.Bool
-	answered  chan net.Conn
+	answered  chan answer
 	splices   *splices
 
 	mu      sync.Mutex
 	waiting map[token]chan *socket
 }
 
+// An answer is a connection that this relay has opened for a caller.
+type answer struct {
+	net.Conn
+	dialled identity.ID // the relay at its other end; zero for a punched hole
+}
+
 // NewRendezvous returns a relay's Rendezvous, and makes client ask to be called back where that is possible. The
 // connections that the relay passes on move at most spliceRate bytes a second. Call it before any request.
 func NewRendezvous(self identity.ID, client *Client, spliceRate int64) *Rendezvous {
 	client.rendezvous = &Rendezvous{
-		self: self, client: client, answered: make(chan net.Conn),
+		self: self, client: client, answered: make(chan answer),
 		splices: newSplices(spliceRate), waiting: map[token]chan *socket{},
 	}
 	return client.rendezvous
@@ -61,13 +67,13 @@ func (b *Rendezvous) Answer(ctx context.Context, addr string, callback wire.Call
 		return err
 	}
 	if err = (note{Token: callback.Token}).write(newSocket(conn, b.client.line), answerNote); err == nil {
-		return b.serve(ctx, conn)
+		return b.serve(ctx, answer{conn, callback.Caller})
 	}
 	return errors.Join(err, conn.Close())
 }
 
 // serve hands the server a connection that this relay has opened, or else closes it.
-func (b *Rendezvous) serve(ctx context.Context, conn net.Conn) error {
+func (b *Rendezvous) serve(ctx context.Context, conn answer) error {
 	select {
 	case b.answered <- conn:
 		return nil
@@ -199,6 +205,7 @@ func (d *frontListener) serveNote(ctx context.Context, kind noteKind, conn *secu
 		if err == nil {
 			_ = conn.SetDeadline(time.Time{})
 			d.accepted.splice(conn)
+			go attached.closeOn(conn.socket.closed) // a write to a frozen relay would outlast the caller, and the server
 			b.splices.join(conn.socket, attached, func() { d.accepted.touch(conn) }, payer{account: share.Address(from)})
 		}
 	}

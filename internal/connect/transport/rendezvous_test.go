@@ -10,8 +10,12 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
@@ -111,4 +115,36 @@ func TestCallersShareASplicesRateByAddress(t *testing.T) {
 	if modest, greedy := got[0].Sent(), got[1].Sent(); 4*modest < greedy || time.Since(began) < time.Second/2 {
 		t.Errorf("in %s, one connection got %d bytes and another caller's %d got %d", time.Since(began), modest, greedyConns, greedy)
 	}
+}
+
+// The attached relay opens its connection and then reads nothing, as if it were frozen.
+func TestAMiddleRelayStopsThoughItsSpliceIsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key := identity.NewKey()
+		middle := NewRendezvous(key.ID(), NewLocalClient(key), 1e9)
+		frozen, frozenEnd := net.Pipe()
+		defer frozen.Close()
+		middle.RequestCallback = func(_ identity.ID, callback wire.CallbackRequest, _ netip.Prefix) bool {
+			middle.claim(callback.Token) <- newSocket(frozenEnd, new(Line))
+			return true
+		}
+		front := &frontListener{server: Server{Line: new(Line), Rendezvous: middle}, accepted: newAccepted(8, 0), places: semaphore.NewWeighted(1)}
+		front.places.TryAcquire(1)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		caller, callerEnd := net.Pipe()
+		front.enter(ctx, callerEnd, identity.ID{})
+		if err := writeNote(caller, spliceNote, note{}); err != nil {
+			t.Fatal(err)
+		} else if _, err := caller.Write([]byte("piece")); err != nil {
+			t.Fatal(err)
+		}
+		var stopped atomic.Bool
+		go func() { front.visitors.Wait(); stopped.Store(true) }()
+		time.Sleep(time.Second)
+		stop()
+		if time.Sleep(time.Second); !stopped.Load() {
+			t.Error("the server still waits for the splice")
+		}
+	})
 }

@@ -23,6 +23,7 @@ var ErrNoStreams = errors.New("the peer moves no pieces in this protocol: it run
 type Stream struct {
 	Peer      identity.ID
 	RoundTrip time.Duration // as the handshake showed it
+	Spliced   bool          // it was accepted through a middle relay
 
 	conn     *secureConn
 	accepted *accepted // nil if it was dialled
@@ -30,6 +31,9 @@ type Stream struct {
 
 // Dial opens a stream to peer. ctx bounds only the dial.
 func (c *Client) Dial(ctx context.Context, peer network.Peer) (*Stream, error) {
+	if !c.detour.only.IsZero() && network.OutboundOnly(peer.Addr) {
+		return nil, errNoMiddle
+	}
 	opened, err := c.connect(ctx, peer, streamProtocol)
 	if err != nil {
 		return nil, err

@@ -22,6 +22,9 @@ const gatewaySilence = 1500 * time.Millisecond
 type tunnels struct {
 	heard atomic.Bool // something has come from the gateway since the last look
 
+	asking  wait.Mutex
+	askedAt time.Time // see [Client.checkCarries]
+
 	mu       sync.Mutex
 	open     map[*tunnel]bool
 	endWatch context.CancelFunc

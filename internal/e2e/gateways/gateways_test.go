@@ -53,6 +53,17 @@ func (o *office) stranger() *cluster.User {
 	return o.moveIn(&cluster.User{Binary: o.Binary, Home: filepath.Join(o.t.TempDir(), "home"), Host: cluster.NewHost()})
 }
 
+// newGateway starts a gateway that the network does not name yet, and returns it with its card.
+func (o *office) newGateway() (*cluster.Node, string) {
+	t := o.t
+	gateway := &cluster.Node{Name: "door", Dir: filepath.Join(o.Dir, "door"), Host: cluster.NewHost()}
+	gateway.Addr, gateway.Command = gateway.Host.Addr(443), []string{o.Binary, "gateway", "run", "--dir", gateway.Dir}
+	card := succeed(t, o.Operator(), "gateway", "init", "--dir", gateway.Dir, "--network", o.NetworkFile, "--addr", gateway.Addr, "--listen", gateway.Addr, "--limit", "950Mbit").Stdout
+	ct.Check(t, gateway.Restart(t.Context()))
+	t.Cleanup(func() { ct.Check(t, gateway.Kill()) })
+	return gateway, card
+}
+
 func operate(t *testing.T, c *cluster.Cluster, args ...string) string {
 	t.Helper()
 	return strings.TrimSpace(succeed(t, c.Operator(), append(args, "--dir", c.Dir)...).Stdout)
@@ -216,11 +227,7 @@ func TestAnOperatorAddsAndRemovesAGateway(t *testing.T) {
 		o := newOffice(t, 0, memnet.Reject, cluster.Options{Relays: 4})
 		alice, bob, late := o.User("alice"), o.User("bob"), o.Records()[0]
 		ct.Check(t, late.Kill())
-		gateway := &cluster.Node{Name: "door", Dir: filepath.Join(o.Dir, "door"), Host: cluster.NewHost()}
-		gateway.Addr, gateway.Command = gateway.Host.Addr(443), []string{o.Binary, "gateway", "run", "--dir", gateway.Dir}
-		card := succeed(t, o.Operator(), "gateway", "init", "--dir", gateway.Dir, "--network", o.NetworkFile, "--addr", gateway.Addr, "--listen", gateway.Addr, "--limit", "950Mbit").Stdout
-		ct.Check(t, gateway.Restart(t.Context()))
-		t.Cleanup(func() { ct.Check(t, gateway.Kill()) })
+		gateway, card := o.newGateway()
 		if listed := operate(t, o.Cluster, "network", "gateways", "--add", card, "--region", "europe"); !strings.HasSuffix(listed, gateway.Addr+" in europe: up") {
 			t.Errorf("it lists %q", listed)
 		}

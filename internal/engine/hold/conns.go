@@ -65,6 +65,7 @@ func newCallers() callers {
 type conn struct {
 	id      machine.Conn
 	peer    identity.ID
+	spliced bool // it passes a middle relay
 	closed  bool
 	heard   time.Time
 	tickets []ticket
@@ -202,7 +203,7 @@ func (m *Machine) admit(c *conn, id delivery.ID) (by caller, refusal *wire.Refus
 		}
 		return by, s.unread, s.opening
 	case !s.admitted.Holders.IsZero() && m.isBarred(c, s):
-		return by, errRestricted, false
+		return by, ErrRestricted, false
 	case c.peer == s.admitted.Sender:
 		return caller{account: s.sender()}, m.barring(c, id), false
 	}

@@ -16,7 +16,7 @@ func (m *Machine) noteRefusal(holder identity.ID, have frame.Have) {
 	if s == nil || s.admitted == nil || have.Refusal == nil {
 		return
 	}
-	mayPass := have.Refusal.Code == errBusy.Code || have.Refusal.Code == errRestricted.Code && !s.admitted.Holders.IsZero()
+	mayPass := have.Refusal.Code == errBusy.Code || have.Refusal.Code == ErrRestricted.Code && !s.admitted.Holders.IsZero()
 	if mayPass && m.pulls.holders[holder] != nil && !slices.Contains(s.refusedBy, holder) {
 		s.refusedBy = append(s.refusedBy, holder)
 	}

@@ -47,6 +47,7 @@ type (
 		Conn      Conn
 		Peer      identity.ID
 		RoundTrip time.Duration // as the handshake showed it
+		Spliced   bool          // it was accepted through a middle relay
 	}
 
 	// Closed is the last event of a connection, also of a dial that failed. It

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"baton/internal/connect/transport"
 	"baton/internal/core/custody"
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
@@ -38,6 +39,9 @@ func (r *relay) listingPiece(ctx context.Context, from identity.ID, request wire
 	}
 	if request.Index < 0 || request.Index >= a.Geometry.ListingPieces() {
 		return reply, wire.Forbidden.Refuse("a pass is only for the listing")
+	}
+	if !a.Holders.IsZero() && transport.IsSpliced(ctx) {
+		return reply, hold.ErrRestricted
 	}
 	lot, row := a.Geometry.Locate(request.Index)
 	if notStored == nil {

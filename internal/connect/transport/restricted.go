@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/network"
+	"baton/internal/core/roster"
+	"baton/internal/core/wire"
+)
+
+// gatewayListLife is how long a restricted delivery relies on what a gateway has said of the network's gateways.
+const gatewayListLife = time.Minute
+
+var errRestricted = fault.WithHint(errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none"),
+	"use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again")
+
+var errNoMiddle = errors.New("it has no open port, and a restricted delivery passes no middle relay")
+
+// Within returns a client like c for a delivery's pieces. It uses only the gateways that the delivery's restriction
+// allows, and opens no stream through a middle relay.
+func (c *Client) Within(only roster.Filter) *Client {
+	if only.IsZero() {
+		return c
+	}
+	d := c.detour
+	d.only = only
+	return c.withDetour(d)
+}
+
+// checkCarries returns [errRestricted] unless c's pieces may pass g. The operator may have given g another region since
+// this computer last heard, so it first asks g for the newest signed list.
+func (c *Client) checkCarries(ctx context.Context, g network.Gateway) error {
+	d := c.detour
+	if d.only.IsZero() {
+		return nil
+	}
+	ts := d.through(g)
+	ts.asking.Lock()
+	defer ts.asking.Unlock()
+	var err error
+	if time.Since(ts.askedAt) > gatewayListLife {
+		var news wire.GatewayNews
+		if news, err = Do(ctx, c, g.Peer(), wire.Gateways, wire.GatewayNews{}); err == nil {
+			_ = d.net.TakePresentGateways(news.List) // the roster brings the list too
+			ts.askedAt = time.Now()
+		}
+	}
+	if !slices.ContainsFunc(d.net.Gateways(), func(now network.Gateway) bool { return now.ID == g.ID && d.only.Carries(now) }) {
+		return errRestricted
+	}
+	return err
+}
+
+// keepWithin closes a tunnel through g once c's pieces may no longer pass g. It returns when the tunnel is closed.
+func (c *Client) keepWithin(ctx context.Context, g network.Gateway, tunnel *socket) {
+	for !c.detour.only.IsZero() {
+		select {
+		case <-tunnel.closed:
+			return
+		case <-time.After(gatewaySilence):
+		}
+		call, cancel := context.WithTimeout(context.WithoutCancel(ctx), dialTimeout)
+		if errors.Is(c.checkCarries(call, g), errRestricted) {
+			_ = tunnel.Close()
+		}
+		cancel()
+	}
+}
