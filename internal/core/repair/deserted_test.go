@@ -31,3 +31,23 @@ func TestALotWhoseHoldersAllLeaveGetsOneUrgentCopyFirst(t *testing.T) {
 		}
 	}
 }
+
+// One relay that has every lot drains, while another relay dies every 100 s.
+func TestADrainFindsAllItsLotsWholeUnderChurn(t *testing.T) {
+	w := newWorld(t, 60, stripes(2), 1).handOff()
+	others := slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return r.duty != nil })
+	leaver := others[0]
+	for lot := range w.g.Lots() {
+		leaver.lots[lot] = true
+	}
+	leaver.Draining = true
+	w.announce(leaver)
+	for _, next := range others[1:21] {
+		w.kill(next)
+		w.run(100 * time.Second)
+		if least, _ := w.counts(); least >= copies {
+			return
+		}
+	}
+	t.Error("some lot was short all the time")
+}

@@ -108,7 +108,8 @@ func Assess(g geometry.Geometry, copies, share, stripe int, v *View) (a Assessme
 		if expected[column].Unreached {
 			gap.Homeless = max(gap.Homeless, 1)
 		}
-		gap.MayWait = !gap.Endangered && held.Copies == copies-1 && v.states[column][placement.Away]
+		// A drain needs all its lots whole at once. If they waited, under steady churn some always would be waiting.
+		gap.MayWait = !gap.Endangered && !gap.Leaving && held.Copies == copies-1 && v.states[column][placement.Away]
 		if gap.Missing > 0 && (held.Sources > 0 || a.Lost == 0) {
 			a.Gaps = append(a.Gaps, gap)
 		}

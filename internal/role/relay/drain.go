@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/delivery"
@@ -34,7 +35,8 @@ const (
 	leastDrainInterval = 250 * time.Millisecond
 	mostDrainInterval  = 5 * time.Second
 	// A drained relay stays this long, so that its operator hears of it.
-	drainLinger  = 4 * leastDrainInterval
+	drainLinger = 4 * leastDrainInterval
+	// maxDrainAsks bounds the deliveries that a drain counts at once, and their audits in all.
 	maxDrainAsks = 16
 )
 
@@ -56,7 +58,10 @@ type drain struct {
 	// Only [relay.awaitDrain] uses these.
 	began, advanced time.Time
 	grants          map[delivery.ID]*statement.Admitted // of deliveries with missing lots
-	unproved        map[holderOf]time.Time              // since when a holder has failed to prove a lot to this relay
+
+	audits   *semaphore.Weighted
+	mu       sync.Mutex
+	unproved map[holderOf]time.Time // since when a holder has failed to prove a lot to this relay
 }
 
 type holderOf struct {
@@ -65,7 +70,7 @@ type holderOf struct {
 }
 
 func newDrain() *drain {
-	d := &drain{begun: make(chan struct{}), grants: map[delivery.ID]*statement.Admitted{}, unproved: map[holderOf]time.Time{}}
+	d := &drain{begun: make(chan struct{}), audits: semaphore.NewWeighted(maxDrainAsks), grants: map[delivery.ID]*statement.Admitted{}, unproved: map[holderOf]time.Time{}}
 	d.begin = sync.OnceFunc(func() { close(d.begun) })
 	return d
 }
@@ -218,10 +223,17 @@ func (r *relay) portIsNeeded(ctx context.Context) bool {
 // lotsLeft returns how many lots the drain still waits for. Missing lots count if the relay leaves for good, since
 // they may be on a disk that its volunteer would then erase.
 func (r *relay) lotsLeft(ctx context.Context, policy repair.Policy, forGood bool) (left int) {
+	var needed atomic.Int64
+	var group errgroup.Group // side by side, since under churn all lots are whole only for moments
+	group.SetLimit(maxDrainAsks)
 	for _, id := range r.store.Deliveries() {
-		left += r.stillNeeded(ctx, id, policy)
+		group.Go(func() error {
+			needed.Add(int64(r.stillNeeded(ctx, id, policy)))
+			return nil
+		})
 	}
-	if !forGood {
+	_ = group.Wait() // nothing fails
+	if left = int(needed.Load()); !forGood {
 		return left
 	}
 	for id, lots := range r.store.Missing() { // after the others, since a lot may be found missing meanwhile
@@ -285,7 +297,10 @@ func (r *relay) lackingCopies(ctx context.Context, a *statement.Admitted, mine d
 		if shared := firstShared(other.Record.Lots, mine); shared >= 0 { // else it bears only on where others' shares are needed
 			group.Go(func() error {
 				var h placement.Holding
-				h, detoured[i] = r.askAnyWay(ctx, a, other, shared)
+				if r.drain.audits.Acquire(ctx, 1) == nil {
+					h, detoured[i] = r.askAnyWay(ctx, a, other, shared)
+					r.drain.audits.Release(1)
+				}
 				if unproved[i] = !h.Lots.Has(shared); !unproved[i] {
 					holdings[i] = h
 				}
@@ -337,6 +352,8 @@ func (d *drain) timeout() time.Duration {
 
 // note returns for how long a holder has now been unproved.
 func (d *drain) note(h holderOf, unproved bool) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if !unproved {
 		delete(d.unproved, h)
 		return 0
