@@ -37,6 +37,7 @@ type contact struct {
 	// See [Duty.Refused].
 	refusing    delivery.LotSet
 	refusalEnds time.Time
+	reported    bool // until refusalEnds
 
 	remnants []custody.Remnant // as of its last probe
 

@@ -15,13 +15,13 @@ import (
 
 // Refused takes a recipient's report that a holder refuses downloads, and returns whether the report is new. For
 // Policy.Distrust the holder then counts as a source of its lots but not as a copy, so one more copy of each is
-// ordered.
+// ordered. A holder that is down for the keeper too is repaired anyway, and a report would only outlast its return.
 func (d *Duty) Refused(id identity.ID, now time.Time) bool {
 	c := d.contacts[id]
-	if c == nil || c.lots.Len() == 0 || !c.refusalEnds.IsZero() {
+	if c == nil || c.lots.Len() == 0 || c.isDown() || !c.listed || !c.refusalEnds.IsZero() {
 		return false
 	}
-	c.refusing, c.refusalEnds = c.lots, now.Add(d.cfg.Policy.Distrust)
+	c.reported, c.refusing, c.refusalEnds = true, c.lots, now.Add(d.cfg.Policy.Distrust)
 	for _, other := range d.contacts {
 		if other != c {
 			c.refusing = c.refusing.Without(other.refusing)
@@ -33,16 +33,17 @@ func (d *Duty) Refused(id identity.ID, now time.Time) bool {
 
 // endRefusal lets a reported holder's copies count again once its period is over.
 func (d *Duty) endRefusal(c *contact, now time.Time) {
-	if c.refusing.Len() > 0 && now.After(c.refusalEnds) {
-		c.refusing = delivery.LotSet{}
+	if c.reported && now.After(c.refusalEnds) {
+		c.reported, c.refusing = false, delivery.LotSet{}
 		d.touchAll(c)
 	}
 }
 
-// Refusers returns the holders with copies that don't count at present because a recipient has reported them.
+// Refusers returns the holders whose reports are in force, even if other holders' reports cover all their lots. So
+// keepers that have heard the same reports in different orders give the same answer.
 func (d *Duty) Refusers() (ids []identity.ID) {
 	for c := range maps.Values(d.contacts) {
-		if c.refusing.Len() > 0 {
+		if c.reported {
 			ids = append(ids, c.relay.ID)
 		}
 	}

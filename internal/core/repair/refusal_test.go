@@ -68,3 +68,24 @@ func TestAccusedRelaysStillTakeTheCopiesThatNoOtherCan(t *testing.T) {
 	w.kill(slices.DeleteFunc(slices.Clone(w.relays), func(r *relay) bool { return slices.Contains(accused, r.ID) })...)
 	w.repaired(w.policy.Distrust / 2)
 }
+
+func TestKeepersNameTheSameRefusersInWhateverOrderTheyHeard(t *testing.T) {
+	w := newWorld(t, 8, stripes(1), 1).handOff()
+	for _, k := range w.keepers() {
+		for _, i := range w.rng.Perm(len(w.relays)) {
+			k.duty.Refused(w.relays[i].ID, w.now)
+		}
+		if got := len(k.duty.Refusers()); got != len(w.relays) {
+			t.Errorf("a keeper names %d of the %d reported holders", got, len(w.relays))
+		}
+	}
+}
+
+func TestAReportOfAHolderThatIsDownDoesNotOutlastItsReturn(t *testing.T) {
+	w := newWorld(t, 3, stripes(1), 1).handOff()
+	w.kill(w.relays[0])
+	w.run(w.policy.Grace)
+	if w.keepers()[0].duty.Refused(w.relays[0].ID, w.now) {
+		t.Error("the keeper takes the report")
+	}
+}

@@ -62,3 +62,12 @@ func TestAHolderThatRefusesARecipientGetsItsLotsOneMoreCopy(t *testing.T) {
 	p.receive("without the honest first holder", "carol")
 	s.wantMet(front.Pieces)
 }
+
+func TestTheOnlyHolderIsNotSafeOnceItHasSentWrongBytes(t *testing.T) {
+	s := newScene(t, cluster.Options{Relays: 1})
+	p := s.send("before the lie", "--copies", "1")
+	s.corrupt("smudge", s.Relays()[0])
+	p.awaitVerdict("safe", 0)
+	s.User("bob").Start(t.Context(), "receive", p.id, "--out", t.TempDir())
+	p.awaitVerdict("short", 1)
+}

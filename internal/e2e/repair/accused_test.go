@@ -13,7 +13,7 @@ import (
 )
 
 // All keepers hear of one holder, so each of its lots gets another copy. Then each keeper hears of all holders in another
-// order. They disagree on which holder of a lot refuses it, and a repairer need not act on what only a few of them say.
+// order. They disagree on which holder of a lot refuses it, and still every lot gets exactly one more copy.
 func TestFalseReportsOfRefusalsCostOneCopyOfALot(t *testing.T) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {
@@ -53,7 +53,7 @@ func TestFalseReportsOfRefusalsCostOneCopyOfALot(t *testing.T) {
 			}
 			time.Sleep(pause)
 			for lot := range o.sound {
-				if n := len(o.holdersOf(lot)); n < least[lot] || n > copies+1 {
+				if n := len(o.holdersOf(lot)); n != copies+1 {
 					t.Fatalf("after %d rounds of reports, lot %d has %d copies", round+1, lot, n)
 				}
 			}

@@ -18,3 +18,27 @@ func TestOnlyAHolderThatRefusesForLongIsReportedAndOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+// The other holders serve a download that lasts about ten minutes.
+func TestOnlyAHolderThatIsSilentForLongIsReported(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*rig, *relay)
+		want  int
+	}{
+		"it serves":             {func(*rig, *relay) {}, 0},
+		"it answers only pings": {func(_ *rig, m *relay) { m.crawl, m.mute = always, true }, 1},
+		"it answers nothing":    {func(_ *rig, m *relay) { m.Kill() }, 1},
+		"it is back in a minute": {func(r *rig, m *relay) {
+			m.Kill()
+			r.After(time.Minute, m.start)
+		}, 0},
+	} {
+		r := small(t, 3)
+		r.setLine(0.1*mbit, time.Second)
+		c.spoil(r, r.relays[0])
+		end := r.fetch(time.Hour)
+		if end.err != nil || len(r.complaints) != c.want || c.want > 0 && r.complaints[0] != r.relays[0].ID {
+			t.Errorf("%s: the download ends with %v after %s, and reports %v", name, end.err, end.took, r.complaints)
+		}
+	}
+}

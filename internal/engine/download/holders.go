@@ -29,7 +29,8 @@ type relay struct {
 	shunned  bool      // it has sent wrong bytes, and is only a last resort
 	denials  int       // its refusals of any kind, since it last gave a piece
 	denying  time.Time // when the first of those came
-	reported bool      // the keepers were told of those refusals
+	reported bool      // the keepers were told that it does not serve
+	silence  silence
 	audited  time.Time
 	pinged   time.Time
 }
@@ -77,7 +78,7 @@ func (m *Machine) found(holders []Holder) {
 		r := m.relays[holder.Peer.ID]
 		if r == nil {
 			r = &relay{}
-			m.relays[holder.Peer.ID] = r
+			m.relays[holder.Peer.ID], m.met = r, append(m.met, r)
 		}
 		r.peer, r.uplink = holder.Peer, holder.Uplink
 		for lot := range holder.Lots.All() {
@@ -170,18 +171,6 @@ func (m *Machine) refused(l *lot, rows delivery.RowSet, r *relay, refusal *wire.
 		if r.trouble = refusal; r.refusing.IsZero() {
 			r.refusing = m.now
 		}
-	}
-}
-
-// noteDenial tells the keepers, once, of a holder that still refuses after the grace that they give a silent
-// holder. Such a holder may pass all their audits.
-func (m *Machine) noteDenial(r *relay) {
-	const leastDenials, minTimeout = 4, 3 * time.Second // however fast the timers
-	if r.denials++; r.denials == 1 {
-		r.denying = m.now
-	} else if !r.reported && r.denials >= leastDenials && m.now.Sub(r.denying) >= max(m.config.Timers.Grace, minTimeout) {
-		r.reported = true
-		m.out.Add(Complain{Holder: r.peer.ID})
 	}
 }
 

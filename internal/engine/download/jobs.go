@@ -119,7 +119,7 @@ type (
 		First bool // the user has not been warned of this relay
 	}
 
-	// Complain tells the keepers of a holder that has given only refusals for long. It has no event.
+	// Complain tells the keepers of a holder that has given only refusals or silence for long. It has no event.
 	Complain struct {
 		machine.Work
 		Holder identity.ID

@@ -87,6 +87,11 @@ func (a Auditor) Ask(ctx context.Context, peer network.Peer, nonce custody.Nonce
 	return a.ask(ctx, peer, request)
 }
 
+// AskAt is [Auditor.Ask] for one given spot.
+func (a Auditor) AskAt(ctx context.Context, peer network.Peer, spot custody.Spot) (Answer, error) {
+	return a.ask(ctx, peer, wire.CustodyRequest{Delivery: a.Delivery.ID, Ticket: a.Ticket, Nonce: NewNonce(), Spots: []custody.Spot{spot}})
+}
+
 // AskThrough is [Auditor.Ask] for one lot by way of another relay, which can forge nothing. It is for relays.
 func (a Auditor) AskThrough(ctx context.Context, via, peer network.Peer, lot int) (Answer, error) {
 	spot := custody.RandomSpot(a.Delivery.Geometry, lot, mathrand.New(unguessable{}))

@@ -2,31 +2,24 @@ package recipient
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"baton/internal/connect/host"
 	"baton/internal/connect/transport"
 	"baton/internal/core/crypt"
-	"baton/internal/core/custody"
 	"baton/internal/core/digest"
 	"baton/internal/core/merkle"
 	"baton/internal/core/patch"
-	"baton/internal/core/wire"
 	"baton/internal/engine/download"
 	"baton/internal/engine/machine"
 	"baton/internal/engine/rebuild"
 	"baton/internal/engine/tuning"
-	"baton/internal/remote/holder"
 	"baton/internal/remote/punch"
 	"baton/internal/system/buffer"
 )
-
-const auditTimeout = 10 * time.Second
 
 // These are the queues (lanes) for the machine's jobs. Each has its own workers.
 const (
@@ -248,19 +241,6 @@ func (t *transfer) pieceHashes(ctx context.Context, lot int) ([]digest.Hash, err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
-}
-
-func (t *transfer) audit(ctx context.Context, job download.Audit) {
-	if job.First {
-		t.Progress.Warn(fmt.Sprintf("relay %s sent wrong bytes; other holders are asked first from now on", job.Peer.ID.Short()))
-	}
-	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
-	defer cancel()
-	request := wire.CustodyRequest{
-		Delivery: t.Delivery, Ticket: t.me.Ticket, Nonce: holder.NewNonce(),
-		Spots: []custody.Spot{{Lot: job.Piece.Lot.Index, Row: job.Piece.Row}},
-	}
-	_, _ = transport.Do(ctx, t.relays.Within(t.record.Holders), job.Peer, wire.Custody, request) // the answer does not matter, only that the relay reads the piece
 }
 
 // setOf collects pieces for the machine.

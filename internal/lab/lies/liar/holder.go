@@ -29,13 +29,7 @@ func deny(l *liar) { l.refusePieces(wire.Busy.Refuse("ask again soon")) }
 
 // nibble is deny, but serves the kilobyte with which an audit ends.
 func nibble(l *liar) {
-	l.front.OnPieceServed(func(x *front.Exchange) {
-		if x.BytesAsked() > merkle.ChunkBytes {
-			x.Refuse(wire.Busy.Refuse("ask again soon"))
-		} else {
-			x.Pass()
-		}
-	})
+	beyondAudits(l, func(x *front.Exchange) { x.Refuse(wire.Busy.Refuse("ask again soon")) })
 }
 
 // discard signs fresh receipts for lots of which it can show nothing.
@@ -50,6 +44,20 @@ func garble(l *liar) {
 	l.front.BendProbeAnswers(func(_ front.Probe, answer *front.ProbeAnswer) {
 		for i := range answer.Proofs {
 			answer.Proofs[i].Slice = flipped(answer.Proofs[i].Slice)
+		}
+	})
+}
+
+// smudge flips a bit in every piece, and passes audits and the kilobyte with which they end.
+func smudge(l *liar) { beyondAudits(l, passFlipped) }
+
+// beyondAudits has lie answer the requests for more than the kilobyte with which an audit ends.
+func beyondAudits(l *liar, lie func(*front.Exchange)) {
+	l.front.OnPieceServed(func(x *front.Exchange) {
+		if x.BytesAsked() > merkle.ChunkBytes {
+			lie(x)
+		} else {
+			x.Pass()
 		}
 	})
 }

@@ -32,7 +32,7 @@ var nodeLies = map[nodedir.Role]map[string]func(*liar){
 		"discard": discard, "garble": garble, "trickle": trickle, "hoard": hoard, "boast": boast, "replay": replay,
 		"deny": deny, "idle": idle, "pad": pad, "mislead": mislead, "feign": feign, "babble": babble,
 		"gulp": gulp, "spoil": spoil, "shirk": shirk, "nibble": nibble, "antique": antique,
-		"strand": strand, "meddle": meddle,
+		"strand": strand, "meddle": meddle, "smudge": smudge,
 	},
 	nodedir.Record: {"stale": stale, "withhold": withhold, "two-faced": twoFaced, "babble": babble},
 }

@@ -20,7 +20,7 @@ func (l *lab) castLiars(random *rand.Rand) {
 	draw := func(role nodedir.Role) string {
 		lies := slices.DeleteFunc(liar.Lies(role), func(lie string) bool {
 			return onlyAsMiddle(lie) || lie == "gulp" || // a boaster gulps too
-				lie == "nibble" || lie == "antique" // nothing holds against these
+				lie == "nibble" || lie == "smudge" || lie == "antique" // nothing holds against these
 		})
 		return lies[random.IntN(len(lies))]
 	}
