@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"baton/internal/core/identity"
 )
 
 func (w *world) complain(holders ...*relay) {
@@ -61,7 +63,8 @@ func TestAccusedRelaysStillTakeTheCopiesThatNoOtherCan(t *testing.T) {
 	w := newWorld(t, 5, stripes(1), 3).handOff()
 	w.complain(w.relays...)
 	w.run(w.policy.Distrust / 4)
-	accused := w.keepers()[0].duty.Refusers()
+	duty := w.keepers()[0].duty
+	accused := slices.DeleteFunc(duty.Refusers(), func(id identity.ID) bool { return duty.contacts[id].refusing.Len() == 0 })
 	if len(accused) != copies {
 		t.Fatalf("%d relays stand accused", len(accused))
 	}

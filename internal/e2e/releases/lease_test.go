@@ -19,8 +19,16 @@ func copyOf(t *testing.T, user *cluster.User) *cluster.User {
 }
 
 func TestAReceiveHasALeaseBeforeItHasTheFileList(t *testing.T) {
+	t.Parallel()
+	t.Run("at once", func(t *testing.T) { isLeasedAfter(t, 1e5, 100*time.Millisecond) })
+	t.Run("soon, for a tiny package", func(t *testing.T) { isLeasedAfter(t, 1000, time.Second) })
+}
+
+// isLeasedAfter has a second receive with Bob's key sign, a pause after a first one began that reaches no relay yet.
+func isLeasedAfter(t *testing.T, bytes int64, pause time.Duration) {
 	onStage(t, func(t *testing.T, s stage) {
-		id, manifest := s.send("--to", "bob", "--keep", "0")
+		source, manifest := ct.Package(t, 0, bytes, 1)
+		id := ct.Must(s.alice.Send(t.Context(), source, "bob", "--keep", "0"))(t).Delivery
 		bob := s.User("bob")
 		other, opens := copyOf(t, bob), time.Now().Add(10*time.Second)
 		for _, relay := range s.Relays() {
@@ -29,7 +37,7 @@ func TestAReceiveHasALeaseBeforeItHasTheFileList(t *testing.T) {
 			})
 		}
 		slow := bob.Start(t.Context(), "receive", id, "--out", t.TempDir())
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(pause)
 		ct.Receive(t, other, id, manifest)
 		ct.Check(t, slow.Wait().Err())
 	})

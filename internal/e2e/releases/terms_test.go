@@ -53,13 +53,13 @@ func TestNoLaterReadShowsALaterExpiry(t *testing.T) {
 func TestARevocationThatSucceedsKeepsTheData(t *testing.T) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {
-		s := newStage(t, 180) // so that a keep of 10 s is long enough for a quick receive to take no lease
+		s := newStage(t, 1)
 		for i, node := range s.Records() { // without delays, no vote could fall between two others
 			node.Host.SetLine(memnet.Line{Delay: time.Duration(10+5*i) * time.Millisecond})
 		}
 		var revoked, refused int
-		for pause := 9400 * time.Millisecond; refused < 10; pause += 15 * time.Millisecond {
-			id, manifest := s.send("--to", "bob", "--keep", "10s")
+		for pause := 1400 * time.Millisecond; refused < 10; pause += 15 * time.Millisecond {
+			id, manifest := s.send("--to", "bob", "--keep", "2s")
 			ct.Receive(t, s.User("bob"), id, manifest)
 			time.Sleep(pause)
 			if s.alice.Run(t.Context(), "revoke", id, "--to", "bob").Code != 0 {

@@ -63,9 +63,7 @@ func TestARepeatedSendMeetsTheEndOfItsDelivery(t *testing.T) {
 				console.Firewall(c.Relays(), func(caller *memnet.Host) bool { return caller != c.User("alice").Host })
 				rerun := c.Start("alice send ./film --to bob --keep 0")
 				time.Sleep(200 * time.Millisecond)
-				if c.Do(end, id); end != "alice cancel" {
-					c.Do("alice cancel", id) // it stays delivered, and waits for no lease
-				}
+				c.Do(end, id)
 				awaitRelease(id)
 				c.Runs(rerun)
 				console.Firewall(c.Relays(), func(*memnet.Host) bool { return true })

@@ -132,7 +132,7 @@ func TestTheEarlierVersionMayEndAtAnyStage(t *testing.T) {
 				inStudio(t, func(s *studio) {
 					v1 := s.send("--to", "bob")
 					s.correct()
-					next := []string{"--replaces", v1.id, "--to", "carol"}
+					next := []string{"--replaces", v1.id, "--to", "carol", "--keep", "0"}
 					switch stage {
 					case "before":
 						end(s, v1.id)

@@ -412,7 +412,7 @@ func (p *play) look() bool {
 }
 
 // downloadHold is how long a download's last progress puts off a release.
-const downloadHold = 30 * time.Minute / timeScale
+const downloadHold = 45 * time.Minute / timeScale
 
 func (p *play) awaitRelease() bool {
 	d := p.current

@@ -99,9 +99,15 @@ func (s *session) signHold(ctx context.Context, ago time.Duration) error {
 // then get the data deleted soon, by signing the receipt.
 func (s *session) keptBriefly() bool { return s.agreed().Keep < record.LeaseDuration(s.Home.Network) }
 
-// holdAtOnce takes a lease without waiting for the first advance, if the data may be deleted before then.
+// tinyBytes is the size up to which a package arrives within a few round trips, even on a slow line.
+const tinyBytes = 64 << 10
+
+// holdAtOnce takes a lease without waiting for the first advance, if the data may be deleted before then. If only
+// the user's own receipt could cause that, it first gives a tiny package the time to arrive, which then needs no
+// lease.
 func (r *reception) holdAtOnce(ctx context.Context) {
-	for due := r.deletionNear(ctx) || r.keptBriefly(); due; {
+	tiny := r.geometry.ListingBytes+r.geometry.ContentBytes <= tinyBytes
+	for due := r.deletionNear(ctx) || r.keptBriefly() && (!tiny || wait.Sleep(ctx, reportEvery) == nil); due; {
 		due = fault.Later.Has(r.signHold(ctx, 0)) && wait.Sleep(ctx, reportEvery) == nil
 	}
 }
