@@ -2,6 +2,7 @@ package recipient
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,17 +14,23 @@ import (
 	"baton/internal/system/wait"
 )
 
-// holdCalls bounds the calls of all waiting deliveries together, so that they leave the bandwidth to the running
-// download.
-var holdCalls = semaphore.NewWeighted(8)
+// holdCalls has the semaphores of [holdCallsOf], by the home's folder.
+var holdCalls sync.Map
+
+// holdCallsOf returns what bounds the calls of all of a home's waiting deliveries together, so that they leave the
+// bandwidth to the running download.
+func holdCallsOf(home string) *semaphore.Weighted {
+	calls, _ := holdCalls.LoadOrStore(home, semaphore.NewWeighted(8))
+	return calls.(*semaphore.Weighted)
+}
 
 // Hold renews the lease of a receive that waits for its turn, as a running receive does, so that the data is not
 // deleted meanwhile. It runs until ctx ends. It fetches nothing and collects no key, and leaves any error for the
 // receive to report.
 func Hold(ctx context.Context, opts Options) {
 	h := &holding{session: plainSession(opts), began: time.Now()}
-	renewal := record.LeaseDuration(h.Home.Network) / 3
-	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil && holdCalls.Acquire(ctx, 1) == nil; {
+	renewal, calls := record.LeaseDuration(h.Home.Network)/3, holdCallsOf(h.Home.Dir)
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil && calls.Acquire(ctx, 1) == nil; {
 		switch err := h.renew(ctx); {
 		case fault.Later.Has(err):
 			pause = min(renewal/10, firstLook)
@@ -32,7 +39,7 @@ func Hold(ctx context.Context, opts Options) {
 		default:
 			pause = renewal
 		}
-		holdCalls.Release(1)
+		calls.Release(1)
 	}
 }
 
