@@ -81,6 +81,7 @@ func findAndReceive(ctx context.Context, user *account.Account, delivery string,
 	if err := resolve(&o.Out, &o.HashList); err != nil {
 		return got, err
 	}
+	recipient.FinishUpdates(ctx, o.Out, user.Progress)
 	if IsLink(delivery) {
 		if _, err := useLinkFor(ctx, user, delivery, o); err != nil {
 			return got, err
@@ -117,6 +118,9 @@ func (o ReceiveOptions) receiving(user *account.Account, id deliveryID) (recipie
 func receive(ctx context.Context, user *account.Account, id deliveryID, o ReceiveOptions) (Receipt, error) {
 	options, list := o.receiving(user, id)
 	got, err := user.Receive(ctx, options)
+	if got.Complete { // the part may have completed the package
+		list.Only = listing.Selection{}
+	}
 	if err == nil && o.HashList != "" {
 		err = saveHashList(ctx, user, *list, o.HashList, filepath.Join(o.Out, list.Listing.Name), got.Sums)
 	}

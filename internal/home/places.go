@@ -99,6 +99,16 @@ func (p Places) Note(folder string) error {
 	return fault.Local.Wrap(err)
 }
 
+// Forget deletes the notes of some folders, as far as it can.
+func (p Places) Forget(which func(folder string) bool) {
+	places, _ := p.all()
+	for _, noted := range places {
+		if which(string(noted.Folder)) {
+			_ = os.Remove(noted.note)
+		}
+	}
+}
+
 // Remaining returns the noted folders that are still there.
 func (p Places) Remaining() (folders []string) {
 	places, _ := p.all() // they are only named to the user

@@ -1,6 +1,7 @@
 package versions_test
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"path/filepath"
@@ -76,5 +77,45 @@ func TestAPartOfTheChangesReplacesNothing(t *testing.T) {
 		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out, "--overwrite", "--only", frame(5)), 5, frame(5), "all of it")
 		s.run(s.bob, []string{"receive", v2.id, "--out", s.TempDir(), "--only", frame(5)})
 		s.receive(s.bob, v2.id, out, "--overwrite")
+	})
+}
+
+func TestALinkStaysUnusedIfItsVersionMayNotReplaceWhatIsThere(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		s.receive(s.bob, v1.id, out)
+		s.write(filepath.Join(s.reel, frame(5)), "shorter")
+		link := result[struct{ Links []struct{ Link string } }](s, s.alice, "send", s.reel, "--replaces", v1.id, "--to-link", "North").Links[0].Link
+		ct.Fails(s, s.guest().Run(s.Context(), "receive", link, "--out", out, "--overwrite"), 5, frame(5), "has not used the link")
+		s.receive(s.guest(), link, out, "--replace", frame(5))
+	})
+}
+
+func TestThePartThatCompletesAFolderListsAllOfIt(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		s.render("mix.wav")
+		sent, out, list := s.send("--to", "bob"), s.TempDir(), filepath.Join(s.TempDir(), "reel.mhl")
+		s.run(s.bob, []string{"receive", sent.id, "--out", out, "--only", "*.dpx"})
+		s.receive(s.bob, sent.id, out, "--only", "mix.wav", "--mhl", list)
+		equal(s, "the files in the hash list", bytes.Count(ct.Must(os.ReadFile(list))(s), []byte("<path")), frames+1)
+	})
+}
+
+func TestAFolderCanGoBackAVersionAndForwardAgain(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob,carol"), s.TempDir()
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		second := s.files(s.reel)
+		ct.Check(s, os.Remove(filepath.Join(s.reel, frame(7))))
+		v3 := s.send("--replaces", v2.id)
+		for range 2 {
+			s.receive(s.bob, v3.id, out, "--overwrite")
+			s.run(s.bob, []string{"receive", v2.id, "--out", out, "--overwrite"})
+		}
+		s.render(frame(8))
+		mine := s.receive(s.bob, s.send("--replaces", v3.id).id, out, "--overwrite").Path
+		s.run(s.bob, []string{"receive", v2.id, "--out", out, "--overwrite"})
+		equal(s, "the folder is the second version", maps.Equal(s.files(mine), second), true)
 	})
 }

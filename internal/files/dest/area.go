@@ -29,6 +29,9 @@ const (
 	readyMark    = "ready"    // the tree passed its checks and may hold content
 	sealedMark   = "sealed"   // a merge has begun, so what the tree lacks was moved to its final name
 	unsyncedMark = "unsynced" // the sync of such moves has failed
+	planName     = "plan"     // an update has begun to move files: see plan.go
+	donePlanName = "done"     // the same file, once all have moved
+	asideFolder  = "aside"    // what an update has replaced or cut so far
 	draftSuffix  = ".new"     // of a mark that is being written
 )
 
@@ -135,7 +138,8 @@ func (a *area) enter() error {
 		return err
 	}
 	for name, kind := range map[string]fs.FileMode{
-		lockName: 0, ownerName: 0, stateName: 0, readyMark: 0, sealedMark: 0, unsyncedMark: 0, treeName: fs.ModeDir, movingFolder: fs.ModeDir,
+		lockName: 0, ownerName: 0, stateName: 0, readyMark: 0, sealedMark: 0, unsyncedMark: 0, planName: 0, donePlanName: 0,
+		asideFolder: fs.ModeDir, treeName: fs.ModeDir, movingFolder: fs.ModeDir,
 	} {
 		if info, err := a.own.Lstat(name); err == nil && info.Mode().Type() != kind {
 			return errNotOurs
@@ -210,12 +214,17 @@ func (a *area) mark(name string) error {
 	}
 	err := a.own.WriteFile(draft, []byte(markText), 0o600)
 	if err == nil {
-		err = a.own.Rename(draft, name)
-	}
-	if err == nil {
-		err = a.volume.syncFolder(a.dir, a.name)
+		err = a.install(draft, name)
 	}
 	return tree.Failure("write", a.path(name), err)
+}
+
+// install renames a file of the area, durably.
+func (a *area) install(from, to string) error {
+	if err := a.own.Rename(from, to); err != nil {
+		return err
+	}
+	return a.volume.syncFolder(a.dir, a.name)
 }
 
 // clear removes these, in order.

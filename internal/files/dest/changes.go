@@ -82,7 +82,9 @@ func (d *Dest) confirm(ctx context.Context, check Check) error {
 		if err != nil {
 			return err
 		}
-		d.clock.lax = d.clock.lax || reads == maxReads
+		if reads == maxReads {
+			d.clock.relax()
+		}
 		var problems tree.Problems
 		var doubtful []int
 		for i, f := range found {

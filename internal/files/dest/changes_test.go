@@ -102,6 +102,19 @@ func TestARespelledNameIsExtraOnlyIfItIsAnotherFile(t *testing.T) {
 	}
 }
 
+// A Shift-JIS share lists one wave dash, and opens the file under either.
+func TestANameThatOpensButIsNotListedIsFoundByItsFile(t *testing.T) {
+	const sent, listed = "\u301c", "\uff5e"
+	p := pack(t, files{"film/" + sent: "1"})
+	top := treetest.Write(t, filepath.Join(p.dir, "film"), files{"cut": "22"})
+	must(t, os.Link(filepath.Join(top, sent), filepath.Join(top, listed)))
+	v := (&shape{listing: p.listing}).view(top)
+	defer v.Close()
+	if folder := v.spellingsAmong([]string{listed, "cut"}, 0, []int32{1}); folder.entryOf(listed) != 1 || folder.entryOf("cut") != -1 {
+		t.Errorf("the other spelling is entry %d, and the other file %d", folder.entryOf(listed), folder.entryOf("cut"))
+	}
+}
+
 // untimed is a file system whose times don't show every write.
 type untimed struct{ spy }
 
@@ -257,11 +270,13 @@ func moveOn(t *testing.T, p *parcel) {
 }
 
 // A job that sets permissions every few minutes moves the change times during each read of a large package.
-func TestFilesThatAreTouchedAtEveryReadStillArrive(t *testing.T) {
+// Nothing then shows that no write came with it.
+func TestFilesThatAreTouchedAtEveryReadArriveOnlyOnceThatStops(t *testing.T) {
+	treetest.NotOnWindows(t, treetest.NeedsChangeTimes)
 	p := pack(t, files{"film/a": "first", "film/b": "second"})
 	for _, there := range []files{nil, {"film/a": "first"}} {
 		out := treetest.Write(t, t.TempDir(), there)
-		d, err := Open(t.Context(), out, p.listing, Options{})
+		d, err := open(t.Context(), out, p.listing, Options{}, untimed{failing(nil)})
 		must(t, err)
 		must(t, d.WriteAt(p.contents, 0))
 		_, err = d.Commit(t.Context(), func(ctx context.Context, files *View, ranges []Range) ([]Range, error) {
@@ -269,9 +284,12 @@ func TestFilesThatAreTouchedAtEveryReadStillArrive(t *testing.T) {
 			if !d.Existing() {
 				at = d.stage.tree
 			}
+			time.Sleep(kernelTick)
 			must(t, os.Chmod(at.Path(2), 0o600))
 			return p.check(ctx, files, ranges)
 		})
+		refused(t, err, "is touched again")
+		_, err = d.Commit(t.Context(), p.check)
 		must(t, errors.Join(err, d.Finish()))
 		expect(t, out, p.files)
 	}

@@ -40,9 +40,6 @@ func (d *Dest) Commit(ctx context.Context, check Check) (path string, err error)
 		err = d.commitStage(ctx, check)
 	}
 	if err == nil {
-		err = d.removeCut(ctx)
-	}
-	if err == nil {
 		err = d.setMetadataOfEqual(ctx)
 	}
 	if err != nil {
@@ -105,7 +102,7 @@ func (d *Dest) settle(ctx context.Context, check Check) (plan findings, err erro
 		case reads == maxReads:
 			return nil, d.errKeepsChanging(append(staged, inPlace...))
 		case reads == maxReads-1:
-			d.clock.lax = true
+			d.clock.relax()
 		}
 		if err := d.checkStage(ctx, staged, inPlace, check); err != nil {
 			return nil, err
@@ -149,13 +146,13 @@ func (d *Dest) checkStage(ctx context.Context, staged, inPlace []int, check Chec
 // them out until d is closed. Where a folder can't be locked, [Dest.confirm] finds their work.
 func (d *Dest) lockFinal(ctx context.Context) error {
 	if info, err := d.final.tree.Lstat(0); d.finalLock != nil || err != nil || !info.IsDir() {
-		return nil //nolint:nilerr // whoever examines it next says what is wrong
+		return d.finishRivals(ctx) // whoever examines it next says what is wrong
 	}
 	defer d.wait("")
 	for {
 		var taken bool
 		if d.finalLock, taken = lockFolder(d.volume, d.final.tree.Path(0)); !taken {
-			return nil
+			return d.finishRivals(ctx)
 		}
 		d.wait("another receive, or another program, has locked " + printable.Text(d.final.tree.Path(0)))
 		if err := wait.Sleep(ctx, lockPause); err != nil {
@@ -182,10 +179,13 @@ func (d *Dest) commitExisting(ctx context.Context, check Check) error {
 			return err
 		}
 		if err := d.sync(ctx, d.final.tree, false); err != nil {
-			return d.noteUnsynced(ctx, err)
+			return d.area.noteUnsynced(ctx, err)
 		}
 	}
-	return d.noteUnsynced(ctx, d.syncMoves(d.moved))
+	if err := d.area.noteUnsynced(ctx, d.syncMoves(d.moved)); err != nil {
+		return err
+	}
+	return d.removeCut(ctx, check)
 }
 
 func (d *Dest) sync(ctx context.Context, t *tree.Tree, staged bool) error {

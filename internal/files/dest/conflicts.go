@@ -71,6 +71,9 @@ func (d *Dest) refuseConflicts(ctx context.Context, found findings, how scrutiny
 	if err := d.fitAncestors(ctx, found); err != nil {
 		return err
 	}
+	if err := d.refuseMounts(found); err != nil {
+		return err
+	}
 	if d.proved, err = d.prove(ctx, found, how); err != nil {
 		return err
 	}

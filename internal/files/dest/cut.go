@@ -27,14 +27,15 @@ func (d *Dest) fitAncestors(ctx context.Context, found findings) error {
 	}
 	defer d.final.tree.Release()
 	f := fitting{Dest: d, found: found, inside: d.children(), folders: map[int]*spellings{}}
-	d.ancestors = nil
-	for _, v := range d.series.Earlier {
+	var all []*ancestor
+	for _, v := range slices.Concat(d.series.Earlier, d.series.Later) {
 		a, err := f.fit(ctx, v)
 		if err != nil {
 			return err
 		}
-		d.ancestors = append(d.ancestors, a)
+		all = append(all, a)
 	}
+	d.ancestors, d.successors = all[:len(d.series.Earlier)], all[len(d.series.Earlier):]
 	return nil
 }
 
@@ -65,7 +66,7 @@ func (f *fitting) fit(ctx context.Context, v *Version) (*ancestor, error) {
 				return nil, tree.Failure("examine", path, err)
 			}
 			// What a send skips is missing from the new version even if the sender still has it.
-			if heirs[i] < 0 && now.resembles(v.state(i)) && !source.IsJunk(path) && !listing.IsPartial(e.Name) {
+			if heirs[i] < 0 && now.resembles(v.state(i)) && !source.IsSkipped(path) {
 				a.cut, isFolder[i] = append(a.cut, i), e.Kind == listing.Folder
 			}
 		}
@@ -144,7 +145,7 @@ func (d *Dest) proveCut(ctx context.Context) ([]step, error) {
 	steps := make([]step, len(names))
 	err := tree.Each(ctx, len(names), func(at int) (err error) {
 		summed := slices.DeleteFunc(sent[names[at]], func(s state) bool { return !s.Summed })
-		steps[at].Path = []byte(filepath.ToSlash(names[at]))
+		steps[at].Name = storeName(names[at])
 		steps[at].Old, err = d.area.match(ctx, names[at], d.clock, byBytes, summed...)
 		return err
 	})

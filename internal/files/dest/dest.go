@@ -40,28 +40,37 @@ type Options struct {
 	Staging func(string) // is told the [Dest.PartialPath] before that is made; may be nil
 	// Proceed is asked just before anything gets its final name, and its error ends the commit. It may be nil.
 	Proceed func(context.Context) error
+	// Interrupt, if not nil, takes the place of the commit's context once files have begun to move. So only the user
+	// can leave a folder half changed, and not the end of the delivery.
+	Interrupt context.Context
+	Scratch   int64 // the bytes that the caller needs in the [Dest.PartialPath]
 }
 
 // A Dest is a package on its way into a folder. ReadAt, WriteAt and ReadyToCheck are safe
 // for concurrent use; the other methods must not overlap with any call.
 type Dest struct {
 	*shape
-	consent Consent
-	warn    *warner
-	wait    func(string)
-	proceed func(context.Context) error
-	volume  volume
-	area    *area
-	final   *View
-	present findings      // what was under the final name when the Dest was opened
-	prints  []fingerprint // fingerprints of those files, from before they were read
-	stage   *stage        // nil when the package is under its final name
-	moved   []int         // the entries that an earlier run moved to their final names, but may not have synced
+	consent   Consent
+	warn      *warner
+	wait      func(string)
+	proceed   func(context.Context) error
+	interrupt context.Context
+	scratch   int64
+	volume    volume
+	area      *area
+	final     *View
+	present   findings      // what was under the final name when the Dest was opened
+	prints    []fingerprint // fingerprints of those files, from before they were read
+	stage     *stage        // nil when the package is under its final name
+	moved     []int         // the entries that an earlier run moved to their final names, but may not have synced
 
-	series    *Series
-	ancestors []*ancestor    // one for each earlier version
-	base      int            // see [Dest.findBase]
-	proved    map[int]*state // see [Dest.prove]
+	series     *Series
+	ancestors  []*ancestor    // one for each earlier version
+	successors []*ancestor    // and for each later one
+	base       int            // see [Dest.findBase]
+	proved     map[int]*state // see [Dest.prove]
+	cuts       []step         // see [Dest.proveCut]
+	done       *updatePlan    // what this run or an earlier one has carried out, or nil
 
 	resumed, committed bool
 	published          bool // all that is wanted has been given its final name
@@ -77,6 +86,9 @@ type shape struct {
 	listing *listing.Listing
 	layout  listing.Layout
 	only    listing.Selection
+
+	findClashes sync.Once
+	clashes     map[int32][][2]int // by folder, the entries whose names some drives take for one
 }
 
 var errNotWritable = errors.New("the package is already under its final name and can't be written")
@@ -92,7 +104,10 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 	if err := l.Validate(); err != nil {
 		return nil, fault.Integrity.Errorf("the package's listing is not valid: %w", err)
 	}
-	d := &Dest{shape: &shape{l, l.Layout(), opts.Only}, consent: opts.Consent.sorted(), series: opts.Series, warn: &warner{to: opts.Warn}, volume: v}
+	d := &Dest{
+		shape: &shape{listing: l, layout: l.Layout(), only: opts.Only}, consent: opts.Consent.sorted(), series: opts.Series, interrupt: opts.Interrupt, scratch: opts.Scratch,
+		warn: &warner{to: opts.Warn}, volume: v,
+	}
 	if d.proceed = opts.Proceed; d.proceed == nil {
 		d.proceed = context.Cause
 	}
@@ -132,7 +147,13 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 }
 
 // begin works out how far an earlier run got, and goes on from there.
-func (d *Dest) begin(ctx context.Context) error {
+func (d *Dest) begin(ctx context.Context) (err error) {
+	if err := d.area.finishUpdate(ctx, d.warn); err != nil {
+		return err
+	}
+	if d.done, err = readPlan(d.area.path(donePlanName)); err != nil {
+		return err
+	}
 	found, prints, err := d.examine(ctx, d.final.tree, d.clock)
 	if err != nil {
 		return err
@@ -173,7 +194,7 @@ func (d *Dest) startStage(ctx context.Context) error {
 	entries, _ := d.wanted()
 	d.pins.start(d.volume, int(entries), d.volume.syncAllReports(d.area.dirPath))
 	d.stage = newStage(d)
-	if err := d.stage.prepare(ctx, d.resumed); err != nil {
+	if err := d.stage.prepare(ctx, d.resumed, d.scratch); err != nil {
 		return err
 	}
 	d.stage.startWriteback()
@@ -286,7 +307,7 @@ func (d *Dest) abandon() {
 	if d.area.closed() {
 		return
 	}
-	if marked, err := d.area.has(readyMark, sealedMark); !marked && err == nil {
+	if marked, err := d.area.has(readyMark, sealedMark, planName, donePlanName); !marked && err == nil {
 		_ = d.area.remove() // at worst an empty hidden folder stays
 	}
 	d.area.close()

@@ -81,9 +81,9 @@ func (s *stage) rewriteName(i int) error {
 
 // noteUnsynced returns the outcome of a sync after some moves, and marks a failure. The mark need
 // not be durable: it matters only for as long as the cache holds names that the disk lacks.
-func (d *Dest) noteUnsynced(ctx context.Context, err error) error {
+func (a *area) noteUnsynced(ctx context.Context, err error) error {
 	if err != nil && ctx.Err() == nil {
-		_ = d.area.own.WriteFile(unsyncedMark, []byte(markText), 0o600) // without it, the rerun is as after a kill
+		_ = a.own.WriteFile(unsyncedMark, []byte(markText), 0o600) // without it, the rerun is as after a kill
 	}
 	return err
 }

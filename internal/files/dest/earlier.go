@@ -27,6 +27,7 @@ type Version struct {
 type Series struct {
 	This    *Version   // its Sums must cover the wanted files by the time of the commit
 	Earlier []*Version // those that the home knows, the latest first
+	Later   []*Version // likewise; a user who goes back may replace their files, but removes none
 }
 
 func (v *Version) state(i int) state { return stateOf(v.Listing, v.Sums, i) }
@@ -64,7 +65,7 @@ func (d *Dest) prove(ctx context.Context, found findings, how scrutiny) (map[int
 	proved := map[int]*state{}
 	return proved, eachOf(ctx, conflicts, func(i int) error {
 		var sent []state
-		for _, a := range d.ancestors {
+		for _, a := range slices.Concat(d.ancestors, d.successors) {
 			if at := a.entryAt[i]; at >= 0 && a.state(at).Summed {
 				sent = append(sent, a.state(at))
 			}

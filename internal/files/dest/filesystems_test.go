@@ -250,3 +250,24 @@ func TestTheLastRenameWaitsForAProgramThatHoldsAFile(t *testing.T) {
 		t.Errorf("it said %q", waits)
 	}
 }
+
+func TestAStoppedMergeNeedsNoRoomForWhatItHasMoved(t *testing.T) {
+	p, out := pack(t, files{"film/a": noise(20_000), "film/b": "last"}), treetest.Write(t, t.TempDir(), files{"film": treetest.Folder})
+	opts := Options{Consent: Consent{Overwrite: true}}
+	_, err := p.receive(t.Context(), out, opts, killedAt("film/b"))
+	refused(t, err, "film/b")
+	p.mustReceive(t, out, opts, small{free: usage{8192, 9}})
+	expect(t, out, p.files)
+}
+
+func TestOneFileIsNotFoundUnderTwoNames(t *testing.T) {
+	treetest.NotOnWindows(t, "its source has names that can't be made there")
+	p := pack(t, files{"film/Mix": "1", "film/mix": "1"})
+	for dir, want := range map[string]finding{p.dir: alike, treetest.Write(t, t.TempDir(), files{"film/Mix": "1"}): absent} {
+		v, found := (&shape{listing: p.listing}).view(filepath.Join(dir, "film")), findings{alike, alike, alike} // as a drive that ignores case gives them
+		must(t, errors.Join(v.dropTwins(v.tree, found), v.Close()))
+		if !slices.Equal(found, findings{alike, alike, want}) {
+			t.Errorf("found %v, and want the last to be %v", found, want)
+		}
+	}
+}

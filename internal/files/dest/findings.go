@@ -90,7 +90,45 @@ func (s *shape) examine(ctx context.Context, t *tree.Tree, c *clock) (found find
 	if err := s.eachFolder(ctx, look); err != nil {
 		return nil, nil, err
 	}
-	return found, prints, s.eachLeaf(ctx, look)
+	if err := s.eachLeaf(ctx, look); err != nil {
+		return nil, nil, err
+	}
+	return found, prints, s.dropTwins(t, found)
+}
+
+// dropTwins counts an entry as absent if the drive takes its name for that of another, so that one file is found twice.
+func (s *shape) dropTwins(t *tree.Tree, found findings) error {
+	entries := s.listing.Entries
+	s.findClashes.Do(func() {
+		s.clashes = map[int32][][2]int{}
+		for first, second := range s.listing.Clashes() {
+			s.clashes[entries[first].Parent] = append(s.clashes[entries[first].Parent], [2]int{first, second})
+		}
+	})
+	for folder, pairs := range s.clashes {
+		if found[folder] != alike {
+			continue
+		}
+		names, err := t.Names(int(folder), 0)
+		if err != nil {
+			return tree.Failure("read", t.Path(int(folder)), err)
+		}
+		listed := map[string][]string{}
+		for _, name := range names {
+			listed[listing.Fold(name)] = append(listed[listing.Fold(name)], name)
+		}
+		for _, pair := range pairs {
+			if twins := listed[listing.Fold(entries[pair[0]].Name)]; len(twins) == 1 && found[pair[0]] == alike && found[pair[1]] == alike {
+				found[map[bool]int{true: pair[1], false: pair[0]}[twins[0] == entries[pair[0]].Name]] = absent
+			}
+		}
+	}
+	for i, f := range found {
+		if f != unwanted && !found.reachable(s.listing, i) {
+			found[i] = absent
+		}
+	}
+	return nil
 }
 
 // filesThat returns the wanted files that have bytes and pass a test, in order.

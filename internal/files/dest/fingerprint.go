@@ -38,11 +38,12 @@ const (
 
 // A clock takes and compares the fingerprints of one file system.
 type clock struct {
-	keeping timekeeping
-	tells   bool // an equal fingerprint shows that the file has not changed
-	lax     bool // the change times keep moving, and are not compared
-	local   bool // the system tells who has a file open
-	tick    time.Duration
+	keeping  timekeeping
+	tells    bool // an equal fingerprint shows that the file has not changed
+	lax      bool // the change times keep moving, and are not compared
+	restless bool // the probe has seen a change time move with no write
+	local    bool // the system tells who has a file open
+	tick     time.Duration
 }
 
 func newClock(ctx context.Context, a *area) *clock {
@@ -71,8 +72,16 @@ func (c *clock) probe(ctx context.Context, a *area) bool {
 		return after(cmp.Or(a.own.WriteFile(name, []byte{1}, 0o600), a.volume.chtimes(a.own, name, old), a.volume.syncFile(a.own, name)))
 	}
 	first := write()
-	return first != fingerprint{} && wait.Sleep(ctx, c.tick) == nil && after(a.volume.syncFile(a.own, name)) == first && write() != first && failed == nil
+	if first == (fingerprint{}) || wait.Sleep(ctx, c.tick) != nil {
+		return false
+	}
+	c.restless = after(a.volume.syncFile(a.own, name)) != first && failed == nil
+	return !c.restless && write() != first && failed == nil
 }
+
+// relax gives up on change times that the file system itself keeps moving. Elsewhere a moved time shows another
+// program, which may have written.
+func (c *clock) relax() { c.lax = c.lax || c.restless }
 
 // printOf returns the fingerprint of the file that info has just described.
 func (c *clock) printOf(parent tree.Parent, name string, info fs.FileInfo) fingerprint {

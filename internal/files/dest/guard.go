@@ -11,10 +11,14 @@ import (
 // A guard shows that a staged file has had no writer but this receive, so that it need not be read back.
 // It begins before the run's first use of the file. Each system has its own kind.
 type guard struct {
-	file      *os.File // stays open as long as the guard lasts
-	watch     int      // on Linux
-	front     *os.File // on Linux, a further hard link to the file, until baton's writes are over
-	frontName string
+	file       *os.File // stays open as long as the guard lasts
+	watch      int      // on Linux
+	front      *os.File // on Linux, a further hard link to the file, until baton's writes are over
+	frontName  string
+	hiddenName string // on Linux, the deleted name through which baton writes
+
+	mu      sync.Mutex
+	writers map[int]*os.File // on Linux, baton's handles by their flags, until its writes are over
 }
 
 // guards holds the guards of a stage. A file that has no guard is read back. It is safe for concurrent use.

@@ -25,15 +25,17 @@ const (
 
 // A sentry guards files with inotify, which does not say who wrote. But inotify can leave out what is done through
 // a name that has been deleted. So baton writes through such a name, and any event comes from another writer, even
-// within this process.
+// within this process. A program can reach that name through /proc or by the file's number. So baton keeps its own
+// handles open, and the folder's watch reports any writer that closes the file under that name.
 type sentry struct {
 	leastBytes int64
 	most       int
 	events     int
 	names      *os.File // the folder for those names
 
-	mu    sync.Mutex
-	quiet map[int]bool // the watches that have had no event
+	mu     sync.Mutex
+	quiet  map[int]bool   // the watches that have had no event
+	hidden map[string]int // the watches by those names, until baton closes its own handles
 }
 
 // canGuard lists the file systems that only this kernel writes to, and that have hard links and leases.
@@ -57,7 +59,11 @@ func newSentry(a *area, s *shape) *sentry {
 		_ = names.Close()
 		return nil
 	}
-	return &sentry{leastBytes: largeFileBytes, most: int(min(maxGuards, limit.Cur/16)), events: events, names: names, quiet: map[int]bool{}}
+	if _, err := unix.InotifyAddWatch(events, pathOf(names), unix.IN_CLOSE_WRITE); err != nil {
+		_, _ = names.Close(), unix.Close(events)
+		return nil
+	}
+	return &sentry{leastBytes: largeFileBytes, most: int(min(maxGuards, limit.Cur/16)), events: events, names: names, quiet: map[int]bool{}, hidden: map[string]int{}}
 }
 
 func pathOf(f *os.File) string { return fmt.Sprint("/proc/self/fd/", f.Fd()) }
@@ -85,11 +91,11 @@ func (w *sentry) start(f *os.File) (*guard, error) {
 	}
 	// An NFS server opens a file by its number, and Linux then takes the newest name in its cache. That must not be the deleted one.
 	front, linkErr := w.hardLink(f, frontName)
-	g, unlinkErr := &guard{file: hidden, front: front, frontName: frontName}, w.unlink(hiddenName)
+	g, unlinkErr := &guard{file: hidden, front: front, frontName: frontName, hiddenName: hiddenName, writers: map[int]*os.File{}}, w.unlink(hiddenName)
 	w.mu.Lock()
 	// Another program that would hide in the same way must make a hard link, which changes an attribute.
 	g.watch, err = unix.InotifyAddWatch(w.events, pathOf(g.file), writes|unix.IN_ATTRIB|unix.IN_EXCL_UNLINK)
-	w.quiet[g.watch] = true
+	w.quiet[g.watch], w.hidden[hiddenName] = true, g.watch
 	w.mu.Unlock()
 	if err := cmp.Or(linkErr, unlinkErr, err, system.CheckNoWriter(g.file)); err != nil {
 		w.end(g)
@@ -100,20 +106,40 @@ func (w *sentry) start(f *os.File) (*guard, error) {
 
 // open returns a handle whose writes count as baton's.
 func (g *guard) open(flag int) (*os.File, error) {
-	var fd int
-	err := uninterrupted(func() (err error) {
-		fd, err = unix.Open(pathOf(g.file), unix.O_RDWR|unix.O_CLOEXEC|unix.O_LARGEFILE|flag, 0)
-		return err
-	})
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.writers[flag] == nil {
+		f, err := os.OpenFile(pathOf(g.file), os.O_RDWR|flag, 0)
+		if err != nil {
+			return nil, err
+		}
+		g.writers[flag] = f
+	}
+	fd, err := unix.FcntlInt(g.writers[flag].Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
 	return os.NewFile(uintptr(fd), g.file.Name()), nil
 }
 
+// closeWriters closes baton's last handles for writing, whose events count for nothing.
+func (w *sentry) closeWriters(g *guard) {
+	w.mu.Lock()
+	w.readEvents()
+	delete(w.hidden, g.hiddenName)
+	w.mu.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, f := range g.writers {
+		_ = f.Close() // only a sync vouches for writes
+	}
+	clear(g.writers)
+}
+
 // rest is called once baton's handles for writing are closed, and lets baton set the file's attributes. From then
 // on no name hides a write.
 func (w *sentry) rest(g *guard, _ time.Time) {
+	w.closeWriters(g)
 	if watch, _ := unix.InotifyAddWatch(w.events, pathOf(g.file), writes); watch != g.watch { // the old watch has had its event
 		w.end(g)
 		g.watch = watch
@@ -134,21 +160,35 @@ func (w *sentry) vouch(g *guard) bool {
 	alone := system.CheckNoWriter(g.file) == nil
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for room := make([]byte, 64*unix.SizeofInotifyEvent); ; {
+	w.readEvents()
+	return alone && w.quiet[g.watch]
+}
+
+// readEvents empties the queue into w.quiet. The caller holds w.mu.
+func (w *sentry) readEvents() {
+	for room := make([]byte, 4096); ; {
 		n, err := unix.Read(w.events, room)
 		if err != nil {
-			return errors.Is(err, unix.EAGAIN) && alone && w.quiet[g.watch]
-		}
-		for at := 0; at < n; at += unix.SizeofInotifyEvent { // the events of a file have no names
-			if binary.NativeEndian.Uint32(room[at+4:])&unix.IN_Q_OVERFLOW != 0 {
+			if !errors.Is(err, unix.EAGAIN) {
 				clear(w.quiet)
 			}
-			delete(w.quiet, int(binary.NativeEndian.Uint32(room[at:])))
+			return
+		}
+		for rest := room[:n]; len(rest) > 0; {
+			watch, mask, end := binary.NativeEndian.Uint32(rest), binary.NativeEndian.Uint32(rest[4:]), unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(rest[12:])
+			if delete(w.quiet, int(watch)); mask&unix.IN_Q_OVERFLOW != 0 {
+				clear(w.quiet)
+			}
+			if hidden, is := w.hidden[unix.ByteSliceToString(rest[unix.SizeofInotifyEvent:end])]; is {
+				delete(w.quiet, hidden)
+			}
+			rest = rest[end:]
 		}
 	}
 }
 
 func (w *sentry) end(g *guard) {
+	w.closeWriters(g)
 	w.dropFront(g)
 	w.mu.Lock()
 	defer w.mu.Unlock()

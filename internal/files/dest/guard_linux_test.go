@@ -135,6 +135,18 @@ var meddlers = map[string]func(t *testing.T, path string){
 		_, err = unix.Write(fd, []byte("TAG"))
 		must(t, errors.Join(err, unix.Close(fd)))
 	},
+	"baton's own descriptor": func(t *testing.T, path string) {
+		staged, err := os.Stat(path)
+		must(t, err)
+		open, _ := filepath.Glob("/proc/self/fd/*")
+		for _, fd := range open {
+			name, _ := os.Readlink(fd)
+			if info, err := os.Stat(fd); err == nil && os.SameFile(info, staged) && strings.HasSuffix(name, "(deleted)") {
+				path = fd
+			}
+		}
+		tag(t, path)
+	},
 	"a copy in its place": func(t *testing.T, path string) {
 		must(t, errors.Join(os.WriteFile(path+".new", make([]byte, sizeOf(t, path)), 0o600), os.Rename(path+".new", path)))
 	},

@@ -17,7 +17,7 @@ import (
 
 // prepare builds the tree's folders and finds out whether the file system can
 // hold the rest.
-func (s *stage) prepare(ctx context.Context, resumed bool) error {
+func (s *stage) prepare(ctx context.Context, resumed bool, scratch int64) error {
 	var (
 		kept usage
 		err  error
@@ -36,7 +36,10 @@ func (s *stage) prepare(ctx context.Context, resumed bool) error {
 	if err := s.tryLargest(); err != nil {
 		return err
 	}
-	return s.checkSpace(kept)
+	if resumed { // the first run has counted all that may be needed
+		return s.checkSpace(usage{-kept.bytes, -kept.files}, Consent{})
+	}
+	return s.checkSpace(usage{bytes: scratch}, s.consent)
 }
 
 func (s *stage) makeFolder(i int) error {
@@ -189,19 +192,18 @@ var errNotEnough = errors.New("not enough")
 // LacksRoom reports whether err says that the drive is full, or would be.
 func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || isFull(err) }
 
-// checkSpace fails if the package does not fit. It counts each file in whole blocks and at its full length, since
+// checkSpace fails if the package does not fit beside need. It counts each file in whole blocks and at its full length, since
 // holes are written out. A file that is in place counts only if it may be replaced, and not in an update, where
 // three new frames would then need room for the whole master.
-func (s *stage) checkSpace(kept usage) error {
+func (s *stage) checkSpace(need usage, consent Consent) error {
 	free, err := s.volume.space(s.area.dirPath)
 	if err != nil || free.totalBytes == 0 {
 		s.warn.once("this file system does not say how much space is free", s.area.dirPath)
 		return nil //nolint:nilerr // a write will tell
 	}
 	block := min(max(free.blockBytes, 1), maxBlockBytes)
-	need := usage{-kept.bytes, -kept.files}
 	for i := range s.listing.Entries {
-		if e := &s.listing.Entries[i]; s.only.Has(i) && e.Kind != listing.Folder && (!s.borrows(i) || s.consent.replaces(i) && !s.consent.Update) {
+		if e := &s.listing.Entries[i]; s.only.Has(i) && e.Kind != listing.Folder && (!s.borrows(i) || consent.names(i) && !consent.Update) {
 			need.bytes += (e.Size + block - 1) / block * block
 			need.files++
 		}

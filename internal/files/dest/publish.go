@@ -46,7 +46,11 @@ func (d *Dest) plan(ctx context.Context, staged *tree.Tree) (findings, error) {
 	if err != nil {
 		return nil, err
 	}
-	return found, d.refuseConflicts(ctx, found, byBytes)
+	if err := d.refuseConflicts(ctx, found, byBytes); err != nil {
+		return nil, err
+	}
+	d.cuts, err = d.proveCut(ctx)
+	return found, err
 }
 
 // equalContent compares a staged file with the file under its final name. It begins where the two most likely differ.
@@ -77,33 +81,71 @@ func (d *Dest) equalContent(ctx context.Context, staged *tree.Tree, i int) (bool
 // publish moves whatever the final tree lacks into it. Where the final name is
 // free, that is one rename.
 func (d *Dest) publish(ctx context.Context, plan findings) error {
-	if plan[0] == alike { // or else there is nothing to resume
-		if err := d.area.mark(sealedMark); err != nil {
-			return err
+	for i, found := range plan {
+		if found != unwanted && found != alike {
+			d.prints[i] = d.stage.prints[i]
 		}
 	}
-	var moved []int
-	for i, found := range plan {
-		if found == unwanted || found == alike {
-			continue
-		} else if d.prints[i] = d.stage.prints[i]; !plan.reachable(d.listing, i) {
-			continue // it has moved with its folder
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if err := d.moveWithPrint(ctx, i, found); err != nil {
-			return err
-		}
-		moved = append(moved, i)
+	moveAll := d.merge
+	if d.series != nil && plan[0] != absent {
+		moveAll = d.update
+	}
+	moved, err := moveAll(ctx, plan)
+	if err != nil {
+		return err
 	}
 	d.followFinal()
 	if d.published = true; plan[0] == alike { // some of the files are not the ones that were synced
 		if err := d.sync(ctx, d.final.tree, false); err != nil {
-			return d.noteUnsynced(ctx, err)
+			return d.area.noteUnsynced(ctx, err)
 		}
 	}
-	return d.noteUnsynced(ctx, d.syncMoves(moved))
+	return d.area.noteUnsynced(ctx, d.syncMoves(moved))
+}
+
+// merge moves the entries one by one, and returns them.
+func (d *Dest) merge(ctx context.Context, plan findings) (moved []int, _ error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	ctx, release := d.untilInterrupt(ctx, 0)
+	defer release()
+	if plan[0] == alike { // or else there is nothing to resume
+		if err := d.area.mark(sealedMark); err != nil {
+			return nil, err
+		}
+	}
+	for i, found := range plan {
+		if found == unwanted || found == alike || !plan.reachable(d.listing, i) { // the last moves with its folder
+			continue
+		}
+		path := d.final.tree.Path(i)
+		err := d.moveWithPrint(i, func() error {
+			return onceFree(ctx, d.volume, d.wait, path, func() error { return d.move(i, found) })
+		})
+		if err != nil {
+			return nil, cmp.Or(ctx.Err(), moveFailure(d.volume, "create", path, err))
+		}
+		moved = append(moved, i)
+	}
+	return moved, nil
+}
+
+// untilInterrupt returns the context for moves that have begun. It ends some time after [Options.Interrupt] does.
+func (d *Dest) untilInterrupt(ctx context.Context, grace time.Duration) (_ context.Context, release func()) {
+	interrupt := cmp.Or(d.interrupt, ctx)
+	if grace == 0 {
+		return interrupt, func() {}
+	}
+	moving, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(interrupt, func() {
+		_ = wait.Sleep(moving, grace) // either way it is over
+		cancel()
+	})
+	return moving, func() {
+		stop()
+		cancel()
+	}
 }
 
 // Published returns the package's path once [Dest.Commit] has given it its final name, whatever has failed since,
@@ -149,7 +191,7 @@ func (d *Dest) syncMoves(moved []int) error {
 }
 
 // moveWithPrint moves a file and updates its fingerprint, since the move alters the file's change time.
-func (d *Dest) moveWithPrint(ctx context.Context, i int, found finding) error {
+func (d *Dest) moveWithPrint(i int, move func() error) error {
 	printAt := func(name string) fingerprint {
 		if info, err := d.area.dir.Lstat(name); err == nil {
 			return d.clock.printOf(d.area.dir, name, info)
@@ -157,7 +199,7 @@ func (d *Dest) moveWithPrint(ctx context.Context, i int, found finding) error {
 		return fingerprint{}
 	}
 	untouched := d.listing.Entries[i].Size > 0 && d.clock.same(printAt(d.area.inner(d.stagedName(i))), d.prints[i])
-	if err := d.moveOnceFree(ctx, i, found); err != nil || !untouched {
+	if err := move(); err != nil || !untouched {
 		return err
 	}
 	if now := printAt(filepath.FromSlash(d.listing.Path(i))); now.written == d.prints[i].written {
@@ -169,25 +211,32 @@ func (d *Dest) moveWithPrint(ctx context.Context, i int, found finding) error {
 // A virus scanner may hold a large file for minutes. After hours of downloading, that wait is cheap.
 const heldTimeout, heldPause = 10 * time.Minute, 250 * time.Millisecond
 
-// moveOnceFree moves entry i to its final name. It waits for other programs, since Windows moves neither an open
+// onceFree moves something to or from path. It waits for other programs, since Windows moves neither an open
 // file nor a folder above one.
-func (d *Dest) moveOnceFree(ctx context.Context, i int, found finding) error {
-	began, path := time.Now(), d.final.tree.Path(i)
-	err := d.move(i, found)
-	if d.volume.mayBeHeld(err) {
-		defer d.wait("")
+func onceFree(ctx context.Context, v volume, tell func(string), path string, move func() error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	for ; d.volume.mayBeHeld(err); err = d.move(i, found) {
-		if time.Since(began) > heldTimeout {
-			return fault.WithHint(tree.Failure("create", path, err),
-				"close any program that has these files open, check that you may change that folder, and run the same command again")
-		}
-		d.wait(printable.Text(path) + " can't be put in place yet: another program, such as a virus scanner, may have files open")
+	began, err := time.Now(), move()
+	if v.mayBeHeld(err) {
+		defer tell("")
+	}
+	for ; v.mayBeHeld(err) && time.Since(began) <= heldTimeout; err = move() {
+		tell(printable.Text(path) + " can't be put in place yet: another program, such as a virus scanner, may have files open")
 		if err := wait.Sleep(ctx, heldPause); err != nil {
 			return err
 		}
 	}
-	return tree.Failure("create", path, err)
+	return err
+}
+
+// moveFailure explains an error of [onceFree]. It returns nil for nil.
+func moveFailure(v volume, action, path string, err error) error {
+	if v.mayBeHeld(err) {
+		return fault.WithHint(tree.Failure(action, path, err),
+			"close any program that has these files open, check that you may change that folder, and run the same command again")
+	}
+	return tree.Failure(action, path, err)
 }
 
 func (d *Dest) move(i int, found finding) error {

@@ -42,7 +42,7 @@ func (d *Dest) tryByTimes(ctx context.Context) error {
 		} else if info.ModTime().Sub(time.Unix(0, entry.ModTime)).Abs() <= coarsestTime {
 			continue
 		}
-		if differs = true; !d.consent.replaces(i) {
+		if differs = true; !d.consent.names(i) {
 			refusal.Entries = append(refusal.Entries, i)
 			problems.Add(d.final.tree.Path(i), "has the right size, but another time")
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ func ViewOf(path string, l *listing.Listing, only listing.Selection) (*View, err
 	if err != nil {
 		return nil, tree.Failure("examine", path, err)
 	}
-	return (&shape{l, l.Layout(), only}).view(top), nil
+	return (&shape{listing: l, layout: l.Layout(), only: only}).view(top), nil
 }
 
 // Inspect opens the file or folder at path, whatever it is called now, as the package that l describes, to be read
@@ -127,12 +128,12 @@ func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected
 	children, inJunk := v.children(), map[int]bool{}
 	err = v.eachFolder(ctx, func(i int) error {
 		// Earlier releases sent some junk.
-		if inJunk[i] = i > 0 && (inJunk[int(v.listing.Entries[i].Parent)] || source.IsJunk(v.tree.Path(i))); inJunk[i] || !lookIn(i) {
+		if inJunk[i] = i > 0 && (inJunk[int(v.listing.Entries[i].Parent)] || source.IsSkipped(v.tree.Path(i))); inJunk[i] || !lookIn(i) {
 			return nil
 		}
 		folder, err := v.spellingsOf(i, slices.DeleteFunc(children[int32(i)], func(child int32) bool { return !expected.Has(int(child)) }))
 		for _, name := range folder.names {
-			if path := filepath.Join(v.tree.Path(i), name); folder.entryOf(name) < 0 && !source.IsJunk(path) {
+			if path := filepath.Join(v.tree.Path(i), name); folder.entryOf(name) < 0 && !isAllSkipped(path) {
 				extra = append(extra, path)
 			}
 		}
@@ -140,6 +141,18 @@ func (v *View) extra(ctx context.Context, lookIn func(folder int) bool, expected
 	})
 	slices.Sort(extra)
 	return extra, err
+}
+
+// isAllSkipped reports whether a send would skip what is at path, or all that is in it. An update can't remove a cut
+// folder in which a desktop has left its notes.
+func isAllSkipped(path string) bool {
+	if source.IsSkipped(path) {
+		return true
+	} else if info, err := os.Lstat(path); err != nil || !info.IsDir() {
+		return false
+	}
+	inside, err := os.ReadDir(path)
+	return err == nil && len(inside) > 0 && !slices.ContainsFunc(inside, func(e fs.DirEntry) bool { return !isAllSkipped(filepath.Join(path, e.Name())) })
 }
 
 // opens is false if nothing has entry i's name.

@@ -130,6 +130,11 @@ func inodeOf(info fs.FileInfo) uint64 {
 	return stat.Ino
 }
 
+func deviceOf(info fs.FileInfo) uint64 {
+	stat, _ := info.Sys().(*syscall.Stat_t)
+	return uint64(stat.Dev) //nolint:unconvert // its type differs between systems
+}
+
 // Nothing keeps a writer out here.
 const maxHolds = 0
 

@@ -110,6 +110,9 @@ func isShared(fs.FileInfo) bool { return false }
 
 func inodeOf(fs.FileInfo) uint64 { return 0 }
 
+// deviceOf need not tell drives apart here, where a mounted folder counts as a symlink.
+func deviceOf(fs.FileInfo) uint64 { return 0 }
+
 // driveOf returns the name of the file system under dir, and whether it is a share. The name is "" if that is not known.
 func driveOf(dir string) (kind string, remote bool) {
 	const remoteProtocolInfo = 13 // FileRemoteProtocolInfo, which only a share answers

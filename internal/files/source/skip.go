@@ -38,11 +38,11 @@ func skipsName(name, path string, mode fs.FileMode) reason {
 	return ""
 }
 
-// IsJunk reports whether a send would skip what is at path as some program's notes or deleted files.
-func IsJunk(path string) bool {
+// IsSkipped reports whether a send would skip what is at path for its name.
+func IsSkipped(path string) bool {
 	name := filepath.Base(path)
 	if !strings.HasPrefix(name, macNotePrefix) {
-		return listing.IsJunk(name) || listing.IsHomeTrash(path)
+		return listing.IsJunk(name) || listing.IsPartial(name) || listing.IsHomeTrash(path)
 	}
 	info, err := os.Lstat(path)
 	return err != nil || isMacNote(path, info.Mode())

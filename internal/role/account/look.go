@@ -64,22 +64,22 @@ func (a *Account) keepLink(id delivery.ID, key *identity.Key) error {
 // It leaves a link that is not unused to [Account.UseLink], since it may be the user's.
 func (a *Account) Rehearse(ctx context.Context, link network.DeliveryLink, options recipient.Options) error {
 	a.Progress.Phase(looking, 0)
-	list, err := a.listingForTrial(ctx, link)
-	if list == nil {
+	trial, err := a.listingForTrial(ctx, link)
+	if trial == nil {
 		return err
 	}
-	return recipient.Rehearse(ctx, options, list)
+	return recipient.Rehearse(ctx, options, *trial)
 }
 
 // listingForTrial returns no listing and no error if the receive is to go on with no trial. It waits for
 // as long as no relay answers, since the link would be spent on a machine that can't download.
-func (a *Account) listingForTrial(ctx context.Context, link network.DeliveryLink) (*listing.Listing, error) {
+func (a *Account) listingForTrial(ctx context.Context, link network.DeliveryLink) (*recipient.Trial, error) {
 	giveUp := time.Now().Add(listingTimeout)
-	goOn := func(why error) (*listing.Listing, error) {
+	goOn := func(why error) (*recipient.Trial, error) {
 		a.Progress.Warn("the link is used with no trial of the folder's room and names: " + why.Error())
 		return nil, nil
 	}
-	return progress.Await(ctx, a.Progress, func() (*listing.Listing, error) {
+	return progress.Await(ctx, a.Progress, func() (*recipient.Trial, error) {
 		look, err := a.lookBy(ctx, link) // anew each time, since the keepers change
 		switch {
 		case fault.NotFound.Has(err):
@@ -92,7 +92,9 @@ func (a *Account) listingForTrial(ctx context.Context, link network.DeliveryLink
 		list, err := look.Listing(ctx)
 		if fault.Later.Has(err) && ctx.Err() == nil && look.Answered() && time.Now().After(giveUp) {
 			return goOn(err)
+		} else if err != nil {
+			return nil, err
 		}
-		return list, err
+		return &recipient.Trial{Listing: list, Lineage: look.Lineage}, nil
 	})
 }

@@ -7,15 +7,19 @@ package recipient
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"iter"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
 	"baton/internal/core/patch"
+	"baton/internal/core/printable"
 	"baton/internal/engine/download"
 	"baton/internal/files/dest"
 	"baton/internal/files/tree"
@@ -27,6 +31,9 @@ type assembly struct {
 	into      *reception
 	copies    []localCopy
 	spillFile *spillFile
+	from, to  int                       // the pieces of the present round
+	fetched   map[bool]*download.Pieces // in earlier rounds: from the base, or else from the new bytes
+	lending   *session                  // once it is needed
 
 	mu    sync.Mutex
 	lacks []lack // by piece; zero for a piece that is done, or is not wanted
@@ -67,7 +74,7 @@ func (p *patching) assemble(ctx context.Context, into *reception, pieces downloa
 		return ended(p.record)
 	}
 	g := p.geometry
-	a := &assembly{patching: p, into: into, lacks: make([]lack, g.Pieces()), spillFile: newSpillFile(filepath.Join(into.dest.PartialPath(), "parts"), g.PieceBytes)}
+	a := &assembly{patching: p, into: into, fetched: map[bool]*download.Pieces{false: {}, true: {}}, lacks: make([]lack, g.Pieces()), spillFile: newSpillFile(filepath.Join(into.dest.PartialPath(), "parts"), g.PieceBytes)}
 	defer a.spillFile.close()
 	defer a.openCopies()() // before the commit, since Windows replaces no file that is open
 	for index := range filter(between(0, g.Pieces()), pieces.Has) {
@@ -75,13 +82,17 @@ func (p *patching) assemble(ctx context.Context, into *reception, pieces downloa
 			*a.lacks[index].of(part.Shared) += int32(part.Length)
 		}
 	}
-	steps := []func(context.Context) error{a.takeLocal, a.takeNew, a.takeBorrowed}
+	steps := []func(context.Context) error{a.takeNew, a.takeBorrowed}
 	if len(a.copies) == 0 { // the bulk comes first, for disks that are slow to write far beyond a file's end
-		steps = []func(context.Context) error{a.takeBorrowed, a.takeNew}
+		slices.Reverse(steps)
+	} else if err := a.takeLocal(ctx); err != nil {
+		return err
 	}
-	for _, step := range steps {
-		if err := step(ctx); err != nil {
-			return err
+	for a.nextRound() {
+		for _, step := range steps {
+			if err := step(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	if slices.ContainsFunc(a.lacks, func(l lack) bool { return l != lack{} }) {
@@ -90,15 +101,42 @@ func (p *patching) assemble(ctx context.Context, into *reception, pieces downloa
 	return nil
 }
 
+// roundPieces returns how many pieces with both new and borrowed bytes are begun at a time. Each waits in the
+// spill file for its other part, where it takes room and is lost by a stop. Each round costs some round trips.
+func roundPieces(g geometry.Geometry) int { return min(max(g.Pieces()/64, 8), 1024) }
+
+// scratchBytes returns the room that the spill file needs for a user who has no earlier version.
+func (r *reception) scratchBytes() int64 {
+	if !r.record.Borrows() || slices.ContainsFunc(r.earlier, func(e *earlier) bool { return len(e.paths) > 0 }) {
+		return 0
+	}
+	return min(int64(roundPieces(r.geometry))*int64(r.geometry.PieceBytes), r.pkg.only.Bytes(r.pkg.listing))
+}
+
+// nextRound moves on to the next pieces, and reports whether there are any.
+func (a *assembly) nextRound() bool {
+	a.from = a.to
+	for room := roundPieces(a.geometry); a.to < len(a.lacks); a.to++ {
+		if l := a.lacks[a.to]; l.fresh > 0 && l.shared > 0 {
+			if room--; room < 0 {
+				break
+			}
+		}
+	}
+	return a.from < a.to
+}
+
 var errWrongRecipe = fault.Integrity.Errorf("the bytes that the sender gave for this version are not those that it signed for")
 
 // openCopies finds the base's files, and those of other patches on it.
 func (a *assembly) openCopies() (closeAll func()) {
-	var views []*dest.View
+	var views []openContents
 	for _, e := range a.into.earlier {
 		places, related := e.places(a.record.Patch().Base)
 		for _, path := range e.paths {
-			if view, err := dest.ViewOf(path, e.Listing, listing.Selection{}); related && err == nil {
+			if !related {
+				break
+			} else if view := a.into.openCopy(path, e.Listing); view != nil {
 				views, a.copies = append(views, view), append(a.copies, localCopy{view, places})
 			}
 		}
@@ -168,10 +206,10 @@ func (a *assembly) finish(ctx context.Context, index int, sealed []byte) error {
 	return err
 }
 
-// lacking calls visit for each part that is still needed: from the base if shared is set, and otherwise from the
-// new bytes.
-func (a *assembly) lacking(shared bool, visit func(index int, _ patch.Part)) {
-	for index := range filter(between(0, len(a.lacks)), func(index int) bool { return *a.lacks[index].of(shared) > 0 }) {
+// lacking calls visit for each part that some pieces still need: from the base if shared is set, and otherwise from
+// the new bytes.
+func (a *assembly) lacking(pieces iter.Seq[int], shared bool, visit func(index int, _ patch.Part)) {
+	for index := range filter(pieces, func(index int) bool { return *a.lacks[index].of(shared) > 0 }) {
 		for part := range a.recipe.Parts(rangeOf(a.geometry, index)) {
 			if part.Shared == shared {
 				visit(index, part)
@@ -180,12 +218,15 @@ func (a *assembly) lacking(shared bool, visit func(index int, _ patch.Part)) {
 	}
 }
 
-// needed returns the pieces of a delivery that hold the bytes which are still lacking. Those bytes are counted
-// from start in that delivery's contents.
+// needed returns the pieces of a delivery that hold the bytes which this round still lacks, and counts them as
+// fetched. Those bytes are counted from start in that delivery's contents.
 func (a *assembly) needed(shared bool, of *session, start int64) (pieces download.Pieces) {
-	a.lacking(shared, func(_ int, part patch.Part) {
+	a.lacking(between(a.from, a.to), shared, func(_ int, part patch.Part) {
 		for index := range patch.PiecesOf(of.geometry, listing.Range{Off: start + part.Off, Length: part.Length}) {
-			pieces.Add(index)
+			if !a.fetched[shared].Has(index) {
+				a.fetched[shared].Add(index)
+				pieces.Add(index)
+			}
 		}
 	})
 	return pieces
@@ -200,22 +241,26 @@ func (a *assembly) takeNew(ctx context.Context) error {
 	return a.fetchCarried(ctx, pieces, a.scatter(ctx, false, start))
 }
 
-func (a *assembly) takeBorrowed(ctx context.Context) error {
-	if !slices.ContainsFunc(a.lacks, func(l lack) bool { return l.shared > 0 }) {
+func (a *assembly) takeBorrowed(ctx context.Context) (err error) {
+	if !slices.ContainsFunc(a.lacks[a.from:a.to], func(l lack) bool { return l.shared > 0 }) {
 		return nil
 	} else if a.record.ChangesOnly() {
 		return a.nameMissing()
 	}
-	lender, _, err := a.lender(ctx)
-	if err != nil {
-		return err
+	if a.lending == nil {
+		if a.lending, _, err = a.lender(ctx); err != nil {
+			return err
+		}
 	}
+	lender := a.lending
 	keys, err := a.recipe.KeyRing(lender.geometry)
 	if err != nil {
 		return err
 	}
 	plan := download.Plan{Fetch: a.needed(true, lender, 0)}
-	if a.into.dest.TakesAnyOrder() && !a.Hashed {
+	if plan.Fetch.Len() == 0 {
+		return nil
+	} else if a.into.dest.TakesAnyOrder() && !a.Hashed {
 		plan.First = download.OwnStripe(lender.geometry, a.Home.Key.ID())
 	}
 	return a.fetch(ctx, lender.transferOf(&knownPackage{geometry: lender.geometry, kept: true, borrowed: keys}), plan, a.scatter(ctx, true, 0))
@@ -273,11 +318,16 @@ func (a *assembly) nameMissing() error {
 	base, files := a.record.Patch().Base, a.pkg.listing
 	if at := slices.IndexFunc(a.into.earlier, func(e *earlier) bool { return e.record.ID == base }); at >= 0 {
 		files = a.into.earlier[at].Listing
+	} else if len(a.into.earlier) == 0 {
+		err := fault.Local.Errorf("this delivery carries only the changes since delivery %s, and this home does not know that one's files", base.Short())
+		return fault.WithHint(err, fmt.Sprintf("put them at %s, show them with `baton check %s PATH`, and run the same command again; or ask the sender to send it again without --changes-only",
+			printable.Text(a.into.target()), base.Short()))
 	}
 	type suspect struct{ piece, entry int }
 	var suspects []suspect
 	layout, gone, explained := files.Layout(), map[int]string{}, map[int]bool{}
-	a.lacking(true, func(index int, part patch.Part) {
+	tried := func(index int) bool { return len(a.copies) == 0 || a.lacks[index].fresh == 0 }
+	a.lacking(filter(between(0, len(a.lacks)), tried), true, func(index int, part patch.Part) {
 		in := part.Range
 		if files == a.pkg.listing { // only the new names are known
 			in.Off = part.At

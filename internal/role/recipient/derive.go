@@ -7,7 +7,6 @@ package recipient
 import (
 	"context"
 	"maps"
-	"path/filepath"
 	"slices"
 
 	"baton/internal/core/digest"
@@ -21,12 +20,13 @@ import (
 
 // deriveSums adds to the earlier versions' sums what the files in the destination can prove.
 func (r *reception) deriveSums(ctx context.Context) error {
+	known := slices.Concat(r.later, r.earlier)
+	if !slices.ContainsFunc(known, (*earlier).lacksSums) {
+		return nil
+	}
 	defer r.localPhase(ctx, "checking the earlier version")()
 	explained := map[string]bool{} // paths that seem to hold a later version's file
-	for _, e := range r.earlier {
-		if !slices.ContainsFunc(r.earlier, (*earlier).lacksSums) {
-			break
-		}
+	for _, e := range known {
 		looks, err := dest.Glance(ctx, r.target(), e.Listing)
 		if err != nil {
 			continue // its files stay unproved
@@ -77,11 +77,10 @@ func (r *reception) deriveSumsOf(ctx context.Context, e *earlier, wanted []int, 
 	// An update by such a release may have been stopped, after it had replaced some neighbours. It has left the hashes
 	// of the cut files. It was about to replace the others, and may still do so unless a time singles one out as edited.
 	cut, layout := e.memo.CutHashes(), e.Listing.Layout()
-	merging := dest.HalfMerged(filepath.Join(r.Out, dest.PartialName(r.pkg.listing, dest.Options{Tag: r.Delivery.String(), Only: r.pkg.only})))
 	timed := slices.ContainsFunc(looks, func(look dest.Look) bool { return look.SameTime })
 	for _, i := range wanted {
 		_, proved := sums[i]
-		if begun := merging && (looks[i].SameTime || !timed); !proved && (begun || cut[i] != digest.Hash{}) {
+		if begun := r.halfMerged && (looks[i].SameTime || !timed); !proved && (begun || cut[i] != digest.Hash{}) {
 			size := e.Listing.Entries[i].Size
 			if sum, hash, err := hashFile(ctx, files, listing.Range{Off: layout[i] - size, Length: size}, e.record.Whole().PieceBytes); err == nil && (begun || hash == cut[i]) {
 				sums[i] = sum

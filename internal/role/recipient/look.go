@@ -4,19 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/crypt"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 	"baton/internal/files/dest"
+	"baton/internal/home/memo"
 	"baton/internal/remote/chain"
 	"baton/internal/remote/quorum"
 )
@@ -115,8 +120,15 @@ func (l *Look) piece(ctx context.Context, relay network.Peer, index int, refer f
 	return sealed, nil
 }
 
+// A Trial is what a [Look] shows of a delivery for [Rehearse].
+type Trial struct {
+	Listing *listing.Listing
+	Lineage record.Lineage
+}
+
 // Rehearse makes the checks that [Receive] makes of opts.Out before it needs a key, and leaves no data there.
-func Rehearse(ctx context.Context, opts Options, list *listing.Listing) error {
+func Rehearse(ctx context.Context, opts Options, trial Trial) error {
+	list := trial.Listing
 	only, err := list.Select(opts.Only, opts.Entries...)
 	if err == nil && opts.Vet != nil {
 		err = opts.Vet(list, only)
@@ -128,5 +140,13 @@ func Rehearse(ctx context.Context, opts Options, list *listing.Listing) error {
 		return err
 	}
 	defer (&session{Options: opts}).localPhase(ctx, "trying the destination")()
-	return dest.Try(ctx, opts.Out, list, dest.Options{Tag: opts.Delivery.String(), Consent: opts.Consent, Only: only})
+	known := slices.ContainsFunc(trial.Lineage.Earlier(), func(id delivery.ID) bool { return memo.Files(opts.Home, id) != nil })
+	if trial.Lineage.Version != nil && !known { // no file can be shown to be an earlier version's
+		opts.Consent = opts.Consent.ForUpdate()
+	}
+	err = dest.Try(ctx, opts.Out, list, dest.Options{Tag: opts.Delivery.String(), Consent: opts.Consent, Only: only})
+	if way, is := errors.AsType[*dest.InTheWay](err); is && opts.Consent.Update && !way.Blocked {
+		return fault.WithHint(err, "this home has received no earlier version: receive into another folder, or give up each file with --replace PATH")
+	}
+	return err
 }

@@ -4,14 +4,18 @@ package recipient
 
 import (
 	"crypto/rand"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
+	"baton/internal/files/dest"
 	"baton/internal/home"
 	"baton/internal/home/memo"
 )
@@ -38,6 +42,9 @@ func foldersAround(places home.Places) (folders []string) {
 
 // noteArrival notes that the destination is now this version, unless cut files may be left among the extra ones.
 func (r *reception) noteArrival(extra []string) {
+	for _, e := range r.later { // what they had cut is back, and not by the user's hand
+		arrivalsOf(r.Home, e.ID).Forget(func(partial string) bool { return r.isOut(filepath.Dir(partial)) })
+	}
 	if r.series == nil || r.Consent.Update || len(extra) == 0 {
 		_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full disk under the home must not fail the receive
 	}
@@ -98,4 +105,52 @@ func (r *reception) copiesOf(e *earlier) (paths []string) {
 		}
 	}
 	return paths
+}
+
+type openContents interface {
+	contents
+	io.Closer
+}
+
+// openCopy returns the files at one of the paths of [reception.copiesOf], or nil.
+func (r *reception) openCopy(path string, l *listing.Listing) openContents {
+	view, _ := patiently(r.session, path, func() *dest.View {
+		view, _ := dest.ViewOf(path, l, listing.Selection{})
+		return view
+	})
+	if view == nil {
+		return nil
+	} else if filepath.Dir(path) == filepath.Clean(r.Out) {
+		return view
+	}
+	return &farCopy{session: r.session, path: path, files: view}
+}
+
+// A farCopy is an earlier version outside the destination. Once it has failed to answer, it is asked nothing more.
+type farCopy struct {
+	session *session
+	path    string
+	files   openContents
+	silent  atomic.Bool
+}
+
+func (c *farCopy) ReadAt(p []byte, off int64) error {
+	own := make([]byte, len(p)) // a read that is left behind may still write
+	err := c.ask(func() error { return c.files.ReadAt(own, off) })
+	if err == nil {
+		copy(p, own)
+	}
+	return err
+}
+
+func (c *farCopy) Close() error { return c.ask(c.files.Close) }
+
+func (c *farCopy) ask(call func() error) error {
+	if !c.silent.Load() {
+		if err, answered := patiently(c.session, c.path, call); answered {
+			return err
+		}
+	}
+	c.silent.Store(true)
+	return os.ErrDeadlineExceeded
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -75,14 +76,16 @@ type reception struct {
 	path     string
 	series   *dest.Series           // nil for a first version
 	earlier  []*earlier             // the latest first
+	later    []*earlier             // likewise, for a user who goes back
 	visited  map[string]fs.FileInfo // see [reception.visit]
 	outdated bool                   // [reception.planOutdated] has found a file
 	rechecks int                    // how often files were checked again because another program changed them
 
-	reporter *tasks
-	opened   atomic.Bool // the destination has passed its checks
-	heldUp   atomic.Bool // it waits for another program's lock on the destination
-	tally    atomic.Pointer[tally]
+	interrupt context.Context // the command's own, which the end of the delivery does not end
+	reporter  *tasks
+	opened    atomic.Bool // the destination has passed its checks
+	heldUp    atomic.Bool // it waits for another program's lock on the destination
+	tally     atomic.Pointer[tally]
 }
 
 func (s *session) receive(ctx context.Context) (Result, error) {
@@ -93,7 +96,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &reception{transfer: t, reporter: newTasks(ctx), visited: map[string]fs.FileInfo{}}
+	r := &reception{transfer: t, interrupt: ctx, reporter: newTasks(ctx), visited: map[string]fs.FileInfo{}}
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
@@ -186,6 +189,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, vetoError{err}
 	}
 	r.limitConsent()
+	r.halfMerged = dest.HalfMerged(filepath.Join(r.Out, dest.PartialName(p.listing, dest.Options{Tag: r.Delivery.String(), Only: p.only})))
 	r.warnIfReplaced()
 	if err := r.findSeries(ctx); err != nil {
 		return plan, err
@@ -195,6 +199,7 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 		return plan, err
 	}
 	options := dest.Options{Tag: r.Delivery.String(), Consent: r.Consent, Series: r.series, Only: p.only, Warn: r.Progress.Warn, Wait: r.holdUp, Proceed: r.recordWatcher.lookIfStale}
+	options.Interrupt, options.Scratch = r.interrupt, r.scratchBytes()
 	options.Staging = func(folder string) { _ = places.Note(folder) } // note the folder now, in case the process is killed; the same call below reports a failure
 	done := r.localPhase(ctx, "preparing the destination")
 	r.dest, err = dest.Open(ctx, r.Out, p.listing, options)
@@ -216,7 +221,9 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	case err != nil:
 		return plan, err
 	case r.released():
-		_ = r.dest.Discard() // at worst a hidden folder stays
+		if !r.halfMerged {
+			_ = r.dest.Discard() // at worst a hidden folder stays
+		}
 		return plan, ended(r.record)
 	}
 	return r.fill(ctx)

@@ -36,9 +36,10 @@ type session struct {
 	me       record.Recipient
 	geometry geometry.Geometry
 
-	stepped   bool          // it has signed a step, which outdates an earlier failure
-	lotRoots  []digest.Hash // set by loadLotRoots
-	published string        // where a reception has given the files their final names
+	stepped    bool          // it has signed a step, which outdates an earlier failure
+	lotRoots   []digest.Hash // set by loadLotRoots
+	halfMerged bool          // see [dest.HalfMerged]; a reception has found the destination so
+	published  string        // where a reception has given the files their final names
 
 	activity atomic.Int64                     // counts the progress that no meter shows
 	seen     atomic.Pointer[record.Recipient] // see lastSeen

@@ -22,7 +22,7 @@ import (
 	"baton/internal/system/progress"
 )
 
-// An earlier is a version before this one, of which the home has received some or all.
+// An earlier is another version, of which the home has received some or all before.
 type earlier struct {
 	dest.Version
 	record *record.Record
@@ -33,12 +33,16 @@ type earlier struct {
 // Changes say how a version differs from an earlier version that the user has received.
 type Changes = dest.Changes
 
-func (s *session) warnIfReplaced() {
-	rec := s.record
+// wholeRecord returns the record as a quorum has it, once that has confirmed it.
+func (s *session) wholeRecord() *record.Record {
 	if s.SingleNodeRead != nil && s.SingleNodeRead.Whole != nil {
-		rec = s.SingleNodeRead.Whole
+		return s.SingleNodeRead.Whole
 	}
-	if rec.Replaced() {
+	return s.record
+}
+
+func (s *session) warnIfReplaced() {
+	if rec := s.wholeRecord(); rec.Replaced() {
 		s.Progress.Warn(fmt.Sprintf("the sender has replaced delivery %s by a later version, %s", s.Delivery.Short(), rec.ReplacedBy.Short()))
 	}
 }
@@ -46,10 +50,10 @@ func (s *session) warnIfReplaced() {
 // target returns the path that the package gets.
 func (r *reception) target() string { return filepath.Join(r.Out, r.pkg.listing.Name) }
 
-// findSeries sets r.earlier and r.series, if the record says that the delivery is a later version.
+// findSeries sets r.later. It also sets r.earlier and r.series, if the record says that the delivery is a later version.
 func (r *reception) findSeries(ctx context.Context) error {
-	if r.record.Version == nil {
-		return nil
+	if err := r.findLater(ctx); err != nil || r.wholeRecord().Version == nil {
+		return err
 	}
 	ids, err := r.earlierIDs(ctx)
 	if err != nil {
@@ -59,6 +63,9 @@ func (r *reception) findSeries(ctx context.Context) error {
 	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete, Arrived: r.arrivedHere(r.Delivery)}
 	this.Sums, _ = r.pkg.memo.Sums() // the commit brings them too
 	r.series = &dest.Series{This: this}
+	for _, e := range r.later {
+		r.series.Later = append(r.series.Later, &e.Version)
+	}
 	for _, id := range ids {
 		e, err := r.loadEarlier(ctx, id)
 		if fault.Local.Has(err) && absent != nil && !r.record.ChangesOnly() { // it could only have saved a download
@@ -78,10 +85,26 @@ func (r *reception) findSeries(ctx context.Context) error {
 	return nil
 }
 
+func (r *reception) findLater(ctx context.Context) error {
+	rec := r.wholeRecord()
+	if len(rec.Successors) == 0 {
+		return nil
+	}
+	all, err := progress.Await(ctx, r.Progress, func() ([]*record.Record, error) { return r.Records.Series(ctx, rec) })
+	for _, other := range slices.Backward(all) {
+		if other.ID == rec.ID {
+			break
+		} else if e, _ := r.loadEarlier(ctx, other.ID); e != nil { // or else its files stay unproved
+			r.later = append(r.later, e)
+		}
+	}
+	return err
+}
+
 // earlierIDs returns the versions before this one, the latest first. A record names only so many, and so the oldest
 // of those are asked for the rest.
 func (r *reception) earlierIDs(ctx context.Context) ([]delivery.ID, error) {
-	ids := slices.Clone(r.record.Earlier())
+	ids := slices.Clone(r.wholeRecord().Earlier())
 	for asked, at := 0, len(ids)-1; len(ids) >= statement.MaxEarlier && at >= asked; at-- {
 		rec, err := r.readVersion(ctx, ids[at])
 		if err != nil {
@@ -141,7 +164,7 @@ func (r *reception) isPartOfChanges() bool { return r.record.ChangesOnly() && !r
 func (r *reception) limitConsent() {
 	if r.isPartOfChanges() { // the rest may need the bytes of any file, and no relay has them
 		r.Consent = dest.Consent{AddBeside: r.Consent.AddBeside || r.Consent.ReplacesAny()}
-	} else if r.record.Version != nil {
+	} else if r.wholeRecord().Version != nil {
 		r.Consent = r.Consent.ForUpdate()
 	}
 }
@@ -152,7 +175,7 @@ func (r *reception) suggestUpdate(err error) error {
 	if !inTheWay || way.Blocked || r.series == nil {
 		return err
 	}
-	replaced := r.record.Replaces()
+	replaced := r.wholeRecord().Replaces()
 	check := fmt.Sprintf("if the folder holds the earlier version, show that with `baton check %s %s`, and run the same command again", replaced.Short(), printable.Text(r.target()))
 	const yours = "they may be your own: move them away, or give up each with --replace PATH, and run the same command again"
 	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return e.ID == replaced }); {

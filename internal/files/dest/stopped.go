@@ -1,0 +1,139 @@
+package dest
+
+// This file finishes the updates that a kill or a power cut has stopped.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"baton/internal/core/fault"
+	"baton/internal/core/listing"
+	"baton/internal/core/printable"
+	"baton/internal/files/tree"
+)
+
+const halfUpdated = "this is partly the earlier version and partly the new one; run the same command again to finish the update"
+
+// FinishUpdates finishes each update in dir that was stopped among its moves. It needs nothing but dir. What it
+// can't finish is only a warning, since that may be another package than the caller's.
+func FinishUpdates(ctx context.Context, dir string, warn func(string)) {
+	for _, path := range StoppedUpdates(dir) {
+		if err := finishAt(ctx, path, disk{}, &warner{to: warn}); err != nil && !errors.Is(err, ErrBusy) {
+			warn(err.Error())
+		}
+	}
+}
+
+// StoppedUpdates returns the hidden folders in dir that hold the plan of an unfinished update.
+func StoppedUpdates(dir string) (paths []string) {
+	entries, _ := os.ReadDir(dir) // whoever opens it says what is wrong
+	for _, entry := range entries {
+		if path := filepath.Join(dir, entry.Name()); listing.IsPartial(entry.Name()) && hasFile(path, planName) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func hasFile(folder, name string) bool {
+	info, err := os.Lstat(filepath.Join(folder, name))
+	return err == nil && info.Mode().IsRegular()
+}
+
+// HalfMerged reports whether the [Dest.PartialPath] of an earlier run holds the rest of a merge that was stopped, and
+// that has no plan. The updates of commit 9f0f77b had none.
+func HalfMerged(path string) bool {
+	return hasFile(path, sealedMark) && !hasFile(path, planName) && !hasFile(path, donePlanName)
+}
+
+// finishRivals finishes the updates of the tree under the final name that other receives have left since d was opened.
+func (d *Dest) finishRivals(ctx context.Context) error {
+	for _, path := range StoppedUpdates(d.area.dirPath) {
+		if plan, _ := readPlan(filepath.Join(path, planName)); plan == nil || listing.Fold(string(plan.Top)) != listing.Fold(d.listing.Name) { // nobody can finish a plan that can't be read
+			continue
+		}
+		if err := finishAt(ctx, path, d.volume, d.warn); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func finishAt(ctx context.Context, path string, v volume, warn *warner) error {
+	a, err := openAreaAt(path, v)
+	if err != nil {
+		return err
+	}
+	defer a.close()
+	return a.finishUpdate(ctx, warn)
+}
+
+// finishUpdate takes the remaining steps of the area's plan, if it has one.
+func (a *area) finishUpdate(ctx context.Context, warn *warner) error {
+	plan, err := readPlan(a.path(planName))
+	if err != nil {
+		return fault.WithHint(err, "if the file is damaged, delete it, and run the same command again")
+	} else if plan == nil {
+		return nil
+	}
+	u := newUpdater(a, plan, &clock{}, func(string) {})
+	if err := u.finish(ctx, warn); err != nil {
+		return errors.Join(err, fault.Local.Errorf("%s: %s", printable.Text(u.shown(plan.Top)), halfUpdated))
+	}
+	return nil
+}
+
+func (u *updater) finish(ctx context.Context, warn *warner) error {
+	top := u.plan.Top
+	if there, err := u.exists(top.local()); err != nil {
+		return tree.Failure("examine", u.shown(top), err)
+	} else if !there && (len(u.steps) == 0 || u.steps[0].Name.local() != top.local()) {
+		warn.once("an update of this was stopped halfway, and it is no longer there; wherever it is now, it may be a mixture of two versions", u.shown(top))
+		return u.drop()
+	}
+	if err := u.mark(sealedMark); err != nil {
+		return err
+	}
+	whole := true
+	for n, s := range u.steps {
+		switch err := u.retake(ctx, n); {
+		case errors.Is(err, errMeddled) || errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
+			whole = false
+			warn.once("this or its new copy, and maybe more, has changed since an update was stopped, and so it was not updated with the rest", u.shown(s.Name))
+		case err != nil:
+			return fault.Local.Wrap(err)
+		}
+	}
+	if err := u.conclude(ctx); err != nil || !whole {
+		return err
+	}
+	warn.once("an update of this had been stopped halfway, and its files are now all in place", u.shown(top))
+	if unsynced, err := u.has(unsyncedMark); unsynced || err != nil { // see [Dest.rewriteMoved]
+		return err
+	}
+	return u.clear(readyMark, sealedMark)
+}
+
+// retake does what is left of step n. The stage has been unguarded, so its files are read first.
+func (u *updater) retake(ctx context.Context, n int) error {
+	s := u.steps[n]
+	if len(s.New) == 0 {
+		return u.take(ctx, n)
+	}
+	staged, stagedErr := u.exists(u.staged(s.Name))
+	placed, placedErr := u.exists(s.Name.local())
+	if err := cmp.Or(stagedErr, placedErr); err != nil || placed && !staged {
+		return err
+	}
+	if right, err := u.holds(ctx, u.staged, byBytes, s.New); err != nil {
+		return err
+	} else if !right {
+		return cmp.Or(u.bringBack(ctx, n), errMeddled)
+	}
+	return u.take(ctx, n)
+}

@@ -1,0 +1,188 @@
+package dest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"baton/internal/lab/kit/treetest"
+)
+
+// differenceOf lists the files that are added, changed and removed between two packages.
+func differenceOf(before, after files) string {
+	var added, changed, removed []string
+	for _, path := range reelNames {
+		switch name := strings.TrimPrefix(path, "film/"); {
+		case before[path] == after[path]:
+		case before[path] == "":
+			added = append(added, name)
+		case after[path] == "":
+			removed = append(removed, name)
+		default:
+			changed = append(changed, name)
+		}
+	}
+	return sortedLists(added, changed, removed)
+}
+
+func sortedLists(lists ...[]string) string {
+	for _, list := range lists {
+		slices.Sort(list)
+	}
+	return fmt.Sprint(lists)
+}
+
+func filmIn(t *testing.T, dir string) files {
+	t.Helper()
+	return treetest.Read(t, filepath.Join(dir, "film"))
+}
+
+// stopUpdate has a mishap strike at one of the calls that follow an update's last check. It reports whether there were so many.
+func stopUpdate(t *testing.T, out string, v1, v2 *parcel, mishap string, at int64) (struck bool) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var calls atomic.Int64
+	var checked atomic.Bool
+	opts := v2.over(v1)
+	opts.Interrupt, opts.Proceed = t.Context(), func(context.Context) error {
+		checked.Store(true)
+		return nil
+	}
+	_, _ = v2.receive(ctx, out, opts, hasty{spy{before: func(string, string) error {
+		if !checked.Load() {
+			return nil
+		}
+		switch call := calls.Add(1); {
+		case mishap == "kill" && call >= at:
+			return syscall.EIO
+		case mishap == "full disk" && call == at:
+			return syscall.ENOSPC
+		case mishap == "cancel" && call == at:
+			cancel()
+		}
+		return nil
+	}}})
+	return calls.Load() >= at
+}
+
+func TestAnUpdateEndsWhollyOldOrWhollyNewWhereverItIsStopped(t *testing.T) {
+	for seed := range uint64(2) {
+		for _, mishap := range []string{"kill", "full disk", "cancel"} {
+			t.Run(fmt.Sprint(mishap, seed), func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(seed, 2))
+				v1 := pack(t, revise(random, nil))
+				v2 := pack(t, revise(random, v1.files))
+				for at, struck := int64(1), true; struck; at++ {
+					out := treetest.Write(t, t.TempDir(), v1.files)
+					if struck = stopUpdate(t, out, v1, v2, mishap, at); mishap == "kill" {
+						FinishUpdates(t.Context(), out, func(string) {})
+					}
+					if has := filmIn(t, out); !maps.Equal(has, filmIn(t, v1.dir)) && !maps.Equal(has, filmIn(t, v2.dir)) {
+						t.Fatalf("after call %d the folder has %v, between %v and %v", at, has, v1.files, v2.files)
+					}
+					wantRerunToList(t, out, v1, v2)
+				}
+			})
+		}
+	}
+}
+
+func wantRerunToList(t *testing.T, out string, v1, v2 *parcel) {
+	t.Helper()
+	d, err := open(t.Context(), out, v2.listing, v2.over(v1), newHasty())
+	must(t, err)
+	if d.Existing() {
+		must(t, d.Replace(t.Context()))
+	}
+	must(t, d.WriteAt(v2.contents, 0))
+	_, err = d.Commit(t.Context(), v2.check)
+	must(t, err)
+	if c, want := d.Changes(), differenceOf(v1.files, v2.files); sortedLists(c.Added, c.Changed, c.Removed) != want {
+		t.Errorf("the changes are %v, want %v", c, want)
+	}
+	must(t, d.Finish())
+	expect(t, out, v2.files)
+}
+
+// killedAt is a disk on which nothing works from the move to some name on.
+func killedAt(name string) hasty {
+	var dead atomic.Bool
+	return hasty{spy{before: func(call, to string) error {
+		if call == "rename" && to == name || dead.Load() {
+			dead.Store(true)
+			return syscall.EIO
+		}
+		return nil
+	}}}
+}
+
+func TestAStoppedUpdateKeepsWhatHasChangedSince(t *testing.T) {
+	v1 := pack(t, files{"film/a": "1", "film/b": "1", "film/c": "1", "film/d": "1"})
+	v2 := pack(t, files{"film/a": "22", "film/b": "22", "film/c": "22", "film/d": "22", "film/e": "22"})
+	out, opts := treetest.Write(t, t.TempDir(), v1.files), v2.over(v1)
+	_, err := v2.receive(t.Context(), out, opts, killedAt("film/b"))
+	refused(t, err, "film")
+	treetest.Write(t, out, files{"film/c": "u", "film/e": "us", PartialName(v2.listing, opts) + "/tree/film/b": "XX"})
+	must(t, DiscardAt(filepath.Join(out, PartialName(v2.listing, opts))))
+	expect(t, filepath.Join(out, "film"), files{"a": "22", "b": "1", "c": "u", "d": "22", "e": "us"})
+}
+
+func TestAnUpdateIsTakenBackIfTheUserSavesAFileDuringIt(t *testing.T) {
+	v1, v2 := pack(t, files{"film/a": "1", "film/b": "1", "film/cut": "1"}), pack(t, files{"film/a": "22", "film/added/take": "22", "film/b": "22"})
+	out := treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), hasty{spy{before: func(call, to string) error {
+		if call == "rename" && to == "film/added" {
+			treetest.Write(t, out, files{"film/b": "mine"})
+		}
+		return nil
+	}}})
+	refused(t, err, "another program", "nothing was changed")
+	expect(t, filepath.Join(out, "film"), files{"a": "1", "b": "mine", "cut": "1"})
+}
+
+func TestANewerUpdateFirstFinishesAStoppedOne(t *testing.T) {
+	v1, v2, v3 := pack(t, files{"film/a": "1", "film/b": "1"}), pack(t, files{"film/a": "22", "film/b": "22", "film/c": "22"}), pack(t, files{"film/a": "333", "film/b": "333"})
+	out := treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film/b"))
+	refused(t, err, "film")
+	v3.mustReceive(t, out, v3.over(v2, v1), newHasty())
+	FinishUpdates(t.Context(), out, func(string) {})
+	expect(t, filepath.Join(out, "film"), filmIn(t, v3.dir))
+}
+
+func TestADesktopsNotesInACutFolderAreNotExtra(t *testing.T) {
+	v1, v2 := pack(t, files{"film/._takes/a": "1", "film/mac/a": "1", "film/pc/a": "1", "film/z": "1"}), pack(t, files{"film/z": "1"})
+	out := treetest.Write(t, treetest.Write(t, t.TempDir(), v1.files), files{"film/mac/.DS_Store": "view", "film/pc/desktop.ini": "view"})
+	v2.mustReceive(t, out, v2.over(v1), newHasty())
+	expect(t, filepath.Join(out, "film"), files{"pc": treetest.Folder, "pc/desktop.ini": "view", "z": "1"})
+	treetest.Write(t, out, files{"film/._takes/a": "1", "film/.baton-00.partial/lock": ""})
+	view, err := Inspect(t.Context(), filepath.Join(out, "film"), v2.listing)
+	must(t, err)
+	extra, err := view.Extra(t.Context())
+	if must(t, errors.Join(err, view.Close())); len(extra) != 1 || filepath.Base(extra[0]) != "._takes" {
+		t.Errorf("the extra files are %q", extra)
+	}
+}
+
+func TestAFileMayBecomeAFolder(t *testing.T) {
+	v1, v2 := pack(t, files{"film": "a lone file"}), pack(t, files{"film/a": "1", "film/b": treetest.Folder})
+	v3, out := pack(t, files{"film/a/take": "1", "film/b": "1"}), treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film"))
+	if _, gone := os.Lstat(filepath.Join(out, "film")); err == nil || gone == nil {
+		t.Fatalf("the update was not stopped between its two moves: %v", err)
+	}
+	v2.mustReceive(t, out, v2.over(v1), newHasty())
+	v3.mustReceive(t, out, v3.over(v2, v1), newHasty())
+	expect(t, out, v3.files)
+}
