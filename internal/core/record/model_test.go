@@ -137,9 +137,8 @@ func (m *model) apply(d disk, name string, peer disk) (_ disk, signs uint8) {
 		}
 	case "catch up":
 		merge(slices.DeleteFunc(peer.Set.Entries(), func(e record.Entry) bool { return e.Statement.Author.ID() == peer.Node }))
-		for _, p := range peer.Open {
-			d.ReplicaState = d.Adopt([]signed.Message{p.Statement}, d.clock)
-		}
+		proposals, ages := peer.Aged(peer.clock)
+		d.ReplicaState = d.Adopt(proposals, ages, d.clock)
 	}
 	return d, signs
 }

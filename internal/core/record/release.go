@@ -177,7 +177,7 @@ func (r *Record) reason(otherwise statement.Reason) statement.Reason {
 	return otherwise
 }
 
-func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-start) }
+func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-max(start, 0)) }
 
 // CheckReleaseVote reports whether m is voter's vote to release a delivery, in net's epoch.
 func CheckReleaseVote(net *network.Network, m signed.Message, voter identity.ID, id delivery.ID) error {

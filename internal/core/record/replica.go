@@ -63,7 +63,7 @@ type Notes struct {
 type Proposal struct {
 	_         struct{} `cbor:",toarray"`
 	Statement signed.Message
-	Since     time.Duration
+	Since     time.Duration // below zero if it is older than the node's clock
 }
 
 // Merge returns rs with the entries of set, learned at now.
@@ -157,10 +157,20 @@ func (rs ReplicaState) VoteAll(proposals []signed.Message, now time.Duration) (R
 
 // Adopt returns rs with those of a peer's open proposals that the sender signed.
 // A starting node adopts them all, in case it voted for one and forgot.
-func (rs ReplicaState) Adopt(proposals []signed.Message, now time.Duration) ReplicaState {
+//
+// ages says how long the peer has had each, unless the peer is of an earlier version. A proposal keeps its age, and
+// an edit that has lapsed here stays so. Otherwise nodes that restart in turn could pass it round for good.
+func (rs ReplicaState) Adopt(proposals []signed.Message, ages []time.Duration, now time.Duration) ReplicaState {
 	spent := spendingOf(rs.known())
+	for _, p := range rs.Forsaken {
+		spent.counted[p.Statement.Hash()] = true
+	}
 	rs.Open = slices.Clone(rs.Open)
-	for _, m := range proposals {
+	for i, m := range proposals {
+		since := now
+		if i < len(ages) {
+			since -= min(max(ages[i], 0), rs.Set.lapse())
+		}
 		if _, err := parseForVote(m); err != nil {
 			continue // only a later version can read it, so this node never voted for it
 		}
@@ -174,10 +184,18 @@ func (rs ReplicaState) Adopt(proposals []signed.Message, now time.Duration) Repl
 		}
 		if !spent.counted[it.hash] && rs.Set.checkBudget(spent, it, 0) == nil {
 			spent.add(it)
-			rs.Open = append(rs.Open, Proposal{Statement: m, Since: now})
+			rs.Open = append(rs.Open, Proposal{Statement: m, Since: since})
 		}
 	}
 	return rs
+}
+
+// Aged returns the open proposals and their ages at now, for a peer's [ReplicaState.Adopt].
+func (rs ReplicaState) Aged(now time.Duration) (proposals []signed.Message, ages []time.Duration) {
+	for _, p := range rs.Open {
+		proposals, ages = append(proposals, p.Statement), append(ages, now-p.Since)
+	}
+	return proposals, ages
 }
 
 func (rs ReplicaState) proposed(m signed.Message) (*item, error) {

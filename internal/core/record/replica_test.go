@@ -111,7 +111,7 @@ func TestVotesThatANodeNeverGives(t *testing.T) {
 		"a certificate after a cancellation":  {s.replicaState(s.Set(s.handoff[1], s.Cancel()), 0), s.handoff[2]},
 		"a second root":                       {s.replicaState(s.after(), 0), otherSeal},
 		"a second root beside an open seal":   {vote(t, s.replicaState(s.Set(), 0), s.handoff[1], 0), otherSeal},
-		"a second root beside an adopted one": {s.replicaState(s.Set(), 0).Adopt(s.handoff[1:2], 0), otherSeal},
+		"a second root beside an adopted one": {s.replicaState(s.Set(), 0).Adopt(s.handoff[1:2], nil, 0), otherSeal},
 		"a second root long after a seal":     {vote(t, s.replicaState(s.Set(), 0), s.handoff[1], 0).Lapse(1000 * time.Hour), otherSeal},
 		"recipient 1,001":                     {old.replicaState(old.after(), 0), s.Sign(s.Sender.Key, crowd)},
 		"a revocation after the release":      {s.replicaState(s.after(s.releaseVotes(4)...), 0), s.Revoke(s.bob)},

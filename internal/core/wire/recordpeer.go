@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"baton/internal/core/codec"
 	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
@@ -113,6 +115,7 @@ type ItemsReply struct{ Items codec.List[*Item] }
 type Item struct {
 	Entries     codec.List[record.Entry]   `cbor:",omitempty"`
 	Open        codec.List[signed.Message] `cbor:",omitempty"`
+	Ages        codec.List[time.Duration]  `cbor:",omitempty"`         // of Open
 	InviteState []byte                     `cbor:"Standing,omitempty"` // an encoded record.InviteState
 	Filing      []byte                     `cbor:",omitempty"`         // an encoded record.Filing
 	// Deputation is what record.OpenDeputation takes.

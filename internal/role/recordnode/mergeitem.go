@@ -215,7 +215,7 @@ func (n *node) checkDelivery(id delivery.ID, item *wire.Item, vouched bool, sinc
 // adopt returns rs with the open proposals of a peer's item.
 func (t *txn) adopt(rs record.ReplicaState, item *wire.Item) record.ReplicaState {
 	if len(item.Open) > 0 {
-		rs = rs.Adopt(item.Open, t.now)
+		rs = rs.Adopt(item.Open, item.Ages, t.now)
 		for _, p := range rs.Open { // those who voted for them may be leaving
 			t.want(rs.Set.ID(), record.Attachments(p.Statement))
 		}

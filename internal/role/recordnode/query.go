@@ -247,9 +247,7 @@ func (s *store) item(key digest.Hash, request wire.ItemsRequest) (*wire.Item, er
 		if item.Entries, item.Next = rs.Set.Page(request.Have, request.From, wire.PageBytes); item.Next != nil {
 			return item, nil
 		}
-		for _, p := range rs.Open {
-			item.Open = append(item.Open, p.Statement)
-		}
+		item.Open, item.Ages = rs.Aged(s.clock.now())
 		size := 0
 		for _, data := range scan(tx.Bucket(attachmentsBucket), key[:], nil) {
 			if size += len(data); !request.Attached || size > wire.MaxAttachedBytes {
