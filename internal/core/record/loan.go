@@ -52,17 +52,17 @@ func (rs ReplicaState) tooLateFor(it *item, r *Record) bool {
 	case kindCancellation: // a cancellation promises nothing, and may let the other nodes release
 		return r.Release != nil
 	}
-	if it.servesBorrowers(r) {
+	if it.servesBorrowers(r.Lineage) {
 		return r.Release != nil || rs.Ending()
 	}
 	frees := it.kind() == kindRevoke && !rs.Set.promises(it) // such a revocation promises nothing either
-	return r.Ended() || !frees && (rs.Ending() || rs.hasExpired(func(*item) bool { return true }))
+	return r.Ended() || !frees && (rs.Ending() || rs.Set.hasExpiry(rs.Node, anyEpoch))
 }
 
-// servesBorrowers reports whether the item is of use even if r has ended for its own recipients: what is kept for
+// servesBorrowers reports whether the item is of use even if a lender has ended for its own recipients: what is kept for
 // one patch can be kept for the next, and can be moved for them.
-func (it *item) servesBorrowers(r *Record) bool {
-	return it.kind() == kindLoan || it.onlyWidens() && len(r.LentTo) > 0
+func (it *item) servesBorrowers(l Lineage) bool {
+	return it.kind() == kindLoan || it.onlyWidens() && len(l.LentTo) > 0
 }
 
 // Expiring reports whether the node should sign its [statement.Expiry] at now.
@@ -84,13 +84,15 @@ func (rs ReplicaState) Expire(key *identity.Key, now time.Duration) ReplicaState
 
 // Expired reports whether the node has signed its [statement.Expiry] in rs.Epoch.
 func (rs ReplicaState) Expired() bool {
-	return rs.hasExpired(func(it *item) bool { return it.epoch == rs.Epoch })
+	return rs.Set.hasExpiry(rs.Node, func(in statement.Epoch) bool { return in == rs.Epoch })
 }
 
-// hasExpired reports whether the node has signed an expiry for which fits returns true.
-func (rs ReplicaState) hasExpired(fits func(*item) bool) bool {
-	return slices.ContainsFunc(rs.Set.frame().common, func(it *item) bool { return it.kind() == kindExpiry && it.author == rs.Node && fits(it) })
+// hasExpiry reports whether node has signed an expiry in an epoch that fits.
+func (s *Set) hasExpiry(node identity.ID, fits func(statement.Epoch) bool) bool {
+	return slices.ContainsFunc(s.frame().common, func(it *item) bool { return it.kind() == kindExpiry && it.author == node && fits(it.epoch) })
 }
+
+func anyEpoch(statement.Epoch) bool { return true }
 
 // lapsed reports whether a quorum of one epoch has signed its expiry.
 func (s *Set) lapsed() bool {

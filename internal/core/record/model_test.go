@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/core/codec"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/lab/kit/long"
@@ -130,6 +131,8 @@ func (m *model) apply(d disk, name string, peer disk) (_ disk, signs uint8) {
 	case "release":
 		if rs, voted := d.Release(m.Nodes[0], d.clock); voted {
 			d.ReplicaState, signs = rs, signedRelease
+		} else if d.ReplicaState = d.Expire(m.Nodes[0], d.clock); d.Expired() { // which ends a lender as a release would
+			signs = signedRelease
 		}
 	case "wait":
 		if len(d.Open) > 0 { // time changes nothing else in these races
@@ -239,6 +242,30 @@ func TestNoPromiseIsReleased(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestNoPromiseToALendersRecipientsExpires(t *testing.T) {
+	t.Parallel()
+	plain, expiring := newScene(5, statement.Offer{}), newScene(5, statement.Offer{Expires: time.Hour})
+	for name, r := range map[string]race{
+		"recipient": {plain, plain.after(plain.loan(), plain.Complete(plain.bob)), plain.Name(plain.carol)},
+		"no expiry": {expiring, expiring.after(expiring.loan()), expiring.Terms(statement.Terms{})},
+	} {
+		for _, lapses := range []bool{false, true} {
+			if o := explore(r, 1, lapses); o.promised == 0 || o.released == 0 || o.promisedAndReleased > 0 {
+				t.Errorf("%s, lapses=%v: %+v", name, lapses, o)
+			}
+		}
+	}
+}
+
+func TestACancelledLenderIsWidenedAndNotReleased(t *testing.T) {
+	t.Parallel()
+	s := newScene(5, statement.Offer{})
+	widening := s.Sign(s.Sender.Key, statement.Amendment{Delivery: s.ID, Seq: 10, Holders: roster.Filter{Regions: []string{"asia"}}})
+	if o := explore(race{s, s.after(s.loan(), s.Cancel()), widening}, 1, true); o.promised == 0 || o.released > 0 {
+		t.Errorf("%+v", o)
 	}
 }
 

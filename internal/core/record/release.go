@@ -44,13 +44,13 @@ func (s *Set) releaseOf(node identity.ID) (first *item) {
 	return first
 }
 
-// Late reports whether the node voted to release, or inherited such votes, before it knew of a promise among
-// entries. If so, the sender must not count on this node's having stored them.
+// Late reports whether the node voted to release, inherited such votes or signed its expiry, before it knew of a
+// promise among entries. If so, the sender must not count on this node's having stored them.
 func (rs ReplicaState) Late(entries []Entry) bool {
 	own := rs.Set.releaseOf(rs.Node)
-	return rs.Ending() && slices.ContainsFunc(entries, func(e Entry) bool {
+	return (rs.Ending() || len(rs.Overdue) > 0) && slices.ContainsFunc(entries, func(e Entry) bool {
 		it, err := parse(e)
-		return err == nil && rs.Set.promises(it) && (rs.Inherited || it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(rs.Overdue, it.hash))
+		return err == nil && rs.Set.promises(it) && (rs.Inherited || own != nil && it.seq > own.body.(statement.ReleaseVote).Seen || slices.Contains(rs.Overdue, it.hash))
 	})
 }
 

@@ -41,7 +41,7 @@ type Notes struct {
 	Termed  time.Duration `cbor:",omitempty"` // when the node last learned of a new expiry or keep period
 	Fetched time.Duration `cbor:",omitempty"` // when the node last learned of a download's progress
 	Revoked time.Duration `cbor:",omitempty"` // when the node last learned of a revocation
-	Overdue []digest.Hash `cbor:",omitempty"` // the promises that the node learned of after its vote to release
+	Overdue []digest.Hash `cbor:",omitempty"` // the promises that the node learned of after its vote to release, or its expiry
 	// Lapsed is how much of each budget is used by proposals that the node no longer waits for. The votes for them
 	// stay valid.
 	Lapsed map[signed.Kind]int `cbor:",omitempty"`
@@ -73,9 +73,9 @@ func (rs ReplicaState) Merge(set *Set, now time.Duration) ReplicaState {
 		return rs
 	}
 	certified := old.Certified()
-	voted := old.releaseOf(rs.Node) != nil
+	voted, expired := old.releaseOf(rs.Node) != nil, old.hasExpiry(rs.Node, anyEpoch)
 	for _, it := range rs.Set.since(old) {
-		if voted && rs.Set.promises(it) {
+		if (voted || expired && !it.servesBorrowers(rs.Set.Lineage())) && rs.Set.promises(it) {
 			rs.Overdue = append(slices.Clip(rs.Overdue), it.hash)
 		}
 		if isProposed(it.kind()) {
