@@ -27,7 +27,6 @@ import (
 	"baton/internal/remote/follow"
 	"baton/internal/remote/lookup"
 	"baton/internal/remote/quorum"
-	"baton/internal/system/wait"
 )
 
 // A run performs the jobs that one [upload.Machine] asks for: encoding rows, checking receipts and calling the
@@ -40,7 +39,6 @@ type run struct {
 	known   *record.Record // what an earlier run put on record, or nil
 	// admitted is set by the Admit job, before any job that needs it.
 	admitted *statement.Admitted
-	declared chan struct{} // is closed once the attempt's version and loan statements are on record
 
 	mu       sync.Mutex
 	lotRoots []digest.Hash
@@ -75,10 +73,7 @@ func (s *send) upload(ctx context.Context, known *record.Record) (Result, error)
 	if err != nil {
 		return Result{}, err
 	}
-	r := &run{send: s, encoder: e, known: known, declared: make(chan struct{}), lotRoots: make([]digest.Hash, e.g.Lots())}
-	if s.attempt.Edition == nil {
-		close(r.declared)
-	}
+	r := &run{send: s, encoder: e, known: known, lotRoots: make([]digest.Hash, e.g.Lots())}
 	config, err := r.config()
 	if err != nil {
 		return Result{}, err
@@ -180,9 +175,6 @@ func (r *run) work(ctx context.Context, job machine.Job) (event machine.Event, e
 			return nil, context.Cause(ctx)
 		}
 		if err := r.awaitSaved(); err != nil {
-			return nil, err
-		}
-		if err := wait.Until(ctx, r.declared); err != nil {
 			return nil, err
 		}
 		if err := r.checkSource(ctx); err != nil {

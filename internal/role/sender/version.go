@@ -177,11 +177,8 @@ func (r *run) declare(ctx context.Context) error {
 	}
 	if err := r.Progress.Retry(ctx, func() error { return r.records.Propose(ctx, r.admitted.ID, statements, attachments) }); err != nil {
 		return err
-	} else if err := r.borrow(ctx); err != nil {
-		return err
 	}
-	close(r.declared)
-	return nil
+	return r.borrow(ctx)
 }
 
 // markReplaced notes in the earlier version's record that its successor is handed off, and completes the result.
