@@ -18,7 +18,8 @@ const gatewayListLife = time.Minute
 var errRestricted = fault.WithHint(errors.New("this computer reaches relays only through gateways, and the delivery is restricted to regions or volunteers that have none"),
 	"use another connection, or have the sender allow a gateway's region or volunteer with `baton widen`, and then start again")
 
-var errNoMiddle = errors.New("it has no open port, and a restricted delivery passes no middle relay")
+// ErrNoMiddle is why an outbound-only relay is not asked for the pieces of a restricted delivery.
+var ErrNoMiddle = fault.Later.Errorf("it has no open port, and a restricted delivery passes no middle relay")
 
 // Within returns a client like c for a delivery's pieces. It uses only the gateways that the delivery's restriction
 // allows, and opens no stream through a middle relay.

@@ -32,7 +32,7 @@ type Stream struct {
 // Dial opens a stream to peer. ctx bounds only the dial.
 func (c *Client) Dial(ctx context.Context, peer network.Peer) (*Stream, error) {
 	if !c.detour.only.IsZero() && network.OutboundOnly(peer.Addr) {
-		return nil, errNoMiddle
+		return nil, ErrNoMiddle
 	}
 	opened, err := c.connect(ctx, peer, streamProtocol)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 
 // relay-0 is the last holder of some lots, which are on a disk that is not in place. A rest does not wait for those.
 func TestADrainThatIsOrderedAsARestBeginsWaitsForMissingLots(t *testing.T) {
+	ct.Quick(t)
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
 		id, last := c.Send("film", 1e5, "--to bob"), c.Relays()[0]
 		c.Send("other", 1e5, "--to bob")

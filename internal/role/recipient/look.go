@@ -91,6 +91,9 @@ func (l *Look) Listing(ctx context.Context) (*listing.Listing, error) {
 
 // piece asks one relay for a sealed piece, which it checks.
 func (l *Look) piece(ctx context.Context, relay network.Peer, index int, refer func(...network.Peer)) ([]byte, error) {
+	if !l.Holders.IsZero() && network.OutboundOnly(relay.Addr) { // a relay that is not upgraded would serve it
+		return nil, transport.Blame(relay, transport.ErrNoMiddle)
+	}
 	pass := l.Passes[int(relay.ID[0])%len(l.Passes)] // relays that lag an epoch know only some of the nodes
 	reply, err := transport.Do(ctx, l.opts.Client, relay, wire.ListingPiece, wire.ListingRequest{Pass: pass, Index: index})
 	if _, refused := errors.AsType[*wire.Refusal](err); refused || err == nil {

@@ -51,7 +51,10 @@ func (r *relay) listingPiece(ctx context.Context, from identity.ID, request wire
 		})
 	}
 	if reply.Lead == nil {
-		reply.Holders = r.keeper.Refer(a.ID, lot)
+		var leftOut bool
+		if reply.Holders, leftOut = r.keeper.Refer(a.ID, lot); leftOut && len(reply.Holders) == 0 {
+			return reply, hold.ErrRestricted
+		}
 	}
 	return reply, err
 }
