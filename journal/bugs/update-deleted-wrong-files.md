@@ -12,3 +12,6 @@ The first came from guessing by Unicode's tables how a drive spells names. Now a
 The second came from cutting by every earlier version. Cutting only by the latest one would be wrong for a copy that has missed a version. So the update looks for the latest version that the folder may have been, by the files that each version brought, and cuts from there on. Where a version only cut files, the notes of arrivals decide.
 
 That fix broke going back a version and forward again, which the random play of versions found: the later arrival was still noted, so its cut frame looked put back. Receiving an older version now deletes such notes. Going back may also replace a later version's proved files, as it could before.
+
+A second model found two more cut files that stayed. What a part had brought was taken for a sign of a whole update (TestWhatAPartBroughtDoesNotSaveACutFile). And an arrival was noted by a home that could prove no cut file (TestACutFileThatCouldNotBeProvedGoesAfterACheck).
+One case stays, and is shown by copy-keeps-a-cut-scene. After a version that only cuts, a copy that missed it has the very bytes of a folder in which the files were put back. They are kept, and named.

@@ -2,7 +2,7 @@
 - Rows: A1 of the list at 9f0f77b
 - Scripts: the eight that end in `replaces-own-file`, update-overwrites-another-senders-folder
 - Tests: TestAnUpdateDestroysNoBytesOfTheUsersUnlessTheyAreNamed, TestAnUpdateJudgesAFolderByItsFiles, TestEitherKindOfNoteLetsAnUntouchedFolderUpdate, TestReleasedVersionsGoOn
-- State: mended
+- State: mended; some untouched folders of 9f0f77b need `--replace`
 - Cost: each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first
 
 Found by a model that tested updates. `--overwrite` replaced a grade of the user's, or all of another sender's folder, and signed. It took only a renamed or copied folder, a part taken first, a second drive, another home, a read error in the home, or 33 missed versions.
@@ -16,5 +16,11 @@ What was tried on the way:
 - The plan was to delete the notes of arrivals. They stay, but only as a reason to keep a cut file, and for the page to offer a folder.
 - An update that 9f0f77b had half done can't be proved by marks, since the neighbours are gone. Its remaining files count if they have their size and time. The stored test data has no times, and was refused, so a folder in which no file has its time goes by sizes, as that release would have.
 - The refusal of cut files first applied to parts too, which an old test caught.
+
+A second model then tested the fix, and found these:
+- A file that was saved between its proof and its rename was lost. [The plan](update-stopped-halfway.md) checks each file again as it moves it (TestAnUpdateIsTakenBackIfTheUserSavesAFileDuringIt).
+- The allowance for 9f0f77b's half-done updates also applied to this program's, covered cut files, and stored the user's bytes as the sender's. It now needs a merge without a plan, and stores nothing.
+- A part that 9f0f77b had received was refused, since its edge pieces reach into files that are not there. Those pieces are now fetched (TestAPartThatHasOnlyMarksIsProvedWithTheRelaysHelp). No proof exists once the relays have deleted them, or for a user who is revoked from that version, and the pieces of a patch are not fetched. Trusting the time there was rejected: a tagger writes at a file's edge, and keeps its time.
+- A package of one file was listed as ".", and the hint named a version that the user never had (TestARefusalNamesTheVersionThatTheUserSignedFor).
 
 A file of the right size is known to be in the way only after the download, so a second refusal can follow the first. The download is kept.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"baton"
+	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 )
 
@@ -117,5 +118,73 @@ func TestAFolderCanGoBackAVersionAndForwardAgain(t *testing.T) {
 		mine := s.receive(s.bob, s.send("--replaces", v3.id).id, out, "--overwrite").Path
 		s.run(s.bob, []string{"receive", v2.id, "--out", out, "--overwrite"})
 		equal(s, "the folder is the second version", maps.Equal(s.files(mine), second), true)
+	})
+}
+
+func (s *studio) forgetSums(user *cluster.User) {
+	for _, note := range ct.Must(filepath.Glob(filepath.Join(user.Home, "work", "received", "*", "sums*")))(s) {
+		ct.Check(s, os.Remove(note))
+	}
+}
+
+func TestAPartThatHasOnlyMarksIsProvedWithTheRelaysHelp(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		s.run(s.bob, []string{"receive", v1.id, "--out", out, "--only", "00[56].dpx"})
+		s.forgetSums(s.bob)
+		painted := filepath.Join(out, "reel", frame(6))
+		sent := ct.Must(os.Stat(painted))(s).ModTime()
+		s.write(painted, string(make([]byte, frameBytes)))
+		ct.Check(s, os.Chtimes(painted, sent, sent))
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		s.run(s.bob, []string{"receive", v2.id, "--out", out, "--overwrite", "--only", frame(5)})
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out, "--overwrite"), 5, frame(6))
+		shortcut := filepath.Join(s.TempDir(), "shortcut")
+		ct.Check(s, os.Symlink(out, shortcut))
+		s.receive(s.bob, v2.id, shortcut, "--overwrite", "--replace", painted)
+	})
+}
+
+func TestARefusalNamesTheVersionThatTheUserSignedFor(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		s.reel = filepath.Join(s.reel, frame(0))
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		mine, latest := s.receive(s.bob, v1.id, out).Path, v1
+		ct.Check(s, os.RemoveAll(filepath.Join(s.bob.Home, "work", "received")))
+		for _, text := range []string{"second", "third"} {
+			s.write(s.reel, text)
+			latest = s.send("--replaces", latest.id)
+		}
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", latest.id, "--out", out, "--overwrite"), 5, "baton check "+v1.id[:12])
+		s.run(s.bob, []string{"check", v1.id, mine})
+		equal(s, "the changed file", s.receive(s.bob, latest.id, out, "--overwrite").Changes.Changed[0], frame(0))
+	})
+}
+
+func TestACutFileThatCouldNotBeProvedGoesAfterACheck(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		mine := s.receive(s.bob, v1.id, out).Path
+		ct.Check(s, os.RemoveAll(filepath.Join(s.bob.Home, "work", "received")))
+		ct.Check(s, os.Remove(filepath.Join(s.reel, frame(7))))
+		v2 := s.send("--replaces", v1.id)
+		s.run(s.bob, []string{"receive", v2.id, "--out", out, "--overwrite"}, frame(7))
+		s.run(s.bob, []string{"check", v1.id, mine})
+		s.receive(s.bob, v2.id, out, "--overwrite")
+	})
+}
+
+func TestWhatAPartBroughtDoesNotSaveACutFile(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		s.receive(s.bob, v1.id, out)
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		s.receive(s.bob, v2.id, s.TempDir())
+		s.render(frame(9))
+		v3 := s.send("--replaces", v2.id)
+		s.run(s.bob, []string{"receive", v3.id, "--out", out, "--overwrite", "--only", frame(5)})
+		s.receive(s.bob, v3.id, out, "--overwrite")
 	})
 }

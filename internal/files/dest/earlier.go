@@ -21,6 +21,7 @@ type Version struct {
 	Sums    filesum.ByEntry // of the files that were verified
 	Signed  bool            // the user has received all of it
 	Arrived bool            // the destination's path has once led to all of it
+	Tried   bool            // an earlier receive of it, or of a part, has used that path
 }
 
 // A Series says that a package is a later version.
@@ -89,17 +90,23 @@ func (d *Dest) findBase(ctx context.Context) (int, error) {
 		}
 	}
 	for ; len(whole) > 1 && d.present[0] != absent; whole = whole[1:] {
-		if before, err := d.predates(ctx, versions[whole[0]], versions[whole[0]+1:]); err != nil || !before {
+		if before, err := d.predates(ctx, versions, whole[0]); err != nil || !before {
 			return whole[0] - 1, err
 		}
 	}
 	return whole[0] - 1, nil
 }
 
-// predates reports whether the tree has never been turned into v. It then has nothing that v brought, and
-// something as it was before v. Where the files can't tell, as when v only cut some, the arrivals do.
-func (d *Dest) predates(ctx context.Context, v *Version, older []*Version) (bool, error) {
+// predates reports whether the tree has never been turned into v, the nth of some versions. It then has nothing that v brought, and
+// something as it was before v. Where the files can't tell, as when v only cut some or a
+// part may have brought them, the arrivals do.
+func (d *Dest) predates(ctx context.Context, versions []*Version, nth int) (bool, error) {
+	v, older := versions[nth], versions[nth+1:]
 	before := !v.Arrived && slices.ContainsFunc(older, func(o *Version) bool { return o.Arrived })
+	if before && slices.ContainsFunc(versions[:nth+1], func(o *Version) bool { return o.Tried }) &&
+		!slices.ContainsFunc(versions[:nth], func(o *Version) bool { return o.Arrived }) {
+		return true, nil
+	}
 	prior := max(slices.IndexFunc(older, func(o *Version) bool { return o.Signed }), 0)
 	places := make([][]int, len(older))
 	for n, o := range older {

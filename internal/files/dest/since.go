@@ -84,4 +84,9 @@ func (d *Dest) removed(base *ancestor) []string {
 	})
 }
 
-func shownPath(l *listing.Listing, i int) string { return cmp.Or(l.Inner(i), l.Name) }
+func shownPath(l *listing.Listing, i int) string {
+	if i == 0 {
+		return l.Name
+	}
+	return l.Inner(i)
+}

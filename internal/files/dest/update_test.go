@@ -133,6 +133,9 @@ func TestAStoppedUpdateKeepsWhatHasChangedSince(t *testing.T) {
 	out, opts := treetest.Write(t, t.TempDir(), v1.files), v2.over(v1)
 	_, err := v2.receive(t.Context(), out, opts, killedAt("film/b"))
 	refused(t, err, "film")
+	if HalfMerged(filepath.Join(out, PartialName(v2.listing, opts))) {
+		t.Error("it passes for the update of an earlier release, whose files need no proof")
+	}
 	treetest.Write(t, out, files{"film/c": "u", "film/e": "us", PartialName(v2.listing, opts) + "/tree/film/b": "XX"})
 	must(t, DiscardAt(filepath.Join(out, PartialName(v2.listing, opts))))
 	expect(t, filepath.Join(out, "film"), files{"a": "22", "b": "1", "c": "u", "d": "22", "e": "us"})

@@ -8,6 +8,7 @@ import (
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/files/dest"
+	"baton/internal/system/disk"
 )
 
 // consentFor returns o.Consent, with the entries of l that o.ReplacePaths name.
@@ -16,7 +17,7 @@ func (o Options) consentFor(l *listing.Listing) (dest.Consent, error) {
 	if len(o.ReplacePaths) == 0 {
 		return consent, nil
 	}
-	out, err := filepath.Abs(o.Out)
+	out, _, err := disk.Locate(o.Out)
 	if err != nil {
 		return consent, fault.Local.Wrap(err)
 	}
@@ -44,8 +45,8 @@ func (o Options) consentFor(l *listing.Listing) (dest.Consent, error) {
 
 // entriesAt returns the entries that a path leads to, from the working folder or from any of some others.
 func entriesAt(entries map[string]int, path string, from ...string) (meant []int) {
-	plain, _ := filepath.Abs(path) // without a working folder, the other readings remain
-	readings := []string{plain}
+	around, _, _ := disk.Locate(filepath.Dir(filepath.Clean(path))) // if that fails, the other readings remain
+	readings := []string{filepath.Join(around, filepath.Base(path))}
 	for _, folder := range from {
 		if filepath.IsLocal(path) && filepath.Clean(path) != "." {
 			readings = append(readings, filepath.Join(folder, path))

@@ -11,8 +11,10 @@ import (
 
 	"baton/internal/core/digest"
 	"baton/internal/core/filesum"
+	"baton/internal/core/geometry"
 	"baton/internal/core/listing"
 	"baton/internal/core/merkle"
+	"baton/internal/engine/download"
 	"baton/internal/files/dest"
 	"baton/internal/system/buffer"
 	"baton/internal/system/progress"
@@ -70,21 +72,27 @@ func (r *reception) deriveSumsOf(ctx context.Context, e *earlier, wanted []int, 
 		return err
 	}
 	defer files.Close()
-	sums, err := r.sumsByMarks(ctx, e, files, wanted)
+	sums, err := r.sumsByMarks(ctx, e, files, wanted, looks)
 	if err != nil {
 		return err
 	}
 	// An update by such a release may have been stopped, after it had replaced some neighbours. It has left the hashes
-	// of the cut files. It was about to replace the others, and may still do so unless a time singles one out as edited.
-	cut, layout := e.memo.CutHashes(), e.Listing.Layout()
+	// of the cut files. It was about to replace the others, and this run may still do so unless a time singles one out
+	// as edited. That proves nothing, so their sums are not kept.
+	cut, layout, heirs := e.memo.CutHashes(), e.Listing.Layout(), e.Listing.Counterparts(r.pkg.listing)
 	timed := slices.ContainsFunc(looks, func(look dest.Look) bool { return look.SameTime })
 	for _, i := range wanted {
 		_, proved := sums[i]
-		if begun := r.halfMerged && (looks[i].SameTime || !timed); !proved && (begun || cut[i] != digest.Hash{}) {
-			size := e.Listing.Entries[i].Size
-			if sum, hash, err := hashFile(ctx, files, listing.Range{Off: layout[i] - size, Length: size}, e.record.Whole().PieceBytes); err == nil && (begun || hash == cut[i]) {
-				sums[i] = sum
-			}
+		begun := r.halfMerged && heirs[i] >= 0 && (looks[i].SameTime || !timed)
+		if proved || !begun && cut[i] == (digest.Hash{}) {
+			continue
+		}
+		size := e.Listing.Entries[i].Size
+		sum, hash, err := hashFile(ctx, files, listing.Range{Off: layout[i] - size, Length: size}, e.record.Whole().PieceBytes)
+		if err == nil && hash == cut[i] {
+			sums[i] = sum
+		} else if err == nil && begun {
+			e.Sums[i] = sum
 		}
 	}
 	maps.Copy(e.Sums, sums)
@@ -92,12 +100,43 @@ func (r *reception) deriveSumsOf(ctx context.Context, e *earlier, wanted []int, 
 	return nil
 }
 
-// sumsByMarks returns the sums of those wanted files whose pieces all match their marks.
-func (r *reception) sumsByMarks(ctx context.Context, e *earlier, files contents, wanted []int) (filesum.ByEntry, error) {
-	sums := filesum.ByEntry{}
-	key, err := PackageKey(ctx, Options{Home: r.Home, Client: r.Client, Progress: progress.New(r.Progress.Warn), Delivery: e.ID, Records: r.Records, Record: e.record})
+// pieceSums hold, for each piece whose true bytes were seen, the sum of each file's part of it.
+type pieceSums struct {
+	geometry geometry.Geometry
+	layout   listing.Layout
+	parts    [][]filesum.Sum
+}
+
+func (p *pieceSums) note(index int, plain []byte) {
+	p.parts[index] = nil
+	for span := range p.layout.Spans(rangeOf(p.geometry, index)) {
+		p.parts[index] = append(p.parts[index], filesum.Of(plain[span.From:span.To]))
+	}
+}
+
+// join returns the sums of the files whose pieces were all seen.
+func (p *pieceSums) join() filesum.ByEntry {
+	sums, gapped := filesum.ByEntry{}, map[int]bool{}
+	for index := range between(p.geometry.ListingPieces(), len(p.parts)) {
+		for at, span := range slices.Collect(p.layout.Spans(rangeOf(p.geometry, index))) {
+			if p.parts[index] == nil {
+				gapped[span.Entry] = true
+			} else {
+				sums[span.Entry] = sums[span.Entry].Append(p.parts[index][at], span.To-span.From)
+			}
+		}
+	}
+	maps.DeleteFunc(sums, func(entry int, _ filesum.Sum) bool { return gapped[entry] })
+	return sums
+}
+
+// sumsByMarks returns the sums of the files whose pieces all match their marks. A file that looks untouched may lack
+// only its first and last piece, since a neighbour is missing or has changed. Those come from the relays, if they can.
+func (r *reception) sumsByMarks(ctx context.Context, e *earlier, files contents, wanted []int, looks []dest.Look) (filesum.ByEntry, error) {
+	opts := Options{Home: r.Home, Client: r.Client, Progress: progress.New(r.Progress.Warn), Delivery: e.ID, Records: r.Records, Record: e.record}
+	key, err := PackageKey(ctx, opts)
 	if err != nil { // the user may have been revoked from it
-		return sums, context.Cause(ctx)
+		return filesum.ByEntry{}, context.Cause(ctx)
 	}
 	marks, err := openMarks(e.memo)
 	if err != nil {
@@ -105,30 +144,28 @@ func (r *reception) sumsByMarks(ctx context.Context, e *earlier, files contents,
 	}
 	defer marks.close()
 	g, layout := e.record.Whole(), e.Listing.Layout()
-	var ranges []listing.Range
+	seen, sealed := &pieceSums{g, layout, make([][]filesum.Sum, g.Pieces())}, buffer.New(g.SealedBytes())
+	p, next := &knownPackage{geometry: g, packageKey: key, files: files}, 0
+	var edges download.Pieces
 	for _, i := range wanted {
-		size := e.Listing.Entries[i].Size
-		ranges, sums[i] = append(ranges, listing.Range{Off: layout[i] - size, Length: size}), 0
-	}
-	p, sealed := &knownPackage{geometry: g, packageKey: key, files: files}, buffer.New(g.SealedBytes())
-	for _, index := range piecesOf(g, ranges) {
-		spans := layout.Spans(rangeOf(g, index))
-		read := marks.has(index) && p.seal(ctx, index, sealed, func(plain []byte) {
-			for span := range spans {
-				if before, open := sums[span.Entry]; open {
-					sums[span.Entry] = before.Append(filesum.Of(plain[span.From:span.To]), span.To-span.From)
-				}
+		first, last := pieceAt(g, layout[i]-e.Listing.Entries[i].Size), pieceAt(g, layout[i]-1)
+		for next = max(next, first); next <= last && ctx.Err() == nil; next++ {
+			if !marks.has(next) || p.seal(ctx, next, sealed, func(plain []byte) { seen.note(next, plain) }) != nil || !marks.match(next, [markBytes]byte(sealed)) {
+				seen.parts[next] = nil
 			}
-		}) == nil
-		if ctx.Err() != nil {
-			return nil, context.Cause(ctx)
-		} else if !read || !marks.match(index, [markBytes]byte(sealed)) {
-			for span := range spans {
-				delete(sums, span.Entry)
+		}
+		gaps := slices.Collect(filter(between(first, last+1), func(index int) bool { return seen.parts[index] == nil }))
+		if looks[i].SameTime && !slices.ContainsFunc(gaps, func(index int) bool { return index != first && index != last }) {
+			for _, index := range gaps {
+				edges.Add(index)
 			}
 		}
 	}
-	return sums, nil
+	sums := seen.join()
+	if edges.Len() > 0 && e.record.Patch() == nil && fetchPieces(ctx, opts, edges, seen.note) == nil { // no relay has a patch's whole pieces
+		sums = seen.join()
+	}
+	return sums, context.Cause(ctx)
 }
 
 // hashFile returns the sum of the file that lies at a range of the contents, and its hash as [memo.Memo.CutHashes] has it.

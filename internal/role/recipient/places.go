@@ -45,13 +45,16 @@ func (r *reception) noteArrival(extra []string) {
 	for _, e := range r.later { // what they had cut is back, and not by the user's hand
 		arrivalsOf(r.Home, e.ID).Forget(func(partial string) bool { return r.isOut(filepath.Dir(partial)) })
 	}
-	if r.series == nil || r.Consent.Update || len(extra) == 0 {
+	judged := r.Consent.Update && slices.ContainsFunc(r.earlier, func(e *earlier) bool { return len(e.Sums) > 0 })
+	if r.series == nil || judged || len(extra) == 0 {
 		_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full disk under the home must not fail the receive
 	}
 }
 
-func (r *reception) arrivedHere(id delivery.ID) bool {
-	return slices.ContainsFunc(ReceivedInto(r.Home, id), r.isOut)
+// locate tells v what the notes say of the destination.
+func (r *reception) locate(v *dest.Version) {
+	v.Arrived = slices.ContainsFunc(ReceivedInto(r.Home, v.ID), r.isOut)
+	v.Tried = slices.ContainsFunc(foldersAround(placesOf(r.Home, v.ID)), r.isOut)
 }
 
 // isOut reports whether a folder that an earlier run used is the destination.

@@ -108,7 +108,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	if err := t.run(ctx, r, len(s.Only)+len(s.Entries) == 0); err != nil {
-		return Result{}, r.suggestUpdate(err)
+		return Result{}, r.suggestUpdate(ctx, err)
 	}
 	extra, changes := r.nameExtra(ctx), r.dest.Changes()
 	if r.filling != nil {

@@ -60,7 +60,8 @@ func (r *reception) findSeries(ctx context.Context) error {
 		return err
 	}
 	_, absent := os.Lstat(r.target())
-	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete, Arrived: r.arrivedHere(r.Delivery)}
+	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete}
+	r.locate(this)
 	this.Sums, _ = r.pkg.memo.Sums() // the commit brings them too
 	r.series = &dest.Series{This: this}
 	for _, e := range r.later {
@@ -144,7 +145,8 @@ func (r *reception) loadEarlier(ctx context.Context, id delivery.ID) (_ *earlier
 	if e.memo, err = memo.Open(r.Home, id); err != nil {
 		return nil, err
 	}
-	e.Signed, e.Arrived = me.State == record.Complete, r.arrivedHere(id)
+	e.Signed = me.State == record.Complete
+	r.locate(&e.Version)
 	e.Sums, err = e.memo.Sums()
 	return e, err
 }
@@ -170,23 +172,45 @@ func (r *reception) limitConsent() {
 }
 
 // suggestUpdate gives the next step to a user in whose folder something is in the way of a later version.
-func (r *reception) suggestUpdate(err error) error {
+func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 	way, inTheWay := errors.AsType[*dest.InTheWay](err)
 	if !inTheWay || way.Blocked || r.series == nil {
 		return err
 	}
-	replaced := r.wholeRecord().Replaces()
-	check := fmt.Sprintf("if the folder holds the earlier version, show that with `baton check %s %s`, and run the same command again", replaced.Short(), printable.Text(r.target()))
-	const yours = "they may be your own: move them away, or give up each with --replace PATH, and run the same command again"
-	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return e.ID == replaced }); {
+	switch {
 	case r.isPartOfChanges() && len(way.Entries) > 0:
 		return fault.WithHint(err, "this version carries only changes, and its other files may need these as they are: receive all of it with --overwrite, or this part into another folder")
 	case !r.Consent.Update:
 		return fault.WithHint(err, "if that is an earlier version, add --overwrite to turn it into this one; or receive into another folder")
-	case len(r.earlier) == 0:
-		return fault.WithHint(err, "this home has received no earlier version: "+check+"; or receive into another folder")
-	case at < 0 || len(r.earlier[at].Sums) == 0:
-		return fault.WithHint(err, check+"; otherwise "+yours)
 	}
-	return fault.WithHint(err, yours)
+	const yours = "they may be your own: move them away, or give up each with --replace PATH, and run the same command again"
+	check := func(id delivery.ID) string {
+		return fmt.Sprintf("if the folder holds the earlier version, show that with `baton check %s %s`, and run the same command again", id.Short(), printable.Text(r.target()))
+	}
+	signed := r.latestSigned(ctx)
+	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return signed != nil && e.ID == signed.ID }); {
+	case signed == nil && len(r.earlier) == 0:
+		return fault.WithHint(err, "you have received no earlier version: receive into another folder; or first receive that version into this one, which compares the files as `baton check` does")
+	case signed == nil, at >= 0 && len(r.earlier[at].Sums) > 0:
+		return fault.WithHint(err, yours)
+	case at >= 0:
+		return fault.WithHint(err, check(signed.ID)+"; otherwise "+yours)
+	case len(signed.Release) > 0 || signed.OnlyLent():
+		return fault.WithHint(err, "this home lacks the file list of delivery "+signed.ID.Short()+", which has ended: use the home that received it, or restore a backup that was made since; otherwise "+yours)
+	}
+	return fault.WithHint(err, check(signed.ID)+"; or receive into another folder")
+}
+
+// latestSigned returns the latest earlier version that the user has signed for, in any home, or nil.
+func (r *reception) latestSigned(ctx context.Context) *record.Record {
+	ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
+	defer cancel()
+	for _, id := range r.wholeRecord().Earlier() {
+		if rec, _ := r.readVersion(ctx, id); rec != nil { // it is only for a hint
+			if me, _ := rec.Recipient(r.Home.ID()); me.State == record.Complete {
+				return rec
+			}
+		}
+	}
+	return nil
 }
