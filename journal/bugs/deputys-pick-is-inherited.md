@@ -11,5 +11,4 @@ A send names its heirs with the sender's key, so the new record does not show wh
 
 `Series.AddedBy` now answers for `deputy remove`, for the start of a send, and for its looks before the naming and the handoff. A send that has begun revokes such an heir and says so. Refusing would have left the heir named, and able to collect the key.
 
-A repeated `deputy remove` has a later date, which would cast doubt on the people whom the sender has named since. So the date is that of the last turn.
-A withdrawal has no date on record, so the sender must name the recipients each time until she removes the deputy.
+The first fix still compared dates, [which was wrong](wrong-clock-passes-the-deputy-guard.md).

@@ -6,10 +6,14 @@ import (
 	"time"
 
 	"baton"
+	"baton/internal/core/identity"
+	"baton/internal/core/statement"
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/lab/lies/front"
+	"baton/internal/remote/quorum"
 )
 
 func TestALateDeputyAddsThoseWhoSignedToTheChangesAlone(t *testing.T) {
@@ -132,6 +136,15 @@ func TestADeputysAdditionStaysHersInLaterVersions(t *testing.T) {
 			c.Do("alice deputy remove dave")
 			c.Says(c.Try("alice send ./2/film --replaces", v1).Stderr, "not for erin")
 			console.Equal(c, "the heirs", standing(c, v2), "bob")
+		})
+		c.Case("her removal has an earlier date than a version that came before it", func(c console.Console) {
+			v1, early := addErin(c), time.Now()
+			v2, h := sendFresh(c, "2", "--replaces", v1).id, ct.Must(home.Open(c.User("alice").Home))(c)
+			client := front.NewClient(h.Key)
+			defer client.Close()
+			removal := statement.Deputation{Deputy: ct.Must(identity.ParseID(c.User("dave").ID))(c), Time: early.UnixMilli(), Removed: true, Member: h.Member.Unnamed()}
+			ct.Check(c, quorum.New(h.Network, h.Key, client).Depute(c.User("alice").Context(c.Context()), removal))
+			ct.Fails(c, c.Try("alice send ./1/film --replaces", v2), 2, "former deputy", "erin")
 		})
 		c.Case("she is withdrawn, and so is a recipient", func(c console.Console) {
 			v1, hers := addErin(c), sendFresh(c, "other", "--to bob,dave").id

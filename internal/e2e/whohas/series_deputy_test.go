@@ -23,7 +23,7 @@ func (all series) inheritsFromDeputy(v *version) bool {
 }
 
 func (all series) owesToDeputy(v *version, who string) bool {
-	return v.deputys[who] || !v.vetted && !v.added[who] && slices.ContainsFunc(all, func(other *version) bool { return other.number < v.number && other.deputys[who] })
+	return v.deputys[who] || v.appointed && !v.added[who] && slices.ContainsFunc(all, func(other *version) bool { return other.number < v.number && other.deputys[who] })
 }
 
 func (p *seriesPlay) manages(v *version) bool { return p.deputed && v.appointed }
@@ -61,9 +61,6 @@ func (p *seriesPlay) turnDeputy() {
 		}
 	case p.deputed && p.random.IntN(8) == 0:
 		p.must(exitDone, sender, "deputy", "remove", p.deputy)
-		for _, v := range p.series {
-			v.vetted = false
-		}
 	default:
 		return
 	}

@@ -25,7 +25,6 @@ type version struct {
 
 	appointed bool            // the deputy is
 	deputys   map[string]bool // whose last naming is hers
-	vetted    bool            // it was begun after her last removal
 
 	uploading, keepsNothing       bool
 	cancelled, timedOut, released bool
@@ -79,7 +78,7 @@ func (all series) next(old *version, to []string, changesOnly bool) *version {
 	v := &version{
 		number: sent[len(sent)-1].number + 1, replaces: old, changesOnly: changesOnly, inherits: to == nil,
 		revoked: map[string]bool{}, signed: map[string]bool{}, deputys: map[string]bool{}, bars: map[string]bool{}, added: map[string]bool{},
-		uploading: true, vetted: true,
+		uploading: true,
 	}
 	if v.inherits {
 		to = old.good()

@@ -218,7 +218,7 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 		if !word.Settled {
 			unsettled = a.Editor().Settle(ctx, live, id)
 		}
-		added, err := a.additions(ctx, live, word)
+		added, err := a.additions(ctx, live, id)
 		return added, cmp.Or(unsettled, err)
 	})
 	if word.Settled = true; err == nil {
@@ -237,7 +237,7 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 }
 
 // additions returns whom a deputy has named in a delivery, or in an earlier version from which it has inherited them.
-func (a *Account) additions(ctx context.Context, id delivery.ID, removal statement.Deputation) (added []Addition, _ error) {
+func (a *Account) additions(ctx context.Context, id delivery.ID, deputy identity.ID) (added []Addition, _ error) {
 	viewer, err := a.Viewer()
 	if err != nil {
 		return nil, err
@@ -250,7 +250,7 @@ func (a *Account) additions(ctx context.Context, id delivery.ID, removal stateme
 	if err != nil {
 		return nil, err
 	}
-	hers := sender.Series(versions).AddedBy(removal.Deputy, sender.RemovedAt(removal.Time, removal.Turns), known)
+	hers := sender.Series(versions).AddedBy(deputy, known)
 	viewer.Status(known).eachPerson(func(r *Recipient) {
 		if slices.Contains(hers, r.ID) && !r.Revoked {
 			added = append(added, Addition{id, *r})

@@ -9,7 +9,6 @@ package sender
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -140,13 +139,13 @@ func (a Addressees) keysIn(known *record.Record) (keys []identity.ID) {
 }
 
 // AddedBy returns the people in known who owe their place to a deputy. A new version's recipients are named with
-// the sender's key, so those whom the deputy added to an earlier version count too, unless the sender began known
-// after the deputy's removal, or has added them to it. removed is zero if there was no removal.
-func (all Series) AddedBy(deputy identity.ID, removed time.Time, known *record.Record) (added []identity.ID) {
+// the sender's key, so those whom the deputy added to an earlier version count too, unless the sender has added
+// them to known, or began it when she was no deputy any more. In that case known has not appointed her.
+func (all Series) AddedBy(deputy identity.ID, known *record.Record) (added []identity.ID) {
 	hers := map[identity.ID]bool{}
 	for _, version := range all {
 		for _, line := range version.Recipients {
-			if line.AddedBy == deputy && version.Number() < known.Number() && (removed.IsZero() || known.Admitted.Time <= removed.UnixMilli()) {
+			if line.AddedBy == deputy && version.Number() < known.Number() && known.Appointed(deputy) {
 				hers[line.Signer()] = true
 			}
 		}

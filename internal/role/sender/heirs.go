@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -109,22 +108,11 @@ func (s *send) addedByFormerDeputies(ctx context.Context, all Series, known *rec
 	}
 	withdrawn, err := s.withdrawnAmong(ctx, slices.Collect(maps.Keys(words)))
 	for deputy, word := range words {
-		if word.Removed && !word.Voids() {
-			added = append(added, all.AddedBy(deputy, RemovedAt(word.Time, word.Turns), known)...)
-		} else if slices.Contains(withdrawn.To, deputy) {
-			added = append(added, all.AddedBy(deputy, time.Time{}, known)...)
+		if word.Removed && !word.Voids() || slices.Contains(withdrawn.To, deputy) {
+			added = append(added, all.AddedBy(deputy, known)...)
 		}
 	}
 	return added, err
-}
-
-// RemovedAt returns when a deputy was removed, by the date and the turns of a removal. A repeated removal has a
-// later date, but no further turn.
-func RemovedAt(date int64, turns []int64) time.Time {
-	if len(turns) > 0 {
-		date = turns[len(turns)-1]
-	}
-	return time.UnixMilli(date)
 }
 
 func (s *send) withdrawnAmong(ctx context.Context, people []identity.ID) (gone Addressees, err error) {
