@@ -16,7 +16,19 @@ import (
 
 // CheckPlace reports whether l can go to file, for a package that is or
 // will be at top. It may replace only a list with the same comment.
-func (l List) CheckPlace(file, top string) error {
+func (l List) CheckPlace(file string, tops ...string) error {
+	for _, top := range tops {
+		if err := checkOutside(file, top); err != nil {
+			return err
+		}
+	}
+	if err := l.checkFree(file); err != nil {
+		return err
+	}
+	return l.Check()
+}
+
+func checkOutside(file, top string) error {
 	realFile, fileErr := realPath(file)
 	realTop, topErr := realPath(top)
 	if err := errors.Join(fileErr, topErr); err != nil {
@@ -30,10 +42,7 @@ func (l List) CheckPlace(file, top string) error {
 			return fault.Local.Wrap(err)
 		}
 	}
-	if err := l.checkFree(file); err != nil {
-		return err
-	}
-	return l.Check()
+	return nil
 }
 
 func (l List) checkFree(file string) error {

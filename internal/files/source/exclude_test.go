@@ -111,6 +111,18 @@ func TestAFollowedLinkDoesNotBringBackAnExcludedFile(t *testing.T) {
 	}
 }
 
+func TestAFollowedLinkDoesNotBringBackAFolderThatIsExcludedByName(t *testing.T) {
+	dir := film(t, treetest.Files{"cut": "c", "private/contracts/fees": "x", "edit/docs": treetest.Symlink("../../film/private/contracts")})
+	opts := source.Options{Symlinks: source.FollowSymlinks, Exclude: []string{"private"}}
+	if got := outcome(t, dir, opts); !strings.Contains(got, `write "film/edit/docs"`) {
+		t.Error(got)
+	}
+	opts.Exclude = append(opts.Exclude, "film/edit/docs")
+	if got := outcome(t, dir, opts); got != "c" {
+		t.Error(got)
+	}
+}
+
 func TestAPatternThroughASymlinkThatIsNotSentIsRefused(t *testing.T) {
 	dir := film(t, treetest.Files{
 		"links/deep/current": treetest.Symlink("../../v3"), "old/current/a.key": "x", "v3/dcp.key": "k", "v3/reel": "r",

@@ -42,7 +42,7 @@ func (s *Source) checkOtherReadings(ctx context.Context, e exclusion, met sighti
 	if !strings.HasPrefix(e.text, "./") && strings.Contains(strings.TrimRight(e.text, "/"), "/") {
 		all.add(outside, e.typed)
 	}
-	if here, err := os.Getwd(); err == nil { // no path leads from a folder that is gone
+	if here, err := os.Getwd(); err == nil && strings.Contains(e.text, "/") { // no path leads from a folder that is gone
 		asPath, _ := listing.ParsePattern("./" + e.text) // it has been parsed without the dot
 		all.add(here, asPath)
 		if resolved, err := disk.RealPath(here); err == nil {

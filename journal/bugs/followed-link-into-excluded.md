@@ -1,0 +1,12 @@
+# `--follow-links` sent an excluded folder, and took in the hash list
+- Rows: new
+- Scripts: followed-link-sends-an-excluded-folder, hash-list-lands-in-a-followed-folder
+- Tests: TestAFollowedLinkDoesNotBringBackAFolderThatIsExcludedByName, TestAHashListInAFollowedFolderIsRefused
+- State: mended
+- Cost: with `--follow-links`, each pattern takes one more pass over the names
+
+Found by a model that used two flags together. With `--exclude private`, a symlink to `private/contracts` was followed and sent. Spelled `private/`, the same pattern was refused.
+
+The check of [other readings](../one-reading-of-exclude.md) ran only for a pattern with a slash, since a bare name matches at any depth. But a followed symlink skips the folders above its target. The check now runs for every pattern when symlinks are followed. A bare name is still not read from the working folder, which would refuse a source that merely lies in a folder of that name.
+
+The place of a hash list had the same blind spot: it was checked against the typed paths, and not against the followed ones. Each rerun then sent the last run's list as a new delivery.
