@@ -31,12 +31,29 @@ func (l Link) String() string { return "the link for " + l.Name }
 // LogValue implements [slog.LogValuer].
 func (l Link) LogValue() slog.Value { return slog.StringValue(l.String()) }
 
+// GoString implements [fmt.GoStringer].
+func (l Link) GoString() string { return l.String() }
+
+// Links is a list of links that can be logged without their secrets.
+type Links []Link
+
+// LogValue implements [slog.LogValuer].
+func (all Links) LogValue() slog.Value { return slog.AnyValue(each(all, Link.String)) }
+
 // Links returns the links of a delivery that the user has sent, except those that are revoked or have lapsed. It
 // issues no new link.
-func (c *Client) Links(ctx context.Context, delivery string) ([]Link, error) {
+func (c *Client) Links(ctx context.Context, delivery string) (Links, error) {
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) ([]Link, error) {
 		issued, err := user.Editor().Links(ctx, id)
 		return c.linksOf(id, issued), err
+	})
+}
+
+// LastLink returns a [Who] with which [Client.Add] issues a link for name that is protected as its last one was.
+func (c *Client) LastLink(ctx context.Context, delivery, name string) (Who, error) {
+	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (Who, error) {
+		terms, err := user.Editor().LastTerms(ctx, id, name)
+		return Who{Links: []string{name}, LinkExpires: terms.Expires, LinkPassphrase: terms.Locked}, err
 	})
 }
 

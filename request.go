@@ -80,6 +80,15 @@ func (r Request) String() string { return "the upload link for " + r.Name }
 // LogValue implements [slog.LogValuer].
 func (r Request) LogValue() slog.Value { return slog.StringValue(r.String()) }
 
+// GoString implements [fmt.GoStringer].
+func (r Request) GoString() string { return r.String() }
+
+// Requests is a list of upload links that can be logged without their secrets.
+type Requests []Request
+
+// LogValue implements [slog.LogValuer].
+func (all Requests) LogValue() slog.Value { return slog.AnyValue(each(all, Request.String)) }
+
 // An Origin names the upload link by which a delivery came. The delivery's sender is the home that owned the link.
 type Origin struct {
 	ID   string `json:"id"`   // of the [Request]
@@ -108,7 +117,7 @@ func (c *Client) Request(ctx context.Context, o RequestOptions) (Request, error)
 }
 
 // Requests returns the user's upload links, oldest first, until 90 days after they lapse.
-func (c *Client) Requests(ctx context.Context) ([]Request, error) {
+func (c *Client) Requests(ctx context.Context) (Requests, error) {
 	all, err := call(ctx, c.query, func(user *account.Account) ([]account.Request, error) { return user.Requests(ctx) })
 	return each(all, requestOf), err
 }

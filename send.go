@@ -175,11 +175,18 @@ type Handoff struct {
 	// Expires is when the data is deleted. It is zero if no time is set, or the record nodes did not say in time.
 	Expires time.Time `json:"-"`
 	// Links are the links that the options asked for, except any that are revoked or have lapsed.
-	Links []Link `json:"links,omitempty"`
+	Links Links `json:"links,omitempty"`
 
 	// These are set for a delivery that replaces another. To is as [Client.Recipients] gives it.
 	Lineage
 	To []Recipient `json:"-"`
+}
+
+// LogValue implements [slog.LogValuer]. It leaves out the links' secrets.
+func (h Handoff) LogValue() slog.Value {
+	type fields Handoff // without this method
+	h.Links = each(h.Links, func(l Link) Link { return Link{Name: l.Name, Owner: l.Owner, Lapses: l.Lapses} })
+	return slog.AnyValue(fields(h))
 }
 
 // Send encrypts and uploads a package. It returns once it is safe to go offline: each part is synced on enough
@@ -220,9 +227,10 @@ func sendListed(ctx context.Context, user *account.Account, options sender.Optio
 	listOf := func(l *listing.Listing) mhl.List {
 		return mhl.List{Listing: l, Version: Version(), Comment: "baton package " + digest.Sum("hash list", []byte(l.Name)).String()[:16]}
 	}
-	for _, path := range account.Sources(options) {
-		options.Scanned = append(options.Scanned, func(found *source.Source) error { return listOf(found.Listing()).CheckPlace(o.HashList, path) })
-	}
+	sources := account.Sources(options)
+	options.Scanned = append(options.Scanned, func(found *source.Source) error {
+		return listOf(found.Listing()).CheckPlace(o.HashList, slices.Concat(sources, found.Roots())...)
+	})
 	options.Hashed = func(l *listing.Listing, hashes mhl.Hashes) error { return listOf(l).Store(o.HashList, hashes) }
 	return user.Send(ctx, options)
 }

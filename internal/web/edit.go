@@ -29,7 +29,7 @@ func (s *server) edit(ctx context.Context, id baton.DeliveryID, r *http.Request)
 	if err != nil {
 		return result, err
 	}
-	warn := func(message string) { result.Warnings = append(result.Warnings, message) }
+	warn := func(message string) { result.Warnings = append(result.Warnings, inPageWords(message)) }
 	status, err := observed(ctx, warn, func(ctx context.Context) (baton.Status, error) {
 		return asked.apply(ctx, s.client(), id.String(), r.PathValue("change"))
 	})
@@ -63,6 +63,12 @@ func (s *seconds) optional() *time.Duration {
 		return nil
 	}
 	return new(s.duration())
+}
+
+// linkTerms returns those of a house's last link.
+func (s *server) linkTerms(ctx context.Context, id baton.DeliveryID, r *http.Request) (linkTerms, error) {
+	last, err := s.client().LastLink(ctx, id.String(), r.URL.Query().Get("name"))
+	return linkTerms{seconds(last.LinkExpires.Seconds()), last.LinkPassphrase}, err
 }
 
 // links returns a delivery's valid links, or only those that the request's body names. It issues no new link.

@@ -37,8 +37,9 @@ type sendJob struct {
 	// Request is an upload link that this home already owns, so that nobody else can use it.
 	Request string `json:"request,omitempty"`
 	// Earlier is the delivery of which this send is the next version. The send inherits its recipients and terms.
-	Earlier     string `json:"earlier,omitempty"`
-	ChangesOnly bool   `json:"changes_only,omitempty"`
+	Earlier     string      `json:"earlier,omitempty"`
+	ChangesOnly bool        `json:"changes_only,omitempty"`
+	Drop        uninherited `json:"drop,omitzero"`
 	// Called has the recipients' contact names, with the ids that they had when the form was submitted.
 	Called map[string]baton.ID `json:"called,omitzero"`
 	// Unnamed has the ids of the recipients whose contact names an earlier version of baton did not save.
@@ -56,6 +57,13 @@ type sendJob struct {
 	Amended string `json:"amended,omitempty"`
 	// Added are the recipients that the user has added through the form since this request was made.
 	Added houses `json:"added,omitzero"`
+}
+
+// uninherited says what a new version is not to take over from the earlier one.
+type uninherited struct {
+	Title   bool `json:"title,omitempty"`
+	Note    bool `json:"note,omitempty"`
+	Exclude bool `json:"exclude,omitempty"`
 }
 
 type receiveJob struct {
@@ -142,6 +150,7 @@ func (j job) sendOptions() baton.SendOptions {
 	o := baton.SendOptions{
 		Paths: j.paths(), Name: s.Name, Exclude: s.Exclude, Symlinks: s.Symlinks, Portable: s.Portable, Title: s.Title, Note: s.Note, To: s.LinkTerms.on(s.houses()),
 		Holders: s.Holders, Copies: s.Copies, Expires: s.Expires, Keep: &s.Keep, Again: s.Again, Limit: j.Limit, Resume: j.begun, Later: s.Added.who(), ChangesOnly: s.ChangesOnly,
+		NoTitle: s.Drop.Title, NoNote: s.Drop.Note, NoExclude: s.Drop.Exclude,
 	}
 	if o.Request, o.Replaces = s.Request, s.Earlier; o.Request+o.Replaces != "" {
 		o.Keep = nil

@@ -45,6 +45,9 @@ var advice = []struct{ names, hint, remedy string }{
 	{"`baton contact", "Check the spelling, add the contact under Contacts, or send to that house by link.", ""},
 	{"--to-link", "Send to that house by link instead.", ""},
 	{"--follow-links", "Choose in the form what becomes of shortcuts that lead elsewhere.", ""},
+	{"--no-exclude", "In the form for a new version, name them again under Leave out, or tick Leave nothing out.", ""},
+	{"new version's recipients with --to", "In the form for a new version, check the recipients and confirm them.", "name"},
+	{"name the recipients with --to", "Add a recipient to this version first, or make a new delivery.", ""},
 	{"--exclude", "Fix these, or name them under Leave out.", ""},
 	{"--name", "Give the folder a name.", ""},
 	{"--only", "Make room and resume, choose another folder under Edit, or receive only some of the files.", ""},
@@ -64,6 +67,7 @@ var commands = regexp.MustCompile("(run )?`baton (add|cancel)[^`]*`")
 
 // inPageWords returns a warning as the page shows it.
 func inPageWords(warning string) string {
+	warning = strings.Replace(warning, "; --no-exclude sends every file", "", 1)
 	return commands.ReplaceAllStringFunc(warning, func(command string) string {
 		button := "Add"
 		if strings.Contains(command, "cancel") {

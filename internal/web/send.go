@@ -22,6 +22,9 @@ type contents struct {
 	Exclude  []string       `json:"exclude,omitempty"`
 	Symlinks baton.Symlinks `json:"symlinks"`
 	Portable bool           `json:"portable,omitempty"`
+	// Earlier is the delivery of which this is the next version. The form then has no terms, and needs no recipients.
+	Earlier string      `json:"earlier,omitempty"`
+	Drop    uninherited `json:"drop,omitzero"`
 }
 
 // quotedInPattern matches the parts of a pattern in which a comma can't be meant as a separator.
@@ -48,7 +51,7 @@ func (c contents) job() (job, error) {
 				"Put each pattern on a line of its own. For a comma in a name, write [,]")
 		}
 	}
-	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks, Portable: c.Portable}}, nil
+	return job{Path: paths[0], Send: &sendJob{More: paths[1:], Name: c.Name, Exclude: c.Exclude, Symlinks: c.Symlinks, Portable: c.Portable, Earlier: c.Earlier, Drop: c.Drop}}, nil
 }
 
 type tally struct {
@@ -67,7 +70,7 @@ func (s *server) preview(ctx context.Context, c contents) (tally, error) {
 		return tally{}, err
 	}
 	var warnings []string
-	ctx, stop := baton.Observe(ctx, baton.Observer{Warning: func(message string) { warnings = append(warnings, message) }})
+	ctx, stop := baton.Observe(ctx, baton.Observer{Warning: func(message string) { warnings = append(warnings, inPageWords(message)) }})
 	list, err := s.client().DryRun(ctx, j.sendOptions())
 	stop()
 	if err != nil {
@@ -101,9 +104,8 @@ type sendForm struct {
 	Note    string `json:"note"`
 	Copies  int    `json:"copies"`
 	Again   bool   `json:"again"`
-	// Earlier is the delivery of which this is the next version. The form then has no recipients and no terms.
-	Earlier     string `json:"earlier,omitempty"`
-	ChangesOnly bool   `json:"changes_only,omitempty"`
+
+	ChangesOnly bool `json:"changes_only,omitempty"`
 }
 
 // send queues a send, unless the form has a mistake that can be found at once.
@@ -120,7 +122,7 @@ func (s *server) send(ctx context.Context, f sendForm) (transferView, error) {
 	send.Expires, send.Keep = f.Expires.duration(), f.Keep.duration()
 	send.LinkTerms = f.LinkTerms
 	contacts, err := s.client().Contacts()
-	if send.Earlier, send.ChangesOnly = f.Earlier, f.ChangesOnly; f.Earlier == "" {
+	if send.ChangesOnly = f.ChangesOnly; f.Earlier == "" || len(f.To.namings()) > 0 {
 		err = cmp.Or(err, f.To.fix(send, s.client()))
 	}
 	if err = cmp.Or(err, j.sendOptions().Check()); err != nil {

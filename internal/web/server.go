@@ -96,6 +96,7 @@ func (s *server) routes() http.Handler {
 	joined.Handle("GET /api/deliveries/{id}/log", answer(s.history))
 	joined.Handle("GET /api/deliveries/{id}/log.csv", answer(s.historyTable))
 	joined.Handle("GET /api/log.csv", answer(s.historyTable))
+	joined.Handle("GET /api/deliveries/{id}/link-terms", about(s.linkTerms))
 	joined.Handle("POST /api/deliveries/{id}/links", about(s.links))
 	joined.Handle("POST /api/deliveries/{id}/{change}", named(s.edit))
 

@@ -108,6 +108,15 @@ func (e Editor) termsOf(link entry) LinkTerms {
 	return LinkTerms{link.Lapse, true}
 }
 
+// LastTerms returns the terms of the last link that a delivery has had under name.
+func (e Editor) LastTerms(ctx context.Context, id delivery.ID, name string) (terms LinkTerms, _ error) {
+	known, err := e.own(ctx, id)
+	for _, line := range linksOf(known, name) {
+		terms = e.termsOf(entry{line, known})
+	}
+	return terms, err
+}
+
 // checkLinks refuses to change the terms of an unrevoked link, since the link may have been passed on under its
 // first terms.
 func (e Editor) checkLinks(known *record.Record, names []string) error {

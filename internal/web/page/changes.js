@@ -22,6 +22,10 @@ export function changes(id, show) {
     await change("add", { to, ...linkTermsOf(values) }, signal);
     if (to.links?.length) showLinks(id, to.links);
   };
+  const restore = (r, terms) => ask({
+    title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: (values, signal) => add(house(r, r.team?.map((member) => member.id)), values, signal),
+    content: [h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link, with the terms below. The old one never works again." : " can then receive the delivery."), r.link && linkTermFields(terms)],
+  });
   return {
     add(d) {
       const houses = housePicker({}, new Set(d.recipients.filter((r) => r.standing !== "revoked" && !r.team).map((r) => r.id)));
@@ -41,10 +45,7 @@ export function changes(id, show) {
       get("me").then(setMe, () => {}); // a command may have changed the contacts
     },
     revoke: (d, r) => askRevoke(d, r, (members, signal) => change("revoke", { to: house(r, members) }, signal)),
-    restore: (r) => ask({
-      title: r.link ? "Issue a new link?" : "Add again?", verb: r.link ? "Issue" : "Add", submit: (values, signal) => add(house(r, r.team?.map((member) => member.id)), values, signal),
-      content: [h("p", h("strong", h("bdi", called(r))), r.link ? " gets a new link, with the terms below. The old one never works again." : " can then receive the delivery."), r.link && linkTermFields()],
-    }),
+    restore: (r) => (r.link ? get(`deliveries/${id}/link-terms?name=${encodeURIComponent(r.name)}`).then((terms) => restore(r, terms), (error) => toast(error.message)) : restore(r)),
     terms: (d) => ask({
       title: "Change when it is deleted", verb: "Change",
       async submit(values, signal) {

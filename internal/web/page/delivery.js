@@ -3,7 +3,7 @@ import { events, get, manages, me, repeat } from "./api.js";
 import { isActive, transfersOf } from "./board.js";
 import { changes } from "./changes.js";
 import { custodyCard } from "./custody.js";
-import { button, fill, h, icon, latest, loading, notice, problem } from "./dom.js";
+import { button, fill, h, icon, latest, loading, notice, problem, single } from "./dom.js";
 import { evidenceCard } from "./evidence.js";
 import { filesCard } from "./files.js";
 import { called, heading, order, senderOf, size, when } from "./format.js";
@@ -38,6 +38,7 @@ export function deliveryView(signal, id, box) {
   const edit = changes(id, (d, warnings) => {
     fill(warned, warnings.map((text) => notice(h("p", { role: "alert" }, `${withRecipients(text, d)}.`))));
     show(d);
+    if (warnings.length > 0) warned.scrollIntoView({ block: "center" });
   });
   const recipients = recipientsCard(edit), evidence = evidenceCard(id), past = historyCard(signal, id);
   let shown, verdict, list, stage, leaveStage;
@@ -48,7 +49,7 @@ export function deliveryView(signal, id, box) {
     fill(top,
       h("header.top", h(".title", h("h1", h("bdi", heading(d))), box === "inbox" && d.my_standing ? inboxBadge(d) : deliveryBadge(d), isHeld(d) && dangerBadge(verdict)),
         h(".tools", (mine || d.request?.by === me.id) && isOpen(d) && button("", "Cancel delivery", edit.cancel),
-          canReplace(d) && button("", "Send a new version", () => askReplace(d), { "data-key": "replace" }),
+          canReplace(d) && button("", "Send a new version", single(() => refresh().then(() => askReplace(shown))), { "data-key": "replace" }),
           canReceive(d) && button(d.my_standing === "complete" ? "" : ".primary", [icon("down"), busy ? "Receiving…" : d.my_standing === "complete" ? "Receive again" : "Receive all"],
             () => askReceive(d), { "data-key": "receive", disabled: busy }))),
       strangerNotice(d, true), versionNotice(d, box), d.note && h("p.note", { dir: "auto", tabindex: 0 }, d.note), facts(d));

@@ -14,11 +14,14 @@ function effects(d, r, people, left) {
   const others = d.recipients.filter((other) => other !== r && isGood(other)), takers = people.filter(mayHaveFiles);
   const names = (who) => h("strong", h("bdi", some(who.map(called), undefined, 6))), has = (who) => (who.length > 1 ? " have" : " has");
   const isServed = left.length > 0 ? left.some(hasSigned) : others.length > 0;
+  const siblings = (d.versions ?? []).filter((v) => v.delivery !== d.delivery && ["in_custody", "delivered"].includes(v.standing));
   return [
     h("p", takers.length > 0 ? [names(takers), has(takers), " collected the key and may have the files. Revoking can't take that back."]
       : [names(people), has(people), " not collected the key so far, and will then be refused it."],
     people.some(hasSigned) && !left.some(hasSigned) && ` The receipt then no longer counts${left.length > 0 ? ", and the delivery waits for the rest of the team" : ""}.`,
     r.link && " The link stops working, and you can issue a new one."),
+    siblings.length > 0 && notice(h("p", "This changes no other version that is handed off. If one of these is for them too, they can receive it, and its link works, until you revoke them there too: ",
+      siblings.map((v, i) => [i > 0 && ", ", `Version ${v.version}`]), ".")),
     isServed && !others.some(isPending) && afterLast(d) && notice(h("p", afterLast(d), " To name someone else, add them or keep the data longer first.")),
   ];
 }

@@ -21,7 +21,7 @@ function restoreDrafts() {
 }
 
 // weigher counts what would go, and shows what baton says of it, each time that contents() has changed.
-export function weigher(contents) {
+export function weigher(contents, onerror) {
   const tally = h("span.tally", { "aria-live": "polite" }), trouble = h("");
   let asked, scan;
   const weigh = latest((what) => post("preview", what, scan.signal),
@@ -29,7 +29,7 @@ export function weigher(contents) {
       fill(tally, `${count(files, "file")}, ${size(bytes)}`, warnings.length > 0 && h("span.dim", ` · ${count(warnings.length, "warning")}`));
       fill(trouble, warnings.length > 0 && notice(warnings.map((text) => h("p", { role: "alert" }, text))));
     },
-    (error) => { asked = null; fill(tally); fill(trouble, problem(error)); });
+    (error) => { asked = null; fill(tally); fill(trouble, problem(error)); onerror?.(error); });
   function check() {
     const what = contents();
     if (asked === (asked = JSON.stringify(what))) return;

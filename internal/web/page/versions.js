@@ -12,22 +12,37 @@ export const onlyChanges = "The relays hold only the changes, so each recipient 
 export const canReplace = (d) => d.from === me.id && !d.request && Boolean(d.handed_off) &&
   (d.versions ?? []).every((v) => v.version <= d.version || v.standing === "cancelled" || v.standing === "expired");
 
+// housesOf names a delivery's recipients for a new version. A house that has used its link becomes a team of one.
+function housesOf(recipients) {
+  const members = (r) => (r.owner ? [r.owner] : r.team.filter((member) => !member.revoked).map((member) => member.id));
+  return {
+    people: recipients.filter((r) => !r.link && !r.team).map((r) => r.id), links: recipients.filter((r) => r.link && !r.owner).map((r) => r.name),
+    teams: recipients.filter((r) => r.owner || r.team).map((r) => ({ name: r.name, members: members(r) })),
+  };
+}
+
 export function askReplace(d) {
   const sources = sourcePicker(), symlinks = symlinksField(), exclude = textarea("exclude", "", { rows: 1, placeholder: "Such as *.tmp, one a line" });
-  const portable = portableBox();
-  const contents = () => ({ ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value, portable: portable.control.checked });
-  const scale = weigher(contents);
-  const heirs = d.recipients.filter((r) => r.standing !== "revoked" && !r.lapsed).map(called);
+  const portable = portableBox(), everything = tickBox("no_exclude", "Leave nothing out, even if this version did");
+  const named = h("", { hidden: true }, tickBox("named", "Send it to all who are named above, also those whom a former deputy added"));
+  const contents = () => ({
+    ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value, portable: portable.control.checked,
+    earlier: d.delivery, drop: { exclude: everything.control.checked && !exclude.value.trim() },
+  });
+  const scale = weigher(contents, (error) => { named.hidden &&= error.remedy !== "name"; });
+  const heirs = d.recipients.filter((r) => r.standing !== "revoked" && !r.lapsed && !r.withdrawn), unused = heirs.filter((r) => r.link && !r.owner);
   ask({
     title: "Send a new version", spec: ".wide", verb: "Send",
     content: h(".stack", { onchange: scale.check },
-      h("p", "It goes to ", h("bdi", some(heirs, undefined, 8)), ", with the terms that this one was sent with. Nobody who is revoked gets it. Everyone then sees this one as replaced."),
-      sources.el, field("Title", input("title", d.title, { maxlength: 1024 })), field("Note", textarea("note", d.note), "An empty title or note stays as it was."),
-      h(".columns", field("Leave out", exclude), symlinks, limitField()), portable,
+      h("p", "It goes to ", h("bdi", heirs.map(called).join(", ")), ", and is kept at least as long as this one. Nobody who is revoked gets it. Everyone then sees this one as replaced.",
+        unused.length > 0 && [" You must then pass on a new link to ", h("bdi", unused.map(called).join(", ")), "."]),
+      sources.el, field("Title", input("title", d.title, { maxlength: 1024 })), field("Note", textarea("note", d.note)),
+      h(".columns", field("Leave out", exclude, "If this is empty, this version's patterns hold."), symlinks, limitField()), everything, portable,
       h("p.dim", isOpen(d) && !d.changes_only ? "Only what has changed is uploaded. The relays then keep this version's data for as long as the new one needs it." : "The relays don't hold all of this version, so everything is uploaded unless you send only the changes."),
-      d.signed === d.named && tickBox("changes_only", "Send only the changes, and rely on the recipients to have kept this version's files"), scale.tally, scale.trouble),
-    async submit({ title, note, limit, changes_only }, signal) {
-      await post("send", { ...contents(), title, note, limit, earlier: d.delivery, changes_only: Boolean(changes_only) }, signal);
+      d.signed === d.named && tickBox("changes_only", "Send only the changes, and rely on the recipients to have kept this version's files"), scale.tally, scale.trouble, named),
+    async submit({ title, note, limit, changes_only, named }, signal) {
+      const what = contents(), drop = { ...what.drop, title: Boolean(d.title) && !title, note: Boolean(d.note) && !note };
+      await post("send", { ...what, drop, title, note, limit, to: named && housesOf(heirs), changes_only: Boolean(changes_only) }, signal);
       location.hash = "#/transfers";
     },
   });

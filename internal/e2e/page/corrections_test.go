@@ -1,0 +1,104 @@
+package page
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/treetest"
+)
+
+// A corrector is alice at her page, on a delivery that she has sent.
+type corrector struct {
+	mishaps
+	source string
+}
+
+func (m corrector) first(flags ...string) string {
+	id := ct.Must(m.alice.Send(m.t.Context(), m.source, "bob", flags...))(m.t).Delivery
+	m.visit("sent", id)
+	return id
+}
+
+// correct sends a new version of the delivery that is shown, and returns the copy that bob gets.
+func (m corrector) correct(choose func()) cluster.Transfer {
+	ct.Check(m.t, os.WriteFile(filepath.Join(m.source, "a.txt"), []byte(m.t.TempDir()), 0o600))
+	m.click("Send a new version")
+	m.paste("File or folder to send", m.source)
+	choose()
+	done := eval[int](m.tab, `import("/api.js").then(({ get }) => get("transfers")).then((list) => list.transfers.length)`)
+	m.confirm("Send")
+	m.count(".transfer[data-state=done]", done+1)
+	m.see("This run uploaded")
+	sent := ct.Must(m.alice.Sent(m.t.Context()))(m.t)
+	m.visit("sent", sent[len(sent)-1].Delivery)
+	return ct.Must(m.bob.Receive(m.t.Context(), sent[len(sent)-1].Delivery, m.t.TempDir()))(m.t)
+}
+
+func has(got cluster.Transfer, name string) bool {
+	_, err := os.Stat(filepath.Join(got.Path, name))
+	return err == nil
+}
+
+func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
+	t.Parallel()
+	b := openBrowser(t)
+	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol", "dave"}})
+	for name, play := range map[string]func(corrector){
+		"what was left out, and the note": func(m corrector) {
+			m.first("--exclude", "*.private", "--note", "Fees inside")
+			second := m.correct(func() { m.fill("note", ""); m.see(`"*.private"`) })
+			ct.Check(m.t, ct.Want("bob has the private file", has(second, "pay.private"), false))
+			ct.Check(m.t, ct.Want("bob sees the note", strings.Contains(m.bob.Run(m.t.Context(), "show", second.Delivery).Stdout, "Fees"), false))
+			ct.Check(m.t, ct.Want("bob has it when alice says so", has(m.correct(func() { m.click("no_exclude") }), "pay.private"), true))
+		},
+		"a longer term": func(m corrector) {
+			m.edit("expire", m.first("--expires", "1d"), "--expires", "30d")
+			status := ct.Must(cluster.Last[struct {
+				Seconds float64 `json:"expires_seconds"`
+			}](m.alice.JSON(m.t.Context(), "status", m.correct(func() {}).Delivery)))(m.t)
+			ct.Check(m.t, ct.Want("the new version's days", int(status.Seconds/86400), 30))
+		},
+		"several paths": func(m corrector) {
+			m.first()
+			second := m.correct(func() {
+				m.click("Add a file or folder")
+				m.paste("File or folder 2", filepath.Join(treetest.Write(m.t, m.t.TempDir(), treetest.Files{"cue.txt": "cue"}), "cue.txt"))
+				m.paste("name", "Both")
+			})
+			ct.Check(m.t, ct.Want("bob has both", has(second, "cue.txt") && has(second, "reel"), true))
+		},
+		"a link that is revoked and issued again": func(m corrector) {
+			m.first("--to-link", "North", "--link-passphrase", "--link-expires", "3d")
+			m.correct(func() {})
+			m.click("Revoke North")
+			m.seeIn("dialog", "Version 1", "until you revoke them there too")
+			m.confirm("Revoke")
+			m.until(`[...document.querySelectorAll(".notice")].some((el) => el.innerText.includes("is still for") && el.getBoundingClientRect().top >= 0)`)
+			m.click("Reissue North")
+			ct.Check(m.t, ct.Want("the link's time", m.value("link_expires"), "259200"))
+			m.until(field("link_passphrase") + ".checked")
+			m.confirm("Close")
+		},
+		"a former deputy's recipient": func(m corrector) {
+			m.edit("deputy", "add", "dave")
+			ct.Check(m.t, c.User("dave").Run(m.t.Context(), "add", m.first(), "--to", "carol").Err())
+			m.edit("deputy", "remove", "dave")
+			second := m.correct(func() {
+				m.fill("title", "Second")
+				m.see("It goes to bob, carol", "former deputy of yours has added")
+				m.click("named")
+			})
+			ct.Must(c.User("carol").Receive(m.t.Context(), second.Delivery, m.t.TempDir()))(m.t)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := mishaps{&tab{t, b.ctx, b.downloads}, c, c.User("alice"), c.User("bob")}
+			m.open(ct.StartUI(t, m.alice).Link(t))
+			play(corrector{m, m.folder(treetest.Files{"reel/a.txt": "a", "reel/pay.private": "fees"})})
+		})
+	}
+}
