@@ -19,7 +19,7 @@ const LeastToEnd = 8
 // a link for each name in who.Links: the existing link if it is still valid, and otherwise a new one. A new link
 // takes its expiry and passphrase only from who, even if it replaces a revoked or lapsed link. A group or a
 // list restores nobody.
-func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Status, links []Link, err error) {
+func (c *Client) Add(ctx context.Context, delivery string, who Who) (status Status, links Links, err error) {
 	status, err = c.edit(ctx, "add", delivery, func(user *account.Account, id deliveryID) error {
 		issued, err := user.Add(ctx, id, who.internal())
 		links = c.linksOf(id, issued)
