@@ -48,8 +48,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} volunteers have a relay up. A send needs three, and repair a fourth."
+      - alert: BatonTooFewOpenPorts
+        expr: quantile(0.5, baton_roster_open_volunteers) < 3
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} volunteers have a relay with an open port. A send needs three."
+      - alert: BatonRelaysFull
+        expr: quantile(0.5, baton_roster_volunteers_with_room) < 3
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} volunteers have a relay with free space. A send needs three."
       - alert: BatonShortOfSpace
-        expr: quantile(0.5, baton_record_promised_bytes) > 0.85 * quantile(0.5, baton_roster_limit_bytes)
+        expr: quantile(0.5, baton_record_promised_bytes) >= 0.85 * quantile(0.5, baton_roster_limit_bytes)
         for: 1h
         labels: {severity: ticket}
         annotations:
@@ -92,3 +104,10 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, missing, read-only or losing data."
+      # A relay has no baton_relay metrics before its first shift, or between two.
+      - alert: BatonRelayCannotBegin
+        expr: baton_healthy{job="baton-relay"} == 0 unless baton_relay_disk_ok
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The relay {{ $labels.instance }} can't begin its work, as when its disk is missing. Its /healthz says why."

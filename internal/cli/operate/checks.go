@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -122,27 +124,62 @@ func checkRelays(ctx context.Context, n *network.Network, key *identity.Key, r *
 	return f
 }
 
+func openPortHint(node *nodedir.Node) string {
+	return fmt.Sprintf("let TCP connections in to %s: forward the port in the router, and open it in the firewall", node.Listen)
+}
+
+// checkRecordReached asks whether others can call a running record node. Its peers' calls decide that, since a
+// router need not let a machine call its own public address.
+func checkRecordReached(ctx context.Context, node *nodedir.Node, survey follow.Survey) finding {
+	const check = "reachability"
+	at := slices.IndexFunc(survey.Nodes, func(a follow.Answer) bool { return a.Peer.ID == node.Key.ID() })
+	state, err := provenState(ctx, node)
+	if err = cmp.Or(err, checkState(node.Local(), state)); err != nil || at < 0 { // the fault is in the node, not in the network path
+		return finding{"service", problem, cmp.Or(err, errors.New(stageText(wire.Retired))).Error(), "`baton network status` says what to do next"}
+	}
+	self, hint := survey.Nodes[at], openPortHint(node)
+	if _, port, _ := net.SplitHostPort(self.Peer.Addr); !strings.HasSuffix(node.Listen, ":"+port) {
+		hint = fmt.Sprintf("its address has another port than it listens on, so run `baton record set --dir %s --addr %s` and restart it; or %s", node.Dir, self.Peer.Addr, hint)
+	}
+	answering := slices.DeleteFunc(slices.Clone(survey.Nodes), func(a follow.Answer) bool { return a.Err != nil })
+	cutOff := len(answering) < max(len(survey.Nodes)/2, 1) // it then has no word from its peers
+	switch {
+	case state.Unreached:
+		return finding{check, problem, errUnreached.Error() + " at " + self.Peer.Addr, hint}
+	case self.Err != nil && (state.Unproven || cutOff):
+		return finding{check, problem, self.Err.Error(), hint}
+	case self.Err != nil:
+		return finding{check, warned, "the other record nodes have called it lately, but this machine can't: " + self.Err.Error(),
+			"that is harmless behind a router without NAT loopback; otherwise run this again in a minute"}
+	case state.Unproven:
+		return finding{check, warned, "it has only just started, and the other record nodes have not called it yet", "run this again in a minute"}
+	}
+	return finding{check, passed, fmt.Sprintf("it answers at %s, and %d relays have checked in", self.Peer.Addr, len(self.View)), ""}
+}
+
+// checkGatewayReached calls a running gateway at the address that users are given. No node calls a gateway, so
+// nothing else could show that it is reached.
+func checkGatewayReached(ctx context.Context, node *nodedir.Node) finding {
+	const check = "reachability"
+	gateways := node.Network.Gateways()
+	at := slices.IndexFunc(gateways, func(g network.Gateway) bool { return g.ID == node.Key.ID() })
+	if at < 0 {
+		return finding{check, problem, "the network does not list this gateway", "give its card to the network's operator, for `baton network gateways --add`"}
+	}
+	if err := probe(ctx, node.Network, gateways[at].Peer()); err != nil {
+		return finding{check, problem, err.Error(), openPortHint(node) + "; behind a router without NAT loopback, run `baton doctor` on another machine instead"}
+	}
+	return finding{check, passed, "it answers at " + gateways[at].Addr, ""}
+}
+
 // checkReachability asks whether others can call a running node.
 func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Survey) finding {
 	const check = "reachability"
-	hint := fmt.Sprintf("let TCP connections in to %s: forward the port in the router, and open it in the firewall", node.Listen)
 	if node.Role == nodedir.Record {
-		at := slices.IndexFunc(survey.Nodes, func(a follow.Answer) bool { return a.Peer.ID == node.Key.ID() })
-		if err := recordHealth(ctx, node); err != nil || at < 0 { // the fault is in the node, not in the network path
-			return finding{"service", problem, cmp.Or(err, errors.New(stageText(wire.Retired))).Error(), "`baton network status` says what to do next"}
-		}
-		self := survey.Nodes[at]
-		if self.Err != nil {
-			return finding{check, problem, self.Err.Error(), hint}
-		}
-		if state, err := provenState(ctx, node); err != nil {
-			return failed(check, err)
-		} else if state.Unreached {
-			return finding{check, problem, "it answers this machine at " + self.Peer.Addr + ", but the other record nodes' calls don't arrive", hint}
-		} else if state.Unproven {
-			return finding{check, warned, "it has only just started, and the other record nodes have not called it yet", "run this again in a minute"}
-		}
-		return finding{check, passed, fmt.Sprintf("it answers at %s, and %d relays have checked in", self.Peer.Addr, len(self.View)), ""}
+		return checkRecordReached(ctx, node, survey)
+	}
+	if node.Role == nodedir.Gateway {
+		return checkGatewayReached(ctx, node)
 	}
 	status, err := queryRelay(ctx, node)
 	if err != nil {
@@ -155,7 +192,7 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 		return finding{"invite", problem, status.Unreachable, "ask the network's operator; with a new invite, run `baton relay init` on another folder"}
 	}
 	if why := status.Unreachable; why != "" {
-		return finding{check, problem, why, hint}
+		return finding{check, problem, why, openPortHint(node)}
 	}
 	if status.Reach.Kind == wire.OutboundOnly {
 		return finding{check, passed, reachText(status.Reach), ""}

@@ -115,7 +115,8 @@ func examineNode(ctx context.Context, dir string) []finding {
 	}
 	if findings = append(findings, network...); node.Role == nodedir.Gateway {
 		findings = append(findings, checkRelays(ctx, node.Network, node.Key, survey.Roster))
-	} else if running {
+	}
+	if running {
 		findings = append(findings, checkReachability(ctx, node, survey))
 	}
 	return append(findings, checkStore(ctx, node, running))
@@ -127,6 +128,9 @@ const outsiderHint = "a new relay joins when it first runs; otherwise ask the ne
 func explainOutsider(ctx context.Context, node *nodedir.Node, f finding) finding {
 	if node.Role == nodedir.Record {
 		return finding{f.Check, passed, "they answer, and this node is not one of them", ""}
+	}
+	if len(follow.Saved(node).Relays()) > 0 { // it has been a member
+		return f
 	}
 	if status, err := queryRelay(ctx, node); err == nil && status.Resting != "" {
 		return finding{f.Check, warned, f.Detail, "a new relay joins once its hours begin"}

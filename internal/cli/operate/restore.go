@@ -17,7 +17,7 @@ import (
 // sinceBackup says what a node's backup lacks, and the network can't give back.
 var sinceBackup = map[nodedir.Role]string{
 	nodedir.Relay:  "the backup has the settings, the store's place, the list of signed lots and the count of traffic of its day. If the whole folder was lost, so are a drain and the traffic since",
-	nodedir.Record: "a draft that this node approved after the backup must be approved again",
+	nodedir.Record: "a draft that this node approved after the backup must be approved again. If its address has changed since, give that with `baton record set --addr`",
 }
 
 func restoreCommand(f *folder) *cobra.Command {

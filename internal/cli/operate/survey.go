@@ -103,8 +103,13 @@ func stageText(stage wire.Stage) string {
 // recordHealth asks the record node that runs from node's folder on this machine.
 func recordHealth(ctx context.Context, node *nodedir.Node) error {
 	state, err := recordState(ctx, node)
-	return cmp.Or(err, checkState(node.Local(), state))
+	if err = cmp.Or(err, checkState(node.Local(), state)); err == nil && state.Unreached {
+		return errUnreached
+	}
+	return err
 }
+
+var errUnreached = errors.New("the other record nodes' calls don't arrive")
 
 func recordState(ctx context.Context, node *nodedir.Node) (wire.NodeState, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)

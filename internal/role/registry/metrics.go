@@ -4,6 +4,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/geometry"
+	"baton/internal/core/placement"
 	"baton/internal/core/roster"
 )
 
@@ -37,10 +39,23 @@ func (s *Service) Collectors() []prometheus.Collector {
 			return total
 		}
 	}
+	volunteers := func(counts func(*roster.Relay) bool) func() int64 {
+		return func() int64 {
+			names := map[string]bool{}
+			for _, relay := range s.ledger.View() {
+				if counts(&relay) {
+					names[relay.Volunteer] = true
+				}
+			}
+			return int64(len(names))
+		}
+	}
 	return []prometheus.Collector{
 		s.metrics.checkIns, s.metrics.polls, s.metrics.dropped,
 		gauge("relays", "Relays in this node's view.", func() int64 { return int64(len(s.members)) }),
 		gauge("volunteers", "Volunteers with a relay whose copies count.", func() int64 { return int64(len(s.ledger.View().Roster().Volunteers().Keys)) }),
+		gauge("open_volunteers", "Those of them with an open port.", volunteers((*roster.Relay).Reachable)),
+		gauge("volunteers_with_room", "Those of them with room for a piece.", volunteers(func(r *roster.Relay) bool { return placement.Room(r) >= geometry.MaxPieceBytes })),
 		gauge("capacity_bytes", "Space that they offer.", sum(func(r roster.Relay) int64 { return r.Capacity })),
 		gauge("limit_bytes", "Space that admission may promise, at three copies.", func() int64 {
 			return admission.Measure(s.ledger.View().Roster(), 3, 0, s.Life()).Limit

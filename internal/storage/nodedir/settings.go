@@ -78,7 +78,8 @@ func (n *Node) Save() error {
 		return fault.Usage.Wrap(err)
 	}
 	if n.Network != nil {
-		if err := disk.WriteFile(identityPath(n.Dir, networkFile), n.Network.Newest().Marshal(), 0o644); err != nil {
+		draft := n.read(n.NetworkPath()) // a new record node's file has the draft that adds it
+		if err := disk.WriteFile(n.NetworkPath(), n.Network.Newest().MarshalWithDraft(draft), 0o644); err != nil {
 			return err
 		}
 	}

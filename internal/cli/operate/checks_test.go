@@ -1,0 +1,48 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"baton/internal/connect/transport"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/wire"
+	"baton/internal/remote/follow"
+	"baton/internal/storage/nodedir"
+)
+
+// nodeIn returns a record node's folder, at whose address something answers with state.
+func nodeIn(t *testing.T, state wire.NodeState) *nodedir.Node {
+	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node, mux := &nodedir.Node{Role: nodedir.Record, Dir: t.TempDir(), Key: identity.NewKey(), Listen: listener.Addr().String()}, http.NewServeMux()
+	transport.Handle(mux, wire.RecordState, func(context.Context, identity.ID, wire.None) (wire.NodeState, error) { return state, nil })
+	server := transport.Server{Key: node.Key, Line: new(transport.Line), Handler: mux, MaxConns: 16, Log: slog.New(slog.DiscardHandler)}
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	return node
+}
+
+func TestItsPeersCallsDecideWhetherARecordNodeIsReached(t *testing.T) {
+	for unreached, want := range map[bool]verdict{false: warned, true: problem} {
+		node := nodeIn(t, wire.NodeState{Stage: wire.Serving, Unreached: unreached})
+		survey := follow.Survey{Nodes: make([]follow.Answer, 5)}
+		survey.Nodes[0] = follow.Answer{Peer: network.Peer{ID: node.Key.ID(), Addr: "studio.example:1"}, Err: errors.New("no answer")}
+		got := checkReachability(t.Context(), node, survey)
+		if got.Result != want || strings.Contains(got.Hint, "--addr studio.example:1") != unreached {
+			t.Errorf("unreached is %v, and doctor finds %+v", unreached, got)
+		}
+		if err := recordHealth(t.Context(), node); (err != nil) != unreached {
+			t.Errorf("unreached is %v, and the health check gives %v", unreached, err)
+		}
+	}
+}

@@ -1,0 +1,10 @@
+# `doctor` passed a withdrawn relay while it rested
+- Rows: new
+- Scripts: doctor-passes-a-withdrawn-relay-at-rest
+- Tests: TestDoctorFailsAWithdrawnRelayAtRest
+- State: mended
+- Cost: none
+
+Found by a model that withdrew a relay outside its `--hours`. `doctor` exited 0, with the hint that a new relay joins once its hours begin.
+
+That excuse was made for any resting relay that the record nodes turn away. It is now made only for one that has never saved a roster, and so has never been a member.
