@@ -91,6 +91,8 @@ type Log []LogEntry
 type LogOptions struct {
 	Delivery string    // "" means every delivery that the user sent or is named in
 	Since    time.Time // leaves out what is earlier
+	// MaxAge leaves out what is older, by the record nodes' clocks. It replaces Since.
+	MaxAge *time.Duration
 }
 
 // Log returns every send, edit, key collection and receipt in the signed records, and what else this home's
@@ -98,7 +100,7 @@ type LogOptions struct {
 func (c *Client) Log(ctx context.Context, o LogOptions) (Log, error) {
 	if o.Delivery != "" {
 		return on(ctx, c, o.Delivery, func(user *account.Account, id deliveryID) (Log, error) {
-			return c.log(ctx, user, []deliveryID{id}, o.Since)
+			return c.log(ctx, user, []deliveryID{id}, o)
 		})
 	}
 	return call(ctx, c.query, func(user *account.Account) (Log, error) {
@@ -106,11 +108,15 @@ func (c *Client) Log(ctx context.Context, o LogOptions) (Log, error) {
 		if err != nil {
 			return nil, err
 		}
-		return c.log(ctx, user, each(all, func(s account.Status) deliveryID { return s.Delivery }), o.Since)
+		return c.log(ctx, user, each(all, func(s account.Status) deliveryID { return s.Delivery }), o)
 	})
 }
 
-func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryID, since time.Time) (Log, error) {
+func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryID, o LogOptions) (Log, error) {
+	since := o.Since
+	if o.MaxAge != nil {
+		since = user.Now(ctx).Add(-*o.MaxAge)
+	}
 	signed, err := signedLog(ctx, user, ids)
 	if err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ is "record" are signed. Those that are "local" are what a watch in this home not
 				return fault.Usage.Errorf("the delivery's id is empty")
 			}
 			if cmd.Flags().Changed("since") {
-				options.Since = time.Now().Add(-since)
+				options.MaxAge = &since
 			}
 			var me baton.ID
 			log, err := asUser(cmd, program.Query, func(ctx context.Context, client *baton.Client) (baton.Log, error) {

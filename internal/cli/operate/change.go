@@ -93,7 +93,7 @@ func (c change) sign(ctx context.Context, operator *authority.Authority) (none s
 	if draft.Records, err = c.records(n); err != nil {
 		return none, err
 	}
-	if draft.Inviters, err = c.inviters.apply(draft.Inviters); err != nil {
+	if draft.Inviters, err = c.inviters.apply(draft.Inviters, operator.Now()); err != nil {
 		return none, err
 	}
 	if c.inviters.add != "" { // the added inviter is the last

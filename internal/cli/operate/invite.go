@@ -78,7 +78,7 @@ vouch that all who get the invite are different people.`,
 		if validity <= 0 {
 			return fault.Usage.Errorf("--expires must be above zero")
 		}
-		terms.Expires = time.Now().Add(time.Duration(validity)).Unix()
+		terms.Expires = operator.Now().Add(time.Duration(validity)).Unix()
 		if err := operator.SkipTaken(cmd.Context()); err != nil {
 			return err
 		}

@@ -65,7 +65,7 @@ func (c *inviterChange) addFlags(flags *pflag.FlagSet) {
 	flags.Var(&c.validity, "expires", "how long it may invite")
 }
 
-func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, error) {
+func (c inviterChange) apply(inviters []network.Inviter, now time.Time) ([]network.Inviter, error) {
 	inviters = slices.Clone(inviters)
 	for _, name := range c.remove {
 		at := slices.IndexFunc(inviters, func(i network.Inviter) bool { return i.Name == name })
@@ -82,13 +82,13 @@ func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, err
 	if err != nil || c.quota <= 0 || c.validity <= 0 {
 		return nil, fault.Usage.Errorf("--add-inviter takes NAME=ID, with the id that `baton network inviter` printed, and limits above zero")
 	}
-	added := network.Inviter{Key: key, Name: name, Quota: int64(c.quota), Count: c.count, Regions: c.regions, Expires: time.Now().Add(time.Duration(c.validity)).Unix()}
+	added := network.Inviter{Key: key, Name: name, Quota: int64(c.quota), Count: c.count, Regions: c.regions, Expires: now.Add(time.Duration(c.validity)).Unix()}
 	for _, role := range c.roles {
 		added.Roles = append(added.Roles, network.Role(role))
 	}
 	rand.Read(added.Serial[:])
 	if at := slices.IndexFunc(inviters, func(i network.Inviter) bool { return i.Key == key }); at >= 0 {
-		c.keepRest(&added, inviters[at])
+		c.keepRest(&added, inviters[at], now)
 		inviters = slices.Delete(inviters, at, at+1)
 	}
 	return append(inviters, added), nil
@@ -96,7 +96,7 @@ func (c inviterChange) apply(inviters []network.Inviter) ([]network.Inviter, err
 
 // keepRest applies when an invite key is allowed again. It keeps the key's earlier limits, except those that the
 // flags give anew and an expiry that has passed.
-func (c inviterChange) keepRest(added *network.Inviter, before network.Inviter) {
+func (c inviterChange) keepRest(added *network.Inviter, before network.Inviter, now time.Time) {
 	added.Serial = before.Serial // so that its earlier invites still count
 	if !c.given("roles") {
 		added.Roles = before.Roles
@@ -110,7 +110,7 @@ func (c inviterChange) keepRest(added *network.Inviter, before network.Inviter) 
 	if !c.given("quota") {
 		added.Quota = before.Quota
 	}
-	if !c.given("expires") && (before.Expires == 0 || before.Expires > time.Now().Unix()) {
+	if !c.given("expires") && (before.Expires == 0 || before.Expires > now.Unix()) {
 		added.Expires = before.Expires
 	}
 }

@@ -37,6 +37,7 @@ var (
 type Process struct {
 	Boot    roster.Boot
 	Started int64 // by its own clock, in Unix milliseconds
+	Age     int64 `cbor:",omitempty"` // how many milliseconds it has run; earlier versions don't say
 }
 
 // Unreachable refuses a check-in whose address failed the dial-back.

@@ -45,3 +45,34 @@ func TestNoUsersClockDecidesWhatIsShown(t *testing.T) {
 	folder := second.HandedOff.Format(time.DateOnly) + "_" + second.Delivery.Short()
 	ct.Check(t, errors.Join(watched.Err(), ct.Want("a folder "+folder, strings.Contains(watched.Stdout, folder), true)))
 }
+
+func TestAWrongClockDatesNothingThatOthersJudge(t *testing.T) {
+	t.Parallel()
+	c, ctx := ct.Start(t, cluster.Options{Relays: 3, Records: 1, Users: []string{"alice", "bob", "dora"}}), t.Context()
+	program := ct.Must(chaos.BuildWithClock(ctx, t.TempDir()))(t)
+	const day = 24 * time.Hour
+	offBy := func(user cluster.User, offset time.Duration) *cluster.User {
+		clock := ct.Must(chaos.NewClock(file(t, "clock", "")))(t)
+		ct.Check(t, clock.Set(offset))
+		user.Binary, user.Env = program, []string{clock.Variable()}
+		return &user
+	}
+	alice, fast := c.User("alice"), offBy(*c.User("alice"), day)
+	ct.Check(t, alice.Run(ctx, "deputy", "add", "dora").Err())
+	first := run(t, fast, "send", file(t, "reel", "take one"), "--to", "bob").Delivery
+	second := run(t, fast, "send", file(t, "reel", "take two"), "--replaces", first).Delivery
+	for _, id := range []string{first, second} {
+		for _, e := range ct.Must(cluster.Lines[baton.LogEntry](alice.JSON(ctx, "log", id)))(t) {
+			if time.Until(e.Time) > day/2 && (e.Kind != baton.EventOffered || id == second) {
+				t.Errorf("%s is dated %s", e.Kind, e.Time)
+			}
+		}
+	}
+	if said := fast.JSON(ctx, "log", "--since", "12h").Stdout; !strings.Contains(said, "handed_off") {
+		t.Errorf("the last hours lack the handoff: %s", said)
+	}
+	invite := offBy(*c.Operator(), -day).JSON(ctx, "network", "invite", "--dir", c.Dir, "--user", "ann", "--expires", "12h")
+	if lapses := ct.Must(cluster.Last[struct{ Expires time.Time }](invite))(t).Expires; time.Until(lapses).Round(time.Hour) != day/2 {
+		t.Errorf("the invite lapses at %s", lapses)
+	}
+}

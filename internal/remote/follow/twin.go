@@ -30,8 +30,9 @@ func (f *Follower) twinLoop(ctx context.Context) {
 			continue
 		}
 		call, cancel := context.WithTimeout(ctx, locateTimeout)
-		if other, err := transport.Do(call, f.config.Client, entry.Peer(), wire.Twin, f.process()); err == nil {
-			f.meet(other, " at "+entry.Addr)
+		own := f.process()
+		if other, err := transport.Do(call, f.config.Client, entry.Peer(), wire.Twin, own); err == nil {
+			f.meet(own, other, " at "+entry.Addr)
 		}
 		cancel()
 		tries++
@@ -43,19 +44,31 @@ func (f *Follower) serveTwin(_ context.Context, from identity.ID, other wire.Pro
 	if from != f.config.Node.Key.ID() {
 		return wire.Process{}, wire.Forbidden.Refuse("only the relay's own key may ask")
 	}
-	f.meet(other, " elsewhere")
-	return f.process(), nil
+	own := f.process()
+	f.meet(own, other, " elsewhere")
+	return own, nil
 }
 
 func (f *Follower) process() wire.Process {
-	return wire.Process{Boot: f.config.Boot, Started: f.config.Started.UnixMilli()}
+	return wire.Process{Boot: f.config.Boot, Started: f.config.Started.UnixMilli(), Age: max(time.Since(f.config.Started).Milliseconds(), 1)}
 }
 
-// meet stops the later of two processes that run the same relay. Both compare the same two start times, so exactly
-// one stops, whatever their clocks say.
-func (f *Follower) meet(other wire.Process, where string) {
-	own := f.process()
-	if other.Boot == own.Boot || cmp.Or(cmp.Compare(own.Started, other.Started), bytes.Compare(own.Boot[:], other.Boot[:])) < 0 {
+// leastAgeGap is the difference in age, in milliseconds, that a call's own delay is unlikely to explain.
+const leastAgeGap = 500
+
+// compareStarts orders two processes by how long they have run, since their clocks may disagree. If that is close or
+// unknown, it goes by their dates, which are the same in every call.
+func compareStarts(a, b wire.Process) int {
+	if a.Age != 0 && b.Age != 0 && max(a.Age-b.Age, b.Age-a.Age) > leastAgeGap {
+		return cmp.Compare(b.Age, a.Age)
+	}
+	return cmp.Or(cmp.Compare(a.Started, b.Started), bytes.Compare(a.Boot[:], b.Boot[:]))
+}
+
+// meet stops the later of two processes that run the same relay. Both compare what was said in one call, so exactly
+// one stops.
+func (f *Follower) meet(own, other wire.Process, where string) {
+	if other.Boot == own.Boot || compareStarts(own, other) < 0 {
 		return
 	}
 	since := time.UnixMilli(other.Started).Format(time.DateTime)

@@ -43,7 +43,8 @@ type Authority struct {
 	Delegate bool // the folder is an invite key's, and Key is that
 
 	keys  map[identity.ID]*identity.Key
-	taken int // an invite key's seats, up to the last that the network has given
+	taken int           // an invite key's seats, up to the last that the network has given
+	ahead time.Duration // this machine's clock, of the record nodes'
 	roll  roll
 	read  map[network.Serial]bool // the invites that were asked for
 	whole bool                    // or all of them
@@ -215,7 +216,12 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 		which = a.roll.complete(which)
 	}
 	if inviter, ok := a.Network.Inviter(a.Key.ID()); ok && !a.roll[which].Spent() && len(named(which)) == 0 {
-		which = inviter.Scope(which)
+		_, spent := a.roll.unnoted(which)
+		if seat, own := unnotedSeat(inviter, which); own && !spent {
+			return seat, parseSerial(which), nil
+		} else if !own {
+			which = inviter.Scope(which)
+		}
 	}
 	notes = named(which)
 	found := Issued{Format: inviteFormat, Serial: which}
@@ -236,6 +242,17 @@ func (a *Authority) Find(which string) (Issued, network.Serial, error) {
 		return Issued{}, network.Serial{}, fault.WithHint(fault.Usage.Errorf("%.80q names %d invites, not one", which, len(notes)), hint)
 	}
 	return found, network.Serial(serial), nil
+}
+
+// unnotedSeat returns the invite of an invite key that has a whole serial, which the key can derive. How many seats
+// a shared invite has can't be derived, so that stands for the one seat whose withdrawal closes it.
+func unnotedSeat(inviter network.Inviter, serial string) (Issued, bool) {
+	for index := network.Whole(inviter.Count - 1); index < inviter.Count; index++ {
+		if seat := (Seats{hex.EncodeToString(inviter.Serial[:]), index, 1}); seat.Seat(0) == serial {
+			return Issued{Format: inviteFormat, Serial: serial, Time: time.Now().UTC(), Seats: seat}, true
+		}
+	}
+	return Issued{}, false
 }
 
 // withParts adds to notes the invite keys, and the seats of groups that which may name.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -13,6 +14,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/remote/chain"
+	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
 	"baton/internal/system/disk"
 )
@@ -85,9 +87,20 @@ func (a *Authority) Refresh(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		if now, err := follow.AskTime(ctx, a.Network, client); err == nil {
+			a.ahead = time.Since(now)
+		}
+	})
 	chain.Seek(ctx, client, a.Network)
+	asking.Wait()
 	return a.choose()
 }
+
+// Now returns the time by the record nodes' clocks, which judge every invite, if they answered [Authority.Refresh].
+// Otherwise it is this machine's.
+func (a *Authority) Now() time.Time { return time.Now().Add(-a.ahead) }
 
 // choose takes the newest epoch, and the best of the folder's keys that it names.
 func (a *Authority) choose() error {

@@ -49,11 +49,11 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 		}
 	}
 	if named {
-		name, err = delegate(inviter, &terms, name)
+		name, err = delegate(inviter, &terms, name, a.Now())
 	} else if terms.First+terms.Seats > network.MaxSeats {
 		err = fault.Usage.Errorf("a group has at most %d volunteers; give another name", network.MaxSeats)
 	}
-	terms.Expires = cmp.Or(terms.Expires, time.Now().Add(DefaultValidity).Unix())
+	terms.Expires = cmp.Or(terms.Expires, a.Now().Add(DefaultValidity).Unix())
 	longest := terms.Volunteer
 	if terms.Apart {
 		longest = network.SeatName(longest, terms.First+terms.Seats-1)
@@ -72,7 +72,7 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 	token.Name = admitted.Text
 	note := Issued{
 		Format: inviteFormat, Serial: hex.EncodeToString(terms.Serial[:]), Role: terms.Role, Issuer: terms.Issuer,
-		Name: name, Region: terms.Region, Quota: terms.Quota, Time: time.Now().UTC(), Expires: time.Unix(terms.Expires, 0).UTC(),
+		Name: name, Region: terms.Region, Quota: terms.Quota, Time: a.Now().UTC(), Expires: time.Unix(terms.Expires, 0).UTC(),
 	}
 	if terms.Seats > 0 {
 		note.Seats = Seats{Family: note.Serial, First: terms.First, Count: terms.Seats}
@@ -120,7 +120,7 @@ func (a *Authority) SkipTaken(ctx context.Context) error {
 	}
 	for ; a.taken < inviter.Count; a.taken++ {
 		closed, err := records.JoinedBy(ctx, []network.Serial{inviter.Serial.Seat(network.Whole(a.taken))})
-		if errors.Is(err, quorum.ErrRefused) && (inviter.Expires == 0 || time.Now().Unix() < inviter.Expires) {
+		if errors.Is(err, quorum.ErrRefused) && (inviter.Expires == 0 || a.Now().Unix() < inviter.Expires) {
 			return fault.Usage.Errorf("the invite key %q can't invite: %w", inviter.Name, err)
 		} else if err != nil || len(closed) == 0 {
 			break
@@ -173,13 +173,13 @@ func (a *Authority) CheckAllowable(ctx context.Context, inviter network.Inviter)
 }
 
 // delegate puts terms within an inviter's limits, or says which limit they exceed. It returns name as the inviter gives it.
-func delegate(inviter network.Inviter, terms *network.Invite, name string) (string, error) {
+func delegate(inviter network.Inviter, terms *network.Invite, name string, now time.Time) (string, error) {
 	terms.Serial, terms.Seats, terms.Inviter = inviter.Serial, max(terms.Seats, 1), inviter.Name
 	if name = inviter.Scope(name); terms.Role == network.Relay {
 		terms.Volunteer = name
 	}
 	if inviter.Expires != 0 {
-		terms.Expires = min(cmp.Or(terms.Expires, time.Now().Add(DefaultValidity).Unix()), inviter.Expires)
+		terms.Expires = min(cmp.Or(terms.Expires, now.Add(DefaultValidity).Unix()), inviter.Expires)
 	}
 	var why string
 	switch {
@@ -187,7 +187,7 @@ func delegate(inviter network.Inviter, terms *network.Invite, name string) (stri
 		why = fmt.Sprintf("may invite no %s", terms.Role)
 	case !inviter.MayGive(terms.Region):
 		why = fmt.Sprintf("may not put a relay in the region %.80q; the network's operator allows that with `baton network change --add-inviter` and --regions", terms.Region)
-	case terms.Expired(time.Now()):
+	case terms.Expired(now):
 		why = "has expired"
 	case terms.First+terms.Seats > inviter.Count:
 		why = fmt.Sprintf("may bring in %d members, and has %d places left", inviter.Count, max(0, inviter.Count-terms.First))

@@ -57,9 +57,13 @@ func (s *send) offer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	now := time.Now()
+	if s.next != nil { // a later version's date is compared with the removals of deputies
+		now = s.editor().now(ctx)
+	}
 	offer := statement.Offer{
 		Format: statement.Format2, Salt: salt, Geometry: g, Copies: s.Copies, Holders: s.Holders, Expires: s.Expires, Keep: s.Keep,
-		Time: time.Now().UnixMilli(), Member: member, Epoch: s.Home.Network.Newest().Epoch,
+		Time: now.UnixMilli(), Member: member, Epoch: s.Home.Network.Newest().Epoch,
 	}
 	offer.PackageKey, offer.ListingKey = key.Commitment(), key.Listing().Commitment()
 	s.serial++
@@ -125,7 +129,7 @@ func (s *send) mayBeCancelled(id delivery.ID) bool {
 }
 
 func (s *send) editor() Editor {
-	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress, LinkTerms: s.LinkTerms}
+	return Editor{Home: s.Home, Client: s.Client, Records: s.records, Progress: s.Progress, LinkTerms: s.LinkTerms, clock: s.clock}
 }
 
 // untouched reports whether the last scan is known to give the attempt's bytes.

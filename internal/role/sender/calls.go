@@ -122,7 +122,7 @@ func (r *run) nameRecipients(ctx context.Context) error {
 		return err
 	}
 	by := issuer{crypt.PackageKey(r.Home.Key, a.Salt), r.senderName()}
-	named, err := nameOnce(r.Home, by, a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users, r.attempt.patch()), r.editor().now(ctx, nil))
+	named, err := nameOnce(r.Home, by, a, at(recipientsSeq), missing.namings(r.editor(), a.ID, r.known, r.users, r.attempt.patch()), r.editor().now(ctx))
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
@@ -48,7 +47,7 @@ func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event
 		return []signed.Message{
 			signed.Sign(key, network, statement.Seal{Delivery: id, Seq: sealSeq, Root: root, LotRoots: statement.AttachmentHash(lotRoots)}),
 			signed.Sign(key, network, statement.Certificate{
-				Delivery: id, Seq: certificateSeq + int(r.certificates.Load()), Time: time.Now().UnixMilli(),
+				Delivery: id, Seq: certificateSeq + int(r.certificates.Load()), Time: r.clock.Guess().UnixMilli(),
 				Root: root, Receipts: statement.AttachmentHash(receipts),
 			}),
 		}

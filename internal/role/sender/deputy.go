@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"baton/internal/core/crypt"
 	"baton/internal/core/fault"
@@ -98,12 +97,13 @@ func (e Editor) Appoint(ctx context.Context, a *statement.Admitted, deputies ...
 		return nil
 	}
 	var p proposal
+	now := e.now(ctx)
 	for _, deputy := range deputies {
 		named, wrapped, err := equip(e.Home, a, crypt.PackageKey(e.Home.Key, a.Salt), deputy.Public)
 		if err != nil {
 			return err
 		}
-		appointment := statement.Appointment{Delivery: a.ID, Time: time.Now().UnixMilli(), Deputy: named, From: e.Home.Member.Name, Member: deputy.Member}
+		appointment := statement.Appointment{Delivery: a.ID, Time: now.UnixMilli(), Deputy: named, From: e.Home.Member.Name, Member: deputy.Member}
 		p.Statements, p.Attachments = append(p.Statements, sign(e, appointment)), append(p.Attachments, wrapped...)
 	}
 	return e.Progress.Retry(ctx, func() error { return e.Records.Propose(ctx, a.ID, p.Statements, p.Attachments) })

@@ -21,6 +21,7 @@ import (
 	"baton/internal/home"
 	"baton/internal/home/eventlog"
 	"baton/internal/home/memo"
+	"baton/internal/remote/follow"
 	"baton/internal/remote/quorum"
 	"baton/internal/system/progress"
 )
@@ -37,6 +38,8 @@ type Editor struct {
 
 	LinkTerms LinkTerms     // of the links that it issues
 	Grouped   []identity.ID // the people whom the user has named only through a group or a list
+
+	clock *follow.Clock // a send's, which has read the nodes' time with its roster
 }
 
 // A basis is what an edit starts from: a record that the user may edit, and the statements that may yet get onto it.
@@ -266,7 +269,7 @@ func (e Editor) add(ctx context.Context, known basis, to Addressees, barred []id
 	}
 	keys := missing.namings(e, id, known.Record, users, known.Patch())
 	afterSend := func(except ...signed.Message) int { return max(known.open.NextSeq(except...), recipientsSeq+1) }
-	named, err := nameOnce(e.Home, by, known.Admitted, afterSend, keys, e.now(ctx, known.Record))
+	named, err := nameOnce(e.Home, by, known.Admitted, afterSend, keys, e.now(ctx))
 	if err != nil {
 		return err
 	}
@@ -418,12 +421,11 @@ func restated(known *record.Record, to, active []identity.ID) (keys []identity.I
 	return keys
 }
 
-// now returns the date for a naming or a revocation. After the handoff such a statement restarts the keep period,
-// whose end is computed from the statement's date. So the date is then taken from the record nodes' clocks, if
-// they answer. The same goes for a link that lapses, and for a later version: see [entry.outranks]. known may be nil.
-func (e Editor) now(ctx context.Context, known *record.Record) time.Time {
-	if (known == nil || known.Certificate == nil && known.Version == nil) && e.LinkTerms.Expires == 0 {
-		return time.Now()
+// now returns the date for a statement. Readers compare such dates with the record nodes' timestamps and with each
+// other, so they are by the nodes' clocks, if those answer.
+func (e Editor) now(ctx context.Context) time.Time {
+	if e.clock != nil {
+		return e.clock.Now(ctx)
 	}
 	return e.nodesTime(ctx)
 }
@@ -433,7 +435,7 @@ func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, 
 	for i, who := range to {
 		parties[i] = who.String()
 	}
-	now := e.now(ctx, known)
+	now := e.now(ctx)
 	revocations, _ := signOnce(e.Home, a.ID, statement.Revoke{}.Kind(), parties, next, func(p *proposal) error {
 		for revoked := range apart(a, to) {
 			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: now.UnixMilli(), Revoked: revoked}))
@@ -454,7 +456,7 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	case err != nil:
 		return err
 	default:
-		cancellation = known.Admitted.Cancelling(known.NextSeq, time.Now())
+		cancellation = known.Admitted.Cancelling(known.NextSeq, e.now(ctx))
 	}
 	if known.Ended() {
 		return e.nameWhatStays(ctx, known)

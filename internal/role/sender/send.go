@@ -126,6 +126,7 @@ type Result struct {
 type send struct {
 	Options
 	records   *quorum.Client
+	clock     *follow.Clock
 	memo      *memoWriter // is set once an upload has begun
 	journal   *journal
 	source    *source.Source
@@ -200,6 +201,7 @@ func sendOnce(ctx context.Context, opts Options) (Result, error) {
 	}
 	defer unlock()
 	s := &send{Options: opts, records: quorum.New(opts.Home.Network, opts.Home.Key, opts.Client)}
+	s.clock = &follow.Clock{Network: opts.Home.Network, Client: opts.Client}
 	defer s.closeJournal()
 	defer s.closeSource()
 	if err := s.findEarlier(); err != nil {
@@ -399,6 +401,7 @@ func (s *send) fetchFirstRoster(ctx context.Context) error {
 	if warning := follow.ClockWarning(survey.ClockOffset); warning != "" {
 		s.Progress.Warn(warning)
 	}
+	s.clock.Set(survey.ClockOffset)
 	s.firstAt = time.Now()
 	s.firstRoster.Store(survey.Roster)
 	return nil
