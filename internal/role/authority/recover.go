@@ -308,13 +308,26 @@ func (r roll) open(n Issued) (seats []int) {
 	return seats
 }
 
-// isVoid reports whether an invite's key has since been replaced or removed. One that is allowed again has a new serial.
+// stillAllows reports whether n is an invite of the key, and within its present limits as far as the note tells.
+func (a *Authority) stillAllows(key network.Inviter, n Issued) bool {
+	if key.Serial != n.Shared() || n.Name != "" && n.Name != key.Scope(n.Name) {
+		return false
+	}
+	terms := network.Invite{
+		Issuer: key.Key, Inviter: key.Name, Serial: key.Serial, First: n.First, Seats: n.Count,
+		Role: n.Role, Volunteer: n.Name, Region: n.Region, Quota: n.Quota, Expires: n.Expires.Unix(),
+	}
+	return n.Role == "" || a.Network.MayInvite(terms) && a.Network.MayPlace(terms)
+}
+
+// isVoid reports whether an invite's key has since been replaced or removed, or given limits that the invite exceeds.
+// One that is allowed again has a new serial.
 func (a *Authority) isVoid(n Issued) bool {
 	hasFamily := func(net *network.Network) bool {
 		return slices.ContainsFunc(net.Draft().Inviters, func(i network.Inviter) bool { return i.Serial == n.Shared() })
 	}
 	if n.Count > 0 && a.Network.Ever(hasFamily) {
-		return n.Serial != n.Family && !hasFamily(a.Network)
+		return n.Serial != n.Family && !slices.ContainsFunc(a.Network.Draft().Inviters, func(i network.Inviter) bool { return a.stillAllows(i, n) })
 	}
 	return n.Issuer != identity.ID{} && n.Issuer != a.Network.Root()
 }

@@ -61,7 +61,7 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 	case n.isClosed(invite):
 		return noPlace(invite)
 	case !n.now().MayInvite(invite) && (invite.Issuer != identity.ID{} || !n.registry.ClaimedBy(serial, member)): // ClaimedBy: the member spent the invite under format 1
-		return wire.Conflict.Refuse("the key that signed the invite has since been replaced; ask for a new one")
+		return wire.Conflict.Refuse("the key that signed the invite has since been replaced, or given limits that the invite exceeds; ask for a new one")
 	case !n.now().MayPlace(invite):
 		return errRegion
 	case invite.Expired(time.Now()):
