@@ -14,9 +14,9 @@ import (
 
 func TestDoctorFailsAWithdrawnRelayAtRest(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 1, Records: 1}, func(c console.Console) {
-		later := func(hours time.Duration) string { return time.Now().Add(hours * time.Hour).Format("15:04") }
+		later := func(by time.Duration) string { return time.Now().Add(by).Format("15:04") }
 		c.Shut(c.Relays()[0])
-		c.Do("relay-0 relay set --dir $relay-0 --hours", later(2)+"-"+later(8))
+		c.Do("relay-0 relay set --dir $relay-0 --hours", later(2*time.Hour)+"-"+later(8*time.Hour))
 		ct.Check(c, c.Relays()[0].Start())
 		c.Await("it rests", time.Minute, func() bool { return strings.Contains(c.Try("relay-0 relay status --dir $relay-0").Stdout, "resting") })
 		c.Do("operator network withdraw --dir $net volunteer-0")
@@ -37,7 +37,7 @@ func TestASettingKeepsTheDraftOfANewRecordNode(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 1, Records: 1}, func(c console.Console) {
 		node := c.NewRecord("draft.json")
 		c.Do("operator network change --dir $net --add", node.Card(), "--remove", c.Records()[0].ID)
-		draft, file := ct.Must(os.ReadFile(filepath.Join(c.Cluster.Dir, "next.json")))(c), filepath.Join(node.Dir, "identity", "network.json")
+		draft, file := ct.Must(os.ReadFile(filepath.Join(c.Dir, "next.json")))(c), filepath.Join(node.Dir, "identity", "network.json")
 		ct.Check(c, os.WriteFile(file, draft, 0o600))
 		c.Do("operator record set --program-url https://example.org/baton --dir", node.Dir)
 		console.Equal(c, "the node's file", string(ct.Must(os.ReadFile(file))(c)), string(draft))
