@@ -70,10 +70,7 @@ vouch that all who get the invite are different people.`,
 				"give 1B to a user who only receives, or more than the network holds for no limit")
 		}
 		if terms.Role == network.User {
-			terms.Quota = cmp.Or(terms.Quota, admission.DefaultQuota)
-		}
-		if inviter, ok := operator.Network.Inviter(operator.Key.ID()); ok && terms.Role == network.User && !cmd.Flags().Changed("quota") {
-			terms.Quota = min(terms.Quota, cmp.Or(inviter.Quota, terms.Quota))
+			terms.Quota = cmp.Or(terms.Quota, defaultQuota(operator))
 		}
 		if validity <= 0 {
 			return fault.Usage.Errorf("--expires must be above zero")
@@ -97,6 +94,12 @@ vouch that all who get the invite are different people.`,
 		}{token.String(), note}, token.String())
 	}
 	return cmd
+}
+
+// defaultQuota returns the quota of a user for whom none is given. An invite key gives no more than it may.
+func defaultQuota(operator *authority.Authority) int64 {
+	inviter, _ := operator.Network.Inviter(operator.Key.ID())
+	return min(admission.DefaultQuota, cmp.Or(inviter.Quota, admission.DefaultQuota))
 }
 
 func invitesCommand() *cobra.Command {
