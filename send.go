@@ -93,7 +93,7 @@ func (o SendOptions) Check() error {
 	case o.Copies < 0 || o.Copies > statement.MaxCopies:
 		return public(fault.Usage.Errorf("%d copies were asked for; 1 to %d are possible", o.Copies, statement.MaxCopies))
 	}
-	return public(cmp.Or(o.checkReplaces(), source.SymlinkPolicy(o.Symlinks).Check(), o.To.internal().LinkTerms().Check(o.To.Links), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
+	return public(cmp.Or(o.checkReplaces(), source.SymlinkPolicy(o.Symlinks).Check(), o.To.internal().LinkTerms().Check(len(o.To.Links) > 0 || o.Replaces != ""), fault.Usage.Wrap(listing.CheckLabels(o.Title, o.Note))))
 }
 
 // place names the files, for a message.

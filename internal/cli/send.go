@@ -64,8 +64,10 @@ enough relays have signed for every part of it: you may then go offline.`,
 			}
 			if slices.ContainsFunc(who.who, func(text string) bool { return strings.Trim(text, ", \t\r\n") == "" }) {
 				return fault.Usage.Errorf("--to is empty")
+			} else if slices.Contains(who.files, "") {
+				return fault.Usage.Errorf("--to-file is empty")
 			}
-			return refuseEmpty("name", "mhl", "replaces")(cmd, args)
+			return refuseEmpty(volunteersFlag, "name", "mhl", "replaces")(cmd, args)
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
 			options.Paths, options.To, options.Keep = args, who.parse(), given(cmd, keepFlag, &keep)

@@ -3,7 +3,7 @@
 - Scripts: killed-correction-keeps-a-revoked-recipient, interrupted-correction-escapes-revoke, again-pardons-a-later-revocation
 - Tests: TestARevocationHoldsWhereverACorrectionIsKilled, TestEditsOfAVersionSpeakOfACorrectionThatIsUnderWay, TestAgainOverridesNoRevocationThatIsMadeDuringTheScan
 - State: mended
-- Cost: `revoke`, `add`, `cancel` and `widen` list the user's deliveries, and read each one once in a home's life. A correction lists them three times, and names its recipients a few round trips later
+- Cost: `revoke`, `add`, `cancel` and `widen` list the user's deliveries, and read each one once in a home's life. A correction lists them four times, and names its recipients a few round trips later
 
 Models that tested the release found it. `revoke` exited 0, and the person then received the correction.
 
@@ -19,5 +19,4 @@ The first version of this fix noted those revocations after the scan, so `--agai
 
 What is left:
 - A `revoke` by commit 9f0f77b keeps the race.
-- A correction that 9f0f77b began with `--again` has seen no revocation. If it is resumed, it revokes the people whom the flag let in, and says so.
 - Revoking someone who is revoked already writes nothing. So a send with `--again` that is still scanning does not notice it.

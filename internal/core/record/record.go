@@ -118,6 +118,7 @@ type Recipient struct {
 	AddedBy, RevokedBy identity.ID
 
 	issued    time.Time // of its latest naming
+	restated  time.Time // of its latest revocation
 	namedAt   int       // Seq of its latest naming
 	advanced  bool      // it has signed some progress
 	served    bool      // it is complete, or a teammate who is not revoked is complete
@@ -129,6 +130,9 @@ func (r Recipient) Added() time.Time { return r.issued }
 
 // NamedAt returns the Seq of the recipient's latest naming.
 func (r Recipient) NamedAt() int { return r.namedAt }
+
+// LastRevoked returns the date of the recipient's latest revocation, which may restate that of RevokedWhen.
+func (r Recipient) LastRevoked() time.Time { return latest(r.RevokedWhen, r.restated) }
 
 // Pending reports whether the delivery waits for the recipient.
 func (r Recipient) Pending() bool { return !r.Revoked && !r.served }
@@ -271,6 +275,7 @@ func (r *Record) foldLast(it *item) {
 					r.Recipients[at].RevokedBy = r.deputyBehind(it)
 				}
 				r.Recipients[at].RevokedAt = cmp.Or(r.Recipients[at].RevokedAt, b.Seq)
+				r.Recipients[at].restated = latest(r.Recipients[at].restated, Claimed(b.Time))
 			}
 		}
 	}

@@ -16,6 +16,7 @@ func TestAHomeWithoutItsJournalsStillRefusesTheRevoked(t *testing.T) {
 		c.Do("alice revoke", id, "--to carol,dana")
 		ct.Check(c, os.RemoveAll(c.Path("$net/users/alice/work/send"))) // which no backup has
 		c.Do("alice send ./film --to carol --again --dry-run")
+		ct.Fails(c, c.Try("alice send ./film --to carol --again --regions mars --timeout 5s"), 75)
 		ct.Fails(c, c.Try("alice send ./film --to carol"), 1, "you have revoked carol in delivery "+id[:12])
 		c.Send("trailer", 1000, "--to bob")
 		c.Send("poster", 1000, "--to carol --again")

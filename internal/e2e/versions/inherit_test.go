@@ -43,7 +43,9 @@ func TestACorrectionIsNoMoreOpenThanWhatItReplaces(t *testing.T) {
 			v1 := sendFresh(c, "1", "--to bob --title Heading --note Embargo").id
 			ct.Fails(c, c.Try("alice send ./1/film --to= --replaces", v1), 2, "--to is empty")
 			ct.Fails(c, c.Try("alice send ./1/film --to , --to-link North --replaces", v1), 2, "--to is empty")
-			ct.Fails(c, c.Try("alice send ./1/film --exclude= --replaces", v1), 2)
+			for _, flag := range []string{"--exclude=", "--to-file=", "--volunteers="} {
+				ct.Fails(c, c.Try("alice send ./1/film", flag, "--replaces", v1), 2)
+			}
 			_, err := ct.Client(c.T, c.User("alice")).Send(c.User("alice").Context(c.Context()), baton.SendOptions{Paths: []string{c.Path("1/film")}, Replaces: v1, To: baton.Who{People: []string{""}}})
 			c.Says(fmt.Sprint(err), "names nobody")
 			shown := c.Do("bob show", sendFresh(c, "2", "--note= --replaces", v1).id)
@@ -76,5 +78,32 @@ func TestACorrectionLeavesOutWhatWasLeftOut(t *testing.T) {
 		ct.Fails(c, c.Try("alice send ./recut --replaces", v3), 2, "--no-exclude")
 		_, files = send("recut", "--no-exclude --replaces", v3)
 		c.Says(files, "pay.private")
+	})
+}
+
+func TestPatternsFollowAFolderIntoAndOutOfAPackage(t *testing.T) {
+	story := func(first, second string) func(console.Console) {
+		return func(c console.Console) {
+			for _, name := range []string{"job/reel/film", "job/reel/office/fees", "job/notes"} {
+				c.Write(name, 10)
+			}
+			v1 := console.Last[baton.Handoff](c, "alice send --to bob", first).Delivery.String()
+			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send --replaces", v1, second).Delivery.String())
+			c.Says(files, "film")
+			c.Omits(files, "fees")
+		}
+	}
+	playEach(t, map[string]func(console.Console){
+		"a second path":     story("./job/reel --exclude reel/office", "./job/reel ./job/notes --name Pack"),
+		"the folder above":  story("./job/reel --exclude office/fees", "./job"),
+		"the folder inside": story("./job --exclude job/reel/office", "./job/reel"),
+	})
+}
+
+func TestFlagsProtectInheritedLinks(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		v2 := sendFresh(c, "2", "--link-passphrase --replaces", sendFresh(c, "1", "--to-link North").id)
+		console.Equal(c, "whether the link has a passphrase", v2.Links[0].Passphrase != "", true)
 	})
 }

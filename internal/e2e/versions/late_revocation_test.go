@@ -11,11 +11,19 @@ import (
 
 	"baton"
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/listing"
+	"baton/internal/core/signed"
+	"baton/internal/core/statement"
+	"baton/internal/files/mhl"
 	"baton/internal/files/source"
+	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
 	"baton/internal/lab/kit/memnet"
+	"baton/internal/lab/lies/front"
+	"baton/internal/remote/quorum"
 	"baton/internal/role/sender"
 )
 
@@ -105,6 +113,22 @@ func TestAgainOverridesNoRevocationThatIsMadeDuringTheScan(t *testing.T) {
 		revoke := sync.OnceValue(func() error { return s.alice.Run(s.Context(), "revoke", v1.id, "--to", "bob").Err() })
 		v2 := s.sendWith(sender.Options{Replaces: delivery.ID(v1.Delivery), Again: true, Scanned: []func(*source.Source) error{
 			func(*source.Source) error { return revoke() },
+		}})
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.String(), "--out", s.TempDir()), 3, "revoked")
+	})
+}
+
+// An earlier release's `revoke` writes only to the version that it is given. Here it does so after the handoff.
+func TestASendCarriesOverTheRevocationOfAnEarlierRelease(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		v1, h := delivery.ID(s.send("--to", "bob").Delivery), ct.Must(home.Open(s.alice.Home))(s)
+		client := front.NewClient(h.Key)
+		defer client.Close()
+		s.correct()
+		revocation := statement.Revoke{Delivery: v1, Seq: 100, Time: time.Now().UnixMilli(), Revoked: []identity.ID{ct.Must(identity.ParseID(s.bob.ID))(s)}}
+		v2 := s.sendWith(sender.Options{Replaces: v1, Hashed: func(*listing.Listing, mhl.Hashes) error {
+			return quorum.New(h.Network, h.Key, client).Write(s.alice.Context(s.Context()), v1, signed.Sign(h.Key, h.Network.ID, revocation))
 		}})
 		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.String(), "--out", s.TempDir()), 3, "revoked")
 	})

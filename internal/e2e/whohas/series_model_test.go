@@ -20,7 +20,7 @@ type version struct {
 
 	revoked map[string]bool // has everyone who was ever named
 	signed  map[string]bool
-	bars    map[string]bool // who was revoked here, and has not been added to any version since
+	turn    map[string]int  // counts the edits of the series, up to the last one of that person here
 	added   map[string]bool // whose last naming is not the send's
 
 	appointed bool            // the deputy is
@@ -77,7 +77,7 @@ func (all series) next(old *version, to []string, changesOnly bool) *version {
 	sent := all.handedOff()
 	v := &version{
 		number: sent[len(sent)-1].number + 1, replaces: old, changesOnly: changesOnly, inherits: to == nil,
-		revoked: map[string]bool{}, signed: map[string]bool{}, deputys: map[string]bool{}, bars: map[string]bool{}, added: map[string]bool{},
+		revoked: map[string]bool{}, signed: map[string]bool{}, deputys: map[string]bool{}, turn: map[string]int{}, added: map[string]bool{},
 		uploading: true,
 	}
 	if v.inherits {
@@ -104,30 +104,35 @@ func (all series) next(old *version, to []string, changesOnly bool) *version {
 	return v
 }
 
+// bar reports whether someone is revoked in a version, and the sender has added them to no other since.
 func (all series) bar(who string) bool {
-	return slices.ContainsFunc(all, func(v *version) bool { return v.bars[who] })
+	return slices.ContainsFunc(all, func(v *version) bool {
+		return v.revoked[who] && !slices.ContainsFunc(all, func(other *version) bool {
+			return !other.revoked[who] && !other.deputys[who] && other.turn[who] > v.turn[who]
+		})
+	})
 }
 
-func (v *version) revoke(who string) {
-	if slices.Contains(v.good(), who) {
-		v.revoked[who], v.bars[who] = true, true
+func (all series) edit(v *version, who string, revoked bool) {
+	last := 0
+	for _, other := range all {
+		last = max(last, other.turn[who])
 	}
+	v.revoked[who], v.turn[who] = revoked, last+1
 }
 
 // revoke takes someone off v, and off the version that is being uploaded.
 func (all series) revoke(v *version, who string) {
 	for _, other := range all {
-		if other == v || other.uploading && !other.ended() {
-			other.revoke(who)
+		if other == v || other.uploading && !other.ended() && slices.Contains(other.good(), who) {
+			all.edit(other, who, true)
 		}
 	}
 }
 
 func (all series) add(v *version, who string, byDeputy bool) {
-	v.revoked[who], v.added[who], v.deputys[who] = false, true, byDeputy
-	for _, other := range all {
-		delete(other.bars, who)
-	}
+	all.edit(v, who, false)
+	v.added[who], v.deputys[who] = true, byDeputy
 }
 
 func (v *version) handOff() { v.uploading, v.replaces.replacedBy = false, v }

@@ -63,7 +63,7 @@ func playSeries(t *testing.T, seed uint64, withDeputy bool) {
 	}
 	c := ct.Start(t, cluster.Options{Relays: 3, Users: users})
 	p := &seriesPlay{T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), holds: map[string]*version{}}
-	first := &version{number: 1, files: map[string]string{}, revoked: map[string]bool{"bob": false}, signed: map[string]bool{}, deputys: map[string]bool{}, bars: map[string]bool{}, added: map[string]bool{}}
+	first := &version{number: 1, files: map[string]string{}, revoked: map[string]bool{"bob": false}, signed: map[string]bool{}, deputys: map[string]bool{}, turn: map[string]int{}, added: map[string]bool{}}
 	if oneOf(p, true, false) {
 		first.revoked["carol"] = false
 	}
@@ -164,10 +164,9 @@ func (p *seriesPlay) changeRecipient(v *version, verb, who string) {
 		p.must(exitUsage, by, args...)
 	default:
 		p.must(exitDone, by, args...)
-		seen := slices.DeleteFunc(slices.Clone(p.series), func(other *version) bool { return by != sender && !other.appointed })
 		if verb == "revoke" {
 			p.revoke(v, who)
-		} else if isNew || seen.bar(who) {
+		} else if isNew || by == sender && p.bar(who) {
 			p.add(v, who, by != sender)
 		}
 	}
@@ -250,7 +249,7 @@ func (p *seriesPlay) finishSend() {
 	v.id, p.rerun = id, nil
 	for _, who := range v.good() {
 		if v.inherits && !p.deputed && p.owesToDeputy(v, who) {
-			v.revoke(who)
+			p.edit(v, who, true)
 		}
 	}
 	v.handOff()

@@ -164,9 +164,7 @@ func (a Addressees) among(others Addressees) (both Addressees) {
 			both.To = append(both.To, p.id)
 		}
 	}
-	both.Links = slices.DeleteFunc(slices.Clone(a.Links), func(name string) bool {
-		return !slices.ContainsFunc(others.Links, func(other string) bool { return strings.EqualFold(name, other) })
-	})
+	both.Links = slices.DeleteFunc(slices.Clone(a.Links), func(name string) bool { return !hasHouse(others.Links, name) })
 	return both
 }
 

@@ -2,13 +2,14 @@ package sender
 
 // This file says whom the revocations in a series keep out. Every command decides by it:
 //
-//   - Whoever is revoked in any version is barred, until `add` names them again in some version.
+//   - Whoever is revoked in any version is barred, until that is undone there, or the sender adds them to another.
 //   - A house is its name, be it a link or a team. Barring it bars whoever has used its link to any version.
 //   - A link of another house lets nobody back.
 
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -33,10 +34,13 @@ func (n entry) revocation() revocation { return revocation{n.in.ID, n.ID, n.Revo
 // house returns the name of the entry's link or team, or "".
 func (n entry) house() string { return cmp.Or(n.Link, n.Team) }
 
-// outranks reports whether n, which stands, is the later word. Two records have no order but their edits' dates,
-// which come from the record nodes' clocks.
-func (n entry) outranks(revoked entry) bool {
-	return n.in == revoked.in || n.NamedAt() > recipientsSeq && n.Added().After(revoked.RevokedWhen)
+// outranks reports whether n, which stands, is the later word.
+func (n entry) outranks(revoked entry) bool { return n.in == revoked.in || n.addedAfter(revoked) }
+
+// addedAfter reports whether the sender has added n since a revocation. Two records have no order but their edits'
+// dates, which come from the record nodes' clocks.
+func (n entry) addedAfter(revoked entry) bool {
+	return n.NamedAt() > recipientsSeq && n.AddedBy == identity.ID{} && n.Added().After(revoked.LastRevoked())
 }
 
 func (all Series) entries() (standing, revoked []entry) {
@@ -71,18 +75,20 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 	standing, revoked := all.entries()
 	ofPerson, ofHouse := map[identity.ID][]entry{}, map[string][]entry{}
 	for _, n := range standing {
-		ofPerson[n.Signer()], ofHouse[n.house()] = append(ofPerson[n.Signer()], n), append(ofHouse[n.house()], n)
+		who, house := n.Signer(), spelling(n.house())
+		ofPerson[who], ofHouse[house] = append(ofPerson[who], n), append(ofHouse[house], n)
 	}
 	for _, r := range revoked {
 		if slices.Contains(ignored, r.revocation()) {
 			continue
 		}
 		people := []identity.ID{r.Signer()}
-		if r.house() != "" && !slices.ContainsFunc(ofHouse[r.house()], func(n entry) bool { return n.outranks(r) }) {
+		reopens := func(n entry) bool { return n.in == r.in && n.house() == r.house() || n.addedAfter(r) }
+		if r.house() != "" && !slices.ContainsFunc(ofHouse[spelling(r.house())], reopens) {
 			bars = append(bars, bar{entry: r})
 			people = append(people, all.ownersOf(r.house())...)
 		}
-		letsBack := func(n entry) bool { return n.outranks(r) && (n.Link == "" || n.Link == r.house()) }
+		letsBack := func(n entry) bool { return n.outranks(r) && (n.Link == "" || sameHouse(n.Link, r.house())) }
 		for _, who := range people {
 			if who != (identity.ID{}) && !slices.ContainsFunc(ofPerson[who], letsBack) {
 				bars = append(bars, bar{r, who})
@@ -96,7 +102,7 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 func (all Series) ownersOf(house string) (owners []identity.ID) {
 	for _, version := range all {
 		for _, line := range version.Recipients {
-			if line.Link != house || line.Owner == (identity.ID{}) {
+			if !sameHouse(line.Link, house) || line.Owner == (identity.ID{}) {
 				continue
 			} else if _, named := version.Line(line.Owner); !named {
 				owners = append(owners, line.Owner)
@@ -128,30 +134,49 @@ func (b bar) withTeam(name string) bool {
 	return b.Team == name && b.ID == b.person && !b.in.RevokedAlone(b.ID) && !slices.ContainsFunc(b.in.Recipients, outlasts)
 }
 
-// keysIn returns the keys of known's standing lines for the people in a.To and the links in a.Links.
+// sameHouse compares the names of links and teams. An empty name is that of no house.
+func sameHouse(a, b string) bool { return a != "" && strings.EqualFold(a, b) }
+
+func hasHouse(names []string, name string) bool {
+	return slices.ContainsFunc(names, func(other string) bool { return sameHouse(name, other) })
+}
+
+// within returns the addressees in a who are among the people in barred.To, or belong to a house in barred.Links.
+func (a Addressees) within(barred Addressees) (hit Addressees) {
+	for _, p := range a.people() {
+		if slices.Contains(barred.To, p.id) || hasHouse(barred.Links, p.team) {
+			hit.add(p)
+		}
+	}
+	hit.Links = a.among(barred).Links
+	return hit
+}
+
+// keysIn returns the keys of known's standing lines for the people in a.To and the houses in a.Links.
 func (a Addressees) keysIn(known *record.Record) (keys []identity.ID) {
 	for _, line := range known.Recipients {
-		if !line.Revoked && (slices.Contains(a.To, line.Signer()) || slices.Contains(a.Links, line.Link)) {
+		if !line.Revoked && (slices.Contains(a.To, line.Signer()) || hasHouse(a.Links, cmp.Or(line.Link, line.Team))) {
 			keys = append(keys, line.ID)
 		}
 	}
 	return keys
 }
 
-// AddedBy returns the people in known who owe their place to a deputy. A new version's recipients are named with
+// AddedBy returns the people and the unused links in known who owe their place to a deputy. A new version's recipients are named with
 // the sender's key, so those whom the deputy added to an earlier version count too, unless the sender has added
 // them to known, or began it when she was no deputy any more. In that case known has not appointed her.
 func (all Series) AddedBy(deputy identity.ID, known *record.Record) (added []identity.ID) {
-	hers := map[identity.ID]bool{}
+	var hers Addressees
 	for _, version := range all {
 		for _, line := range version.Recipients {
 			if line.AddedBy == deputy && version.Number() < known.Number() && known.Appointed(deputy) {
-				hers[line.Signer()] = true
+				hers.To, hers.Links = append(hers.To, line.Signer()), append(hers.Links, line.Link)
 			}
 		}
 	}
+	heirs := hers.keysIn(known)
 	for _, line := range known.Recipients {
-		if !line.Revoked && (line.AddedBy == deputy || hers[line.ID] && line.NamedAt() == recipientsSeq) {
+		if !line.Revoked && (line.AddedBy == deputy || slices.Contains(heirs, line.ID) && line.NamedAt() == recipientsSeq) {
 			added = append(added, cmp.Or(line.Owner, line.ID))
 		}
 	}

@@ -6,7 +6,8 @@ package sender
 //   - `revoke` revokes, and then looks for such versions.
 //   - A send declares its version and appoints the deputies, and then looks for revocations. It does so before it
 //     names anyone, since a recipient can collect the key before the handoff. It looks again before the handoff,
-//     since only the naming shows `revoke` the keys of the links.
+//     since only the naming shows `revoke` the keys of the links. A last look after the handoff is for the `revoke`
+//     of an earlier release, which carries nothing over.
 
 import (
 	"cmp"
@@ -33,14 +34,22 @@ func (s *send) noteRevocations(ctx context.Context) error {
 	return err
 }
 
-// followRevocations revokes the recipients whom any version has revoked since the send began, and the heirs that
-// a deputy has added who was removed since.
+// followRevocations is [send.followSeries] until the handoff.
 func (r *run) followRevocations(ctx context.Context) error {
-	if r.attempt.Edition == nil || r.known != nil && r.known.Certificate != nil {
+	if r.known != nil && r.known.Certificate != nil {
 		return nil
 	}
-	e := r.editor()
-	known, err := e.editable(ctx, r.admitted.ID)
+	return r.followSeries(ctx)
+}
+
+// followSeries revokes the recipients whom any version has revoked since the send began, and the heirs that
+// a deputy has added who was removed since.
+func (s *send) followSeries(ctx context.Context) error {
+	if s.attempt.Edition == nil {
+		return nil
+	}
+	e := s.editor()
+	known, err := e.editable(ctx, s.attempt.id())
 	if err != nil || known.Ended() { // the next write finds out why it has ended
 		return err
 	}
@@ -48,16 +57,16 @@ func (r *run) followRevocations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gone := all.barred(r.attempt.Edition.Seen...)
-	if r.inherits {
-		doubted, err := r.addedByFormerDeputies(ctx, all, known.Record)
+	gone := all.barred(s.attempt.Edition.Seen...).except(s.attempt.Edition.Pardoned)
+	if s.inherits {
+		doubted, err := s.addedByFormerDeputies(ctx, all, known.Record)
 		if err != nil {
 			return err
 		}
-		gone.To = append(gone.To, r.addressees().among(Addressees{To: doubted}).To...)
+		gone = gone.with(s.addressees().among(doubted))
 	}
-	unnamed := r.addressees().missing(known.Record, false).among(gone)
-	return e.shutOut(ctx, known, append(gone.keysIn(known.Record), unnamed.To...))
+	unnamed := s.addressees().missing(known.Record, false).within(gone)
+	return e.shutOut(ctx, known, append(gone.keysIn(known.Record), unnamed.ids()...))
 }
 
 // carryOver runs after keys are revoked in known. It revokes the same people and houses in the versions whose sends
@@ -68,6 +77,7 @@ func (e Editor) carryOver(ctx context.Context, known *record.Record, before Seri
 		return err
 	}
 	gone := all.behind(known, keys)
+	err = e.renew(ctx, known, all, keys)
 	for _, other := range all.liveBeside(known) {
 		if sendEnded(other, slices.Concat(before, all)) {
 			e.warnIfStillFor(other, gone)
@@ -76,6 +86,30 @@ func (e Editor) carryOver(ctx context.Context, known *record.Record, before Seri
 		}
 	}
 	return err
+}
+
+// renew revokes once more those of keys that known had revoked already, if an `add` to another version has let them back.
+func (e Editor) renew(ctx context.Context, known *record.Record, all Series, keys []identity.ID) error {
+	var lifted []identity.ID
+	holding := all.bars()
+	for _, b := range (Series{known}).bars() {
+		meant := slices.Contains(keys, b.ID) || slices.Contains(keys, b.Owner)
+		holds := func(other bar) bool { return other.revocation() == b.revocation() && other.person == b.person }
+		if meant && !slices.ContainsFunc(holding, holds) {
+			lifted = append(lifted, b.ID)
+		}
+	}
+	if lifted == nil {
+		return nil
+	} else if known.Ended() {
+		return fault.WithHint(fmt.Errorf("delivery %s is %s, so its revocation can't outrank a later `baton add` to another version", known.ID.Short(), known.State),
+			"revoke them in a version that has not ended, or name the next version's recipients")
+	}
+	now, err := e.editable(ctx, known.ID)
+	if err != nil {
+		return err
+	}
+	return e.revoke(ctx, now.Record, now.open.NextSeq, slices.Compact(lifted))
 }
 
 // behind returns the people whom keys stand for in known, as To, and as Links the houses that have no other key there.
@@ -134,7 +168,7 @@ func (e Editor) warnIfStillFor(version *record.Record, gone Addressees) {
 	var still Addressees
 	standing, _ := Series{version}.entries()
 	for _, n := range standing {
-		if slices.Contains(gone.Links, n.house()) {
+		if hasHouse(gone.Links, n.house()) {
 			still = still.with(Addressees{Links: []string{n.house()}})
 		} else if slices.Contains(gone.To, n.Signer()) && !slices.Contains(still.To, n.Signer()) {
 			still.To = append(still.To, n.Signer())

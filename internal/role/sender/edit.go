@@ -179,9 +179,12 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 		return nil, err
 	}
 	to = e.withoutBarred(all, to)
+	if err := e.checkGrouped(known.Record, all, to); err != nil {
+		return nil, err
+	}
 	var lapsed []record.Recipient
 	known.Record, lapsed = e.withoutLapsed(ctx, known.Record, to.Links)
-	if err := cmp.Or(e.LinkTerms.Check(to.Links), to.fits(known.Record), e.checkLinks(known.Record, to.Links), e.checkLapsing(ctx)); err != nil {
+	if err := cmp.Or(e.LinkTerms.Check(len(to.Links) > 0), to.fits(known.Record), e.checkLinks(known.Record, to.Links), e.checkLapsing(ctx)); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(e.checkExpiry(ctx, known.Record, to), e.checkNewcomers(ctx, known.Record, to)); err != nil {
@@ -190,7 +193,11 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	if err := e.warnOfWithdrawn(ctx, known.Record, to); err != nil {
 		return nil, err
 	}
-	if err := e.add(ctx, known, to, all.barred().To); err != nil {
+	var barred Addressees
+	if known.Sender == e.Home.ID() { // a deputy lifts no other version's bar
+		barred = all.barred()
+	}
+	if err := e.add(ctx, known, to, barred); err != nil {
 		return nil, err
 	}
 	for _, other := range all.liveBeside(known.Record) {
@@ -252,10 +259,20 @@ func (e Editor) withoutBarred(all Series, to Addressees) Addressees {
 	return meant
 }
 
+// checkGrouped refuses newcomers from a group if a deputy can't read an earlier version, which may have revoked them.
+func (e Editor) checkGrouped(known *record.Record, all Series, to Addressees) error {
+	newcomers := to.missing(known, true).among(Addressees{To: e.Grouped})
+	if newcomers.empty() || !slices.ContainsFunc(known.Earlier(), func(id delivery.ID) bool { return all.find(id) == nil }) {
+		return nil
+	}
+	return fault.WithHint(fault.Usage.Errorf("you can't read every earlier version of delivery %s, so it is not known whether one has revoked %s", known.ID.Short(), newcomers.describe(e.Home)),
+		"add them by name, or ask the sender to add the group")
+}
+
 // add names each addressee in to that is not named yet, is revoked here or barred by another version, or may yet
 // be revoked by an unsettled edit.
-func (e Editor) add(ctx context.Context, known basis, to Addressees, barred []identity.ID) error {
-	id, missing := known.ID, to.missing(known.Record, true).with(e.inDoubt(known, to)).with(to.without(to.except(Addressees{To: barred})))
+func (e Editor) add(ctx context.Context, known basis, to, barred Addressees) error {
+	id, missing := known.ID, to.missing(known.Record, true).with(e.inDoubt(known, to)).with(to.within(barred))
 	if missing.empty() {
 		return nil
 	}

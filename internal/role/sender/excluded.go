@@ -31,9 +31,8 @@ func (e Editor) inheritPatterns(o *Options) error {
 		return nil
 	}
 	then, kept := readNote[excluded](e.Home, memo.Kind, o.Replaces.String(), excludedFile)
-	patterns := then.in(filepath.Base(o.Path))
 	if !o.unstated.Exclude {
-		if dropped := slices.DeleteFunc(patterns, func(p string) bool { return slices.Contains(o.Exclude, p) }); len(dropped) > 0 {
+		if dropped := slices.DeleteFunc(stringsOf(then.Patterns), func(p string) bool { return slices.Contains(o.Exclude, p) }); len(dropped) > 0 {
 			e.Progress.Warn("your --exclude takes the place of the earlier version's " + quoted(dropped))
 		}
 		return nil
@@ -46,8 +45,8 @@ func (e Editor) inheritPatterns(o *Options) error {
 		return fault.WithHint(fault.Usage.Errorf("delivery %s was sent with --exclude, and this home has not kept the patterns", o.Replaces.Short()),
 			"give them again with --exclude, or add --no-exclude to send every file")
 	case kept:
-		o.Exclude = patterns
-		e.Progress.Warn("leaving out " + quoted(patterns) + ", as the earlier version did; --no-exclude sends every file")
+		o.Exclude = then.in(filepath.Base(o.Path))
+		e.Progress.Warn("leaving out " + quoted(o.Exclude) + ", as the earlier version did; --no-exclude sends every file")
 	case choice == digest.Hash{}:
 		e.Progress.Warn("this home can't know whether delivery " + o.Replaces.Short() + " was sent with --exclude, so the new version leaves nothing out")
 	}
@@ -72,18 +71,29 @@ func (x excluded) explains(choice digest.Hash) bool {
 	})
 }
 
-// in returns the patterns for a package that may have another name now. A pattern may begin with the name.
-func (x excluded) in(name string) []string {
-	patterns := stringsOf(x.Patterns)
-	for i, text := range patterns {
+// in returns the patterns for a package of that name. If the name is new, a pattern that starts at the earlier
+// package's top is given for each place that this may have now: the new top, a folder below it, or one above it.
+func (x excluded) in(name string) (patterns []string) {
+	earlier := string(x.Package)
+	for _, text := range stringsOf(x.Patterns) {
 		slashed, _ := listing.WithSlashes(text) // the earlier send has accepted it
-		if p, err := listing.ParsePattern(slashed); err == nil && name != string(x.Package) {
-			if inner := p.In(string(x.Package)).String(); inner != p.String() {
-				patterns[i] = "./" + inner
-			}
+		p, err := listing.ParsePattern(slashed)
+		if err != nil || name == earlier {
+			patterns = append(patterns, text)
+			continue
+		}
+		inner := p.In(earlier).String()
+		if strings.HasPrefix(p.String(), "**/") {
+			patterns = append(patterns, text)
+		} else {
+			patterns = append(patterns, "./"+inner, "**/"+earlier+"/"+inner)
+		}
+		if _, below, found := strings.Cut("/"+inner, "/"+name+"/"); found {
+			patterns = append(patterns, "./"+below)
 		}
 	}
-	return patterns
+	slices.Sort(patterns)
+	return slices.Compact(patterns)
 }
 
 func quoted(patterns []string) string {

@@ -18,11 +18,19 @@ import (
 
 // checkNamed is [send.checkRevoked] for the versions of the replaced delivery, whatever their paths were.
 func (s *send) checkNamed(all Series) error {
-	named := s.addressees().among(all.barred())
-	if named.empty() {
+	barred := all.barred()
+	hit := s.addressees().within(barred)
+	if hit.empty() {
 		return nil
 	}
-	return s.unlessAgain(&RevokedError{s.Replaces, named, fmt.Sprintf("you have revoked %s in an earlier version of this delivery", named.describe(s.Home))})
+	named := hit.among(barred)
+	for _, team := range hit.Teams {
+		if hasHouse(barred.Links, team.Name) {
+			named.Links = append(named.Links, team.Name)
+		}
+	}
+	text := fmt.Sprintf("you have revoked %s in an earlier version of this delivery", named.describe(s.Home))
+	return s.unlessAgain(&RevokedError{s.Replaces, Addressees{To: hit.ids(), Links: hit.Links}, text})
 }
 
 // inheritRecipients addresses the send to the recipients of replaced, and names those whom it leaves out. Again
@@ -40,7 +48,8 @@ func (s *send) inheritRecipients(ctx context.Context, replaced *record.Record, a
 	if out := barred.namedIn(replaced); !out.empty() {
 		s.Progress.Warn("the new version is not for " + out.describe(s.Home) + ", whom you have revoked; `baton add` undoes that")
 	}
-	heirs := heirsOf(current).except(barred)
+	heirs := heirsOf(current)
+	heirs = heirs.without(heirs.within(barred))
 	withdrawn, err := s.withdrawnAmong(ctx, heirs.ids())
 	if err != nil {
 		return err
@@ -60,7 +69,7 @@ func (s *send) inheritRecipients(ctx context.Context, replaced *record.Record, a
 	s.next.Heirs = &heirs
 	s.address(heirs)
 	doubted, err := s.addedByFormerDeputies(ctx, all, replaced)
-	if hers := heirs.among(Addressees{To: doubted}); err == nil && !hers.empty() {
+	if hers := heirs.among(doubted); err == nil && !hers.empty() {
 		return fault.WithHint(fault.Usage.Errorf("a former deputy of yours has added %s, so only you can name them for a new version", hers.describe(s.Home)),
 			"name the new version's recipients with --to; `baton status "+replaced.ID.Short()+"` lists the earlier ones")
 	}
@@ -96,20 +105,25 @@ func heirsOf(known *record.Record) Addressees {
 
 // addedByFormerDeputies is [Series.AddedBy] for all removed or withdrawn deputies. Any such key may be the deputy's
 // own, so none is inherited. A version that has named nobody yet is judged by the version that it replaces.
-func (s *send) addedByFormerDeputies(ctx context.Context, all Series, known *record.Record) (added []identity.ID, _ error) {
+func (s *send) addedByFormerDeputies(ctx context.Context, all Series, known *record.Record) (added Addressees, _ error) {
 	if !slices.ContainsFunc(all, func(version *record.Record) bool { return len(version.Deputies) > 0 }) {
-		return nil, nil
+		return added, nil
 	} else if len(known.Recipients) == 0 {
 		known = cmp.Or(all.find(known.Replaces()), known)
 	}
 	words, err := progress.Await(ctx, s.Progress, func() (map[identity.ID]record.Deputation, error) { return s.records.Deputations(ctx, s.Home.ID()) })
 	if err != nil {
-		return nil, err
+		return added, err
 	}
 	withdrawn, err := s.withdrawnAmong(ctx, slices.Collect(maps.Keys(words)))
 	for deputy, word := range words {
 		if word.Removed && !word.Voids() || slices.Contains(withdrawn.To, deputy) {
-			added = append(added, all.AddedBy(deputy, known)...)
+			added.To = append(added.To, all.AddedBy(deputy, known)...)
+		}
+	}
+	for _, key := range added.To {
+		if line, _ := known.Line(key); line.Link != "" {
+			added.Links = append(added.Links, line.Link)
 		}
 	}
 	return added, err
@@ -129,8 +143,8 @@ func (s *send) strictestTerms(replaced *record.Record, all Series, houses []stri
 	last := map[string]entry{}
 	for _, version := range all {
 		for _, line := range version.Recipients {
-			if slices.Contains(houses, line.Link) {
-				last[line.Link] = entry{line, version}
+			if hasHouse(houses, line.Link) {
+				last[spelling(line.Link)] = entry{line, version}
 			}
 			if version == replaced && line.Link != "" && !line.Revoked && line.Owner == (identity.ID{}) {
 				terms = terms.and(s.editor().termsOf(entry{line, version}))

@@ -27,11 +27,11 @@ type LinkTerms struct {
 	Locked  bool          `cbor:",omitempty"` // it needs a passphrase
 }
 
-// Check reports whether the links of these names can have the terms.
-func (t LinkTerms) Check(names []string) error {
+// Check reports whether a command can have the terms.
+func (t LinkTerms) Check(mayIssueLinks bool) error {
 	if t.Expires < 0 {
 		return fault.Usage.Errorf("the time in which a link lapses can't be negative")
-	} else if t != (LinkTerms{}) && len(names) == 0 {
+	} else if t != (LinkTerms{}) && !mayIssueLinks {
 		return fault.Usage.Errorf("--link-expires and --link-passphrase are for links, and none is named with --to-link")
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"baton/internal/core/delivery"
-	"baton/internal/core/fault"
 )
 
 // accountKind is the home's folder for what it knows of the key's deliveries beside their journals.
@@ -48,6 +47,15 @@ func (s *send) settled(d journalled) Addressees {
 	return who
 }
 
-func (s *send) settle(d journalled, who Addressees) error {
-	return fault.Local.Wrap(writeNote(s.Home, accountKind, s.Home.ID().String(), d.settledFile(), s.settled(d).with(who)))
+// overridden are the revoked of a pathless delivery for whom the send has Again.
+type overridden struct {
+	in  journalled
+	who Addressees
+}
+
+// settle runs after the handoff, so that a send which fails settles nothing.
+func (s *send) settle() {
+	for _, o := range s.overridden {
+		_ = writeNote(s.Home, accountKind, s.Home.ID().String(), o.in.settledFile(), s.settled(o.in).with(o.who)) // at worst --again is needed once more
+	}
 }

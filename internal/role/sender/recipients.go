@@ -60,7 +60,13 @@ func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, user
 		all = append(all, naming{User: users[p.id], team: p.team, patch: patch})
 	}
 	for _, name := range a.Links {
-		all = append(all, naming{User: quorum.User{Public: e.linkKey(id, known, name).Public()}, link: name, lapse: e.LinkTerms.Expires, patch: patch})
+		key, lapse := e.linkKey(id, known, name), e.LinkTerms.Expires
+		for _, line := range linksOf(known, name) {
+			if line.ID == key.ID() { // a link that is named again keeps its time limit
+				lapse = line.Lapse
+			}
+		}
+		all = append(all, naming{User: quorum.User{Public: key.Public()}, link: name, lapse: lapse, patch: patch})
 	}
 	return all
 }

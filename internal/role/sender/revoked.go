@@ -73,7 +73,7 @@ func (s *send) unlessAgain(refusal *RevokedError) error {
 
 // findRevoked returns the refusal for those whom the command names, and who are revoked from one of earlier. Its
 // Who is empty if there are none.
-func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal RevokedError, unsettled error) {
+func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal RevokedError, _ error) {
 	revoked := make([]Addressees, len(earlier))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
@@ -95,8 +95,8 @@ func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal R
 			continue
 		default:
 			named, where = named.without(s.settled(d)), where+" (whose paths this home does not know)"
-			if s.Again && !s.dry && !named.empty() {
-				unsettled = cmp.Or(unsettled, s.settle(d, named))
+			if s.Again && !named.empty() {
+				s.overridden = append(s.overridden, overridden{d, named})
 			}
 		}
 		if more := named.without(refusal.Who); !more.empty() {
@@ -105,7 +105,7 @@ func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal R
 		}
 	}
 	refusal.text = fmt.Sprintf("you have revoked %s, which may have had some of these files", strings.Join(clauses, ", and "))
-	return refusal, unsettled
+	return refusal, nil
 }
 
 // withRevoked adds to a [*DiffersError], whose hint offers --again, the revoked recipients to whom --again would send.

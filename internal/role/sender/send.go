@@ -152,6 +152,7 @@ type send struct {
 	next       *edition                    // the version details of the attempt that is about to be offered, if it replaces a delivery
 	versions   Series                      // the series that next joins
 	seen       []revocation                // see [edition]
+	overridden []overridden                // see [send.settle]
 	attempt    *attempt                    // the current attempt, whose journal is open
 	earlier    *record.Record              // the attempt's record, if an earlier run put the attempt on record
 	discarded  delivery.ID                 // an attempt that has ended before its handoff
@@ -217,6 +218,7 @@ func sendOnce(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, err
 	}
 	result.Links = s.goodLinks(ctx, result.Delivery)
+	s.settle()
 	return result, s.finish()
 }
 
@@ -275,7 +277,7 @@ func (o *Options) normalize() (err error) {
 		return fault.Usage.Errorf("the path to send is empty")
 	}
 	o.Holders = o.Holders.Sorted()
-	if err := cmp.Or(o.Symlinks.Check(), o.Holders.Check(), o.LinkTerms.Check(o.ToLinks)); err != nil {
+	if err := cmp.Or(o.Symlinks.Check(), o.Holders.Check(), o.LinkTerms.Check(len(o.ToLinks) > 0 || o.inherits)); err != nil {
 		return err
 	}
 	o.Log = cmp.Or(o.Log, slog.Default())

@@ -27,9 +27,11 @@ type edition struct {
 	Version statement.Version // without its delivery
 	// Heirs are the recipients that it has taken from the version that it replaces, if the command named none.
 	Heirs *Addressees `cbor:",omitempty"`
-	// Seen are the revocations that the series had when a send with Again began. Any other is carried over.
-	Seen    []revocation `cbor:",omitempty"`
-	LoanSeq int          `cbor:",omitempty"` // so that a rerun signs the same loan
+	// Seen are the revocations that the series had when the send began. Any other is carried over.
+	Seen []revocation `cbor:",omitempty"`
+	// Pardoned takes the place of Seen in a journal of commit 9f0f77b: the revoked whom Again has let in.
+	Pardoned Addressees `cbor:",omitzero"`
+	LoanSeq  int        `cbor:",omitempty"` // so that a rerun signs the same loan
 }
 
 // Unstated says which of a new version's terms the user has not set, where a zero value can't show it.
@@ -109,7 +111,10 @@ func (s *send) addressEdition(ctx context.Context, replaced *record.Record) (err
 	if s.versions, err = s.editor().Series(ctx, replaced); err != nil {
 		return err
 	}
-	if s.next.Seen = s.seen; s.inherits {
+	if s.next.Seen = s.seen; !s.Again { // the checks below then cover all revocations so far
+		s.next.Seen = s.versions.revocations()
+	}
+	if s.inherits {
 		err = s.inheritRecipients(ctx, replaced, s.versions)
 	}
 	if err != nil {
@@ -196,6 +201,12 @@ func (s *send) markReplaced(ctx context.Context, result *Result) error {
 	if err != nil || earlier.ReplacedBy == known.ID || earlier.Replaced() && s.attempt.HandedOff {
 		return err
 	}
+	if err := s.followSeries(ctx); err != nil {
+		return err
+	} else if known, err = e.own(ctx, known.ID); err != nil {
+		return err
+	}
+	result.To = addresseesOf(known)
 	if err := s.nameLatecomers(ctx, earlier, known); err != nil {
 		return err
 	}

@@ -1,0 +1,87 @@
+package versions_test
+
+import (
+	"testing"
+
+	"baton"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
+)
+
+// playEach runs each story on a network of its own.
+func playEach(t *testing.T, stories map[string]func(console.Console)) {
+	ct.Quick(t)
+	t.Parallel()
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) { console.Play(t, sixUsers, story) })
+	}
+}
+
+func TestARevokedHouseStaysOutInEveryForm(t *testing.T) {
+	playEach(t, map[string]func(console.Console){
+		"with a new member, or other capitals": func(c console.Console) {
+			const houses = "--to carol --to-any Sound=bob,dave --to-link north"
+			v1 := sendFresh(c, "1", "--to carol --to-any Sound=bob --to-link North").id
+			v2 := interruptCorrection(c, v1+" "+houses)
+			c.Do("alice revoke", v1, "--to Sound,North")
+			console.Equal(c, "the houses", standing(c, v2), "carol")
+		},
+		"as an heir": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol --to-any Sound=bob --to-link North").id
+			v2 := sendFresh(c, "2", "--to carol --to-any Sound=bob,dave --to-link north --replaces", v1).id
+			c.Do("alice revoke", v1, "--to Sound,North")
+			console.Equal(c, "the heirs", standing(c, sendFresh(c, "3", "--replaces", v2).id), "carol")
+		},
+		"as a team in the place of a link": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol --to-link North").id
+			c.Do("alice revoke", v1, "--to North")
+			ct.Fails(c, c.Try("alice send ./1/film --to-any North=bob,dave --replaces", v1), 1, "you have revoked North")
+		},
+	})
+}
+
+func TestTheSendersLastWordOnAPersonCounts(t *testing.T) {
+	withoutBob := func(c console.Console) (v1, v2 string) {
+		v1 = sendFresh(c, "1", "--to bob,carol").id
+		c.Do("alice revoke", v1, "--to bob")
+		return v1, sendFresh(c, "2", "--replaces", v1).id
+	}
+	playEach(t, map[string]func(console.Console){
+		"a repeated revocation": func(c console.Console) {
+			v1, v2 := withoutBob(c)
+			c.Do("alice add", v2, "--to bob")
+			c.Do("alice revoke", v1, "--to bob")
+			console.Equal(c, "the heirs", standing(c, sendFresh(c, "3", "--replaces", v2).id), "carol")
+		},
+		"a link that is added again": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to bob --to-link North --link-expires 1h").id
+			v2 := sendFresh(c, "2", "--replaces", v1).id
+			c.Do("alice revoke", v1, "--to North")
+			link := console.Last[baton.Handoff](c, "alice add", v2, "--to-link North").Links[0]
+			console.Equal(c, "whether it never lapses", c.Status("alice", v2).Recipients[1].LinkLapses.IsZero() && c.Status("alice", v2).Recipients[0].LinkLapses.IsZero(), false)
+			c.Receives("north", link.Secret, "2/film")
+			c.Receives("north", sendFresh(c, "3", "--replaces", v2).id, "3/film")
+		},
+		"a deputy's add": func(c console.Console) {
+			c.Do("alice deputy add dave")
+			_, v2 := withoutBob(c)
+			c.Do("dave add", v2, "--to bob")
+			ct.Fails(c, c.Try("alice send ./2/film --to bob --replaces", v2), 1, "you have revoked bob")
+		},
+		"the group of a deputy who came late": func(c console.Console) {
+			v1, v2 := withoutBob(c)
+			c.Do("alice cancel", v1)
+			c.Do("alice deputy add dave")
+			c.Do("dave group add crew bob erin")
+			ct.Fails(c, c.Try("dave add", v2, "--to @crew"), 2, "add them by name")
+		},
+		"a former deputy's link": func(c console.Console) {
+			c.Do("alice deputy add dave")
+			v1 := sendFresh(c, "1", "--to bob").id
+			c.Do("dave add", v1, "--to-link West")
+			v2 := sendFresh(c, "2", "--replaces", v1).id
+			c.Says(c.Do("alice deputy remove dave"), v2[:12])
+			ct.Fails(c, c.Try("alice send ./1/film --replaces", v2), 2, "former deputy", "West")
+		},
+	})
+}
