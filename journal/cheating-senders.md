@@ -37,5 +37,4 @@ A placement now names every lot that the sender has ever placed there, and a rel
 ## What is left
 
 The charge comes after the fact. A cheat that has all its offers admitted first can still fill them up to the relays' own bound, and is then refused until they end.
-A relay's further placements are in memory only, so after its restart new keepers see only the one that names most.
 Senders of b613c1b can still use up a relay's placements. Their lots then go to other relays, until that relay restarts or the send is run again with a later version.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,9 @@ import (
 // costs new copies elsewhere, and no data.
 const placementsFolder = "placements"
 
+// severalSuffix ends the name of a second file, for a delivery whose lots take several placements to name.
+const severalSuffix = ".all"
+
 // placements is the relay's signed placement for each delivery.
 type placements struct {
 	changed wait.Signal
@@ -31,7 +35,7 @@ type placements struct {
 	offered map[delivery.ID]custody.Placement // not checked yet
 	kept    map[delivery.ID]custody.Placement // zero if there is none
 	unsaved map[delivery.ID]bool
-	several map[delivery.ID]custody.Placements // for deliveries whose lots take more than one placement to name; not stored
+	several map[delivery.ID]custody.Placements // for deliveries whose lots take more than one placement to name
 }
 
 func newPlacements() *placements {
@@ -176,7 +180,28 @@ func (r *relay) writePlacement(id delivery.ID, p custody.Placement) error {
 	if err := disk.MkdirAll(filepath.Dir(file), 0o700); err != nil {
 		return err
 	}
+	if all := r.placements.all(id); len(all) == 0 {
+		_ = os.Remove(file + severalSuffix) // there is seldom one, and what it says stays true
+	} else if err := disk.WriteFile(file+severalSuffix, codec.Encode(codec.List[custody.Placement](all)), 0o600); err != nil {
+		return err
+	}
 	return disk.WriteFile(file, codec.Encode(p), 0o600)
+}
+
+// loadSeveral reads what [placements.all] returned before the relay's start, so that a restart does not end the charge
+// for a sender's copies. It skips a file that is damaged.
+func (r *relay) loadSeveral() map[delivery.ID]custody.Placements {
+	for _, id := range r.store.Deliveries() {
+		data, _ := os.ReadFile(r.placementFile(id) + severalSuffix)
+		all, err := codec.Decode[codec.List[custody.Placement]](data)
+		if err != nil || len(all) == 0 {
+			continue
+		}
+		if _, a, err := r.lotsOf(id); err == nil && custody.CheckPlacements(r.net.ID, a, r.node.Key.ID(), all[0], all) == nil {
+			r.placements.several[id] = custody.Placements(all)
+		}
+	}
+	return maps.Clone(r.placements.several)
 }
 
 func (r *relay) tidyPlacements() {
@@ -189,7 +214,7 @@ func (r *relay) tidyPlacements() {
 	folder := filepath.Join(r.node.StoreDir, placementsFolder)
 	entries, _ := os.ReadDir(folder) // what is missed now goes next time
 	for _, entry := range entries {
-		if id, err := delivery.ParseID(entry.Name()); err != nil || gone(id) {
+		if id, err := delivery.ParseID(strings.TrimSuffix(entry.Name(), severalSuffix)); err != nil || gone(id) {
 			_ = os.Remove(filepath.Join(folder, entry.Name()))
 		}
 	}

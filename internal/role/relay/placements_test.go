@@ -91,3 +91,30 @@ func TestTheSenderIsShownEveryPlacementThatNamesALot(t *testing.T) {
 		return answer.Placements.Lots().Equal(delivery.Lots(0, 1))
 	})
 }
+
+// A sender that names one lot in each placement is charged only for those that the relay can show.
+func TestEveryPlacementOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 60)
+	a, p := r.add(nil), r.parcel(2, 1, 1, 4096, 1)
+	place := func(lot int) {
+		placement := custody.Place(p.Key, r.Network.ID, p.ID, a.ID, delivery.Lots(lot))
+		check(t, p.tell(a, frame.Reserve{Delivery: p.ID, Grant: &p.Grant, Placement: placement, Lots: []wire.LotOrder{{Lot: lot}}}))
+	}
+	shows := func(lots ...int) {
+		eventually(t, "the relay shows a placement of every lot", func() bool {
+			answer, _ := p.ask(a)
+			return len(answer.Placements) == len(lots) && delivery.Lots(lots...).Without(answer.Placements.Lots()).Len() == 0
+		})
+	}
+	p.store(0, a)
+	p.store(1, a)
+	place(0)
+	place(1)
+	shows(0, 1)
+	a.stop()
+	a.start()
+	shows(0, 1)
+	place(2)
+	shows(0, 1, 2)
+}
