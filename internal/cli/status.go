@@ -137,7 +137,7 @@ const oneCopy = "no second copy: only parity makes up for a relay that leaves"
 
 func keepText(s baton.Status) string {
 	if s.KeepSeconds == 0 {
-		return "the data is deleted within 30 minutes of the last receipt"
+		return "the data is deleted within 45 minutes of the last receipt"
 	}
 	return fmt.Sprintf("the data is deleted %s after the last receipt", units.Duration(s.KeepSeconds*float64(time.Second)))
 }

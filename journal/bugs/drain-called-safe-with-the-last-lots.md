@@ -11,6 +11,8 @@ Found by a model that tested drains, in two ways.
 
 **After a withdrawal.** A withdrawn relay keeps its last roster. Relays that were withdrawn together copied lots among themselves, and counted those copies. A drain's count now holds only while the record nodes answer the relay, and the command fails if they refuse it. Asking only whether they refuse would not do: a relay that has just started has not been refused yet.
 
-`withdraw` had stranded those lots without a word. It now refuses to take two or more volunteers off the roster. We wanted to refuse only when a lot would really be stranded, but the operator's key may ask neither who holds a lot nor how many copies senders want. A withdrawal must stay possible against dishonest volunteers, hence the flag. The first version let the withdrawal pass if the roster showed no data. The script withdrew a moment after its send, before any relay had reported, and passed that check, so it is gone.
+`withdraw` had stranded those lots without a word. It now refuses to withdraw two or more volunteers who have not drained. We wanted to refuse only when a lot would really be stranded, but the operator's key may ask neither who holds a lot nor how many copies senders want. A withdrawal must stay possible against dishonest volunteers, hence the flag. The first version let the withdrawal pass if the roster showed no data. The script withdrew a moment after its send, before any relay had reported, and passed that check, so it is gone.
 
 Several single withdrawals in quick succession are not caught. They count among the k-1 holders that a delivery can lose.
+
+A model that tested the fix lost deliveries in two more ways. Our hint advised withdrawing one volunteer at a time whenever the status showed no repair, but the status lags by minutes. That advice is gone. And the check looked only at the roster, so a group whose relays were off passed for drained. It now counts the relays that are away, and all of the group's where the record nodes' list of those may be cut (TestAGroupThatIsAwayIsNotTakenForDrained).

@@ -24,3 +24,5 @@ In the test with twelve relays, 56 of 70 lots had a copy that stays before the f
 We did not make further copies wait until every lot has one. A single lot that no relay can take would then stop all other repair, and the priorities are enough.
 
 The hours that a relay declares on the roster still rest on its own lead only. With the longer lead it may leave before them.
+
+A model that tested the fix found that it caused a loss. With `--copies 1` every holder is a lot's last, so the few day relays got 9 lots of a stripe each, and one death was beyond parity. A lot's only copy now ignores hours (TestHoursGatherNoOnlyCopiesOnOneRelay).

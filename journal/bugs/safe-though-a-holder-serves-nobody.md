@@ -15,3 +15,5 @@ A keeper ignores the report of a holder that it finds down too. Otherwise every 
 **Keepers that disagreed.** Each keeper named only the first reported holder of a lot. If they heard the reports in different orders, no holder had a majority, and the relay that was ordered to copy the lot declined. The test had been weakened to allow that. Keepers now name every holder whose report is in force, and the test wants exactly one more copy again.
 
 Damage that nobody has read still shows only at the next scrub.
+
+A model that tested the fix cut a recipient's line for 200 s, and sound holders were reported. Nothing was counted during the outage, but a silence that had begun before it spanned it. That time is now taken out, and a failure in it clears all holders (TestAnOutageOfAllHoldersAccusesNone).

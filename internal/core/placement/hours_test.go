@@ -57,3 +57,13 @@ func TestTheOnlyCopyThatWorksByDayIsNoSurplus(t *testing.T) {
 		t.Error("a fourth copy with the same hours is no surplus")
 	}
 }
+
+func TestHoursGatherNoOnlyCopiesOnOneRelay(t *testing.T) {
+	g := plan(t, 1e8)
+	holders, err := placeAll(uploader(g, 1, nightly(20), 1), g, 1)
+	for _, lots := range loads(holders) {
+		if err != nil || lots > g.Parity {
+			t.Fatalf("a relay has %d lots of the stripe: %v", lots, err)
+		}
+	}
+}

@@ -13,13 +13,7 @@ import (
 // A club of four holds all copies of some lots. After their withdrawal they still have each other on their rosters.
 func TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
-		invite := c.Do("operator network invite --dir $net --volunteers club --count 4")
-		for i := range 4 {
-			dir, member := fmt.Sprint("member", i), &cluster.User{Binary: c.Binary, Home: c.Path("home"), Host: cluster.NewHost()}
-			c.Do("operator relay init", invite, "--dir ./"+dir, "--capacity 10GB --uplink 1Gbit --addr", member.Host.Addr(7440), "--listen", member.Host.Addr(7440))
-			defer member.Start(c.Context(), "relay", "run", "--dir", c.Path(dir)).Kill()
-		}
-		time.Sleep(70 * time.Second)
+		defer startClub(c)()
 		c.Send("film", 1e6, "--to bob --copies 2")
 		ct.Fails(c, c.Try("operator network withdraw --dir $net club"), 2, "4 volunteers", "drain")
 		console.Equal(c, "the relays that are up", c.Network().RelaysUp, 7)
@@ -28,4 +22,40 @@ func TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself(t *testing.T) {
 		time.Sleep(time.Minute)
 		ct.Fails(c, c.Try("operator relay drain --dir ./member0 --timeout 9m"), 1, "refuse this relay")
 	})
+}
+
+func TestAGroupThatIsAwayIsNotTakenForDrained(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 6}, func(c console.Console) {
+		startClub(c)()
+		c.Await("the club has left the roster", 10*time.Minute, func() bool { return c.Network().RelaysUp == 6 })
+		ct.Fails(c, c.Try("operator network withdraw --dir $net club"), 2, "4 volunteers")
+	})
+}
+
+func TestAGroupThatHasDrainedIsWithdrawn(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 6}, func(c console.Console) {
+		defer startClub(c)()
+		for i := range 4 {
+			c.Do("operator relay drain --dir", fmt.Sprint("./member", i))
+		}
+		time.Sleep(3 * time.Minute)
+		c.Do("operator network withdraw --dir $net club")
+	})
+}
+
+// startClub starts the relays of four volunteers who share an invite, and returns a function that kills them.
+func startClub(c console.Console) (kill func()) {
+	var relays []*cluster.Process
+	invite := c.Do("operator network invite --dir $net --volunteers club --count 4")
+	for i := range 4 {
+		dir, member := fmt.Sprint("member", i), &cluster.User{Binary: c.Binary, Home: c.Path("home"), Host: cluster.NewHost()}
+		c.Do("operator relay init", invite, "--dir ./"+dir, "--capacity 10GB --uplink 1Gbit --addr", member.Host.Addr(7440), "--listen", member.Host.Addr(7440))
+		relays = append(relays, member.Start(c.Context(), "relay", "run", "--dir", c.Path(dir)))
+	}
+	time.Sleep(70 * time.Second)
+	return func() {
+		for _, relay := range relays {
+			relay.Kill()
+		}
+	}
 }

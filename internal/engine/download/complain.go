@@ -3,7 +3,6 @@ package download
 // A holder may pass all the keepers' audits and still serve no recipient. Only a download sees that, so it tells them.
 
 import (
-	"slices"
 	"time"
 
 	"baton/internal/engine/tuning"
@@ -27,18 +26,26 @@ func (m *Machine) noteDenial(r *relay) {
 	}
 }
 
-// noteSilences counts the holders that owe bytes and send none, or that have just failed to answer. It counts nothing
-// while no holder is heard, since this machine's own line may then be at fault.
+// noteSilences counts the holders that owe bytes and send none, or that have just failed to answer. Time in which
+// no holder is heard does not count, since this machine may be asleep or its own line at fault. A failure in that time
+// makes that likely, and clears all holders.
 func (m *Machine) noteSilences() {
-	if !slices.ContainsFunc(m.met, func(r *relay) bool { return m.now.Sub(m.sched.Peer(r.peer.ID).Heard) < tuning.AnswerTimeout }) {
-		return
+	heard, failed, passed := false, false, m.now.Sub(m.listenedAt)
+	for _, r := range m.met {
+		peer := m.sched.Peer(r.peer.ID)
+		heard, failed = heard || m.now.Sub(peer.Heard) < tuning.AnswerTimeout, failed || peer.Failed.After(m.listenedAt)
 	}
+	m.listenedAt = m.now
 	for _, r := range m.met {
 		peer, s := m.sched.Peer(r.peer.ID), &r.silence
 		if peer.Fed.After(s.since) {
 			s.scans = 0
 		}
 		switch {
+		case !heard && failed:
+			*s = silence{last: m.now}
+		case !heard || passed > tuning.AnswerTimeout:
+			s.since, s.last = s.since.Add(passed), s.last.Add(passed)
 		case s.scans >= leastDenials && s.last.Sub(s.since) >= m.patience():
 			if m.now.Sub(s.last) >= m.patience()/4 { // it may have returned, and its bytes be on their way
 				m.complain(r)

@@ -42,3 +42,27 @@ func TestOnlyAHolderThatIsSilentForLongIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageOfAllHoldersAccusesNone(t *testing.T) {
+	for begins := 2 * time.Second; begins < 30*time.Second; begins += 4 * time.Second {
+		r := small(t, 24)
+		r.setLine(0.1*mbit, time.Second)
+		for _, m := range r.relays {
+			r.After(begins, m.Kill)
+			r.After(begins+200*time.Second, m.start)
+		}
+		if end := r.fetch(time.Hour); end.err != nil || len(r.complaints) > 0 {
+			t.Errorf("with an outage after %s, the download ends with %v and reports %d holders", begins, end.err, len(r.complaints))
+		}
+	}
+}
+
+func TestHoldersThatAllAnswerOnlyPingsAreReported(t *testing.T) {
+	r := small(t, 3)
+	for _, m := range r.relays {
+		m.crawl, m.mute = always, true
+	}
+	if r.fetch(10 * time.Minute); len(r.complaints) != len(r.relays) {
+		t.Errorf("it reports %v", r.complaints)
+	}
+}

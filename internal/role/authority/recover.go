@@ -355,6 +355,16 @@ func (r roll) mark(n Issued, void bool) Issued {
 // OpenSeats returns the numbers of the seats that a withdrawal of n has yet to end, as of [Authority.Consult].
 func (a *Authority) OpenSeats(n Issued) []int { return a.roll.open(n) }
 
+// RelaySeats returns the serials of the relays that have joined by n, and are not withdrawn.
+func (a *Authority) RelaySeats(n Issued) (serials []network.Serial) {
+	for _, seat := range a.roll.open(n) {
+		if j := a.roll[n.Seat(seat-n.First)]; j.Spent() && j.Role == network.Relay {
+			serials = append(serials, j.Serial)
+		}
+	}
+	return serials
+}
+
 // complete returns the one serial of the roll that begins with start, or else start.
 func (r roll) complete(start string) string {
 	found := slices.DeleteFunc(slices.Collect(maps.Keys(r)), func(serial string) bool { return !strings.HasPrefix(serial, start) })

@@ -173,11 +173,13 @@ func (r *relay) writePlacements() error {
 }
 
 func (r *relay) writePlacement(id delivery.ID, p custody.Placement) error {
-	if err := r.node.CheckStore(); err != nil {
-		return err
-	}
 	file := r.placementFile(id)
-	if err := disk.MkdirAll(filepath.Dir(file), 0o700); err != nil {
+	_, noFolder := os.Stat(filepath.Dir(file)) // before the check, so that a disk which goes after it leaves no folder behind
+	err := r.node.CheckStore()
+	if err == nil && noFolder != nil {
+		err = disk.MkdirAll(filepath.Dir(file), 0o700)
+	}
+	if err != nil {
 		return err
 	}
 	if all := r.placements.all(id); len(all) == 0 {
