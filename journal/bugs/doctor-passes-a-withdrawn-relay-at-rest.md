@@ -8,3 +8,5 @@
 Found by a model that withdrew a relay outside its `--hours`. `doctor` exited 0, with the hint that a new relay joins once its hours begin.
 
 That excuse was made for any resting relay that the record nodes turn away. It is now made only for one that has never saved a roster, and so has never been a member.
+
+The first test passed without the fix. Its network had one record node, whose refusal `doctor` reports in another way.

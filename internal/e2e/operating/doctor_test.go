@@ -13,7 +13,8 @@ import (
 )
 
 func TestDoctorFailsAWithdrawnRelayAtRest(t *testing.T) {
-	console.Play(t, cluster.Options{Relays: 1, Records: 1}, func(c console.Console) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		time.Sleep(time.Minute) // in which the relay saves a roster
 		later := func(by time.Duration) string { return time.Now().Add(by).Format("15:04") }
 		c.Shut(c.Relays()[0])
 		c.Do("relay-0 relay set --dir $relay-0 --hours", later(2*time.Hour)+"-"+later(8*time.Hour))
