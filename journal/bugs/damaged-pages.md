@@ -1,8 +1,8 @@
 # A damaged page hung or crashed a record node
 - Rows: C10
 - Scripts: damaged-node-never-exits, running-damage-fills-memory
-- Tests: TestARecordNodeDoesNotStartOnADamagedPage, TestALargeStoreHasItsPagesWalked
-- State: partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by
+- Tests: TestARecordNodeDoesNotStartOnADamagedPage, TestALargeStoreHasItsPagesWalked, TestGrowingMemoryFindsTheDamageUnderACommit
+- State: partly: in a store of over 256 MiB, a leaf that goes bad while the node runs can fill its memory before a scrub comes by
 - Cost: one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages
 
 **Found** by a model that read other projects' reports on bbolt. That library checks no bound: it follows a cycle of pages for ever, and allocates what a damaged count says. Its own check runs in a goroutine where a fault is fatal.
@@ -17,6 +17,10 @@ So the start reads the branches and skips that level, and the scrub walks each p
 **A running node never exited.** A tester zeroed the first two pages. bbolt panicked with a lock held, the node took that for damage, and then waited for the lock in order to close the file.
 It now tries for 10 s to end in order, and then exits all the same.
 
-**Open.** The same tester damaged a page's count of further pages, and a branch, while the node ran. The next commit then fills the memory, or a read overflows the stack. The next start names the damage, and no wrong answer was seen.
-No fix was built. bbolt does not tell which pages a read or a commit will use, so the node would have to walk to every key itself first, and a goroutine that allocates without end can't be stopped.
+**Damage while it runs.** The same tester damaged a page's count of further pages, and a branch, while the node ran. The next commit then fills the memory, or a read overflows the stack. The next start names the damage, and no wrong answer was seen.
+At first no fix was built. bbolt does not tell which pages a read or a commit will use, so the node would have to walk to every key itself first, and a goroutine that allocates without end can't be stopped.
 The packaged unit therefore limits the node to 75% of the memory and no swap, and restarts it. That was checked only with `systemd-analyze verify`, not under a running systemd.
+
+A later fix stops the process, since it can't stop the goroutine. Four times a second the node reads how much heap and stack it uses. From 128 MiB on, each doubling makes it walk the pages as a start does, without waiting for the commit, and damage ends it at once with exit 5. Growth alone never stops it, so a busy node only pays for a few walks in its life. The script is right for both kinds of damage.
+
+**Open.** In a store of over 256 MiB that walk skips the leaves. Reading them all would take longer than the memory lasts, and would hold up a sound node's commits. So the unit keeps its limit.

@@ -83,15 +83,21 @@ func checkPages(path string) error {
 	}
 	defer db.Close()
 	return db.View(func(tx *bolt.Tx) error {
-		reaches := onlyBranches
 		if info.Size() < tx.Size() {
 			return fmt.Errorf("%w: it has %d of %d bytes", errDamaged, info.Size(), tx.Size())
 		} else if tx.Size() <= checkedBytes {
-			reaches = everyPage
 			_, _ = io.Copy(io.Discard, file) // it fills the cache faster than page by page
 		}
-		return walkPages(tx, func(w *walk) error { return cmp.Or(w.freeList(), w.trees(reaches)) })
+		return walkPages(tx, func(w *walk) error { return cmp.Or(w.freeList(), w.trees(quickReach(tx))) })
 	})
+}
+
+// quickReach returns which pages a walk can visit within seconds.
+func quickReach(tx *bolt.Tx) func(low, high byte, leaf bool) bool {
+	if tx.Size() <= checkedBytes {
+		return everyPage
+	}
+	return onlyBranches
 }
 
 // checkDatabase has bbolt check a file of up to checkedBytes.
@@ -142,6 +148,7 @@ func (s *store) transact(change func(*bolt.Tx) error) error {
 		return s.broken
 	}
 	s.db = db
+	s.opened.Store(db)
 	return db.View(func(tx *bolt.Tx) error {
 		if tx.ID() == id { // the commit has reached the device after all
 			return nil

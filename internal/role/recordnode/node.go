@@ -103,8 +103,15 @@ func Run(ctx context.Context, config Config) error {
 	if n.store, err = openStore(filepath.Join(dir.StoreDir, StoreFile), n.net, n.key.ID(), dir.CheckStore); err != nil {
 		return err
 	}
-	ended := make(chan error, 1)
+	ended := make(chan error, 2)
 	go func() { ended <- errors.Join(n.start(ctx, config), n.store.close()) }()
+	running, done := context.WithCancel(context.WithoutCancel(ctx)) // a runaway outlasts the order to stop
+	defer done()
+	go func() {
+		if err := n.store.awaitRunaway(running, memoryInUse); err != nil {
+			ended <- err
+		}
+	}()
 	select {
 	case err := <-ended:
 		return err

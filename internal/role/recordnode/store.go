@@ -75,6 +75,7 @@ type head struct {
 // One goroutine commits all the writes that arrived during the last commit.
 type store struct {
 	db        *bolt.DB
+	opened    atomic.Pointer[bolt.DB] // db, for a reader that can't wait for a commit to end
 	net       *network.Network
 	self      identity.ID
 	clock     *clock
@@ -116,6 +117,7 @@ func openStore(path string, net *network.Network, self identity.ID, present func
 		db: db, net: net, clock: newClock(0), self: self, present: present, writes: make(chan write, maxBatch), stopped: make(chan struct{}), path: path,
 		cache: map[delivery.ID]record.ReplicaState{}, withdrawn: map[network.Serial]bool{},
 	}
+	s.opened.Store(db)
 	s.damaged, s.fail = context.WithCancelCause(context.Background())
 	err = guard(func() error {
 		if err := checkDatabase(db); err != nil {
