@@ -9,4 +9,4 @@ Found by a model that withdrew a relay outside its `--hours`. `doctor` exited 0,
 
 That excuse was made for any resting relay that the record nodes turn away. It is now made only for one that has never saved a roster, and so has never been a member.
 
-The first test passed without the fix. Its network had one record node, whose refusal `doctor` reports in another way.
+The first test passed without the fix, because it ran `doctor` in the very moment of the withdrawal. The nodes then still showed the roster, and `doctor` failed in another way. The size of the network was blamed first, wrongly. The test now waits a minute.

@@ -21,6 +21,7 @@ func TestDoctorFailsAWithdrawnRelayAtRest(t *testing.T) {
 		ct.Check(c, c.Relays()[0].Start())
 		c.Await("it rests", time.Minute, func() bool { return strings.Contains(c.Try("relay-0 relay status --dir $relay-0").Stdout, "resting") })
 		c.Do("operator network withdraw --dir $net volunteer-0")
+		time.Sleep(time.Minute) // after which the record nodes no longer show it the roster
 		ct.Fails(c, c.Try("relay-0 doctor --dir $relay-0"), 1, "record nodes")
 	})
 }
