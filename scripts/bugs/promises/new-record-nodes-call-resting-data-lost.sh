@@ -20,7 +20,7 @@ sleep 3; stop relay-1; rm -r $N/relay-0/store; { $B relay drain --dir $N/relay-0
 $B dev add --dir $N --relays 3 >/dev/null || exit 2; sleep 20
 if [ -z "$CONTROL" ]; then
   for node in $N/record-?; do $B record approve --dir $node $N/next.json >/dev/null || exit 2; done
-  sleep 20; $B network status --dir $N --json | jq -e '.epoch == 1 and .relays_up == 3' >/dev/null || exit 2
+  sleep 20; $B network status --dir $N --json | jq -e '.epoch == 1 and .relays_up >= 3' >/dev/null || exit 2
 fi
 T=40s as bob receive $d --out got >said 2>&1; code=$?; tail -n 2 said
 state=$(as alice status $d --json | jq -r '.recipients[0].state')
