@@ -78,3 +78,29 @@ func TestBorrowedLotsNeedOnlyTheCopiesThatTheBorrowerAsksFor(t *testing.T) {
 		s.patch(v2, v1)
 	})
 }
+
+func TestLotsThatAreLostDuringTheWaitForALenderAreReplacedBeforeTheCertificate(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.sendInNarrowStripes().String()
+		s.render(frame(5))
+		v2 := s.stopPatch(v1)
+		s.keepRelaysApart()
+		s.removeLot(v1+"-7-*.lot", 2)
+		sending := s.alice.Start(s.Context(), "send", s.reel, "--replaces", v1, "--limit", "20kB")
+		time.Sleep(5 * time.Minute)
+		equal(s, "its state during the wait", s.status(s.alice, v2).State, baton.Uploading)
+		for _, relay := range s.Relays() {
+			ct.Check(s, relay.Kill())
+			for _, file := range relay.Files(v2 + "-*") {
+				ct.Check(s, os.Remove(file))
+			}
+			relay.Host.SetFirewall(nil)
+			ct.Check(s, relay.Restart(s.Context()))
+		}
+		ct.Eventually(s, 10*time.Minute, func() error {
+			return ct.Want("it is certified", s.recordOf(s.status(s.alice, v2).Delivery).Certificate != nil, true)
+		})
+		sending.Kill()
+		s.receive(s.bob, v2, s.TempDir(), "--timeout", "1m")
+	})
+}

@@ -66,6 +66,7 @@ type (
 		machine.News
 		Short    bool          // nothing is on record, since the nodes count too few copies
 		Unlisted []identity.ID // the holders that some of them say they can't count
+		Outdated bool          // nothing is on record, since the roll call grew old while it waited
 	}
 
 	// Publish gives a roll call to the first keepers, so that repair can start at once.

@@ -362,7 +362,7 @@ func (m *Machine) credited(copies []*holding) bool {
 }
 
 func (m *Machine) recorded(e Certified) {
-	m.certifying, m.certified, m.uncredited = false, !e.Short, e.Short
+	m.certifying, m.certified, m.uncredited = false, !e.Short && !e.Outdated, e.Short
 	if !e.Short {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"baton/internal/core/codec"
 	"baton/internal/core/custody"
@@ -15,7 +16,10 @@ import (
 	"baton/internal/engine/machine"
 	"baton/internal/engine/tuning"
 	"baton/internal/engine/upload"
+	"baton/internal/system/wait"
 )
+
+var errOutdated = errors.New("the roll call is too old for a certificate")
 
 // gate checks the conditions of a handoff, and certifies the roll call if they hold.
 func (r *run) gate(ctx context.Context, j upload.Certify) (machine.Event, error) {
@@ -27,15 +31,27 @@ func (r *run) gate(ctx context.Context, j upload.Certify) (machine.Event, error)
 }
 
 // checkPromises checks all that a handoff promises beside the upload's own copies. It runs before each try to put
-// the certificate on record, and the checks that may take longest come first.
+// the certificate on record, and returns errOutdated if it has outlasted the roll call. The next roll call can rest
+// on the same slow checks, if it comes soon. Both limits then double, so that a send ends even if both are always slow.
 func (r *run) checkPromises(ctx context.Context) error {
-	if err := r.awaitLender(ctx); err != nil {
+	began, limit, checkedAt := time.Now(), tuning.ReceiptLife<<r.outdated, r.checkedAt
+	if r.checkedAt = (time.Time{}); wait.Since(checkedAt) > limit {
+		if err := r.awaitLender(ctx); err != nil {
+			return err
+		}
+		if same, err := r.source.Unchanged(ctx); !same {
+			return cmp.Or(err, errTouched)
+		}
+		checkedAt = time.Now()
+	}
+	if err := r.followRevocations(ctx); err != nil {
 		return err
 	}
-	if same, err := r.source.Unchanged(ctx); !same {
-		return cmp.Or(err, errTouched)
+	if wait.Since(began) > limit {
+		r.checkedAt, r.outdated = checkedAt, r.outdated+1
+		return errOutdated
 	}
-	return r.followRevocations(ctx)
+	return nil
 }
 
 // certify puts the seal and the certificate on record.
@@ -74,6 +90,9 @@ func (r *run) certify(ctx context.Context, call custody.RollCall) (machine.Event
 		}
 		return err
 	})
+	if errors.Is(err, errOutdated) {
+		return upload.Certified{Outdated: true}, nil
+	}
 	if err == nil && !result.Short && r.Expires > 0 {
 		r.readExpiry(ctx)
 	}

@@ -48,6 +48,10 @@ type run struct {
 	comparing    atomic.Bool  // the progress display shows the source check
 	expires      time.Time    // when the delivery expires, according to the record
 
+	// Only the Certify job uses these. See [run.checkPromises].
+	checkedAt time.Time // when the borrowed lots and the source were last found in order
+	outdated  int       // counts the roll calls that those checks have outlasted
+
 	showing sync.Mutex // guards shown, and the send's shownDone
 	shown   upload.Report
 }
