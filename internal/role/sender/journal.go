@@ -51,7 +51,7 @@ type attempt struct {
 	HandedOff bool        `cbor:",omitempty"` // a run has said that it is safe to go offline
 	Touched   digest.Hash `cbor:",omitzero"`  // hash of the source's entries at the handoff, if their times or modes were not the listing's
 
-	Stated   stated        `cbor:",omitzero"`  // by its first request, if it replaces a delivery
+	Stated   *stated       `cbor:",omitzero"`  // see [Options.statedIn]
 	GaveWay  bool          `cbor:",omitempty"` // see [send.giveWay]
 	BadLoans int           `cbor:",omitempty"` // counts the attempts in a row that could not have what they borrowed
 	Waited   time.Duration `cbor:",omitempty"` // for missing copies of the borrowed lots, in all its runs

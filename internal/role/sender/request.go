@@ -57,6 +57,7 @@ type stated struct{ Holders, Expires, Keep bool }
 // shortens it is often meant to end only that version.
 func (o *Options) inheritTerms(earlier *record.Record, open Unstated) {
 	offer := earlier.Admitted
+	o.replaced = earlier
 	o.stated = stated{Holders: !o.Holders.IsZero(), Expires: !open.Expires, Keep: !o.KeepByDefault}
 	if open.Copies {
 		o.Copies = offer.Copies
@@ -82,19 +83,34 @@ func (a *attempt) asked() terms {
 // replaced version does not make a rerun another request.
 func (o *Options) termsFor(a *attempt) terms {
 	t, first := o.terms(), a.asked()
-	if !o.replaces() {
+	if o.replaced == nil {
 		return t
 	}
-	if !o.stated.Holders && !a.Stated.Holders {
+	then := o.statedIn(a)
+	if !o.stated.Holders && !then.Holders {
 		t.Holders = first.Holders
 	}
-	if !o.stated.Expires && !a.Stated.Expires {
+	if !o.stated.Expires && !then.Expires {
 		t.Expires = first.Expires
 	}
-	if !o.stated.Keep && !a.Stated.Keep {
+	if !o.stated.Keep && !then.Keep {
 		t.Keep = first.Keep
 	}
 	return t
+}
+
+// statedIn returns which terms the first request of the correction a has set. Commit 9f0f77b did not note that, so
+// there a term counts as set unless it is one that this release inherited.
+func (o *Options) statedIn(a *attempt) stated {
+	if a.Stated != nil {
+		return *a.Stated
+	}
+	first, offer := a.asked(), o.replaced.Admitted
+	return stated{
+		Holders: first.Holders.Key() != offer.Holders.Key() && first.Holders.Key() != o.replaced.Holders.Key(),
+		Expires: first.Expires != offer.Expires,
+		Keep:    first.Keep != offer.Keep,
+	}
 }
 
 // A Request is what a send asks for, beside its files and its recipients.

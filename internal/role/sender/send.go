@@ -93,10 +93,11 @@ type Options struct {
 	// Plan cuts the package into pieces. Nil is [geometry.Plan].
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
-	link     *uploadLink // see [Options.ByLink]
-	inherits bool        // the recipients are those of Replaces
-	stated   stated      // is set by [Editor.Inherit]
-	unstated Unstated    // see [Editor.Inherit]
+	link     *uploadLink    // see [Options.ByLink]
+	inherits bool           // the recipients are those of Replaces
+	stated   stated         // is set by [Editor.Inherit]
+	replaced *record.Record // as [Editor.Inherit] has read it
+	unstated Unstated       // see [Editor.Inherit]
 
 	// These are set by [send.scanAsBefore].
 	begunWith    *listing.Listing
