@@ -70,7 +70,7 @@ func (s *send) keepUploading(ctx context.Context, known *record.Record) (Result,
 func (s *send) withdraw(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, cancelTime)
 	defer cancel()
-	if known, _ := s.read(ctx); known != nil && known.Certificate == nil && s.editor().Cancel(ctx, known.ID) == nil {
+	if known, _ := s.read(ctx); known != nil && known.State == record.Uploading && s.giveWay(ctx, &passed{Record: known, attempt: s.attempt}) == nil {
 		s.forget(known)
 	}
 }

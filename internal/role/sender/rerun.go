@@ -146,7 +146,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 		err = s.warnOfEdits(ctx, known)
 	}
 	if err == nil {
-		err = cmp.Or(s.noteMove(), s.leavePassed(ctx, false))
+		err = cmp.Or(s.noteMove(), s.stopGivingWay(), s.leavePassed(ctx, false))
 	}
 	switch {
 	case err != nil:

@@ -22,7 +22,7 @@ func (s *send) restarts() bool {
 		return false
 	}
 	dropped := p.State == record.Expired || p.why == givenUp
-	return p.isCancelled() || p.attempt.GaveWay || dropped && p.sameListing
+	return p.isCancelled() || p.attempt.GaveWay || dropped && (p.sameListing || p.attempt.Choice == s.choice())
 }
 
 // keepTerms gives a restart each term of the last delivery, unless the command now asks for another than it did then.
@@ -48,7 +48,7 @@ func (s *send) keepTerms() {
 // giveWay cancels an unfinished upload. Its journal says so first, so that a rerun can tell that from a cancel by
 // the user, after which nothing is kept.
 func (s *send) giveWay(ctx context.Context, p *passed) (err error) {
-	p.attempt.GaveWay, p.attempt.BadLoans = true, s.badLoans
+	p.attempt.GaveWay, p.attempt.BadLoans = true, max(p.attempt.BadLoans, s.badLoans)
 	if err := p.attempt.save(s.Home.Disk); err != nil {
 		return err
 	} else if err := s.editor().Cancel(ctx, p.ID); err != nil {
@@ -56,6 +56,15 @@ func (s *send) giveWay(ctx context.Context, p *passed) (err error) {
 	}
 	p.Record, err = s.editor().own(ctx, p.ID) // it may have been edited while the source was read
 	return err
+}
+
+// stopGivingWay undoes the note of a [send.giveWay] whose cancel has failed, since the upload goes on after all.
+func (s *send) stopGivingWay() error {
+	if !s.attempt.GaveWay {
+		return nil
+	}
+	s.attempt.GaveWay = false
+	return s.journal.save(s.attempt)
 }
 
 // settleTerms is [send.keepTerms] just before the offer, and tells the user what differs from the command.
