@@ -106,3 +106,41 @@ func TestASendAfterACancelKeepsNoTerms(t *testing.T) {
 		s.hasTerms(s.send("--replaces", v1.id), 2*day, day, 0)
 	})
 }
+
+func TestACorrectionFollowsALongerTermOfTheReplacedVersionUntilItsHandoff(t *testing.T) {
+	for name, c := range map[string]struct {
+		flags        []string
+		edit         string // the expiry that the upload itself is given
+		stop, change bool
+		want         time.Duration
+	}{
+		"it runs on":             {want: 30 * day},
+		"it is resumed":          {stop: true, want: 30 * day},
+		"it starts again":        {stop: true, change: true, want: 30 * day},
+		"a flag wins":            {flags: []string{"--expires", "2d"}, want: 2 * day},
+		"an edit wins":           {edit: "3d", want: 3 * day},
+		"an edit wins a restart": {edit: "3d", stop: true, change: true, want: 3 * day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				v1 := s.send("--to", "bob", "--expires", "2d")
+				s.correct()
+				flags := append([]string{"--replaces", v1.id}, c.flags...)
+				sending := s.alice.Start(s.Context(), append([]string{"send", s.reel, "--limit", "20kB"}, flags...)...)
+				if first := s.awaitUpload(); c.edit != "" {
+					s.edit("expire", first, "--expires", c.edit)
+				}
+				s.edit("expire", v1.id, "--expires", "30d", "--keep", "9d")
+				if c.stop {
+					sending.Kill()
+				} else {
+					ct.Check(s, sending.Wait().Err())
+				}
+				if c.change {
+					s.render(frame(6))
+				}
+				s.hasTerms(s.send(flags...), c.want, 9*day, 0)
+			})
+		})
+	}
+}

@@ -44,7 +44,9 @@ func (r *run) checkPromises(ctx context.Context) error {
 		}
 		checkedAt = time.Now()
 	}
-	if err := r.followRevocations(ctx); err != nil {
+	if err := r.followTerms(ctx); err != nil {
+		return err
+	} else if err := r.followRevocations(ctx); err != nil {
 		return err
 	}
 	if wait.Since(began) > limit {
@@ -52,6 +54,36 @@ func (r *run) checkPromises(ctx context.Context) error {
 		return errOutdated
 	}
 	return nil
+}
+
+// followTerms lengthens each period that a correction has inherited, if the replaced version has been given a longer
+// one since. It leaves a period that the user has given to the correction itself.
+func (r *run) followTerms(ctx context.Context) error {
+	if r.replaced == nil {
+		return nil
+	}
+	e := r.editor()
+	replaced, err := e.own(ctx, r.Replaces)
+	if err != nil {
+		return err
+	}
+	known, err := e.own(ctx, r.attempt.id())
+	if err != nil || known.Ended() { // the next write finds out why it has ended
+		return err
+	}
+	left, asked, set := termsLeftBy(replaced), r.attempt.asked(), r.statedIn(r.attempt)
+	var expires, keep *time.Duration
+	if !set.Expires && !r.stated.Expires && known.Expires == asked.Expires && longerExpiry(left.Expires, known.Expires) != known.Expires {
+		expires = &left.Expires
+	}
+	if !set.Keep && !r.stated.Keep && known.Keep == asked.Keep && left.Keep > known.Keep {
+		keep = &left.Keep
+	}
+	if expires == nil && keep == nil {
+		return nil
+	}
+	r.Progress.Warn("delivery " + replaced.ID.Short() + " was given a longer term during the upload, so the new version gets that too")
+	return e.SetTerms(ctx, known.ID, expires, keep)
 }
 
 // certify puts the seal and the certificate on record.

@@ -52,25 +52,38 @@ func (t terms) describe() string {
 // stated says which terms of a new version the user has set. It inherits the others. The field names are stored.
 type stated struct{ Holders, Expires, Keep bool }
 
-// inheritTerms fills in the terms that the user has not set, from the version that o replaces. Each period is the
-// longer of the one with which that version was sent and the one that it has now, since a later `expire` that
-// shortens it is often meant to end only that version.
+// inheritTerms fills in the terms that the user has not set, from the version that o replaces.
 func (o *Options) inheritTerms(earlier *record.Record, open Unstated) {
-	offer := earlier.Admitted
+	left := termsLeftBy(earlier)
 	o.replaced = earlier
 	o.stated = stated{Holders: !o.Holders.IsZero(), Expires: !open.Expires, Keep: !o.KeepByDefault}
 	if open.Copies {
-		o.Copies = offer.Copies
+		o.Copies = earlier.Admitted.Copies
 	}
 	if !o.stated.Holders {
-		o.Holders = earlier.Holders
+		o.Holders = left.Holders
 	}
-	if !o.stated.Expires && offer.Expires != 0 && earlier.Expires != 0 { // otherwise it stays 0, which is never
-		o.Expires = max(offer.Expires, earlier.Expires)
+	if !o.stated.Expires {
+		o.Expires = left.Expires
 	}
 	if !o.stated.Keep {
-		o.Keep = max(offer.Keep, earlier.Keep)
+		o.Keep = left.Keep
 	}
+}
+
+// termsLeftBy returns the terms that a version passes on. Each period is the longer of the one with which it was
+// sent and the one that it has now, since a later `expire` that shortens it is often meant to end only that version.
+func termsLeftBy(earlier *record.Record) terms {
+	offer := earlier.Admitted
+	return terms{earlier.Holders, longerExpiry(offer.Expires, earlier.Expires), max(offer.Keep, earlier.Keep)}
+}
+
+// longerExpiry is max for expiries, of which 0 is never.
+func longerExpiry(a, b time.Duration) time.Duration {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
 }
 
 // asked returns the terms that the attempt's command asked for.

@@ -36,10 +36,12 @@ func (s *send) keepTerms() {
 	if now.Holders.Key() == then.Holders.Key() {
 		s.Holders = s.last.Holders
 	}
-	if now.Expires == then.Expires {
+	s.asked.Expires, s.asked.Keep = longerExpiry(s.Expires, now.Expires), max(s.Keep, now.Keep) // an inherited period only grows
+	s.Expires, s.Keep = s.asked.Expires, s.asked.Keep
+	if now.Expires == then.Expires && s.last.Expires != then.Expires {
 		s.Expires = s.last.Expires
 	}
-	if now.Keep == then.Keep {
+	if now.Keep == then.Keep && s.last.Keep != then.Keep {
 		s.Keep = s.last.Keep
 	}
 	s.badLoans = max(s.badLoans, s.last.attempt.BadLoans)
