@@ -2,6 +2,7 @@ package versions_test
 
 import (
 	"testing"
+	"time"
 
 	"baton"
 	ct "baton/internal/lab/kit/clustertest"
@@ -28,5 +29,18 @@ func TestANewDeliveryNamesThoseWhoWereAddedToAFinishedOne(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		s.edit("add", s.send("--to", "bob").id, "--to", "carol")
 		s.run(s.alice, []string{"send", s.reel, "--to", "bob", "--again"}, "the new one is not for carol")
+	})
+}
+
+func TestAgainLeavesAnUploadWhoseFilesHaveOtherBytesOfTheSameSize(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		sending := s.alice.Start(s.Context(), "send", s.reel, "--to", "bob", "--limit", "20kB")
+		first := s.awaitUpload()
+		time.Sleep(5 * time.Second)
+		sending.Kill()
+		s.render(frame(0))
+		second := s.send("--to", "bob", "--again")
+		equal(s, "the first upload", s.status(s.alice, first).State, baton.Uploading)
+		s.receive(s.bob, second.id, s.TempDir())
 	})
 }

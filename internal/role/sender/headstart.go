@@ -21,7 +21,7 @@ const quickScan = 2 * time.Second
 // so an unfinished upload continues meanwhile from its saved listing. That is called a head start. Afterwards the
 // run decides what to do as if there had been no head start.
 func (s *send) firstScan(ctx context.Context) error {
-	if s.attempt == nil || s.attempt.HandedOff || s.attempt.patch() != nil {
+	if s.attempt == nil || s.attempt.HandedOff || s.attempt.patch() != nil || s.mustStay() {
 		return s.scan(ctx, s.Progress.Warn)
 	}
 	var found *source.Source

@@ -129,7 +129,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	switch {
 	case errors.Is(err, ErrDiffers) && s.touched && !s.attempt.HandedOff: // the same sizes may hide other bytes
 		err = cmp.Or(s.compareAll(ctx, e), err)
-	case err == nil && known != nil && known.State == record.Uploading && s.patch == nil:
+	case err == nil && known != nil && known.State == record.Uploading && s.patch == nil && !s.mustStay():
 		s.unsure = !s.untouched() // the upload goes on while its rows are compared
 	case err == nil:
 		err = s.matchBytes(ctx, func() error { return s.compareBytes(ctx, e, known) })
@@ -192,7 +192,7 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 		return s.pass(known, "has ended ("+string(known.State)+")")
 	case s.mayBeCancelled(known.ID):
 		return s.pass(known, halfCancelled)
-	case s.Again && !a.Again && known.ID != s.Resume && (then == nil || s.isEdited(known)):
+	case s.mustStay() && (then == nil || s.isEdited(known)):
 		return s.pass(known, "has other files, recipients or terms")
 	case then == nil && a.Choice == s.choice():
 		return s.pass(known, otherBytes)
@@ -216,6 +216,10 @@ func (s *send) isUnfitForAgain(known *record.Record) bool {
 	a := s.attempt
 	return a.HandedOff || known.Certificate != nil && known.ID != s.Resume && (!a.Again || checkLive(known) != nil)
 }
+
+// mustStay reports whether [Options.Again] protects the present attempt, which was begun without it. The send must
+// then neither cancel it nor add rows of a source that may have changed.
+func (s *send) mustStay() bool { return s.Again && !s.attempt.Again && s.attempt.id() != s.Resume }
 
 // isEdited reports whether known has other recipients than the command names, or other terms than its first request.
 func (s *send) isEdited(known *record.Record) bool {
@@ -262,6 +266,9 @@ type passed struct {
 func (s *send) pass(known *record.Record, why string) error {
 	if known == nil {
 		return errStartAnew
+	}
+	if why == otherBytes && s.mustStay() {
+		why = "has other files"
 	}
 	p, isOlder := &passed{known, why, s.attempt, listingHash(s.listing) == s.attempt.Listing}, slices.Index(s.own, s.attempt) > 0
 	if s.last == nil || !isOlder {
