@@ -82,3 +82,14 @@ func TestRecordNodesRefuseToWidenALenderBeyondItsBorrower(t *testing.T) {
 		equal(s, "it is refused", errors.Is(err, quorum.ErrRefused), true)
 	})
 }
+
+func TestWidenAdvisesToLeaveOutAVersionThatHasEnded(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob", "--volunteers", ct.Volunteers(s, 0, 1, 2))
+		s.correct()
+		v2, more := s.patch(v1, v1), ct.Volunteers(s, 3)
+		s.edit("cancel", v1.id)
+		ct.Fails(s, s.alice.Run(s.Context(), "widen", v2.id, v1.id, "--volunteers", more), 1, "run the command without")
+		s.edit("widen", v2.id, "--volunteers", more)
+	})
+}

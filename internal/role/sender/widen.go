@@ -48,7 +48,9 @@ func (e Editor) toWiden(ctx context.Context, ids []delivery.ID, more roster.Filt
 	var borrowers, lenders []*record.Record
 	for _, id := range ids {
 		known, err := e.live(ctx, id)
-		if err != nil {
+		if err != nil && len(ids) > 1 && known.Record != nil && checkLive(known.Record) != nil {
+			return nil, fault.WithHint(err, "run the command without "+id.Short())
+		} else if err != nil {
 			return nil, err
 		} else if err := cmp.Or(e.checkSender(known.Record, "widen"), checkRestricted(known.Record, more)); err != nil {
 			return nil, err
