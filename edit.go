@@ -2,7 +2,6 @@ package baton
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
@@ -86,15 +85,7 @@ func (c *Client) edit(ctx context.Context, verb, delivery string, change func(*a
 		return Status{}, public(err)
 	}
 	return on(ctx, c, delivery, func(user *account.Account, id deliveryID) (Status, error) {
-		var s account.Status
-		err := change(user, id)
-		if err == nil {
-			s, err = user.Status(ctx, id, "")
-		}
-		if fault.NotFound.Has(err) && user.Changed() { // that class would say that the change was refused
-			err = fault.WithHint(fmt.Errorf("your change to delivery %s is on record, but the command could not go on: %s", id.Short(), err.Error()),
-				"if you were removed as a deputy meanwhile, ask the sender to look at `baton status`")
-		}
+		s, err := user.Edited(ctx, id, change(user, id))
 		return statusOf(s), err
 	})
 }

@@ -6,7 +6,7 @@
 
 Models found these in checked runs under faults.
 
-- A deputy who was removed between her write and the command's last read got exit 3, though her edit was in effect. Any read after the write could fail so. The account now notes that a change is on record, and such a failure exits 1 and says so. It can't exit 0, since there is no status to show and no check that the edit still holds.
+- A deputy who was removed between her write and the command's last read got exit 3, though her edit was in effect. Any read after the write could fail so. The account now notes that a change is on record, and such a failure exits 1 and says so. That went too far for an edit whose checks were done; see edit-in-effect-called-a-failure.md.
 - Removed a little earlier, she was told "no such attachment", or to send the package again. Both steps now ask the record for the reason.
 - `log` put `signed` before `collected` when both were moved behind an edit with a later date. A recipient's statements shared one turn, so nothing broke the tie. Three earlier tests had missed it; it takes a naming of that very recipient that is dated after the receipt.
 - `custody --timeout 1s` called a sound delivery `short`. A count that runs out of time is now `unknown`, unless it is already `safe`.

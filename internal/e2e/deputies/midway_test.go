@@ -29,6 +29,9 @@ func TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth(t *testing.T) {
 			if onRecord {
 				cutShort++
 			} else if ran.Code == 0 {
+				if named == before || !strings.Contains(ran.Stderr, "can no longer see") { // only her last read has failed
+					t.Errorf("removed after %s, she first exits 0, and adds %d: %s", pause, named-before, ran.Stderr)
+				}
 				break
 			}
 		}

@@ -5,7 +5,6 @@ package account
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -32,7 +31,7 @@ type Account struct {
 
 	clock    *follow.Clock
 	ahead    ahead
-	changed  atomic.Bool
+	outcome  sender.Outcome
 	borrowed bool // its connections are another account's
 }
 
@@ -124,11 +123,8 @@ func (a *Account) KeepLabel(id delivery.ID, written label.Label) {
 
 // Editor returns what changes this user's deliveries.
 func (a *Account) Editor() sender.Editor {
-	return sender.Editor{Home: a.Home, Client: a.Client, Records: a.Records, Progress: a.Progress, Changed: &a.changed}
+	return sender.Editor{Home: a.Home, Client: a.Client, Records: a.Records, Progress: a.Progress, Outcome: &a.outcome}
 }
-
-// Changed reports whether one of the account's editors has put a change on record.
-func (a *Account) Changed() bool { return a.changed.Load() }
 
 // Receiving returns the options with which package recipient works on a
 // delivery as this user. The first call hands over what was fetched ahead.

@@ -85,6 +85,10 @@ func (e Editor) carryOver(ctx context.Context, known *record.Record, before Seri
 			err = cmp.Or(err, e.revokeInUnfinished(ctx, other, gone)) // one failure must not leave the others undone
 		}
 	}
+	if err == nil && known.Sender != e.Home.ID() { // a deputy who was removed meanwhile has been shown no versions
+		known, err = e.own(ctx, known.ID)
+		e.Outcome.confirm(known)
+	}
 	return err
 }
 

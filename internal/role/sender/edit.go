@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -34,7 +33,7 @@ type Editor struct {
 	Client   *transport.Client
 	Records  *quorum.Client
 	Progress *progress.Tracker
-	Changed  *atomic.Bool // if it is not nil, it is set once a change is on record
+	Outcome  *Outcome
 
 	LinkTerms LinkTerms     // of the links that it issues
 	Grouped   []identity.ID // the people whom the user has named only through a group or a list
@@ -147,9 +146,7 @@ func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed
 		}
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	case err == nil:
-		if e.Changed != nil {
-			e.Changed.Store(true)
-		}
+		e.Outcome.noteChange()
 		memo.ForgetProposal(e.Home, id)
 		if err := eventlog.Of(e.Home).NoteEdits(statements); err != nil {
 			e.Progress.Warn("the change is on record, but its time is not kept for `baton log`: " + err.Error())
@@ -306,6 +303,7 @@ func (e Editor) add(ctx context.Context, known basis, to, barred Addressees) err
 			return overtaken(id, "named "+who.String()+" for another house")
 		}
 	}
+	e.Outcome.confirm(known.Record)
 	return nil
 }
 
@@ -419,6 +417,7 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 			e.Progress.Warn(recipient.Signer().String() + " has collected the key already, and revoking can't take it back")
 		}
 	}
+	e.Outcome.confirm(known.Record)
 	return nil
 }
 

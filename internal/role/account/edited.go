@@ -1,0 +1,35 @@
+package account
+
+import (
+	"context"
+	"fmt"
+
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
+	"baton/internal/core/record"
+)
+
+// Edited returns the status after an edit that has ended with err. A deputy may have been removed since her write.
+// Her edit has succeeded if all its checks were done by then, and in no case was it refused.
+func (a *Account) Edited(ctx context.Context, id delivery.ID, err error) (s Status, _ error) {
+	if err == nil {
+		s, err = a.Status(ctx, id, "")
+		if after := a.outcome.After(); fault.NotFound.Has(err) && after != nil && after.ID == id {
+			s, err = a.lastSeen(after)
+		}
+	}
+	if fault.NotFound.Has(err) && a.outcome.Changed() { // that class would say that the change was refused
+		err = fault.WithHint(fmt.Errorf("your change to delivery %s is on record, but the command could not check that it is wholly in effect: %s", id.Short(), err.Error()),
+			"if you were removed as a deputy meanwhile, ask the sender to look at `baton status` of each version")
+	}
+	return s, err
+}
+
+func (a *Account) lastSeen(after *record.Record) (Status, error) {
+	viewer, err := a.Viewer()
+	if err != nil {
+		return Status{}, err
+	}
+	a.Progress.Warn("your change is in effect, but you can no longer see delivery " + after.ID.Short() + "; this is its last status that you saw")
+	return viewer.Status(after), nil
+}
