@@ -13,3 +13,5 @@ The record nodes' list now shows which deliveries the home knows no paths of. Wh
 The guesses stay. Without them, one `--again` for other files would also open the files that an old journal does give away.
 
 Putting the journals in the backup was rejected. A journal without its hashes looks like an upload that has sent nothing, and a backup that is older than the send, or a second computer, would still know nothing.
+
+The first fix wrote one synced note for each of the key's ended deliveries, in every home that lacked their journals. `TestSendResumesOrStartsAnew` cuts the power at each write in turn, in ever new homes, so it never reached the last write. A delivery that had ended with nobody revoked now needs no note, and the test is unchanged.

@@ -14,7 +14,8 @@ import (
 // accountKind is the home's folder for what it knows of the key's deliveries beside their journals.
 const accountKind = "finished"
 
-// unjournalled returns the deliveries that the key has sent, and of which the home has no journal.
+// unjournalled returns the deliveries that the key has sent, and of which the home has no journal. It leaves out
+// those that are known to bar nobody.
 func (s *send) unjournalled(ctx context.Context, all index) (found []journalled, _ error) {
 	if s.Home.Guest() { // it can revoke nobody
 		return nil, nil
@@ -26,7 +27,7 @@ func (s *send) unjournalled(ctx context.Context, all index) (found []journalled,
 		}
 	}
 	others, err := s.editor().pedigrees(ctx, own)
-	if others = slices.DeleteFunc(others, func(p pedigree) bool { return p.Sender != s.Home.ID() }); err != nil || len(others) == 0 {
+	if others = slices.DeleteFunc(others, func(p pedigree) bool { return p.Sender != s.Home.ID() || p.BarsNobody }); err != nil || len(others) == 0 {
 		return nil, err
 	}
 	dir, err := s.Home.WorkDir(accountKind, s.Home.ID().String())

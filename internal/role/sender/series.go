@@ -64,10 +64,12 @@ type pedigree struct {
 	ID      delivery.ID
 	Sender  identity.ID
 	Earlier []delivery.ID `cbor:",omitempty"`
+	// BarsNobody says that the delivery was released when it was read, with nobody revoked. That is final.
+	BarsNobody bool `cbor:",omitempty"`
 }
 
 func pedigreeOf(known *record.Record) pedigree {
-	return pedigree{known.ID, known.Sender, known.Earlier()}
+	return pedigree{known.ID, known.Sender, known.Earlier(), known.Release != nil && Series{known}.barred().empty()}
 }
 
 // Declared reports whether known shows if it is a first version or a later one. A send's offer gets on record
