@@ -40,7 +40,7 @@ func TestAWaitTakesBackATeamsReceiptWhenItsSignerIsRevoked(t *testing.T) {
 	d.await("told", "signed South")
 	d.do(d.alice, "revoke", id, "--to", "bob")
 	d.receive(d.User("dave"), id)
-	d.do(d.alice, "expire", id, "--expires", "1s")
+	d.do(d.alice, "cancel", id) // an expiry would wait for the lease of a receive that was slow
 	ct.Fails(t, wait.Wait(), 3)
 	told := slices.DeleteFunc(d.lines("told"), func(line string) bool { return !strings.Contains(line, "South") })
 	if endsWith(told, "signed South") == nil {

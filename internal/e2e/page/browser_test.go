@@ -135,6 +135,7 @@ func (b *tab) count(selector string, n int) {
 // confirm clicks a dialog's button, and waits for its work to be done.
 func (b *tab) confirm(label string) {
 	b.t.Helper()
+	b.until(`document.querySelector("dialog[open]")`)
 	eval[bool](b, `Boolean(window.asked = [...document.querySelectorAll("dialog[open]")].at(-1))`)
 	b.click(label)
 	b.until("!asked.open")

@@ -22,6 +22,10 @@ func onThePage(t *testing.T, user string, cases map[string]func(mishaps)) {
 			m := mishaps{&tab{t, b.ctx, b.downloads}, c, c.User("alice"), c.User("bob")}
 			own := &cluster.User{Binary: c.Binary, Home: filepath.Join(t.TempDir(), "home")}
 			ct.Check(t, os.CopyFS(own.Home, os.DirFS(c.User(user).Home)))
+			if user == "alice" { // a home without her journals would refuse whomever an earlier case has revoked
+				own = m.alice
+				ct.Check(t, os.RemoveAll(filepath.Join(own.Home, "work", "ui")))
+			}
 			m.open(ct.StartUI(t, own).Link(t))
 			play(m)
 		})
