@@ -44,19 +44,24 @@ func contactName(listed string) string {
 	return strings.Join(strings.Fields(strings.ReplaceAll(listed, ",", " ")), " ")
 }
 
-// hasOtherID reports whether a list's name is that of a contact, and id is not that contact's. In a list that is not
-// in UTF-8, each letter that was lost may be any letter.
+// hasOtherID reports whether a list's name is that of a contact, and id is not that contact's.
 func (c Contacts) hasOtherID(listed string, id identity.ID) (other bool) {
 	listed = contactName(listed)
-	if known, has := c[listed]; !strings.ContainsRune(listed, unicode.ReplacementChar) {
-		return has && known != id
+	if known, has := c[listed]; has {
+		return known != id
 	}
 	for name, known := range c {
-		if slices.EqualFunc([]rune(listed), []rune(name), func(a, b rune) bool { return a == b || a == unicode.ReplacementChar }) {
+		if slices.EqualFunc([]rune(listed), []rune(name), mayStandFor) {
 			if other = known != id; !other {
 				break
 			}
 		}
 	}
 	return other
+}
+
+// mayStandFor reports whether a list's character may be a contact's: in another case, as another kind of quotation
+// mark or dash, or lost by an encoding other than UTF-8.
+func mayStandFor(listed, known rune) bool {
+	return unicode.ToLower(listed) == unicode.ToLower(known) || unicode.IsPunct(listed) && unicode.IsPunct(known) || listed == unicode.ReplacementChar || listed == '?'
 }

@@ -146,8 +146,8 @@ func TestAContactIsNeverTakenForAHeaderOrForCells(t *testing.T) {
 }
 
 func TestAnOldIDIsRefusedHoweverTheListSpellsItsName(t *testing.T) {
-	rekeyed := Book{Contacts: Contacts{"Lee Ann": ann.ID(), "Müller": ann.ID(), "Möller": ben.ID()}}
-	for _, name := range []string{`"Lee, Ann"`, "Lee\u00a0Ann", "Lee  Ann", "M\uFFFDller"} {
+	rekeyed := Book{Contacts: Contacts{"Lee Ann": ann.ID(), "Müller": ann.ID(), "Möller": ben.ID(), "O'Brien": ann.ID()}}
+	for _, name := range []string{`"Lee, Ann"`, "Lee\u00a0Ann", "Lee  Ann", "M\uFFFDller", "M?ller", "MÜLLER", "O’Brien"} {
 		if _, err := rekeyed.parseList(spelled.Replace("Name,ID\n" + name + ",$C")); !strings.Contains(fmt.Sprint(err), "already your name") {
 			t.Errorf("%s beside an old id gives %v", name, err)
 		}

@@ -10,3 +10,5 @@ Found by a model that used two flags together. With `--exclude private`, a symli
 The check of [other readings](../one-reading-of-exclude.md) ran only for a pattern with a slash, since a bare name matches at any depth. But a followed symlink skips the folders above its target. The check now runs for every pattern when symlinks are followed. A bare name is still not read from the working folder, which would refuse a source that merely lies in a folder of that name.
 
 The place of a hash list had the same blind spot: it was checked against the typed paths, and not against the followed ones. Each rerun then sent the last run's list as a new delivery.
+
+A second model found two more ways: the excluded folder is itself a symlink, or is one of several typed paths. A followed symlink is now refused if any step of its chain names something excluded (`TestNoSymlinkIsFollowedThroughWhatIsExcluded`). I did not compare real targets, since excluding one of two symlinks to the same folder is a fair way to send it once.

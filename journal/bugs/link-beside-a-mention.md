@@ -12,3 +12,5 @@ Taking any whole link would have been one line, but wrong: a mail with another h
 The reader now also undoes a capital B, typographic hyphens and dashes, and Markdown's backslashes. The checksum shows whether that was right. It reads HTML that a browser copied, long quoted-printable lines, and a `.docx` with a tracked deletion.
 
 A text that keeps a mail's headers above a body that is already decoded still gives "finds no link", with the advice to paste the link into a plain file.
+
+My first fix retyped every text, and a second model showed links that only the release could read, such as one wrapped with hyphens. A text is now read as it stands first.

@@ -10,3 +10,5 @@ Found by a model that imported a crew list, gave one contact a new id, and sent 
 The import stored a name without commas and with plain spaces, but the check looked up the cell as it stood. Both now spell a name with one function.
 
 The finder proposed refusing every name that is not in UTF-8. That would have broken lists that send correctly today, since the id alone decides. A lost letter now matches any letter, and the row is refused only if some contact fits and none that fits has the id.
+
+A second model passed the check with a curly apostrophe, capitals and a `?`. Those now match too, unless a contact has exactly that name.

@@ -2,7 +2,7 @@
 - Rows: B2 (P4), B3 (P3, P5), A13 (P6), C1 (P7), C12 (P12, P19)
 - Scripts: none
 - Tests: TestACorrectionOnThePageIsNoMoreOpenThanTheLast
-- State: mended
+- State: mended, but the dialog still names someone who is revoked only in an older version (page-confirmation-names-a-revoked-person)
 - Cost: the dialog's count of files reads the record. Go gains `Client.LastLink`, since the page uses only the public package
 
 Found by a model that used the page in Chromium. Most of the causes lay in what a send inherits, and are mended there. The page still had to say and offer the same:

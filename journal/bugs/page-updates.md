@@ -2,7 +2,7 @@
 - Rows: A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20)
 - Scripts: page-replace-deletes-unnamed-files
 - Tests: TestAnUpdateOnThePageTouchesOnlyWhatItSays, TestACorrectionOnThePageIsNoMoreOpenThanTheLast
-- State: mended
+- State: partly: after only a part of the earlier version, an update can add its files to another folder of that name, and the folder that is offered may have lost its copy (page-update-merges-into-another-senders-folder, page-offers-a-folder-whose-copy-is-gone)
 - Cost: one read of the file list before an update is queued
 
 Found by a model that used the page in Chromium. The losses came from the update's own rules, which have their own page. The page added these faults:

@@ -2,7 +2,7 @@
 - Rows: new
 - Scripts: spare-key-gives-volunteers-names-twice
 - Tests: TestTheSpareKeyGivesNoVolunteersNameTwice
-- State: mended for root keys. By reading, a new invite key with an earlier key's name can still repeat that key's names
+- State: partly: a restored or copied folder can still repeat the names of an invite that it has no note of, if that is unused or the folder is offline (restored-folder-gives-volunteers-names-twice). By reading, a new invite key with an earlier key's name can still repeat that key's names
 - Cost: one read of the record for each group's invite. A spare's folder, a restored one, or one made before b613c1b can't sign such an invite offline
 
 Found by a model that lost the root key, let the spare take over, and invited the same club again. The roster had `club#1` to `club#3` twice, so `send --volunteers` put data on three strangers' relays.

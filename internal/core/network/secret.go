@@ -51,14 +51,23 @@ func Redact(message string) string { return secretWord.ReplaceAllString(message,
 
 func (f secretForm) prefix() string { return "baton-" + f.noun + "-" }
 
-func (f secretForm) isIn(text string) bool { return strings.Contains(visible(text), f.prefix()) }
+func (f secretForm) isIn(text string) bool {
+	return strings.Contains(visible(retyped.Replace(text)), f.prefix())
+}
 
 func (f secretForm) write(format string, body []byte) string {
 	return f.prefix() + format + "." + f.encode(body)
 }
 
 // read allows any text around a secret, and what mail and chat put between its lines. Its errors never repeat text.
-func (f secretForm) read(text string) (format string, body []byte, _ error) {
+func (f secretForm) read(text string) (format string, body []byte, err error) {
+	if format, body, err = f.readAsTyped(text); err == nil {
+		return format, body, nil
+	}
+	return f.readAsTyped(retyped.Replace(text))
+}
+
+func (f secretForm) readAsTyped(text string) (format string, body []byte, _ error) {
 	var broken []string
 	var why error
 	for _, rest := range strings.Split(visible(text), f.prefix())[1:] {
@@ -122,5 +131,5 @@ func visible(text string) string {
 			return -1
 		}
 		return r
-	}, retyped.Replace(text))
+	}, text)
 }

@@ -23,6 +23,8 @@ func TestALinkIsFoundAsPeopleSaveIt(t *testing.T) {
 		"beside a file's name":      "Save this as baton-link-2.txt:\n" + link,
 		"at a sentence's start":     "B" + link[1:],
 		"with non-breaking hyphens": strings.ReplaceAll(link, "-", "\u2011"),
+		"after a capitalised name":  "See Baton-link-2.zip: " + link,
+		"wrapped with hyphens":      link[:70] + "\u2010\n" + link[70:],
 		"with a dash":               strings.ReplaceAll(link, "--", "\u2014"),
 		"in Markdown":               strings.NewReplacer("-", `\-`, "_", `\_`, ".", `\.`).Replace(link),
 	} {

@@ -23,8 +23,8 @@ func onThePage(t *testing.T, user string, cases map[string]func(mishaps)) {
 			own := &cluster.User{Binary: c.Binary, Home: filepath.Join(t.TempDir(), "home")}
 			ct.Check(t, os.CopyFS(own.Home, os.DirFS(c.User(user).Home)))
 			if user == "alice" { // a home without her journals would refuse whomever an earlier case has revoked
-				own = m.alice
-				ct.Check(t, os.RemoveAll(filepath.Join(own.Home, "work", "ui")))
+				journals, link := filepath.Join(m.alice.Home, "work", "send"), filepath.Join(own.Home, "work", "send")
+				ct.Check(t, errors.Join(os.MkdirAll(journals, 0o700), os.MkdirAll(link, 0o700), os.RemoveAll(link), os.Symlink(journals, link)))
 			}
 			m.open(ct.StartUI(t, own).Link(t))
 			play(m)

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,6 +75,45 @@ func ignoresCase(path string) bool {
 type sightings struct {
 	matched            map[string]bool // the text of each pattern that has matched
 	symlinks, excluded []string        // the real paths of all symlinks, and of the folders that were left out
+	closed             map[string]bool // the paths of the folders and symlinks that were left out
+}
+
+func (met *sightings) leftOut(path string, mode fs.FileMode) {
+	if mode.IsDir() {
+		met.excluded = append(met.excluded, path)
+	}
+	if !mode.IsRegular() {
+		met.closed[path] = true
+	}
+}
+
+// passes returns an excluded folder or symlink through which the symlink at path leads, or "".
+func (met *sightings) passes(path string) string {
+	for range maxSymlinks {
+		if path = targetOf(path); path == "" {
+			break
+		}
+		for above := path; above != filepath.Dir(above); above = filepath.Dir(above) {
+			if met.closed[above] {
+				return above
+			}
+		}
+	}
+	return ""
+}
+
+// checkFollowed refuses a followed symlink that leads through something excluded.
+func (s *Source) checkFollowed(met *sightings) error {
+	for i := 1; i < len(s.listing.Entries); i++ {
+		if s.tree.Grafted(i) == "" {
+			continue
+		}
+		if closed := met.passes(s.pathsTo(i)[1]); closed != "" {
+			return fault.WithHint(fault.Usage.Errorf("leaving out %s does not leave out %s, a link that leads into it", printable.Text(closed), printable.Text(s.listing.Path(i))),
+				writeAs(s.listing.Path(i), ""))
+		}
+	}
+	return nil
 }
 
 // checkExclusions refuses a pattern that does not leave out what the user may have meant.
@@ -95,7 +135,7 @@ func (s *Source) checkExclusions(ctx context.Context, met sightings, opts Option
 			opts.Warn("the pattern \"" + printable.Text(e.text) + "\" matches nothing, so it leaves nothing out")
 		}
 	}
-	return nil
+	return s.checkFollowed(&met)
 }
 
 // howToWrite advises on a pattern that is a path on this computer.

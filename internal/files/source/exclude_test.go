@@ -123,6 +123,20 @@ func TestAFollowedLinkDoesNotBringBackAFolderThatIsExcludedByName(t *testing.T) 
 	}
 }
 
+func TestNoSymlinkIsFollowedThroughWhatIsExcluded(t *testing.T) {
+	dir := film(t, treetest.Files{
+		"cut": "c", "private": treetest.Symlink("../raid"), "../raid/contracts/fees": "x",
+		"docs": treetest.Symlink("../film/private/contracts"), "../papers": treetest.Symlink("raid/contracts"),
+	})
+	t.Chdir(filepath.Dir(dir))
+	if got := outcome(t, "film", source.Options{Symlinks: source.FollowSymlinks, Exclude: []string{"private"}}); !strings.Contains(got, `write "film/docs"`) {
+		t.Error("through an excluded symlink:", got)
+	}
+	if got := outcome(t, "all", source.Options{Parts: []string{"film/cut", "papers", "raid"}, Exclude: []string{"raid"}}); !strings.Contains(got, `write "all/papers"`) {
+		t.Error("into an excluded path:", got)
+	}
+}
+
 func TestAPatternThroughASymlinkThatIsNotSentIsRefused(t *testing.T) {
 	dir := film(t, treetest.Files{
 		"links/deep/current": treetest.Symlink("../../v3"), "old/current/a.key": "x", "v3/dcp.key": "k", "v3/reel": "r",

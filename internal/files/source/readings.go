@@ -121,10 +121,8 @@ func (s *Source) ways(symlinks []string) (ways []way) {
 	}
 	targets := map[string]string{}
 	for _, symlink := range symlinks {
-		if target, err := os.Readlink(symlink); err == nil && filepath.IsAbs(target) {
-			targets[symlink] = filepath.Clean(target)
-		} else if err == nil {
-			targets[symlink] = filepath.Join(filepath.Dir(symlink), target)
+		if target := targetOf(symlink); target != "" {
+			targets[symlink] = target
 		}
 	}
 	for symlink, target := range targets {
@@ -133,10 +131,23 @@ func (s *Source) ways(symlinks []string) (ways []way) {
 	return ways
 }
 
+// maxSymlinks bounds a chain of symlinks.
+const maxSymlinks = 40
+
+// targetOf returns the full path that a symlink names, or "" if it can't be read.
+func targetOf(symlink string) string {
+	target, err := os.Readlink(symlink)
+	if err != nil {
+		return ""
+	} else if filepath.IsAbs(target) {
+		return filepath.Clean(target)
+	}
+	return filepath.Join(filepath.Dir(symlink), target)
+}
+
 // resolve replaces the known symlinks on a path by their targets. It does not touch the path, which may lie on a
 // share that does not answer.
 func resolve(path string, targets map[string]string) string {
-	const maxSymlinks = 40
 	for folder, n := path, 0; n < maxSymlinks && folder != filepath.Dir(folder); {
 		if target, isSymlink := targets[folder]; isSymlink {
 			path = target + path[len(folder):]

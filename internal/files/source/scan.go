@@ -141,7 +141,7 @@ func findParts(path string, parts []string) (w walker, err error) {
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
 	var skipped skipTally
-	met := sightings{matched: map[string]bool{}}
+	met := sightings{matched: map[string]bool{}, closed: map[string]bool{}}
 	v := visitor{
 		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
@@ -160,7 +160,7 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		},
 		skip:    skipped.add,
 		symlink: func(path string) { met.symlinks = append(met.symlinks, path) },
-		shut:    func(path string) { met.excluded = append(met.excluded, path) },
+		shut:    met.leftOut,
 		exclude: func(by exclusions) {
 			for _, e := range by {
 				met.matched[e.text] = true

@@ -40,7 +40,7 @@ type visitor struct {
 	// exclude gets the patterns that match an entry. symlink gets each symlink, even an excluded one.
 	exclude func(by exclusions)
 	symlink func(path string)
-	shut    func(path string) // gets the real path of each excluded folder
+	shut    func(path string, mode fs.FileMode) // gets each excluded entry
 }
 
 // A spot is the folder that a walk is in.
@@ -83,6 +83,7 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		why := w.skipsPart(p)
 		if k.excludes(p.name, p.given) {
 			k.leaveOut(p.path, p.mode)
+			k.leaveOut(p.given, fs.ModeSymlink) // which it may be
 			continue
 		}
 		if k.skipped(p.name, p.path, why) {
@@ -162,8 +163,8 @@ func (k *walk) excludes(inner, path string) bool {
 }
 
 func (k *walk) leaveOut(path string, mode fs.FileMode) {
-	if mode.IsDir() && k.shut != nil {
-		k.shut(path)
+	if k.shut != nil {
+		k.shut(path, mode)
 	}
 }
 
