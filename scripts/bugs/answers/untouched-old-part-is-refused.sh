@@ -1,0 +1,26 @@
+#!/bin/bash
+# In the home that received it, an untouched folder of commit 9f0f77b updates with no extra step.
+# With that commit, Bob took only the sound of version 1. He upgrades baton, and asks for the sound of version 2.
+# Right: he gets it. CONTROL=1 uses this program throughout. EDIT=rest: he had all of version 1 and took one folder of version 2, and now wants the rest.
+# EDIT=revoke: he had all of version 1, and Alice has revoked him from it since she sent version 2.
+set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
+trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
+fail(){ echo "setup failed: $*"; exit 2; }
+"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
+as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
+send(){ as alice send "$@" --json 2>>send.log | jq -er 'select(.safe).delivery'; }
+rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
+control(){ [ "${CONTROL:-}" = 1 ]; }
+old(){ BATON_HOME=$W/net/users/$1 "$BATON_9F0F77B" "${@:2}" --timeout 60s; }
+first=old; control && first=as
+for d in picture sound titles; do rnd 2500000 film/$d/reel; done
+only=(--only sound); [ -n "${EDIT:-}" ] && only=()
+V1=$(send film --to bob,carol) && $first bob receive $V1 --out out "${only[@]}" >/dev/null 2>&1 || fail version 1
+rnd 2600000 film/picture/reel; rnd 2600000 film/sound/reel; V2=$(send film --replaces $V1) || fail version 2
+case ${EDIT:-} in
+  rest) $first bob receive $V2 --out out --only picture --overwrite ;;
+  revoke) as alice revoke $V1 --to bob ;;
+esac >/dev/null 2>&1 || fail "$EDIT"
+as bob receive $V2 --out out "${only[@]}" --overwrite 2>&1 | tail -8; rc=${PIPESTATUS[0]}
+[ $rc = 0 ] && cmp film/sound/reel out/film/sound/reel && { echo "the folder is updated"; exit 0; }
+as bob check $V1 out/film; echo "FAULT: exit $rc for files that nobody has touched, and check of version 1 exits $?"; exit 1
