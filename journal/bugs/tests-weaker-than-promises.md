@@ -1,0 +1,18 @@
+# The tests asked for less than the promises
+- Rows: T1, T3, T4, T5
+- Scripts: none
+- Tests: TestReleasedDataOpens, TestReleasedWorkGoesOn, TestReleasedVersionsGoOn, TestUpgradeOfABusyNetworkOfFormat2
+- State: partly: CI has no race detector, and the two old failures are still unexplained
+- Cost: 18 MB of stored networks, and more minutes of CI
+
+Found by a model that read the journal and CI.
+
+**The release's data.** The program of commit 9f0f77b wrote three archives before any fix landed. One has corrections: a cancelled lender, an update killed in its download, one killed among its renames, and a killed correction whose recipient was then revoked. The archives keep no modification times, so a converter can't lean on those. The first version of one series is cancelled before the archive is made, since otherwise its keep would end a day later and change the test.
+
+**Guards that CI left out.** The 28 long scripts of mended bugs each passed three times at a load of 50 to 170 on 32 cores. Ten that guard against a loss or a wrong answer, and depend on no race, now run in CI.
+
+**The race detector.** One run of the quick tests reported no race in 121 packages. In `internal/role/recordnode` the test program died of a segmentation fault inside Go's runtime, in a fake-time bubble, after two seconds. We did not trace that, so the detector is not in CI.
+
+**The independent checker** has its three loosened rules back: for a killed update, a due release and a cancelled lender. It also has wrong clocks, power cuts and a full network now.
+
+**Not looked into:** the one failure of `TestLimitsAndAge`, which passed in every run on busy cores, and a test of a long stall on real disks.
