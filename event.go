@@ -325,7 +325,9 @@ func (c *Client) Wait(ctx context.Context, delivery string, o WaitOptions) (Stat
 			return account.Status{}, err
 		}
 		defer outbox.Close()
-		status, err := user.AwaitDelivered(ctx, id, o.Node, outbox.History(id.String()), spellsIn(dir), func(s account.Status) error {
+		spells := spellsIn(dir)
+		spells.SkipPause()
+		status, err := user.AwaitDelivered(ctx, id, o.Node, outbox.History(id.String()), spells, func(s account.Status) error {
 			viewer, err := user.Viewer()
 			if err != nil {
 				return err

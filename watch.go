@@ -166,6 +166,9 @@ func (w *watcher) serve(ctx context.Context, outbox *notify.Outbox, run func(con
 	config.Every, config.Timeout, config.Once = w.Every, w.timeout(), w.Once
 	config.Tell = func(e watch.Event) error { return w.tell(outbox, e) }
 	config.History = func(id deliveryID) account.History { return slices.DeleteFunc(outbox.History(id.String()), isSetback) }
+	if !w.Once {
+		config.Spells.SkipPause()
+	}
 	err := run(ctx, config)
 	if !w.Once {
 		return err

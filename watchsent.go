@@ -43,6 +43,10 @@ func (c *Client) WatchSent(ctx context.Context, o WatchSentOptions) error {
 		if err != nil {
 			return err
 		}
+		began, err := notify.FirstOpened(dir)
+		if err != nil {
+			return err
+		}
 		outbox, err := notify.Open(ctx, eventlog.Of(user.Home), dir, "baton watch --sent", user.Progress, w.setback(user), hooks...)
 		if err != nil {
 			return err
@@ -53,7 +57,7 @@ func (c *Client) WatchSent(ctx context.Context, o WatchSentOptions) error {
 		}
 		readTitles := func(ctx context.Context, all []account.Status) { c.ReadLabels(ctx, each(all, statusOf)...) }
 		return w.serve(ctx, outbox, watch.RunSent, watch.Config{
-			Account: user, PastFile: filepath.Join(dir, pastName), Spells: spellsIn(dir), Overdue: o.Overdue, ReadTitles: readTitles,
+			Account: user, Began: began, PastFile: filepath.Join(dir, pastName), Spells: spellsIn(dir), Overdue: o.Overdue, ReadTitles: readTitles,
 		})
 	})
 }

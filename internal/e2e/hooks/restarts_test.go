@@ -132,3 +132,40 @@ func TestAWatchThatBeginsOfflineTellsOfAnExpiry(t *testing.T) {
 		c.Says(storyIn(c.Try("bob watch --from alice --out ./cron --once --json").Stdout), "ended")
 	})
 }
+
+func TestASendersWatchThatBeginsOfflineTellsWhatHappensLater(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		old := c.Send("old", 1000, "--to bob")
+		c.Receives("bob", old, "old")
+		signed, lapsing := c.Send("signed", 1000, "--to bob"), c.Send("reel", 1000, "--to bob --expires 20s")
+		time.Sleep(3 * time.Second)
+		c.User("alice").Host.CutOff()
+		running := c.Start("alice watch --sent --json")
+		time.Sleep(3 * time.Second)
+		c.Receives("bob", signed, "signed")
+		c.Await("the expiry", 5*time.Minute, func() bool { return c.Status("bob", lapsing).Released })
+		c.User("alice").Host.Reconnect()
+		time.Sleep(time.Minute)
+		output := interrupt(c, running)
+		c.Says(storyIn(output), "expired")
+		c.Says(storyIn(output), "delivered")
+		c.Omits(output, old)
+	})
+}
+
+func TestTheTimeBetweenTwoRunningWatchesIsNoOutage(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, TimeScale: 10}, func(c console.Console) {
+		c.User("bob").Host.CutOff()
+		for _, want := range []string{"", "blocked() "} { // an outage counts after a minute
+			watch := c.Start("bob watch --from alice --json --every 1s --out ./in")
+			time.Sleep(55 * time.Second)
+			console.Equal(c, "the story", storyIn(interrupt(c, watch)), want)
+		}
+		for range 2 {
+			watch := c.Start("bob watch --sent --json --every 1s")
+			time.Sleep(25 * time.Second)
+			console.Equal(c, "the story of a blip", storyIn(interrupt(c, watch)), "")
+			time.Sleep(70 * time.Second)
+		}
+	})
+}

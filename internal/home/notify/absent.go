@@ -28,20 +28,53 @@ func (c command) target() string {
 func (w webhook) target() string { return w.url.String() }
 func (h mailer) target() string  { return strings.Join(slices.Sorted(slices.Values(h.To)), ",") }
 
-// cursorOf returns a hook's cursor. If the last hook of its kind had another target, that one's cursor is put aside
-// for its return. A target that is new starts where the last one stopped, since it may be meant to replace it.
-func (o *Outbox) cursorOf(hook Hook) (cursor, error) {
-	last, err := o.cursor(hook.Kind(), o.tracker.Warn)
+// unknownTarget stands for the hook of an earlier release, whose cursor named no target.
+const unknownTarget = "unknown"
+
+// cursorFor returns the cursor from which a hook goes on, and its name. A target that is new may be the unknown one.
+// Otherwise it starts where the last one stopped, since it may be meant to replace it.
+func (s stream) cursorFor(hook Hook, warn func(string)) (_ cursor, name string, _ error) {
+	last, err := s.cursor(hook.Kind(), warn)
 	if err != nil || last.Target == "" || last.Target == targetOf(hook) {
-		return last, err
+		return last, hook.Kind(), err
 	}
-	if err := o.setCursor(hook.Kind()+"."+last.Target, last); err != nil { // a full disk must not silence the hooks
-		o.tracker.Warn("the earlier " + hook.Kind() + " may miss the events of this run: " + err.Error())
+	for _, target := range []string{targetOf(hook), unknownTarget} {
+		name = hook.Kind() + "." + target
+		if own, err := s.cursor(name, warn); err != nil || own.Target != "" {
+			return own, name, err
+		}
 	}
-	if own, err := o.cursor(hook.Kind()+"."+targetOf(hook), o.tracker.Warn); err != nil || own.Target != "" {
+	return last, hook.Kind(), nil
+}
+
+// takeTurn returns a hook's cursor. If the last hook of its kind may have had another target, that one's cursor is
+// put aside for its return. A full disk must not silence the hooks, so it only warns if that fails.
+func (o *Outbox) takeTurn(hook Hook, owner string) (cursor, error) {
+	own, name, err := o.cursorFor(hook, o.tracker.Warn)
+	last := own
+	if err == nil && name != hook.Kind() {
+		last, err = o.cursor(hook.Kind(), o.tracker.Warn)
+	}
+	if err != nil {
 		return own, err
 	}
-	return last, nil
+	if last.Target == "" && last.Through > 0 && targetOf(hook) != "" && (owner == "" || !o.isOwnedBy(owner)) {
+		last.Target = unknownTarget
+	}
+	if last.Target != "" && last.Target != targetOf(hook) {
+		last.Owner = o.owner()
+		err = o.setCursor(hook.Kind()+"."+last.Target, last)
+	}
+	if err == nil && own.Target == unknownTarget { // it serves only one hook
+		own.Target = targetOf(hook)
+		if err = o.setCursor(hook.Kind(), own); err == nil {
+			err = os.Remove(o.cursorPath(name))
+		}
+	}
+	if err != nil {
+		o.tracker.Warn("the earlier " + hook.Kind() + " may miss the events of this run: " + err.Error())
+	}
+	return own, nil
 }
 
 // absentKinds returns the kinds of hook that have a cursor, and no queue in this run.

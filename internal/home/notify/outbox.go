@@ -99,7 +99,7 @@ func OpenAsHeir(ctx context.Context, log eventlog.Log, dir, what, owner string, 
 	if owner != "" {
 		left = o.migrateFamily(owner)
 	}
-	if err := o.load(hooks); err != nil {
+	if err := o.load(hooks, owner); err != nil {
 		unlock()
 		return nil, fault.Local.Wrap(err)
 	}
@@ -128,7 +128,7 @@ func OpenAsHeir(ctx context.Context, log eventlog.Log, dir, what, owner string, 
 	return o, nil
 }
 
-func (o *Outbox) load(hooks []Hook) error {
+func (o *Outbox) load(hooks []Hook, owner string) error {
 	if err := o.migrate(o.tracker.Warn); err != nil {
 		return fmt.Errorf("the events of an earlier version can't be moved into the log: %w", err)
 	}
@@ -138,7 +138,7 @@ func (o *Outbox) load(hooks []Hook) error {
 	}
 	o.posted, o.last = historiesOf(entries), lastNumber(entries)
 	for _, hook := range hooks {
-		at, err := o.cursorOf(hook)
+		at, err := o.takeTurn(hook, owner)
 		if err != nil {
 			return err
 		}

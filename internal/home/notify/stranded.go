@@ -65,10 +65,12 @@ func (s stream) beside() (others []stream, _ error) {
 	return others, err
 }
 
-func (s stream) isOwnedBy(owner string) bool {
+func (s stream) owner() []byte {
 	noted, _ := disk.ReadFile(filepath.Join(s.dir, ownerName))
-	return string(noted) == owner
+	return noted
 }
+
+func (s stream) isOwnedBy(owner string) bool { return string(s.owner()) == owner }
 
 // ifClosed does work under the stream's lock, unless its outbox is open.
 func (s stream) ifClosed(work func() error) error {
@@ -125,13 +127,13 @@ func (o *Outbox) inheritAll(owner string) error {
 	others, err := o.beside()
 	for _, other := range others {
 		for _, q := range o.queues {
-			letters, _, unread := o.waitingIn(other, q.Kind())
+			left, unread := o.waitingIn(other, q.Hook)
 			unmigrated, _ := oldFiles(filepath.Join(other.dir, oldFolder, q.Kind()))
-			if len(letters)+len(unmigrated) == 0 {
+			if len(left.letters)+len(unmigrated) == 0 {
 				err = errors.Join(err, unread)
-			} else if other.isOwnedBy(owner) {
+			} else if other.isOwnedBy(owner) || string(left.past.Owner) == owner {
 				err = errors.Join(err, other.ifClosed(func() error { return o.inherit(q, other) }))
-			} else if count := stranded(q.Kind(), letters) + len(unmigrated); count > 0 {
+			} else if count := stranded(q.Kind(), left.letters) + len(unmigrated); count > 0 {
 				o.tracker.Warn(fmt.Sprintf("%d events of %s wait for the %s of a watch on another folder", count, printable.Text(other.dir), q.Kind()))
 			}
 		}
@@ -139,23 +141,30 @@ func (o *Outbox) inheritAll(owner string) error {
 	return fault.Local.Wrap(err)
 }
 
-// waitingIn returns the letters that wait for a kind of hook in another stream, and a cursor that is past them all.
-func (o *Outbox) waitingIn(other stream, kind string) (_ []*letter, past cursor, _ error) {
-	at, err := other.cursor(kind, o.tracker.Warn)
+// A backlog is what waits for a hook in another stream.
+type backlog struct {
+	letters []*letter
+	past    cursor // the hook's cursor once it is past them all
+	name    string // of that cursor
+}
+
+func (o *Outbox) waitingIn(other stream, hook Hook) (backlog, error) {
+	at, name, err := other.cursorFor(hook, o.tracker.Warn)
 	if err != nil {
-		return nil, past, err
+		return backlog{}, err
 	}
 	entries, err := other.read()
-	return at.waiting(kind, entries), cursor{Through: max(at.Through, lastNumber(entries)), Target: at.Target}, err
+	past := cursor{Through: max(at.Through, lastNumber(entries)), Target: at.Target, Owner: at.Owner}
+	return backlog{at.waiting(hook.Kind(), entries), past, name}, err
 }
 
 // inherit copies what waits in a closed stream into this one, and then moves the other's cursor past it.
 func (o *Outbox) inherit(q *queue, from stream) error {
-	letters, past, err := o.waitingIn(from, q.Kind())
+	left, err := o.waitingIn(from, q.Hook)
 	if err != nil {
 		return err
 	}
-	for _, l := range letters {
+	for _, l := range left.letters {
 		if !slices.ContainsFunc(q.letters, func(own *letter) bool { return own.age == l.age }) { // a run that was killed may have copied it already
 			o.enter(entry{For: []string{q.Kind()}, Message: l.Message, Origin: l.age, Taken: l.Taken, age: l.age})
 		}
@@ -163,5 +172,5 @@ func (o *Outbox) inherit(q *queue, from stream) error {
 	if err := o.save(); err != nil {
 		return err
 	}
-	return from.setCursor(q.Kind(), past)
+	return from.setCursor(left.name, left.past)
 }

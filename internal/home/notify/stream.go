@@ -40,6 +40,7 @@ type cursor struct {
 	Through     int64
 	Open, Taken []int64 `json:",omitempty"`
 	Target      string  `json:",omitempty"` // whose cursor it is; see [targetOf]
+	Owner       []byte  `json:",omitempty"` // of the outbox, when this cursor was put aside
 }
 
 // A stream is one outbox's part of the log. Its folder has its lock and its hooks' cursors.

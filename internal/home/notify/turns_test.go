@@ -3,10 +3,14 @@ package notify
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
+	"baton/internal/home/eventlog"
 	"baton/internal/lab/kit/treetest"
 	"baton/internal/system/progress"
 )
@@ -99,4 +103,44 @@ func lastOfEach(ids []string) map[string]string {
 		last[subjectOf(id)] = id
 	}
 	return last
+}
+
+// turn runs a hook at an outbox, as a watch does whose owner is that hook, and returns what the hook is told.
+func turn(t *testing.T, home, outbox, owner, target string, posts ...string) (told []string) {
+	hook := aimed{fake{"command", func(m Message) error { told = append(told, m.ID); return nil }}, target}
+	hooks := []Hook{hook}
+	if target == "" { // as in the releases whose cursors named no target
+		hooks = []Hook{hook.fake}
+	}
+	dir := filepath.Join(home, "watch", outbox)
+	treetest.Must(t, os.MkdirAll(dir, 0o700))
+	o, err := OpenAsHeir(t.Context(), eventlog.Log{Dir: home}, dir, "a test", owner, progress.New(func(string) {}), nil, hooks...)
+	treetest.Must(t, err)
+	defer o.Close()
+	for _, id := range posts {
+		o.Post(Message{ID: id})
+	}
+	treetest.Must(t, o.Drain(t.Context()))
+	return told
+}
+
+func TestADisplacedHookMissesNothing(t *testing.T) {
+	type run struct{ outbox, owner, target, posts, want string }
+	for name, runs := range map[string][]run{
+		"after an upgrade":           {{"in", "ingest", "", "a", "a"}, {"in", "try", "try", "b", "b"}, {"in", "ingest", "ingest", "", "b"}, {"in", "new", "new", "", ""}},
+		"replaced after its upgrade": {{"in", "ingest", "", "a", "a"}, {"in", "ingest", "ingest", "b", "b"}, {"in", "new", "new", "", ""}},
+		"in a new folder": {
+			{"week1", "ingest", "ingest", "a", "a"}, {"week1", "try", "try", "b", "b"},
+			{"week2", "ingest", "ingest", "", "b"}, {"week3", "ingest", "ingest", "", ""}, {"week1", "ingest", "ingest", "", ""},
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			home := t.TempDir()
+			for i, r := range runs {
+				if told := turn(t, home, r.outbox, r.owner, r.target, strings.Fields(r.posts)...); strings.Join(told, " ") != r.want {
+					t.Errorf("%s: run %d is told %q, want %q", name, i, told, r.want)
+				}
+			}
+		})
+	}
 }

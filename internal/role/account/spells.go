@@ -20,6 +20,7 @@ type Spells struct {
 type spell struct {
 	Kind  EventKind
 	Since time.Time
+	Seen  time.Time // when it was last found to go on
 }
 
 // OpenSpells returns the spells that are kept in file.
@@ -36,10 +37,21 @@ func (s *Spells) Since(id delivery.ID, kind EventKind) time.Time {
 	if s.of == nil {
 		s.of = map[delivery.ID]spell{}
 	}
-	if known := s.of[id]; known.Kind != kind || known.Since.After(time.Now()) { // the clock may have been set back
-		s.of[id], s.unsaved = spell{kind, time.Now()}, true
+	known, now := s.of[id], time.Now()
+	if known.Kind != kind || known.Since.After(now) { // the clock may have been set back
+		known.Since = now
 	}
-	return s.of[id].Since
+	s.of[id], s.unsaved = spell{kind, known.Since, now}, true
+	return known.Since
+}
+
+// SkipPause leaves the time since the last run out of each spell, because the trouble may have ended meanwhile. It
+// is for a run that stays, and so can see for itself whether the trouble lasts.
+func (s *Spells) SkipPause() {
+	now := time.Now()
+	for id, known := range s.of {
+		s.of[id] = spell{known.Kind, now.Add(-max(known.Seen.Sub(known.Since), 0)), now}
+	}
 }
 
 // End forgets a delivery's trouble.

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,7 +25,7 @@ type sentWatch struct {
 }
 
 // RunSent is like [Run], for the user's own deliveries: it reports what happens to them, and fetches nothing. Of
-// config it needs only Account, PastFile, Spells, Every, Timeout, Once, Overdue, ReadTitles, Tell and History.
+// config it needs only Account, Began, PastFile, Spells, Every, Timeout, Once, Overdue, ReadTitles, Tell and History.
 func RunSent(ctx context.Context, config Config) (err error) {
 	w := &sentWatch{watch: &watch{Config: config}, lookouts: account.NewLookouts(config.Spells), ended: map[delivery.ID]bool{}}
 	if w.before, err = readPast[account.History](w.PastFile); err != nil {
@@ -39,6 +40,7 @@ func RunSent(ctx context.Context, config Config) (err error) {
 }
 
 func (w *sentWatch) look(ctx context.Context) error {
+	defer func(began time.Time) { w.Began = cmp.Or(w.Began, began) }(time.Now())
 	viewer, err := w.Account.Viewer()
 	if err != nil {
 		return err
@@ -96,7 +98,9 @@ func (w *sentWatch) history(id delivery.ID) account.History {
 func (w *sentWatch) noteBefore(viewer account.Viewer, statuses []account.Status) error {
 	before := map[delivery.ID]account.History{}
 	for _, s := range statuses {
-		if over(s) {
+		if w.endedSinceStart(s) {
+			continue
+		} else if over(s) {
 			before[s.Delivery] = nil
 		} else if s.Arrived() {
 			for _, e := range viewer.Events(s, nil) {
@@ -109,4 +113,13 @@ func (w *sentWatch) noteBefore(viewer account.Viewer, statuses []account.Status)
 		w.before = before
 	}
 	return err
+}
+
+// endedSinceStart reports whether s was sent, was delivered or ran out after a start that did not get to its first look.
+func (w *sentWatch) endedSinceStart(s account.Status) bool {
+	since := func(t time.Time) bool { return !w.Began.IsZero() && !t.Before(w.Began.Truncate(time.Second)) }
+	if s.Arrived() {
+		return since(s.HandedOff) || since(s.KeepFrom)
+	}
+	return since(cmp.Or(s.HandedOff, s.Offered)) || !s.Cancelled && since(cmp.Or(s.KeptUntil, s.Expires))
 }
