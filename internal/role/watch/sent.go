@@ -100,7 +100,8 @@ func (w *sentWatch) noteBefore(viewer account.Viewer, statuses []account.Status)
 	for _, s := range statuses {
 		if w.endedSinceStart(s) {
 			continue
-		} else if over(s) {
+		}
+		if over(s) {
 			before[s.Delivery] = nil
 		} else if s.Arrived() {
 			for _, e := range viewer.Events(s, nil) {
