@@ -188,3 +188,17 @@ func TestWhatAPartBroughtDoesNotSaveACutFile(t *testing.T) {
 		s.receive(s.bob, v3.id, out, "--overwrite")
 	})
 }
+
+func TestGoingBackToTheFirstVersionKeepsAnEdit(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob,carol"), s.TempDir()
+		s.render(frame(5))
+		mine := s.receive(s.bob, s.send("--replaces", v1.id).id, out).Path
+		s.write(filepath.Join(mine, frame(6)), "mine")
+		before := s.files(mine)
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v1.id, "--out", out, "--overwrite"), 5, frame(6), "--replace")
+		equal(s, "a refusal leaves the folder as it was", maps.Equal(before, s.files(mine)), true)
+		s.run(s.bob, []string{"receive", v1.id, "--out", out, "--overwrite", "--replace", frame(6)})
+		s.run(s.bob, []string{"check", v1.id, mine})
+	})
+}

@@ -46,7 +46,7 @@ func (r *reception) noteArrival(extra []string) {
 		arrivalsOf(r.Home, e.ID).Forget(func(partial string) bool { return r.isOut(filepath.Dir(partial)) })
 	}
 	judged := r.Consent.Update && slices.ContainsFunc(r.earlier, func(e *earlier) bool { return len(e.Sums) > 0 })
-	if r.series == nil || judged || len(extra) == 0 {
+	if r.wholeRecord().Version == nil || judged || len(extra) == 0 {
 		_ = arrivalsOf(r.Home, r.Delivery).Note(r.dest.PartialPath()) // a full disk under the home must not fail the receive
 	}
 }

@@ -74,7 +74,7 @@ type reception struct {
 	differs  differences
 	compared download.Pieces // pieces that were found right under the final name
 	path     string
-	series   *dest.Series           // nil for a first version
+	series   *dest.Series           // nil unless [reception.isUpdate]
 	earlier  []*earlier             // the latest first
 	later    []*earlier             // likewise, for a user who goes back
 	visited  map[string]fs.FileInfo // see [reception.visit]
@@ -187,6 +187,9 @@ func (r *reception) prepare(ctx context.Context) (plan download.Plan, err error)
 	}
 	if r.Consent, err = r.consentFor(p.listing); err != nil {
 		return plan, vetoError{err}
+	}
+	if err := r.findLater(ctx); err != nil {
+		return plan, err
 	}
 	r.limitConsent()
 	r.halfMerged = dest.HalfMerged(filepath.Join(r.Out, dest.PartialName(p.listing, dest.Options{Tag: r.Delivery.String(), Only: p.only})))

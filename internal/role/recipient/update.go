@@ -50,10 +50,13 @@ func (s *session) warnIfReplaced() {
 // target returns the path that the package gets.
 func (r *reception) target() string { return filepath.Join(r.Out, r.pkg.listing.Name) }
 
-// findSeries sets r.later. It also sets r.earlier and r.series, if the record says that the delivery is a later version.
+// isUpdate reports whether the delivery is a later version, or a first one to which the user goes back.
+func (r *reception) isUpdate() bool { return r.wholeRecord().Version != nil || len(r.later) > 0 }
+
+// findSeries sets r.earlier and r.series for an update.
 func (r *reception) findSeries(ctx context.Context) error {
-	if err := r.findLater(ctx); err != nil || r.wholeRecord().Version == nil {
-		return err
+	if !r.isUpdate() {
+		return nil
 	}
 	ids, err := r.earlierIDs(ctx)
 	if err != nil {
@@ -162,11 +165,11 @@ func (e *earlier) places(base delivery.ID) (_ patch.Map, related bool) {
 // isPartOfChanges reports whether only a part is wanted of a version that relies on the user's files.
 func (r *reception) isPartOfChanges() bool { return r.record.ChangesOnly() && !r.pkg.only.All() }
 
-// limitConsent narrows the user's consent to what it means for a later version.
+// limitConsent narrows the user's consent to what it means for an update.
 func (r *reception) limitConsent() {
 	if r.isPartOfChanges() { // the rest may need the bytes of any file, and no relay has them
 		r.Consent = dest.Consent{AddBeside: r.Consent.AddBeside || r.Consent.ReplacesAny()}
-	} else if r.wholeRecord().Version != nil {
+	} else if r.isUpdate() {
 		r.Consent = r.Consent.ForUpdate()
 	}
 }
@@ -189,7 +192,7 @@ func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 	}
 	signed := r.latestSigned(ctx)
 	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return signed != nil && e.ID == signed.ID }); {
-	case signed == nil && len(r.earlier) == 0:
+	case signed == nil && len(r.earlier)+len(r.later) == 0:
 		return fault.WithHint(err, "you have received no earlier version: receive into another folder; or first receive that version into this one, which compares the files as `baton check` does")
 	case signed == nil, at >= 0 && len(r.earlier[at].Sums) > 0:
 		return fault.WithHint(err, yours)
