@@ -18,12 +18,15 @@ import (
 )
 
 const halfUpdated = "this is partly the earlier version and partly the new one; run the same command again to finish the update"
+const treeGone = "an update of this was stopped halfway, and it is no longer there; wherever it is now, it may be a mixture of two versions"
 
 // FinishUpdates finishes each update in dir that was stopped among its moves. It needs nothing but dir. What it
 // can't finish is only a warning, since that may be another package than the caller's.
 func FinishUpdates(ctx context.Context, dir string, warn func(string)) {
 	for _, path := range StoppedUpdates(dir) {
-		if err := finishAt(ctx, path, disk{}, &warner{to: warn}); err != nil && !errors.Is(err, ErrBusy) {
+		if plan, _ := readPlan(filepath.Join(path, planName)); plan != nil && plan.lacksTree(dir) { // it may come back
+			warn(printable.Text(filepath.Join(dir, plan.Top.local())) + ": " + treeGone + "; put it back and receive again, or else delete " + printable.Text(path))
+		} else if err := finishAt(ctx, path, disk{}, &warner{to: warn}); err != nil && !errors.Is(err, ErrBusy) {
 			warn(err.Error())
 		}
 	}
@@ -82,7 +85,9 @@ func (a *area) finishUpdate(ctx context.Context, warn *warner) error {
 		return nil
 	}
 	u := newUpdater(a, plan, &clock{}, func(string) {})
-	if err := u.finish(ctx, warn); err != nil {
+	if err := u.finish(ctx, warn); errors.Is(err, errTakenBack) {
+		return err
+	} else if err != nil {
 		return errors.Join(err, fault.Local.Errorf("%s: %s", printable.Text(u.shown(plan.Top)), halfUpdated))
 	}
 	return nil
@@ -90,10 +95,12 @@ func (a *area) finishUpdate(ctx context.Context, warn *warner) error {
 
 func (u *updater) finish(ctx context.Context, warn *warner) error {
 	top := u.plan.Top
-	if there, err := u.exists(top.local()); err != nil {
+	if _, err := u.exists(top.local()); err != nil {
 		return tree.Failure("examine", u.shown(top), err)
-	} else if !there && (len(u.steps) == 0 || u.steps[0].Name.local() != top.local()) {
-		warn.once("an update of this was stopped halfway, and it is no longer there; wherever it is now, it may be a mixture of two versions", u.shown(top))
+	} else if u.plan.lacksTree(u.dirPath) {
+		warn.once(treeGone, u.shown(top))
+		return u.drop()
+	} else if !u.untakenFrom(0) && u.isRestored(ctx) { // what had moved is gone, so the other steps would only mix it
 		return u.drop()
 	}
 	if err := u.mark(sealedMark); err != nil {
@@ -106,6 +113,9 @@ func (u *updater) finish(ctx context.Context, warn *warner) error {
 			whole = false
 			warn.once("this or its new copy, and maybe more, has changed since an update was stopped, and so it was not updated with the rest", u.shown(s.Name))
 		case err != nil:
+			if ctx.Err() == nil && whole && u.untakenFrom(n+1) && !u.hasMoved(n) && u.undo(ctx, n) == nil {
+				err = errors.Join(err, errTakenBack)
+			}
 			return fault.Local.Wrap(err)
 		}
 	}
@@ -117,6 +127,48 @@ func (u *updater) finish(ctx context.Context, warn *warner) error {
 		return err
 	}
 	return u.clear(readyMark, sealedMark)
+}
+
+var errTakenBack = errors.New("an update that had been stopped halfway was taken back")
+
+// lacksTree reports whether the tree to update is missing from dir, and not because the plan replaces all of it.
+func (p *updatePlan) lacksTree(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, p.Top.local()))
+	return errors.Is(err, fs.ErrNotExist) && (len(p.Moves) == 0 || p.Moves[0].Name.local() != p.Top.local())
+}
+
+// hasMoved reports whether the new files of step n may have left the stage.
+func (u *updater) hasMoved(n int) bool {
+	staged, _ := u.exists(u.staged(u.steps[n].Name))
+	return len(u.steps[n].New) > 0 && !staged
+}
+
+// untakenFrom reports whether the area shows that no step from n on has begun.
+func (u *updater) untakenFrom(n int) bool {
+	for ; n < len(u.steps); n++ {
+		if aside, err := u.exists(u.aside(n)); aside || err != nil || u.hasMoved(n) {
+			return false
+		}
+	}
+	return true
+}
+
+// isRestored reports whether every path of the plan can be shown to be as it was before the update.
+func (u *updater) isRestored(ctx context.Context) bool {
+	for _, s := range u.steps {
+		if s.Old == nil {
+			if there, err := u.exists(s.Name.local()); there || err != nil {
+				return false
+			}
+		} else if old, _ := u.holds(ctx, storedName.local, byBytes, []item{{Name: s.Name, State: *s.Old}}); !old {
+			return false
+		} else if !s.Old.Summed && len(s.New) > 0 { // the new file may have the same size and time
+			if placed, err := u.holds(ctx, storedName.local, byBytes, s.New); placed || err != nil {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // retake does what is left of step n. The stage has been unguarded, so its files are read first.

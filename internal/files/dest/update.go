@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
@@ -28,6 +29,11 @@ func (d *Dest) planUpdate(found findings) (plan *updatePlan, moved []int, _ erro
 		if cut.Old.Kind == listing.Folder {
 			plan.Folders = append(plan.Folders, cut.Name)
 		} else {
+			plan.Cuts = append(plan.Cuts, cut)
+		}
+	}
+	for _, cut := range cmp.Or(d.done, &updatePlan{}).Cuts { // what an earlier run has removed stays among the changes
+		if _, err := d.area.dir.Lstat(cut.Name.local()); errors.Is(err, fs.ErrNotExist) {
 			plan.Cuts = append(plan.Cuts, cut)
 		}
 	}

@@ -189,3 +189,60 @@ func TestAFileMayBecomeAFolder(t *testing.T) {
 	v3.mustReceive(t, out, v3.over(v2, v1), newHasty())
 	expect(t, out, v3.files)
 }
+
+// halfUpdate returns a destination whose update was killed among its moves.
+func halfUpdate(t *testing.T) (out string, v1, v2 *parcel) {
+	t.Helper()
+	v1, v2 = pack(t, files{"film/a": "1", "film/b": "1", "film/cut": "1", "film/z": "1"}), pack(t, files{"film/a": "22", "film/b": "22", "film/z": "22"})
+	out = treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film/b"))
+	refused(t, err, "film")
+	return out, v1, v2
+}
+
+func TestAStoppedUpdateLeavesARestoredFolderAlone(t *testing.T) {
+	out, v1, v2 := halfUpdate(t)
+	must(t, os.RemoveAll(filepath.Join(out, "film")))
+	treetest.Write(t, out, v1.files)
+	FinishUpdates(t.Context(), out, func(string) {})
+	expect(t, filepath.Join(out, "film"), filmIn(t, v1.dir))
+	v2.mustReceive(t, out, v2.over(v1), newHasty())
+	expect(t, out, v2.files)
+}
+
+func TestAStoppedUpdateWaitsForAFolderThatIsSetAside(t *testing.T) {
+	out, _, v2 := halfUpdate(t)
+	film := filepath.Join(out, "film")
+	must(t, os.Rename(film, film+" aside"))
+	FinishUpdates(t.Context(), out, func(string) {})
+	must(t, os.Rename(film+" aside", film))
+	FinishUpdates(t.Context(), out, func(string) {})
+	expect(t, film, filmIn(t, v2.dir))
+}
+
+func TestAStoppedUpdateIsTakenBackIfAMoveFails(t *testing.T) {
+	out, v1, _ := halfUpdate(t)
+	var failed atomic.Bool
+	refused(t, finishAt(t.Context(), StoppedUpdates(out)[0], hasty{spy{before: func(call, to string) error {
+		if call == "rename" && to == "film/z" && !failed.Swap(true) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}}, &warner{}), "taken back")
+	expect(t, filepath.Join(out, "film"), filmIn(t, v1.dir))
+}
+
+func TestASecondPlanListsWhatTheFirstRemoved(t *testing.T) {
+	out, v1, v2 := halfUpdate(t)
+	treetest.Write(t, out, files{"film/z": "mine"})
+	FinishUpdates(t.Context(), out, func(string) {})
+	must(t, os.Remove(filepath.Join(out, "film", "z")))
+	d, err := open(t.Context(), out, v2.listing, v2.over(v1), newHasty())
+	must(t, err)
+	must(t, d.WriteAt(v2.contents, 0))
+	_, err = d.Commit(t.Context(), v2.check)
+	if must(t, err); !slices.Equal(d.Changes().Removed, []string{"cut"}) {
+		t.Errorf("the changes are %v", d.Changes())
+	}
+	must(t, d.Finish())
+}
