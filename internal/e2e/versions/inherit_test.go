@@ -63,40 +63,53 @@ func TestACorrectionLeavesOutWhatWasLeftOut(t *testing.T) {
 			id = console.Last[baton.Handoff](c, "alice send ./"+folder, strings.Join(flags, " ")).Delivery.String()
 			return id, c.Do("bob show", id)
 		}
-		for _, name := range []string{"reel/pay.private", "reel/office/fees", "recut/pay.private", "recut/office/fees"} {
+		for _, name := range []string{"reel/pay.private", "reel/office/fees", "recut/reel/pay.private", "recut/reel/office/fees"} {
 			c.Write(name, 10)
 		}
 		v1, _ := send("reel", "--to bob --exclude *.private --exclude reel/office/fees")
 		c.Says(c.Try("alice send ./reel --dry-run --replaces", v1).Stderr, `leaving out "*.private"`)
-		v2, _ := send("bare", "--replaces", v1) // in which the patterns match nothing
-		v3, files := send("recut", "--replaces", v2)
+		v2, _ := send("bare/reel", "--replaces", v1) // in which the patterns match nothing
+		v3, files := send("recut/reel", "--replaces", v2)
 		c.Omits(files, "pay.private")
 		c.Omits(files, "fees")
 
 		notes := ct.Must(filepath.Glob(filepath.Join(c.User("alice").Home, "*", "*", v3, "excluded.*")))(c)
 		ct.Check(c, os.Remove(notes[0])) // an earlier release kept only their hash
-		ct.Fails(c, c.Try("alice send ./recut --replaces", v3), 2, "--no-exclude")
-		_, files = send("recut", "--no-exclude --replaces", v3)
+		ct.Fails(c, c.Try("alice send ./recut/reel --replaces", v3), 2, "--no-exclude")
+		_, files = send("recut/reel", "--no-exclude --replaces", v3)
 		c.Says(files, "pay.private")
 	})
 }
 
-func TestPatternsFollowAFolderIntoAndOutOfAPackage(t *testing.T) {
-	story := func(first, second string) func(console.Console) {
+func TestAPatternWithASlashIsInheritedOnlyForTheSamePaths(t *testing.T) {
+	// If again is set, the correction must be refused until it has that pattern.
+	story := func(first, second, again string) func(console.Console) {
 		return func(c console.Console) {
-			for _, name := range []string{"job/reel/film", "job/reel/office/fees", "job/notes"} {
-				c.Write(name, 10)
+			for _, folder := range []string{"job/reel", "job/recut", "job/job"} {
+				c.Write(folder+"/film", 10)
 			}
+			c.Write("job/notes", 10)
+			c.Write("job/reel/office/fees", 10)
 			v1 := console.Last[baton.Handoff](c, "alice send --to bob", first).Delivery.String()
+			if again != "" {
+				ct.Fails(c, c.Try("alice send --replaces", v1, second), 2, "office", "--no-exclude")
+				second += " --exclude " + again
+			}
 			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send --replaces", v1, second).Delivery.String())
 			c.Says(files, "film")
 			c.Omits(files, "fees")
 		}
 	}
+	const pack = "./job/reel ./job/notes --name Pack --exclude Pack/reel/office"
 	playEach(t, map[string]func(console.Console){
-		"a second path":     story("./job/reel --exclude reel/office", "./job/reel ./job/notes --name Pack"),
-		"the folder above":  story("./job/reel --exclude office/fees", "./job"),
-		"the folder inside": story("./job --exclude job/reel/office", "./job/reel"),
+		"a second path":                story("./job/reel --exclude reel/office", "./job/reel ./job/notes --name Pack", "reel/office"),
+		"a second path under its name": story("./job/reel --exclude office/fees", "./job/reel ./job/notes --name reel", "fees"),
+		"the folder above":             story("./job/reel --exclude office/fees", "./job", "reel/office"),
+		"the folder inside":            story("./job --exclude job/reel/office", "./job/reel", "office"),
+		"a namesake inside":            story("./job --exclude reel/office", "./job/job", "office"),
+		"another name":                 story("./job/reel --exclude office/fees", "./job/recut", "office"),
+		"another name of a part":       story(pack, "./job/recut ./job/notes --name Pack", "office"),
+		"one more part and a new name": story(pack, "./job/recut ./job/notes ./job/reel --name Box", ""),
 	})
 }
 

@@ -118,6 +118,22 @@ func TestAgainOverridesNoRevocationThatIsMadeDuringTheScan(t *testing.T) {
 	})
 }
 
+func TestARevocationThatIsRepeatedDuringTheScanHolds(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		v1 := s.send("--to", "bob,carol")
+		s.run(s.alice, []string{"revoke", v1.id, "--to", "bob"})
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		s.run(s.alice, []string{"add", v2.id, "--to", "bob"})
+		revoke := sync.OnceValue(func() error { return s.alice.Run(s.Context(), "revoke", v1.id, "--to", "bob").Err() })
+		v3 := s.sendWith(sender.Options{Replaces: delivery.ID(v2.Delivery), Again: true, Scanned: []func(*source.Source) error{
+			func(*source.Source) error { return revoke() },
+		}})
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v3.String(), "--out", s.TempDir()), 3, "revoked")
+	})
+}
+
 // An earlier release's `revoke` writes only to the version that it is given. Here it does so after the handoff.
 func TestASendCarriesOverTheRevocationOfAnEarlierRelease(t *testing.T) {
 	ct.Quick(t)

@@ -64,6 +64,14 @@ func (all Series) revocations() (made []revocation) {
 	return made
 }
 
+// inForce returns the revocations that still bar someone. One that is lifted keeps its name if it is made again.
+func (all Series) inForce() (holding []revocation) {
+	for _, b := range all.bars() {
+		holding = append(holding, b.revocation())
+	}
+	return slices.Compact(holding)
+}
+
 // A bar is a revoked entry that still keeps out a person or, if that is zero, the entry's house.
 type bar struct {
 	entry
@@ -83,7 +91,9 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 			continue
 		}
 		people := []identity.ID{r.Signer()}
-		reopens := func(n entry) bool { return n.in == r.in && n.house() == r.house() || n.addedAfter(r) }
+		reopens := func(n entry) bool {
+			return n.in == r.in && (n.house() == r.house() || n.NamedAt() > r.RevokedAt) || n.addedAfter(r)
+		}
 		if r.house() != "" && !slices.ContainsFunc(ofHouse[spelling(r.house())], reopens) {
 			bars = append(bars, bar{entry: r})
 			people = append(people, all.ownersOf(r.house())...)
@@ -155,7 +165,8 @@ func (a Addressees) within(barred Addressees) (hit Addressees) {
 // keysIn returns the keys of known's standing lines for the people in a.To and the houses in a.Links.
 func (a Addressees) keysIn(known *record.Record) (keys []identity.ID) {
 	for _, line := range known.Recipients {
-		if !line.Revoked && (slices.Contains(a.To, line.Signer()) || hasHouse(a.Links, cmp.Or(line.Link, line.Team))) {
+		isOfPerson := line.Signer() != identity.ID{} && slices.Contains(a.To, line.Signer()) // an unused link is nobody's
+		if !line.Revoked && (isOfPerson || hasHouse(a.Links, cmp.Or(line.Link, line.Team))) {
 			keys = append(keys, line.ID)
 		}
 	}

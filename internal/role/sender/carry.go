@@ -30,7 +30,7 @@ func (s *send) noteRevocations(ctx context.Context) error {
 		return err
 	}
 	all, err := s.editor().Series(ctx, replaced)
-	s.seen = all.revocations()
+	s.seen = all.inForce()
 	return err
 }
 
@@ -57,16 +57,43 @@ func (s *send) followSeries(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gone := all.barred(s.attempt.Edition.Seen...).except(s.attempt.Edition.Pardoned)
+	gone := all.barred(s.attempt.Edition.Seen...).except(s.pardoned())
+	bars := all.bars(s.attempt.Edition.Seen...)
+	keys := slices.DeleteFunc(gone.keysIn(known.Record), func(key identity.ID) bool {
+		line, _ := known.Line(key)
+		return addedDespite(line, bars)
+	})
 	if s.inherits {
 		doubted, err := s.addedByFormerDeputies(ctx, all, known.Record)
 		if err != nil {
 			return err
 		}
-		gone = gone.with(s.addressees().among(doubted))
+		hers := s.addressees().among(doubted)
+		keys = append(slices.DeleteFunc(hers.keysIn(known.Record), func(key identity.ID) bool { return slices.Contains(keys, key) }), keys...)
+		gone = gone.with(hers)
 	}
 	unnamed := s.addressees().missing(known.Record, false).within(gone)
-	return e.shutOut(ctx, known, append(gone.keysIn(known.Record), unnamed.ids()...))
+	return e.shutOut(ctx, known, append(keys, unnamed.ids()...))
+}
+
+// addedDespite reports whether a deputy has added line after each of the bars that are against it.
+func addedDespite(line record.Recipient, bars []bar) bool {
+	return line.AddedBy != identity.ID{} && !slices.ContainsFunc(bars, func(b bar) bool {
+		against := b.person == line.Signer()
+		if b.person == (identity.ID{}) {
+			against = sameHouse(b.house(), entry{Recipient: line}.house())
+		}
+		return against && !line.Added().After(b.LastRevoked())
+	})
+}
+
+// pardoned returns [edition.Pardoned] with the teams of those people, which it does not list.
+func (s *send) pardoned() Addressees {
+	pardoned := s.attempt.Edition.Pardoned
+	for _, team := range s.addressees().within(pardoned).Teams {
+		pardoned = pardoned.with(Addressees{Links: []string{team.Name}})
+	}
+	return pardoned
 }
 
 // carryOver runs after keys are revoked in known. It revokes the same people and houses in the versions whose sends

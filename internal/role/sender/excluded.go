@@ -22,6 +22,36 @@ const excludedFile = "excluded.1"
 type excluded struct {
 	Package  []byte
 	Patterns [][]byte
+	Layout   layout
+}
+
+// A layout is what a package's top consists of: the contents of one folder, or several paths.
+type layout struct {
+	Folder []byte   // its whole path
+	Parts  [][]byte // their names
+}
+
+func (o *Options) layout() (l layout) {
+	whole := func(path string) string {
+		path, _ = filepath.Abs(path) // if that fails, so does the send
+		return path
+	}
+	for _, part := range o.Parts {
+		l.Parts = append(l.Parts, []byte(filepath.Base(whole(part))))
+	}
+	if len(l.Parts) == 0 {
+		l.Folder = []byte(whole(o.Path))
+	}
+	return l
+}
+
+// keeps reports whether a path below the top means in l what it meant in earlier.
+func (l layout) keeps(earlier layout) bool {
+	if parts := stringsOf(l.Parts); len(earlier.Parts) > 0 {
+		return !slices.ContainsFunc(stringsOf(earlier.Parts), func(name string) bool { return !slices.Contains(parts, name) })
+	}
+	now, then := string(l.Folder), string(earlier.Folder)
+	return len(l.Parts) == 0 && (now == then || filepath.Base(now) == filepath.Base(then) && !overlap([]string{now}, []string{then}))
 }
 
 // inheritPatterns gives a send that has no patterns those of the version that it replaces. It warns of the ones
@@ -45,7 +75,9 @@ func (e Editor) inheritPatterns(o *Options) error {
 		return fault.WithHint(fault.Usage.Errorf("delivery %s was sent with --exclude, and this home has not kept the patterns", o.Replaces.Short()),
 			"give them again with --exclude, or add --no-exclude to send every file")
 	case kept:
-		o.Exclude = then.in(filepath.Base(o.Path))
+		if o.Exclude, err = then.in(o); err != nil {
+			return err
+		}
 		e.Progress.Warn("leaving out " + quoted(o.Exclude) + ", as the earlier version did; --no-exclude sends every file")
 	case choice == digest.Hash{}:
 		e.Progress.Warn("this home can't know whether delivery " + o.Replaces.Short() + " was sent with --exclude, so the new version leaves nothing out")
@@ -71,29 +103,25 @@ func (x excluded) explains(choice digest.Hash) bool {
 	})
 }
 
-// in returns the patterns for a package of that name. If the name is new, a pattern that starts at the earlier
-// package's top is given for each place that this may have now: the new top, a folder below it, or one above it.
-func (x excluded) in(name string) (patterns []string) {
-	earlier := string(x.Package)
+// in returns the patterns for the package that o sends. A pattern for a name means the same in any package. One for
+// a path is refused if the layout has changed, since it might then miss its files, or match others.
+func (x excluded) in(o *Options) (patterns []string, _ error) {
 	for _, text := range stringsOf(x.Patterns) {
 		slashed, _ := listing.WithSlashes(text) // the earlier send has accepted it
-		p, err := listing.ParsePattern(slashed)
-		if err != nil || name == earlier {
-			patterns = append(patterns, text)
-			continue
+		switch p, err := listing.ParsePattern(slashed); {
+		case err != nil:
+			return nil, err
+		case strings.HasPrefix(p.String(), "**/") && strings.Count(p.String(), "/") == 1:
+		case !o.layout().keeps(x.Layout):
+			return nil, fault.WithHint(fault.Usage.Errorf("delivery %s left out %s, which may mean other files now that the paths have changed", o.Replaces.Short(), quoted(stringsOf(x.Patterns))),
+				"give the patterns for these paths with --exclude, or add --no-exclude to send every file")
+		case len(o.Parts) > 0 && o.Path != string(x.Package): // the pattern may begin with the earlier name
+			text = "./" + p.In(string(x.Package)).String()
 		}
-		inner := p.In(earlier).String()
-		if strings.HasPrefix(p.String(), "**/") {
-			patterns = append(patterns, text)
-		} else {
-			patterns = append(patterns, "./"+inner, "**/"+earlier+"/"+inner)
-		}
-		if _, below, found := strings.Cut("/"+inner, "/"+name+"/"); found {
-			patterns = append(patterns, "./"+below)
-		}
+		patterns = append(patterns, text)
 	}
 	slices.Sort(patterns)
-	return slices.Compact(patterns)
+	return slices.Compact(patterns), nil
 }
 
 func quoted(patterns []string) string {

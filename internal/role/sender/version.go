@@ -27,7 +27,7 @@ type edition struct {
 	Version statement.Version // without its delivery
 	// Heirs are the recipients that it has taken from the version that it replaces, if the command named none.
 	Heirs *Addressees `cbor:",omitempty"`
-	// Seen are the revocations that the series had when the send began. Any other is carried over.
+	// Seen are the revocations that were in force when the send began. Any other is carried over.
 	Seen []revocation `cbor:",omitempty"`
 	// Pardoned takes the place of Seen in a journal of commit 9f0f77b: the revoked whom Again has let in.
 	Pardoned Addressees `cbor:",omitzero"`
@@ -112,7 +112,7 @@ func (s *send) addressEdition(ctx context.Context, replaced *record.Record) (err
 		return err
 	}
 	if s.next.Seen = s.seen; !s.Again { // the checks below then cover all revocations so far
-		s.next.Seen = s.versions.revocations()
+		s.next.Seen = s.versions.inForce()
 	}
 	if s.inherits {
 		err = s.inheritRecipients(ctx, replaced, s.versions)
