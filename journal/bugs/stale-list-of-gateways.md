@@ -11,4 +11,4 @@ The folder took the nodes' list only if the present root key had signed it. Righ
 
 A former key's list is now adopted if more than f nodes show it. With too few answers and no change asked for, nothing is signed.
 The first idea was to sign the adopted list at once. But after a theft the later list may be the thief's. The program can't tell the two cases apart, so it shows the list and signs it only in a second run.
-A folder also learns the list from any gateway that it still knows, and then signs it in one run, so the manual's advice to check it after a theft stands.
+That missed the other ways in which a folder learns the list; see new-key-signs-an-unseen-list.md.

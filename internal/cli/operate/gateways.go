@@ -74,17 +74,19 @@ a gateway, and members learn of it with their next transfer.`,
 // new root key signs outranks all earlier ones, so learn fails if that would be a list which the operator has not seen.
 func (c gatewayChange) learn(ctx context.Context, operator *authority.Authority) error {
 	n := operator.Network
-	before := n.Gateways()
 	swap := operator.SwapGateways(ctx)
 	switch known := n.SignedGateways(); {
 	case known == nil || known.Author.ID() == n.Root():
-	case !slices.Equal(before, n.Gateways()):
-		return fault.WithHint(fmt.Errorf("nothing is signed yet, because the former root key had signed a later list than this folder knew:\n%s",
-			strings.TrimSpace(cmp.Or(gatewaysText(probeGateways(ctx, n)), noGateways))),
-			"run this again to sign that list; if the former key was stolen, first check it, and correct it with --add and --remove")
 	case swap.Answered < n.Quorum() && c.add == "" && len(c.remove) == 0:
 		return fault.WithHint(fault.Later.Errorf("only %d of the %d record nodes answer, so this folder's list of gateways may be out of date", swap.Answered, len(n.Records)),
 			"run this again when they can be reached; on an offline machine, first give this folder a record node's "+authority.NetworkFile+" with `baton network update`, and then repeat one gateway's --add")
+	case operator.GatewaysUnseen():
+		if err := operator.SeeGateways(); err != nil {
+			return err
+		}
+		return fault.WithHint(fmt.Errorf("nothing is signed yet, because the former root key had signed a later list than this folder knew:\n%s",
+			strings.TrimSpace(cmp.Or(gatewaysText(probeGateways(ctx, n)), noGateways))),
+			"run this again to sign that list; if the former key was stolen, first check it, and correct it with --add and --remove")
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ const (
 )
 
 // Files match all that a backup of the folder needs, the keys first.
-var Files = []string{"network*" + keySuffix, NetworkFile, DraftFile, invitesDir + "/*.json"}
+var Files = []string{"network*" + keySuffix, NetworkFile, DraftFile, unseenFile, invitesDir + "/*.json"}
 
 // An Authority signs a network's invites and epochs. It is safe for concurrent use.
 type Authority struct {

@@ -72,6 +72,9 @@ func (a *Authority) Draft() (draft network.Epoch) {
 func (a *Authority) hold() {
 	a.Network.Hold(chain.Holder{
 		Save: func(newest *network.Network) error {
+			if err := a.noteUnseenGateways(newest); err != nil {
+				return err
+			}
 			return fault.Local.Wrap(disk.WriteFile(filepath.Join(a.Dir, NetworkFile), newest.Marshal(), 0o644))
 		},
 		Relays: func() []network.Peer { // those who may have taken over

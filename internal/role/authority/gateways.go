@@ -2,27 +2,61 @@ package authority
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/fault"
 	"baton/internal/core/network"
 	"baton/internal/core/signed"
 	"baton/internal/remote/chain"
+	"baton/internal/system/disk"
 )
+
+// unseenFile exists while the folder has a list of gateways that `baton network gateways` has not shown.
+const unseenFile = "gateways.unseen"
+
+// noteUnseenGateways runs before newest is stored. Any command that asks the network may bring a later list.
+func (a *Authority) noteUnseenGateways(newest *network.Network) error {
+	if stored, err := ReadNetwork(filepath.Join(a.Dir, NetworkFile)); err == nil && slices.Equal(stored.Gateways(), newest.Gateways()) {
+		return nil
+	}
+	return fault.Local.Wrap(disk.WriteFile(filepath.Join(a.Dir, unseenFile), nil, 0o644))
+}
+
+// GatewaysUnseen reports whether the folder's list has changed since [Authority.SeeGateways].
+func (a *Authority) GatewaysUnseen() bool {
+	_, err := os.Stat(filepath.Join(a.Dir, unseenFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// SeeGateways notes that the operator is shown the folder's list.
+func (a *Authority) SeeGateways() error {
+	if !a.GatewaysUnseen() { // the folder may be read-only
+		return nil
+	}
+	return fault.Local.Wrap(os.RemoveAll(filepath.Join(a.Dir, unseenFile)))
+}
 
 // SetGateways signs and stores a list of gateways, unless the present root key has signed the same.
 func (a *Authority) SetGateways(gateways []network.Gateway) error {
 	n, known := a.Network, a.Network.SignedGateways()
 	if slices.Equal(gateways, n.Gateways()) && (known == nil || known.Author.ID() == n.Root()) {
-		return nil
+		return a.SeeGateways()
 	}
 	if err := a.CheckRoot(); err != nil {
 		return err
 	} else if err := n.CheckGateways(gateways); err != nil {
 		return err
 	}
-	return n.TakeGateways(new(signed.Sign(a.Key, n.ID, n.NextGateways(gateways, time.Now().UnixMilli()))))
+	if err := n.TakeGateways(new(signed.Sign(a.Key, n.ID, n.NextGateways(gateways, time.Now().UnixMilli())))); err != nil {
+		return err
+	}
+	return a.SeeGateways()
 }
 
 // SwapGateways is [chain.SwapGateways], if the network can be reached.
