@@ -113,9 +113,9 @@ func (c *Client) Log(ctx context.Context, o LogOptions) (Log, error) {
 }
 
 func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryID, o LogOptions) (Log, error) {
-	since := o.Since
+	since, ownSince := o.Since, o.Since
 	if o.MaxAge != nil {
-		since = user.Now(ctx).Add(-*o.MaxAge)
+		since, ownSince = user.Now(ctx).Add(-*o.MaxAge), time.Now().Add(-*o.MaxAge)
 	}
 	signed, err := signedLog(ctx, user, ids)
 	if err != nil {
@@ -131,7 +131,7 @@ func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryI
 	}
 	all, undated := Log{}, 0
 	for _, e := range slices.Concat(signed, local) {
-		if label, wanted := labels[e.Delivery]; wanted && (e.Time.After(since) || !e.order.Before(since)) {
+		if label, wanted := labels[e.Delivery]; wanted && (e.isSince(since) || e.mayHaveOwnClock() && e.isSince(ownSince)) {
 			e.Title, e.Name = label.Title, label.Name
 			all = append(all, e)
 		} else if e.Clock == ClockUnknown {
@@ -145,6 +145,11 @@ func (c *Client) log(ctx context.Context, user *account.Account, ids []deliveryI
 	slices.SortStableFunc(all, func(a, b LogEntry) int { return a.order.Compare(b.order) })
 	return all, nil
 }
+
+func (e LogEntry) isSince(t time.Time) bool { return e.Time.After(t) || !e.order.Before(t) }
+
+// mayHaveOwnClock reports whether this computer's clock may have dated e, and not the record nodes'.
+func (e LogEntry) mayHaveOwnClock() bool { return e.Kind == EventOffered || e.Clock == ClockLocal }
 
 // replaceAfterHandoffs keeps a replacement from being sorted before the new version's handoff. The two times come
 // from different clocks.

@@ -7,9 +7,13 @@ import (
 	"time"
 
 	"baton"
+	"baton/internal/core/identity"
+	"baton/internal/core/network"
+	"baton/internal/core/signed"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/rig/chaos"
+	"baton/internal/role/authority"
 )
 
 func TestNoUsersClockDecidesWhatIsShown(t *testing.T) {
@@ -71,8 +75,38 @@ func TestAWrongClockDatesNothingThatOthersJudge(t *testing.T) {
 	if said := fast.JSON(ctx, "log", "--since", "12h").Stdout; !strings.Contains(said, "handed_off") {
 		t.Errorf("the last hours lack the handoff: %s", said)
 	}
+	slow := offBy(*c.User("alice"), -day)
+	third := run(t, slow, "send", file(t, "reel", "take three"), "--to", "bob").Delivery
+	if said := slow.JSON(ctx, "log", third, "--since", "12h").Stdout; !strings.Contains(said, `"offered"`) {
+		t.Errorf("the last hours lack the offer: %s", said)
+	}
 	invite := offBy(*c.Operator(), -day).JSON(ctx, "network", "invite", "--dir", c.Dir, "--user", "ann", "--expires", "12h")
 	if lapses := ct.Must(cluster.Last[struct{ Expires time.Time }](invite))(t).Expires; time.Until(lapses).Round(time.Hour) != day/2 {
 		t.Errorf("the invite lapses at %s", lapses)
+	}
+	card := identity.NewKey().ID().String() + "@" + c.Relays()[0].Addr
+	ct.Check(t, offBy(*c.Operator(), day).Run(ctx, "network", "gateways", "--dir", c.Dir, "--add", card).Err())
+	n := ct.Must(authority.Open(c.Dir))(t).Network
+	if serial := time.UnixMilli(ct.Must(signed.Open[network.GatewayList](*n.SignedGateways(), n.ID))(t).Serial); time.Until(serial) > day/2 {
+		t.Errorf("the list of gateways outranks all others until %s", serial)
+	}
+}
+
+func TestAClockThatIsSetDuringAnUploadMisdatesNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := ct.Start(t, cluster.Options{Relays: 3, Records: 1}), t.Context()
+	alice, clock := *c.User("alice"), ct.Must(chaos.NewClock(file(t, "clock", "")))(t)
+	alice.Binary, alice.Env = ct.Must(chaos.BuildWithClock(ctx, t.TempDir()))(t), []string{clock.Variable()}
+	first := run(t, &alice, "send", file(t, "reel", "take one"), "--to", "bob").Delivery
+	ct.Check(t, clock.Set(-24*time.Hour))
+	upload := alice.Start(ctx, "send", file(t, "reel", strings.Repeat("take two", 1e5)), "--replaces", first, "--limit", "2Mbit")
+	ct.Eventually(t, stepTimeout, func() error {
+		return ct.Want("the versions that name bob", strings.Count(alice.JSON(ctx, "log").Stdout, `"event":"added"`), 2)
+	})
+	ct.Check(t, errors.Join(clock.Set(0), upload.Wait().Err()))
+	for _, e := range ct.Must(cluster.Lines[baton.LogEntry](alice.JSON(ctx, "log", first)))(t) {
+		if time.Until(e.Time).Abs() > time.Hour {
+			t.Errorf("%s is dated %s", e.Kind, e.Time)
+		}
 	}
 }

@@ -9,9 +9,13 @@ import (
 	"baton/internal/core/network"
 )
 
-// clockLife is how long a reading of the record nodes' time is used. It is short, since this machine may sleep, or
-// have its clock set.
-const clockLife = time.Minute
+const (
+	// clockLife is how long a reading of the record nodes' time is used.
+	clockLife = time.Minute
+	// leastStep is the gap between the wall clock and the monotonic one which shows that this machine has slept, or
+	// has had its clock set.
+	leastStep = time.Second
+)
 
 // A Clock tells the record nodes' time, so that what one user dates and another judges
 // depends on neither's clock. It is safe for concurrent use.
@@ -35,7 +39,10 @@ func (c *Clock) Set(offset time.Duration) {
 func (c *Clock) Guess() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Now().Add(-c.offset).Round(0)
+	if c.readAt.IsZero() {
+		return time.Now().Round(0)
+	}
+	return c.readAt.Add(time.Since(c.readAt) - c.offset).Round(0)
 }
 
 // Now asks the record nodes unless the last reading is fresh. If they don't answer, it guesses.
@@ -51,5 +58,6 @@ func (c *Clock) Now(ctx context.Context) time.Time {
 func (c *Clock) fresh() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.readAt) < clockLife && time.Since(c.readAt.Round(0)).Abs() < clockLife
+	passed := time.Since(c.readAt)
+	return passed < clockLife && (time.Since(c.readAt.Round(0))-passed).Abs() < leastStep
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"baton/internal/connect/transport"
 	"baton/internal/core/fault"
@@ -53,7 +52,7 @@ func (a *Authority) SetGateways(gateways []network.Gateway) error {
 	} else if err := n.CheckGateways(gateways); err != nil {
 		return err
 	}
-	if err := n.TakeGateways(new(signed.Sign(a.Key, n.ID, n.NextGateways(gateways, time.Now().UnixMilli())))); err != nil {
+	if err := n.TakeGateways(new(signed.Sign(a.Key, n.ID, n.NextGateways(gateways, a.Now().UnixMilli())))); err != nil {
 		return err
 	}
 	return a.SeeGateways()

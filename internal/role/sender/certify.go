@@ -44,6 +44,7 @@ func (r *run) checkPromises(ctx context.Context) error {
 		}
 		checkedAt = time.Now()
 	}
+	r.clock.Now(ctx) // renews the reading that dates the certificate
 	if err := r.followTerms(ctx); err != nil {
 		return err
 	} else if err := r.followRevocations(ctx); err != nil {
