@@ -3,8 +3,8 @@
 - Scripts: doctor-fails-a-node-without-nat-loopback
 - Tests: TestItsPeersCallsDecideWhetherARecordNodeIsReached
 - State: mended
-- Cost: a port that was shut less than a minute ago gives only a warning
+- Cost: one new call between record nodes
 
 Found by a model that put a record node behind such a router. All its peers reached it, and `doctor` exited 1 and said to forward the port.
 
-`doctor` first called the node's own public address, and took a failure as the verdict. The node already knows whether its peers' calls arrive, and that now decides. A failed call to itself is a warning if the peers have called lately. It stays a problem if the node has had no word from them, since the node then can't tell.
+`doctor` first called the node's own public address, and took a failure as the verdict. A failed call to itself is now only a warning if a peer can open a new connection to it. The first fix went by the peers' usual calls, which was wrong: see doctor-passes-a-node-behind-a-shut-firewall.md.

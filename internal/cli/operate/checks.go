@@ -141,20 +141,36 @@ func checkRecordReached(ctx context.Context, node *nodedir.Node, survey follow.S
 	if _, port, _ := net.SplitHostPort(self.Peer.Addr); !strings.HasSuffix(node.Listen, ":"+port) {
 		hint = fmt.Sprintf("its address has another port than it listens on, so run `baton record set --dir %s --addr %s` and restart it; or %s", node.Dir, self.Peer.Addr, hint)
 	}
-	answering := slices.DeleteFunc(slices.Clone(survey.Nodes), func(a follow.Answer) bool { return a.Err != nil })
-	cutOff := len(answering) < max(len(survey.Nodes)/2, 1) // it then has no word from its peers
 	switch {
 	case state.Unreached:
 		return finding{check, problem, errUnreached.Error() + " at " + self.Peer.Addr, hint}
-	case self.Err != nil && (state.Unproven || cutOff):
+	case self.Err != nil && !isCalledBack(ctx, node, survey):
 		return finding{check, problem, self.Err.Error(), hint}
 	case self.Err != nil:
-		return finding{check, warned, "the other record nodes have called it lately, but this machine can't: " + self.Err.Error(),
-			"that is harmless behind a router without NAT loopback; otherwise run this again in a minute"}
+		return finding{check, warned, "another record node can connect to it, but this machine can't: " + self.Err.Error(),
+			"that is harmless behind a router without NAT loopback"}
 	case state.Unproven:
 		return finding{check, warned, "it has only just started, and the other record nodes have not called it yet", "run this again in a minute"}
 	}
 	return finding{check, passed, fmt.Sprintf("it answers at %s, and %d relays have checked in", self.Peer.Addr, len(self.View)), ""}
+}
+
+// isCalledBack reports whether any peer can open a new connection to a record node. Their usual calls don't show
+// that, since a firewall that shuts a port lets old connections go on.
+func isCalledBack(ctx context.Context, node *nodedir.Node, survey follow.Survey) bool {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	client := transport.NewClient(node.Key, new(transport.Line))
+	defer client.Close()
+	errs := make([]error, len(survey.Nodes))
+	var group sync.WaitGroup
+	for i, peer := range survey.Nodes {
+		if errs[i] = peer.Err; peer.Err == nil {
+			group.Go(func() { _, errs[i] = transport.Do(ctx, client, peer.Peer, wire.RecordCallBack, wire.None{}) })
+		}
+	}
+	group.Wait()
+	return slices.Contains(errs, nil)
 }
 
 // checkGatewayReached calls a running gateway at the address that users are given. No node calls a gateway, so

@@ -18,6 +18,8 @@ var (
 	RecordRelease = Call[ReleaseRequest, Votes]{"/v2/record/release", 16 << 10, 4 << 10}
 	// RecordExpire asks whether a lent delivery's expiry is due, or has the node sign it. [Busy] means that it is not due.
 	RecordExpire = Call[ExpireRequest, None]{"/v2/record/expire", 256, 64}
+	// RecordCallBack succeeds if the node can open a new connection to the caller, at the address in the network's file.
+	RecordCallBack = Call[None, None]{"/v2/record/call-back", 16, 16}
 	// MergeSums finds the hash buckets in which two nodes differ.
 	MergeSums = Call[SumsRequest, SumsReply]{"/v2/merge/sums", 4 << 10, 4 << 20}
 	// MergeIndex lists the items in some hash buckets.

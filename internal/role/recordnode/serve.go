@@ -60,6 +60,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordWithdrawn, unlessWithdrawn(n, n.withdrawn))
 	handle(n, mux, wire.RecordRelease, forPeers(n, whenReady(n, n.voteRelease)))
 	handle(n, mux, wire.RecordExpire, forPeers(n, whenReady(n, n.serveExpire)))
+	handle(n, mux, wire.RecordCallBack, n.callBack)
 	handle(n, mux, wire.RecordState, n.state)
 	handle(n, mux, wire.RecordEpoch, n.takeEpoch)
 	handle(n, mux, wire.MergePledges, forPeers(n, n.pledges))

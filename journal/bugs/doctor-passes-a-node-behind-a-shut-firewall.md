@@ -1,0 +1,12 @@
+# `doctor` passed a record node to which no user could connect
+- Rows: new
+- Scripts: doctor-passes-a-node-behind-a-shut-firewall
+- Tests: TestOldConnectionsDoNotShowThatARecordNodeIsReached, TestANodeCallsBackOnlyItsPeers
+- State: mended
+- Cost: one new call between record nodes; without NAT loopback, `doctor` passes only once a peer is upgraded
+
+Found by a model that tested the fix in doctor-without-nat-loopback.md, which caused it. A stateful firewall lost the rule that opened a node's port, and two minutes later `doctor` still exited 0.
+
+That fix excused a failed call to the node's own address if its peers had called lately. But they call over old connections, which such a firewall lets go on. `doctor` now asks the peers to open a new connection, and excuses the failure only if one of them can. A peer calls back only a record node, at the address in the network's file. An older peer doesn't know the call, which counts as a failure, so the verdict is then the last release's.
+
+The kind of error could not decide it: a router without loopback and a firewall may each refuse the call, or drop it.
