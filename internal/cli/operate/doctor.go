@@ -13,6 +13,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
+	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
 )
@@ -129,9 +130,6 @@ func explainOutsider(ctx context.Context, node *nodedir.Node, f finding) finding
 	if node.Role == nodedir.Record {
 		return finding{f.Check, passed, "they answer, and this node is not one of them", ""}
 	}
-	if len(follow.Saved(node).Relays()) > 0 { // it has been a member
-		return f
-	}
 	if status, err := queryRelay(ctx, node); err == nil && status.Resting != "" {
 		return finding{f.Check, warned, f.Detail, "a new relay joins once its hours begin"}
 	}
@@ -144,7 +142,11 @@ func examineNetwork(ctx context.Context, n *network.Network, key *identity.Key) 
 	go func() { way <- probe(ctx, n, n.Newest().Records[0]) }()
 	survey, err := surveyNetwork(ctx, n, key)
 	if errors.Is(err, follow.ErrOutsider) {
-		return survey, []finding{{"record nodes", problem, err.Error(), outsiderHint}}
+		hint := outsiderHint
+		if strings.Contains(err.Error(), wire.InviteWithdrawn) {
+			hint = "ask the network's operator for a new invite"
+		}
+		return survey, []finding{{"record nodes", problem, err.Error(), hint}}
 	}
 	findings := []finding{checkRecords(n, survey, way)}
 	if err == nil {

@@ -40,7 +40,10 @@ type Process struct {
 	Age     int64 `cbor:",omitempty"` // how many milliseconds it has run; earlier versions don't say
 }
 
-// Unreachable refuses a check-in whose address failed the dial-back.
+// InviteWithdrawn is the reason in a record node's refusal of a withdrawn member. Released nodes use the same words.
+const InviteWithdrawn = "the network's operator has withdrawn the invite"
+
+// Unreachable refuses a caller whose address failed the dial-back.
 const Unreachable Code = "unreachable"
 
 // A DrawRequest names the caller's invite, which must be spent on it.

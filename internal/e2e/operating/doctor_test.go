@@ -10,6 +10,8 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/remote/follow"
+	"baton/internal/storage/nodedir"
 )
 
 func TestDoctorFailsAWithdrawnRelayAtRest(t *testing.T) {
@@ -22,6 +24,8 @@ func TestDoctorFailsAWithdrawnRelayAtRest(t *testing.T) {
 		c.Await("it rests", time.Minute, func() bool { return strings.Contains(c.Try("relay-0 relay status --dir $relay-0").Stdout, "resting") })
 		c.Do("operator network withdraw --dir $net volunteer-0")
 		time.Sleep(time.Minute) // after which the record nodes no longer show it the roster
+		ct.Fails(c, c.Try("relay-0 doctor --dir $relay-0"), 1, "record nodes")
+		ct.Check(c, os.Remove(follow.CacheOf(ct.Must(nodedir.Inspect(c.Relays()[0].Dir))(c)))) // a backup has no roster
 		ct.Fails(c, c.Try("relay-0 doctor --dir $relay-0"), 1, "record nodes")
 	})
 }

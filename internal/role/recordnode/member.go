@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	errWithdrawn = wire.Conflict.Refuse("the network's operator has withdrawn the invite")
+	errWithdrawn = wire.Conflict.Refuse(wire.InviteWithdrawn)
 	errSpent     = wire.ErrSpent
 	errRegion    = wire.Conflict.Refuse("the key that signed the invite may not give its region; ask for a new one")
 	errOldKey    = wire.Conflict.Refuse("the network's operator has withdrawn this key; join with a new one, in a new home or folder")
