@@ -1,6 +1,134 @@
 # Bugs
 
 One page for each cause, those that are not wholly mended first. Models found, mended and tested them all.
+
+## Since commit 9f0f77b
+
+Rows are those of the list of known bugs at that commit: A for losses, B for leaks, C for wrong answers, D for hangs, E for other promises, T for tests and P for the page. [Their cost in time](../cost-of-the-fixes.md) was measured together. The [README](../../README.md#known-issues) also names the open bugs that have no page yet.
+
+| Rows | Cause | State | Cost |
+|---|---|---|---|
+| A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20) | [The page offered the wrong folder for an update, and forgot that it was one](page-updates.md) | partly: after only a part of the earlier version, an update can add its files to another folder of that name, and the folder that is offered may have lost its copy (page-update-merges-into-another-senders-folder, page-offers-a-folder-whose-copy-is-gone) | one read of the file list before an update is queued |
+| A16 | [A full network loses deliveries if churn stays doubled for two days](days-of-doubled-churn.md) | open | none |
+| B11 | [A cheat stores more than its quota, and one recipient can use up a relay's month](quota-and-month-used-up.md) | open, with one part mended | one more small file on a relay, for a delivery whose lots take several placements to name |
+| B13 of the list at 9f0f77b | [A small correction kept all of a cancelled version on the relays](small-correction-kept-a-large-lender.md) | partly: a correction that needs half of its lender or more still keeps all of it | a correction that cuts or changes more than half of its base is uploaded whole |
+| D2 of the list at 9f0f77b | [A correction waited for its lender without end](correction-waited-without-end.md) | partly: reruns now end, but a correction still takes longer than it should while relays keep failing | a synced write for each count that finds a borrowed lot short |
+| D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
+| T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: CI has no race detector, and the two old failures are still unexplained | 18 MB of stored networks, and more minutes of CI |
+| new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | open. Edits are refused until the delivery ends; no data is lost |  |
+| new | [A restored invite key's new invites collide with its unused ones](restored-invite-key-spoils-its-invites.md) | open | none |
+| new | [The spare key's folder gave new volunteers the names of old ones](spare-key-repeats-names.md) | partly: a restored or copied folder can still repeat the names of an invite that it has no note of, if that is unused or the folder is offline (restored-folder-gives-volunteers-names-twice). By reading, a new invite key with an earlier key's name can still repeat that key's names | one read of the record for each group's invite. A spare's folder, a restored one, or one made before b613c1b can't sign such an invite offline |
+| A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some untouched folders of 9f0f77b need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
+| A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
+| A3 | [Relays whose hours ended together rested with a delivery's only copies](rest-with-the-only-copies.md) | mended | relays that work all day get more of the lots. A relay with hours may rest earlier. Admission computes up to 24 limits for each roster, and refuses more networks |
+| A4 | [A drain said "safe to delete its folder" while the relay had a delivery's last lots](drain-called-safe-with-the-last-lots.md) | mended | an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing several volunteers at once needs `--undrained` |
+| A5 | [Removing a deputy brought her failed edit to life](removal-revives-a-failed-edit.md) | mended | `deputy remove` fails while a cancel of hers may have its votes, until that delivery ends. Overruling an edit restarts the keep period, and an overruled expiry is restated as the time that is left |
+| A6 of the list at 9f0f77b | [Widening a correction left its borrowed data restricted](widen-left-borrowed-data.md) | mended | `widen` takes several deliveries, and refuses one of two live versions that share data. Record nodes of 9f0f77b refuse to widen an ended lender, and the command then says so. A few more reads for each `widen` |
+| A7 | [Withdrawing a deputy deleted the sender's delivery](withdrawn-deputys-link.md) | mended | such a delivery stays on the sender's quota until the link is revoked or the delivery expires |
+| A8 | [Data was deleted under a download that a lease should have covered](deleted-under-a-lease.md) | mended, except for the first half second of a package of up to 64 KiB | data stays for up to 45 minutes after a download, not 30. With a keep under 30 minutes that holds for every package over 64 KiB, and a receive makes one more write |
+| A9 of the list at 9f0f77b | [An update could stop half old and half new](update-stopped-halfway.md) | mended | one synced file, and one more rename for each replaced or cut file, between which its name is missing. A rerun reads the staged files that had not moved. A cut file that can't be moved now fails the update, where it used to stay |
+| A10 of the list at 9f0f77b | [An update deleted a file of the new version, or one that was put back](update-deleted-wrong-files.md) | mended | if a version only cuts files, a second drive at the same path keeps them, and names them |
+| A11 of the list at 9f0f77b | [A receipt was signed over a write that baton had stopped looking for](touched-file-hid-a-rewrite.md) | mended, but for the stated limits | a receive beside a program that touches the files at each of three reads exits 5. Up to two more descriptors for each large file under way |
+| A12 of the list at 9f0f77b | [A part of a changes-only version destroyed bytes that the rest needed](part-of-changes-barred-the-rest.md) | mended | an urgent part of such a version must go into another folder |
+| A13 of the list at 9f0f77b | [A correction dropped a longer term](correction-dropped-a-longer-term.md) | mended | optional fields in the journal, and one synced write and one read for each restart |
+| A14 of the list at 9f0f77b | [A correction's scratch file filled the disk, and a stop lost it](correction-filled-the-scratch-file.md) | mended | a few round trips for each round: at most 64 rounds up to 64 GiB, and one for each GiB of mixed pieces beyond |
+| A14 | [A gateway never let a link's house fetch a correction](gateway-refuses-a-guest.md) | mended once the record nodes are upgraded | none |
+| A14 | [Someone who was added as a correction began could never receive it](add-before-the-version.md) | mended for additions from now on | `add` waits up to a minute for a send that has put only its offer on record, and then exits 1 |
+| A15 of the list at 9f0f77b | [The handoff rested on old checks](handoff-rested-on-old-checks.md) | mended | one more look at the names and times of all the source's files for each try to certify |
+| B1 | [A revocation missed a correction that was under way](revocation-misses-a-correction.md) | mended | `revoke`, `add`, `cancel` and `widen` list the user's deliveries, and read each one once in a home's life. A correction lists them four times, and names its recipients a few round trips later |
+| B2 (P4), B3 (P3, P5), A13 (P6), C1 (P7), C12 (P12, P19) | [A correction from the page was more open than the version that it replaced](page-corrections.md) | mended, but the dialog still names someone who is revoked only in an older version (page-confirmation-names-a-revoked-person) | the dialog's count of files reads the record. Go gains `Client.LastLink`, since the page uses only the public package |
+| B2 | [A group, a link or a later version undid a revocation](revocation-is-undone.md) | mended | a group that was revoked as a whole no longer comes back as a group. A home reads its released deliveries of a path once more, since their cached answers followed the old rule |
+| B3 | [A correction was more open than the version that it replaced](correction-is-more-open.md) | mended | one small file for a send with `--exclude`, and the flag `--no-exclude`. The first correction of such a send by an earlier release must repeat the patterns |
+| B4 | [Someone stayed a deputy though the commands said otherwise](deputy-outlives-her-removal.md) | mended | one more round trip when the nodes disagree about a deputy. Removing someone who never was a deputy uses one of the member's 200 places |
+| B5 | [A former deputy's recipient got the correction](deputys-pick-is-inherited.md) | mended | up to six more queries for a correction of a sender who has had deputies. `deputy remove` reads each live delivery's other versions |
+| B6 | [A restored or upgraded home sent to someone whom it had revoked](home-without-paths-regrants.md) | mended | every new send and dry run with recipients first lists the key's deliveries, which is one round trip and 32 bytes for each from each node. Such a home needs one `--again` for each revoked person, even for other files |
+| B7 | [`--exclude` sent a file that a pattern named through an unseen symlink](exclude-through-unseen-link.md) | mended, except for a symlink on another drive that is not sent | an excluded folder's names are listed if another pattern leads into it, and that pattern's last name matches something that is sent. One more library, for the table of mounts |
+| B8 of the list at 9f0f77b | [A widening slipped past a correction that was starting](widen-slipped-past-a-loan.md) | mended | two more reads of the record in each run of a restricted correction |
+| B8 | [A restricted delivery's pieces passed relays and gateways outside its regions](restricted-pieces-passed-outsiders.md) | mended | repair from a holder with no open port waits until a callback works. A restricted transfer makes one more call to each gateway at its start, and one a minute |
+| B9 | [A new root key signed a stale list of gateways](stale-list-of-gateways.md) | mended. An offline folder that is given `--add` or `--remove` still changes the list that it has, and prints it | a folder with a stale list runs `network gateways` twice |
+| B10 | [A slow paste spilled a link into the shell](slow-paste.md) | mended | the prompt ends 0.3 s after Enter |
+| B10 | [Another user's words reached an event's text, and were decoded in a mail's subject](others-words-in-events.md) | mended. A correction that the user sends signs its inherited names anew, so a name by the user's own deputy then counts as the user's | `text` and `BATON_RECIPIENT` show an id for a colleague's link or team. `recipient.name` still has the name |
+| B12 | [A house could not cancel once the maker of its upload link was withdrawn](house-cannot-cancel.md) | mended | none |
+| C1 | [A correction of several paths failed with "0 recipients were named"](correction-of-several-paths.md) | mended | none |
+| C2 of the list at 9f0f77b | [Cut files stayed, and the list of changes was wrong](cut-files-stayed.md) | mended | `check` now counts a resource fork that was not sent as an extra file |
+| C3, and D7 for `watch --once` | [Events depended on the life of one process](events-depend-on-one-process.md) | mended | after a retry, a hook gets all later events of that delivery again. A hook that is used again after a pause gets all that it has missed |
+| C4 | [A team's second signer was shown with an older version](teams-second-signer.md) | mended | none |
+| C4 | [Someone who was added during a correction was left out of it unsaid](added-during-a-correction.md) | mended | none beside [the list that `add` now reads](revocation-misses-a-correction.md) |
+| C5 of the list at 9f0f77b | [A correction with all its copies was short](borrower-judged-by-lenders-copies.md) | mended | none |
+| C6, T2 | [`status` said `safe` though a holder was silent to recipients, or sent them wrong bytes](safe-though-a-holder-serves-nobody.md) | mended | a recipient whose firewall blocks one holder gets that holder's lots one more copy. A download that has seen wrong bytes may end a second later |
+| C7 | [One withdrawn colleague spoiled an upload link](withdrawn-colleague.md) | mended | a send by a link looks each of its recipients up twice more |
+| C8 of the list at 9f0f77b | [A changes-only version called files missing that were there](changes-only-called-files-missing.md) | mended | none |
+| C9 (K14, K15) | [An unfinished correction showed a wrong size, and a refused one stayed unmentioned](unfinished-correction-misleads.md) | mended | every delivery's size is `unknown`, or 0 in JSON, until its version or a recipient is on record |
+| C9 of the list at 9f0f77b | [A late edit of an expired lender exited 0](late-edit-of-an-expired-lender.md) | mended | none |
+| C9, K13, K16 | [A removed deputy's exit code, the log's order and other small false words](small-false-words.md) | mended, except that a dry run reads no files, and so can't see bytes that changed behind the same sizes and times | a refused edit reads the record once more |
+| C10 | [`doctor` failed a record node behind a router without NAT loopback](doctor-without-nat-loopback.md) | mended | a port that was shut less than a minute ago gives only a warning |
+| C11 | [A whole link was called mistyped, and some saved links were not read](link-beside-a-mention.md) | mended | none |
+| D1 | [A middle relay never stopped, once a relay that it spliced to had frozen](middle-relay-never-stops.md) | mended | none |
+| D6 of the list at 9f0f77b | [A hung share where an earlier version went stopped a download](hung-share-stopped-a-version.md) | mended | 15 s for each silent place, and one more copy in memory of what is read from another folder |
+| D8 of the list at 9f0f77b | [One node's lone expiry left a lender with no node to spare](lone-expiry-of-a-lender.md) | mended; an expiry that a node of 9f0f77b signed alone stays on record | a new call between record nodes, about 35 of them for each expiry among five nodes. While too few nodes are upgraded, a lender's expiry may be late |
+| E1 | [Mail locked accounts, and failed with strict or odd servers](mail-and-strict-servers.md) | mended. Only mocks were tried | after a refusal, the same password rests for 15 minutes, even if the server's side is mended sooner |
+| E2 | [A link that a correction had carried over could not be replaced](carried-link-cannot-be-replaced.md) | mended | none |
+| E6 of the list at 9f0f77b | [An update could delete files that a send now skips](update-deleted-skipped-files.md) | mended | none |
+| new | [A Go program's log showed links and their passphrases](logged-links.md) | mended for every type that the package returns. A caller's own struct that holds a link is still logged by its JSON form | lists of links and of upload links have the named types `Links` and `Requests` |
+| new | [A correction missed a term that the replaced version got during its upload](correction-missed-a-later-term.md) | mended | two more reads of the record at a correction's handoff |
+| new | [A correction was certified on the receipts of dead relays](certificate-on-old-receipts.md) | mended | one more roll call when the checks at the handoff take over ten seconds |
+| new | [A deputy's addition undid the sender's revocation in every later version](deputy-lifts-a-bar.md) | mended | a deputy who can't read an earlier version must add newcomers by name |
+| new | [A displaced hook lost its events in a new folder](displaced-hook-in-a-new-folder.md) | mended | none |
+| new | [A fast clock let a removed deputy's recipient get the next version](wrong-clock-passes-the-deputy-guard.md) | mended | none |
+| new | [A former deputy's unused link was inherited](former-deputys-link-is-inherited.md) | mended | none |
+| new | [A list's old id passed the check of its name](list-name-spelled-otherwise.md) | mended | none |
+| new | [A new delivery did not name those who were added to a finished one](new-delivery-dropped-the-added.md) | mended | none |
+| new | [A refused `add` changed the record](refused-add-changes-the-record.md) | mended | one optional field in a write, which older nodes ignore |
+| new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | mended for `add`, `revoke` and `expire`. A `cancel` reads no record after its write, so it has no status to show, and exits 1 saying that it is on record | a deputy's `revoke` reads the record once more |
+| new | [A repeated `add` printed a link that had already lapsed](repeated-add-gives-a-lapsed-link.md) | mended | each failed `add` of a link that lapses counts toward the delivery's 2,000 namings, on the nodes that voted for it |
+| new | [A repeated `revoke` barred nobody, and a repeated `add --to-link` let nobody back](repeated-edit-changes-no-bar.md) | mended | such an edit begins `--keep` anew, and so it does an unused link's time limit |
+| new | [A restored record node that nobody reached called itself healthy](restore-undoes-a-move.md) | mended | none |
+| new | [A revoked house came back as a team, with a new member, or with other capitals](revoked-house-in-another-form.md) | mended | revoking a team's last member bars the team's name too |
+| new | [A row that began with `########` and a tab was dropped](row-of-hashes.md) | mended | a comment of several `#` and a tab is now refused |
+| new | [A send that failed settled a revocation](failed-again-settles.md) | mended | a send that is interrupted and resumed settles nothing, so `--again` is needed once more |
+| new | [A send with --again cancelled an upload of the same sizes](again-cancelled-an-upload-of-the-same-sizes.md) | mended | when `--again` is added to a command, its upload goes on only after the scan and the comparison |
+| new | [A send with --again took over an earlier upload](again-took-over-an-upload.md) | mended | with `--again`, an edited upload is not resumed |
+| new | [A sender's watch that began offline hid an expiry](sent-watch-begun-offline.md) | mended. A cancel has no date, so that of an older delivery before the first look still gives no event | none |
+| new | [A stopped merge asked for its room again](stopped-merge-wanted-room-twice.md) | mended | none |
+| new | [A watch that began offline hid an expiry](watch-begun-offline.md) | mended. A cancel has no date, so one from before the first look still gives no event | none |
+| new | [A widen of two versions advised a needless send](widen-advised-a-needless-send.md) | mended | none |
+| new | [A withdrawn member kept its upload by a link](withdrawn-uploader.md) | mended | none |
+| new | [A wrong clock dated what others judge](wrong-clock-dates-statements.md) | mended | one round trip for a cancel, for each delivery in `deputy add`, and for a small correction; none for a first send |
+| new | [After "the source changed", a rerun dropped a longer term](changed-source-dropped-a-longer-term.md) | mended | one synced write and one read when a send fails in this way |
+| new | [After an upgrade, a correction's rerun dropped a revocation or made one](upgrade-during-a-correction.md) | mended | one more look at the series for each correction |
+| new | [After an upgrade, a rerun kept a flag that was dropped](upgraded-rerun-kept-a-dropped-flag.md) | mended | a few bytes in a correction's journal |
+| new | [After an upgrade, one run by hand took a hook's events](upgraded-hook-loses-events.md) | mended, unless two other programs run before the hook's first run after the upgrade | where the old hook is unknown, as in `watch --sent`, the second program or address gets the events since the upgrade again |
+| new | [An inherited pattern missed a folder that had become a part of the package](inherited-pattern-loses-its-folder.md) | mended | a pattern with a slash becomes two or three when the package gets another name, and those that match nothing draw a warning |
+| new | [An invite key could not withdraw its unused invite by serial](invite-key-cannot-withdraw-by-serial.md) | mended | none |
+| new | [Inherited links could not be given a passphrase or a time limit](inherited-links-refuse-protection.md) | mended | none |
+| new | [Invites that a key's new limits had voided were listed as good](invites-lists-what-a-changed-key-voided.md) | mended | none |
+| new | [New record nodes called data lost whose holder was only away](new-record-nodes-call-resting-data-lost.md) | mended | after most nodes are replaced, a receive waits for data that is truly lost, where it might have given up |
+| new | [No alert fired for a relay whose disk went while it rested](no-alert-for-a-missing-disk-at-rest.md) | mended | one rule |
+| new | [No alert fired though no send could be admitted](no-alert-when-no-send-is-admitted.md) | mended | two gauges and two rules |
+| new | [One file was signed for under two names](one-file-signed-as-two.md) | mended | none |
+| new | [One withdrawn recipient blocked a correction for everyone](withdrawn-heir-blocks-a-correction.md) | mended | one more query for a correction that inherits its recipients |
+| new | [Putting a slow clock right ended a waiting receive](clock-step-ends-a-waiting-receive.md) | mended | a computer's sleep no longer counts toward the three days |
+| new | [Restarts kept a failed edit alive](restarts-keep-a-dead-edit-alive.md) | mended | one optional field in a merge, which older nodes ignore |
+| new | [Revoking one person revoked a whole team](revoke-takes-another-name.md) | mended | a member whom a group or a list holds only by id no longer takes a link that has its contact's name, just as a typed id does not |
+| new | [The operator was not told of a correction whose borrowed data was lost](operator-overlooked-a-lost-correction.md) | mended | a second sample in each pass for each correction that borrows |
+| new | [The operator's folders missed the gateways](operator-and-gateways.md) | mended | `invite` takes one more round trip, or 3 s more if the nodes are silent |
+| new | [The part that completed a folder listed only itself](last-part-listed-only-itself.md) | mended | none |
+| new | [Two short blips were reported as an outage](two-blips-make-an-outage.md) | mended | `spells.1` is written at each look while trouble lasts |
+| new | [With a slow clock, the later copy of a relay stopped the running one](slow-clock-lets-a-stale-twin-win.md) | mended | one optional field in the twins' call |
+| new | [`--follow-links` sent an excluded folder, and took in the hash list](followed-link-into-excluded.md) | mended | with `--follow-links`, each pattern takes one more pass over the names |
+| new | [`check` counted a skipped partial folder as extra](partial-folder-counted-as-extra.md) | mended | none |
+| new | [`doctor` passed a gateway that nobody could reach](doctor-passes-an-unreached-gateway.md) | mended | one more connection in `doctor` |
+| new | [`doctor` passed a withdrawn relay while it rested](doctor-passes-a-withdrawn-relay-at-rest.md) | mended | none |
+| new | [`network status` exited 0 once every delivery was lost](no-relay-exits-0.md) | mended | none |
+| new | [`record set` deleted a new node's draft](record-set-drops-the-draft.md) | mended | none |
+| none; found after the list at 9f0f77b | [A half-updated folder lost its plan while it had another name](folder-set-aside-lost-its-plan.md) | mended | each receive into that destination warns until the folder is back or the hidden folder is deleted |
+| none; found after the list at 9f0f77b | [A second plan left out what the first had removed](second-plan-forgot-the-removed.md) | mended | none |
+| none; found after the list at 9f0f77b | [A stopped update mixed a folder that had been restored](old-plan-mixed-a-restored-folder.md) | mended | the files of the plan are read once more in a restored folder |
+| none; found after the list at 9f0f77b | [Going back to the first version destroyed an edited file](going-back-destroyed-an-edit.md) | mended | once a home has received a later version, repairing any copy of the first one needs `--replace` |
+| none; found after the list at 9f0f77b | [The rerun of an update took nothing back when a move failed](failed-rerun-took-nothing-back.md) | mended | if the delivery has ended, a passing failure in the rerun leaves the earlier version for good |
+
+## Before commit 9f0f77b
+
 Rows are those of the list of known bugs at commit da7122e: T for tests, A and P1 to P5 for losses, B and the other P for wrong answers, C for hangs, D for other promises, and K for those with no script.
 The scripts that a page names are in `scripts/bugs`. Those about reruns and revoked recipients went with [their rules](../send-never-edits.md).
 
@@ -17,7 +145,7 @@ The scripts that a page names are in `scripts/bugs`. Those about reruns and revo
 | K11 (needless mends) | [A lot that was healed twice was ordered again for ever](healed-twice-never-counts.md) | partly: the needless mends of the full-size model were not measured again | none |
 | K11 | [Old notes on transfers that break no promise](small-leads-on-transfers.md) | partly: judged by reading only; whether the total jam ends, and why two processes died, is not known | none |
 | C7, K2 | [Small offers starved a large or a restricted one](large-offers-starve.md) | partly: a package of over five even shares is passed until another of that size has ended, and a restricted one if it needs over half of its relays' space | one user can gather its whole quota on a full network, and delay new offers for a day while it does |
-| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: a page that goes bad while the node runs can fill its memory or crash it, before a scrub comes by | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
+| C10 | [A damaged page hung or crashed a record node](damaged-pages.md) | partly: in a store of over 256 MiB, a leaf that goes bad while the node runs can fill its memory before a scrub comes by | one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages |
 | new | [A relay stays above a lowered capacity](lowered-capacity.md) | partly: `relay set` and the manual now say so, but the relay still shrinks only as deliveries end | none |
 | D7 | [A link was spent by a try that wrote nothing](link-spent-by-a-failed-try.md) | mended | a look, and a second preparation of the folder, for each receive by link |
 | none (a lead) | [A receive onto an rclone mount exits 5](receive-onto-rclone.md) | a stated limit: refused by name | none |
