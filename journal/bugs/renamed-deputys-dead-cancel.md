@@ -2,6 +2,7 @@
 - Rows: new
 - Scripts: renamed-deputys-dead-cancel-returns
 - State: open. Edits are refused until the delivery ends; no data is lost
+- Cost: none
 
 A model that tested the fix in removal-revives-a-failed-edit.md found it, and that fix caused it. Before, `deputy remove` finished the cancel, which was worse.
 
