@@ -1,12 +1,14 @@
 package recordnode
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
@@ -104,6 +106,24 @@ func TestOverrulingATermKeepsTheDateOfExpiry(t *testing.T) {
 		check(t, remove())
 		if arrive(); n.read(d).ExpiresAt.Before(want) || n.read(d).ExpiresAt.After(want.Add(5*time.Second)) {
 			t.Errorf("it expires at %v, want %v", n.read(d).ExpiresAt, want)
+		}
+	})
+}
+
+func TestNoExpiryIsRestatedByTheSendersOwnClock(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, _ := n.withDeputy(t)
+		check(t, n.propose(d, d.Terms(statement.Terms{Expires: time.Hour})))
+		n.interrupted(d, d.As(dora, func() signed.Message { return d.Terms(statement.Terms{Expires: time.Second}) }))
+		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 2, Removed: true, Member: n.alice.Membership}))
+		editor := n.editor()
+		editor.Home.Network = &network.Network{ID: n.Net.ID} // it has no node that could tell the time
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if err := editor.Settle(ctx, d.ID, dora.ID()); err == nil || n.read(d).Expires != time.Hour {
+			t.Errorf("settling gives %v, and leaves an expiry of %s", err, n.read(d).Expires)
 		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
+	"baton/internal/remote/follow"
 	"baton/internal/system/progress"
 )
 
@@ -104,7 +105,11 @@ func (e Editor) restateTerms(ctx context.Context, known *record.Record, stakes r
 	if stakes.Expires > 0 && known.ExpiresAt.IsZero() {
 		terms.Expires = &known.Expires
 	} else if stakes.Expires > 0 {
-		terms.Expires = new(max(known.ExpiresAt.Sub(e.nodesTime(ctx)), 0).Truncate(time.Second) + time.Second)
+		now, err := progress.Await(ctx, e.Progress, func() (time.Time, error) { return follow.AskTime(ctx, e.Home.Network, e.Client) })
+		if err != nil { // this computer's clock may be fast, and would then end the delivery early
+			return err
+		}
+		terms.Expires = new(max(known.ExpiresAt.Sub(now), 0).Truncate(time.Second) + time.Second)
 	}
 	return e.propose(ctx, known.ID, []signed.Message{sign(e, terms)}, nil)
 }
