@@ -15,7 +15,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | D2 of the list at 9f0f77b | [A correction waited for its lender without end](correction-waited-without-end.md) | partly: reruns now end, but a correction still takes longer than it should while relays keep failing | a synced write for each count that finds a borrowed lot short |
 | D9 | [A drain might never end under churn](drain-under-churn.md) | partly: a drain still needs a moment in which none of its lots is short | a holder that reboots during another's drain gets the lots that they share copied once more |
 | T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: CI has no race detector, and the two old failures are still unexplained | 18 MB of stored networks, and more minutes of CI |
-| new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | open. Edits are refused until the delivery ends; no data is lost |  |
+| new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | open. Edits are refused until the delivery ends; no data is lost | none |
 | new | [A restored invite key's new invites collide with its unused ones](restored-invite-key-spoils-its-invites.md) | open | none |
 | new | [The spare key's folder gave new volunteers the names of old ones](spare-key-repeats-names.md) | partly: a restored or copied folder can still repeat the names of an invite that it has no note of, if that is unused or the folder is offline (restored-folder-gives-volunteers-names-twice). By reading, a new invite key with an earlier key's name can still repeat that key's names | one read of the record for each group's invite. A spare's folder, a restored one, or one made before b613c1b can't sign such an invite offline |
 | A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some untouched folders of 9f0f77b need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
@@ -61,7 +61,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | C9 (K14, K15) | [An unfinished correction showed a wrong size, and a refused one stayed unmentioned](unfinished-correction-misleads.md) | mended | every delivery's size is `unknown`, or 0 in JSON, until its version or a recipient is on record |
 | C9 of the list at 9f0f77b | [A late edit of an expired lender exited 0](late-edit-of-an-expired-lender.md) | mended | none |
 | C9, K13, K16 | [A removed deputy's exit code, the log's order and other small false words](small-false-words.md) | mended, except that a dry run reads no files, and so can't see bytes that changed behind the same sizes and times | a refused edit reads the record once more |
-| C10 | [`doctor` failed a record node behind a router without NAT loopback](doctor-without-nat-loopback.md) | mended | a port that was shut less than a minute ago gives only a warning |
+| C10 | [`doctor` failed a record node behind a router without NAT loopback](doctor-without-nat-loopback.md) | mended | one new call between record nodes |
 | C11 | [A whole link was called mistyped, and some saved links were not read](link-beside-a-mention.md) | mended | none |
 | D1 | [A middle relay never stopped, once a relay that it spliced to had frozen](middle-relay-never-stops.md) | mended | none |
 | D6 of the list at 9f0f77b | [A hung share where an earlier version went stopped a download](hung-share-stopped-a-version.md) | mended | 15 s for each silent place, and one more copy in memory of what is read from another folder |
@@ -70,18 +70,22 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | E2 | [A link that a correction had carried over could not be replaced](carried-link-cannot-be-replaced.md) | mended | none |
 | E6 of the list at 9f0f77b | [An update could delete files that a send now skips](update-deleted-skipped-files.md) | mended | none |
 | new | [A Go program's log showed links and their passphrases](logged-links.md) | mended for every type that the package returns. A caller's own struct that holds a link is still logged by its JSON form | lists of links and of upload links have the named types `Links` and `Requests` |
+| new | [A clock that was put right during an upload misdated the certificate](mended-clock-misdates-a-replacement.md) | mended | one more round trip for an upload of over a minute |
 | new | [A correction missed a term that the replaced version got during its upload](correction-missed-a-later-term.md) | mended | two more reads of the record at a correction's handoff |
 | new | [A correction was certified on the receipts of dead relays](certificate-on-old-receipts.md) | mended | one more roll call when the checks at the handoff take over ten seconds |
 | new | [A deputy's addition undid the sender's revocation in every later version](deputy-lifts-a-bar.md) | mended | a deputy who can't read an earlier version must add newcomers by name |
 | new | [A displaced hook lost its events in a new folder](displaced-hook-in-a-new-folder.md) | mended | none |
 | new | [A fast clock let a removed deputy's recipient get the next version](wrong-clock-passes-the-deputy-guard.md) | mended | none |
 | new | [A former deputy's unused link was inherited](former-deputys-link-is-inherited.md) | mended | none |
+| new | [A link that was replaced with other capitals left its house barred](capitals-keep-a-house-barred.md) | mended | none |
 | new | [A list's old id passed the check of its name](list-name-spelled-otherwise.md) | mended | none |
 | new | [A new delivery did not name those who were added to a finished one](new-delivery-dropped-the-added.md) | mended | none |
+| new | [A new root key signed a list of gateways that nobody had seen](new-key-signs-an-unseen-list.md) | mended. A list that an earlier release had adopted counts as seen | an empty file, `gateways.unseen`, in the operator's folder |
 | new | [A refused `add` changed the record](refused-add-changes-the-record.md) | mended | one optional field in a write, which older nodes ignore |
 | new | [A removed deputy's finished edit was called a failure](edit-in-effect-called-a-failure.md) | mended for `add`, `revoke` and `expire`. A `cancel` reads no record after its write, so it has no status to show, and exits 1 saying that it is on record | a deputy's `revoke` reads the record once more |
 | new | [A repeated `add` printed a link that had already lapsed](repeated-add-gives-a-lapsed-link.md) | mended | each failed `add` of a link that lapses counts toward the delivery's 2,000 namings, on the nodes that voted for it |
 | new | [A repeated `revoke` barred nobody, and a repeated `add --to-link` let nobody back](repeated-edit-changes-no-bar.md) | mended | such an edit begins `--keep` anew, and so it does an unused link's time limit |
+| new | [A repeated revoke missed a correction that had made no offer yet](repeated-revoke-misses-a-correction.md) | mended | none |
 | new | [A restored record node that nobody reached called itself healthy](restore-undoes-a-move.md) | mended | none |
 | new | [A revoked house came back as a team, with a new member, or with other capitals](revoked-house-in-another-form.md) | mended | revoking a team's last member bars the team's name too |
 | new | [A row that began with `########` and a tab was dropped](row-of-hashes.md) | mended | a comment of several `#` and a tab is now refused |
@@ -97,27 +101,36 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [After "the source changed", a rerun dropped a longer term](changed-source-dropped-a-longer-term.md) | mended | one synced write and one read when a send fails in this way |
 | new | [After an upgrade, a correction's rerun dropped a revocation or made one](upgrade-during-a-correction.md) | mended | one more look at the series for each correction |
 | new | [After an upgrade, a rerun kept a flag that was dropped](upgraded-rerun-kept-a-dropped-flag.md) | mended | a few bytes in a correction's journal |
+| new | [After an upgrade, a rerun revoked a team that --again had let in](upgrade-revokes-a-pardoned-team.md) | mended | none |
 | new | [After an upgrade, one run by hand took a hook's events](upgraded-hook-loses-events.md) | mended, unless two other programs run before the hook's first run after the upgrade | where the old hook is unknown, as in `watch --sent`, the second program or address gets the events since the upgrade again |
-| new | [An inherited pattern missed a folder that had become a part of the package](inherited-pattern-loses-its-folder.md) | mended | a pattern with a slash becomes two or three when the package gets another name, and those that match nothing draw a warning |
+| new | [An inherited pattern cut a wanted file, or let an excluded one through](inherited-pattern-is-guessed.md) | mended | after a rename or another change of the paths, patterns with a slash must be typed again |
+| new | [An inherited pattern missed a folder that had become a part of the package](inherited-pattern-loses-its-folder.md) | mended | such a send asks for the patterns |
 | new | [An invite key could not withdraw its unused invite by serial](invite-key-cannot-withdraw-by-serial.md) | mended | none |
 | new | [Inherited links could not be given a passphrase or a time limit](inherited-links-refuse-protection.md) | mended | none |
 | new | [Invites that a key's new limits had voided were listed as good](invites-lists-what-a-changed-key-voided.md) | mended | none |
+| new | [Letting a house back restarted its link's time limit](add-restarts-a-links-limit.md) | mended | such a house needs a `revoke`, an `add` and a new link |
 | new | [New record nodes called data lost whose holder was only away](new-record-nodes-call-resting-data-lost.md) | mended | after most nodes are replaced, a receive waits for data that is truly lost, where it might have given up |
 | new | [No alert fired for a relay whose disk went while it rested](no-alert-for-a-missing-disk-at-rest.md) | mended | one rule |
 | new | [No alert fired though no send could be admitted](no-alert-when-no-send-is-admitted.md) | mended | two gauges and two rules |
+| new | [One fast clock made a later offline removal of a gateway do nothing](fast-clock-keeps-a-removed-gateway.md) | mended | none |
 | new | [One file was signed for under two names](one-file-signed-as-two.md) | mended | none |
 | new | [One withdrawn recipient blocked a correction for everyone](withdrawn-heir-blocks-a-correction.md) | mended | one more query for a correction that inherits its recipients |
 | new | [Putting a slow clock right ended a waiting receive](clock-step-ends-a-waiting-receive.md) | mended | a computer's sleep no longer counts toward the three days |
+| new | [Removing a deputy revoked the sender's own links](unused-links-count-as-one.md) | mended | none |
 | new | [Restarts kept a failed edit alive](restarts-keep-a-dead-edit-alive.md) | mended | one optional field in a merge, which older nodes ignore |
 | new | [Revoking one person revoked a whole team](revoke-takes-another-name.md) | mended | a member whom a group or a list holds only by id no longer takes a link that has its contact's name, just as a typed id does not |
+| new | [The handoff undid a deputy's add](handoff-undoes-a-deputys-add.md) | mended | none |
 | new | [The operator was not told of a correction whose borrowed data was lost](operator-overlooked-a-lost-correction.md) | mended | a second sample in each pass for each correction that borrows |
 | new | [The operator's folders missed the gateways](operator-and-gateways.md) | mended | `invite` takes one more round trip, or 3 s more if the nodes are silent |
 | new | [The part that completed a folder listed only itself](last-part-listed-only-itself.md) | mended | none |
 | new | [Two short blips were reported as an outage](two-blips-make-an-outage.md) | mended | `spells.1` is written at each look while trouble lasts |
+| new | [With a slow clock, `log --since` left out the send's own offer](slow-clock-drops-the-offer-from-log-since.md) | mended | with a slow clock, `--since` may list an offer or a local line that is too old |
 | new | [With a slow clock, the later copy of a relay stopped the running one](slow-clock-lets-a-stale-twin-win.md) | mended | one optional field in the twins' call |
 | new | [`--follow-links` sent an excluded folder, and took in the hash list](followed-link-into-excluded.md) | mended | with `--follow-links`, each pattern takes one more pass over the names |
 | new | [`check` counted a skipped partial folder as extra](partial-folder-counted-as-extra.md) | mended | none |
 | new | [`doctor` passed a gateway that nobody could reach](doctor-passes-an-unreached-gateway.md) | mended | one more connection in `doctor` |
+| new | [`doctor` passed a record node to which no user could connect](doctor-passes-a-node-behind-a-shut-firewall.md) | mended | one new call between record nodes; without NAT loopback, `doctor` passes only once a peer is upgraded |
+| new | [`doctor` passed a withdrawn relay at rest if it had been restored](doctor-passes-a-restored-withdrawn-relay.md) | mended | the words of one refusal are now part of the protocol |
 | new | [`doctor` passed a withdrawn relay while it rested](doctor-passes-a-withdrawn-relay-at-rest.md) | mended | none |
 | new | [`network status` exited 0 once every delivery was lost](no-relay-exits-0.md) | mended | none |
 | new | [`record set` deleted a new node's draft](record-set-drops-the-draft.md) | mended | none |
