@@ -15,6 +15,7 @@ import (
 	"baton/internal/core/wire"
 	"baton/internal/lab/kit/recordtest"
 	"baton/internal/role/sender"
+	"baton/internal/system/progress"
 )
 
 // begin gets the votes of some nodes for a deputy's edit, as a command does that then loses its connection.
@@ -119,6 +120,7 @@ func TestNoExpiryIsRestatedByTheSendersOwnClock(t *testing.T) {
 		n.interrupted(d, d.As(dora, func() signed.Message { return d.Terms(statement.Terms{Expires: time.Second}) }))
 		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: 2, Removed: true, Member: n.alice.Membership}))
 		editor := n.editor()
+		editor.Progress = progress.New(func(warning string) { t.Log(warning) })
 		editor.Home.Network = &network.Network{ID: n.Net.ID} // it has no node that could tell the time
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
