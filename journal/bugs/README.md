@@ -17,6 +17,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | T1, T3, T4, T5 | [The tests asked for less than the promises](tests-weaker-than-promises.md) | partly: CI has no race detector, and the two old failures are still unexplained | 18 MB of stored networks, and more minutes of CI |
 | new | [A deputy's dead cancel returns when she is named again](renamed-deputys-dead-cancel.md) | open. Edits are refused until the delivery ends; no data is lost | none |
 | new | [A restored invite key's new invites collide with its unused ones](restored-invite-key-spoils-its-invites.md) | open | none |
+| new | [Letting a house back restarted its link's time limit](add-restarts-a-links-limit.md) | open: the fix was undone | none |
 | new | [The spare key's folder gave new volunteers the names of old ones](spare-key-repeats-names.md) | partly: a restored or copied folder can still repeat the names of an invite that it has no note of, if that is unused or the folder is offline (restored-folder-gives-volunteers-names-twice). By reading, a new invite key with an earlier key's name can still repeat that key's names | one read of the record for each group's invite. A spare's folder, a restored one, or one made before b613c1b can't sign such an invite offline |
 | A1 of the list at 9f0f77b | [An update replaced the user's own files](update-replaced-own-files.md) | mended; some untouched folders of 9f0f77b need `--replace` | each replaced file is read once more, and twice if it has another size than the new one and has lost its time. Every receive computes two CRCs (12 GB/s on one core) and syncs one more small file. The first update of a folder that 9f0f77b received reads all of it. An edited or damaged file now needs `--replace`, and another home needs `check` first |
 | A2 of the list at 9f0f77b | [Consent for one file deleted others](replace-deleted-unnamed-files.md) | mended | none |
@@ -108,7 +109,6 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [An invite key could not withdraw its unused invite by serial](invite-key-cannot-withdraw-by-serial.md) | mended | none |
 | new | [Inherited links could not be given a passphrase or a time limit](inherited-links-refuse-protection.md) | mended | none |
 | new | [Invites that a key's new limits had voided were listed as good](invites-lists-what-a-changed-key-voided.md) | mended | none |
-| new | [Letting a house back restarted its link's time limit](add-restarts-a-links-limit.md) | mended | such a house needs a `revoke`, an `add` and a new link |
 | new | [New record nodes called data lost whose holder was only away](new-record-nodes-call-resting-data-lost.md) | mended | after most nodes are replaced, a receive waits for data that is truly lost, where it might have given up |
 | new | [No alert fired for a relay whose disk went while it rested](no-alert-for-a-missing-disk-at-rest.md) | mended | one rule |
 | new | [No alert fired though no send could be admitted](no-alert-when-no-send-is-admitted.md) | mended | two gauges and two rules |
@@ -116,6 +116,7 @@ Rows are those of the list of known bugs at that commit: A for losses, B for lea
 | new | [One file was signed for under two names](one-file-signed-as-two.md) | mended | none |
 | new | [One withdrawn recipient blocked a correction for everyone](withdrawn-heir-blocks-a-correction.md) | mended | one more query for a correction that inherits its recipients |
 | new | [Putting a slow clock right ended a waiting receive](clock-step-ends-a-waiting-receive.md) | mended | a computer's sleep no longer counts toward the three days |
+| new | [Removing a deputy could expire a delivery at once](removal-guessed-the-time.md) | mended. A correction still inherits the restated remainder, and not the first period (removal-shortens-what-a-correction-inherits) | such a removal waits until the record nodes tell the time |
 | new | [Removing a deputy revoked the sender's own links](unused-links-count-as-one.md) | mended | none |
 | new | [Restarts kept a failed edit alive](restarts-keep-a-dead-edit-alive.md) | mended | one optional field in a merge, which older nodes ignore |
 | new | [Revoking one person revoked a whole team](revoke-takes-another-name.md) | mended | a member whom a group or a list holds only by id no longer takes a link that has its contact's name, just as a typed id does not |

@@ -194,9 +194,6 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 	if known.Sender == e.Home.ID() { // a deputy lifts no other version's bar
 		barred = all.barred()
 	}
-	if err := checkNotRestarted(known.Record, to.among(barred).Links); err != nil {
-		return nil, err
-	}
 	if err := e.add(ctx, known, to, barred); err != nil {
 		return nil, err
 	}
@@ -214,17 +211,6 @@ func (e Editor) Add(ctx context.Context, id delivery.ID, to Addressees) ([]Link,
 		}
 	}
 	return e.freshLinks(ctx, known.Record, to.Links), nil
-}
-
-// checkNotRestarted refuses to name a link again while its time limit runs, since the limit would start anew.
-func checkNotRestarted(known *record.Record, names []string) error {
-	for _, line := range known.Recipients {
-		if !line.Revoked && slices.Contains(names, line.Link) && !known.LinkLapses(line).IsZero() {
-			return fault.WithHint(fault.Usage.Errorf("%s is revoked in another version, and adding it again would restart the time limit of its link", printable.Text(line.Link)),
-				"revoke it in delivery "+known.ID.Short()+" too, and then add it for a new link")
-		}
-	}
-	return nil
 }
 
 // declareTimeout bounds the wait for a send's first statements. The send may have died before them.
