@@ -8,4 +8,4 @@
 A model that tested [an earlier fix](inherited-pattern-loses-its-folder.md) found it. That fix made three guesses from the package's name. Renaming `draft` to `final` turned `proxies/final/*.mov` into `./*.mov`, and the correction lacked the master. If the paths changed and the name did not, it guessed nothing, and sent the excluded files.
 
 The guesses are gone. The note of the patterns now has the folder's path, or the names of several paths. A pattern with a slash is inherited only while that layout holds, and otherwise the send asks for the patterns.
-We weighed keeping the plain rename, but a name does not tell it from a move into another folder. Files that move inside the package are still not followed.
+We weighed keeping the plain rename, but a name does not tell it from a move into another folder. [Files that move inside the package](inherited-pattern-misses-moved-files.md) have their own page.

@@ -127,6 +127,15 @@ func (p Pattern) In(name string) Pattern {
 	return p
 }
 
+// LastName returns a pattern for names at any depth, made of p's last step that is more than stars.
+func (p Pattern) LastName() Pattern {
+	last := len(p.steps) - 1
+	for last > 0 && strings.Trim(p.steps[last].text, "*") == "" {
+		last--
+	}
+	return patternOf([]step{{anyFolders, anyFolders}, p.steps[last]})
+}
+
 // Matches reports whether p picks a path, such as one from [Listing.Inner].
 func (p Pattern) Matches(path string) bool {
 	return doublestar.MatchUnvalidated(p.glob, norm.NFC.String(path))

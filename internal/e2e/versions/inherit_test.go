@@ -113,6 +113,35 @@ func TestAPatternWithASlashIsInheritedOnlyForTheSamePaths(t *testing.T) {
 	})
 }
 
+func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
+	// The folder office/fees moves to the path to, or is deleted. Either way the correction has a new file.
+	story := func(pattern, to string) func(console.Console) {
+		return func(c console.Console) {
+			c.Write("reel/script.pdf", 10)
+			c.Write("reel/office/fees/pay.pdf", 10)
+			v1 := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude", pattern).Delivery.String()
+			ct.Check(c, os.RemoveAll(c.Path("reel/office")))
+			c.Write("reel/film", 10)
+			again := ""
+			if to != "" {
+				c.Write("reel/"+to+"/pay.pdf", 10)
+				ct.Fails(c, c.Try("alice send ./reel --replaces", v1), 2, "reel/"+to, "--no-exclude")
+				again = "--exclude pay.pdf"
+			}
+			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1, again).Delivery.String())
+			c.Says(files, "script.pdf")
+			c.Omits(files, "pay.pdf")
+		}
+	}
+	playEach(t, map[string]func(console.Console){
+		"a folder":         story("office/fees", "admin/fees"),
+		"all in a folder":  story("office/fees/*", "old/office/fees"),
+		"files of a kind":  story("**/fees/*.pdf", "wages"),
+		"deleted files":    story("office/fees/*.pdf", ""),
+		"a deleted folder": story("office/fees/*", ""),
+	})
+}
+
 func TestFlagsProtectInheritedLinks(t *testing.T) {
 	ct.Quick(t)
 	console.Play(t, sixUsers, func(c console.Console) {

@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/core/printable"
+	"baton/internal/system/disk"
 )
 
 // An exclusion is a pattern of [Options.Exclude]. It is read from the package's top, and in no other way.
@@ -89,17 +90,27 @@ func (met *sightings) leftOut(path string, mode fs.FileMode) {
 
 // passes returns an excluded folder or symlink through which the symlink at path leads, or "".
 func (met *sightings) passes(path string) string {
-	for range maxSymlinks {
-		if path = targetOf(path); path == "" {
-			break
-		}
-		for above := path; above != filepath.Dir(above); above = filepath.Dir(above) {
-			if met.closed[above] {
-				return above
+	symlinks := []string{path}
+	for n := 0; n < len(symlinks); n++ {
+		for above := targetOf(symlinks[n]); above != filepath.Dir(above); above = filepath.Dir(above) {
+			step := inRealFolder(above)
+			if met.closed[step] {
+				return step
+			} else if targetOf(step) != "" && !slices.Contains(symlinks, step) {
+				symlinks = append(symlinks, step)
 			}
 		}
 	}
 	return ""
+}
+
+// inRealFolder resolves the symlinks on a path, except for its last name.
+func inRealFolder(path string) string {
+	folder, err := disk.RealPath(filepath.Dir(path))
+	if err != nil {
+		return path // nothing leads through it
+	}
+	return filepath.Join(folder, filepath.Base(path))
 }
 
 // checkFollowed refuses a followed symlink that leads through something excluded.
@@ -132,10 +143,29 @@ func (s *Source) checkExclusions(ctx context.Context, met sightings, opts Option
 			return refusal(e.text, "matches nothing in "+printable.Text(w.name),
 				w.fromTheTop()+`. Start it with **/ if it may match nothing. What lies in a folder that is left out needs no pattern`)
 		default:
+			if err := s.checkNotMoved(e, opts); err != nil {
+				return err
+			}
 			opts.Warn("the pattern \"" + printable.Text(e.text) + "\" matches nothing, so it leaves nothing out")
 		}
 	}
 	return s.checkFollowed(&met)
+}
+
+// checkNotMoved refuses an inherited pattern that matches nothing, if its last name matches an entry that the
+// replaced version did not have. What it left out then may have moved there.
+func (s *Source) checkNotMoved(e exclusion, opts Options) error {
+	if !opts.Inherited {
+		return nil
+	}
+	name := e.inner.LastName()
+	for i := 1; i < len(s.listing.Entries); i++ {
+		if name.Matches(s.listing.Entries[i].Name) && !has(opts.Replaced, s.listing.Inner(i)) {
+			return refusal(e.text, "of the earlier version matches nothing, and "+printable.Text(s.listing.Path(i))+" may be what it left out",
+				"give the patterns for this version with --exclude, or add --no-exclude to send every file")
+		}
+	}
+	return nil
 }
 
 // howToWrite advises on a pattern that is a path on this computer.

@@ -137,6 +137,28 @@ func TestNoSymlinkIsFollowedThroughWhatIsExcluded(t *testing.T) {
 	}
 }
 
+func TestWhatIsExcludedIsKnownByAnyPathToIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		target string
+		opts   source.Options
+	}{
+		"through an alias above it":     {"../alias/film/private/contracts", source.Options{}},
+		"through an alias of it":        {"../office/contracts", source.Options{}},
+		"named through an alias itself": {"private/contracts", source.Options{Parts: []string{"alias/film/docs", "alias/film/private"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(filepath.Dir(film(t, treetest.Files{
+				"private": treetest.Symlink("../raid"), "../raid/contracts/fees": "x", "docs": treetest.Symlink(c.target),
+				"../alias": treetest.Symlink("."), "../office": treetest.Symlink("film/private"),
+			})))
+			c.opts.Symlinks, c.opts.Exclude = source.FollowSymlinks, []string{"private"}
+			if got := outcome(t, "film", c.opts); !strings.HasPrefix(got, "!") || !strings.Contains(got, "film/docs") {
+				t.Error(got)
+			}
+		})
+	}
+}
+
 func TestAPatternThroughASymlinkThatIsNotSentIsRefused(t *testing.T) {
 	dir := film(t, treetest.Files{
 		"links/deep/current": treetest.Symlink("../../v3"), "old/current/a.key": "x", "v3/dcp.key": "k", "v3/reel": "r",

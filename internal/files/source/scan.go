@@ -19,8 +19,9 @@ import (
 type Options struct {
 	Parts       []string // if set, these paths are sent as one folder, and the scan's path is that folder's name
 	Title, Note string
-	Exclude     []string // see [listing.Pattern]
-	Inherited   bool     // the patterns come from an earlier version, so they may match nothing
+	Exclude     []string         // see [listing.Pattern]
+	Inherited   bool             // the patterns come from an earlier version, so they may match nothing
+	Replaced    *listing.Listing // that version's listing, or nil
 	Symlinks    SymlinkPolicy
 	// Earlier is the listing of the delivery that this scan resumes, or nil. Junk files that it lists are
 	// included, since earlier releases skipped less, and a file that is in the package must stay in it.

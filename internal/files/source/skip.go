@@ -78,13 +78,13 @@ func (w walker) skipsPart(p part) reason {
 	return cmp.Or(w.skipsTarget(p.path, p.mode), skipsName(p.name, p.path, p.mode))
 }
 
-// hadEarlier reports whether [Options.Earlier] has an entry at a path below its top.
-func (w walker) hadEarlier(inner string) bool {
-	if w.earlier == nil {
+// has reports whether l, which may be nil, has an entry at a path below its top.
+func has(l *listing.Listing, inner string) bool {
+	if l == nil {
 		return false
 	}
 	names := strings.Split(inner, "/")
-	_, found := sort.Find(len(w.earlier.Entries)-1, func(i int) int { return slices.Compare(names, strings.Split(w.earlier.Inner(i+1), "/")) })
+	_, found := sort.Find(len(l.Entries)-1, func(i int) int { return slices.Compare(names, strings.Split(l.Inner(i+1), "/")) })
 	return found
 }
 

@@ -83,7 +83,7 @@ func (w walker) walk(ctx context.Context, v visitor) error {
 		why := w.skipsPart(p)
 		if k.excludes(p.name, p.given) {
 			k.leaveOut(p.path, p.mode)
-			k.leaveOut(p.given, fs.ModeSymlink) // which it may be
+			k.leaveOut(inRealFolder(p.given), fs.ModeSymlink) // which it may be
 			continue
 		}
 		if k.skipped(p.name, p.path, why) {
@@ -171,7 +171,7 @@ func (k *walk) leaveOut(path string, mode fs.FileMode) {
 // skipped reports whether an entry is left out, given the reason why, which may be "". Junk that the earlier
 // listing has is kept.
 func (k *walk) skipped(inner, path string, why reason) bool {
-	if why == isJunk && k.hadEarlier(inner) {
+	if why == isJunk && has(k.earlier, inner) {
 		why = isKept
 	}
 	if why != "" && k.skip != nil {
@@ -183,7 +183,7 @@ func (k *walk) skipped(inner, path string, why reason) bool {
 // resolve is [spot.follow] for any entry, and also returns why the entry is never sent, or "".
 func (w walker) resolve(in spot, name string, mode fs.FileMode) (followed string, _ fs.FileMode, why reason, err error) {
 	why = w.skips(filepath.Join(in.folder, name), mode)
-	if mode == fs.ModeSymlink && w.symlinks == FollowSymlinks && (why == "" || why == isJunk && w.hadEarlier(in.innerPath(name))) {
+	if mode == fs.ModeSymlink && w.symlinks == FollowSymlinks && (why == "" || why == isJunk && has(w.earlier, in.innerPath(name))) {
 		if followed, mode, err = in.follow(name); followed != "" {
 			why = cmp.Or(w.skipsTarget(followed, mode), why)
 		}

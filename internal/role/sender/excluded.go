@@ -78,6 +78,7 @@ func (e Editor) inheritPatterns(o *Options) error {
 		if o.Exclude, err = then.in(o); err != nil {
 			return err
 		}
+		o.replacedFiles = memo.Files(e.Home, o.Replaces)
 		e.Progress.Warn("leaving out " + quoted(o.Exclude) + ", as the earlier version did; --no-exclude sends every file")
 	case choice == digest.Hash{}:
 		e.Progress.Warn("this home can't know whether delivery " + o.Replaces.Short() + " was sent with --exclude, so the new version leaves nothing out")
