@@ -2,7 +2,7 @@
 - Rows: new
 - Scripts: fast-clock-at-a-removal-expires-the-delivery
 - Tests: TestNoExpiryIsRestatedByTheSendersOwnClock
-- State: mended. A correction still inherits the restated remainder, and not the first period (removal-shortens-what-a-correction-inherits)
+- State: mended
 - Cost: such a removal waits until the record nodes tell the time
 
 Found by the model that checked the promises, and caused by [overruling a deputy's edits](removal-revives-a-failed-edit.md). The removal restates an expiry as the time that is left. If its one call for the nodes' time failed, it went by the local clock, and a fast clock left one second. It now waits for the nodes' time.

@@ -51,6 +51,7 @@ type Record struct {
 	Seal          *statement.Seal        // nil until the upload is whole
 	Certificate   *statement.Certificate // nil until the handoff
 	Expires, Keep time.Duration
+	Amended       Amended
 	Holders       roster.Filter // the relays that may hold it: the offer's filter, widened by Widenings
 	Widenings     []signed.Message
 	Terms         []statement.Terms // of format 1; the last counts
@@ -84,12 +85,16 @@ type Record struct {
 	signers   map[identity.ID][]int // for which recipients each key signs
 	revoked   map[int][]identity.ID // the keys of the revocations at each Seq
 	edited    time.Time             // the last naming or revocation after the handoff, by the sender's clock
+	granted   time.Duration         // see [Record.Period]
 	census    census
 	lapsed    bool // see [ending]
 	timedOut  bool // see [ending]
 	lastTerms int  // see [Set.lastTerms]
 	straddles bool // see [Record.Straddles]
 }
+
+// Amended says which periods an amendment has set, even to the value that they had. The field names are stored.
+type Amended struct{ Expires, Keep bool }
 
 // A Recipient is one recipient's part of a [Record].
 type Recipient struct {
@@ -219,6 +224,7 @@ func (r *Record) foldSender(it *item) {
 	case statement.Amendment:
 		if b.Expires != nil || b.Keep != nil {
 			r.TermsBy = r.deputyBehind(it)
+			r.Amended = Amended{r.Amended.Expires || b.Expires != nil, r.Amended.Keep || b.Keep != nil}
 		}
 		if !b.Holders.IsZero() {
 			r.Holders, r.Widenings = r.Holders.Widened(b.Holders), append(r.Widenings, it.Statement)

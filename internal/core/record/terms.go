@@ -55,6 +55,25 @@ func (rs ReplicaState) expiry(actual *Record, known []*item) time.Duration {
 	return after(start, slices.Max(terms))
 }
 
+// Period returns Expires, or a longer period that an earlier amendment gave and no later one has cut short. The two
+// differ once an expiry is restated, since a restatement has only the time that was left.
+func (r *Record) Period() time.Duration { return max(r.Expires, r.granted) }
+
+// longestUncut returns the longest period of an amendment that ends by r's expiry, or 0. A thousandth of the period
+// may be missing, since the record nodes' clocks differ.
+func (s *Set) longestUncut(r *Record) (longest time.Duration) {
+	for _, it := range s.frame().common {
+		if it.kind() != kindAmendment || it.expires == nil || r.tooLate(it) {
+			continue
+		}
+		period := *it.expires
+		if end := later(latest(s.dateOf(it.hash), r.HandedOff), period-period/1000); !end.After(r.ExpiresAt) {
+			longest = max(longest, period)
+		}
+	}
+	return longest
+}
+
 // Placement returns what the count of the delivery's copies depends on.
 func (r *Record) Placement() placement.Terms {
 	terms := placement.TermsOf(r.Admitted)

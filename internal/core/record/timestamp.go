@@ -289,6 +289,7 @@ func (s *Set) date(r *Record) {
 	if r.ExpiresAt = later(r.HandedOff, r.Expires); amended.After(handedOff) {
 		r.ExpiresAt = later(roundUp(amended), r.Expires)
 	}
+	r.granted = s.longestUncut(r)
 	if r.allSigned() && !r.Cancelled {
 		r.KeepFrom = settled.Truncate(resolution)
 		if r.KeptUntil = later(lastSigned.Truncate(resolution), r.Keep); !r.ExpiresAt.IsZero() && r.ExpiresAt.Before(r.KeptUntil) {

@@ -11,6 +11,7 @@ import (
 	"baton/internal/core/record"
 	"baton/internal/home"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
 	"baton/internal/lab/lies/front"
 	"baton/internal/remote/quorum"
 )
@@ -54,6 +55,21 @@ func TestACorrectionInheritsTheLongerOfTheOriginalAndThePresentTerms(t *testing.
 			s.render(frame(5))
 			last = s.send("--replaces", last.id)
 			s.hasTerms(last, step.wantExpires, step.wantKeep, 0)
+		}
+	})
+}
+
+// To overrule a deputy's expiry, `deputy remove` signs what this test's second `expire` does.
+func TestACorrectionInheritsTheWholePeriodOfAnExpiryThatWasRestated(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		for restated, want := range map[string]time.Duration{"59m": time.Hour, "58m": 58 * time.Minute} {
+			v1 := sendFresh(c, restated, "--to bob --expires 10m").id
+			c.Do("alice expire", v1, "--expires 1h")
+			time.Sleep(time.Minute)
+			c.Do("alice expire", v1, "--expires", restated)
+			v2 := sendFresh(c, restated+"2", "--replaces", v1).id
+			console.Equal(c, "the period after "+restated, c.Status("alice", v2).ExpiresSeconds, want.Seconds())
 		}
 	})
 }
@@ -120,6 +136,9 @@ func TestACorrectionFollowsALongerTermOfTheReplacedVersionUntilItsHandoff(t *tes
 		"a flag wins":            {flags: []string{"--expires", "2d"}, want: 2 * day},
 		"an edit wins":           {edit: "3d", want: 3 * day},
 		"an edit wins a restart": {edit: "3d", stop: true, change: true, want: 3 * day},
+
+		"an edit to the inherited period wins":           {edit: "2d", want: 2 * day},
+		"an edit to the inherited period wins a restart": {edit: "2d", stop: true, change: true, want: 2 * day},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inStudio(t, func(s *studio) {

@@ -72,12 +72,12 @@ func (r *run) followTerms(ctx context.Context) error {
 	if err != nil || known.Ended() { // the next write finds out why it has ended
 		return err
 	}
-	left, asked, set := termsLeftBy(replaced), r.attempt.asked(), r.statedIn(r.attempt)
+	left, amended, set := termsLeftBy(replaced), r.attempt.amended(known), r.statedIn(r.attempt)
 	var expires, keep *time.Duration
-	if !set.Expires && !r.stated.Expires && known.Expires == asked.Expires && longerExpiry(left.Expires, known.Expires) != known.Expires {
+	if !set.Expires && !r.stated.Expires && !amended.Expires && longerExpiry(left.Expires, known.Expires) != known.Expires {
 		expires = &left.Expires
 	}
-	if !set.Keep && !r.stated.Keep && known.Keep == asked.Keep && left.Keep > known.Keep {
+	if !set.Keep && !r.stated.Keep && !amended.Keep && left.Keep > known.Keep {
 		keep = &left.Keep
 	}
 	if expires == nil && keep == nil {

@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/geometry"
 	"baton/internal/core/identity"
 	"baton/internal/core/patch"
+	"baton/internal/core/record"
 	"baton/internal/core/signed"
 	"baton/internal/files/source"
 	"baton/internal/system/disk"
@@ -60,6 +61,8 @@ type attempt struct {
 	Former []delivery.ID `cbor:",omitempty"`
 	// Edited are the terms that its command asks for, where the offer may have others: in a migrated journal, and after a restart.
 	Edited *terms `cbor:",omitempty"`
+	// Amended is set after a restart. See [attempt.amended].
+	Amended record.Amended `cbor:",omitzero"`
 
 	dir          string // of its journal
 	legacyFields legacyFields

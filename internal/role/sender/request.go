@@ -75,7 +75,7 @@ func (o *Options) inheritTerms(earlier *record.Record, open Unstated) {
 // sent and the one that it has now, since a later `expire` that shortens it is often meant to end only that version.
 func termsLeftBy(earlier *record.Record) terms {
 	offer := earlier.Admitted
-	return terms{earlier.Holders, longerExpiry(offer.Expires, earlier.Expires), max(offer.Keep, earlier.Keep)}
+	return terms{earlier.Holders, longerExpiry(offer.Expires, earlier.Period()), max(offer.Keep, earlier.Keep)}
 }
 
 // longerExpiry is max for expiries, of which 0 is never.
@@ -90,6 +90,16 @@ func longerExpiry(a, b time.Duration) time.Duration {
 func (a *attempt) asked() terms {
 	offer := a.terms()
 	return *cmp.Or(a.Edited, &terms{offer.Holders, offer.Expires, offer.Keep})
+}
+
+// amended returns the periods that `expire` has given to the attempt, whose record is known, or to an upload whose
+// place it has taken.
+func (a *attempt) amended(known *record.Record) record.Amended {
+	asked := a.asked()
+	return record.Amended{
+		Expires: a.Amended.Expires || known.Amended.Expires || known.Expires != asked.Expires,
+		Keep:    a.Amended.Keep || known.Amended.Keep || known.Keep != asked.Keep,
+	}
 }
 
 // termsFor returns the terms that the command asks of the attempt a. A term is inherited only once, so an edit of the

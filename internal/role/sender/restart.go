@@ -32,19 +32,30 @@ func (s *send) keepTerms() {
 	}
 	s.asked = cmp.Or(s.asked, new(s.terms()))
 	s.setTerms(*s.asked)
-	now, then := s.termsFor(s.last.attempt), s.last.attempt.asked()
+	now, then, amended := s.termsFor(s.last.attempt), s.last.attempt.asked(), s.keptAmendments()
 	if now.Holders.Key() == then.Holders.Key() {
 		s.Holders = s.last.Holders
 	}
 	s.asked.Expires, s.asked.Keep = longerExpiry(s.Expires, now.Expires), max(s.Keep, now.Keep) // an inherited period only grows
 	s.Expires, s.Keep = s.asked.Expires, s.asked.Keep
-	if now.Expires == then.Expires && s.last.Expires != then.Expires {
+	if amended.Expires {
 		s.Expires = s.last.Expires
 	}
-	if now.Keep == then.Keep && s.last.Keep != then.Keep {
+	if amended.Keep {
 		s.Keep = s.last.Keep
 	}
 	s.badLoans = max(s.badLoans, s.last.attempt.BadLoans)
+}
+
+// keptAmendments returns the periods that a restart takes from an `expire` of the last delivery.
+func (s *send) keptAmendments() record.Amended {
+	if !s.restarts() {
+		return record.Amended{}
+	}
+	command := s.Options
+	command.setTerms(*s.asked)
+	now, then, amended := command.termsFor(s.last.attempt), s.last.attempt.asked(), s.last.attempt.amended(s.last.Record)
+	return record.Amended{Expires: amended.Expires && now.Expires == then.Expires, Keep: amended.Keep && now.Keep == then.Keep}
 }
 
 // giveWay cancels an unfinished upload. Its journal says so first, so that a rerun can tell that from a cancel by
