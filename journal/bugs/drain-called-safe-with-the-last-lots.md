@@ -1,9 +1,9 @@
 # A drain said "safe to delete its folder" while the relay had a delivery's last lots
 - Rows: A4
-- Scripts: drain-at-a-rest-skips-its-checks, withdrawn-group-drains-to-itself
-- Tests: TestADrainThatIsOrderedAsARestBeginsWaitsForMissingLots, TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself
+- Scripts: drain-at-a-rest-skips-its-checks, withdrawn-group-drains-to-itself, single-withdrawals-lose-a-delivery
+- Tests: TestADrainThatIsOrderedAsARestBeginsWaitsForMissingLots, TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself, TestNoSingleRelayIsWithdrawnBeforeItHasDrained, TestADrainedRelayIsWithdrawnHoweverManyAreAway
 - State: mended
-- Cost: an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing several volunteers at once needs `--undrained`
+- Cost: an outbound-only relay with lots now needs the record nodes to end a drain, as other relays did. A withdrawn relay with lots can't drain. Withdrawing any relay that has not drained needs `--undrained`, and so does any relay while the record nodes are not upgraded. One new call
 
 Found by a model that tested drains, in two ways.
 
@@ -13,6 +13,10 @@ Found by a model that tested drains, in two ways.
 
 `withdraw` had stranded those lots without a word. It now refuses to withdraw two or more volunteers who have not drained. We wanted to refuse only when a lot would really be stranded, but the operator's key may ask neither who holds a lot nor how many copies senders want. A withdrawal must stay possible against dishonest volunteers, hence the flag. The first version let the withdrawal pass if the roster showed no data. The script withdrew a moment after its send, before any relay had reported, and passed that check, so it is gone.
 
-Several single withdrawals in quick succession are not caught. They count among the k-1 holders that a delivery can lose.
+That guard let one volunteer pass, as one of the k-1 holders that a delivery can lose. Five single withdrawals in a row then lost a delivery.
 
 A model that tested the fix lost deliveries in two more ways. Our hint advised withdrawing one volunteer at a time whenever the status showed no repair, but the status lags by minutes. That advice is gone. And the check looked only at the roster, so a group whose relays were off passed for drained. It now counts the relays that are away, and all of the group's where the record nodes' list of those may be cut (TestAGroupThatIsAwayIsNotTakenForDrained).
+
+**The rule now has no exception:** no relay is withdrawn before it has drained, unless the operator says `--undrained`. Allowing one withdrawal in each period was weighed. It would guess how long repair takes, and one relay has the only copy of a send with `--copies 1`, or of a lot whose other holders are away.
+
+The list of absences has only 16 entries, so in a large network every drained relay would have been refused, and operators would have learned to give the flag always. The roster and that list were also read at two moments, between which a relay could return. The record nodes now answer for the invites in question, from their view and their departures at one moment. They remember 1,024 departures, so a relay that has been away for longer than those passes for drained.

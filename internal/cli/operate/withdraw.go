@@ -26,8 +26,8 @@ func withdrawCommand() *cobra.Command {
 		Long: `End an invite for good. INVITE is its serial, the start of that, or its name; the
 name of an invite key; or one volunteer of a group, such as club#7.
 
-A relay drops off the roster, and its lots are repaired from other copies.
-Nobody copies from it any more, so several volunteers must drain first.
+A relay drops off the roster, and nobody copies from it any more, so it must
+drain first. Give --undrained only if it is stolen, hostile or gone for good.
 A user can't send, change or cancel a delivery, or be named as a recipient.
 What it has handed off goes on, and its unfinished uploads are released.
 Its deputies can still read and cancel its deliveries, unless you void them.`,
@@ -35,7 +35,7 @@ Its deputies can still read and cancel its deliveries, unless you void them.`,
 	dir := authorityFlag(cmd)
 	unused := cmd.Flags().Bool("unused", false, "of a shared invite or an invite key: keep those who have joined")
 	void := cmd.Flags().Bool("void-deputies", false, "of one user: end its deputies too, as after a theft of its key")
-	undrained := cmd.Flags().Bool("undrained", false, "of several volunteers: withdraw them though deliveries may be lost with their relays")
+	undrained := cmd.Flags().Bool("undrained", false, "of relays that have not drained: withdraw them though deliveries may be lost")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		operator, err := authority.Open(*dir)
 		if err != nil {
@@ -85,12 +85,12 @@ func withdraw(ctx context.Context, operator *authority.Authority, which string, 
 	}
 	client := transport.NewUserClient(operator.Key, new(transport.Line), operator.Network)
 	defer client.Close()
-	if note.Count > 1 && !unused && !undrained {
-		if err := checkStranded(ctx, operator, client, note); err != nil {
+	records := quorum.New(operator.Network, operator.Key, client)
+	if !unused && !undrained {
+		if err := checkStranded(ctx, operator, records, note); err != nil {
 			return note, err
 		}
 	}
-	records := quorum.New(operator.Network, operator.Key, client)
 	if void { // first, so that no deputy whom a thief appointed outlasts the withdrawal
 		if err := records.VoidDeputies(ctx, serial); err != nil {
 			return note, err

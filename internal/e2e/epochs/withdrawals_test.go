@@ -137,7 +137,7 @@ func TestAWithdrawalEndsAllThatItNames(t *testing.T) {
 			relay := c.Start("bob relay run --dir ./relay")
 			c.Await("it is listed", time.Minute, func() bool { return c.Network().RelaysUp == 4 })
 			place := regexp.MustCompile(`club#\d+`).FindString(c.Do("operator network status --dir $net --json"))
-			c.Do("operator network withdraw --dir $net", place)
+			c.Do("operator network withdraw --dir $net --undrained", place)
 			c.Await("it is not listed", time.Minute, func() bool { return c.Network().RelaysUp == 3 })
 			relay.Kill()
 			c.Do("bob relay restore --dir ./restored --from ./backup")

@@ -29,13 +29,13 @@ func TestAnOperatorCanActOnWhatTheCommandsSay(t *testing.T) {
 				Serial    string
 				Count     int
 				Withdrawn bool
-			}](c, "operator network withdraw --dir $net", listed[1])
+			}](c, "operator network withdraw --dir $net --undrained", listed[1])
 			if !seat.Withdrawn || !strings.HasPrefix(seat.Serial, listed[1]) || seat.Count > 1 {
 				c.Fatalf("the withdrawal of %s gives %+v", listed[1], seat)
 			}
 		})
 		c.Case("doctor does not blame the firewall of a withdrawn relay", func(c console.Console) {
-			c.Do("operator network withdraw --dir $net volunteer-1")
+			c.Do("operator network withdraw --dir $net volunteer-1 --undrained")
 			c.Await("the relay knows", 10*time.Minute, func() bool {
 				return regexp.MustCompile("0 of 5.*withdrawn").MatchString(c.Try("relay-1 relay status --dir $relay-1").Stdout)
 			})

@@ -12,7 +12,7 @@ func TestDevUpResumesANetworkWithAWithdrawnRelay(t *testing.T) {
 	t.Parallel()
 	c := ct.Start(t, cluster.Options{Relays: 4})
 	op, dir := site{t, c.Operator()}, " --dir "+c.Dir
-	op.must("network withdraw volunteer-1" + dir)
+	op.must("network withdraw volunteer-1 --undrained" + dir)
 	op.must("dev down" + dir)
 	op.must("dev up" + dir)
 	path, want := ct.Package(t, 0, 1000, 1)

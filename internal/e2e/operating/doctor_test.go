@@ -22,7 +22,7 @@ func TestDoctorFailsAWithdrawnRelayAtRest(t *testing.T) {
 		c.Do("relay-0 relay set --dir $relay-0 --hours", later(2*time.Hour)+"-"+later(8*time.Hour))
 		ct.Check(c, c.Relays()[0].Start())
 		c.Await("it rests", time.Minute, func() bool { return strings.Contains(c.Try("relay-0 relay status --dir $relay-0").Stdout, "resting") })
-		c.Do("operator network withdraw --dir $net volunteer-0")
+		c.Do("operator network withdraw --dir $net volunteer-0 --undrained")
 		time.Sleep(time.Minute) // after which the record nodes no longer show it the roster
 		ct.Fails(c, c.Try("relay-0 doctor --dir $relay-0"), 1, "record nodes")
 		ct.Check(c, os.Remove(follow.CacheOf(ct.Must(nodedir.Inspect(c.Relays()[0].Dir))(c)))) // a backup has no roster

@@ -139,7 +139,7 @@ func TestOperatorsSetUpANetworkByHand(t *testing.T) {
 	awaitPage(t, op.serve("record run --dir record0 --metrics 127.0.0.1:0"), "/healthz", http.StatusOK, "ok")
 	records[1].Kill()
 
-	op.must("network withdraw --dir net v0")
+	op.must("network withdraw --dir net v0 --undrained")
 	op.awaitOutput("network status --dir net", "4 up")
 	op.awaitOutput("relay status --dir relay0", "withdrawn")
 	awaitPage(t, relays[0], "/healthz", http.StatusServiceUnavailable, "withdrawn")

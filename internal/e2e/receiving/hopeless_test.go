@@ -32,7 +32,7 @@ func endsAsLost(c console.Console, id string) {
 func TestAReceiveOfLostDataWaitsForNoRelayThatHasLeftForGood(t *testing.T) {
 	t.Parallel()
 	for name, leave := range map[string]func(console.Console){
-		"withdrawn": func(c console.Console) { c.Do("operator network withdraw --dir $net volunteer-3") },
+		"withdrawn": func(c console.Console) { c.Do("operator network withdraw --dir $net volunteer-3 --undrained") },
 		"drained":   func(c console.Console) { c.Do("relay-3 relay drain --dir $relay-3 --timeout 60s") },
 		"drained while it rests": func(c console.Console) {
 			c.Shut(c.Node("relay-3"))
@@ -64,7 +64,7 @@ func TestAReceiveOfLostDataWaitsForNoRelayThatHasLeftForGood(t *testing.T) {
 			c.Restart(c.Relays()[0])
 			c.Await("four hold it", time.Minute, func() bool { return len(c.Custody("alice", id).Holders) == 4 })
 			ct.Must(c.AddRelays(c.Context(), 1))(c)
-			c.Do("operator network withdraw --dir $net volunteer-4")
+			c.Do("operator network withdraw --dir $net volunteer-4 --undrained")
 			c.Spoil(console.Lots(c.Relays()[:3]...), func(lot []byte) { ct.Must(rand.Read(lot[3*4096:]))(c) })
 			for _, lot := range console.Lots(fourth...) {
 				ct.Check(c, os.Remove(lot))

@@ -37,7 +37,7 @@ func TestTheLotsOfWithdrawnHoldersAreRepairedFirst(t *testing.T) {
 		added := ct.Must(o.AddRelays(t.Context(), 2))(t)
 		time.Sleep(65 * time.Second) // a record node that has just started is not believed about who is missing
 		for _, volunteer := range []string{"volunteer-0", "volunteer-1"} {
-			ct.Check(t, o.Operator().Run(t.Context(), "network", "withdraw", "--dir", o.Dir, volunteer).Err())
+			ct.Check(t, o.Operator().Run(t.Context(), "network", "withdraw", "--dir", o.Dir, volunteer, "--undrained").Err())
 		}
 		time.Sleep(10 * time.Second)
 		ct.Eventually(t, 230*time.Second, func() error {

@@ -141,7 +141,7 @@ func TestVolunteersShareAnInviteKeysInviteUpToItsCount(t *testing.T) {
 	g.awaitVolunteers(8, 7, stepTimeout)
 	g.refusesVolunteer(club, "all 6 places")
 
-	g.run("network", "withdraw", "--dir", g.dir, "club#2")
+	g.run("network", "withdraw", "--dir", g.dir, "club#2", "--undrained")
 	g.run("network", "withdraw", "--dir", g.dir, "ana", "--unused")
 	g.refusesVolunteer(ana, "all 3 places")
 	if names := g.awaitVolunteers(7, 6, stepTimeout); slices.Contains(names, "guild/club#2") {
@@ -200,7 +200,7 @@ func TestWithdrawingAKeyEndsAllThatItEverBroughtIn(t *testing.T) {
 
 	twice := g.try("network", "withdraw", "--dir", g.Dir, "guild")
 	ct.Fails(t, twice, 2, "names 2 invites")
-	g.run("network", "withdraw", "--dir", g.Dir, regexp.MustCompile(`[0-9a-f]{32}`).FindString(twice.Stderr))
+	g.run("network", "withdraw", "--dir", g.Dir, regexp.MustCompile(`[0-9a-f]{32}`).FindString(twice.Stderr), "--undrained")
 	g.awaitVolunteers(0, 0, stepTimeout)
 }
 

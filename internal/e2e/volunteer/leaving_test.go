@@ -21,7 +21,7 @@ func TestADrainEndsThoughItsRelayIsNotAsItWas(t *testing.T) {
 			c.Do("relay-0 relay drain --dir $relay-0 --timeout 15s")
 		})
 		c.Case("its volunteer is withdrawn", func(c console.Console) {
-			c.Do("operator network withdraw --dir $net volunteer-3")
+			c.Do("operator network withdraw --dir $net volunteer-3 --undrained")
 			time.Sleep(50 * time.Second)
 			c.Do("relay-3 relay drain --dir $relay-3 --timeout 45s")
 		})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
@@ -15,7 +16,7 @@ func TestAGroupIsNotWithdrawnUnwarnedAndDoesNotDrainToItself(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
 		defer startClub(c)()
 		c.Send("film", 1e6, "--to bob --copies 2")
-		ct.Fails(c, c.Try("operator network withdraw --dir $net club"), 2, "4 volunteers", "drain")
+		ct.Fails(c, c.Try("operator network withdraw --dir $net club"), 2, "4 relays", "drain")
 		console.Equal(c, "the relays that are up", c.Network().RelaysUp, 7)
 
 		c.Do("operator network withdraw --dir $net club --undrained")
@@ -28,7 +29,7 @@ func TestAGroupThatIsAwayIsNotTakenForDrained(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 6}, func(c console.Console) {
 		startClub(c)()
 		c.Await("the club has left the roster", 10*time.Minute, func() bool { return c.Network().RelaysUp == 6 })
-		ct.Fails(c, c.Try("operator network withdraw --dir $net club"), 2, "4 volunteers")
+		ct.Fails(c, c.Try("operator network withdraw --dir $net club"), 2, "4 relays")
 	})
 }
 
@@ -40,6 +41,35 @@ func TestAGroupThatHasDrainedIsWithdrawn(t *testing.T) {
 		}
 		time.Sleep(3 * time.Minute)
 		c.Do("operator network withdraw --dir $net club")
+	})
+}
+
+// Single withdrawals in a row can take a lot's copies faster than repair replaces them.
+func TestNoSingleRelayIsWithdrawnBeforeItHasDrained(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 4}, func(c console.Console) {
+		defer startClub(c)()
+		c.Send("film", 1e6, "--to bob")
+		for _, one := range []string{"club#1", "volunteer-0"} {
+			ct.Fails(c, c.Try("operator network withdraw --dir $net", one), 2, "1 relay of "+one, "--undrained")
+		}
+		c.Do("operator relay drain --dir", c.Relays()[0].Dir)
+		c.Do("operator network withdraw --dir $net volunteer-0")
+		c.Do("operator network withdraw --dir $net club#1 --undrained")
+		c.Do("operator network withdraw --dir $net club#1")
+		c.Do("operator network invite --dir $net --relay unused")
+		c.Do("operator network withdraw --dir $net unused")
+	})
+}
+
+func TestADrainedRelayIsWithdrawnHoweverManyAreAway(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: wire.MaxAbsences + 5}, func(c console.Console) {
+		c.Do("operator relay drain --dir", c.Relays()[0].Dir)
+		c.Shut(c.Relays()[1])
+		time.Sleep(3 * time.Minute)
+		c.Shut(c.Relays()[5:]...)
+		time.Sleep(3 * time.Minute)
+		ct.Fails(c, c.Try("operator network withdraw --dir $net volunteer-1"), 2, "1 relay")
+		c.Do("operator network withdraw --dir $net volunteer-0")
 	})
 }
 

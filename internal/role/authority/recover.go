@@ -355,8 +355,11 @@ func (r roll) mark(n Issued, void bool) Issued {
 // OpenSeats returns the numbers of the seats that a withdrawal of n has yet to end, as of [Authority.Consult].
 func (a *Authority) OpenSeats(n Issued) []int { return a.roll.open(n) }
 
-// RelaySeats returns the serials of the relays that have joined by n, and are not withdrawn.
-func (a *Authority) RelaySeats(n Issued) (serials []network.Serial) {
+// Relays returns the serials of the relays that have joined by n, and are not withdrawn.
+func (a *Authority) Relays(n Issued) (serials []network.Serial) {
+	if j := a.roll[n.Serial]; n.Count == 0 && j.Role == network.Relay && !j.Withdrawn {
+		return []network.Serial{j.Serial}
+	}
 	for _, seat := range a.roll.open(n) {
 		if j := a.roll[n.Seat(seat-n.First)]; j.Spent() && j.Role == network.Relay {
 			serials = append(serials, j.Serial)

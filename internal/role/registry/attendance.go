@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/codec"
 	"baton/internal/core/identity"
+	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
@@ -43,6 +45,23 @@ func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed 
 	})
 	away.Cut(wire.MaxAbsences)
 	return away, nil
+}
+
+// undrained serves [wire.Undrained].
+func (s *Service) undrained(_ context.Context, from identity.ID, asked codec.List[network.Serial]) (codec.List[network.Serial], error) {
+	if err := s.config.Members.Insider(from); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	holds := map[network.Serial]bool{}
+	for _, left := range s.departures.Latest {
+		holds[left.Serial] = true
+	}
+	for id, relay := range s.ledger.View() {
+		holds[relay.Serial] = !s.members[id].drained
+	}
+	return slices.DeleteFunc(asked, func(serial network.Serial) bool { return !holds[serial] }), nil
 }
 
 // learnDepartures takes from the other nodes what a new, empty or old disk lacks. It asks a second

@@ -133,6 +133,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 	})
 	transport.Handle(mux, wire.Clock, follow.TellTime)
 	transport.Handle(mux, wire.AttendanceWithin, s.attendanceWithin)
+	transport.Handle(mux, wire.Undrained, s.undrained)
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))

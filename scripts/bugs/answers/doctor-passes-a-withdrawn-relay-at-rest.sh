@@ -8,6 +8,6 @@ start() { $B ${1%-*} run --dir $N/$1 "${@:2}" >>$N/$1/node.log 2>&1 & echo $! >$
 $B dev up --dir $N --relays 3 >/dev/null || exit 2; stop relay-0
 from='+2 hours'; [ -n "$CONTROL" ] && from='-2 hours'
 $B relay set --dir $N/relay-0 --hours $(date -d "$from" +%T)-$(date -d '+8 hours' +%T) >/dev/null || exit 2
-start relay-0; sleep 3; $B network withdraw --dir $N volunteer-0 >/dev/null || exit 2; sleep 3
+start relay-0; sleep 3; $B network withdraw --dir $N volunteer-0 --undrained >/dev/null || exit 2; sleep 3
 $B doctor --dir $N/relay-0 >said 2>&1; code=$?; grep -v ^ok said; grep -q '^ok *process' said || exit 2
 echo "the relay is withdrawn for good, and doctor exits $code"; [ $code = 1 ]
