@@ -76,15 +76,15 @@ vouch that all who get the invite are different people.`,
 			return fault.Usage.Errorf("--expires must be above zero")
 		}
 		terms.Expires = operator.Now().Add(time.Duration(validity)).Unix()
-		if err := operator.SkipTaken(cmd.Context()); err != nil {
-			return err
-		}
-		if terms.Apart {
-			if err := operator.LearnGroup(cmd.Context(), name); err != nil {
-				return err
+		var token network.Token
+		note, err := program.Track(cmd, program.Query, func(ctx context.Context, _ *progress.Tracker) (note authority.Issued, err error) {
+			if operator.Numbers(terms) {
+				token, note, err = operator.InviteNumbered(ctx, terms, name)
+			} else {
+				token, note, err = operator.Invite(terms, name)
 			}
-		}
-		token, note, err := operator.Invite(terms, name)
+			return note, err
+		})
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,6 @@ type Authority struct {
 	Delegate bool // the folder is an invite key's, and Key is that
 
 	keys  map[identity.ID]*identity.Key
-	taken int           // an invite key's seats, up to the last that the network has given
 	ahead time.Duration // this machine's clock, of the record nodes'
 	roll  roll
 	read  map[network.Serial]bool // the invites that were asked for

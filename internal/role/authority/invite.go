@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/wire"
 	"baton/internal/remote/quorum"
 )
 
@@ -29,25 +27,23 @@ func InitInviter(dir string, n *network.Network) (identity.ID, error) {
 	return key.ID(), create(dir, inviterFile, key, n)
 }
 
-// Invite signs terms for the user or volunteer with name, and notes that. It gives them a
-// new serial, or an inviter's next seats. An inviter's limits are the defaults.
+// Invite signs terms for the user or volunteer with name, and notes that. It gives them a new serial.
+// Where [Authority.Numbers] is true, use [Authority.InviteNumbered].
 func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Issued, error) {
+	token, note, err := a.sign(terms, name)
+	if err != nil {
+		return network.Token{}, Issued{}, err
+	}
+	return token, note, a.Note(note)
+}
+
+// sign returns an invite and its note. An inviter's limits are the defaults.
+func (a *Authority) sign(terms network.Invite, name string) (network.Token, Issued, error) {
 	terms.Issuer = a.Key.ID()
 	rand.Read(terms.Serial[:])
 	terms.Serial = terms.Serial.FromCopy() // an older copy may take this folder's place, and can't tell
 	err := a.CheckRoot()
 	inviter, named := a.Network.Inviter(terms.Issuer)
-	if named || terms.Apart {
-		unlock, err := lock(a.Dir, "`baton network invite`")
-		if err != nil {
-			return network.Token{}, Issued{}, err
-		}
-		defer unlock()
-		// A group's volunteers are numbered on, so that no two have one name.
-		if terms.First, err = a.nextSeat(func(note Issued) bool { return named || note.Name == name }); err != nil {
-			return network.Token{}, Issued{}, err
-		}
-	}
 	if named {
 		name, err = delegate(inviter, &terms, name, a.Now())
 	} else if terms.First+terms.Seats > network.MaxSeats {
@@ -78,71 +74,7 @@ func (a *Authority) Invite(terms network.Invite, name string) (network.Token, Is
 		note.Seats = Seats{Family: note.Serial, First: terms.First, Count: terms.Seats}
 		note.Serial = note.listed()
 	}
-	return token, note, a.Note(note)
-}
-
-// nextSeat returns the one after the seats of some notes.
-func (a *Authority) nextSeat(counts func(Issued) bool) (int, error) {
-	next := a.taken
-	notes, err := a.Invites()
-	for _, note := range notes {
-		if counts(note) {
-			next = max(next, note.First+note.Count)
-		}
-	}
-	return next, err
-}
-
-// SkipTaken has an invite key's next invite begin after the seats that are taken or closed, if the network can be
-// reached. A folder from a backup has no note of the latest. It fails only if the network has withdrawn the key.
-func (a *Authority) SkipTaken(ctx context.Context) error {
-	inviter, named := a.Network.Inviter(a.Key.ID())
-	if !named {
-		return nil
-	}
-	client := transport.NewUserClient(a.Key, new(transport.Line), a.Network)
-	defer client.Close()
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	records := quorum.New(a.Network, a.Key, client)
-	first, _ := a.nextSeat(func(Issued) bool { return true }) // Invite reports the error
-	for a.taken = first; first < inviter.Count; first += wire.SeatWindow {
-		count := min(wire.SeatWindow, inviter.Count-first)
-		free, err := records.FreeSeats(ctx, inviter.Serial, first, count)
-		if err != nil {
-			break
-		}
-		for seat := first; seat < first+count; seat++ {
-			if !slices.Contains(free, seat) {
-				a.taken = seat + 1
-			}
-		}
-	}
-	for ; a.taken < inviter.Count; a.taken++ {
-		closed, err := records.JoinedBy(ctx, []network.Serial{inviter.Serial.Seat(network.Whole(a.taken))})
-		if errors.Is(err, quorum.ErrRefused) && (inviter.Expires == 0 || a.Now().Unix() < inviter.Expires) {
-			return fault.Usage.Errorf("the invite key %q can't invite: %w", inviter.Name, err)
-		} else if err != nil || len(closed) == 0 {
-			break
-		}
-	}
-	return nil
-}
-
-// LearnGroup notes the members of a group of volunteers whom another folder has invited, so that no name is given
-// twice. Offline it goes by the notes, and fails for a spare's or a restored folder, which lacks some.
-func (a *Authority) LearnGroup(ctx context.Context, group string) error {
-	if a.Key.ID() != a.Network.Root() { // an invite key numbers its volunteers by its own seats
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	err := a.noteLabelled(ctx, []wire.Label{wire.Named(group)})
-	if _, noOrigin := os.Stat(a.originPath()); err == nil || noOrigin == nil {
-		return nil
-	}
-	return fault.WithHint(fault.Later.Errorf("this folder may not know which names of the group %q are given: %w", group, err),
-		"run this where the record nodes can be reached")
+	return token, note, nil
 }
 
 // CheckAllowable refuses an invite key that is withdrawn, which no epoch brings back. Offline it goes by the notes.

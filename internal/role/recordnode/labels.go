@@ -51,16 +51,21 @@ func (s *store) labelMembers(ctx context.Context) error {
 	return s.updateAll(ctx, writes)
 }
 
-func (n *node) joinedWith(ctx context.Context, from identity.ID, label wire.Label) (codec.List[wire.Joined], error) {
-	if n.store.surveyed() < labelled {
+// withLabel returns the serials of the members with a label.
+func (s *store) withLabel(label wire.Label) ([]network.Serial, error) {
+	if s.surveyed() < labelled {
 		return nil, wire.Unavailable.Refuse("the record node is still indexing its members")
 	}
-	serials, err := query(n.store, func(tx *bolt.Tx) (serials []network.Serial, _ error) {
+	return query(s, func(tx *bolt.Tx) (serials []network.Serial, _ error) {
 		for serial := range scan(tx.Bucket(labelsBucket), label[:], nil) {
 			serials = append(serials, network.Serial(serial))
 		}
 		return serials, nil
 	})
+}
+
+func (n *node) joinedWith(ctx context.Context, from identity.ID, label wire.Label) (codec.List[wire.Joined], error) {
+	serials, err := n.store.withLabel(label)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 	case holder == member && n.isClosed(invite) && !n.store.isSpent(serial): // a join that failed keeps no place
 		return noPlace(invite)
 	case holder == member:
-		return n.checkTerms(membership)
+		return cmp.Or(n.checkTerms(membership), n.store.checkVolunteer(membership))
 	case holder != identity.ID{} || n.registry.ClaimedByAnother(serial, member):
 		return errSpent
 	case n.store.isWithdrawn(invite.Serial):
@@ -67,8 +67,13 @@ func (n *node) claim(ctx context.Context, membership network.Membership, member 
 	case invite.Expired(time.Now()):
 		return wire.Conflict.Refuse("the invite expired unused at " + time.Unix(invite.Expires, 0).UTC().Format("2006-01-02 15:04 MST") + "; ask for a new one")
 	}
+	if err := n.store.checkVolunteer(membership); err != nil {
+		return err
+	}
 	return n.store.update(ctx, func(t *txn) error {
-		if t.claim(serial, member) != member {
+		if err := t.claimVolunteer(membership.Terms(), member); err != nil {
+			return err
+		} else if t.claim(serial, member) != member {
 			return errSpent
 		}
 		return nil
