@@ -26,7 +26,7 @@ func (c *Client) CountUndrained(ctx context.Context, invites []network.Serial) (
 			},
 		})
 		if err != nil {
-			return 0, err
+			return 0, needsUpgrade(err, "list of the relays that have not drained")
 		}
 		undrained += len(slices.DeleteFunc(witnesses, func(nodes int) bool { return nodes <= c.net.Faulty }))
 	}
