@@ -96,7 +96,7 @@ func (d *Dest) refuseUnproved(ctx context.Context, found findings, uncompared bo
 	}
 	heading := "these are in the way, and nothing was changed"
 	if d.consent.Update && !refusal.Blocked {
-		heading = "these are in the way and can't be shown to be an earlier version's, so nothing was changed"
+		heading = "these are in the way and can't be shown to be another version's, so nothing was changed"
 	}
 	conflicts := problems.Err(heading)
 	extra, err := d.foreignFiles(ctx, found)

@@ -100,8 +100,8 @@ func (u *updater) finish(ctx context.Context, warn *warner) error {
 	} else if u.plan.lacksTree(u.dirPath) {
 		warn.once(treeGone, u.shown(top))
 		return u.drop()
-	} else if !u.untakenFrom(0) && u.isRestored(ctx) { // what had moved is gone, so the other steps would only mix it
-		return u.drop()
+	} else if u.isTurnedBack(ctx) {
+		return u.retreat(ctx, warn)
 	}
 	if err := u.mark(sealedMark); err != nil {
 		return err
@@ -148,24 +148,6 @@ func (u *updater) untakenFrom(n int) bool {
 	for ; n < len(u.steps); n++ {
 		if aside, err := u.exists(u.aside(n)); aside || err != nil || u.hasMoved(n) {
 			return false
-		}
-	}
-	return true
-}
-
-// isRestored reports whether every path of the plan can be shown to be as it was before the update.
-func (u *updater) isRestored(ctx context.Context) bool {
-	for _, s := range u.steps {
-		if s.Old == nil {
-			if there, err := u.exists(s.Name.local()); there || err != nil {
-				return false
-			}
-		} else if old, _ := u.holds(ctx, storedName.local, byBytes, []item{{Name: s.Name, State: *s.Old}}); !old {
-			return false
-		} else if !s.Old.Summed && len(s.New) > 0 { // the new file may have the same size and time
-			if placed, err := u.holds(ctx, storedName.local, byBytes, s.New); placed || err != nil {
-				return false
-			}
 		}
 	}
 	return true

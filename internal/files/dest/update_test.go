@@ -210,6 +210,57 @@ func TestAStoppedUpdateLeavesARestoredFolderAlone(t *testing.T) {
 	expect(t, out, v2.files)
 }
 
+func TestAStoppedUpdateEndsAsOneVersionWhateverIsCopiedBack(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2))
+			v1 := pack(t, revise(random, nil))
+			v2 := pack(t, revise(random, v1.files))
+			for at, struck := int64(1), true; struck; at++ {
+				some := maps.Clone(v1.files)
+				for _, name := range reelNames {
+					if random.IntN(2) == 0 {
+						delete(some, name)
+					}
+				}
+				for _, backup := range []files{v1.files, some} {
+					out := treetest.Write(t, t.TempDir(), v1.files)
+					if struck = stopUpdate(t, out, v1, v2, "kill", at); len(StoppedUpdates(out)) == 0 {
+						break
+					}
+					treetest.Write(t, out, backup)
+					FinishUpdates(t.Context(), out, func(string) {})
+					if has := filmIn(t, out); !maps.Equal(has, filmIn(t, v1.dir)) && !maps.Equal(has, filmIn(t, v2.dir)) {
+						t.Fatalf("after call %d and a copy of %v the folder has %v, between %v and %v", at, backup, has, v1.files, v2.files)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAStoppedUpdateLeavesABackupThatWasCopiedOverIt(t *testing.T) {
+	v1, v2 := pack(t, files{"film/b": "1", "film/cut": "1", "film/z": "1"}), pack(t, files{"film/added": "22", "film/b": "22", "film/z": "22"})
+	for _, next := range []string{"film/b", "film/z"} {
+		out := treetest.Write(t, t.TempDir(), v1.files)
+		_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt(next))
+		refused(t, err, "film")
+		treetest.Write(t, out, v1.files)
+		FinishUpdates(t.Context(), out, func(string) {})
+		expect(t, filepath.Join(out, "film"), filmIn(t, v1.dir))
+		v2.mustReceive(t, out, v2.over(v1), newHasty())
+		expect(t, out, v2.files)
+	}
+}
+
+func TestAStoppedUpdateLeavesAFolderThatWasRestoredAndEdited(t *testing.T) {
+	out, v1, _ := halfUpdate(t)
+	treetest.Write(t, treetest.Write(t, out, v1.files), files{"film/z": "mine"})
+	FinishUpdates(t.Context(), out, func(string) {})
+	expect(t, filepath.Join(out, "film"), files{"a": "1", "b": "1", "cut": "1", "z": "mine"})
+}
+
 func TestAStoppedUpdateWaitsForAFolderThatIsSetAside(t *testing.T) {
 	out, _, v2 := halfUpdate(t)
 	film := filepath.Join(out, "film")

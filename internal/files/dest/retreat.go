@@ -1,0 +1,82 @@
+package dest
+
+// A user may restore files after an update was stopped. The remaining steps would then mix two versions, and so the
+// others are taken back instead.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"baton/internal/core/fault"
+)
+
+// isTurnedBack reports whether the update has lost a new file, which is gone or has given way to the old one, or
+// whether all that it had set aside is there again.
+func (u *updater) isTurnedBack(ctx context.Context) bool {
+	begun := false
+	for n, s := range u.steps {
+		if there, err := u.exists(s.Name.local()); err == nil && u.hasMoved(n) && (!there || u.holdsOld(ctx, s)) {
+			return true
+		}
+		aside, _ := u.exists(u.aside(n)) // the step itself says what is wrong
+		begun = begun || aside
+	}
+	return begun && !slices.ContainsFunc(u.steps, func(s step) bool { return s.Old != nil && !u.holdsOld(ctx, s) })
+}
+
+// holdsOld reports whether the path of a step can be shown to hold what was to give way.
+func (u *updater) holdsOld(ctx context.Context, s step) bool {
+	if s.Old == nil {
+		return false
+	}
+	old, _ := u.holds(ctx, storedName.local, byBytes, []item{{Name: s.Name, State: *s.Old}})
+	if !old || s.Old.Summed || len(s.New) == 0 {
+		return old
+	}
+	placed, err := u.holds(ctx, storedName.local, byBytes, s.New) // the new file may have the same size and time
+	return !placed && err == nil
+}
+
+// retreat takes back every step, except where a path has become the user's. It then drops the plan.
+func (u *updater) retreat(ctx context.Context, warn *warner) error {
+	for n, s := range slices.Backward(u.steps) {
+		if err := u.takeBack(ctx, n); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, syscall.ENOTDIR) {
+			return fault.Local.Wrap(moveFailure(u.volume, "restore", u.shown(s.Name), err))
+		}
+	}
+	if err := u.syncSteps(ctx); err != nil {
+		return err
+	}
+	warn.once("an update of this had been stopped halfway, and was taken back, since files have been restored or removed meanwhile", u.shown(u.plan.Top))
+	return u.drop()
+}
+
+// takeBack returns the new files of step n to the stage if they are unchanged, and the old ones to a name that is free.
+func (u *updater) takeBack(ctx context.Context, n int) error {
+	s := u.steps[n]
+	move := func(from, to string) error {
+		if err := u.dir.MkdirAll(filepath.Dir(to), 0o777); err != nil {
+			return err
+		}
+		return u.rename(ctx, s, from, to)
+	}
+	if u.hasMoved(n) {
+		ours, err := u.holds(ctx, storedName.local, byBytes, s.New)
+		if ours {
+			err = move(s.Name.local(), u.staged(s.Name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if taken, err := u.exists(s.Name.local()); taken || err != nil {
+		return err
+	} else if aside, err := u.exists(u.aside(n)); !aside {
+		return err
+	}
+	return move(u.aside(n), s.Name.local())
+}
