@@ -202,3 +202,20 @@ func TestGoingBackToTheFirstVersionKeepsAnEdit(t *testing.T) {
 		s.run(s.bob, []string{"check", v1.id, mine})
 	})
 }
+
+func TestGoingBackPastAMissedVersionKeepsAnEdit(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob,carol"), s.TempDir()
+		s.render(frame(4))
+		v2 := s.send("--replaces", v1.id, "--to", "carol")
+		s.render(frame(5))
+		mine := s.receive(s.bob, s.send("--replaces", v2.id, "--to", "bob,carol").id, out).Path
+		s.write(filepath.Join(mine, frame(6)), "mine")
+		before, back := s.files(mine), []string{"receive", v1.id, "--out", out, "--overwrite"}
+		ct.Fails(s, s.bob.Run(s.Context(), back...), 5, frame(6), "--replace")
+		ct.Fails(s, s.carol.Run(s.Context(), back...), 5, frame(6), "--replace") // her home has received nothing
+		equal(s, "a refusal leaves the folder as it was", maps.Equal(before, s.files(mine)), true)
+		s.run(s.bob, append(back, "--replace", frame(6)))
+		s.run(s.bob, []string{"check", v1.id, mine})
+	})
+}

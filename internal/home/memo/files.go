@@ -1,7 +1,10 @@
 package memo
 
 import (
+	"os"
+
 	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/listing"
 	"baton/internal/home"
 )
@@ -19,4 +22,15 @@ func ReadFiles(h *home.Home, id delivery.ID) (*listing.Listing, error) {
 		return nil, err
 	}
 	return listing.Decode(encoded)
+}
+
+// All returns the deliveries of which the home has a memo. It must have opened one.
+func All(h *home.Home) (ids []delivery.ID, _ error) {
+	folders, err := os.ReadDir(h.WorkPath(Kind, ""))
+	for _, folder := range folders {
+		if id, err := delivery.ParseID(folder.Name()); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids, fault.Local.Wrap(err)
 }

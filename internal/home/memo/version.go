@@ -1,12 +1,16 @@
 package memo
 
 import (
+	"slices"
+
 	"baton/internal/core/codec"
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/listing"
 	"baton/internal/core/patch"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
+	"baton/internal/home"
 )
 
 type fileHash struct {
@@ -23,6 +27,22 @@ func (m *Memo) CutHashes() map[int]digest.Hash {
 		hashes[file.Entry] = file.Hash
 	}
 	return hashes
+}
+
+// NoteLater notes in the memo of a first version that the home receives a later one. The first one's record does not
+// say so if that send was stopped just after its handoff.
+func NoteLater(h *home.Home, first, later delivery.ID) error {
+	m, err := Open(h, first)
+	if known := m.Later(); err == nil && !slices.Contains(known, later) {
+		return m.keep("later", codec.Encode(append(known, later)))
+	}
+	return err
+}
+
+// Later returns the deliveries that [NoteLater] has noted. Any sender may have named this one as an earlier version.
+func (m *Memo) Later() []delivery.ID {
+	ids, _ := codec.Decode[[]delivery.ID](m.read("later", record.MaxAttachmentBytes)) // a missing file gives none
+	return ids
 }
 
 // Index returns what the sender knows of the delivery's pieces, or nil.

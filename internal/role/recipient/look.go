@@ -144,7 +144,7 @@ func Rehearse(ctx context.Context, opts Options, trial Trial) error {
 	}
 	defer (&session{Options: opts}).localPhase(ctx, "trying the destination")()
 	known := slices.ContainsFunc(trial.Lineage.Earlier(), func(id delivery.ID) bool { return memo.Files(opts.Home, id) != nil })
-	if trial.Lineage.Version != nil && !known { // no file can be shown to be an earlier version's
+	if isOneOfSeveral(trial.Lineage) && !known { // no file can be shown to be an earlier version's
 		opts.Consent = opts.Consent.ForUpdate()
 	}
 	err = dest.Try(ctx, opts.Out, list, dest.Options{Tag: opts.Delivery.String(), Consent: opts.Consent, Only: only})

@@ -13,6 +13,7 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 	"baton/internal/core/patch"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
@@ -50,8 +51,13 @@ func (s *session) warnIfReplaced() {
 // target returns the path that the package gets.
 func (r *reception) target() string { return filepath.Join(r.Out, r.pkg.listing.Name) }
 
-// isUpdate reports whether the delivery is a later version, or a first one to which the user goes back.
-func (r *reception) isUpdate() bool { return r.wholeRecord().Version != nil || len(r.later) > 0 }
+// isOneOfSeveral reports whether the record says that a delivery has other versions.
+func isOneOfSeveral(l record.Lineage) bool { return l.Version != nil || l.Replaced() }
+
+// isUpdate reports whether the delivery has other versions. The folder may hold one that this home has never seen.
+func (r *reception) isUpdate() bool {
+	return isOneOfSeveral(r.wholeRecord().Lineage) || len(r.later) > 0
+}
 
 // findSeries sets r.earlier and r.series for an update.
 func (r *reception) findSeries(ctx context.Context) error {
@@ -61,6 +67,9 @@ func (r *reception) findSeries(ctx context.Context) error {
 	ids, err := r.earlierIDs(ctx)
 	if err != nil {
 		return err
+	}
+	if len(ids) > 0 {
+		_ = memo.NoteLater(r.Home, ids[len(ids)-1], r.Delivery) // a full disk under the home must not fail the receive
 	}
 	_, absent := os.Lstat(r.target())
 	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete}
@@ -90,11 +99,21 @@ func (r *reception) findSeries(ctx context.Context) error {
 }
 
 func (r *reception) findLater(ctx context.Context) error {
-	rec := r.wholeRecord()
-	if len(rec.Successors) == 0 {
+	rec, noted := r.wholeRecord(), r.pkg.memo.Later()
+	if len(rec.Successors)+len(noted) == 0 {
 		return nil
 	}
-	all, err := progress.Await(ctx, r.Progress, func() ([]*record.Record, error) { return r.Records.Series(ctx, rec) })
+	series := func(more ...delivery.ID) ([]*record.Record, error) {
+		return progress.Await(ctx, r.Progress, func() ([]*record.Record, error) { return r.Records.Series(ctx, rec, more...) })
+	}
+	all, err := series(noted...)
+	if err != nil {
+		return err
+	}
+	more, err := r.beyondMissed(ctx, all)
+	if len(more) > 0 {
+		all, err = series(append(more, noted...)...)
+	}
 	for _, other := range slices.Backward(all) {
 		if other.ID == rec.ID {
 			break
@@ -103,6 +122,49 @@ func (r *reception) findLater(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// beyondMissed returns the home's deliveries that follow a version which the user may not read, if they can help to
+// prove a file. None of the known versions names them.
+func (r *reception) beyondMissed(ctx context.Context, known []*record.Record) (found []delivery.ID, _ error) {
+	missed := map[delivery.ID]bool{}
+	for _, rec := range known {
+		delete(missed, rec.ID)
+		for _, id := range rec.Successors {
+			missed[id] = true
+		}
+	}
+	if len(missed) == 0 || !r.Consent.ReplacesAny() {
+		return nil, nil
+	}
+	ids, err := memo.All(r.Home)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		if r.Progress.Advance(0); !sharesAFile(memo.Files(r.Home, id), r.pkg.listing) {
+			continue
+		}
+		if rec, err := r.readVersion(ctx, id); err != nil {
+			return nil, err
+		} else if rec != nil && slices.ContainsFunc(rec.Earlier(), func(id delivery.ID) bool { return missed[id] }) {
+			found = append(found, id)
+		}
+	}
+	return found, nil
+}
+
+// sharesAFile reports whether l, which may be nil, has a file or symlink at a path of another listing.
+func sharesAFile(l, other *listing.Listing) bool {
+	if l == nil {
+		return false
+	}
+	for i, at := range l.Counterparts(other) {
+		if at >= 0 && l.Entries[i].Kind != listing.Folder {
+			return true
+		}
+	}
+	return false
 }
 
 // earlierIDs returns the versions before this one, the latest first. A record names only so many, and so the oldest
@@ -184,7 +246,7 @@ func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 	case r.isPartOfChanges() && len(way.Entries) > 0:
 		return fault.WithHint(err, "this version carries only changes, and its other files may need these as they are: receive all of it with --overwrite, or this part into another folder")
 	case !r.Consent.Update:
-		return fault.WithHint(err, "if that is an earlier version, add --overwrite to turn it into this one; or receive into another folder")
+		return fault.WithHint(err, "if that is another version, add --overwrite to turn it into this one; or receive into another folder")
 	}
 	const yours = "they may be your own: move them away, or give up each with --replace PATH, and run the same command again"
 	check := func(id delivery.ID) string {
@@ -192,7 +254,7 @@ func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 	}
 	signed := r.latestSigned(ctx)
 	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return signed != nil && e.ID == signed.ID }); {
-	case signed == nil && len(r.earlier)+len(r.later) == 0:
+	case signed == nil && len(r.earlier)+len(r.later) == 0 && r.wholeRecord().Version != nil:
 		return fault.WithHint(err, "you have received no earlier version: receive into another folder; or first receive that version into this one, which compares the files as `baton check` does")
 	case signed == nil, at >= 0 && len(r.earlier[at].Sums) > 0:
 		return fault.WithHint(err, yours)
