@@ -13,7 +13,7 @@ func TestARouterThatIgnoresNATPMPIsSilent(t *testing.T) {
 		t.Skip("the protocol's port is taken:", err)
 	}
 	defer router.Close()
-	r := route{netip.MustParseAddr("127.53.51.1"), netip.MustParseAddrPort("127.0.0.1:7440")}
+	r := route{gateway: netip.MustParseAddr("127.53.51.1"), inside: netip.MustParseAddrPort("127.0.0.1:7440")}
 	if _, err := (natPMP{}).forward(t.Context(), r, 7440, time.Minute); err == nil || !silent(err) {
 		t.Errorf("it is taken for an answer: %v", err)
 	}

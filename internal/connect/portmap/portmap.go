@@ -37,6 +37,7 @@ type Mapping struct {
 type route struct {
 	gateway netip.Addr
 	inside  netip.AddrPort
+	seenAt  netip.Addr // this machine's address as others see it
 }
 
 // A protocol asks the router to forward a port, preferably the given outside port. A lease of 0 removes the mapping.
@@ -130,6 +131,7 @@ func findRoute(listen string, seenAt netip.Addr) (r route, err error) {
 	if bound.IP != nil && !bound.IP.IsUnspecified() {
 		source = bound.IP
 	}
+	r.seenAt = seenAt
 	r.gateway, _ = netip.AddrFromSlice(gateway.To4())
 	inside, _ := netip.AddrFromSlice(source.To4())
 	if r.inside = netip.AddrPortFrom(inside, uint16(bound.Port)); err != nil || !r.gateway.IsPrivate() || !inside.IsValid() {

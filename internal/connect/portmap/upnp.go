@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/huin/goupnp"
@@ -35,37 +37,85 @@ var lanClient = http.Client{
 
 func init() { goupnp.HTTPClientDefault = &lanClient }
 
-// A forwarder is any of a gateway's services that map ports.
+// A forwarder is any of a gateway's services that map ports. A gateway has one for each of its lines.
 type forwarder interface {
 	AddPortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string, inside uint16, client string, enabled bool, description string, seconds uint32) error
 	DeletePortMappingCtx(ctx context.Context, remote string, outside uint16, protocol string) error
+	GetExternalIPAddressCtx(ctx context.Context) (string, error)
+	GetStatusInfoCtx(ctx context.Context) (status, lastError string, uptime uint32, _ error)
 }
 
 // upnp is the Internet Gateway Device protocol, of version 1 or 2.
 type upnp struct {
 	route      route
 	forwarders []forwarder // found there
+	held       forwarder   // that made the last mapping
 }
 
 func (*upnp) name() string { return "UPnP" }
 
 func (u *upnp) forward(ctx context.Context, r route, outside uint16, lease time.Duration) (port uint16, err error) {
-	if u.route != r || len(u.forwarders) == 0 {
+	if lease == 0 {
+		return 0, u.held.DeletePortMappingCtx(ctx, "", outside, "TCP")
+	}
+	if u.route.gateway != r.gateway || u.route.inside != r.inside || len(u.forwarders) == 0 {
 		u.route, u.forwarders = r, discover(ctx, r)
 	}
 	err = errNoAnswer
-	for _, f := range u.forwarders {
-		if lease == 0 {
-			return 0, f.DeletePortMappingCtx(ctx, "", outside, "TCP")
-		}
+	for _, f := range inUse(ctx, u.forwarders, r.seenAt) {
 		if port, err = add(ctx, f, r.inside, outside, lease); err == nil {
-			u.forwarders = []forwarder{f}
+			u.held = f
 			return port, nil
 		}
 	}
 	u.forwarders = nil // a router that restarts may serve at another port
 	return 0, err
 }
+
+// inUse returns the lines that are likeliest to carry this machine's traffic. A line that is not in use may accept a
+// mapping all the same, and a router may change lines at any time.
+func inUse(ctx context.Context, lines []forwarder, seenAt netip.Addr) (likeliest []forwarder) {
+	if len(lines) == 1 {
+		return lines
+	}
+	best := lineDown
+	for _, line := range lines {
+		if state := stateOf(ctx, line, seenAt); state > best {
+			best, likeliest = state, []forwarder{line}
+		} else if state == best {
+			likeliest = append(likeliest, line)
+		}
+	}
+	return likeliest
+}
+
+// A lineState is what a router says of a line. The higher it is, the likelier the line is in use.
+type lineState int
+
+const (
+	lineDown lineState = iota
+	lineUnknown
+	lineConnected
+	lineSeen // it has the address at which others see this machine
+)
+
+func stateOf(ctx context.Context, line forwarder, seenAt netip.Addr) lineState {
+	status, _, _, _ := line.GetStatusInfoCtx(ctx) // the status comes even if the uptime can't be read
+	text, err := line.GetExternalIPAddressCtx(ctx)
+	addr, _ := netip.ParseAddr(strings.TrimSpace(text))
+	switch status = strings.TrimSpace(status); {
+	case slices.Contains(statusesOfDown, status), err == nil && (!addr.IsValid() || addr.IsUnspecified()):
+		return lineDown
+	case addr == seenAt:
+		return lineSeen
+	case status == "Connected":
+		return lineConnected
+	}
+	return lineUnknown
+}
+
+// statusesOfDown are all that the specification has beside "Connected".
+var statusesOfDown = []string{"Unconfigured", "Connecting", "Authenticating", "PendingDisconnect", "Disconnecting", "Disconnected"}
 
 func add(ctx context.Context, f forwarder, inside netip.AddrPort, outside uint16, lease time.Duration) (_ uint16, err error) {
 	const tries, firstFree = 4, 20000
