@@ -14,7 +14,6 @@ func TestANewRootKeySignsNoStaleListOfGateways(t *testing.T) {
 		both := console.Last[listed](c, "operator network gateways --dir $net").Gateways
 		enact(c, "--new-spare ./spare")
 		c.Do("operator network gateways --dir $net --remove", both[0].Addr)
-		c.Kill(c.Gateways()...) // or they might tell the folder of the list
 		c.Do("operator network change --dir ./spare --new-key")
 		for _, node := range c.Records() {
 			c.Do(node.Name, "record approve ./spare/next.json --dir", node.Dir)
