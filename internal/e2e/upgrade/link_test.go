@@ -52,3 +52,18 @@ func TestALinkWorksOnANetworkThatIsNotUpgraded(t *testing.T) {
 	ct.Receive(t, north, sent.Links[0].Link, manifest)
 	ct.Check(t, ct.Want("the state", l.status(sent.Delivery).State, "delivered"))
 }
+
+// The record nodes are upgraded first. The relays' answer that they are older is final, so nothing is waited for.
+func TestALinkWorksAtOnceWithRelaysThatAreNotUpgraded(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Binary: buildRelease(t, format2Fixes), Relays: 3})
+	l := &legacy{Cluster: c, t: t, alice: c.User("alice"), bob: c.User("bob")}
+	path, manifest := ct.Package(t, 3, 1e5, 1)
+	sent := ct.Must(cluster.Last[struct{ Links []struct{ Link string } }](l.run(l.alice, "send", path, "--to-link", "North")))(t)
+	l.Install(ct.Binary(t))
+	ct.Check(t, l.Upgrade(t.Context(), l.Records()...))
+
+	north := &cluster.User{Binary: l.Binary, Home: filepath.Join(t.TempDir(), "north")}
+	ct.Fails(t, north.Run(t.Context(), "receive", sent.Links[0].Link, "--out", t.TempDir(), "--timeout", "50s"), 0, "no trial")
+	ct.Receive(t, north, sent.Links[0].Link, manifest)
+}

@@ -74,7 +74,7 @@ func (a *Account) Rehearse(ctx context.Context, link network.DeliveryLink, optio
 // listingForTrial returns no listing and no error if the receive is to go on with no trial. It waits for
 // as long as no relay answers, since the link would be spent on a machine that can't download.
 func (a *Account) listingForTrial(ctx context.Context, link network.DeliveryLink) (*recipient.Trial, error) {
-	giveUp := time.Now().Add(listingTimeout)
+	giveUp := time.Now().Add(progress.Patience(ctx, listingTimeout))
 	goOn := func(why error) (*recipient.Trial, error) {
 		a.Progress.Warn("the link is used with no trial of the folder's room and names: " + why.Error())
 		return nil, nil
@@ -90,7 +90,7 @@ func (a *Account) listingForTrial(ctx context.Context, link network.DeliveryLink
 			return nil, err
 		}
 		list, err := look.Listing(ctx)
-		if fault.Later.Has(err) && ctx.Err() == nil && look.Answered() && time.Now().After(giveUp) {
+		if errors.Is(err, transport.ErrOlder) || fault.Later.Has(err) && ctx.Err() == nil && look.Answered() && time.Now().After(giveUp) {
 			return goOn(err)
 		} else if err != nil {
 			return nil, err

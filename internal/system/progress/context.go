@@ -1,6 +1,9 @@
 package progress
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 type trackerKey struct{}
 
@@ -15,4 +18,15 @@ func From(ctx context.Context) *Tracker {
 		return t
 	}
 	return New(func(string) {})
+}
+
+type timeoutKey struct{}
+
+// Patience returns how long work may wait for something that it can do without. That is most, unless a
+// [Tracker.Limit] of ctx would leave the work too little time to go on.
+func Patience(ctx context.Context, most time.Duration) time.Duration {
+	if timeout, limited := ctx.Value(timeoutKey{}).(time.Duration); limited {
+		return min(most, timeout/2)
+	}
+	return most
 }

@@ -169,7 +169,7 @@ func (t *Tracker) Limit(ctx context.Context, timeout time.Duration) (context.Con
 	if timeout <= 0 {
 		return context.WithCancel(ctx)
 	}
-	return t.endWhen(ctx, fmt.Sprint("no progress for ", timeout), func() time.Duration {
+	return t.endWhen(context.WithValue(ctx, timeoutKey{}, timeout), fmt.Sprint("no progress for ", timeout), func() time.Duration {
 		if t.busy > 0 {
 			return timeout / 4
 		}
