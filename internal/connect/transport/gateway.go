@@ -103,6 +103,7 @@ func (g *Gateway) pass(ctx context.Context, stream *Stream) error {
 		return err
 	}
 	defer permit.Release()
+	defer context.AfterFunc(permit.Withdrawn, func() { _ = stream.Close(); cancel() })()
 	lane, payers := g.strangers, []payer{{account: share.Address(from)}}
 	if permit.Payer != (identity.ID{}) {
 		account := share.Sender(permit.Payer)
@@ -118,7 +119,6 @@ func (g *Gateway) pass(ctx context.Context, stream *Stream) error {
 		return err
 	}
 	_ = stream.SetDeadline(time.Time{})
-	defer context.AfterFunc(permit.Withdrawn, func() { _ = stream.Close() })()
 	go node.closeOn(stream.conn.socket.closed) // a write to a frozen node would outlast the caller
 	lane.join(newSocket(stream.conn, new(Line)), node, func() {}, payers...)
 	return nil

@@ -91,10 +91,10 @@ func (l *lead) allows(n int, now time.Time, wait time.Duration) bool {
 	return l.bytes <= leadBytes
 }
 
-// take spends n bytes. It waits for them unless they may go ahead.
-func (t throttle) take(n int, express bool, lead *lead, closed <-chan struct{}) {
+// take spends n bytes. It waits for them unless they may go ahead, and reports false if closed ends the wait.
+func (t throttle) take(n int, express bool, lead *lead, closed <-chan struct{}) bool {
 	if t.limiter == nil || n == 0 {
-		return
+		return true
 	}
 	now := time.Now()
 	reservation := t.limiter.ReserveN(now, n)
@@ -103,8 +103,10 @@ func (t throttle) take(n int, express bool, lead *lead, closed <-chan struct{}) 
 		case <-time.After(wait):
 		case <-closed:
 			reservation.Cancel()
+			return false
 		}
 	}
+	return true
 }
 
 func (l *Line) write(s *socket, p []byte) (written int, err error) {

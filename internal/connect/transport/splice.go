@@ -29,7 +29,11 @@ type payer struct {
 }
 
 type queue struct {
-	turn    wait.Mutex
+	turn wait.Mutex
+	// large lets one large step at a time wait for the turn, so that a handshake does not wait behind all of its
+	// payer's pieces.
+	large   wait.Mutex
+	credit  int // the bytes that are left of its last turn; guarded by turn
 	splices int
 }
 
@@ -65,12 +69,23 @@ func (s *splices) count(p payer, change int) *queue {
 	return q
 }
 
+// take waits until bytes may pass. Every turn has the same size, and a payer keeps what a step leaves of it. So
+// payers get the same bytes, whether their steps are small or large.
 func (s *splices) take(bytes int, queues []*queue, closed <-chan struct{}) {
+	if bytes > expressBytes {
+		queues[0].large.Lock()
+		defer queues[0].large.Unlock()
+	}
 	for _, q := range queues {
 		q.turn.Lock()
 		defer q.turn.Unlock()
 	}
-	s.throttle.take(bytes, false, nil, closed)
+	account, turn := queues[len(queues)-1], min(s.throttle.turnBytes, spliceBytes)
+	if bytes <= account.credit {
+		account.credit -= bytes
+	} else if turn > 0 && s.throttle.take(turn, false, nil, closed) {
+		account.credit += turn - bytes
+	}
 }
 
 func (s *splices) pass(from, to *socket, queues []*queue, moved func()) {

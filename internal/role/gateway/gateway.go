@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -16,7 +15,6 @@ import (
 	"baton/internal/connect/transport"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/share"
 	"baton/internal/core/wire"
 	"baton/internal/remote/chain"
 	"baton/internal/storage/nodedir"
@@ -44,8 +42,7 @@ type gateway struct {
 	relays *directory
 	keys   *keys
 
-	mu                 sync.Mutex
-	members, strangers *share.Pool // of connections
+	members, strangers *places
 }
 
 // Run serves as a gateway until ctx ends, and then returns nil.
@@ -63,8 +60,11 @@ func Run(ctx context.Context, config Config) error {
 			}
 			return payer, err
 		}),
-		// As many as strangers have are left for handshakes.
-		members: share.NewPool(int64(conns - 2*forStrangers)), strangers: share.NewPool(int64(forStrangers)),
+		// The server keeps a quarter from a crowded address, such as an office's. An eighth is left for its handshakes.
+		members: &places{size: conns * 5 / 8}, strangers: &places{size: forStrangers},
+	}
+	if conns < maxConns {
+		config.Log.Warn("the limit on open files leaves this gateway fewer connections than it could serve", "connections", conns, "most", maxConns)
 	}
 	g.net.Hold(chain.Holder{Save: node.KeepEpoch, Relays: g.relays.peers})
 	slow := min(strangerRate, node.GatewayLimit/strangerPart)
@@ -92,57 +92,46 @@ func Run(ctx context.Context, config Config) error {
 // admit is a [transport.Admit]. Anyone may reach a record node: to join, to use a link, or to hear why a key is refused.
 func (g *gateway) admit(ctx context.Context, caller wire.Caller, from netip.Prefix, node identity.ID) (transport.Permit, error) {
 	permit, refusal := g.keys.permit(ctx, caller, from)
-	pool, account := g.members, share.Sender(permit.Payer)
+	pool, account := g.members, string(permit.Payer[:])
 	if refusal != nil {
 		permit = transport.Permit{Withdrawn: context.Background(), Release: func() {}}
-		pool, account = g.strangers, share.Address(from)
+		pool, account = g.strangers, from.String()
 	}
-	var err error
-	if permit.Addr, err = g.locate(ctx, node, refusal); err == nil && !g.charge(pool, account, 1) {
-		err = transport.ErrGatewayFull
-	}
-	releaseKey := permit.Release
+	addr, role, err := g.locate(ctx, node, refusal)
 	if err != nil {
-		releaseKey()
+		permit.Release()
 		return transport.Permit{}, err
 	}
-	permit.Release = func() { releaseKey(); g.charge(pool, account, -1) }
-	return permit, nil
+	withdrawn, cut := context.WithCancel(permit.Withdrawn)
+	end := func() { cut(); permit.Release() }
+	// The role is a group, so that a caller's own connections to relays can't keep it from the record nodes.
+	vacate, placed := pool.take(cut, account, string(caller.Key[:]), role, string(node[:]))
+	if !placed {
+		end()
+		return transport.Permit{}, transport.ErrGatewayFull
+	}
+	return transport.Permit{Addr: addr, Payer: permit.Payer, Withdrawn: withdrawn, Release: func() { vacate(); end() }}, nil
 }
 
-// locate returns a node's address. A caller whose key has met a refusal learns nothing of relays.
-func (g *gateway) locate(ctx context.Context, node identity.ID, refusal error) (string, error) {
+// locate returns a node's address and role. A caller whose key has met a refusal learns nothing of relays.
+func (g *gateway) locate(ctx context.Context, node identity.ID, refusal error) (addr, role string, err error) {
 	for _, record := range g.net.Newest().Records {
 		if record.ID == node {
-			return record.Addr, nil
+			return record.Addr, "record", nil
 		}
 	}
 	if refusal != nil {
-		return "", refusal
+		return "", "", refusal
 	}
-	return g.relays.find(ctx, node)
-}
-
-// charge takes connections from a pool if they fit, or gives them back.
-func (g *gateway) charge(pool *share.Pool, account share.Account, conns int64) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if conns > 0 && !pool.Fits(account, conns) {
-		return false
-	}
-	pool.Add(account, conns)
-	return true
+	addr, err = g.relays.find(ctx, node)
+	return addr, "relay", err
 }
 
 func (g *gateway) measure(metrics prometheus.Registerer, passage *transport.Gateway) error {
-	open := func(callers string, pool *share.Pool) error {
+	open := func(callers string, pool *places) error {
 		return metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "baton_gateway_connections", Help: "Connections that are being passed on.", ConstLabels: prometheus.Labels{"callers": callers},
-		}, func() float64 {
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			return float64(pool.Used())
-		}))
+		}, func() float64 { return float64(pool.used()) }))
 	}
 	return errors.Join(open("known", g.members), open("strangers", g.strangers), metrics.Register(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "baton_gateway_passed_bytes_total", Help: "Bytes passed on, in both directions."},

@@ -1,0 +1,16 @@
+# Two downloads shut everybody else out of a gateway
+- Rows: D3
+- Scripts: two-downloads-shut-a-gateway
+- Tests: TestAFullGatewayIsSharedEvenlyAndLetsEveryoneReachTheRecordNodes
+- State: mended. A gateway with fewer than three connections for each member at work can't give everyone a quorum at the same moment
+- Cost: a full gateway closes connections of whoever has most, and what was under way on them is sent again. Members together have at most 10,240 connections, not 12,288
+
+A model that tested the connections found it. On a gateway with 1,024 open files, two downloads kept a third member's send of 6 bytes out for a minute.
+
+**Cause.** The gateway used the relays' pool for disk space, which can't take anything back. First comers kept three quarters, and everybody else got a 128th. That was two connections, which is less than a quorum.
+
+**Fix.** A full gateway takes a connection back from whoever has at least two more than the caller. The same rule holds among members, among the keys that use one member's links, between a key's record nodes and its relays, and among the nodes. So a download can't keep its own receipt from the record nodes either. Strangers share their part likewise, by address. A gateway with too few open files now says so when it starts.
+
+The tester proposed a floor of 32 connections. That would only have moved the number of members at which the gateway shuts.
+Simply letting members fill the old pool would have failed too: the server keeps its last quarter from a crowded address, so a newcomer in the same office would have been closed before his handshake.
+The Go test is of the new rule, so only the script ran against the old code.
