@@ -163,3 +163,15 @@ func TestACorrectionFollowsALongerTermOfTheReplacedVersionUntilItsHandoff(t *tes
 		})
 	}
 }
+
+func TestACorrectionInheritsEachListOfHoldersByItself(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		lists := []string{"--regions europe,asia,americas", "--volunteers " + ct.Volunteers(c, 0, 1, 2)}
+		for i, given := range lists {
+			v1 := sendFresh(c, fmt.Sprint("first", i), append(lists, "--to bob")...).id
+			v2 := sendFresh(c, fmt.Sprint("second", i), given, "--replaces", v1).id
+			console.Equal(c, "the holders after "+given, fmt.Sprint(c.Status("alice", v2).Holders), fmt.Sprint(c.Status("alice", v1).Holders))
+		}
+	})
+}

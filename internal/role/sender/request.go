@@ -50,18 +50,21 @@ func (t terms) describe() string {
 }
 
 // stated says which terms of a new version the user has set. It inherits the others. The field names are stored.
-type stated struct{ Holders, Expires, Keep bool }
+type stated struct{ Regions, Volunteers, Expires, Keep bool }
 
 // inheritTerms fills in the terms that the user has not set, from the version that o replaces.
 func (o *Options) inheritTerms(earlier *record.Record, open Unstated) {
 	left := termsLeftBy(earlier)
 	o.replaced = earlier
-	o.stated = stated{Holders: !o.Holders.IsZero(), Expires: !open.Expires, Keep: !o.KeepByDefault}
+	o.stated = stated{Regions: len(o.Holders.Regions) > 0, Volunteers: len(o.Holders.Volunteers) > 0, Expires: !open.Expires, Keep: !o.KeepByDefault}
 	if open.Copies {
 		o.Copies = earlier.Admitted.Copies
 	}
-	if !o.stated.Holders {
-		o.Holders = left.Holders
+	if !o.stated.Regions {
+		o.Holders.Regions = left.Holders.Regions
+	}
+	if !o.stated.Volunteers {
+		o.Holders.Volunteers = left.Holders.Volunteers
 	}
 	if !o.stated.Expires {
 		o.Expires = left.Expires
@@ -110,8 +113,11 @@ func (o *Options) termsFor(a *attempt) terms {
 		return t
 	}
 	then := o.statedIn(a)
-	if !o.stated.Holders && !then.Holders {
-		t.Holders = first.Holders
+	if !o.stated.Regions && !then.Regions {
+		t.Holders.Regions = first.Holders.Regions
+	}
+	if !o.stated.Volunteers && !then.Volunteers {
+		t.Holders.Volunteers = first.Holders.Volunteers
 	}
 	if !o.stated.Expires && !then.Expires {
 		t.Expires = first.Expires
@@ -129,10 +135,14 @@ func (o *Options) statedIn(a *attempt) stated {
 		return *a.Stated
 	}
 	first, offer := a.asked(), o.replaced.Admitted
+	isSet := func(list, sent, widened []string) bool {
+		return len(list) > 0 && !slices.Equal(list, sent) && !slices.Equal(list, widened)
+	}
 	return stated{
-		Holders: first.Holders.Key() != offer.Holders.Key() && first.Holders.Key() != o.replaced.Holders.Key(),
-		Expires: first.Expires != offer.Expires,
-		Keep:    first.Keep != offer.Keep,
+		Regions:    isSet(first.Holders.Regions, offer.Holders.Regions, o.replaced.Holders.Regions),
+		Volunteers: isSet(first.Holders.Volunteers, offer.Holders.Volunteers, o.replaced.Holders.Volunteers),
+		Expires:    first.Expires != offer.Expires,
+		Keep:       first.Keep != offer.Keep,
 	}
 }
 
