@@ -16,7 +16,34 @@ func (r *Record) LinkLapses(line Recipient) time.Time {
 	if line.Owner != (identity.ID{}) || r.HandedOff.IsZero() {
 		return time.Time{}
 	}
-	return later(latest(line.issued, r.HandedOff), line.Lapse)
+	return limit{line.issued, line.Lapse}.end(r.HandedOff)
+}
+
+// A limit is the time that one naming gives a link.
+type limit struct {
+	issued time.Time
+	lapse  time.Duration
+}
+
+func (l limit) end(handedOff time.Time) time.Time { return later(latest(l.issued, handedOff), l.lapse) }
+
+// LinkLimit returns the time limit with which a line's link was issued. Its Lapse is less if it has been named
+// again with [Record.LapseFrom].
+func (r *Record) LinkLimit(line Recipient) time.Duration {
+	moved := limit{line.issued, line.Lapse}.end(r.HandedOff).Sub(line.first.end(r.HandedOff))
+	if moved.Abs() <= resolution {
+		return line.first.lapse
+	}
+	return line.Lapse
+}
+
+// LapseFrom returns the Lapse with which a naming of that date leaves the end of a line's link where it is.
+func (r *Record) LapseFrom(line Recipient, date time.Time) time.Duration {
+	end := r.LinkLapses(line)
+	if end.IsZero() {
+		return r.LinkLimit(line)
+	}
+	return max(end.Sub(latest(Claimed(date.UnixMilli()), r.HandedOff)), time.Nanosecond)
 }
 
 // LinkLapsed reports whether line is a link that has lapsed at now. now is by the record nodes' clocks.

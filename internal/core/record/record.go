@@ -123,6 +123,7 @@ type Recipient struct {
 	AddedBy, RevokedBy identity.ID
 
 	issued    time.Time // of its latest naming
+	first     limit     // of its first naming
 	restated  time.Time // of its latest revocation
 	namedAt   int       // Seq of its latest naming
 	advanced  bool      // it has signed some progress
@@ -203,9 +204,10 @@ func (r *Record) foldSender(it *item) {
 				at, r.index[named.ID] = len(r.Recipients), len(r.Recipients)
 				r.Recipients = append(r.Recipients, Recipient{})
 			}
+			first := cmp.Or(r.Recipients[at].first, limit{Claimed(b.Time), b.Lapse})
 			r.Recipients[at] = Recipient{
 				Recipient: named, Member: nameIn(b.Member), Team: b.Team, Link: b.Link, Lapse: b.Lapse, LenderTicket: b.LenderTicket,
-				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time), AddedBy: r.deputyBehind(it),
+				State: Waiting, Time: Claimed(b.Time), NextSeq: 1, namedAt: b.Seq, issued: Claimed(b.Time), first: first, AddedBy: r.deputyBehind(it),
 			}
 		}
 		if r.Admitted.Requested() != nil {

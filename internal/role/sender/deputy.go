@@ -10,7 +10,6 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/network"
-	"baton/internal/core/printable"
 	"baton/internal/core/record"
 	"baton/internal/core/statement"
 	"baton/internal/remote/quorum"
@@ -115,11 +114,6 @@ func (e Editor) issuedByAnother(known *record.Record, name string) bool {
 	active := slices.DeleteFunc(linksOf(known, name), func(line record.Recipient) bool { return line.Revoked })
 	own := func(line record.Recipient) bool { return cmp.Or(line.AddedBy, known.Sender) == e.Home.ID() }
 	return len(active) > 0 && !slices.ContainsFunc(active, own)
-}
-
-func errAnothersLink(name string) error {
-	return fault.WithHint(fault.Usage.Errorf("a colleague has issued the link for %s, and nobody else can show it", printable.Text(name)),
-		"to replace it, revoke the link and add it again")
 }
 
 // checkSender returns an error if a deputy tries what only the sender may do.

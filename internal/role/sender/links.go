@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"baton/internal/connect/transport"
@@ -40,6 +41,18 @@ func (t LinkTerms) Check(mayIssueLinks bool) error {
 // and returns the weakest terms that are as strict as both t and other.
 func (t LinkTerms) and(other LinkTerms) LinkTerms {
 	return LinkTerms{min(cmp.Or(t.Expires, other.Expires), cmp.Or(other.Expires, t.Expires)), t.Locked || other.Locked}
+}
+
+// flags returns the flags that ask for t.
+func (t LinkTerms) flags() string {
+	var flags []string
+	if t.Expires != 0 {
+		flags = append(flags, "--link-expires "+retentionText(t.Expires))
+	}
+	if t.Locked {
+		flags = append(flags, "--link-passphrase")
+	}
+	return strings.Join(flags, " ")
 }
 
 // A Link is a share link: the secret with which someone who has not joined the network receives a delivery.
@@ -102,10 +115,10 @@ func (e Editor) linkKeys(id delivery.ID, name string, issue int) (plain, locked 
 func (e Editor) termsOf(link entry) LinkTerms {
 	for issue := range linksOf(link.in, link.Link) {
 		if plain, _ := e.linkKeys(link.in.ID, link.Link, issue); plain.ID() == link.ID {
-			return LinkTerms{Expires: link.Lapse}
+			return LinkTerms{Expires: link.in.LinkLimit(link.Recipient)}
 		}
 	}
-	return LinkTerms{link.Lapse, true}
+	return LinkTerms{link.in.LinkLimit(link.Recipient), true}
 }
 
 // LastTerms returns the terms of the last link that a delivery has had under name.
@@ -121,17 +134,39 @@ func (e Editor) LastTerms(ctx context.Context, id delivery.ID, name string) (ter
 // first terms.
 func (e Editor) checkLinks(known *record.Record, names []string) error {
 	for _, name := range names {
-		if e.issuedByAnother(known, name) {
-			return errAnothersLink(name)
-		}
 		key := e.linkKey(known.ID, known, name)
 		line, stands := known.Line(key.ID())
-		if t := e.LinkTerms; stands && (t.Locked && key.passphrase == "" || t.Expires != 0 && t.Expires != line.Lapse) {
-			return fault.WithHint(fault.Usage.Errorf("the link for %s is issued already, with other terms", printable.Text(name)),
-				"to change its time or its passphrase, revoke the link and add it again")
+		var refusal error
+		if e.issuedByAnother(known, name) {
+			refusal = fault.Usage.Errorf("a colleague has issued the link for %s, and nobody else can show it", printable.Text(name))
+		} else if t := e.LinkTerms; stands && (t.Locked && key.passphrase == "" || t.Expires != 0 && t.Expires != known.LinkLimit(line)) {
+			refusal = fault.Usage.Errorf("the link for %s is issued already, with other terms", printable.Text(name))
+		}
+		if refusal != nil {
+			return fault.WithHint(refusal, e.howToReplace(known, name))
 		}
 	}
 	return nil
+}
+
+// howToReplace says how to get a new link for name that is protected as the present one is, and as the user has
+// asked. Between the two steps the delivery may wait for nobody, and only its keep period then holds the data.
+func (e Editor) howToReplace(known *record.Record, name string) string {
+	terms := e.LinkTerms
+	for _, line := range linksOf(known, name) {
+		if present := e.termsOf(entry{line, known}); !line.Revoked {
+			terms = LinkTerms{cmp.Or(terms.Expires, present.Expires), terms.Locked || present.Locked}
+		}
+	}
+	steps := "revoke the link, and add it again"
+	if terms != (LinkTerms{}) {
+		steps += " with " + terms.flags()
+	}
+	if known.Keep < DefaultKeep {
+		keep := "run `baton expire " + known.ID.Short() + " --keep "
+		steps = "first " + keep + retentionText(DefaultKeep) + "`, so that the data stays; then " + steps + "; last, " + keep + retentionText(known.Keep) + "`"
+	}
+	return "to replace it, " + steps
 }
 
 // checkLapsing refuses links that are to lapse on a network whose record nodes can't do that.

@@ -51,6 +51,7 @@ type naming struct {
 	quorum.User
 	team, link string
 	lapse      time.Duration    // of a link
+	namedIn    *record.Record   // of a link that is named again, and must lapse when it would have
 	patch      *statement.Patch // the delivery's patch, or nil
 }
 
@@ -60,13 +61,14 @@ func (a Addressees) namings(e Editor, id delivery.ID, known *record.Record, user
 		all = append(all, naming{User: users[p.id], team: p.team, patch: patch})
 	}
 	for _, name := range a.Links {
-		key, lapse := e.linkKey(id, known, name), e.LinkTerms.Expires
+		key := e.linkKey(id, known, name)
+		link := naming{User: quorum.User{Public: key.Public()}, link: name, lapse: e.LinkTerms.Expires, patch: patch}
 		for _, line := range linksOf(known, name) {
-			if line.ID == key.ID() { // a link that is named again keeps its time limit
-				lapse = line.Lapse
+			if line.ID == key.ID() {
+				link.lapse, link.namedIn = line.Lapse, known
 			}
 		}
-		all = append(all, naming{User: quorum.User{Public: key.Public()}, link: name, lapse: lapse, patch: patch})
+		all = append(all, link)
 	}
 	return all
 }
@@ -97,6 +99,10 @@ func name(h *home.Home, by issuer, a *statement.Admitted, seq int, recipients []
 			one := recipients[len(namings)]
 			body.From, body.Member, body.Team = by.from, one.Member, one.team
 			body.Link, body.Lapse = one.link, one.lapse
+			if one.namedIn != nil {
+				line, _ := one.namedIn.Line(named[0].ID)
+				body.Lapse = one.namedIn.LapseFrom(line, now)
+			}
 			if one.patch.Borrows() {
 				body.LenderTicket = signed.Sign(h.Key, h.Network.ID, statement.Ticket{Delivery: one.patch.Base, Recipient: named[0].ID}).Signature
 			}
