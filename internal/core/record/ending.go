@@ -112,11 +112,20 @@ func (s *Set) straddles(views []map[digest.Hash]bool) bool {
 // release, or has taken over from an epoch that may have released the delivery.
 func (rs ReplicaState) Ending() bool { return rs.Inherited || rs.Set.releaseOf(rs.Node) != nil }
 
-// Misses reports whether news has a promise that the node lacks, although it has voted to release or knows of the release.
+// Misses reports whether news has a promise or a revocation that the node lacks, and for which it would no longer vote.
 func (rs ReplicaState) Misses(news *Set) bool {
-	return !news.SameOutline(rs.Set) && (rs.Ending() || rs.Set.ending().release != nil) && slices.ContainsFunc(news.since(rs.Set), func(it *item) bool {
-		return !rs.Set.holds(it) && rs.Set.promises(it)
+	if news.SameOutline(rs.Set) || rs.Set.admitted == nil {
+		return false
+	}
+	r := rs.Set.head()
+	return slices.ContainsFunc(news.since(rs.Set), func(it *item) bool {
+		return !rs.Set.holds(it) && (it.kind() == kindRevoke || rs.Set.promises(it)) && rs.tooLateFor(it, r)
 	})
+}
+
+// ChangesRecipients reports whether news names or revokes anyone after the handoff, which can change how s has ended.
+func (s *Set) ChangesRecipients(news *Set) bool {
+	return !news.SameOutline(s) && s.Certified() && slices.ContainsFunc(news.since(s), func(it *item) bool { return len(it.parties()) > 0 })
 }
 
 // Seconded reports whether more than f nodes of one epoch, no earlier than since, have voted to release. That

@@ -131,8 +131,11 @@ func (m *model) apply(d disk, name string, peer disk) (_ disk, signs uint8) {
 	case "release":
 		if rs, voted := d.Release(m.Nodes[0], d.clock); voted {
 			d.ReplicaState, signs = rs, signedRelease
-		} else if m.promise.Kind != (statement.Loan{}).Kind() && d.Expiring(d.clock) { // an expiry breaks every promise but a loan
-			d.ReplicaState, signs = d.Expire(m.Nodes[0], d.clock), signedRelease
+		} else if d.Expiring(d.clock) {
+			d.ReplicaState = d.Expire(m.Nodes[0], d.clock)
+			if m.promise.Kind != (statement.Loan{}).Kind() { // an expiry breaks every promise but a loan
+				signs = signedRelease
+			}
 		}
 	case "wait":
 		if len(d.Open) > 0 { // time changes nothing else in these races

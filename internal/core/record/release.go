@@ -138,10 +138,13 @@ func (rs ReplicaState) deadline() (time.Duration, statement.Reason) {
 	if actual.Release != nil && actual.Release.Epoch() < rs.Epoch { // relays need a release of the current epoch
 		return 0, statement.Reason(actual.State)
 	}
-	if actual.Cancelled {
-		return 0, actual.reason(statement.Cancelled)
-	}
 	open := rs.proposals()
+	if actual.Cancelled {
+		if actual.State == Delivered && rs.Set.with(open).head().allSigned() {
+			return 0, statement.Delivered
+		}
+		return 0, statement.Cancelled
+	}
 	known := slices.Concat(rs.Set.frame().common, open)
 	if actual.Certificate == nil {
 		if slices.ContainsFunc(known, func(it *item) bool { return it.kind() == kindCertificate }) {
@@ -157,10 +160,7 @@ func (rs ReplicaState) deadline() (time.Duration, statement.Reason) {
 	if slices.ContainsFunc(open, func(it *item) bool { return it.kind() == kindRevoke }) { // it is not yet settled who must sign
 		return expiry, statement.Expired
 	}
-	hope := rs.Set.draft()
-	for _, it := range open {
-		hope.put(it)
-	}
+	hope := rs.Set.with(open)
 	keep, hoped := rs.longestKeep(actual, known), hope.head()
 	expiry = min(expiry, rs.extendedByLease(rs.excusedExpiry(hope, keep)))
 	if actual.allSigned() && hoped.allSigned() {
@@ -169,12 +169,13 @@ func (rs ReplicaState) deadline() (time.Duration, statement.Reason) {
 	return expiry, statement.Expired
 }
 
-// reason returns why r is released. Delivered outranks all else.
-func (r *Record) reason(otherwise statement.Reason) statement.Reason {
-	if r.State == Delivered {
-		return statement.Delivered
+// with returns s as it would be if some open proposals took effect.
+func (s *Set) with(open []*item) *Set {
+	hope := s.draft()
+	for _, it := range open {
+		hope.put(it)
 	}
-	return otherwise
+	return hope
 }
 
 func after(start, wait time.Duration) time.Duration { return start + min(wait, Never-max(start, 0)) }

@@ -74,3 +74,30 @@ func TestAnEditThatTheReleaseOvertakesChangesNothing(t *testing.T) {
 		}
 	})
 }
+
+// One node has voted for the edit, and is then cut off from its peers until the edit's write has reached it.
+func TestANodeThatHasMissedTheEndStoresNoLateEdit(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol"}}, func(c console.Console) {
+		for verb, to := range map[string]string{"add": "--to bob", "revoke": "--to bob --to carol"} {
+			c.Case(verb, func(c console.Console) {
+				id := c.Send(verb, 100, to)
+				c.Receives("bob", id, verb)
+				command, mend := stallEdit(c, id, verb, "--to", "carol")
+				behind, others := c.Records()[:1], c.Records()[1:]
+				behind[0].Host.CutOff()
+				c.Do("alice cancel", id)
+				c.Await("the release", time.Minute, func() bool { return c.Status("alice", id).Released })
+				before := c.Status("alice", id)
+				console.Separate(behind, others)
+				behind[0].Host.Reconnect()
+				mend()
+				ct.Fails(c, c.Finish(command, time.Minute), 1)
+				console.Firewall(c.Records(), func(*memnet.Host) bool { return true })
+				time.Sleep(time.Minute)
+				after := c.Status("alice", id)
+				console.Equal(c, "the state", after.State, before.State)
+				console.Equal(c, "the number of recipients", len(after.Recipients), len(before.Recipients))
+			})
+		}
+	})
+}

@@ -38,10 +38,18 @@ func (n *node) write(ctx context.Context, from identity.ID, request wire.WriteRe
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
+	ended := false
+	if request.UnlessLate && rs.Set.ChangesRecipients(verified) { // what one node stores spreads, and this one may have missed the end
+		known, err := n.refresh(ctx, rs.Set)
+		if err != nil {
+			return wire.WriteReply{}, err
+		}
+		ended = known.Ended()
+	}
 	if _, heard := rs.Hear(from, request.Entries, 0); heard || rs.Set.Merge(verified) != rs.Set || len(rs.Set.UndatedAmong(request.Date, n.key.ID())) > 0 {
 		err = n.store.update(ctx, func(t *txn) error {
 			return t.edit(id, func(rs record.ReplicaState) (record.ReplicaState, error) {
-				if request.UnlessLate && rs.Misses(verified) {
+				if request.UnlessLate && rs.Misses(verified) || ended && rs.Set.ChangesRecipients(verified) {
 					return rs, errEnding
 				}
 				rs, _ = n.learn(rs, verified, t.now, request.Date...).Hear(from, request.Entries, t.now)
