@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/digest"
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -63,6 +64,13 @@ func DeputationKey(member, deputy identity.ID) digest.Hash {
 
 func standIn(invite network.Serial) identity.ID {
 	return identity.ID(digest.Sum("voided invite", invite[:]))
+}
+
+// DeadCancel returns the stand-in for a deputy's cancellation of one delivery. She has only one possible statement for
+// that, and its votes stay valid. So once it is known to lack a quorum, the member removes the stand-in as it would a
+// deputy, and no node votes for that statement again.
+func DeadCancel(deputy identity.ID, id delivery.ID) identity.ID {
+	return identity.ID(digest.Sum("dead cancel", deputy[:], id[:]))
 }
 
 // VoidingKey is like [DeputationKey], for the voiding of an invite's deputies.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -213,10 +214,15 @@ func (a *Account) RemoveDeputy(ctx context.Context, who string) (Party, []Additi
 	if err != nil {
 		return Party{}, nil, err
 	}
+	var room atomic.Int64 // dead cancels must leave places for deputies
+	room.Store(int64(record.MaxDeputations/2 - len(all)))
 	added, err := onEach(ctx, a, live, func(ctx context.Context, live delivery.ID) (_ []Addition, unsettled error) {
 		// Once a removal is settled, any edit that a node shows as begun is harmless, or that node is lying.
 		if !word.Settled {
 			unsettled = a.Editor().Settle(ctx, live, id)
+			if unsettled == nil && a.Records.BeganToCancel(ctx, live, id) && room.Add(-1) >= 0 {
+				unsettled = a.depute(ctx, record.Deputation{}.Next(record.DeadCancel(id, live), true, record.Claimed(word.Time)))
+			}
 		}
 		added, err := a.additions(ctx, live, id)
 		return added, cmp.Or(unsettled, err)

@@ -16,6 +16,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
+	"baton/internal/core/statement"
 	"baton/internal/core/wire"
 )
 
@@ -152,12 +153,18 @@ func (s *store) isFormerDeputy(set *record.Set, user identity.ID) (bool, error) 
 	return query(s, func(tx *bolt.Tx) (bool, error) { return isFormerDeputy(tx, set, user), nil })
 }
 
-// dismissed returns a test for the deputies whose removal is settled, for [record.ReplicaState.SetAside].
+// dismissed returns a test for the deputies whose removal is settled, or whose cancellation is dead, for [record.ReplicaState.SetAside].
 func dismissed(tx *bolt.Tx, set *record.Set) func(identity.ID) bool {
 	return func(deputy identity.ID) bool {
 		d, _ := deputationIn(tx, record.DeputationKey(set.Admitted().Sender, deputy))
-		return d != nil && d.Removed && d.Settled
+		return d != nil && d.Removed && d.Settled || cancelIsDead(tx, set, deputy)
 	}
+}
+
+// cancelIsDead reports whether set's sender has removed [record.DeadCancel].
+func cancelIsDead(tx *bolt.Tx, set *record.Set, deputy identity.ID) bool {
+	key := record.DeputationKey(set.Admitted().Sender, record.DeadCancel(deputy, set.ID()))
+	return get(tx, deputationsBucket, key[:]) != nil
 }
 
 // withoutDismissed returns rs without the cancellations that can no longer get a quorum. It is not for storing.
@@ -204,6 +211,11 @@ func (t *txn) checkDeputies(set *record.Set, from identity.ID, proposals []signe
 	former := func(m signed.Message) bool { return isFormerDeputy(t.tx, set, m.Author.ID()) }
 	if from != set.Admitted().Sender && slices.ContainsFunc(proposals, former) {
 		return errNoDeputy
+	}
+	for _, m := range proposals {
+		if m.Kind == (statement.Cancellation{}).Kind() && cancelIsDead(t.tx, set, m.Author.ID()) {
+			return wire.Forbidden.Refuse("an earlier removal as a deputy has overruled your cancel of this delivery, so only its sender can cancel it")
+		}
 	}
 	return nil
 }

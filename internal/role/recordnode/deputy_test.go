@@ -152,3 +152,31 @@ func passOn[Request, Reply any](n *testNet, mux *http.ServeMux, c wire.Call[Requ
 		return transport.Do(ctx, n.transport(n.alice.Key), n.Net.Records[2], c, request)
 	})
 }
+
+func TestAnOverruledCancelStaysDeadWhenSheIsNamedAgain(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		cancel := wire.VoteRequest{Delivery: d.ID, Proposals: []signed.Message{d.CancelAs(dora)}}
+		must(call(n, dora.Key, 0, wire.RecordVote, cancel))(t)
+		check(t, remove())
+		time.Sleep(time.Second)
+		check(t, n.as(n.alice).Depute(t.Context(), statement.Deputation{Deputy: dora.ID(), Time: time.Now().Add(time.Second).UnixMilli(), Member: n.alice.Membership}))
+		for i := range n.nodes {
+			n.stop(i)
+			n.start(i)
+			time.Sleep(5 * time.Second)
+		}
+		for i := range n.nodes {
+			if shown := must(call(n, n.alice.Key, i, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Open: true}))(t); len(shown.Open) > 0 {
+				t.Errorf("node %d shows her cancel", i)
+			}
+			if _, err := call(n, dora.Key, i, wire.RecordVote, cancel); !wire.Forbidden.Has(err) {
+				t.Errorf("node %d adds to the vote that she has kept: %v", i, err)
+			}
+		}
+		check(t, n.propose(d, d.Name(n.carol)))
+		check(t, remove())
+	})
+}
