@@ -69,7 +69,7 @@ var calls = [][]message{
 	both(wire.RecordAdmit), both(wire.RecordVote), both(wire.RecordGather), both(wire.RecordWrite), both(wire.RecordView), both(wire.RecordViews), both(wire.RecordRead),
 	both(wire.RecordAttachment), both(wire.RecordList), both(wire.RecordReleases), both(wire.RecordReaders), both(wire.RecordJoin), both(wire.RecordInviteState), both(wire.RecordDraw),
 	both(wire.Gateways), both(wire.RecordPayer),
-	both(wire.RecordFile), both(wire.RecordFiling), both(wire.RecordFilings), both(wire.RecordDepute), both(wire.RecordDeputations),
+	both(wire.RecordFile), both(wire.RecordFiling), both(wire.RecordFilings), both(wire.RecordDepute), both(wire.RecordDeputations), both(wire.RecordLastEdit),
 	both(wire.RecordLook), both(wire.RecordAboutLinks), both(wire.RecordKnowsVersions), both(wire.ListingPiece), both(wire.FirstEpoch), both(wire.Epochs), both(wire.RecordEpoch), both(wire.RecordState), both(wire.MergePledges), both(wire.Echo), both(wire.RecordSeats), both(wire.RecordRelayInvite), both(wire.RecordMembers), both(wire.RecordMembersOf), both(wire.RecordMembersWith), both(wire.MergeMorePledges), both(wire.RecordWidenings),
 	both(wire.RecordKey), both(wire.RecordWithdrawn), both(wire.RecordRelease), both(wire.RecordExpire), both(wire.RecordCallBack), both(wire.MergeSums), both(wire.MergeIndex), both(wire.MergeItems), both(wire.MergePrints), both(wire.MergeAttachments),
 }

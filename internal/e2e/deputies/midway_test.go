@@ -1,6 +1,8 @@
 package deputies
 
 import (
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,33 +12,48 @@ import (
 )
 
 func TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth(t *testing.T) {
-	inStudio(t, func(t *testing.T, s *studio) {
-		const trip = 400 * time.Millisecond
-		s.dora.Host.SetLine(memnet.Line{Delay: trip / 2})
-		id, _ := s.send()
-		named, cutShort := 1, 0
-		for pause := trip / 4; pause < 30*trip; pause += trip {
-			s.run(s.alice, "deputy", "add", "dora")
-			adding := s.dora.Start(t.Context(), "add", id, "--to-link", "after "+pause.String())
-			time.Sleep(pause)
-			s.run(s.alice, "deputy", "remove", "dora")
-			ran, before := adding.Wait(), named
-			_, named = last[baton.Status](t, s.alice, "status", id).Signed()
-			onRecord := strings.Contains(ran.Stderr, "is on record")
-			if named > before && ran.Code != 0 && (ran.Code != 1 || !onRecord) || strings.Contains(ran.Stderr, "attachment") || strings.Contains(ran.Stderr, "send the package") {
-				t.Errorf("removed after %s, she adds %d and exits %d: %s", pause, named-before, ran.Code, ran.Stderr)
-			}
-			if onRecord {
-				cutShort++
-			} else if ran.Code == 0 {
-				if named == before || !strings.Contains(ran.Stderr, "can no longer see") { // only her last read has failed
-					t.Errorf("removed after %s, she first exits 0, and adds %d: %s", pause, named-before, ran.Stderr)
+	awaits := func(s baton.Status, link string) bool {
+		return slices.ContainsFunc(s.Recipients, func(r baton.Recipient) bool { return r.Name == link && !r.Revoked })
+	}
+	for verb, edit := range map[string]struct {
+		flags    []string
+		inEffect func(baton.Status) bool
+	}{
+		"add":    {[]string{"--to-link", "South"}, func(s baton.Status) bool { return awaits(s, "South") }},
+		"revoke": {[]string{"--to-link", "North"}, func(s baton.Status) bool { return !awaits(s, "North") }},
+		"expire": {[]string{"--expires", "9d"}, func(s baton.Status) bool { return time.Until(s.Expires) > 8*24*time.Hour }},
+		"cancel": {nil, func(s baton.Status) bool { return s.State == baton.Cancelled }},
+	} {
+		t.Run(verb, func(t *testing.T) {
+			inStudio(t, func(t *testing.T, s *studio) {
+				const trip = 400 * time.Millisecond
+				s.dora.Host.SetLine(memnet.Line{Delay: trip / 2})
+				for pause, cutShort := trip/4, 0; ; pause += trip {
+					s.run(s.alice, "deputy", "add", "dora")
+					id, _ := s.send("--to-link", "North", "--again")
+					editing := s.dora.Start(t.Context(), append([]string{verb, id, "--json"}, edit.flags...)...)
+					time.Sleep(pause)
+					s.alice.Run(t.Context(), "deputy", "remove", "dora") // it fails while her cancel has its votes
+					ran := editing.Wait()
+					if done := edit.inEffect(last[baton.Status](t, s.alice, "status", id)); done != (ran.Code == 0) || strings.Contains(ran.Stderr, "attachment") || strings.Contains(ran.Stderr, "send the package") {
+						t.Fatalf("removed after %s, she exits %d, and her edit is in effect: %v: %s", pause, ran.Code, done, ran.Stderr)
+					} else if ran.Code != 0 {
+						continue
+					}
+					var shown baton.Status
+					lines := strings.Split(strings.TrimSpace(ran.Stdout), "\n")
+					if err := json.Unmarshal([]byte(lines[len(lines)-1]), &shown); err != nil || !edit.inEffect(shown) {
+						t.Errorf("removed after %s, she is shown a status without her edit: %s", pause, ran.Stdout)
+					}
+					if strings.Contains(ran.Stderr, "can no longer see") {
+						cutShort++
+					} else if cutShort < 2 {
+						t.Fatal("no removal came between her write and her checks")
+					} else {
+						return
+					}
 				}
-				break
-			}
-		}
-		if cutShort == 0 {
-			t.Error("no removal came between her write and her last read")
-		}
-	})
+			})
+		})
+	}
 }

@@ -36,6 +36,7 @@ func (n *node) mount(mux *http.ServeMux) {
 	handle(n, mux, wire.RecordFilings, unlessWithdrawn(n, n.filings))
 	handle(n, mux, wire.RecordDepute, unlessWithdrawn(n, n.depute))
 	handle(n, mux, wire.RecordDeputations, unlessWithdrawn(n, n.deputations))
+	handle(n, mux, wire.RecordLastEdit, unlessWithdrawn(n, n.lastEdit))
 	handle(n, mux, wire.RecordAboutLinks, n.aboutLinks)
 	handle(n, mux, wire.RecordKnowsVersions, func(context.Context, identity.ID, wire.None) (wire.None, error) { return wire.None{}, nil })
 	handle(n, mux, wire.RecordWrite, unlessWithdrawn(n, n.write))

@@ -112,11 +112,29 @@ func (e Editor) carryOver(ctx context.Context, known *record.Record, before Seri
 			err = cmp.Or(err, e.revokeInUnfinished(ctx, other, gone)) // one failure must not leave the others undone
 		}
 	}
-	if err == nil && known.Sender != e.Home.ID() { // a deputy who was removed meanwhile has been shown no versions
-		known, err = e.own(ctx, known.ID)
-		e.Outcome.confirm(known)
+	if err == nil && known.Sender != e.Home.ID() {
+		return e.checkUnseen(ctx, known, before, all, keys)
 	}
 	return err
+}
+
+// checkUnseen is for a deputy. If she was removed meanwhile, all may lack versions, and she can't revoke in those.
+func (e Editor) checkUnseen(ctx context.Context, known *record.Record, before, all Series, keys []identity.ID) error {
+	if _, err := e.own(ctx, known.ID); err != nil {
+		return err
+	}
+	versions, _ := e.Outcome.removal()
+	for _, id := range versions {
+		switch other := before.find(id); {
+		case all.find(id) != nil:
+		case other != nil && sendEnded(other, before):
+			e.warnIfStillFor(other, before.behind(known, keys))
+		default:
+			return fault.WithHint(fmt.Errorf("the revocation is in effect in delivery %s, but may not be in its correction %s: you are no longer a deputy of its sender", known.ID.Short(), id.Short()),
+				"ask the sender to revoke them there")
+		}
+	}
+	return nil
 }
 
 // renew revokes once more those of keys that known had revoked already, if an `add` to another version has let them back.

@@ -51,10 +51,10 @@ type basis struct {
 // returns the record together with an error.
 func (e Editor) own(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	known, err := progress.Await(ctx, e.Progress, func() (*record.Record, error) { return e.Records.Read(ctx, id) })
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = e.checkOwn(known)
 	}
-	return known, e.checkOwn(known)
+	return e.afterRead(ctx, id, known, err)
 }
 
 func (e Editor) checkOwn(known *record.Record) error {
@@ -70,10 +70,13 @@ func (e Editor) editable(ctx context.Context, id delivery.ID) (known basis, err 
 		known.Record, known.open, err = e.Records.ReadToEdit(ctx, id)
 		return err
 	})
-	if err != nil {
+	if err == nil {
+		err = e.checkOwn(known.Record)
+	}
+	if known.Record, err = e.afterRead(ctx, id, known.Record, err); err != nil {
 		return known, err
 	}
-	return known, cmp.Or(e.checkOwn(known.Record), checkEditable(known.Record))
+	return known, checkEditable(known.Record)
 }
 
 // live is [Editor.editable], but fails unless the relays still keep the delivery's data.
@@ -143,10 +146,12 @@ func (e Editor) propose(ctx context.Context, id delivery.ID, statements []signed
 	case errors.Is(err, quorum.ErrRefused):
 		if known, why := e.own(ctx, id); fault.NotFound.Has(why) && (known == nil || !known.Admitted.MayDecline(e.Home.ID())) {
 			return why // a deputy has been removed meanwhile
+		} else if _, removed := e.Outcome.removal(); removed {
+			return fault.NotFound.Errorf("%s", err.Error())
 		}
 		return tooLate(fmt.Errorf("delivery %s can't be changed: %w", id.Short(), err))
 	case err == nil:
-		e.Outcome.noteChange()
+		e.Outcome.noteChange(id, statements)
 		memo.ForgetProposal(e.Home, id)
 		if err := eventlog.Of(e.Home).NoteEdits(statements); err != nil {
 			e.Progress.Warn("the change is on record, but its time is not kept for `baton log`: " + err.Error())
@@ -303,7 +308,6 @@ func (e Editor) add(ctx context.Context, known basis, to, barred Addressees) err
 			return overtaken(id, "named "+who.String()+" for another house")
 		}
 	}
-	e.Outcome.confirm(known.Record)
 	return nil
 }
 
@@ -417,7 +421,6 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 			e.Progress.Warn(recipient.Signer().String() + " has collected the key already, and revoking can't take it back")
 		}
 	}
-	e.Outcome.confirm(known.Record)
 	return nil
 }
 
@@ -478,6 +481,9 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 		return e.nameWhatStays(ctx, known)
 	}
 	err = e.propose(ctx, id, []signed.Message{sign(e, cancellation)}, nil)
+	if err == nil && known.Appointed(e.Home.ID()) { // she may be removed before she reads the status
+		_, err = e.own(ctx, id)
+	}
 	if err == nil || errors.Is(err, quorum.ErrReleased) { // it may have just ended by itself
 		return e.nameWhatStays(ctx, known)
 	}

@@ -48,7 +48,6 @@ func (e Editor) SetTerms(ctx context.Context, id delivery.ID, expires, keep *tim
 	if err == nil && !hasTerms(now, expires, keep) {
 		return overtaken(id, "set another term")
 	}
-	e.Outcome.confirm(now)
 	return err
 }
 

@@ -34,9 +34,6 @@ func (d desk) line(step history.Step, house string) (none history.Recipient) {
 // Exit code 1 stands for any failure, so these refusals are known by their words.
 const isNoDeputy = "you are no longer a deputy of its sender"
 
-// isOnRecord is no refusal: the deputy was removed after her write, and could not check the other versions.
-const isOnRecord = "is on record, but the command could not check"
-
 var hasEnded = []string{"its data is released", "its data stays only for a later version", "the delivery has ended", "the delivery is ending"}
 
 func (cmd command) refusedWith(reasons ...string) bool {
@@ -59,8 +56,8 @@ func (c *checker) allowedAtDesk(cmd command) bool {
 		return split
 	case history.EndMaster: // the run that was killed may have ended it, which only a cancel takes for a success
 		return split || cmd.Verb == history.Expire && cmd.refusedWith(hasEnded...) && c.begunBefore(cmd, history.EndMaster, cmd.start)
-	case history.RevokeLate: // the removal may come before her read, before her vote, or before her checks
-		return split || (cmd.Code == exitNotFound || cmd.refusedWith(isNoDeputy, isOnRecord)) && c.begunBefore(cmd, history.Dismiss, cmd.end)
+	case history.RevokeLate: // the removal may come before her read, or before her vote
+		return split || (cmd.Code == exitNotFound || cmd.refusedWith(isNoDeputy)) && c.begunBefore(cmd, history.Dismiss, cmd.end)
 	case history.CancelTooLate, history.FetchLeaked, history.FetchLate:
 		return cmd.Code == exitNotFound
 	}
@@ -124,7 +121,7 @@ func (c *checker) checkDismissal(d desk) {
 	switch {
 	case then != last:
 		c.broke(Deputy, "the effect of %s changed after %s", raced, d[history.Dismiss])
-	case (raced.Code == 0 || raced.refusedWith(isOnRecord)) && !last:
+	case raced.Code == 0 && !last:
 		c.broke(Edit, "%s had no effect", raced)
 	case !last:
 		c.Counts["deputies' edits stopped by their removal"]++

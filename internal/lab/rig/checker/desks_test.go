@@ -43,7 +43,6 @@ func TestDesksAreJudged(t *testing.T) {
 		"an edit after a removal":  {func(s deskStory) { s[h.LookLast].Results[0].Recipients[0].Revoked = true }, Deputy},
 		"a cancel after a removal": {func(s deskStory) { s[h.CancelTooLate].Code = 0 }, Deputy},
 		"an edit with no effect":   {func(s deskStory) { s[h.RevokeLate].Code = 0 }, Edit},
-		"an edit not on record":    {func(s deskStory) { s[h.RevokeLate].Code, s[h.RevokeLate].Stderr = exitOther, isOnRecord }, Edit},
 		"a wrong name in the log":  {func(s deskStory) { s[h.ReadLog].Results[0].By = "sender" }, Record},
 		"no end":                   {func(s deskStory) { delete(s, h.ReadLog) }, Hang},
 	} {
@@ -80,8 +79,6 @@ func TestOnlyTheRightRefusalIsExcusedAtADesk(t *testing.T) {
 		{h.EndMaster, h.EndMaster, h.Expire, isNoDeputy, exitOther, false},
 		{h.EndMaster, h.EndMaster, h.Cancel, released, exitOther, false},
 		{h.RevokeLate, h.Dismiss, h.Revoke, isNoDeputy, exitOther, true},
-		{h.RevokeLate, h.Dismiss, h.Revoke, isOnRecord, exitOther, true},
-		{h.EndMaster, h.EndMaster, h.Expire, isOnRecord, exitOther, false},
 		{h.RevokeLate, h.Dismiss, h.Revoke, "", exitNotFound, true},
 		{h.RevokeLate, h.Dismiss, h.Revoke, other, exitOther, false},
 		{h.RevokeLate, h.Dismiss, h.Revoke, released, exitOther, false},
