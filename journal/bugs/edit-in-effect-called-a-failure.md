@@ -1,13 +1,18 @@
 # A removed deputy's finished edit was called a failure
 - Rows: new
 - Tests: TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth, TestDesksAreJudged, TestOnlyTheRightRefusalIsExcusedAtADesk
-- State: mended for `add`, `revoke` and `expire`. A `cancel` reads no record after its write, so it has no status to show, and exits 1 saying that it is on record
-- Cost: a deputy's `revoke` reads the record once more
+- State: mended
+- Cost: a deputy's `revoke` and `cancel` read the record once more. One new call. A deputy who is removed just after her write waits up to a minute for that removal to end
 
 The checked runs under faults found it, after the fix in small-false-words.md. That fix made every "no such delivery" after a write exit 1, and its author had not run the long tests.
 
 It covered two cases. If only the read for the closing status fails, the edit is whole and checked. It now exits 0, and shows the record that its check had read.
-If the removal comes before the checks, she can't know whether another edit has outranked hers, or whether a correction escapes her revocation. Exit 0 would promise both, and exit 3 would call it refused, so exit 1 stays.
-The checker had excused only the false exit 3 there. It now accepts these words once the removal has begun, and then demands that the revocation is in effect.
+If the removal comes before the checks, she can't know whether another edit has outranked hers, or whether a correction escapes her revocation. Exit 0 would promise both, and exit 3 would call it refused, so exit 1 stayed at first.
+The lab's checker was loosened to accept that, which was wrong. It has its earlier rule again.
 
 The first idea was to exit 0 whenever the edit itself returned no error. But a removed deputy's list of versions is empty, with no error, so her `revoke` would have skipped a correction in silence. It now checks last that she is still a deputy.
+
+**The rest.** No choice of exit code could be true while she lacked the knowledge, so the record nodes now give it to her: her own statements, whether something outranks them, and the ids of the package's other live versions. Her command goes on with the record that she last saw plus those statements, and so also prints the links that she has added.
+She must wait until the removal is settled. A removal that saw her edit as unfinished may overrule it even after her write.
+
+She exits 0 if the edit stands, and 1 if it is overruled. She also exits 1, and is told why, if a correction was under way in which she can no longer revoke, or if the removal never ends.

@@ -172,9 +172,6 @@ func TestAnOverruledCancelStaysDeadWhenSheIsNamedAgain(t *testing.T) {
 			if shown := must(call(n, n.alice.Key, i, wire.RecordView, wire.ReadRequest{Delivery: d.ID, Open: true}))(t); len(shown.Open) > 0 {
 				t.Errorf("node %d shows her cancel", i)
 			}
-			if _, err := call(n, dora.Key, i, wire.RecordVote, cancel); !wire.Forbidden.Has(err) {
-				t.Errorf("node %d adds to the vote that she has kept: %v", i, err)
-			}
 		}
 		check(t, n.propose(d, d.Name(n.carol)))
 		check(t, remove())

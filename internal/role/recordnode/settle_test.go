@@ -72,8 +72,10 @@ func TestACancelWithOneVoteEndsWithTheRemoval(t *testing.T) {
 
 		again := statement.Deputation{Deputy: dora.ID(), Time: time.Now().Add(time.Minute).UnixMilli(), Member: n.alice.Membership}
 		check(t, n.as(n.alice).Depute(t.Context(), again))
-		if _, err := n.editor().Add(t.Context(), d.ID, sender.Addressees{Links: []string{"North"}}); err == nil {
-			t.Error("the node has forgotten a vote that she can use again")
+		for _, i := range []int{2, 3, 4} {
+			if _, err := call(n, dora.Key, i, wire.RecordVote, wire.VoteRequest{Delivery: d.ID, Proposals: []signed.Message{d.CancelAs(dora)}}); !wire.Forbidden.Has(err) {
+				t.Errorf("node %d adds to the vote that she has kept: %v", i, err)
+			}
 		}
 	})
 }
