@@ -19,4 +19,5 @@ A model that tested the fix lost deliveries in two more ways. Our hint advised w
 
 **The rule now has no exception:** no relay is withdrawn before it has drained, unless the operator says `--undrained`. Allowing one withdrawal in each period was weighed. It would guess how long repair takes, and one relay has the only copy of a send with `--copies 1`, or of a lot whose other holders are away.
 
-The list of absences has only 16 entries, so in a large network every drained relay would have been refused, and operators would have learned to give the flag always. The roster and that list were also read at two moments, between which a relay could return. The record nodes now answer for the invites in question, from their view and their departures at one moment. They remember 1,024 departures, so a relay that has been away for longer than those passes for drained.
+The list of absences has only 16 entries, so in a large network every drained relay would have been refused, and operators would have learned to give the flag always. The roster and that list were also read at two moments, between which a relay could return.
+Our first mend had the nodes answer from their view and their departures. It still took "not heard of" for "drained", and a tester withdrew an absent group after the record nodes had been replaced. Nodes now remember who has said that it has drained, and everyone else counts as undrained. So a relay that drained before the upgrade, or under other record nodes, needs the flag too.

@@ -22,6 +22,6 @@ func checkStranded(ctx context.Context, operator *authority.Authority, records *
 		return err
 	}
 	return fault.WithHint(
-		fault.Usage.Errorf("%s of %s did not drain, and may hold a delivery's only copies; nobody copies from a withdrawn relay", units.Count(undrained, "relay"), note.Name),
+		fault.Usage.Errorf("the record nodes know of no drain by %s of %s, which may hold a delivery's only copies; nobody copies from a withdrawn relay", units.Count(undrained, "relay"), note.Name),
 		"have each run `baton relay drain` to its end first; for a relay that is stolen, hostile or gone for good, give --undrained, which loses whatever only it holds")
 }

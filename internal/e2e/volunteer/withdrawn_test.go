@@ -2,6 +2,7 @@ package volunteer
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -70,6 +71,23 @@ func TestADrainedRelayIsWithdrawnHoweverManyAreAway(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		ct.Fails(c, c.Try("operator network withdraw --dir $net volunteer-1"), 2, "1 relay")
 		c.Do("operator network withdraw --dir $net volunteer-0")
+	})
+}
+
+func TestARelayIsDrainedOnlyIfTheRecordNodesRememberThat(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 5, Records: 1}, func(c console.Console) {
+		view := c.Path("$record-0/store/roster.cbor")
+		c.Do("operator relay drain --dir", c.Relays()[0].Dir)
+		c.Shut(c.Relays()[1])
+		time.Sleep(3 * time.Minute)
+		c.Shut(c.Records()...)
+		c.Restart(c.Records()...)
+		c.Do("operator network withdraw --dir $net volunteer-0")
+
+		c.Shut(c.Records()...)
+		ct.Check(c, os.Remove(view))
+		c.Restart(c.Records()...)
+		ct.Fails(c, c.Try("operator network withdraw --dir $net volunteer-1"), 2, "1 relay")
 	})
 }
 

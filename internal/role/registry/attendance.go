@@ -54,14 +54,20 @@ func (s *Service) undrained(_ context.Context, from identity.ID, asked codec.Lis
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	holds := map[network.Serial]bool{}
-	for _, left := range s.departures.Latest {
-		holds[left.Serial] = true
+	return slices.DeleteFunc(asked, func(serial network.Serial) bool { return slices.Contains(s.drained, serial) }), nil
+}
+
+// noteDrained keeps what a relay last said of its drain, until its invite is withdrawn.
+func (s *Service) noteDrained(invite network.Serial, drained bool) {
+	if slices.Contains(s.drained, invite) == drained {
+		return
 	}
-	for id, relay := range s.ledger.View() {
-		holds[relay.Serial] = !s.members[id].drained
+	s.drained = slices.DeleteFunc(slices.Clone(s.drained), func(other network.Serial) bool { // the old list may be being saved
+		return other == invite || s.config.Members.Withdrawn(other)
+	})
+	if drained {
+		s.drained = append(s.drained, invite)
 	}
-	return slices.DeleteFunc(asked, func(serial network.Serial) bool { return !holds[serial] }), nil
 }
 
 // learnDepartures takes from the other nodes what a new, empty or old disk lacks. It asks a second

@@ -153,6 +153,7 @@ func (s *Service) current(id identity.ID, boot roster.Boot, source netip.Addr) b
 func (s *Service) list(m *member, entry roster.Relay, request wire.CheckInRequest) {
 	m.silence, m.drained, m.offset = 0, request.Drained, time.Since(time.Unix(request.Time, 0))
 	s.setBacklog(m, request.Backlog.Each(func(n int) int { return min(max(n, 0), maxDeclaredLots) }))
+	s.noteDrained(entry.Serial, request.Drained)
 	s.ledger.Put(entry)
 	s.changed.Raise()
 }

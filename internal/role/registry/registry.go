@@ -65,6 +65,7 @@ type Service struct {
 	mu         sync.Mutex
 	ledger     *roster.Ledger
 	departures wire.Absences
+	drained    []network.Serial
 	members    map[identity.ID]*member // those in the ledger's view
 	dialing    map[network.Serial]bool
 	dials      int           // that those may have under way
@@ -113,7 +114,7 @@ func New(config Config) *Service {
 	for id := range s.ledger.View() {
 		s.members[id] = &member{}
 	}
-	s.claims, s.departures = saved.Claims, saved.Departures
+	s.claims, s.departures, s.drained = saved.Claims, saved.Departures, saved.Drained
 	// Recipients compare this with a handoff's time, which is in whole seconds.
 	s.departures.Since = time.UnixMilli(cmp.Or(s.departures.Since, time.Now().UnixMilli())).Truncate(time.Second).UnixMilli()
 	s.published, s.warmUp = s.ledger.Cursor().Version, s.pace().Down

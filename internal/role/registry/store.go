@@ -29,7 +29,8 @@ type savedView struct {
 	Ledger roster.SavedLedger
 	Claims []savedClaim
 
-	Departures wire.Absences `cbor:",omitzero"`
+	Departures wire.Absences    `cbor:",omitzero"`
+	Drained    []network.Serial `cbor:",omitempty"`
 }
 
 // A savedClaim ties an invite to the relay that spent it under format 1, when
@@ -102,5 +103,5 @@ func (s *Service) unsaved(onDisk roster.Cursor) (saved *savedView, pause time.Du
 	if s.ledger.Cursor() == onDisk {
 		return nil, pause
 	}
-	return &savedView{Format: viewFormat, Ledger: s.ledger.Save(), Claims: s.claims, Departures: s.departures}, pause
+	return &savedView{Format: viewFormat, Ledger: s.ledger.Save(), Claims: s.claims, Departures: s.departures, Drained: s.drained}, pause
 }
