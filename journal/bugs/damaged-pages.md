@@ -1,9 +1,9 @@
 # A damaged page hung or crashed a record node
 - Rows: C10
 - Scripts: damaged-node-never-exits, running-damage-fills-memory
-- Tests: TestARecordNodeDoesNotStartOnADamagedPage, TestALargeStoreHasItsPagesWalked, TestGrowingMemoryFindsTheDamageUnderACommit
-- State: partly: in a store of over 256 MiB, a leaf that goes bad while the node runs can fill its memory before a scrub comes by
-- Cost: one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages
+- Tests: TestARecordNodeDoesNotStartOnADamagedPage, TestALargeStoreHasItsPagesWalked, TestGrowingMemoryFindsTheDamageUnderACommit, TestGrowingMemoryFindsADamagedLeafOfALargeStore
+- State: mended
+- Cost: one more pass over a cached file of up to 256 MiB at the start, and a read of a larger one's branch pages. A commit keeps a copy of its keys
 
 **Found** by a model that read other projects' reports on bbolt. That library checks no bound: it follows a cycle of pages for ever, and allocates what a damaged count says. Its own check runs in a goroutine where a fault is fatal.
 
@@ -23,4 +23,4 @@ The packaged unit therefore limits the node to 75% of the memory and no swap, an
 
 A later fix stops the process, since it can't stop the goroutine. Four times a second the node reads how much heap and stack it uses. From 128 MiB on, each doubling makes it walk the pages as a start does, without waiting for the commit, and damage ends it at once with exit 5. Growth alone never stops it, so a busy node only pays for a few walks in its life. The script is right for both kinds of damage.
 
-**Open.** In a store of over 256 MiB that walk skips the leaves. Reading them all would take longer than the memory lasts, and would hold up a sound node's commits. So the unit keeps its limit.
+**Large stores, while they run.** In a store of over 256 MiB that walk skips the leaves. Reading them all would take longer than the memory lasts, and even the 256th part that the scrub reads is too much for each key of a commit. But a leaf leads nowhere, so only a commit can run away on one, when it frees the page. And a commit's keys are known. The node now notes them, and first walks to their leaves and the neighbours into which bbolt may merge those. The unit keeps its limit, since a damaged length can still make one large allocation between two looks.

@@ -46,6 +46,7 @@ func (t *txn) putChecks() error {
 		return err
 	}
 	for key, change := range t.checks {
+		t.store.touched.note(checksBucket, []byte(key))
 		switch sum := checksumOf(bucket.Get([]byte(key))) ^ change; {
 		case change == 0:
 		case sum == 0:

@@ -127,6 +127,7 @@ func checkDatabase(db *bolt.DB) error {
 func (s *store) transact(change func(*bolt.Tx) error) error {
 	var id int
 	var changeErr error
+	s.touched.reset()
 	err := guard(func() error {
 		return s.db.Update(func(tx *bolt.Tx) error {
 			id, changeErr = tx.ID(), change(tx)

@@ -35,6 +35,7 @@ type walk struct {
 type extent func(low, high byte, leaf bool) bool
 
 func everyPage(byte, byte, bool) bool        { return true }
+func noPage(byte, byte, bool) bool           { return false }
 func onlyBranches(_, _ byte, leaf bool) bool { return !leaf }
 
 // checkPagesOf walks to the rows whose keys start with first.
@@ -144,25 +145,20 @@ func (w *walk) trees(reaches extent) error {
 
 // tree returns how many levels it has below a page. All of a tree's leaves are on one level.
 func (w *walk) tree(number uint64, low, high byte, reaches, inBuckets extent) (levels int, err error) { //nolint:unparam // it uses its own result
-	page, err := w.read(number)
+	kind, below, err := w.open(number)
 	if err != nil {
 		return 0, err
 	}
-	below, sound := pagesBelow(page)
-	if !sound {
-		return 0, badPage(number, "is of no known kind, or has an element outside it")
-	}
-	kind, _ := headOf(page)
 	for i, child := range below {
 		from, to := low, high
 		if kind == leafPage {
 			_, err = w.tree(child.number, 0, 0xff, inBuckets, inBuckets)
 		} else {
 			if i > 0 {
-				from = child.first
+				from = child.key[0]
 			}
 			if i+1 < len(below) {
-				to = below[i+1].first
+				to = below[i+1].key[0]
 			}
 			if !reaches(from, to, levels == 1) {
 				err = w.mark(child.number)
@@ -177,10 +173,46 @@ func (w *walk) tree(number uint64, low, high byte, reaches, inBuckets extent) (l
 	return levels, nil
 }
 
-// A child is a page that another leads to. Under a branch, its lowest key starts with first.
+// toKeys walks from a page to the leaves of some sorted keys. It also reads the pages beside that way, into which a
+// commit may merge them.
+func (w *walk) toKeys(number uint64, keys []string) error {
+	kind, below, err := w.open(number)
+	if err != nil || kind == leafPage {
+		return err
+	}
+	shares := make([][]string, len(below))
+	for i := len(below) - 1; i > 0; i-- {
+		at, _ := slices.BinarySearch(keys, string(below[i].key))
+		keys, shares[i] = keys[:at], keys[at:]
+	}
+	shares[0] = keys
+	for i, child := range below {
+		near := shares[max(i-1, 0):min(i+2, len(shares))]
+		if err == nil && slices.ContainsFunc(near, func(share []string) bool { return len(share) > 0 }) {
+			err = w.toKeys(child.number, shares[i])
+		}
+	}
+	return err
+}
+
+// open reads and checks a page of a tree.
+func (w *walk) open(number uint64) (kind uint16, below []child, _ error) {
+	page, err := w.read(number)
+	if err != nil {
+		return 0, nil, err
+	}
+	below, sound := pagesBelow(page)
+	if !sound {
+		return 0, nil, badPage(number, "is of no known kind, or has an element outside it")
+	}
+	kind, _ = headOf(page)
+	return kind, below, nil
+}
+
+// A child is a page that another leads to. Under a branch, it has its lowest key.
 type child struct {
 	number uint64
-	first  byte
+	key    []byte
 }
 
 // pagesBelow returns a branch's children, or the roots of a leaf's buckets.
@@ -199,7 +231,7 @@ func pagesBelow(page []byte) (below []child, sound bool) {
 		case kind == branchPage && (field(1) == 0 || field(0)+field(1) > room), kind == leafPage && field(1)+field(2)+field(3) > room:
 			return nil, false
 		case kind == branchPage:
-			below = append(below, child{binary.NativeEndian.Uint64(element[8:]), element[field(0)]})
+			below = append(below, child{binary.NativeEndian.Uint64(element[8:]), element[field(0):][:field(1)]})
 		case field(0)&bucketElement == 0:
 		case field(3) < bucketHeadBytes:
 			return nil, false

@@ -6,7 +6,10 @@ package recordnode
 import (
 	"context"
 	"errors"
+	"maps"
 	runtimemetrics "runtime/metrics"
+	"slices"
+	"sync"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -38,6 +41,9 @@ func (s *store) awaitRunaway(ctx context.Context, inUse func() uint64) error {
 		suspect = 2 * used
 		err := guard(func() error {
 			return s.opened.Load().View(func(tx *bolt.Tx) error {
+				if err := s.touched.check(tx); err != nil {
+					return err
+				}
 				return walkPages(tx, func(w *walk) error { return w.trees(quickReach(tx)) })
 			})
 		})
@@ -47,4 +53,44 @@ func (s *store) awaitRunaway(ctx context.Context, inUse func() uint64) error {
 		}
 	}
 	return nil
+}
+
+// touched has the keys that the latest commit has changed, by bucket. A large store's leaves can't all be read
+// in time, but a commit uses only those around its keys. The zero value is ready.
+type touched struct {
+	mu   sync.Mutex
+	keys map[string][]string
+}
+
+func (t *touched) reset() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keys = nil
+}
+
+func (t *touched) note(bucket, key []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.keys == nil {
+		t.keys = map[string][]string{}
+	}
+	t.keys[string(bucket)] = append(t.keys[string(bucket)], string(key))
+}
+
+// check walks to the keys.
+func (t *touched) check(tx *bolt.Tx) error {
+	t.mu.Lock()
+	keys := maps.Clone(t.keys)
+	t.mu.Unlock()
+	if err := walkPages(tx, func(w *walk) error { return w.trees(noPage) }); err != nil { // before bbolt looks the buckets up
+		return err
+	}
+	return walkPages(tx, func(w *walk) (err error) {
+		for name, keys := range keys {
+			if bucket := tx.Bucket([]byte(name)); err == nil && bucket != nil && bucket.Root() != 0 {
+				err = w.toKeys(uint64(bucket.Root()), slices.Sorted(slices.Values(keys)))
+			}
+		}
+		return err
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"baton/internal/lab/kit/long"
 	"baton/internal/lab/kit/recordtest"
 )
 
@@ -32,6 +33,37 @@ func TestGrowingMemoryFindsTheDamageUnderACommit(t *testing.T) {
 		check(t, await(firstSuspectBytes-1))
 		wantError(t, "the watch", await(firstSuspectBytes), errDamaged)
 		s.syncing.Unlock()
+		check(t, errors.Join(file.Close(), s.close()))
+	})
+}
+
+func TestGrowingMemoryFindsADamagedLeafOfALargeStore(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		w := recordtest.NewWorld(5)
+		path, branch := largeStore(t, w)
+		s := must(openStore(path, w.Net, w.Nodes[0].ID(), present))(t)
+		var leaves []child
+		check(t, s.inspect(func(tx *bolt.Tx) error {
+			return walkPages(tx, func(w *walk) (err error) { _, leaves, err = w.open(uint64(branch)); return err })
+		}))
+		awaitDuring := func(key []byte) (found error) {
+			_ = s.transact(func(tx *bolt.Tx) error {
+				(&txn{store: s, tx: tx, checks: tally{}}).put(wantedBucket, key, marked)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				found = s.awaitRunaway(ctx, func() uint64 { return firstSuspectBytes })
+				return errors.New("the commit would never end")
+			})
+			return found
+		}
+		check(t, awaitDuring(leaves[1].key))
+		file := must(os.OpenFile(path, os.O_WRONLY, 0))(t)
+		must(file.WriteAt([]byte{0x40, 0x40, 0x40, 0x40}, int64(leaves[1].number)*int64(os.Getpagesize())+12))(t)
+		for _, leaf := range leaves[:3] {
+			wantError(t, "the watch", awaitDuring(leaf.key), errDamaged)
+		}
 		check(t, errors.Join(file.Close(), s.close()))
 	})
 }

@@ -89,6 +89,7 @@ type store struct {
 
 	takenEpoch  atomic.Int64
 	health      health
+	touched     touched
 	survey      atomic.Int32
 	unconfirmed unconfirmed // in memory only
 

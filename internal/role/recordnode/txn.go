@@ -62,6 +62,7 @@ func (t *txn) put(name, key, value []byte) {
 	if err == nil {
 		t.checks.flip(name, key, bucket.Get(key))
 		t.checks.flip(name, key, value)
+		t.store.touched.note(name, key)
 		err = bucket.Put(key, value)
 	}
 	t.err = cmp.Or(t.err, err)
@@ -70,6 +71,7 @@ func (t *txn) put(name, key, value []byte) {
 func (t *txn) remove(name, key []byte) {
 	if old := get(t.tx, name, key); old != nil {
 		t.checks.flip(name, key, old)
+		t.store.touched.note(name, key)
 		t.err = cmp.Or(t.err, t.tx.Bucket(name).Delete(key))
 	}
 }
