@@ -141,49 +141,26 @@ func checkRecordReached(ctx context.Context, node *nodedir.Node, survey follow.S
 	if _, port, _ := net.SplitHostPort(self.Peer.Addr); !strings.HasSuffix(node.Listen, ":"+port) {
 		hint = fmt.Sprintf("its address has another port than it listens on, so run `baton record set --dir %s --addr %s` and restart it; or %s", node.Dir, self.Peer.Addr, hint)
 	}
-	switch {
-	case state.Unreached:
+	if state.Unreached {
 		return finding{check, problem, errUnreached.Error() + " at " + self.Peer.Addr, hint}
-	case self.Err != nil && !isCalledBack(ctx, node, survey):
-		return finding{check, problem, self.Err.Error(), hint}
-	case self.Err != nil:
-		return finding{check, warned, "another record node can connect to it, but this machine can't: " + self.Err.Error(),
-			"that is harmless behind a router without NAT loopback"}
-	case state.Unproven:
+	} else if f, wrong := judgeReach(ctx, node, survey, self.Err, hint); wrong {
+		return f
+	} else if state.Unproven {
 		return finding{check, warned, "it has only just started, and the other record nodes have not called it yet", "run this again in a minute"}
 	}
 	return finding{check, passed, fmt.Sprintf("it answers at %s, and %d relays have checked in", self.Peer.Addr, len(self.View)), ""}
 }
 
-// isCalledBack reports whether any peer can open a new connection to a record node. Their usual calls don't show
-// that, since a firewall that shuts a port lets old connections go on.
-func isCalledBack(ctx context.Context, node *nodedir.Node, survey follow.Survey) bool {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	client := transport.NewClient(node.Key, new(transport.Line))
-	defer client.Close()
-	errs := make([]error, len(survey.Nodes))
-	var group sync.WaitGroup
-	for i, peer := range survey.Nodes {
-		if errs[i] = peer.Err; peer.Err == nil {
-			group.Go(func() { _, errs[i] = transport.Do(ctx, client, peer.Peer, wire.RecordCallBack, wire.None{}) })
-		}
-	}
-	group.Wait()
-	return slices.Contains(errs, nil)
-}
-
-// checkGatewayReached calls a running gateway at the address that users are given. No node calls a gateway, so
-// nothing else could show that it is reached.
-func checkGatewayReached(ctx context.Context, node *nodedir.Node) finding {
+// checkGatewayReached asks whether a running gateway can be called at the address that users are given.
+func checkGatewayReached(ctx context.Context, node *nodedir.Node, survey follow.Survey) finding {
 	const check = "reachability"
 	gateways := node.Network.Gateways()
 	at := slices.IndexFunc(gateways, func(g network.Gateway) bool { return g.ID == node.Key.ID() })
 	if at < 0 {
 		return finding{check, problem, "the network does not list this gateway", "give its card to the network's operator, for `baton network gateways --add`"}
 	}
-	if err := probe(ctx, node.Network, gateways[at].Peer()); err != nil {
-		return finding{check, problem, err.Error(), openPortHint(node) + "; behind a router without NAT loopback, run `baton doctor` on another machine instead"}
+	if f, wrong := judgeReach(ctx, node, survey, probe(ctx, node.Network, gateways[at].Peer()), openPortHint(node)); wrong {
+		return f
 	}
 	return finding{check, passed, "it answers at " + gateways[at].Addr, ""}
 }
@@ -195,7 +172,7 @@ func checkReachability(ctx context.Context, node *nodedir.Node, survey follow.Su
 		return checkRecordReached(ctx, node, survey)
 	}
 	if node.Role == nodedir.Gateway {
-		return checkGatewayReached(ctx, node)
+		return checkGatewayReached(ctx, node, survey)
 	}
 	status, err := queryRelay(ctx, node)
 	if err != nil {

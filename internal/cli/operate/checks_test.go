@@ -40,6 +40,7 @@ func surveyWithout(t *testing.T, node *nodedir.Node, callBack error) follow.Surv
 	for range 4 {
 		answers = append(answers, follow.Answer{Peer: nodeIn(t, wire.NodeState{}, callBack).Local()})
 	}
+	node.Network = &network.Network{Records: answering(follow.Survey{Nodes: answers})}
 	return follow.Survey{Nodes: answers}
 }
 
@@ -60,5 +61,21 @@ func TestItsPeersCallsDecideWhetherARecordNodeIsReached(t *testing.T) {
 		if err := recordHealth(t.Context(), node); (err != nil) != unreached {
 			t.Errorf("unreached is %v, and the health check gives %v", unreached, err)
 		}
+	}
+}
+
+func TestARecordNodeIsUnhealthyBehindAShutFirewallOrWithoutItsLine(t *testing.T) {
+	node := nodeIn(t, wire.NodeState{Stage: wire.Serving}, nil)
+	survey := surveyWithout(t, node, wire.Unreachable.Refuse("shut"))
+	if err := recordHealth(t.Context(), node); !errors.Is(err, errShut) {
+		t.Errorf("nobody can connect, and the health check gives %v", err)
+	}
+	survey.Nodes[0].Err = nil
+	if got := checkReachability(t.Context(), node, survey); got.Result != problem {
+		t.Errorf("only its own machine can connect, and doctor finds %+v", got)
+	}
+	node = nodeIn(t, wire.NodeState{Stage: wire.Serving, CutOff: true}, nil)
+	if surveyWithout(t, node, nil); recordHealth(t.Context(), node) == nil {
+		t.Error("a node that is cut off is healthy")
 	}
 }

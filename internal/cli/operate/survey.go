@@ -103,10 +103,18 @@ func stageText(stage wire.Stage) string {
 // recordHealth asks the record node that runs from node's folder on this machine.
 func recordHealth(ctx context.Context, node *nodedir.Node) error {
 	state, err := recordState(ctx, node)
-	if err = cmp.Or(err, checkState(node.Local(), state)); err == nil && state.Unreached {
+	switch err = cmp.Or(err, checkState(node.Local(), state)); {
+	case err != nil:
+		return err
+	case state.CutOff:
+		return errors.New("it reaches too few of the other record nodes to vote")
+	case state.Unreached:
 		return errUnreached
 	}
-	return err
+	if _, shut := askCallBack(ctx, node, node.Network.Newest().Records); shut {
+		return errShut
+	}
+	return nil
 }
 
 var errUnreached = errors.New("the other record nodes' calls don't arrive")

@@ -72,6 +72,8 @@ type NodeState struct {
 	Trouble string          `cbor:",omitempty"` // why it could store no vote or statement
 	// Unreached says that the node's peers answer its calls, but that their own calls don't reach it.
 	Unreached bool `cbor:",omitempty"`
+	// CutOff says that too few peers answer the node for it to vote. Only the node's own key is told.
+	CutOff bool `cbor:",omitempty"`
 	// Unproven says that it is too early to tell whether the peers reach the node. Only the node's own key is told.
 	Unproven bool `cbor:",omitempty"`
 	// Lacking says that the node has not yet merged the record, and so could not hand it over.

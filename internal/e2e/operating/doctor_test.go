@@ -10,6 +10,7 @@ import (
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/remote/follow"
 	"baton/internal/storage/nodedir"
 )
@@ -47,5 +48,16 @@ func TestASettingKeepsTheDraftOfANewRecordNode(t *testing.T) {
 		ct.Check(c, os.WriteFile(file, draft, 0o600))
 		c.Do("operator record set --program-url https://example.org/baton --dir", node.Dir)
 		console.Equal(c, "the node's file", string(ct.Must(os.ReadFile(file))(c)), string(draft))
+	})
+}
+
+func TestDoctorPassesAGatewayWithoutNATLoopback(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 1, Records: 1, Gateways: []string{":0"}}, func(c console.Console) {
+		gateway := c.Gateways()[0]
+		time.Sleep(time.Minute)
+		console.Firewall(c.Gateways(), func(caller *memnet.Host) bool { return console.Among(c.Records(), caller) })
+		c.Says(c.Do("operator doctor --dir", gateway.Dir), "NAT loopback")
+		console.Firewall(c.Gateways(), func(*memnet.Host) bool { return false })
+		ct.Fails(c, c.Try("operator doctor --dir", gateway.Dir), 1, "reachability")
 	})
 }

@@ -154,6 +154,7 @@ func (n *node) state(_ context.Context, from identity.ID, _ wire.None) (wire.Nod
 	}
 	state := n.stateIn(t)
 	state.Unreached = state.Stage == wire.Serving && !n.reached() && !n.cutOff(t)
+	state.CutOff = from == n.key.ID() && n.cutOff(t)
 	state.Unproven = from == n.key.ID() && state.Stage == wire.Serving && !state.Unreached && !n.called(t) && !n.cutOff(t)
 	return state, nil
 }
