@@ -45,11 +45,12 @@ func TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth(t *testing.T) {
 					if err := json.Unmarshal([]byte(lines[len(lines)-1]), &shown); err != nil || !edit.inEffect(shown) {
 						t.Errorf("removed after %s, she is shown a status without her edit: %s", pause, ran.Stdout)
 					}
-					if strings.Contains(ran.Stderr, "can no longer see") {
+					switch {
+					case strings.Contains(ran.Stderr, "can no longer see"):
 						cutShort++
-					} else if cutShort < 2 {
+					case cutShort < 2:
 						t.Fatal("no removal came between her write and her checks")
-					} else {
+					default:
 						return
 					}
 				}
