@@ -52,8 +52,8 @@ type Rehearsal struct {
 
 // Rehearse returns the files that [Client.Send] would send and who would get them. It sends nothing, and o need
 // not name recipients. If an earlier delivery would make the send fail, as with a [*RevokedError] or a
-// [*DiffersError], Rehearse fails in the same way. If it needs the record nodes and they don't answer, it warns
-// and returns the recipients that o names.
+// [*DiffersError], Rehearse fails in the same way, and returns only the recipients. If it needs the record nodes
+// and they don't answer, it warns and returns the recipients that o names.
 func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error) {
 	return call(ctx, c.query, func(user *account.Account) (planned Rehearsal, _ error) {
 		options, err := o.addressed(ctx, user)
@@ -74,6 +74,7 @@ func (c *Client) Rehearse(ctx context.Context, o SendOptions) (Rehearsal, error)
 		defer files.Close()
 		if (named || o.Replaces != "") && (!user.Home.Guest() || o.Request != "") {
 			if to, err = foresee(ctx, user, options, files, to); err != nil {
+				planned.To, _ = c.recipientsOf(to)
 				return planned, err
 			}
 		}

@@ -127,9 +127,10 @@ func receive(ctx context.Context, user *account.Account, id deliveryID, o Receiv
 	return Receipt{DeliveryID(got.Delivery), Root(got.Root), got.Bytes, user.Client.Line().Received(), got.Complete, got.Path, got.Extra, optional(got.Changes, changesOf)}, err
 }
 
-// ReceivedInto returns the folders into which this home has received all of a delivery. They may be gone by now.
-func (c *Client) ReceivedInto(id DeliveryID) []string {
-	return recipient.ReceivedInto(c.home, deliveryID(id))
+// ReceivedInto returns the folders into which this home has received all of a delivery, and those into which it has
+// received any of it. They may be gone by now.
+func (c *Client) ReceivedInto(id DeliveryID) (whole, begun []string) {
+	return recipient.ReceivedInto(c.home, deliveryID(id)), recipient.BegunIn(c.home, deliveryID(id))
 }
 
 // Hold keeps a lease on a delivery until ctx ends. It is for programs that queue their receives: a queued delivery

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -28,15 +29,26 @@ type receipt struct {
 
 func receiptOf(got baton.Receipt) receipt {
 	path := output.NewPath(got.Path)
-	r, exact := receipt{Receipt: got, Path: path.Path, RawPath: path.Raw}, true
+	r, exact := receipt{Receipt: got, Path: path.Path, RawPath: path.Raw, Extra: escaped(got.Extra)}, true
 	for _, extra := range got.Extra {
-		r.Extra, r.RawExtra = append(r.Extra, output.NewPath(extra).Path), append(r.RawExtra, []byte(extra))
+		r.RawExtra = append(r.RawExtra, []byte(extra))
 		exact = exact && utf8.ValidString(extra)
 	}
 	if exact {
 		r.RawExtra = nil
 	}
+	if c := got.Changes; c != nil {
+		r.Changes = &baton.Changes{Since: c.Since, Added: escaped(c.Added), Changed: escaped(c.Changed), Removed: escaped(c.Removed)}
+	}
 	return r
+}
+
+func escaped(paths []string) []string {
+	all := slices.Clone(paths)
+	for i, path := range all {
+		all[i] = output.NewPath(path).Path
+	}
+	return all
 }
 
 func addHashListFlag(cmd *cobra.Command, file *string) {

@@ -26,7 +26,7 @@ func (s *server) cardOf(status baton.Status) card {
 	signed, named := status.Signed()
 	label := cmp.Or(s.client().Label(status.Delivery), s.transfers.uploadLabel(status.Delivery))
 	teamSigned := status.Partial && slices.ContainsFunc(status.Recipients, func(r baton.Recipient) bool { return r.Team != nil && r.Standing == baton.Complete })
-	return card{Status: status, Label: label, Signed: signed, Named: named, TeamSigned: teamSigned, EarlierIn: s.earlierPlace(status)}
+	return card{Status: status, Label: label, Signed: signed, Named: named, TeamSigned: teamSigned}
 }
 
 // A line is a card in a list, with only the names of its recipients.
@@ -69,7 +69,9 @@ func (s *server) deliveries(r *http.Request) ([]line, error) {
 func (s *server) delivery(ctx context.Context, id baton.DeliveryID, _ *http.Request) (card, error) {
 	status, err := s.client().Status(ctx, id.String())
 	s.transfers.settle(status)
-	return s.cardOf(status), err
+	shown := s.cardOf(status)
+	shown.EarlierIn = s.earlierPlace(status)
+	return shown, err
 }
 
 type picture struct {

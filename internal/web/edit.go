@@ -15,6 +15,7 @@ type edit struct {
 	Expires   *seconds      `json:"expires"` // from now; nil leaves the expiry unchanged
 	Keep      *seconds      `json:"keep"`
 	Holders   baton.Holders `json:"holders"`
+	With      []string      `json:"with"` // other versions that are widened too
 	LinkTerms linkTerms     `json:"link_terms"`
 }
 
@@ -53,7 +54,7 @@ func (e edit) apply(ctx context.Context, client *baton.Client, id, change string
 	case "revoke":
 		return client.Revoke(ctx, id, e.To.who())
 	case "widen":
-		return client.Widen(ctx, id, e.Holders)
+		return client.WidenTogether(ctx, id, e.With, e.Holders)
 	}
 	return baton.Status{}, fault.NotFound.Errorf("there is no such change")
 }

@@ -81,17 +81,18 @@ type receiveJob struct {
 
 // An outcome is what a finished job has done.
 type outcome struct {
-	Bytes     int64    `json:"bytes"`
-	Path      string   `json:"path,omitempty"` // of what was received
-	Partial   bool     `json:"partial,omitempty"`
-	LeftOut   []string `json:"left_out,omitempty"` // the first few files and folders that a partial receive left out
-	Lacks     int      `json:"lacks,omitempty"`    // how many it left out in all
-	Repeated  bool     `json:"repeated,omitempty"` // an earlier send had already handed the delivery off
-	Safe      bool     `json:"safe,omitempty"`     // see [baton.Handoff] for this field and the next two
-	Delivered bool     `json:"delivered,omitempty"`
-	Copies    int      `json:"copies,omitempty"`
-	SentBytes int64    `json:"sent_bytes,omitempty"`
-	Changes   *changes `json:"changes,omitempty"`
+	Bytes      int64    `json:"bytes"`
+	Path       string   `json:"path,omitempty"` // of what was received
+	Partial    bool     `json:"partial,omitempty"`
+	LeftOut    []string `json:"left_out,omitempty"`    // the first few files and folders that a partial receive left out
+	Lacks      int      `json:"lacks,omitempty"`       // how many it left out in all
+	LacksFiles int      `json:"lacks_files,omitempty"` // how many files those are, or hold
+	Repeated   bool     `json:"repeated,omitempty"`    // an earlier send had already handed the delivery off
+	Safe       bool     `json:"safe,omitempty"`        // see [baton.Handoff] for this field and the next two
+	Delivered  bool     `json:"delivered,omitempty"`
+	Copies     int      `json:"copies,omitempty"`
+	SentBytes  int64    `json:"sent_bytes,omitempty"`
+	Changes    *changes `json:"changes,omitempty"`
 	// ChangesOnly says that the relays hold only what has changed since the earlier version.
 	ChangesOnly bool `json:"changes_only,omitempty"`
 }

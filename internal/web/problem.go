@@ -33,6 +33,9 @@ const abandon = "abandon"
 // recipient, or has to submit the form again.
 const discard, second, despiteRevocation, restart = "discard", "second", "revoked", "restart"
 
+// confirmRecipients is the remedy for a new version that would inherit a former deputy's recipients.
+const confirmRecipients = "name"
+
 // An outage is a query that got no answer in time.
 type outage struct{ error }
 
@@ -46,7 +49,7 @@ var advice = []struct{ names, hint, remedy string }{
 	{"--to-link", "Send to that house by link instead.", ""},
 	{"--follow-links", "Choose in the form what becomes of shortcuts that lead elsewhere.", ""},
 	{"--no-exclude", "In the form for a new version, name them again under Leave out, or tick Leave nothing out.", ""},
-	{"new version's recipients with --to", "In the form for a new version, check the recipients and confirm them.", "name"},
+	{"new version's recipients with --to", "In the form for a new version, check the recipients and confirm them.", confirmRecipients},
 	{"name the recipients with --to", "Add a recipient to this version first, or make a new delivery.", ""},
 	{"--exclude", "Fix these, or name them under Leave out.", ""},
 	{"--name", "Give the folder a name.", ""},
@@ -54,6 +57,9 @@ var advice = []struct{ names, hint, remedy string }{
 	{"--again", "Mount the drive and resume. To send what is there now, tick Make a new delivery under Edit.", ""},
 	{"--copies", "Under Edit, allow more relays or ask for fewer copies. Or try later.", ""},
 	{"`baton receive", "Paste the link again under Receive by link.", ""},
+	{"`baton request --revoke", "Give this one another name, or first revoke that one below.", ""},
+	{"`baton widen", "Tick that version too, or cancel it first.", ""},
+	{"run the command without", "Clear the box of that version.", ""},
 	{"`baton join", "Ask the network's operator for an invite.", ""},
 	{"`baton status", "Look at how it stands now, and make the change again if you still want it.", ""},
 	{"`baton ", "", ""},
@@ -132,7 +138,7 @@ func (p *problem) aboutSend(err error) bool {
 		p.Error = "this send can't go on with its delivery: the files have changed, or it has ended"
 		p.Hint, p.Remedy = "Choose Edit, check the recipients, and send it anew.", restart
 	case isRevoked:
-		p.Error, p.Hint = refusal.Error(), "Nothing was sent. Under Edit, leave them out. Or send to them after all."
+		p.Error, p.Hint = refusal.Error(), "Nothing was sent. Under Edit, leave them out. If you do mean them, choose Send after all."
 		p.Remedy, p.Other = despiteRevocation, refusal.Delivery.String()
 	case isDiffers:
 		p.Error = "you have already sent these files to these people, with another title, note or terms"

@@ -40,11 +40,7 @@ func (s *server) receive(ctx context.Context, f receiveForm) (transferView, erro
 		}
 		j.Receive.Delivery, j.Receive.Entries = earlier.Receive.Delivery, earlier.Receive.Entries
 	}
-	if j.Receive.Update = f.Update; f.Update {
-		if err := s.checkUpdatable(ctx, j); err != nil {
-			return transferView{}, err
-		}
-	}
+	j.Receive.Update = f.Update
 	if f.Runs != nil {
 		t, err := s.fileList(ctx, f.Delivery)
 		if err != nil {
@@ -72,6 +68,11 @@ func (s *server) queueReceive(ctx context.Context, j job, replaces int) (transfe
 	}
 	j.Receive.Signed, j.Receive.Later = status.Mine == baton.Complete, status.Replaces != baton.DeliveryID{}
 	j.Receive.Update = j.Receive.Update && j.Receive.Later // a first version would replace any file
+	if j.Receive.Update {
+		if err := s.checkUpdatable(ctx, j, status); err != nil {
+			return transferView{}, err
+		}
+	}
 	if s.client().Label(id) == (baton.Label{}) {
 		_, _ = s.fileList(ctx, id) // only for the title; the receive itself reports any error
 	}

@@ -22,16 +22,22 @@ func (s *server) requests(r *http.Request) ([]baton.Request, error) {
 	return query(r.Context(), s.client().Requests)
 }
 
-func (s *server) makeRequest(ctx context.Context, f requestForm) (baton.Request, error) {
+type madeRequest struct {
+	Request  baton.Request `json:"request"`
+	Warnings []string      `json:"warnings"`
+}
+
+func (s *server) makeRequest(ctx context.Context, f requestForm) (made madeRequest, err error) {
 	var size units.Size
 	if bare, err := strconv.ParseFloat(strings.TrimSpace(f.Max), 64); err == nil {
-		return baton.Request{}, fault.Usage.Errorf("the size needs a unit, such as %gGB or %gTB", bare, bare)
+		return made, fault.Usage.Errorf("the size needs a unit, such as %gGB or %gTB", bare, bare)
 	} else if err := size.Set(strings.TrimSpace(f.Max)); err != nil {
-		return baton.Request{}, fault.Usage.Errorf("the size: %w", err)
+		return made, fault.Usage.Errorf("the size: %w", err)
 	}
-	return query(ctx, func(ctx context.Context) (baton.Request, error) {
+	made.Request, err = observed(ctx, func(message string) { made.Warnings = append(made.Warnings, message) }, func(ctx context.Context) (baton.Request, error) {
 		return s.client().Request(ctx, baton.RequestOptions{Name: strings.TrimSpace(f.Name), MaxBytes: int64(size), Expires: f.Expires.duration()})
 	})
+	return made, err
 }
 
 // revokeRequest revokes an upload link, and returns the warnings.

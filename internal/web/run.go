@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
 	"baton"
+	"baton/internal/core/listing"
 	"baton/internal/core/printable"
 	"baton/internal/system/wait"
 )
@@ -116,7 +118,8 @@ func (ts *transfers) watchFolder(ctx context.Context, t *transfer, folder string
 	}
 }
 
-// nameLeftOut lists in result what a partial receive left out: each file or folder of which nothing was chosen.
+// nameLeftOut lists in result what a partial receive left out: each file or folder of which nothing was chosen, by
+// it or by an earlier download into that folder.
 func (ts *transfers) nameLeftOut(j job, result *outcome) {
 	if !result.Partial {
 		return
@@ -125,11 +128,20 @@ func (ts *transfers) nameLeftOut(j job, result *outcome) {
 	if list == nil {
 		return
 	}
-	chosen, err := list.Select(nil, j.Receive.Entries...)
+	entries := slices.Clone(j.Receive.Entries)
+	for _, earlier := range ts.savings(j.Receive.Delivery) {
+		if earlier.out == string(j.Path) {
+			entries = append(entries, earlier.entries...)
+		}
+	}
+	chosen, err := list.Select(nil, entries...)
 	if err != nil {
 		return
 	}
 	for i, e := range list.Entries {
+		if !chosen.Has(i) && e.Kind == listing.File {
+			result.LacksFiles++
+		}
 		if !chosen.Has(i) && chosen.Has(int(e.Parent)) {
 			if result.Lacks++; result.Lacks <= shownNames {
 				result.LeftOut = append(result.LeftOut, printable.Text(list.Path(i)))

@@ -58,6 +58,9 @@ type tally struct {
 	Files    int      `json:"files"`
 	Bytes    int64    `json:"bytes"`
 	Warnings []string `json:"warnings,omitempty"`
+	// To are the recipients that a new version inherits. If Unconfirmed is set, the user must confirm them.
+	To          []baton.Recipient `json:"to,omitempty"`
+	Unconfirmed *problem          `json:"unconfirmed,omitempty"`
 }
 
 // preview counts the files that would be sent.
@@ -71,13 +74,16 @@ func (s *server) preview(ctx context.Context, c contents) (tally, error) {
 	}
 	var warnings []string
 	ctx, stop := baton.Observe(ctx, baton.Observer{Warning: func(message string) { warnings = append(warnings, inPageWords(message)) }})
-	list, err := s.client().DryRun(ctx, j.sendOptions())
+	planned, err := s.client().Rehearse(ctx, j.sendOptions())
 	stop()
 	if err != nil {
+		if p := problemOf(err); p.Remedy == confirmRecipients {
+			return tally{To: planned.To, Unconfirmed: p}, nil
+		}
 		return tally{}, err
 	}
-	all := newTree(list).spans[0]
-	return tally{all.Files, all.Bytes, warnings[:min(len(warnings), maxWarnings)]}, nil
+	all := newTree(planned.Files).spans[0]
+	return tally{Files: all.Files, Bytes: all.Bytes, Warnings: warnings[:min(len(warnings), maxWarnings)], To: planned.To}, nil
 }
 
 // seconds are a period as the page counts it.

@@ -1,8 +1,8 @@
 # The page offered the wrong folder for an update, and forgot that it was one
 - Rows: A1 and A2 (P1, P2), C2 (P8, P9), C12 (P10, P11, P17, P18, P20)
-- Scripts: page-replace-deletes-unnamed-files
+- Scripts: page-replace-deletes-unnamed-files, page-update-merges-into-another-senders-folder, page-offers-a-folder-whose-copy-is-gone
 - Tests: TestAnUpdateOnThePageTouchesOnlyWhatItSays, TestACorrectionOnThePageIsNoMoreOpenThanTheLast
-- State: partly: after only a part of the earlier version, an update can add its files to another folder of that name, and the folder that is offered may have lost its copy (page-update-merges-into-another-senders-folder, page-offers-a-folder-whose-copy-is-gone)
+- State: mended
 - Cost: one read of the file list before an update is queued
 
 Found by a model that used the page in Chromium. The losses came from the update's own rules, which have their own page. The page added these faults:
@@ -17,3 +17,6 @@ Found by a model that used the page in Chromium. The losses came from the update
 | A replaced version was "waiting for" people, and a lender was said to be deleted | Each has its own sentence |
 
 The tick used to be left unsaved on purpose, since it allowed replacing any file. It now allows replacing only an earlier version's bytes, so it is safe to keep. Consent to replace named files is still forgotten at a restart.
+
+A model that tested these fixes found two gaps in the offer. It took the first folder by name, though its copy was deleted. And it knew only whole copies, so after a part it fell back to the folder used last, where the update added its files to another sender's package.
+The offer now looks for the package's name, whole copies first and then parts. The dialog also refuses a folder that no version went to, if it has none of the names at the package's top. A moved copy in which every such name has changed is refused too; the row's **Update that copy** still takes it.

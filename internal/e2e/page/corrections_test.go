@@ -46,7 +46,7 @@ func has(got cluster.Transfer, name string) bool {
 func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 	t.Parallel()
 	b := openBrowser(t)
-	c := ct.Start(t, cluster.Options{Relays: 3, Users: []string{"alice", "bob", "carol", "dave"}})
+	c := ct.Start(t, cluster.Options{Relays: 9, Users: []string{"alice", "bob", "carol", "dave", "erin", "frank"}})
 	for name, play := range map[string]func(corrector){
 		"what was left out, and the note": func(m corrector) {
 			m.first("--exclude", "*.private", "--note", "Fees inside")
@@ -61,6 +61,18 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 				Seconds float64 `json:"expires_seconds"`
 			}](m.alice.JSON(m.t.Context(), "status", m.correct(func() {}).Delivery)))(m.t)
 			ct.Check(m.t, ct.Want("the new version's days", int(status.Seconds/86400), 30))
+		},
+		"more relays for shared data": func(m corrector) {
+			treetest.Write(m.t, m.source, treetest.Files{"film": strings.Repeat("frame", 2e6)})
+			first := m.first("--regions", "europe")
+			m.correct(func() {})
+			m.click("Allow more relays")
+			m.click("asia")
+			m.click("Allow")
+			m.seeIn("dialog", "shares this data", "Tick that version too")
+			m.click(first)
+			m.confirm("Allow")
+			m.seeIn(".facts", "in asia, europe")
 		},
 		"several paths": func(m corrector) {
 			m.first()
@@ -82,6 +94,21 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 			ct.Check(m.t, ct.Want("the link's time", m.value("link_expires"), "259200"))
 			m.until(field("link_passphrase") + ".checked")
 			m.confirm("Close")
+		},
+		"one who is revoked only in an older version": func(m corrector) {
+			first := m.first("--to", "erin")
+			second := m.correct(func() {})
+			m.edit("revoke", first, "--to", "erin")
+			m.edit("deputy", "add", "frank")
+			ct.Check(m.t, c.User("frank").Run(m.t.Context(), "add", second.Delivery, "--to", "carol").Err())
+			m.edit("deputy", "remove", "frank")
+			m.visit("sent", second.Delivery)
+			third := m.correct(func() {
+				m.fill("title", "Third")
+				m.see("It goes to bob, carol, and is kept")
+				m.click("named")
+			})
+			ct.Check(m.t, ct.Want("the recipients", len(ct.Must(m.alice.Status(m.t.Context(), third.Delivery))(m.t).Recipients), 2))
 		},
 		"a former deputy's recipient": func(m corrector) {
 			m.edit("deputy", "add", "dave")

@@ -53,3 +53,43 @@ func TestAHouseSendsWorkBackFromThePage(t *testing.T) {
 		},
 	})
 }
+
+func TestThePageSaysWhatIsWrongWithAnUploadLink(t *testing.T) {
+	request := func(m mishaps, name, most string) {
+		m.click("Request files")
+		m.fill("name", name)
+		m.fill("max", most)
+		m.click("Make the link")
+	}
+	onThePage(t, "alice", map[string]func(mishaps){
+		"larger than the quota": func(m mishaps) {
+			maker, invite := m.newHouse(), m.c.Operator().Run(m.t.Context(), "network", "invite", "--dir", m.c.Dir, "--user", "maker", "--quota", "10MB")
+			ct.Check(m.t, maker.Run(m.t.Context(), "join", strings.TrimSpace(invite.Stdout)).Err())
+			m.open(ct.StartUI(m.t, maker).Link(m.t))
+			request(m, "East", "2TB")
+			m.takeLink("East")
+			m.seeIn(".notice", "nothing larger can come by the link")
+		},
+		"made already": func(m mishaps) {
+			request(m, "West", "1MB")
+			m.takeLink("West")
+			request(m, "West", "2MB")
+			m.seeIn(".problem", "made already", "revoke")
+		},
+		"revoked during the upload": func(m mishaps) {
+			request(m, "North", "1GB")
+			link := m.takeLink("North")
+			source, _ := ct.Package(m.t, 0, 20e6, 1)
+			m.open(ct.StartUI(m.t, m.newHouse()).Link(m.t))
+			m.paste("link", link)
+			m.click("Look")
+			m.paste("place", source)
+			m.fill("limit", "100kB")
+			m.see("1 file")
+			m.click("Send the files")
+			m.until(`document.querySelector(".transfer progress")?.value > 0`)
+			m.edit("request", "--revoke", "North")
+			m.seeIn(".transfer", "Ended", "Its link was revoked")
+		},
+	})
+}

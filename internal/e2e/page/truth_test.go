@@ -174,6 +174,24 @@ func TestARecipientsPageSaysWhatHasArrived(t *testing.T) {
 			m.receive("Receive chosen", m.t.TempDir(), "")
 			m.see("It leaves out reel/renders.")
 		},
+		"one part and then another": func(m mishaps) {
+			m.send(m.folder(treetest.Files{"reel/a.txt": "a", "reel/b.txt": "b", "reel/frames/1": "1", "reel/frames/2": "2"}), "Reel 12")
+			m.click("Reel 12")
+			out := m.t.TempDir()
+			m.click("a.txt")
+			m.receive("Receive chosen", out, "")
+			m.see("It leaves out reel/b.txt, reel/frames. That is 3 files in all.")
+			m.click("b.txt")
+			m.receive("Receive chosen", out, "")
+			m.see("It leaves out reel/frames. That is 2 files in all.")
+		},
+		"a search": func(m mishaps) {
+			m.send(m.folder(treetest.Files{"reel/a.txt": "a", "reel/b.txt": "b"}), "Reel 13")
+			m.click("Reel 13")
+			m.see("b.txt")
+			m.fill("Search files", "wav")
+			m.see("0 found")
+		},
 		"a teammate's receipt": func(m mishaps) {
 			id := ct.Must(m.alice.Send(m.t.Context(), m.folder(treetest.Files{"reel/a.txt": "a"}), "erin", "--title", "Reel 3", "--to-any", "Lab=bob,carol"))(m.t).Delivery
 			ct.Must(m.c.User("carol").Receive(m.t.Context(), id, m.t.TempDir()))(m.t)

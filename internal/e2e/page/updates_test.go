@@ -112,6 +112,22 @@ func TestAnUpdateOnThePageTouchesOnlyWhatItSays(t *testing.T) {
 			u.click("Receive")
 			u.seeIn("dialog", "There is nothing to update")
 		},
+		"another package of that name": func(u *updater) {
+			u.click("Receive all")
+			u.paste("place", filepath.Dir(u.folder(treetest.Files{"reel/z.txt": "her"})))
+			u.click("update")
+			u.click("Receive")
+			u.seeIn("dialog", "There is nothing to update")
+		},
+		"a deleted copy, and a part elsewhere": func(u *updater) {
+			ct.Check(u.t, os.RemoveAll(filepath.Join(u.out, "reel")))
+			u.out = u.t.TempDir()
+			ct.Check(u.t, u.bob.Run(u.t.Context(), "receive", u.first, "--out", u.out, "--only", "a.txt").Err())
+			u.visit("inbox", u.second)
+			u.update()
+			u.see("Your receipt is on record")
+			u.has("a.txt", "two")
+		},
 		"the earlier version's marks": func(u *updater) {
 			u.visit("inbox", u.first)
 			u.receive("Receive again", u.out, "")

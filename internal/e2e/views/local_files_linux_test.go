@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"baton"
 	"baton/internal/core/printable"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -23,6 +24,16 @@ func TestWhatCommandsSayOfLocalFiles(t *testing.T) {
 			console.Equal(c, "the number of extra files", len(extra), 1)
 			console.Equal(c, "the extra file", string(extra[0]), c.Path("in/film/"+name))
 			console.Equal(c, "the dry run's path", console.Lines[printable.Path](c, "alice send --dry-run ./in/film/"+name)[0].Exact(), name)
+		})
+		c.Case("JSON tells apart changed names that are not UTF-8", func(c console.Console) {
+			c.Write("old/reel/sc\xe9ne", 5)
+			c.Write("new/reel/sc\xe8ne", 5)
+			first := console.Last[cluster.Transfer](c, "alice send ./old/reel --to bob").Delivery
+			c.Do("bob receive --out ./got", first)
+			second := console.Last[cluster.Transfer](c, "alice send ./new/reel --replaces", first).Delivery
+			changes := console.Last[baton.Receipt](c, "bob receive --out ./got --overwrite", second).Changes
+			console.Equal(c, "the added name", changes.Added[0], printable.Text("sc\xe8ne"))
+			console.Equal(c, "the removed name", changes.Removed[0], printable.Text("sc\xe9ne"))
 		})
 		c.Case("a secret key that is given as a file's name is not repeated", func(c console.Console) {
 			key := strings.TrimSpace(c.Read("$net/users/alice/key"))

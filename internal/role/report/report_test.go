@@ -56,3 +56,12 @@ func FuzzNoCellIsAFormula(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyOneOfTwoCorrectionsWithOneNumberIsThisOne(t *testing.T) {
+	r := sample("Reel")
+	r.Version, r.Versions = 2, []account.Edition{{Version: 2}, {Version: 2}}
+	r.Versions[1].Delivery[0] = 1
+	if page, err := r.HTML(); err != nil || strings.Count(string(page), ", this one") != 1 {
+		t.Errorf("%v\n%s", err, page)
+	}
+}

@@ -2,7 +2,7 @@
 import { events, get, post, setMe } from "./api.js";
 import { h, toast } from "./dom.js";
 import { called } from "./format.js";
-import { ask } from "./forms.js";
+import { ask, tickBox } from "./forms.js";
 import { holdersText, regionPicker, volunteerPicker } from "./holders.js";
 import { housePicker } from "./houses.js";
 import { showLinks } from "./links.js";
@@ -55,15 +55,17 @@ export function changes(id, show) {
       },
       content: [h("p", deletion(d)), termFields(null, null), h("small", "A new deadline counts from now. Nothing is uploaded again.")],
     }),
-    widen({ held_only_on: now }) {
+    widen({ held_only_on: now, versions = [] }) {
+      const others = versions.filter((v) => v.delivery !== id && !["cancelled", "expired"].includes(v.standing));
       const regions = now.regions && regionPicker("Also these regions", "", { leaveOut: now.regions }), volunteers = now.volunteers && volunteerPicker("Also these volunteers");
       ask({
         title: "Allow more relays", verb: "Allow",
-        content: [h("p", "It is held only on relays ", h("bdi", holdersText(now)), ". What you allow here can't be taken back, and shows in the proof."), regions?.el, volunteers?.el],
-        submit(_, signal) {
+        content: [h("p", "It is held only on relays ", h("bdi", holdersText(now)), ". What you allow here can't be taken back, and shows in the proof."), regions?.el, volunteers?.el,
+          others.map((v) => tickBox(v.delivery, `Allow them for version ${v.version} too`))],
+        submit(ticked, signal) {
           const holders = { regions: regions?.chosen(), volunteers: volunteers?.chosen() };
           if (!holdersText(holders)) throw new Error("Choose what to allow.");
-          return change("widen", { holders }, signal);
+          return change("widen", { holders, with: others.map((v) => v.delivery).filter((other) => ticked[other]) }, signal);
         },
       });
     },

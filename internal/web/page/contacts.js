@@ -5,22 +5,23 @@ import { button, card, copy, empty, h, paged, searchBox, table, toast } from "./
 import { fold } from "./format.js";
 import { ask, field, form, input } from "./forms.js";
 
-// addContact asks before it gives an id a second name.
-export async function addContact(name, id) {
+// addContact asks before it gives an id a second name. It calls onadded, if given, once the contact is saved.
+export async function addContact(name, id, onadded) {
   const others = await post("contacts/others", { name, id });
-  if (!others?.length) return saveContact(name, id);
+  if (!others?.length) return saveContact(name, id, onadded);
   ask({
-    title: "Give this id a second name?", verb: "Add the second name", submit: () => saveContact(name, id),
+    title: "Give this id a second name?", verb: "Add the second name", submit: () => saveContact(name, id, onadded),
     content: h("p", "This is the id of your contact ", h("strong", h("bdi", others.join(", "))), ". What you send to ", h("strong", h("bdi", name)),
       " would go to that same person. If you meant someone else, copy their id again."),
   });
 }
 
 // saveContact asks before it points a name at another id.
-async function saveContact(name, id) {
+async function saveContact(name, id, onadded) {
   const add = async () => {
     setMe(await post("contacts/add", { name, id }));
     toast(`Added ${name}`);
+    onadded?.();
   };
   await add().catch((error) => {
     if (error.remedy !== "replace") throw error;
@@ -51,10 +52,7 @@ export function contactsView(signal) {
   const adder = form(".pad", h(".columns",
     field("Name", input("name", "", { required: true })),
     field("Id", input("id", "", { required: true }), "Get it from its owner, by a way that you trust.")),
-  h("button.primary", "Add contact"), async ({ name, id }) => {
-    await addContact(name, id);
-    adder.reset();
-  });
+  h("button.primary", "Add contact"), ({ name, id }) => addContact(name, id, () => adder.reset()));
   return [
     h("header.top", h("", h("h1", "Contacts"), h("p.dim", "Your own names for ids. No server can change them."))),
     card("Your id", button(".small", "Copy", () => copy(me.id, "Your id is copied")), h(".pad", h("code.own", me.id), h("small", "Give it to those who send to you. It is no secret."))),

@@ -14,6 +14,7 @@ export function filesCard(signal, id, receive, onlabel) {
   const boxes = new Map(), trail = h(""), tally = h(".tools"), rows = arrowKeys(h(".scroll", loading("Reading the file list…")), "tr"), foot = h("");
   const search = searchBox("Search files", (filter) => show({ ...at, filter, offset: 0 }));
   const read = (where) => post(`deliveries/${id}/files`, where, signal);
+  const shownAt = location.hash;
   let at, list, chosen;
   const enter = () => {
     search.value = "";
@@ -37,7 +38,7 @@ export function filesCard(signal, id, receive, onlabel) {
   function drawChoice() {
     for (const [entry, box] of boxes) Object.assign(box, chosen.of(entry));
     const any = Object.values(chosen.of(list.trail[0])).includes(true);
-    fill(tally, any && receive ? h("span", `${count(chosen.files, "file")} chosen, ${size(chosen.bytes)}`) : h("span.dim", count(list.trail.at(-1).files, "file")),
+    fill(tally, any && receive ? h("span", `${count(chosen.files, "file")} chosen, ${size(chosen.bytes)}`) : h("span.dim", at.filter ? `${list.total.toLocaleString()} found` : count(list.trail.at(-1).files, "file")),
       receive && [
         button(".small", at.filter ? "Choose all found" : "Choose all", chooseAll, { "data-key": "all" }),
         any && [button(".small", "Clear", () => chosen.clear()), button(".small.primary", "Receive chosen", () => receive(chosen))]]);
@@ -56,7 +57,7 @@ export function filesCard(signal, id, receive, onlabel) {
     draw();
     rows.scrollTop = scrolled;
   }, (error) => fill(rows, h(".pad.stack", problem(error), h("", button(".small", "Try again", () => show(at))))));
-  addEventListener("popstate", () => location.hash.endsWith(id) && enter(), { signal });
+  addEventListener("popstate", () => location.hash === shownAt && enter(), { signal });
   // The user may have deleted saved files meanwhile. A needless redraw could swallow a click.
   const refresh = () => show(at, rows.scrollTop), marks = (found) => found.rows.map((entry) => entry.received).join();
   addEventListener("focus", () => list && read(at).then((found) => marks(found) !== marks(list) && refresh(), () => {}), { signal });

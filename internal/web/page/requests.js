@@ -20,11 +20,12 @@ const showRequest = (r) => ask({
 
 export function requestsView(signal) {
   const rows = h("", loading("Reading the record…")), trouble = h(""), warned = h(".stack");
+  const warn = (warnings) => fill(warned, (warnings ?? []).map((text) => notice(h("p", { role: "alert" }, `${sentence(text)}.`))));
   const revoke = (r) => ask({
     title: "Revoke this upload link?", verb: "Revoke", tone: ".danger",
     content: h("p", h("strong", h("bdi", r.name)), " can then send nothing by it, and an upload that is under way ends."),
     async submit() {
-      fill(warned, ((await post("requests/revoke", { name: r.name })) ?? []).map((text) => notice(h("p", { role: "alert" }, `${sentence(text)}.`))));
+      warn(await post("requests/revoke", { name: r.name }));
       refresh();
     },
   });
@@ -46,7 +47,9 @@ export function requestsView(signal) {
     field("At most", input("max", "", { required: true, placeholder: "Such as 2TB" }), "It counts against your quota."),
     field("The link lapses", choice("expires", lapses, String(14 * day)))),
   h("button.primary", "Make the link"), async ({ name, max, expires }) => {
-    showRequest(await post("requests/add", { name, max, expires: Number(expires) }));
+    const made = await post("requests/add", { name, max, expires: Number(expires) });
+    warn(made.warnings);
+    showRequest(made.request);
     maker.reset();
     refresh();
   });

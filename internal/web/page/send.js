@@ -21,15 +21,18 @@ function restoreDrafts() {
 }
 
 // weigher counts what would go, and shows what baton says of it, each time that contents() has changed.
-export function weigher(contents, onerror) {
+export function weigher(contents, onweighed) {
   const tally = h("span.tally", { "aria-live": "polite" }), trouble = h("");
   let asked, scan;
+  const refuse = (error) => { asked = null; fill(tally); fill(trouble, problem(error)); };
   const weigh = latest((what) => post("preview", what, scan.signal),
-    ({ files, bytes, warnings = [] }) => {
+    ({ files, bytes, warnings = [], to, unconfirmed }) => {
+      onweighed?.(to, Boolean(unconfirmed));
+      if (unconfirmed) return refuse(unconfirmed);
       fill(tally, `${count(files, "file")}, ${size(bytes)}`, warnings.length > 0 && h("span.dim", ` · ${count(warnings.length, "warning")}`));
       fill(trouble, warnings.length > 0 && notice(warnings.map((text) => h("p", { role: "alert" }, text))));
     },
-    (error) => { asked = null; fill(tally); fill(trouble, problem(error)); onerror?.(error); });
+    refuse);
   function check() {
     const what = contents();
     if (asked === (asked = JSON.stringify(what))) return;

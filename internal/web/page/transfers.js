@@ -21,6 +21,14 @@ const endings = {
   replaced: ["Replaced", "Another download has taken its place."],
 };
 
+// The record shows an upload whose link was revoked as expired.
+const endingOf = (t) => (t.by_link && t.sending && t.state === "expired" ? ["Ended", null, "Its link was revoked, or the upload ran out of time. Nothing was delivered."] : endings[t.state]);
+
+const isEditable = (t) => !t.by_link && !t.earlier;
+
+// hintOf leaves out the advice that needs an Edit button, if a send's row has none.
+const hintOf = (t) => (t.sending && !isEditable(t) ? t.problem.hint?.split(/(?<=\.) /).filter((advice) => !/\bEdit\b/.test(advice)).join(" ") : t.problem.hint);
+
 // What may become of a delivery after its handoff.
 const sequels = {
   delivered: "Every recipient has signed for it.",
@@ -50,12 +58,12 @@ function summary(t) {
   }
   if (t.arrived && t.state !== "done") return `All files have arrived and are verified. ${isIdle(t) ? "Resume to sign your receipt." : `${endings[t.state][1]} Your receipt may not be on record.`}`;
   if (isIdle(t)) return t.done > 0 || t.state === "stopped" ? parts(amount, "Resuming keeps what was done") : "";
-  if (t.state !== "done") return endings[t.state][t.sending ? 2 : 1];
+  if (t.state !== "done") return endingOf(t)[t.sending ? 2 : 1];
   if (t.sending) return handoffText(t, sequelOf(t));
   if (!t.outcome.partial) return `Verified ${size(t.outcome.bytes)}. Your receipt is on record.${changesText(t.outcome.changes)}`;
   if (t.since?.signed) return `Verified ${size(t.outcome.bytes)}. That was a part. You have since signed for the whole.`;
   const lacking = t.outcome.left_out ? ` It leaves out ${some(t.outcome.left_out, t.outcome.lacks, 5)}.` : "";
-  return `Verified ${size(t.outcome.bytes)}. That is only a part, so you have not signed for it.${lacking}`;
+  return `Verified ${size(t.outcome.bytes)}. That is only a part, so you have not signed for it.${lacking}${t.outcome.lacks_files ? ` That is ${count(t.outcome.lacks_files, "file")} in all.` : ""}`;
 }
 
 // holdUp says why a running transfer does not move.
@@ -63,12 +71,12 @@ function holdUp(t) {
   const held = (...why) => h("p", h("strong", "Held up. "), why, "What is done is kept, and baton keeps trying by itself.");
   if (t.silent) return notice(held("The folder ", h("bdi", t.place), " does not answer. Check its drive or share. "));
   const only = holdersText(t.holders), needs = [`Too few relays can take it just now. It needs ${count(t.copies ?? 0, "copy", "copies")}, each with another volunteer`, only && [", on relays ", h("bdi", only)], ". "];
-  return t.waiting && notice(held(t.lacks_relays && needs), t.lacks_relays && !t.by_link && !t.earlier && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
+  return t.waiting && notice(held(t.lacks_relays && needs), t.lacks_relays && isEditable(t) && h("p", `To ${only ? "allow more relays or " : ""}ask for fewer copies, choose Stop and then Edit.`), cause(t.waiting));
 }
 
 function stateBadge(t) {
   if (t.outcome?.partial) return badge("info", "Part saved");
-  const ending = endings[t.state] ?? endings[sequelOf(t)];
+  const ending = endingOf(t) ?? endings[sequelOf(t)];
   if (ending) return badge("quiet", ending[0]);
   if (dangerBadge(sequelOf(t))) return dangerBadge(sequelOf(t));
   return t.state !== "running" && badge(...{ queued: ["quiet", "Queued"], stopped: ["warn", "Stopped"], failed: ["bad", "Failed"], done: ["good", "Done"] }[t.state]);
@@ -104,7 +112,7 @@ function tools(t) {
     isIdle(t) && t.problem?.remedy === "second" && act("Make a second delivery", () => steer("second")),
     isIdle(t) && t.problem?.remedy === "revoked" && act("Send after all", despiteRevocation),
     isIdle(t) && act("Resume", () => steer("resume"), "steer"),
-    !t.by_link && !t.earlier && (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
+    isEditable(t) && (isIdle(t) || (t.sending && t.copies && t.state !== "done")) && act("Edit", () => (t.sending ? editSend : editReceive)(t)),
     t.leftover && act(t.arrived ? "Clean up" : "Delete partial data", discard),
     act("Remove", remove),
   ];
@@ -122,7 +130,7 @@ function build(t) {
       unfinished && h("progress", { max: 1, "aria-label": "Progress" }),
       h("p.summary"),
       t.state === "running" && holdUp(t),
-      t.problem && problem({ ...t.problem, error: withNames(t.problem.error) }),
+      t.problem && problem({ ...t.problem, error: withNames(t.problem.error), hint: hintOf(t) }),
       t.warnings && h("details.warnings", { open: t.sending && t.warnings.length <= 3 }, h("summary", count(t.warnings.length, "warning")), h("ul", t.warnings.map((w) => h("li", withNames(w)))))),
     h(".tools", tools(t)),
   ];

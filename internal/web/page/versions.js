@@ -1,6 +1,6 @@
 // The versions of a package: who has which, and the form for the next one.
 import { me, post } from "./api.js";
-import { badge, card, h, notice, table } from "./dom.js";
+import { badge, card, fill, h, notice, table } from "./dom.js";
 import { called, count, lines, some } from "./format.js";
 import { ask, field, input, limitField, textarea, tickBox } from "./forms.js";
 import { portableBox, symlinksField, weigher } from "./send.js";
@@ -12,13 +12,16 @@ export const onlyChanges = "The relays hold only the changes, so each recipient 
 export const canReplace = (d) => d.from === me.id && !d.request && Boolean(d.handed_off) &&
   (d.versions ?? []).every((v) => v.version <= d.version || v.standing === "cancelled" || v.standing === "expired");
 
-// housesOf names a delivery's recipients for a new version. A house that has used its link becomes a team of one.
-function housesOf(recipients) {
-  const members = (r) => (r.owner ? [r.owner] : r.team.filter((member) => !member.revoked).map((member) => member.id));
-  return {
-    people: recipients.filter((r) => !r.link && !r.team).map((r) => r.id), links: recipients.filter((r) => r.link && !r.owner).map((r) => r.name),
-    teams: recipients.filter((r) => r.owner || r.team).map((r) => ({ name: r.name, members: members(r) })),
-  };
+const housesOf = (heirs) => ({
+  people: heirs.filter((r) => !r.link && !r.team).map((r) => r.id), links: heirs.filter((r) => r.link).map((r) => r.name),
+  teams: heirs.filter((r) => r.team).map((r) => ({ name: r.name, members: r.team.map((member) => member.id) })),
+});
+
+// heirsText says who gets a new version of d. The heirs are known once the send has been rehearsed.
+function heirsText(d, heirs) {
+  const names = (who) => h("bdi", who.map((r) => called(d.recipients.find((known) => known.id === r.id) ?? r)).join(", ")), unused = heirs.filter((r) => r.link);
+  return ["It goes to ", heirs.length > 0 ? names(heirs) : "this version's recipients", ", and is kept at least as long as this one. Nobody who is revoked gets it. Everyone then sees this one as replaced.",
+    unused.length > 0 && [" You must then pass on a new link to ", names(unused), "."]];
 }
 
 export function askReplace(d) {
@@ -29,14 +32,16 @@ export function askReplace(d) {
     ...sources.chosen(), exclude: lines(exclude.value), symlinks: symlinks.querySelector("select").value, portable: portable.control.checked,
     earlier: d.delivery, drop: { exclude: everything.control.checked && !exclude.value.trim() },
   });
-  const scale = weigher(contents, (error) => { named.hidden &&= error.remedy !== "name"; });
-  const heirs = d.recipients.filter((r) => r.standing !== "revoked" && !r.lapsed && !r.withdrawn), unused = heirs.filter((r) => r.link && !r.owner);
+  let heirs = [];
+  const whom = h("p", heirsText(d, heirs));
+  const scale = weigher(contents, (to = [], unconfirmed) => {
+    fill(whom, heirsText(d, (heirs = to)));
+    named.hidden &&= !unconfirmed;
+  });
   ask({
     title: "Send a new version", spec: ".wide", verb: "Send",
     content: h(".stack", { onchange: scale.check },
-      h("p", "It goes to ", h("bdi", heirs.map(called).join(", ")), ", and is kept at least as long as this one. Nobody who is revoked gets it. Everyone then sees this one as replaced.",
-        unused.length > 0 && [" You must then pass on a new link to ", h("bdi", unused.map(called).join(", ")), "."]),
-      sources.el, field("Title", input("title", d.title, { maxlength: 1024 })), field("Note", textarea("note", d.note)),
+      whom, sources.el, field("Title", input("title", d.title, { maxlength: 1024 })), field("Note", textarea("note", d.note)),
       h(".columns", field("Leave out", exclude, "If this is empty, this version's patterns hold."), symlinks, limitField()), everything, portable,
       h("p.dim", isOpen(d) && !d.changes_only ? "Only what has changed is uploaded. The relays then keep this version's data for as long as the new one needs it." : "The relays don't hold all of this version, so everything is uploaded unless you send only the changes."),
       d.signed === d.named && tickBox("changes_only", "Send only the changes, and rely on the recipients to have kept this version's files"), scale.tally, scale.trouble, named),
