@@ -87,16 +87,6 @@ func (disk) syncFolder(parent tree.Parent, name string) error {
 	return withFile(parent, name, tree.ReadOnly, system.SyncFolder)
 }
 
-// renameIfFree is for file systems that can't refuse to replace in the rename itself.
-func renameIfFree(dir *os.Root, from, to string) error {
-	if _, err := dir.Lstat(to); err == nil {
-		return fs.ErrExist
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return dir.Rename(from, to)
-}
-
 // unsupported reports whether err says that the file system lacks a feature.
 func unsupported(err error) bool {
 	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOLCK)

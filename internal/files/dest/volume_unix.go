@@ -57,6 +57,16 @@ func (disk) renameNew(dir *os.Root, from, to string) error {
 	return err
 }
 
+// renameIfFree is for file systems that can't refuse to replace in the rename itself.
+func renameIfFree(dir *os.Root, from, to string) error {
+	if _, err := dir.Lstat(to); err == nil {
+		return fs.ErrExist
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return dir.Rename(from, to)
+}
+
 // syncFile leaves flushing the drive's cache, which on macOS is a call of its
 // own and slow, to syncFolder.
 func (v disk) syncFile(parent tree.Parent, name string) error {

@@ -61,7 +61,20 @@ func (disk) replace(dir *os.Root, from, to string) error {
 	return err
 }
 
-func (disk) renameNew(dir *os.Root, from, to string) error { return renameIfFree(dir, from, to) }
+// renameNew goes by paths, since [os.Root.Rename] always replaces. So it first checks that neither leads out of dir.
+func (disk) renameNew(dir *os.Root, from, to string) error {
+	var paths [2]*uint16
+	for i, name := range []string{from, to} {
+		_, err := dir.Stat(filepath.Dir(name))
+		if err == nil {
+			paths[i], err = windows.UTF16PtrFromString(filepath.Join(dir.Name(), name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return windows.MoveFile(paths[0], paths[1])
+}
 
 // syncFile lifts a file's read-only attribute meanwhile, since only a file
 // that is open for writing can be flushed.
