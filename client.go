@@ -17,7 +17,7 @@ import (
 )
 
 // A Client acts as the user of one home. It is safe for concurrent use, also beside
-// other programs in that home. Each send or receive takes up to 240 MiB of buffers.
+// other programs in that home. Each send or receive takes up to 240 MiB of buffers, or 1 GiB above 2 Gbit/s.
 type Client struct {
 	home *home.Home
 

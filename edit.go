@@ -37,7 +37,7 @@ func (c *Client) Revoke(ctx context.Context, delivery string, who Who) (Status, 
 // Terms say when a delivery's data is deleted. A nil field leaves that setting unchanged.
 type Terms struct {
 	Expires *time.Duration // from now; 0 is never
-	Keep    *time.Duration // from the last receipt
+	Keep    *time.Duration // from the last receipt, add or revocation
 }
 
 // SetTerms changes how long the relays hold a delivery.
@@ -73,8 +73,8 @@ func (c *Client) WidenTogether(ctx context.Context, delivery string, others []st
 	})
 }
 
-// Cancel ends a delivery, and the relays delete its data. If its state is [Delivered], that state stays. The user
-// must have sent the delivery, or have made the upload link through which it came.
+// Cancel ends a delivery, and the relays delete its data once no later version borrows it. If its state is
+// [Delivered], that state stays. The user must be the sender, a deputy, or the maker of the delivery's upload link.
 func (c *Client) Cancel(ctx context.Context, delivery string) (Status, error) {
 	return c.edit(ctx, "cancel", delivery, func(user *account.Account, id deliveryID) error { return user.Editor().Cancel(ctx, id) })
 }

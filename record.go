@@ -6,7 +6,7 @@ import (
 	"baton/internal/core/placement"
 )
 
-// A Status is what a delivery's record says. The handoff, the receipts and the terms are dated
+// A Status is what a delivery's record says. The handoff, the receipts and the expiry are dated
 // by the record nodes, unless TimesClaimed. Other times are by their authors' clocks.
 type Status struct {
 	Delivery DeliveryID `json:"delivery"`
@@ -33,8 +33,8 @@ type Status struct {
 	Custody Verdict `json:"custody,omitempty"`
 	// Checked says what Custody rests on, if the relays could be asked.
 	Checked Checked `json:"checked,omitzero"`
-	// Standing is the effective state: State, with the receipts of revoked recipients left out. Show it and act on
-	// it, rather than State.
+	// Standing is the effective state: State, except that it can be "revoked" for a reader who is revoked. Show it
+	// and act on it, rather than State.
 	Standing State `json:"standing"`
 	// Cancelled says that the delivery was cancelled before it was released. If it was already delivered, it keeps
 	// that state, and only its data is deleted.

@@ -49,9 +49,9 @@ func (c *Client) IDs(ctx context.Context) ([]DeliveryID, error) {
 	return each(ids, func(id deliveryID) DeliveryID { return DeliveryID(id) }), err
 }
 
-// Judge returns statuses, with Custody set for each delivery that the relays should be holding. It asks the
-// deliveries' keepers, whose knowledge may be a minute or two old. It keeps asking for 9 s, plus the time that the
-// answers take. Any delivery that it has not judged by then is [Unknown].
+// Judge returns statuses, with Custody set for each delivery that the relays should be holding. It asks a sample
+// of the holders, and the keepers for the rest, whose knowledge may be two minutes old. It keeps asking for 9 s in
+// all, plus the time that the answers take. Any delivery that it has not judged by then is [Unknown].
 func (c *Client) Judge(ctx context.Context, statuses ...Status) []Status {
 	judged := each(statuses, Status.internal)
 	_, _ = call(ctx, c.query, func(user *account.Account) (none struct{}, _ error) { // a client that is locked has no statuses

@@ -82,7 +82,8 @@ func cancelCommand() *cobra.Command {
 	cmd := editCommand("cancel DELIVERY", "End a delivery, so that the relays delete it", func(ctx context.Context, client *baton.Client, delivery string) (edited, error) {
 		return withoutLinks(client.Cancel(ctx, delivery))
 	})
-	cmd.Long = cmd.Short + ".\nYou can cancel one that you sent, or one that came by an upload link of yours."
+	cmd.Long = cmd.Short + ". Data that a later version borrows stays until that ends.\n" +
+		"You can cancel one that you sent, one that you manage as a deputy, or one that came by an upload link of yours."
 	return cmd
 }
 
@@ -109,5 +110,5 @@ func given[T any](cmd *cobra.Command, flag string, value *T) *T {
 
 func addTermsFlags(cmd *cobra.Command, counted string, expires, keep *time.Duration) {
 	cmd.Flags().Var((*units.Duration)(expires), expiresFlag, "delete the data this long "+counted+", such as 14d; 0 is never")
-	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last recipient signs; 0 is not at all")
+	cmd.Flags().Var((*units.Duration)(keep), keepFlag, "hold the data this long after the last receipt, add or revoke, once all have signed; 0 is under an hour")
 }

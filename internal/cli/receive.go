@@ -61,8 +61,8 @@ func receiveCommand() *cobra.Command {
 		Use:   "receive DELIVERY|LINK|FILE --out DIR",
 		Short: "Download a delivery, check it, and sign for it",
 		Long: `Download a delivery into DIR, under the name that the sender's file or folder had.
-The command exits with 0 only when all is verified and your receipt is on record.
-With --only you take some files, and sign no receipt.
+The command exits with 0 when all is verified and your receipt is on record. With
+--only you take some files, and sign no receipt until DIR has the whole package.
 
 A LINK needs no invite: the first home to use it becomes the recipient. Other users
 of the computer can see a command's arguments, so it is safer to give a FILE that

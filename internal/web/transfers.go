@@ -16,7 +16,7 @@ import (
 
 const (
 	// MaxRunning is how many transfers run at once; the others wait in order.
-	// Each holds up to 240 MiB of buffers.
+	// Each holds up to 240 MiB of buffers, or 1 GiB above 2 Gbit/s.
 	MaxRunning = 3
 	// maxTransfers bounds the list. The oldest finished transfer is dropped to make room.
 	maxTransfers = 200
