@@ -49,6 +49,7 @@ func TestThePageGuardsLinks(t *testing.T) {
 			m.seeIn(".standing", "One link has lapsed")
 			m.shoot("lapsed-link")
 			m.click("Reissue South")
+			m.fill("link_expires", "If not used within 3") // or the new link would lapse in a second too
 			m.click("link_passphrase")
 			m.confirm("Issue")
 			m.value("The passphrase for South")
