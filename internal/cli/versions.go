@@ -44,9 +44,11 @@ func stateCell(s baton.Status) string {
 	return string(s.Standing)
 }
 
-// sizeText is a delivery's size, which is not on record in the first moments of its send.
+// hasSize reports whether a delivery's size is known. In the first moments of its send, only that home knows it.
+func hasSize(s baton.Status) bool { return s.Bytes != 0 || len(s.Recipients) > 0 }
+
 func sizeText(s baton.Status) string {
-	if s.Bytes == 0 && len(s.Recipients) == 0 {
+	if !hasSize(s) {
 		return "unknown"
 	}
 	return units.Size(s.Bytes).String()

@@ -1,6 +1,8 @@
 package versions_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +19,9 @@ func TestNothingIsAssumedOfASendThatHasOnlyMadeItsOffer(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		v1, far := s.send("--to", "bob"), *s.alice
 		s.correct()
+		twin := *s.alice
+		twin.Home = s.TempDir()
+		ct.Check(s, os.CopyFS(twin.Home, os.DirFS(s.alice.Home)))
 		far.Host = cluster.NewHost()
 		far.Host.SetLine(memnet.Line{Delay: 200 * time.Millisecond})
 		sending := far.Start(s.Context(), "send", s.reel, "--replaces", v1.id)
@@ -31,13 +36,15 @@ func TestNothingIsAssumedOfASendThatHasOnlyMadeItsOffer(t *testing.T) {
 			}
 		}
 		far.Host.CutOff()
-		equal(s, "its version and size", [2]int64{int64(v2.Version), v2.Bytes}, [2]int64{})
-		s.run(s.alice, []string{"status", v2.Delivery.String()}, "unknown")
+		equal(s, "its version", v2.Version, 0)
+		s.run(&twin, []string{"status", v2.Delivery.String()}, "unknown")
+		equal(s, "whether another home gives a size", strings.Contains(twin.JSON(s.Context(), "status", v2.Delivery.String()).Stdout, `"bytes"`), false)
 		adding := s.alice.Start(s.Context(), "add", v2.Delivery.String(), "--to", "dave")
 		time.Sleep(2 * time.Second)
 		far.Host.Reconnect()
 		ct.Check(s, adding.Wait().Err())
 		ct.Check(s, sending.Wait().Err())
+		equal(s, "the size that its own home gave", v2.Bytes, s.status(s.alice, v2.Delivery.String()).Bytes)
 		s.receive(s.dave, v2.Delivery.String(), s.TempDir(), "--timeout", "1m")
 	})
 }

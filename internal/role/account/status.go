@@ -125,19 +125,20 @@ type Recipient struct {
 type Viewer struct {
 	ID       identity.ID
 	Contacts home.Contacts
+	home     *home.Home
 }
 
 // Viewer returns the user, with the contacts as they are now.
 func (a *Account) Viewer() (Viewer, error) {
 	contacts, err := a.Home.Contacts()
-	return Viewer{a.Home.Key.ID(), contacts}, err
+	return Viewer{a.Home.Key.ID(), contacts, a.Home}, err
 }
 
 // Status returns r as v sees it.
 func (v Viewer) Status(r *record.Record) Status {
 	s := Status{
 		Delivery: r.ID, From: r.Sender, FromName: v.Contacts.NameOf(r.Sender), FromMember: r.SenderName, Partial: r.Slice != identity.ID{},
-		Bytes: sizeOf(r), Copies: r.Admitted.Copies,
+		Bytes: v.sizeOf(r), Copies: r.Admitted.Copies,
 		State: r.State, Released: len(r.Release) > 0, OnlyLent: r.OnlyLent(), Cancelled: endsByCancel(r), Declined: endsByCancel(r) && r.Declined,
 		Offered: record.Claimed(r.Admitted.Time), HandedOff: r.HandedOff, Expires: r.ExpiresAt,
 		Holders: r.Holders, ExpiresSeconds: r.Expires.Seconds(), KeepSeconds: r.Keep.Seconds(), TimesClaimed: r.Admitted.Format == statement.Format1,

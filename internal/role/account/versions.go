@@ -37,12 +37,15 @@ func LineageOf(l record.Lineage) Lineage {
 // Replaced reports whether the sender has handed off a later version.
 func (l Lineage) Replaced() bool { return l.ReplacedBy != delivery.ID{} }
 
-// sizeOf returns the size of a delivery's files, or 0 while its offer may be that of a version's changes alone.
-func sizeOf(r *record.Record) int64 {
-	if !sender.Declared(r) {
+// sizeOf returns the size of a delivery's files, or 0 if it is not known. A bare offer may be that of a version's
+// changes alone, so only the home that made it can tell.
+func (v Viewer) sizeOf(r *record.Record) int64 {
+	if sender.Declared(r) || r.Admitted.Requested() != nil {
+		return r.Whole().ContentBytes
+	} else if v.home == nil {
 		return 0
 	}
-	return r.Whole().ContentBytes
+	return sender.SizeOf(v.home, r.ID)
 }
 
 // An Edition is one of the versions of a package.

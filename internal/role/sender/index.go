@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/printable"
+	"baton/internal/home"
 	"baton/internal/system/disk"
 )
 
@@ -205,4 +206,18 @@ func (s *send) closeJournal() {
 		s.journal.close()
 	}
 	s.attempt, s.journal = nil, nil
+}
+
+// SizeOf returns the size of the files of a delivery that the home has begun, or 0 if it has no such journal.
+func SizeOf(h *home.Home, id delivery.ID) int64 {
+	top := h.WorkPath(workKind, "")
+	entries, _ := os.ReadDir(top)
+	for _, entry := range entries {
+		if _, named, hasID := parseJournalDir(entry.Name()); hasID && named != id {
+			continue
+		} else if a, _ := readAttempt(filepath.Join(top, entry.Name())); a != nil && a.id() == id {
+			return a.bytes()
+		}
+	}
+	return 0
 }
