@@ -70,7 +70,7 @@ func (s *send) offer(ctx context.Context) error {
 	a := &attempt{
 		Version: journalVersion, Offer: signed.Sign(s.Home.Key, s.Home.Network.ID, offer), Listing: listingHash(s.listing),
 		Serial: s.serial, Keys: s.keys(), Paths: bytesOf(s.places(s.source)), Choice: s.choice(), Again: s.Again, LinkTerms: s.LinkTerms, Edition: s.next,
-		Edited: s.asked, Amended: s.keptAmendments(), BadLoans: s.badLoans,
+		Edited: s.asked, Amended: s.keptAmendments(), BadLoans: s.badLoans, Overridden: s.overridden,
 	}
 	if s.replaces() {
 		a.Stated = new(s.stated)

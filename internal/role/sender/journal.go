@@ -44,6 +44,8 @@ type attempt struct {
 	Choice digest.Hash `cbor:",omitzero"`  // see [Options.choice]
 	Again  bool        `cbor:",omitempty"` // it was begun with [Options.Again]
 
+	Overridden []overridden `cbor:",omitempty"` // see [send.settle]
+
 	LinkTerms LinkTerms `cbor:",omitzero"`  // of its first request
 	Edition   *edition  `cbor:",omitempty"` // if it replaces a delivery
 

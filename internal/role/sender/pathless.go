@@ -40,23 +40,24 @@ func (s *send) unjournalled(ctx context.Context, all index) (found []journalled,
 // deliveries returns the attempt's delivery, and the earlier ones of a migrated journal.
 func (a *attempt) deliveries() []delivery.ID { return append([]delivery.ID{a.id()}, a.Former...) }
 
-func (d journalled) settledFile() string { return "settled-" + d.id.String() }
+func settledFile(id delivery.ID) string { return "settled-" + id.String() }
 
 // settled returns those who are revoked in a pathless delivery, and for whom the user has given Again since.
-func (s *send) settled(d journalled) Addressees {
-	who, _ := readNote[Addressees](s.Home, accountKind, s.Home.ID().String(), d.settledFile())
+func (s *send) settled(id delivery.ID) Addressees {
+	who, _ := readNote[Addressees](s.Home, accountKind, s.Home.ID().String(), settledFile(id))
 	return who
 }
 
-// overridden are the revoked of a pathless delivery for whom the send has Again.
+// overridden are the revoked of a pathless delivery for whom the send has Again. The field names are stored.
 type overridden struct {
-	in  journalled
-	who Addressees
+	In  delivery.ID
+	Who Addressees
 }
 
 // settle runs after the handoff, so that a send which fails settles nothing.
 func (s *send) settle() {
-	for _, o := range s.overridden {
-		_ = writeNote(s.Home, accountKind, s.Home.ID().String(), o.in.settledFile(), s.settled(o.in).with(o.who)) // at worst --again is needed once more
+	for _, o := range s.attempt.Overridden {
+		_ = writeNote(s.Home, accountKind, s.Home.ID().String(), settledFile(o.In), s.settled(o.In).with(o.Who)) // at worst --again is needed once more
 	}
+	s.attempt.Overridden = nil
 }

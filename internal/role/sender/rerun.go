@@ -320,9 +320,14 @@ func (s *send) leavePassed(ctx context.Context, anew bool) error {
 	return nil
 }
 
+// addedTo returns the recipients of known whom the caller has not asked for.
+func (s *send) addedTo(known *record.Record) Addressees {
+	return addresseesOf(known).without(s.addressees()).without(s.Later)
+}
+
 // sayAdded returns lead and a clause that names those who were added to p, or "" if the new delivery lacks nobody.
 func (s *send) sayAdded(lead string, p *passed) string {
-	added := addresseesOf(p.Record).without(s.addressees()).without(s.Later)
+	added := s.addedTo(p.Record)
 	if added.empty() {
 		return ""
 	}
@@ -338,6 +343,8 @@ func (s *send) warnOfEdits(ctx context.Context, known *record.Record) error {
 	}
 	revoked, first, asked := s.addressees().revokedIn(known), known.Admitted, s.termsFor(s.attempt)
 	warn(!revoked.empty(), "is not for "+revoked.describe(s.Home)+", whom you have revoked; `baton add` undoes that")
+	added := s.addedTo(known)
+	warn(s.Again && !added.empty(), "goes on, and is also for "+added.describe(s.Home)+", added since it began; `baton revoke` undoes that")
 	warn(known.Expires != asked.Expires || known.Keep != asked.Keep && known.Keep != first.Keep, "keeps the terms that you have given it since it was sent")
 	warn(known.Holders.Key() != asked.Holders.Key(), fmt.Sprintf("is held on %s", known.Holders))
 	return s.editor().warnOfWithdrawn(ctx, known, s.addressees())

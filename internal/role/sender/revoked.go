@@ -94,9 +94,9 @@ func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal R
 		case !d.pathless:
 			continue
 		default:
-			named, where = named.without(s.settled(d)), where+" (whose paths this home does not know)"
+			named, where = named.without(s.settled(d.id)), where+" (whose paths this home does not know)"
 			if s.Again && !named.empty() {
-				s.overridden = append(s.overridden, overridden{d, named})
+				s.overridden = append(s.overridden, overridden{d.id, named})
 			}
 		}
 		if more := named.without(refusal.Who); !more.empty() {
