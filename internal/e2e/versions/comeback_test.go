@@ -33,6 +33,10 @@ func TestARevokedHouseStaysOutInEveryForm(t *testing.T) {
 			c.Do("alice revoke", v1, "--to Sound,North")
 			console.Equal(c, "the heirs", standing(c, sendFresh(c, "3", "--replaces", v2).id), "carol")
 		},
+		"with new members in a plain send": func(c console.Console) {
+			c.Do("alice revoke", sendFresh(c, "1", "--to carol --to-any Sound=bob").id, "--to Sound")
+			ct.Fails(c, c.Try("alice send ./1/film --to-any Sound=dave"), 1, "you have revoked Sound")
+		},
 		"as a team in the place of a link": func(c console.Console) {
 			v1 := sendFresh(c, "1", "--to carol --to-link North").id
 			c.Do("alice revoke", v1, "--to North")

@@ -162,6 +162,17 @@ func (a Addressees) within(barred Addressees) (hit Addressees) {
 	return hit
 }
 
+// namesIn is [Addressees.among], and also returns as Links the names of the teams in a that are barred.
+func (a Addressees) namesIn(barred Addressees) Addressees {
+	named := a.among(barred)
+	for _, team := range a.Teams {
+		if hasHouse(barred.Links, team.Name) {
+			named.Links = append(named.Links, team.Name)
+		}
+	}
+	return named
+}
+
 // keysIn returns the keys of known's standing lines for the people in a.To and the houses in a.Links.
 func (a Addressees) keysIn(known *record.Record) (keys []identity.ID) {
 	for _, line := range known.Recipients {

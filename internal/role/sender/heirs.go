@@ -23,12 +23,7 @@ func (s *send) checkNamed(all Series) error {
 	if hit.empty() {
 		return nil
 	}
-	named := hit.among(barred)
-	for _, team := range hit.Teams {
-		if hasHouse(barred.Links, team.Name) {
-			named.Links = append(named.Links, team.Name)
-		}
-	}
+	named := hit.namesIn(barred)
 	text := fmt.Sprintf("you have revoked %s in an earlier version of this delivery", named.describe(s.Home))
 	return s.unlessAgain(&RevokedError{s.Replaces, Addressees{To: hit.ids(), Links: hit.Links}, text})
 }

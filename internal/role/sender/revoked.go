@@ -88,7 +88,7 @@ func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal R
 	}
 	var clauses []string
 	for i, d := range earlier {
-		named, where := s.addressees().among(revoked[i]), " in delivery "+d.id.Short()
+		named, where := s.addressees().namesIn(revoked[i]), " in delivery "+d.id.Short()
 		switch {
 		case named.empty() || d.overlaps || d.id == s.Resume || d.byFiles != nil && s.sharesFiles(d):
 		case !d.pathless:
@@ -104,6 +104,8 @@ func (s *send) findRevoked(ctx context.Context, earlier []journalled) (refusal R
 			refusal.Who, clauses = refusal.Who.with(more), append(clauses, more.describe(s.Home)+where)
 		}
 	}
+	hit := s.addressees().within(refusal.Who) // a caller leaves out a team by its members
+	refusal.Who = Addressees{To: hit.ids(), Links: hit.Links}
 	refusal.text = fmt.Sprintf("you have revoked %s, which may have had some of these files", strings.Join(clauses, ", and "))
 	return refusal, nil
 }
