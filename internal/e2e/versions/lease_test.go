@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"baton"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
 )
 
 // The first version is cancelled, and a teammate signs for the second, while Carol still needs the lots of both.
@@ -20,5 +22,19 @@ func TestALeaseOnAVersionHoldsWhatItBorrows(t *testing.T) {
 		ct.Check(s, slow.Wait().Err())
 		equal(s, "the first is released at her receipt", s.status(s.alice, v1.id).Released, false)
 		s.awaitEmptyRelays()
+	})
+}
+
+func TestACorrectionThatIsPastItsExpiryCanBeSentAgain(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		flags := "--expires 20s --replaces " + sendFresh(c, "1", "--to bob").id
+		v2 := c.Send("2/film", 1_000_000, flags)
+		slow := c.Start("bob receive", v2, "--out ./in --limit 5kB")
+		defer slow.Kill()
+		time.Sleep(30 * time.Second)
+		console.Equal(c, "the state under his lease", c.Status("alice", v2).State, baton.InCustody)
+		again := console.Last[baton.Handoff](c, "alice send ./2/film", flags)
+		console.Equal(c, "the new version", again.Version, 3)
 	})
 }

@@ -92,7 +92,7 @@ func (s *send) beginEdition(ctx context.Context) error {
 	}
 	all, replaced, err := s.series(ctx)
 	if err == nil {
-		err = cmp.Or(checkLatest(replaced, all), s.checkNotEmpty(replaced), s.checkNodesKnowVersions(ctx))
+		err = cmp.Or(s.checkLatest(ctx, replaced, all), s.checkNotEmpty(replaced), s.checkNodesKnowVersions(ctx))
 	}
 	if err != nil {
 		return err
@@ -132,9 +132,9 @@ func (s *send) checkChangesOnly(replaced *record.Record) error {
 }
 
 // checkLatest refuses to replace a version twice, unless all the later ones were cancelled or have expired.
-func checkLatest(replaced *record.Record, all []*record.Record) error {
+func (s *send) checkLatest(ctx context.Context, replaced *record.Record, all []*record.Record) error {
 	for _, later := range slices.Backward(all) {
-		if later.Number() > replaced.Number() && later.State != record.Cancelled && later.State != record.Expired {
+		if later.Number() > replaced.Number() && later.State != record.Cancelled && later.State != record.Expired && !s.inLeaseExtension(ctx, later) {
 			return fault.WithHint(fault.Usage.Errorf("delivery %s is replaced already, by %s", replaced.ID.Short(), later.ID.Short()),
 				"for the next version, use --replaces "+later.ID.Short())
 		}
