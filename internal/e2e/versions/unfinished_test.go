@@ -58,3 +58,19 @@ func TestACorrectionWithNobodyLeftNamesItsUpload(t *testing.T) {
 		ct.Fails(c, c.Try("alice send ./2/film --replaces", v1), 2, "no recipient left", "baton cancel "+v2[:12])
 	})
 }
+
+// Both sends are far away, so that each reads the earlier version before the other's mark arrives.
+func TestOfTwoCorrectionsThatEndTogetherOneWarns(t *testing.T) {
+	ct.Quick(t)
+	console.Play(t, sixUsers, func(c console.Console) {
+		v1, far := sendFresh(c, "1", "--to bob").id, *c.User("alice")
+		far.Host = cluster.NewHost()
+		far.Host.SetLine(memnet.Line{Delay: 200 * time.Millisecond})
+		var sends []*cluster.Process
+		for _, film := range []string{"2/film", "3/film"} {
+			c.Write(film, 1000)
+			sends = append(sends, far.Start(c.Context(), "send", c.Path(film), "--replaces", v1))
+		}
+		c.Says(sends[0].Wait().Stderr+sends[1].Wait().Stderr, "another send has replaced")
+	})
+}

@@ -210,12 +210,23 @@ func (s *send) markReplaced(ctx context.Context, result *Result) error {
 	if err := s.nameLatecomers(ctx, earlier, known); err != nil {
 		return err
 	}
-	if earlier.Replaced() && !slices.Contains(known.Earlier(), earlier.ReplacedBy) {
-		s.Progress.Warn(fmt.Sprintf("another send has replaced delivery %s meanwhile, by %s; cancel the version that you don't want", earlier.ID.Short(), earlier.ReplacedBy.Short()))
-	}
 	mark := statement.Replacement{Delivery: earlier.ID, Seq: earlier.NextSeq, By: known.ID, Time: known.Certificate.Time}
 	if err := e.propose(ctx, earlier.ID, []signed.Message{sign(e, mark)}, nil); err != nil {
 		return fault.WithHint(fmt.Errorf("delivery %s is handed off, but %s is not marked as replaced: %w", known.ID.Short(), earlier.ID.Short(), err), "run the same command again")
+	}
+	return s.warnOfRivals(ctx, known)
+}
+
+// warnOfRivals runs after the mark of known, so that of two sends which end together, at least one sees the other.
+func (s *send) warnOfRivals(ctx context.Context, known *record.Record) error {
+	earlier, err := s.editor().own(ctx, s.Replaces)
+	if err != nil {
+		return err
+	}
+	for _, rival := range earlier.Successors {
+		if rival != known.ID && !slices.Contains(known.Earlier(), rival) {
+			s.Progress.Warn(fmt.Sprintf("another send has replaced delivery %s meanwhile, by %s; cancel the version that you don't want", earlier.ID.Short(), rival.Short()))
+		}
 	}
 	return nil
 }
