@@ -19,6 +19,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/printable"
 	"baton/internal/core/record"
+	"baton/internal/core/roster"
 	"baton/internal/core/signed"
 	"baton/internal/core/statement"
 	"baton/internal/core/wire"
@@ -160,10 +161,25 @@ func (a *Account) Request(ctx context.Context, name string, asked statement.Requ
 	if quota := a.Home.Member.Terms().Quota; quota > 0 && asked.MaxBytes > quota {
 		a.Progress.Warn("your quota is " + humanize.Bytes(uint64(quota)) + ", so nothing larger can come by the link")
 	}
+	a.warnOfHolders(ctx, asked.Holders)
 	made, err := a.file(ctx, filing) // an existing link too, which an interrupted run may have left on too few nodes
 	all := []Request{made}
 	a.writeOut(ctx, all)
 	return all[0], err
+}
+
+// warnOfHolders warns of names that may be misspelt. It refuses nothing, since such relays may be up by the time
+// that the link is used.
+func (a *Account) warnOfHolders(ctx context.Context, holders roster.Filter) {
+	if holders.IsZero() {
+		return
+	}
+	relays, err := follow.Fetch(ctx, a.Home.Network, a.Client, a.Home.RosterFile())
+	if err != nil {
+		a.Progress.Warn("it is not known whether any relay may hold the link's delivery: " + err.Error())
+	} else if unknown := sender.Unmatched(holders, relays); len(unknown) > 0 {
+		a.Progress.Warn(fmt.Sprintf("no relay that is up matches %q; if that is misspelt, end this link with `baton request --revoke` and make another", unknown))
+	}
 }
 
 // checkTeam refuses colleagues who could receive nothing by a new link.

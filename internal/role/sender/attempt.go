@@ -46,6 +46,9 @@ func (s *send) offer(ctx context.Context) error {
 		g, err = s.Plan(g.ListingBytes, int64(len(p.recipe))+p.NewBytes)
 	}
 	if err == nil {
+		err = s.checkQuota(g)
+	}
+	if err == nil {
 		err = s.checkHolders(ctx, g)
 	}
 	if err == nil {

@@ -119,7 +119,15 @@ func (s *send) checkLink(ctx context.Context) (wire.Filed, error) {
 		return wire.Filed{}, fault.WithHint(fault.Usage.Errorf("that is your own upload link, and using it would lock out the house that it is for"), "pass it on")
 	}
 	filed, err := s.usableLink(ctx)
-	return filed, cmp.Or(err, terms.CheckSize(s.source.Listing().ContentBytes()))
+	files := s.source.Listing()
+	if err := cmp.Or(err, terms.CheckSize(files.ContentBytes())); err != nil {
+		return filed, err
+	}
+	g, err := s.Plan(int64(len(files.Encode())), files.ContentBytes())
+	if err != nil {
+		return filed, err
+	}
+	return filed, s.checkQuota(g)
 }
 
 // usableLink is checkLink without the checks that depend on the files or on who made the link.

@@ -8,6 +8,8 @@ import (
 	"errors"
 
 	"baton/internal/core/admission"
+	"baton/internal/core/fault"
+	"baton/internal/core/geometry"
 	"baton/internal/core/roster"
 	"baton/internal/files/source"
 	"baton/internal/remote/quorum"
@@ -80,4 +82,18 @@ func CheckNew(ctx context.Context, opts Options, found *source.Source) error {
 	}
 	offer := admission.Offer{Quota: s.Home.Member.Terms().Quota, Geometry: g, Copies: s.Copies, Holders: s.Holders}
 	return cmp.Or(admission.CheckAlone(offer, relays), checkRelays(offer, relays))
+}
+
+// checkQuota refuses a package that the record nodes will never admit, before the send gives up anything for it.
+func (o *Options) checkQuota(g geometry.Geometry) error {
+	payer := o.Home.Member
+	if o.link != nil {
+		payer = o.link.Member
+	}
+	err := admission.CheckAlone(admission.Offer{Quota: payer.Terms().Quota, Geometry: g, Copies: o.Copies}, roster.New(nil))
+	if err != nil && o.link != nil {
+		return fault.WithHint(fault.Local.Errorf("with %d copies, the package can never fit the quota of the link's maker", o.Copies),
+			"send less, or ask whoever gave you the link")
+	}
+	return err
 }

@@ -28,15 +28,20 @@ func (s *send) checkHolders(ctx context.Context, g geometry.Geometry) error {
 	if err != nil {
 		return err
 	}
-	unknown := s.Holders.Sorted()
+	if unknown := Unmatched(s.Holders, relays); len(unknown) > 0 {
+		s.Progress.Warn(fmt.Sprintf("no relay that is up matches %q; if that is misspelt, `baton widen` adds the right name", unknown))
+	}
+	return nil
+}
+
+// Unmatched returns the regions and volunteers in holders that none of relays has.
+func Unmatched(holders roster.Filter, relays *roster.Roster) []string {
+	unknown := holders.Sorted()
 	for _, relay := range relays.Relays() {
 		unknown.Regions = slices.DeleteFunc(unknown.Regions, func(name string) bool { return name == relay.Region })
 		unknown.Volunteers = slices.DeleteFunc(unknown.Volunteers, func(name string) bool { return name == relay.Volunteer })
 	}
-	if !unknown.IsZero() {
-		s.Progress.Warn(fmt.Sprintf("no relay that is up matches %q; if that is misspelt, `baton widen` adds the right name", slices.Concat(unknown.Regions, unknown.Volunteers)))
-	}
-	return nil
+	return slices.Concat(unknown.Regions, unknown.Volunteers)
 }
 
 // checkWorthWaiting returns a fresh roster, or an error if no amount of waiting would get a restricted offer admitted.

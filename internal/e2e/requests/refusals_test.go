@@ -1,0 +1,45 @@
+package requests
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"baton"
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+)
+
+func TestASendThatCanNeverFitItsQuotaChangesNothing(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
+		s.alice = s.memberWithQuota("4MB")
+		reel := t.TempDir()
+		ct.Check(t, os.WriteFile(filepath.Join(reel, "film"), make([]byte, 1e6), 0o600))
+		own := []string{"send", reel, "--to", s.User("bob").ID, "--limit", "5kB"}
+		sending := s.alice.Start(t.Context(), own...)
+		time.Sleep(20 * time.Second)
+		sending.Kill()
+		ct.Check(t, os.WriteFile(filepath.Join(reel, "stray"), make([]byte, 4e6), 0o600))
+		ct.Fails(t, s.alice.Run(t.Context(), own...), 5, "can never fit")
+		if state := last[baton.Status](t, s.alice, "sent").State; state != baton.Uploading {
+			t.Errorf("the earlier upload is %s", state)
+		}
+
+		ct.Fails(t, s.house().Run(t.Context(), send(reel, s.request("North"))...), 5, "can never fit")
+		s.wantState(baton.RequestOpen)
+	})
+}
+
+func TestALinkForARegionWithNoRelayDrawsAWarning(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, cluster.Options{}, func(t *testing.T, s studio) {
+		for region, want := range map[string]bool{"Europe": true, "europe": false} {
+			made := s.alice.Run(t.Context(), "request", "In "+region, "--max", "1MB", "--regions", region)
+			ct.Check(t, made.Err())
+			ct.Check(t, ct.Want("whether "+region+" draws a warning", strings.Contains(made.Stderr, "no relay that is up matches"), want))
+		}
+	})
+}
