@@ -298,8 +298,11 @@ func (r *Record) noteEdit(at int64) {
 // RevokedAlone reports whether key's line is revoked by a revocation that names nobody else. It needs the whole record.
 func (r *Record) RevokedAlone(key identity.ID) bool {
 	line, named := r.Line(key)
+	own, _ := r.Line(line.Signer())
+	vacancy := Vacancy(own.Team)
+	isVacancy := func(id identity.ID) bool { return id == vacancy }
 	for seq, keys := range r.revoked {
-		if named && line.namedAt <= seq && slices.Contains(keys, key) && r.OnePerson(keys) {
+		if named && line.namedAt <= seq && slices.Contains(keys, key) && r.OnePerson(slices.DeleteFunc(slices.Clone(keys), isVacancy)) {
 			return true
 		}
 	}

@@ -3,9 +3,29 @@ package record
 import (
 	"slices"
 
+	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/statement"
 )
+
+// Vacancy returns an id that is nobody's key. Revoking it together with members of a team says that only those
+// people are meant, and not the team.
+func Vacancy(team string) identity.ID { return identity.ID(digest.Sum("vacancy", []byte(team))) }
+
+// TeamRevoked reports whether a team has lost its last member by a revocation that had no [Vacancy]. It needs the
+// whole record.
+func (r *Record) TeamRevoked(team string) bool {
+	if slices.ContainsFunc(r.Recipients, func(line Recipient) bool { return line.Team == team && !line.Revoked }) {
+		return false
+	}
+	last := 0
+	for seq, keys := range r.revoked {
+		if slices.ContainsFunc(keys, func(key identity.ID) bool { line, _ := r.Line(key); return line.Team == team }) {
+			last = max(last, seq)
+		}
+	}
+	return !slices.Contains(r.revoked[last], Vacancy(team))
+}
 
 // A seat is one person's place in a team.
 type seat struct {

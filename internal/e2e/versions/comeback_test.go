@@ -122,3 +122,32 @@ func TestACorrectionShutsOutNobodyElse(t *testing.T) {
 		},
 	})
 }
+
+func TestATeamOutlastsItsLastMember(t *testing.T) {
+	const successor = "--to carol --to-any Sound=dave"
+	playEach(t, map[string]func(console.Console){
+		"during an upload, as an heir and in a plain send": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol,erin --to-any Sound=bob").id
+			v2 := interruptCorrection(c, v1+" "+successor)
+			c.Do("alice revoke", v1, "--to bob,erin")
+			c.Do("alice send ./2/film --replaces", v1, successor)
+			c.Do("alice revoke", v1, "--to bob")
+			c.Receives("dave", sendFresh(c, "3", "--replaces", v2).id, "3/film")
+			c.Do("alice send ./1/film", successor)
+		},
+		"until it is revoked by its name": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol --to-any Sound=bob").id
+			v2 := interruptCorrection(c, v1+" "+successor)
+			for _, name := range []string{"bob", "Sound", "bob"} {
+				c.Do("alice revoke", v1, "--to", name)
+			}
+			console.Equal(c, "the houses", standing(c, v2), "carol")
+			ct.Fails(c, c.Try("alice send ./1/film", successor), 1, "you have revoked Sound")
+		},
+		"who stays out of it": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol --to-any Sound=bob").id
+			c.Do("alice revoke", v1, "--to bob")
+			c.Says(c.Try("alice add", v1, "--to-any Sound=bob,dave").Stderr, "was revoked alone")
+		},
+	})
+}

@@ -107,11 +107,16 @@ func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 	if err != nil {
 		return err
 	}
-	ids, err := a.revoked(known, contacts, who)
-	if err == nil {
-		err = a.Editor().Revoke(ctx, id, ids)
-	}
+	ids, houses, err := a.revoked(known, contacts, who)
 	if err != nil {
+		return err
+	}
+	for _, name := range houses {
+		ids = append(ids, houseKeys(known, name)...)
+	}
+	editor := a.Editor()
+	editor.Houses = slices.DeleteFunc(houses, func(name string) bool { return houseKeys(known, name) == nil })
+	if err := editor.Revoke(ctx, id, ids); err != nil {
 		return err
 	}
 	for _, line := range known.Recipients {
@@ -122,7 +127,8 @@ func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 	return nil
 }
 
-func (a *Account) revoked(known *record.Record, contacts home.Contacts, who Who) (ids []identity.ID, _ error) {
+// revoked returns the people whom who names, and the names that may be those of links and teams.
+func (a *Account) revoked(known *record.Record, contacts home.Contacts, who Who) (people []identity.ID, houses []string, _ error) {
 	var words, exact []string // contacts and groups; those who are meant only as keys
 	for word := range strings.SplitSeq(strings.Join(who.People, ","), ",") {
 		word = norm.NFC.String(strings.TrimSpace(word))
@@ -133,37 +139,33 @@ func (a *Account) revoked(known *record.Record, contacts home.Contacts, who Who)
 		} else if len(house) == 0 || isContact && len(known.Lines(contact)) > 0 {
 			words = append(words, word)
 		}
-		ids = append(ids, house...)
+		houses = append(houses, word)
 	}
-	houses := slices.Clone(who.Links)
+	byName := slices.Clone(who.Links)
 	for _, team := range who.Teams {
 		if exact = append(exact, team.Members...); len(team.Members) == 0 {
-			houses = append(houses, team.Name)
+			byName = append(byName, team.Name)
 		}
 	}
-	for _, name := range houses {
+	for _, name := range byName {
 		if err := home.CheckName(name); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		house := houseKeys(known, norm.NFC.String(name))
-		if len(house) == 0 {
-			return nil, fault.Usage.Errorf("delivery %s has no link or team \"%s\"", known.ID.Short(), printable.Text(name))
+		if name = norm.NFC.String(name); len(houseKeys(known, name)) == 0 {
+			return nil, nil, fault.Usage.Errorf("delivery %s has no link or team \"%s\"", known.ID.Short(), printable.Text(name))
 		}
-		ids = append(ids, house...)
+		houses = append(houses, name)
 	}
 	named, err := a.Home.People(words, who.Lists...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	names, err := a.namesIn(words, who.Lists)
 	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		ids = append(ids, houseKeys(known, name)...)
+		return nil, nil, err
 	}
 	keys, err := a.Home.People(exact)
-	return slices.Concat(ids, named, keys), err
+	return slices.Concat(named, keys), append(houses, names...), err
 }
 
 // namesIn returns the names by which the groups among words, and the lists, hold their people. A person's other

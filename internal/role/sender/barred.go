@@ -4,6 +4,7 @@ package sender
 //
 //   - Whoever is revoked in any version is barred, until that is undone there, or the sender adds them to another.
 //   - A house is its name, be it a link or a team. Barring it bars whoever has used its link to any version.
+//   - A team is barred only by its name, and not by revoking its people.
 //   - A link of another house lets nobody back.
 
 import (
@@ -94,7 +95,7 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 		reopens := func(n entry) bool {
 			return n.in == r.in && (n.house() == r.house() || n.NamedAt() > r.RevokedAt) || n.addedAfter(r)
 		}
-		if r.house() != "" && !slices.ContainsFunc(ofHouse[spelling(r.house())], reopens) {
+		if r.house() != "" && !slices.ContainsFunc(ofHouse[spelling(r.house())], reopens) && (r.Link != "" || r.in.TeamRevoked(r.Team)) {
 			bars = append(bars, bar{entry: r})
 			people = append(people, all.ownersOf(r.house())...)
 		}
@@ -106,6 +107,21 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 		}
 	}
 	return bars
+}
+
+// vacancies returns the [record.Vacancy] of each team that has nobody left in known once keys are revoked, unless
+// the team itself is revoked, now or before.
+func (e Editor) vacancies(known *record.Record, keys []identity.ID) (ids []identity.ID) {
+	seen := map[string]bool{"": true}
+	for _, key := range keys {
+		line, _ := known.Line(key)
+		stays := func(other record.Recipient) bool { return other.Team == line.Team && spared(keys)(other) }
+		if !seen[line.Team] && !hasHouse(e.Houses, line.Team) && !slices.ContainsFunc(known.Recipients, stays) && !known.TeamRevoked(line.Team) {
+			ids = append(ids, record.Vacancy(line.Team))
+		}
+		seen[line.Team] = true
+	}
+	return ids
 }
 
 // ownersOf returns the people who have some version only by the link of a house.

@@ -73,6 +73,7 @@ func (s *send) followSeries(ctx context.Context) error {
 		gone = gone.with(hers)
 	}
 	unnamed := s.addressees().missing(known.Record, false).within(gone)
+	e.Houses = gone.Links
 	return e.shutOut(ctx, known, append(keys, unnamed.ids()...))
 }
 
@@ -103,7 +104,7 @@ func (e Editor) carryOver(ctx context.Context, known *record.Record, before Seri
 	if err != nil {
 		return err
 	}
-	gone := all.behind(known, keys)
+	gone := all.behind(known, keys, e.Houses)
 	err = e.renew(ctx, known, all, keys)
 	for _, other := range all.liveBeside(known) {
 		if sendEnded(other, slices.Concat(before, all)) {
@@ -128,7 +129,7 @@ func (e Editor) checkUnseen(ctx context.Context, known *record.Record, before, a
 		switch other := before.find(id); {
 		case all.find(id) != nil:
 		case other != nil && sendEnded(other, before):
-			e.warnIfStillFor(other, before.behind(known, keys))
+			e.warnIfStillFor(other, before.behind(known, keys, e.Houses))
 		default:
 			return fault.WithHint(fmt.Errorf("the revocation is in effect in delivery %s, but may not be in its correction %s: you are no longer a deputy of its sender", known.ID.Short(), id.Short()),
 				"ask the sender to revoke them there")
@@ -162,7 +163,8 @@ func (e Editor) renew(ctx context.Context, known *record.Record, all Series, key
 }
 
 // behind returns the people whom keys stand for in known, as To, and as Links the houses that have no other key there.
-func (all Series) behind(known *record.Record, keys []identity.ID) (gone Addressees) {
+// A team counts only if it is among houses.
+func (all Series) behind(known *record.Record, keys []identity.ID, houses []string) (gone Addressees) {
 	for _, key := range keys {
 		for _, line := range known.Lines(key) {
 			if line.Signer() != (identity.ID{}) && !slices.ContainsFunc(known.Lines(line.Signer()), spared(keys)) {
@@ -172,7 +174,7 @@ func (all Series) behind(known *record.Record, keys []identity.ID) (gone Address
 			stays := func(other record.Recipient) bool {
 				return entry{Recipient: other}.house() == house && spared(keys)(other)
 			}
-			if house != "" && !slices.Contains(gone.Links, house) && !slices.ContainsFunc(known.Recipients, stays) {
+			if (line.Link != "" || hasHouse(houses, house)) && !slices.Contains(gone.Links, house) && !slices.ContainsFunc(known.Recipients, stays) {
 				gone.To, gone.Links = append(gone.To, all.ownersOf(house)...), append(gone.Links, house)
 			}
 		}
@@ -205,6 +207,7 @@ func (e Editor) revokeInUnfinished(ctx context.Context, version *record.Record, 
 	if known.Certificate == nil && !slices.ContainsFunc(known.Recipients, func(line record.Recipient) bool { return line.NamedAt() == recipientsSeq }) {
 		keys = append(keys, gone.To...) // the send may be about to name them
 	}
+	e.Houses = gone.Links
 	if err := e.shutOut(ctx, known, keys); err != nil {
 		return fault.WithHint(fmt.Errorf("the revocation is not in effect in version %d, delivery %s: %w", known.Number(), known.ID.Short(), err), "run the same command again")
 	} else if len(keys) > 0 {

@@ -37,6 +37,7 @@ type Editor struct {
 
 	LinkTerms LinkTerms     // of the links that it issues
 	Grouped   []identity.ID // the people whom the user has named only through a group or a list
+	Houses    []string      // the teams and links that are revoked by their names
 
 	clock *follow.Clock // a send's, which has read the nodes' time with its roster
 }
@@ -377,7 +378,7 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	}
 	all, unread := e.Series(ctx, known.Record) // it is not too late for the other versions
 	for _, other := range all.liveBeside(known.Record) {
-		e.warnIfStillFor(other, all.behind(known.Record, once.To))
+		e.warnIfStillFor(other, all.behind(known.Record, once.To, e.Houses))
 	}
 	return errors.Join(err, unread)
 }
@@ -392,7 +393,7 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 			active = append(active, who)
 		}
 		for _, line := range lines {
-			if !line.Revoked || live && known.open.MayName(line.ID) {
+			if !line.Revoked || live && known.open.MayName(line.ID) || hasHouse(e.Houses, line.Team) && !known.TeamRevoked(line.Team) {
 				active = append(active, line.ID)
 			}
 		}
@@ -450,6 +451,7 @@ func (e Editor) now(ctx context.Context) time.Time {
 }
 
 func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, to []identity.ID) error {
+	to = slices.Concat(e.vacancies(known, to), to)
 	a, parties := known.Admitted, make([]string, len(to))
 	for i, who := range to {
 		parties[i] = who.String()

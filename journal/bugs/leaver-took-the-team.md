@@ -1,0 +1,12 @@
+# Revoking a team's last member revoked the successor
+- Rows: new
+- Scripts: revoking-a-leaver-revokes-the-successor
+- Tests: TestATeamOutlastsItsLastMember
+- State: mended
+- Cost: one more statement when a team loses its last member. Old record nodes and readers accept it
+
+A model found it while it tested [the fix that bars a team by its name](revoked-house-in-another-form.md), which had caused it. The record showed only that a team had nobody left, and not whether the sender had typed the team or the person. So revoking Bob in version 1 revoked Dave, who had his job in version 2. With [the same check for plain sends](plain-send-named-a-revoked-team.md), it would also have refused those.
+
+A revocation of people that empties a team now also revokes an id made from the team's name, which is nobody's key. The team is barred only if its last revocation lacks that mark.
+
+We first thought of marking the revoked team instead. But then a team that 9f0f77b has revoked would pass with new members. As it is, every doubt falls on the side of refusing: a team is barred if 9f0f77b emptied it, or two commands at once did, or a revocation came before the send had named the member. A new field would have needed upgraded record nodes for a `revoke`.
