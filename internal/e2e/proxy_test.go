@@ -209,3 +209,27 @@ func TestAShortOutageOfTheProxyEndsNoTransfer(t *testing.T) {
 		})
 	}
 }
+
+// The proxy refuses a further connection just as it would a forbidden address.
+func TestDeliveryThroughAProxyThatLimitsConnections(t *testing.T) {
+	t.Parallel()
+	const mostConns = 8
+	c := ct.Start(t, cluster.Options{Relays: 12})
+	proxy, _ := startProxy(t, c)
+	places := make(chan struct{}, mostConns)
+	limited := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+			proxy.ServeHTTP(w, r)
+		default:
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	t.Cleanup(limited.Close)
+	alice, bob := *c.User("alice"), *c.User("bob")
+	alice.Env = []string{"HTTPS_PROXY=http://ann:right%40word@" + limited.Listener.Addr().String(), "NO_PROXY=a.invalid"}
+	bob.Env = alice.Env
+	path, want := ct.Package(t, 0, 20e6, 1)
+	ct.Receive(t, &bob, ct.Must(alice.Send(t.Context(), path, "bob", "--timeout", "2m"))(t).Delivery, want, "--timeout", "2m")
+}

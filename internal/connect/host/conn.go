@@ -51,7 +51,7 @@ func (h *Host) dial(order machine.Dial) {
 		dialling, stop := context.WithCancel(context.WithoutCancel(run)) // the end of the run leaves every connection
 		defer stop()
 		defer context.AfterFunc(abandoned, stop)()
-		stream, err := dial(dialling, order.To)
+		stream, err := dial(transport.WhenCrowded(dialling, func(conns int) { h.Post(machine.Crowded{Conns: conns}) }), order.To)
 		h.Inspect(func() {
 			switch {
 			case err != nil:

@@ -123,6 +123,7 @@ func (c *Client) dial(ctx context.Context, _, hostPort string) (net.Conn, error)
 	if err := errors.Join(idErr, addrErr); err != nil {
 		return nil, err
 	}
+	ctx = context.WithValue(ctx, closeIdleKey{}, c.Close)
 	conn, err := c.connect(ctx, network.Peer{ID: identity.ID(want), Addr: string(addr)})
 	if err == nil {
 		go conn.(*secureConn).socket.closeOn(c.shut)

@@ -63,11 +63,19 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn, line *Line) *socket {
-	s := &socket{Conn: readAhead(conn, line), line: line, closed: make(chan struct{})}
+	s := &socket{line: line, closed: make(chan struct{})}
+	tunnel, isProxied := conn.(*proxied)
+	if isProxied {
+		conn = tunnel.Conn // reading ahead needs the TCP connection itself
+	}
+	s.Conn = readAhead(conn, line)
 	s.close = sync.OnceValue(func() error {
 		close(s.closed)
 		if s.vacate != nil {
 			defer s.vacate()
+		}
+		if isProxied {
+			defer tunnel.room.count(tunnel, false)
 		}
 		return s.Conn.Close()
 	})

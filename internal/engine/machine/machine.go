@@ -58,6 +58,12 @@ type (
 		Err  error
 	}
 
+	// Crowded says that a dial waits, because a proxy allows the whole program only so many connections.
+	Crowded struct {
+		News
+		Conns int
+	}
+
 	// Got brings a frame. A [frame.Data] may come in several parts, each with its
 	// own range. Its bytes are dropped unless the same step answers with [Keep].
 	Got struct {

@@ -49,7 +49,14 @@ func (s *Scheduler) GiveWay(failing bool) {
 	} else if s.wayConns == 0 && open > tuning.LeastFlows {
 		s.wayConns = max(open-2*tuning.CallConns, tuning.LeastFlows)
 	}
-	for len(s.flows) > s.maxConns() && s.wayConns > 0 {
+	if s.wayConns > 0 {
+		s.shedFlows()
+	}
+}
+
+// shedFlows closes the flows that are over the limit: first the dials, and then those with least under way.
+func (s *Scheduler) shedFlows() {
+	for len(s.flows) > s.maxConns() {
 		if len(s.dialling) > 0 {
 			s.close(s.dialling[0])
 		} else {
@@ -88,6 +95,16 @@ func (s *Scheduler) watchRouter() {
 		}
 	}
 	s.narrow(open - tuning.CallConns)
+}
+
+// crowded keeps the flows within what a proxy allows, and leaves some of that to the program's calls.
+func (s *Scheduler) crowded(allowed int) {
+	conns := max(allowed-tuning.CallConns, allowed/2, 1)
+	if conns >= s.config.MaxConns {
+		return
+	}
+	s.narrow(conns)
+	s.shedFlows()
 }
 
 // narrow keeps to so many connections for some time.
