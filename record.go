@@ -19,9 +19,10 @@ type Status struct {
 	Request Origin `json:"request,omitzero"`
 	// FromWithdrawn says that the sender has no valid invite left. It is set only in the status of a single live
 	// delivery, and only for a recipient who has joined.
-	FromWithdrawn bool  `json:"from_withdrawn,omitempty"`
-	Bytes         int64 `json:"bytes"`
-	Copies        int   `json:"copies"`
+	FromWithdrawn bool `json:"from_withdrawn,omitempty"`
+	// Bytes is the size of the files. In the first moments of a send only its home knows that, and any other has 0.
+	Bytes  int64 `json:"bytes"`
+	Copies int   `json:"copies"`
 	// Holders are the only relays that may hold the delivery, if the sender has set a restriction.
 	Holders Holders `json:"held_only_on,omitzero"`
 
