@@ -1,8 +1,8 @@
 # A few members could use up what all share
 - Rows: K9, X13
 - Scripts: none
-- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout. What is open: TestAnInviteIsHeldToItsQuotaOverManyOffers, TestOneRecipientCanSpendARelaysMonthButNoMore
-- State: partly: a recipient can spend a relay's month
+- Tests: TestLargeRequestsThatNeverArriveKeepNoOthersOut, TestAFullRecordTakesOnlyReceiptsAfterTheRelease, TestLateReceiptsAddNothingToAnInvitesCharge, TestASendThatIsCancelledBeforeItsHandoffKeepsRoomOnlyForThoseWhoBegan, TestALyingUsherKeepsNoSeatEmpty, TestARaceSpoilsNoSeatThatAnUsherLiesAbout
+- State: mended here, but for a relay's month and the quota, which [a later page](quota-and-month-used-up.md) takes up
 - Cost: a large request can be cut off for a smaller one while a record node's 128 MiB are taken. The last of a race for a shared invite waits a moment longer. Each recipient of a handed-off delivery who never signs costs its sender's invite 3.5 KiB of its 1 GiB
 
 Listed by a model that read the journal. Each mended part was first repeated on real nodes in its test.
@@ -20,7 +20,7 @@ One that was handed off still keeps room for all, since any of them may sign and
 **Seats.** A lying node said "taken" of the fifth of a shared invite's seats for which it is asked first. Whoever finds no other seat now waits a moment, and tries those that a quorum shows as free.
 At first they then asked all nodes at once, and split the vote: 7 of 60 seats were spoiled where four raced for two. They now ask the next node first.
 
-## Open
+## Left open at the time
 
 **A relay's month.** Fifteen downloads of one package had a capped relay rest, and TestOneRecipientCanSpendARelaysMonthButNoMore shows it. Its limit holds, and it hands its lots on first. No fix was built. A ration for each key would pass the script and close nothing: the limit counts bytes received, which anyone can send and no relay can refuse. It would also give a last holder a reason to turn a recipient away.
 A cap on each key's downloads would refuse an honest recipient who tries again, and a sender can name more keys. Bytes that a stranger sends to the port have cost the volunteer before any rule sees them.

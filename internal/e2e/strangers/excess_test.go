@@ -13,6 +13,8 @@ import (
 	"baton/internal/home"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
+	"baton/internal/lab/lies/front"
 	"baton/internal/lab/lies/liar"
 	"baton/internal/system/progress"
 )
@@ -39,4 +41,28 @@ func TestASenderIsChargedForCopiesBeyondItsOffer(t *testing.T) {
 		return cmp.Or(ct.Want("the cheat is refused", err != nil, true), ct.Want("it is told why", err != nil && strings.Contains(err.Error(), "beyond those asked for"), true))
 	})
 	ct.Check(t, honest())
+}
+
+func TestASenderFarBeyondItsQuotaCannotFillAnOfferThatWasAdmittedBefore(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 8}, func(c console.Console) {
+		c.Write("file", 4e6)
+		u := invited(c.T, c.Cluster, "eve", "--quota", "9MB")
+		a, bob := actor(c.T, u), ct.Must(home.Open(c.User("bob").Home))(c).ID()
+		earlier := ct.Must(liar.BankGrant(c.Context(), a, ct.Must(geometry.Plan(100, 1e6))(c)))(c)
+		ct.Check(c, a.Records.Confirm(c.Context(), earlier))
+		relay := ct.Must(a.Roster(c.Context()))(c).Relays()[0].Peer()
+		place := func(lot int) error {
+			_, err := a.Reserve(c.Context(), relay, front.Reservation{Grant: earlier, Lots: []int{lot}})
+			return err
+		}
+		flooded := ct.Must(liar.Send(c.Context(), ct.Must(home.Open(u.Home))(c), "flood", c.Path("file"), []identity.ID{bob}, progress.From(c.Context())))(c)
+		time.Sleep(2*a.Network.Timers.Audit + 5*time.Second)
+		ct.Check(c, place(0)) // the relay asks about a delivery once it has a lot of it
+		time.Sleep(2*a.Network.Timers.Gossip + 2*time.Second)
+		if err := place(1); err == nil || !strings.Contains(err.Error(), "over quota") {
+			c.Errorf("a further lot got %v", err)
+		}
+		ct.Check(c, u.Run(c.Context(), "cancel", flooded.String()).Err())
+		ct.Eventually(c, time.Minute, func() error { return place(1) })
+	})
 }

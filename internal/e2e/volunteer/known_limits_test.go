@@ -1,7 +1,6 @@
 package volunteer
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -24,22 +23,5 @@ func TestARelayKeepsItsLotsAboveALoweredCapacityAndSetSaysSo(t *testing.T) {
 		}
 		c.Do("alice cancel", id)
 		c.Await("it is within its capacity", time.Hour, func() bool { return c.Relay(relay.Name).Used <= 2e6 })
-	})
-}
-
-// This pins a known limit, which journal/bugs/a-few-use-it-up.md explains. In a better network, one recipient could not do this.
-func TestOneRecipientCanSpendARelaysMonthButNoMore(t *testing.T) {
-	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
-		id := c.Send("film", 10e6, "--to bob")
-		c.Shut(c.Relays()...)
-		c.Set(c.Relays()[0], "--monthly-limit 200MB")
-		downloads := 0
-		for downloads < 26 && c.Try("bob receive --out ./in --timeout 15s", id).Code == 0 {
-			downloads++
-			ct.Check(c, os.RemoveAll(c.Path("in")))
-		}
-		if now := c.Relay("relay-0"); downloads < 10 || now.Resting+now.Leaving == "" || now.MonthBytes > 200e6 {
-			c.Errorf("after %d downloads it tells %+v", downloads, now)
-		}
 	})
 }

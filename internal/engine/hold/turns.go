@@ -54,8 +54,7 @@ func (m *Machine) grant(l *lane) {
 		refusal = m.barring(c, w.Lot.Delivery)
 	}
 	if refusal != nil {
-		m.lack(w, m.refusing(refusal))
-		m.feed(c)
+		m.refuseWant(w, refusal)
 		return
 	}
 	t := &turn{want: w, since: m.now, start: w.granted / BlockBytes * BlockBytes, isRepair: k.priority.Repairs()}
@@ -72,6 +71,10 @@ func (m *Machine) grant(l *lane) {
 	if t.isRepair {
 		t.end = w.granted + o.repair.Step(t.end-w.granted, BlockBytes/4)
 	}
+	if m.Ration != nil && k.recipient != (identity.ID{}) && !m.Ration.Take(w.Lot.Delivery, k.recipient, int64(t.end-w.granted), held.parent.bytes) {
+		m.refuseWant(w, errRation)
+		return
+	}
 	m.load(t, held)
 	o.bytes.Add(k.account, t.isRepair, int64(t.cost))
 	o.turns, c.turns = o.turns+1, append(c.turns, t)
@@ -86,6 +89,13 @@ func (m *Machine) grant(l *lane) {
 		k.lanes = append(without(k.lanes, l), l)
 	}
 	m.feed(c)
+}
+
+var errRation = wire.Unavailable.Refuse("you have fetched this from the relay several times, and it keeps the rest of its monthly limit for others")
+
+func (m *Machine) refuseWant(w *want, refusal *wire.Refusal) {
+	m.lack(w, m.refusing(refusal))
+	m.feed(w.lane.conn)
 }
 
 // isBurst reports whether a turn would hold a full uplink for so long that other flows slow down.

@@ -42,7 +42,9 @@ func (l *liveTable) readers(id delivery.ID) record.Readers {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if row := l.rows[id]; row != nil {
-		return *row.Readers
+		readers := *row.Readers
+		readers.Overdrawn = l.gate.Overdrawn(row.Offer)
+		return readers
 	}
 	return record.Readers{}
 }

@@ -32,6 +32,7 @@ var errShiftOver = errors.New("the shift is over")
 type shifts struct {
 	Config
 	meter   *meter
+	ration  *allowance.Ration // nil without a monthly limit
 	line    *transport.Line
 	started time.Time
 	// left is why the last shift was given up. Having handed its lots on, the relay has less
@@ -68,6 +69,10 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	keeping.Go(func() { m.keepTime(ctx) })
 	s := &shifts{Config: config, meter: m, line: m.line(m.terms.Ceiling()), started: time.Now()}
+	if m.terms.MonthlyLimit > 0 {
+		s.loadRation()
+		keeping.Go(func() { s.keepRation(ctx) })
+	}
 	for err = s.takeSeat(ctx); err == nil && ctx.Err() == nil; {
 		// The first shift may end before it uses the network, and only show what the relay holds.
 		if err = s.work(ctx); err == nil && ctx.Err() == nil {
