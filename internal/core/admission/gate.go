@@ -33,6 +33,7 @@ type Offer struct {
 // [Gate.Enter] and [Gate.HandedOff] give it all that it needs.
 type Gate struct {
 	lease    time.Duration
+	silence  time.Duration // after which a sender is taken to have no connections
 	offers   map[delivery.ID]entry
 	accounts map[network.Serial]*account
 	life     func() time.Duration
@@ -63,6 +64,8 @@ type entry struct {
 	shape   shape
 	limit   int64       // the limit when the offer was decided, or 0 if that was before a restart
 	passed  delivery.ID // the offer for which room was reserved then, if this one overtook it
+	spread  int         // see [holdersOf]
+	heard   time.Time   // its sender's last sign of life
 }
 
 type account struct {
@@ -80,13 +83,20 @@ type account struct {
 // NewGate returns the gate of an empty network.
 func NewGate(timers network.Timers) *Gate {
 	// A day at the default timers, in which a gigabit uplink uploads 9 TB.
-	return &Gate{lease: timers.Abandon / 3, life: meanLife, offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}, demands: map[delivery.ID]demand{}}
+	return &Gate{
+		lease: timers.Abandon / 3, silence: max(timers.Heartbeat*3/2, leastSilence), life: meanLife,
+		offers: map[delivery.ID]entry{}, accounts: map[network.Serial]*account{}, demands: map[delivery.ID]demand{},
+	}
 }
 
 // Decide admits o and counts it until [Gate.Drop], or says why not. The error is
 // of class [fault.Later], unless the package exceeds the sender's whole quota.
 // It has a [fault.Turn] if the offer stands in line.
 func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
+	return g.decide(o, r, now, false)
+}
+
+func (g *Gate) decide(o Offer, r *roster.Roster, now time.Time, needsConns bool) error {
 	if _, admitted := g.offers[o.ID]; admitted {
 		return nil
 	}
@@ -132,6 +142,13 @@ func (g *Gate) Decide(o Offer, r *roster.Roster, now time.Time) error {
 		const longest = 30 * 24 * time.Hour
 		wait := time.Duration(min(excess/g.spare(), longest.Seconds()) * float64(time.Second))
 		return g.turn(fault.Later.Errorf("the network is busy: its uplink is promised to the recipients of earlier deliveries"), ahead, wait, now)
+	}
+	if needsConns && !g.connects(own, me, r, now) {
+		if _, stands := own.line[o.ID]; stands {
+			me.unconnected = true
+			own.line[o.ID] = me
+		}
+		return g.turn(fault.Later.Errorf("the network is busy: earlier uploads take its relays' connections"), ahead, 0, now)
 	}
 	if me.last.After(me.first) {
 		g.noteTurn(now)
@@ -359,7 +376,7 @@ func (g *Gate) Stored() (bytes int64) {
 func (g *Gate) move(o Offer, to stage, now time.Time) {
 	was := g.offers[o.ID]
 	g.Yield(o.ID, now)
-	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, shapeOf(o), was.limit, was.passed}
+	e := entry{g.account(o.Invite), chargeOf(o), to, o.Holders, shapeOf(o), was.limit, was.passed, holdersOf(o), now}
 	g.offers[o.ID] = e
 	g.count(e, 1, now)
 }

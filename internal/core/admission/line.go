@@ -32,6 +32,8 @@ type waiter struct {
 	holders     roster.Filter
 	allowed     int64 // what those relays can keep, if it names any
 	first, last time.Time
+	spread      int  // see [holdersOf]
+	unconnected bool // it was last refused only for want of connections
 }
 
 func (w waiter) before(other waiter) bool {
@@ -43,9 +45,9 @@ func (w waiter) before(other waiter) bool {
 func (a *account) stand(o Offer, stored, allowed int64, now time.Time) waiter {
 	w, known := a.line[o.ID]
 	if !known {
-		w = waiter{id: o.ID, stored: stored, holders: o.Holders, first: now, turn: min(max(o.Time, now.Add(-QueueTimeout).UnixMilli()), now.Add(QueueTimeout).UnixMilli())}
+		w = waiter{id: o.ID, stored: stored, holders: o.Holders, spread: holdersOf(o), first: now, turn: min(max(o.Time, now.Add(-QueueTimeout).UnixMilli()), now.Add(QueueTimeout).UnixMilli())}
 	}
-	if w.last, w.allowed = now, allowed; known || len(a.line) < mostPlaces {
+	if w.last, w.allowed, w.unconnected = now, allowed, false; known || len(a.line) < mostPlaces {
 		a.line[o.ID] = w
 	}
 	return w

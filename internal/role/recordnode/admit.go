@@ -158,17 +158,18 @@ func (l *liveTable) hold(offer admission.Offer, relays *roster.Roster, behind bo
 			return err
 		}
 	}
-	if err := l.gate.Decide(offer, relays, time.Now()); err != nil {
+	if err := l.gate.Begin(offer, relays, time.Now()); err != nil {
 		return err
 	}
 	l.holds[offer.ID] = l.clock.now() + holdFor
 	return nil
 }
 
-// reconsider admits a live delivery that did not fit when its grant came, if it does now.
+// reconsider notes a sign of life, and admits a live delivery that did not fit when its grant came, if it does now.
 func (l *liveTable) reconsider(id delivery.ID, relays *roster.Roster) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.gate.Heard(id, time.Now())
 	if row := l.rows[id]; row != nil && !l.gate.Admitted(id) && l.gate.Decide(row.Offer, relays, time.Now()) == nil {
 		l.schedule(id, row.Wake)
 	}
