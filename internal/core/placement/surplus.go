@@ -36,6 +36,8 @@ func roomy(r *roster.Roster) bool {
 type Witness struct {
 	Relay  *roster.Relay
 	Placed bool // the sender chose it for the lot
+	// Sheds says that its relay has told all who ask not to count on this copy. It then comes after every other.
+	Sheds bool
 	// StripeLots is how many lots of that stripe its volunteer has.
 	StripeLots int
 }
@@ -55,9 +57,9 @@ func (c *Counter) Surplus(lot int, own Witness, others []Witness) (enough []Witn
 	order, alone := c.ranking.order(lot), ^own.Relay.Away // the hours in which only own works
 	for _, reachable := range []bool{true, false} {
 		for _, w := range others {
-			before := w.Placed && !own.Placed || w.Placed == own.Placed && order.score(w.Relay.RankWord()) > order.score(own.Relay.RankWord())
+			before := own.Sheds || w.Placed && !own.Placed || w.Placed == own.Placed && order.score(w.Relay.RankWord()) > order.score(own.Relay.RankWord())
 			if !before || w.Relay.Reachable() != reachable || !w.Relay.Counts() || !c.Holders.Allows(w.Relay) ||
-				w.StripeLots > c.Share || w.Relay.Volunteer == own.Relay.Volunteer ||
+				w.StripeLots > c.Share || w.Relay.Volunteer == own.Relay.Volunteer && !own.Sheds ||
 				slices.ContainsFunc(enough, func(e Witness) bool { return e.Relay.Volunteer == w.Relay.Volunteer }) ||
 				!w.Placed && c.Stray(lot, w.Relay, delivery.LotSet{}) {
 				continue

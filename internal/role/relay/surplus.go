@@ -27,7 +27,7 @@ func (r *relay) trim(ctx context.Context) error {
 	for wait.Sleep(ctx, repair.NewPolicy(r.net.Timers).Audit) == nil {
 		excess := placement.Excess(r.store.Capacity, r.store.Usage().Bytes)
 		if excess > 0 && !r.spaceIsWanted() {
-			excess = 0
+			excess = r.overCapacity()
 		}
 		for _, lot := range aside {
 			if !r.isSurplus(ctx, lot) {
@@ -37,6 +37,7 @@ func (r *relay) trim(ctx context.Context) error {
 				r.metrics.trimmedBytes.Add(float64(lot.Bytes()))
 			}
 		}
+		r.chooseShed()
 		aside = r.setAside(ctx, excess)
 	}
 	return nil
@@ -50,16 +51,16 @@ func (r *relay) spaceIsWanted() bool {
 
 // setAside withdraws about so many bytes of surplus, if it finds them.
 func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lot) {
-	ids, fruitless := r.store.Deliveries(), 0
+	ids, fruitless := slices.DeleteFunc(r.store.Deliveries(), r.sheds), 0
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	for ; len(ids) > 0 && bytes > 0 && fruitless < mostFruitless; ids = ids[1:] {
+	for ids = slices.Concat(*r.shed.Load(), ids); len(ids) > 0 && bytes > 0 && fruitless < mostFruitless; ids = ids[1:] {
 		before := len(aside)
 		for _, lot := range r.crowdedLots(ctx, ids[0]) {
 			if bytes > 0 && r.isSurplus(ctx, lot) && lot.SetAside() {
 				aside, bytes = append(aside, lot), bytes-lot.Bytes()
 			}
 		}
-		if len(aside) == before {
+		if len(aside) == before && !r.sheds(ids[0]) {
 			fruitless++
 		}
 	}
@@ -69,7 +70,7 @@ func (r *relay) setAside(ctx context.Context, bytes int64) (aside []*lotstore.Lo
 // crowdedLots returns the relay's lots of a delivery for which the keepers know k other holders.
 func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot {
 	stored, a, err := r.lotsOf(id)
-	if err != nil || placement.TermsOf(a).Unplaced || !r.allows(a, r.node.Key.ID()) { // others may know that it is allowed, and count on it
+	if err != nil || !r.mayTrim(a) {
 		return nil
 	}
 	lots := stored.Signed()
@@ -79,6 +80,12 @@ func (r *relay) crowdedLots(ctx context.Context, id delivery.ID) []*lotstore.Lot
 	found, err := r.finder(a).FindLots(ctx, r.follower.Roster(), indexes(lots))
 	r.refused(id, err)
 	return slices.DeleteFunc(lots, func(lot *lotstore.Lot) bool { return len(r.others(found.Of(lot.Index()))) < a.Copies })
+}
+
+// mayTrim reports whether the relay's copies of a delivery can be surplus at all. If the relay does not know that it
+// is an allowed holder, others may, and count on it.
+func (r *relay) mayTrim(a *statement.Admitted) bool {
+	return !placement.TermsOf(a).Unplaced && r.allows(a, r.node.Key.ID())
 }
 
 // isSurplus reports whether k holders that come before this relay have just proved the lot.
@@ -96,7 +103,7 @@ func (r *relay) isSurplus(ctx context.Context, lot *lotstore.Lot) bool {
 		}
 	}
 	counter := placement.NewCounter(r.terms(a), relays)
-	own := placement.Witness{Relay: &self, Placed: r.placement(a.ID).Lots.Has(index)}
+	own := placement.Witness{Relay: &self, Placed: r.placement(a.ID).Lots.Has(index), Sheds: r.sheds(a.ID)}
 	// Only the holders know whether they were placed, and a proof costs them a read.
 	witnesses := r.others(found.Of(index))
 	for _, audit := range [][]int{nil, {index}} {

@@ -1,0 +1,46 @@
+package volunteer
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/lab/cluster"
+	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/console"
+)
+
+func TestRelaysHandOnWhatIsAboveALoweredCapacity(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 5, Records: 1}, func(c console.Console) {
+		id, lowered := c.Send("film", 10e6, "--to bob"), c.Fullest(2)
+		copies := len(console.Lots(c.Relays()...))
+		c.Shut(lowered...)
+		for _, relay := range lowered {
+			ct.Fails(c, c.Try("operator relay set --capacity 2MB --dir", relay.Dir), 0, "warning")
+		}
+		c.Restart(lowered...)
+		for _, relay := range lowered {
+			c.Await("it is within its capacity", time.Hour, func() bool { return c.Relay(relay.Name).Used <= 2e6 })
+		}
+		if now := len(console.Lots(c.Relays()...)); now < copies {
+			c.Errorf("%d of %d copies are left", now, copies)
+		}
+		c.Destroy(c.Fullest(2)...)
+		c.Receives("bob", id, "film")
+	})
+}
+
+func TestARelayKeepsWhatNobodyElseCanTakeAboveALoweredCapacity(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3, Records: 1}, func(c console.Console) {
+		id, relay := c.Send("film", 10e6, "--to bob"), c.Relays()[0]
+		held := c.Relay(relay.Name)
+		c.Shut(relay)
+		c.Set(relay, "--capacity 2MB")
+		time.Sleep(time.Hour)
+		if now := c.Relay(relay.Name); now.Lots != held.Lots || now.Used <= now.Capacity || now.Free != 0 {
+			c.Errorf("it had %d lots, and now tells %+v", held.Lots, now)
+		}
+		c.Says(c.Do("alice custody", id), "3 copies signed")
+		c.Do("alice cancel", id)
+		c.Await("it is within its capacity", time.Hour, func() bool { return c.Relay(relay.Name).Used <= 2e6 })
+	})
+}
