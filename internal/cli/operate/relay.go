@@ -83,7 +83,7 @@ func relaySetCommand(f *folder) *cobra.Command {
 			return err
 		}
 		if held := node.LotsBytes(); held > node.Relay.Capacity {
-			output.For(cmd).Warn(fmt.Sprintf("the relay holds %s, and keeps what it has signed for until those deliveries end; `baton relay drain` hands it all on", units.Size(held)))
+			output.For(cmd).Warn(fmt.Sprintf("the relay holds %s, and shrinks only as other relays take its lots or their deliveries end", units.Size(held)))
 		}
 		return reportSettings(cmd, node, "The change takes effect when the relay next starts.")
 	}

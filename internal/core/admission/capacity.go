@@ -54,6 +54,7 @@ type relayOffers struct {
 	relays         []*roster.Relay
 	volunteers     []int // numbered from 0
 	sizes, repairs []int64
+	surges         []int64 // see [heldInASurge]
 }
 
 func offersOf(r *roster.Roster, lotBytes int64, life time.Duration) (o relayOffers, usable int64) {
@@ -69,9 +70,10 @@ func offersOf(r *roster.Roster, lotBytes int64, life time.Duration) (o relayOffe
 			}
 			o.relays, o.volunteers, usable = append(o.relays, relay), append(o.volunteers, number), usable+size
 			o.sizes, o.repairs = append(o.sizes, size), append(o.repairs, placement.Repairable(relay, life))
+			o.surges = append(o.surges, heldInASurge(relay, life))
 		}
 	}
-	o.sizes, o.repairs = believed(o.sizes), believed(o.repairs)
+	o.sizes, o.repairs, o.surges = believed(o.sizes), believed(o.repairs), believed(o.surges)
 	return o, usable
 }
 
@@ -92,13 +94,16 @@ func (o relayOffers) limitAt(hour, copies int) int64 {
 	if len(sizes) > copies { // what is promised must still fit when the largest volunteer has gone
 		space = min(space, fit(sizes[:len(sizes)-1], copies))
 	}
-	var repaired int64
+	var repaired, held int64
 	for i, relay := range o.relays {
 		if repaired < space && !relay.Away.Has(hour) && relay.Reachable() {
 			repaired = min(space, repaired+percent(o.repairs[i], reachablePercent))
 		}
+		if !relay.Away.Has(hour) {
+			held += o.surges[i]
+		}
 	}
-	return fillable(repaired, len(sizes))
+	return withinASurge(fillable(repaired, len(sizes)), held, len(sizes))
 }
 
 // checkHours is called for an offer that r is too small for. It returns an error if the cause is the volunteers'
@@ -122,7 +127,7 @@ func checkHours(o Offer, r *roster.Roster, life time.Duration) error {
 // under way. As much again is for volunteers who leave before others join, or among more than
 // 400, where that evens out, one standard deviation of their number.
 func fillable(space int64, volunteers int) int64 {
-	return max(percent(space, fillPercent), percent(space, mostFillPercent)-space/int64(math.Sqrt(float64(volunteers))))
+	return max(percent(space, fillPercent), percent(space, mostFillPercent)-deviation(space, volunteers))
 }
 
 // leanHours returns the hours in which some relay begins to rest, and hour 0. Any other hour has all the relays of the

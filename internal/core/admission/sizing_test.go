@@ -21,8 +21,9 @@ func TestVolunteersForTwoTerabytes(t *testing.T) {
 		capacity, uplink int64
 		openOneIn, want  int
 	}{
-		{"slow homes", 60e9, 20 * mbit, 1, 130},
-		{"fast homes", 300e9, 100 * mbit, 1, 27},
+		{"slow homes", 60e9, 20 * mbit, 1, 197},
+		{"fast homes", 300e9, 100 * mbit, 1, 41},
+		{"fast homes with large disks", 1e12, 100 * mbit, 1, 27},
 		{"fast homes with larger disks", 3e12, 100 * mbit, 1, 27},
 		{"fast homes, half with no open port", 300e9, 100 * mbit, 2, 42},
 		{"servers", 3e12, 1000 * mbit, 1, 3},

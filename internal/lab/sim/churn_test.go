@@ -60,3 +60,15 @@ func TestADayOfDoubledChurnOnAFullNetworkLosesNothing(t *testing.T) {
 		t.Errorf("%s were promised where the relays could bear %s:\n%s", size(surge.Promised), size(surge.Bearable), r)
 	}
 }
+
+// If admission counts every relay as full, this network loses a delivery on the second day.
+func TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines(t *testing.T) {
+	long.Only(t)
+	t.Parallel()
+	s := Peak(70)
+	s.Classes, s.Deliveries, s.Biggest, s.Largest, s.Coarse, s.Tick = []RelayClass{{1, 300 * mbit, 900 * gb}}, 30, 3*tb, 0, 8, 2*time.Minute
+	s.History, s.DoublesAt, s.Duration = 30*day, 2*time.Hour, 50*time.Hour
+	if r := run(t, s); r.Lost > 0 || r.MostLost > 3 || r.Samples[0].Waiting == 0 {
+		t.Error(r)
+	}
+}
