@@ -1,22 +1,41 @@
-# A full network loses deliveries if churn stays doubled for two days
+# A full network lost deliveries if churn stayed doubled for two days
 - Rows: A16
-- Scripts: none; the simulation takes about half an hour
-- Tests: none
-- State: open
-- Cost: none
+- Scripts: none; it shows only in the simulator
+- Tests: TestWhatIsPromisedFitsOnRelaysThatLeaveThreeTimesAsSoon, TestTwoDaysOfDoubledChurnLoseNothingWhereDisksMatchLines
+- State: partly: the run that showed it now loses nothing, but 100 unequal relays with lots 8 times too large can still lose one
+- Cost: 200 relays of the simulated kinds admit a sixth less, and 2,000 still take the peak load. Where disks just match lines, over 16 volunteers admit up to 37% less, unless they give more disk
 
-Listed by a model that read the journal, as a risk: after one day repair was far behind, and nothing was lost. We ran the same scenario for three days, once each, and it is a loss.
+Listed by a model that read the journal, as a risk. Run for three days, it was a loss.
 
-`batonlab sim --history 30d --doubles-at 2h --for 74h --outages=false --relays 200 --deliveries 38 --largest 0 --coarse 4 --tick 1m`
+`batonlab sim --history 30d --doubles-at 2h --for 74h --outages=false --relays 200 --deliveries 38 --largest 0 --coarse 4 --tick 1m --seed 9201`
 
-| Run | Promised at first | Lost | Most lots that a stripe lacked |
+## The cause
+
+Admission counted each relay for its disk D, or for what a third of its line moves in a mean life, R, whichever is less. But a relay starts empty. If stays are a third as long, relays hold R(1 - exp(-D/R)) on average. That equals the old figure where disk or line is much the smaller, and is only 63% of it where they match.
+So the old rule left least margin for the most usual relays. When churn doubled, most lots fell to two copies, and rebuilds then took the lines.
+
+Admission now also keeps within that average, less one standard deviation for the number of volunteers. Sixteen volunteers count in full, so a studio's few servers admit what they did.
+
+| Run, once each | Promised at first | Lost | Most lots that a stripe lacked |
 |---|---|---|---|
-| `--seed 9201` | 200 TB | 6 deliveries, the first in hour 48 | 8 |
-| `--seed 7003 --outbound 0.5` | 144 TB | none | 5 |
-| `--seed 9201`, in a trial build with `LongestLife` at 24 hours | 200 TB | stopped in hour 20, since it admitted the same | 3 |
-| The same at 14 hours | 165 TB | none | 2 |
+| Seed 9201, before | 200 TB | 6, the first in hour 48 | 8 |
+| A trial without the standard deviation | 177 TB | none | 2 |
+| **Seed 9201, now** | 164 TB | none | 1 |
+| The test's 70 equal relays for two days, before | 50 TB | 1 by hour 48 | 7 |
+| The same with the rule | 33 TB in hour 26 | none | 1 |
 
-The cause is the load. Seed 9201 has promised 140 to 175% of what its relays can bear at the doubled churn. What is handed off stays, and few deliveries end in two days. So tens of thousands of copies stay short until rebuilds take the links.
+Among 2,000 relays, seed 9201 still admits all 300 deliveries of the peak load.
 
-Admitting a sixth less removed the loss on this seed. We did not adopt that. It is one run, with other deliveries. A cap of 14 hours would more than halve what a steady network takes, and a sixth less everywhere is below the peak load among 2,000 relays.
-The next thing to try is that margin on several seeds, and only where uplinks and not disks set the limit.
+## What failed
+
+Admitting less only while repair is behind can't help. That brake exists, and the lost deliveries had been promised before churn rose.
+
+We tried to make repair bear the old load, mostly among 100 relays with lots 16 times too large. That is quick, and much harder than the truth, since one rebuild takes hours. None of these stopped its losses:
+
+- Keeping the last fortieth of each disk for rebuilds, so that full relays' idle lines do them. Most rebuilds are not placed by a keeper at all, but begin as copies whose holder leaves.
+- That, with such copies given up; with no rebuild put off; with none on slow relays; and with four times as long for each.
+- Letting routine copies use any free disk, which was worse, and giving keepers more tries.
+
+## What is left
+
+With `--relays 100 --deliveries 19 --coarse 8 --tick 2m --seed 1`, the rule still lost a delivery in hour 31. Chance had left that network with few fast relays.

@@ -99,6 +99,7 @@ func (s *shifts) work(ctx context.Context) error {
 }
 
 // judge applies what the volunteer's limit and hours now ask. A relay that has begun to leave goes on leaving.
+// If it began for its hours, the limit can still become its reason, and it then keeps the rest for handing on.
 func (r *relay) judge() error {
 	if r.meter.visiting() && r.drain.ordered.Load() {
 		return nil
@@ -108,7 +109,7 @@ func (r *relay) judge() error {
 	switch {
 	case was.State == allowance.Leaving && !was.Lasts(now):
 		return errShiftOver
-	case was.State == allowance.Leaving && allowanceStatus.State != allowance.Resting:
+	case was.State == allowance.Leaving && allowanceStatus.State != allowance.Resting && (was.ForLimit || !allowanceStatus.ForLimit):
 		return nil
 	}
 	r.allowanceStatus.Store(&allowanceStatus)
