@@ -24,3 +24,4 @@ The packaged unit therefore limits the node to 75% of the memory and no swap, an
 A later fix stops the process, since it can't stop the goroutine. Four times a second the node reads how much heap and stack it uses. From 128 MiB on, each doubling makes it walk the pages as a start does, without waiting for the commit, and damage ends it at once with exit 5. Growth alone never stops it, so a busy node only pays for a few walks in its life. The script is right for both kinds of damage.
 
 **Large stores, while they run.** In a store of over 256 MiB that walk skips the leaves. Reading them all would take longer than the memory lasts, and even the 256th part that the scrub reads is too much for each key of a commit. But a leaf leads nowhere, so only a commit can run away on one, when it frees the page. And a commit's keys are known. The node now notes them, and first walks to their leaves and the neighbours into which bbolt may merge those. The unit keeps its limit, since a damaged length can still make one large allocation between two looks.
+On a real node with a store of 290 MB, the earlier program passed 1.5 GB in two of three runs. This one exited 5 in four of four.

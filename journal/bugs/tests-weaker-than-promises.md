@@ -18,3 +18,7 @@ Found by a model that read the journal and CI.
 **Not looked into:** the one failure of `TestLimitsAndAge`, which passed in every run on busy cores, and a test of a long stall on real disks.
 
 **The check after the fixes.** A model that wrote none of them ran 20,523 commands on 693 deliveries under faults, the last 4,820 at commit ef5abce6. It saw no lost delivery, wrong byte, lost receipt or leak. That last run still broke 15 checks: nine for the size 0 of a send that has only begun, two for a correction that expires during its send, two for slow corrections whose cause is unknown, one for a slow `sent`, and one for a removed deputy's exit code 1. It judged the lab's own rule for that exit code looser than before.
+
+**The last loosened rules.** The lab's checker has its rule for that exit code back, and [the program meets it](edit-in-effect-called-a-failure.md). The release model's nodes sign expiries in the races of loans again; an expiry just doesn't count there as a release.
+The independent checker already failed for a slow list and an unfinished correction. It now also fails for a version with size 0, for a list without any verdict on a sound network, and for a correction that takes over 45 s while only relays fail.
+Three runs of 2,102 commands, at a load of about 300 on 32 cores, broke two of these: two sizes of 0, and two lists that took 17 and 18 s. All 17 corrections were in time. The rule for verdicts never met its case, since some fault was always under way.
