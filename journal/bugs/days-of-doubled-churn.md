@@ -38,4 +38,13 @@ We tried to make repair bear the old load, mostly among 100 relays with lots 16 
 
 ## What is left
 
-With `--relays 100 --deliveries 19 --coarse 8 --tick 2m --seed 1`, the rule still lost a delivery in hour 31. Chance had left that network with few fast relays.
+With `--relays 100 --deliveries 19 --coarse 8 --tick 2m --seed 1`, the rule still lost a delivery in hour 31.
+In runs of that size, thousands of routine copies waited for over half an hour while half of the relays' downlinks were idle, so their sources must have been saturated.
+Two trials helped on seed 2, and were not landed, for lack of time to run them at full size and under attack. By hour 25, 321 lots or more had lost their last copy without them.
+
+| Trial | Lots that lost their last copy | Why not yet |
+|---|---|---|
+| A relay runs 256 repairs at once, not 16, so that waiting ones block no others | 210 | It needs more memory and connections. |
+| No routine copy goes to a relay beyond its usable capacity, and a last copy only if it must | 117 | A steady network is admitted beyond that capacity. The half about last copies, tried alone, still lost a delivery. |
+
+The simulator may also overstate this. It gives two deliveries 40 recipients each on a network of any size, and serves them before all routine repair, from each lot's oldest holder first.

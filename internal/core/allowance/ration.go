@@ -66,7 +66,9 @@ func (r *Ration) Take(id delivery.ID, user identity.ID, bytes, held int64) bool 
 	}
 	if r.put(h); r.helpings > maxHelpings {
 		all := r.all()
-		slices.SortFunc(all, func(a, b Helping) int { return cmp.Or(cmp.Compare(b.Repeated, a.Repeated), cmp.Compare(b.Bytes, a.Bytes)) })
+		slices.SortFunc(all, func(a, b Helping) int {
+			return cmp.Or(cmp.Compare(b.Repeated, a.Repeated), cmp.Compare(b.Bytes, a.Bytes))
+		})
 		r.keepOnly(all[:maxHelpings/2])
 	}
 	return true
