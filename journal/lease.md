@@ -28,7 +28,7 @@ Progress by any recipient who is not revoked holds the data for 30 minutes, and 
 ## What it costs
 
 With `--keep 0`, or after an expiry, the data and its part of the sender's quota stay up to 30 minutes longer. The default keep of a day hides that.
-A receive that ends within half a second signs no progress, so a tiny package still goes at once. [Later fixes](bugs/deleted-under-a-lease.md) limit that to 64 KiB, and hold the data for 45 minutes.
+At first a receive that ended within half a second signed no progress, so a tiny package still went at once. [Later fixes](bugs/deleted-under-a-lease.md) give every download its lease at once, and hold the data for 45 minutes.
 
 Tests that waited for the release after a receipt passed only while their receive was that quick. We found them with a build in which every receive signs progress, and moved those with true timers into fake time.
 

@@ -1,9 +1,9 @@
 # Data was deleted under a download that a lease should have covered
 - Rows: A8
-- Scripts: shorter-keep-ends-a-running-lease, stopped-download-is-deleted-before-30-minutes, second-receive-deletes-under-the-first
-- Tests: TestNoOrderOfShorterTermsReleasesUnderALease, TestLeasesAfterShorterTermsKeepTheirLimit, TestALeaseCoversTheProgressSinceItsLastRenewal, TestAReceiveHasALeaseBeforeItHasTheFileList
-- State: mended, except for the first half second of a package of up to 64 KiB
-- Cost: data stays for up to 45 minutes after a download, not 30. With a keep under 30 minutes that holds for every package over 64 KiB, and a receive makes one more write
+- Scripts: shorter-keep-ends-a-running-lease, stopped-download-is-deleted-before-30-minutes, second-receive-deletes-under-the-first, quick-download-takes-no-lease
+- Tests: TestNoOrderOfShorterTermsReleasesUnderALease, TestLeasesAfterShorterTermsKeepTheirLimit, TestALeaseCoversTheProgressSinceItsLastRenewal, TestAReceiveHasALeaseBeforeItHasTheFileList, TestTheDataStaysAfterTheQuickestDownload
+- State: mended
+- Cost: data stays for up to 45 minutes after any download, however small the package. Each download signs one more statement. A quick part, or a quick second fetch, waits one more round trip
 
 Found by models that tested leases. There were three causes.
 
@@ -13,6 +13,10 @@ The release model knew only promises that put a release off. It now also starts 
 
 **A stopped download.** The 30 minutes ran from the last report, and a download reports every 10. Nodes now hold the data for 45 minutes. Forty would have been a minute short, since a recipient looks at its progress only once a minute. A last report at Ctrl-C would not cover a reboot or a dropped line.
 
-**A second receive.** With a short keep, a receive waited half a second before it took its lease, so that a tiny package needed none. It now takes it at once, unless the package has at most 64 KiB.
+**A second receive.** With a short keep, a receive waited half a second before it took its lease, so that a tiny package needed none. It now takes it at once.
 
-We first took it at once for every package. Then no release could follow a receipt within 45 minutes. The search of who has what waited minutes for each release, and the test of a revocation that races a release never met one. Those guard against worse losses than what is left: a tiny download that stalls in its first half second, while its own key signs elsewhere and so has the files.
+The first fix did that too, and was cut back to packages over 64 KiB. No release could follow a receipt within 45 minutes, so the search of who has what waited minutes for each, and the test of a revocation that races a release never met one. That kept a loss for the tests' sake. Another model then found that a quick download under a long keep took no lease at all, so `expire --keep 0` released the data at once.
+
+Now every download signs progress as it begins. If it ends before that is on record, the statement goes in the same write as the receipt, which costs no round trip.
+
+The tests reach their moments in other ways. The race of a revocation runs at a time scale at which the lease ends before the keep does. The end of an earlier version is aimed at the end of its lease. A rerun meets a release through a recipient who has the file already, and so downloads nothing. The search just waits, and takes five minutes.

@@ -18,13 +18,19 @@ import (
 // Twelve senders keep the network 70% full with small deliveries, one at a time each.
 func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
 	t.Parallel()
+	t.Run("their receipts free the room", func(t *testing.T) { sendAmidSmallOffers(t, 180, false) }) // a lease then holds it for 15 s
+	t.Run("cancels free it, with true timers", func(t *testing.T) { sendAmidSmallOffers(t, 1, true) })
+}
+
+func sendAmidSmallOffers(t *testing.T, timeScale int, cancels bool) {
+	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {
 		const senders = 12
 		names := []string{"alice", "bob"}
 		for i := range senders {
 			names = append(names, fmt.Sprint("small", i))
 		}
-		c := ct.Start(t, cluster.Options{Relays: 6, Capacity: 50e6, Users: names})
+		c := ct.Start(t, cluster.Options{Relays: 6, Capacity: 50e6, Users: names, TimeScale: timeScale})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -38,7 +44,9 @@ func TestSmallOffersDoNotStarveALargeOne(t *testing.T) {
 						passed.Add(1)
 						time.Sleep(12 * time.Second)
 						_, _ = c.User("bob").Receive(ctx, sent.Delivery, t.TempDir(), "--timeout", "30s") // the test's end cuts some short
-						c.User(name).Run(ctx, "cancel", sent.Delivery)                                    // which does not wait for the download's lease
+						if cancels {
+							c.User(name).Run(ctx, "cancel", sent.Delivery) // which does not wait for the download's lease
+						}
 					}
 				}
 			})

@@ -3,12 +3,14 @@ package releases
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/memnet"
+	"baton/internal/lab/kit/treetest"
 )
 
 func copyOf(t *testing.T, user *cluster.User) *cluster.User {
@@ -21,7 +23,32 @@ func copyOf(t *testing.T, user *cluster.User) *cluster.User {
 func TestAReceiveHasALeaseBeforeItHasTheFileList(t *testing.T) {
 	t.Parallel()
 	t.Run("at once", func(t *testing.T) { isLeasedAfter(t, 1e5, 100*time.Millisecond) })
-	t.Run("soon, for a tiny package", func(t *testing.T) { isLeasedAfter(t, 1000, time.Second) })
+	t.Run("for a tiny package too", func(t *testing.T) { isLeasedAfter(t, 1000, 100*time.Millisecond) })
+}
+
+func TestTheDataStaysAfterTheQuickestDownload(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"the first", "a second one", "a part"} {
+		t.Run(kind, func(t *testing.T) {
+			onStage(t, func(t *testing.T, s stage) {
+				source, bob := treetest.Write(t, t.TempDir(), map[string]string{"a": strings.Repeat("picture", 100), "b": "sound"}), s.User("bob")
+				id := ct.Must(s.alice.Send(t.Context(), source, "bob"))(t).Delivery
+				receive, end := []string{"receive", id, "--out", t.TempDir()}, []string{"expire", id, "--keep", "0"}
+				switch kind {
+				case "a second one":
+					ct.Must(bob.Receive(t.Context(), id, t.TempDir()))(t)
+					time.Sleep(ct.Lease / timeScale)
+				case "a part":
+					receive, end = append(receive, "--only", "b"), []string{"expire", id, "--expires", "1s"}
+				}
+				ct.Check(t, bob.Run(t.Context(), receive...).Err())
+				ct.Check(t, s.alice.Run(t.Context(), end...).Err())
+				time.Sleep(30 * time.Minute / timeScale)
+				ct.Check(t, ct.Want("released within the lease", s.status(id).Released, false))
+				ct.AwaitRelease(t, s.alice, id)
+			})
+		})
+	}
 }
 
 // isLeasedAfter has a second receive with Bob's key sign, a pause after a first one began that reaches no relay yet.

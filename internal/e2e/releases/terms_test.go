@@ -53,13 +53,13 @@ func TestNoLaterReadShowsALaterExpiry(t *testing.T) {
 func TestARevocationThatSucceedsKeepsTheData(t *testing.T) {
 	t.Parallel()
 	ct.InFakeTime(t, func(t *testing.T) {
-		s := newStage(t, 1)
+		s := newStage(t, 180)              // so that the download's lease ends after 15 s, before the keep does
 		for i, node := range s.Records() { // without delays, no vote could fall between two others
 			node.Host.SetLine(memnet.Line{Delay: time.Duration(10+5*i) * time.Millisecond})
 		}
 		var revoked, refused int
-		for pause := 1400 * time.Millisecond; refused < 10; pause += 15 * time.Millisecond {
-			id, manifest := s.send("--to", "bob", "--keep", "2s")
+		for pause := 15400 * time.Millisecond; refused < 10; pause += 15 * time.Millisecond {
+			id, manifest := s.send("--to", "bob", "--keep", "16s")
 			ct.Receive(t, s.User("bob"), id, manifest)
 			time.Sleep(pause)
 			if s.alice.Run(t.Context(), "revoke", id, "--to", "bob").Code != 0 {

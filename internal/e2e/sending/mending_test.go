@@ -57,13 +57,15 @@ func TestARepeatedSendMeetsTheEndOfItsDelivery(t *testing.T) {
 			c.Helper()
 			c.Await("it is released", time.Minute, func() bool { return c.Status("alice", id).Released })
 		}
-		for _, end := range []string{"bob receive --out ./in", "alice cancel"} {
+		for _, end := range []string{"bob receive --out ./", "alice cancel"} { // he finds the file there, and so needs no download and no lease
 			c.Case("it ends after "+end+", which came between its read of the record and its call to the holders", func(c console.Console) {
-				id := c.Send("film", 1000, "--to bob --keep 0")
+				id := c.Send("film", 1000, "--to bob")
 				console.Firewall(c.Relays(), func(caller *memnet.Host) bool { return caller != c.User("alice").Host })
-				rerun := c.Start("alice send ./film --to bob --keep 0")
+				rerun := c.Start("alice send ./film --to bob")
 				time.Sleep(200 * time.Millisecond)
-				c.Do(end, id)
+				if c.Do(end, id); end != "alice cancel" {
+					c.Do("alice expire --keep 0", id)
+				}
 				awaitRelease(id)
 				c.Runs(rerun)
 				console.Firewall(c.Relays(), func(*memnet.Host) bool { return true })
@@ -73,7 +75,7 @@ func TestARepeatedSendMeetsTheEndOfItsDelivery(t *testing.T) {
 		c.Case("the home can still prove the files, though the delivery expired while it uploaded", func(c console.Console) {
 			id := c.Send("film", 5e6, "--to bob,carol")
 			c.Receives("bob", id, "film")
-			time.Sleep(2 * time.Minute) // until the roster counts as settled
+			time.Sleep(ct.Lease) // until his lease has ended, and the roster counts as settled
 			for _, lot := range c.Glob("$net/relay-*/store/lots/" + id + "-*.lot") {
 				ct.Check(c, os.Remove(lot))
 			}

@@ -118,39 +118,47 @@ func TestRenumberedFramesAndLaterVersionsBorrowFromTheFirst(t *testing.T) {
 
 // Whenever and however the earlier version ends, a house that never had it gets all of the new one, and then the relays keep nothing.
 func TestTheEarlierVersionMayEndAtAnyStage(t *testing.T) {
-	endings := map[baton.State]func(*studio, string){
-		baton.Cancelled: func(s *studio, id string) { s.edit("cancel", id) },
-		baton.Expired:   func(s *studio, id string) { s.edit("expire", id, "--expires", "1s") },
-		baton.Delivered: func(s *studio, id string) {
-			s.run(s.bob, []string{"receive", id, "--out", s.TempDir()}) // too quick to take a lease, since the keep is not short yet
-			s.edit("expire", id, "--keep", "0")
+	endings := map[baton.State]func(s *studio, id string, justBefore func()){
+		baton.Cancelled: func(s *studio, id string, justBefore func()) {
+			justBefore()
+			s.edit("cancel", id)
+		},
+		baton.Expired: func(s *studio, id string, justBefore func()) {
+			justBefore()
+			s.edit("expire", id, "--expires", "1s")
+		},
+		baton.Delivered: func(s *studio, id string, justBefore func()) {
+			leaseEnds := time.Now().Add(ct.Lease) // or a few round trips later
+			s.run(s.bob, []string{"receive", id, "--out", s.TempDir()})
+			time.Sleep(time.Until(leaseEnds))
+			justBefore()
 		},
 	}
 	for state, end := range endings {
 		for _, stage := range []string{"before", "at the start", "during", "after"} {
 			t.Run(fmt.Sprint(state, " ", stage), func(t *testing.T) {
 				inStudio(t, func(s *studio) {
-					v1 := s.send("--to", "bob")
+					v1 := s.send("--to", "bob", "--keep", "0")
 					s.correct()
-					next := []string{"--replaces", v1.id, "--to", "carol", "--keep", "0"}
+					next := []string{"--replaces", v1.id, "--to", "carol"}
 					switch stage {
 					case "before":
-						end(s, v1.id)
+						end(s, v1.id, func() {})
 						s.awaitRelease(v1.id)
 					case "at the start":
-						sending := s.alice.Start(s.Context(), append([]string{"send", s.reel}, next...)...)
-						end(s, v1.id)
+						var sending *cluster.Process
+						end(s, v1.id, func() { sending = s.alice.Start(s.Context(), append([]string{"send", s.reel}, next...)...) })
 						ct.Check(s, sending.Wait().Err())
 					case "during":
 						sending := s.alice.Start(s.Context(), append([]string{"send", s.reel, "--limit", "20kB"}, next...)...)
 						s.awaitUpload()
 						sending.Kill()
-						end(s, v1.id)
+						end(s, v1.id, func() {})
 						time.Sleep(time.Minute)
 					}
 					v2 := s.send(next...)
 					if stage == "after" {
-						end(s, v1.id)
+						end(s, v1.id, func() {})
 					}
 					time.Sleep(2 * time.Minute)
 					borrows, first := v2.BorrowsFrom == v1.Delivery, s.status(s.bob, v1.id)

@@ -433,7 +433,7 @@ func (p *play) awaitRelease() bool {
 		case got.Released:
 			d.released = true
 			return true
-		case d.mayBeFetched() && time.Since(began) < stepTimeout+downloadHold: // only a receive that is slow enough signs progress
+		case d.mayBeFetched() && time.Since(began) < stepTimeout+downloadHold:
 		case time.Since(began) > stepTimeout:
 			return p.find("the data stays", "it is %s, and should be %s", got.State, d.state())
 		}

@@ -74,6 +74,7 @@ func (r *reception) fill(ctx context.Context) (plan download.Plan, err error) {
 		r.filling.trailed = r.dest
 	}
 	r.tally.Store(&tally{meter, l, p.only.Bytes(p.listing)})
+	r.begun.Raise()
 	return plan, nil
 }
 

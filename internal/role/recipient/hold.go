@@ -106,15 +106,13 @@ func (s *session) signHold(ctx context.Context, ago time.Duration) error {
 // then get the data deleted soon, by signing the receipt.
 func (s *session) keptBriefly() bool { return s.agreed().Keep < record.LeaseDuration(s.Home.Network) }
 
-// tinyBytes is the size up to which a package arrives within a few round trips, even on a slow line.
-const tinyBytes = 64 << 10
-
-// holdAtOnce takes a lease without waiting for the first advance, if the data may be deleted before then. If only
-// the user's own receipt could cause that, it first gives a tiny package the time to arrive, which then needs no
-// lease.
+// holdAtOnce takes a lease before the download begins, if the data may be deleted by then.
 func (r *reception) holdAtOnce(ctx context.Context) {
-	tiny := r.geometry.ListingBytes+r.geometry.ContentBytes <= tinyBytes
-	for due := r.deletionNear(ctx) || r.keptBriefly() && (!tiny || wait.Sleep(ctx, reportEvery) == nil); due; {
-		due = fault.Later.Has(r.signHold(ctx, 0)) && wait.Sleep(ctx, reportEvery) == nil
+	for due := r.keptBriefly() || r.deletionNear(ctx); due; {
+		err := r.signHold(ctx, 0)
+		r.leased, due = err == nil, fault.Later.Has(err) && wait.Sleep(ctx, reportEvery) == nil
 	}
 }
+
+// lacksLease reports whether a download has ended before its lease was on record. The reporter must have stopped.
+func (r *reception) lacksLease() bool { return r.filling != nil && !r.leased }

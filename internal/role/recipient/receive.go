@@ -15,6 +15,7 @@ import (
 	"baton/internal/engine/machine"
 	"baton/internal/files/dest"
 	"baton/internal/system/awake"
+	"baton/internal/system/wait"
 )
 
 // maxRechecks bounds the race with a program that keeps changing the files.
@@ -83,6 +84,8 @@ type reception struct {
 
 	interrupt context.Context // the command's own, which the end of the delivery does not end
 	reporter  *tasks
+	begun     wait.Signal // tells the reporter that the download begins
+	leased    bool        // this run has put progress on record
 	opened    atomic.Bool // the destination has passed its checks
 	heldUp    atomic.Bool // it waits for another program's lock on the destination
 	tally     atomic.Pointer[tally]
@@ -96,7 +99,7 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	r := &reception{transfer: t, interrupt: ctx, reporter: newTasks(ctx), visited: map[string]fs.FileInfo{}}
+	r := &reception{transfer: t, interrupt: ctx, reporter: newTasks(ctx), begun: wait.NewSignal(), visited: map[string]fs.FileInfo{}}
 	if r.marks, err = openMarks(t.pkg.memo); err != nil {
 		return Result{}, err
 	}
@@ -125,6 +128,8 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums, Changes: changes}
 	if !result.Complete && r.me.State != record.Complete {
 		result.looksWhole = r.reportPart(ctx)
+	} else if r.me.State == record.Complete && r.lacksLease() {
+		r.signLastProgress(ctx, r.me.Step)
 	}
 	return result, nil
 }

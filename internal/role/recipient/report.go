@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/record"
-	"baton/internal/system/wait"
 )
 
 const (
@@ -28,7 +27,7 @@ type motion struct{ activity, done int64 }
 
 func (r *reception) motion() motion { return motion{r.activity.Load(), r.Progress.Snapshot().Done} }
 
-// report signs progress until ctx ends: as soon as the work advances, at each step, and again while a long step
+// report signs progress until ctx ends: as the download begins, at each step, and again while a long step
 // advances, in whatever phase. That renews the lease, which keeps the data from being deleted, and shows that the
 // receive has not stalled.
 //
@@ -47,7 +46,7 @@ func (r *reception) report(ctx context.Context) {
 	movedAt := time.Now()
 	began, renewal := time.Now(), record.LeaseDuration(r.Home.Network)/3
 	pause := func() time.Duration { return max(min(time.Since(began)/100, renewal/10), reportEvery) }
-	for last := r.me.Step; wait.Sleep(ctx, pause()) == nil; {
+	for last := r.me.Step; r.awaitLook(ctx, pause()); {
 		now, t, bytes := r.motion(), r.tally.Load(), int64(0)
 		if now != seen {
 			seen, movedAt = now, time.Now()
@@ -57,6 +56,7 @@ func (r *reception) report(ctx context.Context) {
 		due := underWay && (now != signedFor || r.waiting.Load() || r.heldUp.Load()) && time.Since(signedAt) >= renewal
 		if t != nil {
 			last, bytes = max(last, t.ledger.step()), t.meter.verifiedBytes()
+			due = due || !r.leased && signedAt.IsZero()
 			step := r.stepOf(min(bytes, t.chosenBytes))
 			if step > last && (signedBytes == 0 || bytes >= signedBytes+reportBytes) && t.ledger.setStep(step) == nil {
 				last, due = step, true
@@ -73,4 +73,14 @@ func (r *reception) report(ctx context.Context) {
 			signedAt = signedAt.Add(-renewal * 9 / 10) // it is tried again soon
 		}
 	}
+}
+
+// awaitLook waits for a pause, or until the download begins. It returns false if ctx has ended.
+func (r *reception) awaitLook(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-r.begun:
+	case <-time.After(pause):
+	}
+	return ctx.Err() == nil
 }

@@ -55,7 +55,18 @@ func (r *reception) signProgress(ctx context.Context, step int, verified deliver
 		step = statement.ProgressSteps
 	}
 	r.stepped = true
-	return r.Records.Write(ctx, r.Delivery, r.progress(ctx, step, verified, ago))
+	err := r.Records.Write(ctx, r.Delivery, r.progress(ctx, step, verified, ago))
+	r.leased = r.leased || err == nil
+	return err
+}
+
+// signLastProgress ends a download that gives no receipt. The files are there, so a failure is only a warning.
+func (r *reception) signLastProgress(ctx context.Context, step int) {
+	ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
+	defer cancel()
+	if err := r.signProgress(ctx, step, delivery.LotSet{}, 0); err != nil {
+		r.Progress.Warn("how much you have received is not on record: " + err.Error())
+	}
 }
 
 // lastSeen returns the user's entry in the record as it was last read in a download. Another command may have
@@ -88,12 +99,8 @@ func (r *reception) reportPart(ctx context.Context) (looksWhole bool) {
 		}
 		off += entry.Size
 	}
-	if step := r.stepOf(bytes); step > r.me.Step || r.me.State == record.Failed {
-		ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
-		defer cancel()
-		if err := r.signProgress(ctx, step, delivery.LotSet{}, 0); err != nil {
-			r.Progress.Warn("how much you have received is not on record: " + err.Error())
-		}
+	if step := r.stepOf(bytes); step > r.me.Step || r.me.State == record.Failed || r.lacksLease() {
+		r.signLastProgress(ctx, step)
 	}
 	return err == nil && !slices.Contains(present, false)
 }
@@ -103,18 +110,23 @@ func (s *session) nextSeq() int {
 	return s.me.NextSeq - 1
 }
 
-// complete puts the receipt on record, unless it is there.
-func (s *session) complete(ctx context.Context) error {
-	if s.me.State == record.Complete {
+// complete puts the receipt on record, unless it is there. A lease that is still missing goes in the same write, since
+// the receipt may release the data.
+func (r *reception) complete(ctx context.Context) error {
+	if r.me.State == record.Complete {
 		return nil
 	}
-	s.Progress.Phase(signing, 0)
-	receipt := statement.Complete{Delivery: s.Delivery, Root: s.record.Seal.Root}
-	if s.record.Admitted.Format == statement.Format1 {
-		receipt.Time = s.clock.Now(ctx).UnixMilli()
+	r.Progress.Phase(signing, 0)
+	var statements []signed.Message
+	if r.lacksLease() {
+		statements = append(statements, r.progress(ctx, r.me.Step, delivery.LotSet{}, 0))
 	}
-	m := sign(s, receipt)
-	return s.Progress.Retry(ctx, func() error { return s.Records.Write(ctx, s.Delivery, m) })
+	receipt := statement.Complete{Delivery: r.Delivery, Root: r.record.Seal.Root}
+	if r.record.Admitted.Format == statement.Format1 {
+		receipt.Time = r.clock.Now(ctx).UnixMilli()
+	}
+	statements = append(statements, sign(r.session, receipt))
+	return r.Progress.Retry(ctx, func() error { return r.Records.Write(ctx, r.Delivery, statements...) })
 }
 
 // explain returns the error with which a failed run should end. If data has vanished, explain checks whether the

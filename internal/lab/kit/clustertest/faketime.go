@@ -50,8 +50,8 @@ func isInFakeTime(t testing.TB) bool {
 // Lease is for how long a download's last report of progress holds the data, with true timers.
 const Lease = 45 * time.Minute
 
-// AwaitRelease waits until user sees that a delivery is released. A receive that was slow enough
-// to sign progress puts that off for a [Lease], so the test must run in fake time.
+// AwaitRelease waits until user sees that a delivery is released. A download
+// puts that off for a [Lease], so the test must run in fake time.
 func AwaitRelease(t testing.TB, user *cluster.User, delivery string) {
 	t.Helper()
 	Check(t, Want("whether the test runs in fake time", isInFakeTime(t), true))
