@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"sync/atomic"
 
@@ -192,12 +193,16 @@ var errNotEnough = errors.New("not enough")
 // LacksRoom reports whether err says that the drive is full, or would be.
 func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || isFull(err) }
 
+// SpareBytes returns the room that the drive had beyond the package and [Options.Scratch], when d was made writable.
+func (d *Dest) SpareBytes() int64 { return d.stage.spareBytes }
+
 // checkSpace fails if the package does not fit beside need. It counts each file in whole blocks and at its full length, since
 // holes are written out. A file that is in place counts only if it may be replaced, and not in an update, where
 // three new frames would then need room for the whole master.
 func (s *stage) checkSpace(need usage, consent Consent) error {
 	free, err := s.volume.space(s.area.dirPath)
 	if err != nil || free.totalBytes == 0 {
+		s.spareBytes = math.MaxInt64
 		s.warn.once("this file system does not say how much space is free", s.area.dirPath)
 		return nil //nolint:nilerr // a write will tell
 	}
@@ -208,6 +213,7 @@ func (s *stage) checkSpace(need usage, consent Consent) error {
 			need.files++
 		}
 	}
+	s.spareBytes = free.bytes - need.bytes
 	where := printable.Text(s.area.dirPath)
 	switch {
 	case need.bytes > free.bytes:

@@ -42,6 +42,8 @@ type stage struct {
 	consent Consent
 	guards  guards
 
+	spareBytes int64 // see [Dest.SpareBytes]
+
 	small    smallSums
 	follower follower
 	present  findings              // see [stage.borrows]

@@ -31,6 +31,7 @@ type assembly struct {
 	into      *reception
 	copies    []localCopy
 	spillFile *spillFile
+	spare     int64                     // bytes that the drive has left for it
 	from, to  int                       // the pieces of the present round
 	fetched   map[bool]*download.Pieces // in earlier rounds: from the base, or else from the new bytes
 	lending   *session                  // once it is needed
@@ -74,7 +75,7 @@ func (p *patching) assemble(ctx context.Context, into *reception, pieces downloa
 		return ended(p.record)
 	}
 	g := p.geometry
-	a := &assembly{patching: p, into: into, fetched: map[bool]*download.Pieces{false: {}, true: {}}, lacks: make([]lack, g.Pieces()), spillFile: newSpillFile(filepath.Join(into.dest.PartialPath(), "parts"), g.PieceBytes)}
+	a := &assembly{patching: p, into: into, spare: into.dest.SpareBytes(), fetched: map[bool]*download.Pieces{false: {}, true: {}}, lacks: make([]lack, g.Pieces()), spillFile: newSpillFile(filepath.Join(into.dest.PartialPath(), "parts"), g.PieceBytes)}
 	defer a.spillFile.close()
 	defer a.openCopies()() // before the commit, since Windows replaces no file that is open
 	for index := range filter(between(0, g.Pieces()), pieces.Has) {
@@ -113,10 +114,15 @@ func (r *reception) scratchBytes() int64 {
 	return min(int64(roundPieces(r.geometry))*int64(r.geometry.PieceBytes), r.pkg.only.Bytes(r.pkg.listing))
 }
 
-// nextRound moves on to the next pieces, and reports whether there are any.
+// nextRound moves on to the next pieces, and reports whether there are any. Any piece that is made of two others may
+// wait for a slow holder, so a round has no more pieces than the spill file has room for.
 func (a *assembly) nextRound() bool {
 	a.from = a.to
-	for room := roundPieces(a.geometry); a.to < len(a.lacks); a.to++ {
+	slots := max(int64(roundPieces(a.geometry)), a.spare/2/int64(a.geometry.PieceBytes))
+	for room := roundPieces(a.geometry); a.to < len(a.lacks) && slots > 0; a.to++ {
+		if a.lacks[a.to] != (lack{}) {
+			slots--
+		}
 		if l := a.lacks[a.to]; l.fresh > 0 && l.shared > 0 {
 			if room--; room < 0 {
 				break
