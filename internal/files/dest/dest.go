@@ -148,7 +148,7 @@ func open(ctx context.Context, dir string, l *listing.Listing, opts Options, v v
 
 // begin works out how far an earlier run got, and goes on from there.
 func (d *Dest) begin(ctx context.Context) (err error) {
-	if err := d.area.finishUpdate(ctx, d.warn); err != nil {
+	if err := d.area.finishUpdate(ctx, d.warn, d.wait); err != nil {
 		return err
 	}
 	if d.done, err = readPlan(d.area.path(donePlanName)); err != nil {

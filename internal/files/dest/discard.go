@@ -31,7 +31,7 @@ func DiscardAt(path string) error {
 		return err
 	}
 	defer a.close()
-	if err := a.finishUpdate(context.Background(), &warner{}); err != nil {
+	if err := a.finishUpdate(context.Background(), &warner{}, func(string) {}); err != nil {
 		return err
 	}
 	// The merges of earlier releases took moved folders back, with all that was in them.

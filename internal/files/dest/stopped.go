@@ -21,12 +21,12 @@ const halfUpdated = "this is partly the earlier version and partly the new one; 
 const treeGone = "an update of this was stopped halfway, and it is no longer there; wherever it is now, it may be a mixture of two versions"
 
 // FinishUpdates finishes each update in dir that was stopped among its moves. It needs nothing but dir. What it
-// can't finish is only a warning, since that may be another package than the caller's.
-func FinishUpdates(ctx context.Context, dir string, warn func(string)) {
+// can't finish is only a warning, since that may be another package than the caller's. warn and wait are as in [Options].
+func FinishUpdates(ctx context.Context, dir string, warn, wait func(string)) {
 	for _, path := range StoppedUpdates(dir) {
 		if plan, _ := readPlan(filepath.Join(path, planName)); plan != nil && plan.lacksTree(dir) { // it may come back
 			warn(printable.Text(filepath.Join(dir, plan.Top.local())) + ": " + treeGone + "; put it back and receive again, or else delete " + printable.Text(path))
-		} else if err := finishAt(ctx, path, disk{}, &warner{to: warn}); err != nil && !errors.Is(err, ErrBusy) {
+		} else if err := finishAt(ctx, path, disk{}, &warner{to: warn}, wait); err != nil && !errors.Is(err, ErrBusy) {
 			warn(err.Error())
 		}
 	}
@@ -60,31 +60,31 @@ func (d *Dest) finishRivals(ctx context.Context) error {
 		if plan, _ := readPlan(filepath.Join(path, planName)); plan == nil || listing.Fold(string(plan.Top)) != listing.Fold(d.listing.Name) { // nobody can finish a plan that can't be read
 			continue
 		}
-		if err := finishAt(ctx, path, d.volume, d.warn); err != nil {
+		if err := finishAt(ctx, path, d.volume, d.warn, d.wait); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func finishAt(ctx context.Context, path string, v volume, warn *warner) error {
+func finishAt(ctx context.Context, path string, v volume, warn *warner, wait func(string)) error {
 	a, err := openAreaAt(path, v)
 	if err != nil {
 		return err
 	}
 	defer a.close()
-	return a.finishUpdate(ctx, warn)
+	return a.finishUpdate(ctx, warn, wait)
 }
 
 // finishUpdate takes the remaining steps of the area's plan, if it has one.
-func (a *area) finishUpdate(ctx context.Context, warn *warner) error {
+func (a *area) finishUpdate(ctx context.Context, warn *warner, wait func(string)) error {
 	plan, err := readPlan(a.path(planName))
 	if err != nil {
 		return fault.WithHint(err, "if the file is damaged, delete it, and run the same command again")
 	} else if plan == nil {
 		return nil
 	}
-	u := newUpdater(a, plan, &clock{}, func(string) {})
+	u := newUpdater(a, plan, &clock{}, wait)
 	if err := u.finish(ctx, warn); errors.Is(err, errTakenBack) {
 		return err
 	} else if err != nil {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"baton/internal/lab/kit/treetest"
 )
@@ -86,7 +87,7 @@ func TestAnUpdateEndsWhollyOldOrWhollyNewWhereverItIsStopped(t *testing.T) {
 				for at, struck := int64(1), true; struck; at++ {
 					out := treetest.Write(t, t.TempDir(), v1.files)
 					if struck = stopUpdate(t, out, v1, v2, mishap, at); mishap == "kill" {
-						FinishUpdates(t.Context(), out, func(string) {})
+						FinishUpdates(t.Context(), out, unheard, unheard)
 					}
 					if has := filmIn(t, out); !maps.Equal(has, filmIn(t, v1.dir)) && !maps.Equal(has, filmIn(t, v2.dir)) {
 						t.Fatalf("after call %d the folder has %v, between %v and %v", at, has, v1.files, v2.files)
@@ -160,7 +161,7 @@ func TestANewerUpdateFirstFinishesAStoppedOne(t *testing.T) {
 	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film/b"))
 	refused(t, err, "film")
 	v3.mustReceive(t, out, v3.over(v2, v1), newHasty())
-	FinishUpdates(t.Context(), out, func(string) {})
+	FinishUpdates(t.Context(), out, unheard, unheard)
 	expect(t, filepath.Join(out, "film"), filmIn(t, v3.dir))
 }
 
@@ -204,7 +205,7 @@ func TestAStoppedUpdateLeavesARestoredFolderAlone(t *testing.T) {
 	out, v1, v2 := halfUpdate(t)
 	must(t, os.RemoveAll(filepath.Join(out, "film")))
 	treetest.Write(t, out, v1.files)
-	FinishUpdates(t.Context(), out, func(string) {})
+	FinishUpdates(t.Context(), out, unheard, unheard)
 	expect(t, filepath.Join(out, "film"), filmIn(t, v1.dir))
 	v2.mustReceive(t, out, v2.over(v1), newHasty())
 	expect(t, out, v2.files)
@@ -230,7 +231,7 @@ func TestAStoppedUpdateEndsAsOneVersionWhateverIsCopiedBack(t *testing.T) {
 						break
 					}
 					treetest.Write(t, out, backup)
-					FinishUpdates(t.Context(), out, func(string) {})
+					FinishUpdates(t.Context(), out, unheard, unheard)
 					if has := filmIn(t, out); !maps.Equal(has, filmIn(t, v1.dir)) && !maps.Equal(has, filmIn(t, v2.dir)) {
 						t.Fatalf("after call %d and a copy of %v the folder has %v, between %v and %v", at, backup, has, v1.files, v2.files)
 					}
@@ -247,7 +248,7 @@ func TestAStoppedUpdateLeavesABackupThatWasCopiedOverIt(t *testing.T) {
 		_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt(next))
 		refused(t, err, "film")
 		treetest.Write(t, out, v1.files)
-		FinishUpdates(t.Context(), out, func(string) {})
+		FinishUpdates(t.Context(), out, unheard, unheard)
 		expect(t, filepath.Join(out, "film"), filmIn(t, v1.dir))
 		v2.mustReceive(t, out, v2.over(v1), newHasty())
 		expect(t, out, v2.files)
@@ -257,7 +258,7 @@ func TestAStoppedUpdateLeavesABackupThatWasCopiedOverIt(t *testing.T) {
 func TestAStoppedUpdateLeavesAFolderThatWasRestoredAndEdited(t *testing.T) {
 	out, v1, _ := halfUpdate(t)
 	treetest.Write(t, treetest.Write(t, out, v1.files), files{"film/z": "mine"})
-	FinishUpdates(t.Context(), out, func(string) {})
+	FinishUpdates(t.Context(), out, unheard, unheard)
 	expect(t, filepath.Join(out, "film"), files{"a": "1", "b": "1", "cut": "1", "z": "mine"})
 }
 
@@ -265,9 +266,9 @@ func TestAStoppedUpdateWaitsForAFolderThatIsSetAside(t *testing.T) {
 	out, _, v2 := halfUpdate(t)
 	film := filepath.Join(out, "film")
 	must(t, os.Rename(film, film+" aside"))
-	FinishUpdates(t.Context(), out, func(string) {})
+	FinishUpdates(t.Context(), out, unheard, unheard)
 	must(t, os.Rename(film+" aside", film))
-	FinishUpdates(t.Context(), out, func(string) {})
+	FinishUpdates(t.Context(), out, unheard, unheard)
 	expect(t, film, filmIn(t, v2.dir))
 }
 
@@ -279,14 +280,14 @@ func TestAStoppedUpdateIsTakenBackIfAMoveFails(t *testing.T) {
 			return syscall.ENOSPC
 		}
 		return nil
-	}}}, &warner{}), "taken back")
+	}}}, &warner{}, unheard), "taken back")
 	expect(t, filepath.Join(out, "film"), filmIn(t, v1.dir))
 }
 
 func TestASecondPlanListsWhatTheFirstRemoved(t *testing.T) {
 	out, v1, v2 := halfUpdate(t)
 	treetest.Write(t, out, files{"film/z": "mine"})
-	FinishUpdates(t.Context(), out, func(string) {})
+	FinishUpdates(t.Context(), out, unheard, unheard)
 	must(t, os.Remove(filepath.Join(out, "film", "z")))
 	d, err := open(t.Context(), out, v2.listing, v2.over(v1), newHasty())
 	must(t, err)
@@ -296,4 +297,25 @@ func TestASecondPlanListsWhatTheFirstRemoved(t *testing.T) {
 		t.Errorf("the changes are %v", d.Changes())
 	}
 	must(t, d.Finish())
+}
+
+func unheard(string) {}
+
+// locking is a disk on which every failed move may be due to an open file, as on Windows.
+type locking struct{ hasty }
+
+func (locking) mayBeHeld(err error) bool { return err != nil }
+
+func TestAStoppedUpdateNamesTheOpenFileThatItWaitsFor(t *testing.T) {
+	out, _, _ := halfUpdate(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var told string
+	err := finishAt(ctx, StoppedUpdates(out)[0], locking{killedAt("film/z")}, &warner{}, func(why string) {
+		told += why
+		cancel()
+	})
+	if err == nil || !strings.Contains(told, filepath.Join("film", "z")) {
+		t.Errorf("it said %q, and ended with %v", told, err)
+	}
 }

@@ -41,7 +41,7 @@ func mixture(out string) string {
 func FinishUpdates(ctx context.Context, out string, tracker *progress.Tracker) {
 	if len(dest.StoppedUpdates(out)) > 0 {
 		defer (&session{Options: Options{Out: out, Progress: tracker}}).localPhase(ctx, "finishing an update")()
-		dest.FinishUpdates(ctx, out, tracker.Warn)
+		dest.FinishUpdates(ctx, out, tracker.Warn, tracker.Wait)
 	}
 }
 
