@@ -10,6 +10,7 @@ import (
 	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/sample"
 )
 
 func TestAnUpdateJudgesAFolderByItsFiles(t *testing.T) {
@@ -217,5 +218,35 @@ func TestGoingBackPastAMissedVersionKeepsAnEdit(t *testing.T) {
 		equal(s, "a refusal leaves the folder as it was", maps.Equal(before, s.files(mine)), true)
 		s.run(s.bob, append(back, "--replace", frame(6)))
 		s.run(s.bob, []string{"check", v1.id, mine})
+	})
+}
+
+func TestAFolderWithoutSumsUpdatesAfterARevocationFromItsVersion(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out, edited := s.send("--to", "bob,carol"), s.TempDir(), s.TempDir()
+		s.receive(s.bob, v1.id, out)
+		s.write(filepath.Join(s.receive(s.bob, v1.id, edited).Path, frame(5)), string(make([]byte, frameBytes)))
+		s.forgetSums(s.bob)
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		s.edit("revoke", v1.id, "--to", "bob")
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", edited, "--overwrite"), 5, frame(5))
+		s.receive(s.bob, v2.id, out, "--overwrite")
+	})
+}
+
+func TestARefusalAdvisesACheckIfTheHomeLacksSomeSums(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		ct.Check(s, sample.File(filepath.Join(s.reel, movie), 5<<20, 1))
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		mine := s.receive(s.bob, v1.id, out).Path
+		s.forgetSums(s.bob)
+		ct.Check(s, os.Remove(filepath.Join(s.bob.Home, "work", "received", v1.id, "marks.1")))
+		s.run(s.bob, []string{"receive", v1.id, "--out", s.TempDir(), "--only", frame(1)})
+		s.write(filepath.Join(s.reel, movie), "shorter")
+		v2 := s.send("--replaces", v1.id)
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v2.id, "--out", out, "--overwrite"), 5, "baton check "+v1.id[:12])
+		s.run(s.bob, []string{"check", v1.id, mine})
+		s.receive(s.bob, v2.id, out, "--overwrite")
 	})
 }

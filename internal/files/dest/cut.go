@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/listing"
@@ -107,18 +108,39 @@ func (f *fitting) respelled(folder int, name string) (_ int, err error) {
 	return f.folders[folder].entryOf(name), err
 }
 
-// cutNames returns what each cut name held when it was sent. What only a version before the base has is not among
-// them: an update has removed that once, so the user may have put it back.
+// cutNames returns what each cut name held when it was sent. What only a version before the base has may have been
+// removed by an update and put back by the user. So it is among them only if it has never left.
 func (d *Dest) cutNames() map[string][]state {
 	sent := map[string][]state{}
 	for n, a := range d.ancestors {
 		for _, i := range a.cut {
-			if name := d.nameOf(a.Listing, i); n <= d.base || sent[name] != nil {
+			if name := d.nameOf(a.Listing, i); n <= d.base || sent[name] != nil || d.neverLeft(name, n) {
 				sent[name] = append(sent[name], a.state(i))
 			}
 		}
 	}
 	return sent
+}
+
+// neverLeft reports whether a name of the nth ancestor has been in its place since before the next version was sent.
+// No program can set a change time back, and making or moving a file, or a folder above it, sets that one's anew.
+func (d *Dest) neverLeft(name string, n int) bool {
+	from, until := d.ancestors[n].Sent, d.series.This.Sent
+	if n > 0 {
+		until = d.ancestors[n-1].Sent
+	}
+	if d.clock.keeping != trueTimes || from.IsZero() {
+		return false
+	}
+	for ; name != d.listing.Name; name = filepath.Dir(name) {
+		info, err := d.area.dir.Lstat(name)
+		if err != nil {
+			return false
+		} else if changed := time.Unix(0, changeTime(info)); changed.Before(from) || !changed.Before(until) { // the first shows a wrong clock
+			return false
+		}
+	}
+	return true
 }
 
 // refuseCut fails if cut files may be neither removed nor left. Nobody should sign unasked for a version with a cut

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/filesum"
@@ -22,6 +23,7 @@ type Version struct {
 	Signed  bool            // the user has received all of it
 	Arrived bool            // the destination's path has once led to all of it
 	Tried   bool            // an earlier receive of it, or of a part, has used that path
+	Sent    time.Time       // its handoff, by this computer's clock; zero if that is not known
 }
 
 // A Series says that a package is a later version.

@@ -136,7 +136,7 @@ func (r *reception) sumsByMarks(ctx context.Context, e *earlier, files contents,
 	opts := Options{Home: r.Home, Client: r.Client, Progress: progress.New(r.Progress.Warn), Delivery: e.ID, Records: r.Records, Record: e.record}
 	key, err := PackageKey(ctx, opts)
 	if err != nil { // the user may have been revoked from it
-		return filesum.ByEntry{}, context.Cause(ctx)
+		return e.sumsByLock(ctx, files, looks), context.Cause(ctx)
 	}
 	marks, err := openMarks(e.memo)
 	if err != nil {
@@ -166,6 +166,22 @@ func (r *reception) sumsByMarks(ctx context.Context, e *earlier, files contents,
 		sums = seen.join()
 	}
 	return sums, context.Cause(ctx)
+}
+
+// sumsByLock returns the sums of all files if none has changed, and otherwise of none. It needs no key, since the lock
+// that the home keeps for proofs comes from the plain bytes.
+func (e *earlier) sumsByLock(ctx context.Context, files contents, looks []dest.Look) filesum.ByEntry {
+	kept, _ := e.memo.Lock()
+	for i, look := range looks {
+		if !kept.CoversAll() || !look.Alike && e.Listing.Entries[i].Size > 0 {
+			return filesum.ByEntry{}
+		}
+	}
+	sums := newSums(&knownPackage{geometry: e.record.Whole(), listing: e.Listing, files: files})
+	if sums.noteAll(ctx, files, progress.New(nil)) != nil || sums.lock(e.ID).Whole != kept.Whole {
+		return filesum.ByEntry{}
+	}
+	return sums.ofFiles()
 }
 
 // hashFile returns the sum of the file that lies at a range of the contents, and its hash as [memo.Memo.CutHashes] has it.

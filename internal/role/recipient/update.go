@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -74,6 +75,7 @@ func (r *reception) findSeries(ctx context.Context) error {
 	_, absent := os.Lstat(r.target())
 	this := &dest.Version{ID: r.Delivery, Listing: r.pkg.listing, Signed: r.me.State == record.Complete}
 	r.locate(this)
+	this.Sent = r.localHandoff(ctx, r.wholeRecord())
 	this.Sums, _ = r.pkg.memo.Sums() // the commit brings them too
 	r.series = &dest.Series{This: this}
 	for _, e := range r.later {
@@ -210,11 +212,23 @@ func (r *reception) loadEarlier(ctx context.Context, id delivery.ID) (_ *earlier
 	if e.memo, err = memo.Open(r.Home, id); err != nil {
 		return nil, err
 	}
-	e.Signed = me.State == record.Complete
+	e.Signed, e.Sent = me.State == record.Complete, r.localHandoff(ctx, e.record)
 	r.locate(&e.Version)
 	e.Sums, err = e.memo.Sums()
 	return e, err
 }
+
+// localHandoff returns when a version was handed off by this computer's clock, or zero if its record does not say.
+func (r *reception) localHandoff(ctx context.Context, rec *record.Record) time.Time {
+	if rec.HandedOff.IsZero() || rec.Certificate == nil {
+		return time.Time{}
+	}
+	at := time.UnixMilli(min(rec.Certificate.Time, rec.HandedOff.UnixMilli())) // the second is rounded up
+	return at.Add(time.Since(r.clock.Now(ctx)).Truncate(leastSkew))
+}
+
+// leastSkew is the least difference from the record nodes' clock that a slow answer does not explain.
+const leastSkew = 10 * time.Second
 
 // places returns where e has the bytes of a patch's base, if e is that base or another patch on it.
 func (e *earlier) places(base delivery.ID) (_ patch.Map, related bool) {
@@ -256,7 +270,7 @@ func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return signed != nil && e.ID == signed.ID }); {
 	case signed == nil && len(r.earlier)+len(r.later) == 0 && r.wholeRecord().Version != nil:
 		return fault.WithHint(err, "you have received no earlier version: receive into another folder; or first receive that version into this one, which compares the files as `baton check` does")
-	case signed == nil, at >= 0 && len(r.earlier[at].Sums) > 0:
+	case signed == nil, r.isRevokedFrom(signed), at >= 0 && !r.earlier[at].lacksSums():
 		return fault.WithHint(err, yours)
 	case at >= 0:
 		return fault.WithHint(err, check(signed.ID)+"; otherwise "+yours)
@@ -264,6 +278,12 @@ func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 		return fault.WithHint(err, "this home lacks the file list of delivery "+signed.ID.Short()+", which has ended: use the home that received it, or restore a backup that was made since; otherwise "+yours)
 	}
 	return fault.WithHint(err, check(signed.ID)+"; or receive into another folder")
+}
+
+// isRevokedFrom reports whether the user can no longer get the key of a version, and so can't check it.
+func (r *reception) isRevokedFrom(rec *record.Record) bool {
+	me, _ := rec.Recipient(r.Home.ID())
+	return me.Revoked
 }
 
 // latestSigned returns the latest earlier version that the user has signed for, in any home, or nil.
