@@ -260,7 +260,7 @@ func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 	case r.isPartOfChanges() && len(way.Entries) > 0:
 		return fault.WithHint(err, "this version carries only changes, and its other files may need these as they are: receive all of it with --overwrite, or this part into another folder")
 	case !r.Consent.Update:
-		return fault.WithHint(err, "if that is another version, add --overwrite to turn it into this one; or receive into another folder")
+		return fault.WithHint(err, "if that is a later or earlier version, add --overwrite to turn it into this one; or receive into another folder")
 	}
 	const yours = "they may be your own: move them away, or give up each with --replace PATH, and run the same command again"
 	check := func(id delivery.ID) string {
