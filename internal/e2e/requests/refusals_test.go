@@ -1,15 +1,20 @@
 package requests
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"baton"
+	"baton/internal/core/identity"
+	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/lies/front"
 )
 
 func TestASendThatCanNeverFitItsQuotaChangesNothing(t *testing.T) {
@@ -42,4 +47,22 @@ func TestALinkForARegionWithNoRelayDrawsAWarning(t *testing.T) {
 			ct.Check(t, ct.Want("whether "+region+" draws a warning", strings.Contains(made.Stderr, "no relay that is up matches"), want))
 		}
 	})
+}
+
+// The first node stands for a liar that has dropped the link's claim, and the second for one that gets it late.
+func TestASendOutlastsALiarAndANodeThatHasMissedItsClaim(t *testing.T) {
+	t.Parallel()
+	c := ct.Start(t, cluster.Options{Relays: 3, Records: 5})
+	s := studio{c, t, c.User("alice")}
+	var asked atomic.Int32
+	ct.Front(t, s.Cluster, s.Records()[:2], func(node *cluster.Node, f *front.Front) {
+		front.Handle(f, wire.RecordKey, func(context.Context, identity.ID, wire.KeyRequest) (none wire.KeyReply, _ error) {
+			if node == s.Records()[0] || asked.Add(1) <= 2 {
+				return none, wire.Forbidden.Refuse("that is for the network's members only")
+			}
+			return none, nil
+		})
+	})
+	path, _ := ct.Package(t, 0, 1000, 1)
+	ct.Check(t, s.User("bob").Run(t.Context(), send(path, s.request("North"))...).Err())
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
@@ -22,6 +23,7 @@ import (
 	"baton/internal/remote/quorum"
 	"baton/internal/system/disk"
 	"baton/internal/system/progress"
+	"baton/internal/system/wait"
 )
 
 // An uploadLink is the upload link that a send uses, in the state that it had when the send began.
@@ -94,7 +96,7 @@ func TakeLink(ctx context.Context, opts Options) error {
 		}
 	}
 	s.Progress.Phase("claiming the link", 0) // even if the home owns it, since an interrupted run may have told too few nodes
-	err = s.Progress.Retry(ctx, func() error { return s.records.Claim(ctx, s.link.ID(), s.link.key, nil) })
+	err = s.claim(ctx)
 	if owns && fault.NotFound.Has(err) { // an earlier delivery may still be finished or reported
 		return nil
 	}
@@ -186,7 +188,7 @@ func (s *send) reachable(ctx context.Context, to Addressees, warn func(string)) 
 		return to, nil
 	}
 	for _, p := range to.people() {
-		_, err := progress.Await(ctx, s.Progress, func() (quorum.User, error) { return s.records.User(ctx, p.id) })
+		_, err := progress.Await(ctx, s.Progress, func() (quorum.User, error) { return s.user(ctx, p.id) })
 		if fault.NotFound.Has(err) && p.id != s.link.Terms().By {
 			warn("a colleague of the link's maker is left out, since " + err.Error())
 		} else if kept.add(p); err != nil {
@@ -194,6 +196,33 @@ func (s *send) reachable(ctx context.Context, to Addressees, warn func(string)) 
 		}
 	}
 	return kept, nil
+}
+
+// mostReclaims bounds the repeats in [send.user], so that a refusal with another cause ends the send.
+const mostReclaims = 8
+
+// user looks someone up. The record nodes answer a link's owner only once they have its claim. A liar and a node
+// that has missed the claim are enough for a refusal, so the claim is repeated while the link is still usable.
+func (s *send) user(ctx context.Context, id identity.ID) (quorum.User, error) {
+	for reclaims := 0; ; reclaims++ {
+		user, err := s.records.User(ctx, id)
+		if s.link == nil || !errors.Is(err, quorum.ErrRefused) || reclaims == mostReclaims {
+			return user, err
+		}
+		_, why := s.usableLink(ctx)
+		if why == nil {
+			why = cmp.Or(s.claim(ctx), wait.Sleep(ctx, time.Duration(reclaims)*time.Second))
+		}
+		if fault.NotFound.Has(why) { // [send.explainByLink] names that cause
+			return user, err
+		} else if why != nil {
+			return user, why
+		}
+	}
+}
+
+func (s *send) claim(ctx context.Context) error {
+	return s.Progress.Retry(ctx, func() error { return s.records.Claim(ctx, s.link.ID(), s.link.key, nil) })
 }
 
 // senderName returns the name that the send's namings show: the link's, or the one in the sender's invite.

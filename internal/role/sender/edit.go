@@ -279,7 +279,7 @@ func (e Editor) add(ctx context.Context, known basis, to, barred Addressees) err
 	if missing.empty() {
 		return nil
 	}
-	users, err := lookUp(ctx, e.Records, e.Progress, missing)
+	users, err := lookUp(ctx, e.Records.User, e.Progress, missing)
 	if err != nil {
 		return err
 	}

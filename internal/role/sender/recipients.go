@@ -24,14 +24,14 @@ import (
 )
 
 // lookUp fetches the full keys and the names of the people among to.
-func lookUp(ctx context.Context, records *quorum.Client, tracker *progress.Tracker, to Addressees) (map[identity.ID]quorum.User, error) {
+func lookUp(ctx context.Context, find func(context.Context, identity.ID) (quorum.User, error), tracker *progress.Tracker, to Addressees) (map[identity.ID]quorum.User, error) {
 	users := map[identity.ID]quorum.User{}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(transport.MaxFlows()/12, 1)) // each asks every record node
 	for _, p := range to.people() {
 		group.Go(func() error {
-			user, err := progress.Await(ctx, tracker, func() (quorum.User, error) { return records.User(ctx, p.id) })
+			user, err := progress.Await(ctx, tracker, func() (quorum.User, error) { return find(ctx, p.id) })
 			if fault.NotFound.Has(err) {
 				return fault.Usage.Wrap(err)
 			}

@@ -388,7 +388,7 @@ func (s *send) lookUp(ctx context.Context, to Addressees) (err error) {
 		return err
 	}
 	if slices.ContainsFunc(to.people(), func(p person) bool { _, has := s.users[p.id]; return !has }) {
-		s.users, err = lookUp(ctx, s.records, s.Progress, to)
+		s.users, err = lookUp(ctx, s.user, s.Progress, to)
 	}
 	return err
 }
