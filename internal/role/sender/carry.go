@@ -57,8 +57,8 @@ func (s *send) followSeries(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gone := all.barred(s.attempt.Edition.Seen...).except(s.pardoned())
-	bars := all.bars(s.attempt.Edition.Seen...)
+	seen := slices.Concat(s.attempt.Edition.Seen, s.unlisted(all))
+	gone, bars := all.barred(seen...).except(s.pardoned()), all.bars(seen...)
 	keys := slices.DeleteFunc(gone.keysIn(known.Record), func(key identity.ID) bool {
 		line, _ := known.Line(key)
 		return addedDespite(line, bars)
@@ -95,6 +95,23 @@ func (s *send) pardoned() Addressees {
 		pardoned = pardoned.with(Addressees{Links: []string{team.Name}})
 	}
 	return pardoned
+}
+
+// unlisted returns the revocations that Again has overridden in a send of commit 9f0f77b, though its
+// [edition.Pardoned] lacks them: those of older versions, and of a house that was a team and is a link, or the reverse.
+func (s *send) unlisted(all Series) (overridden []revocation) {
+	replaced := all.find(s.Replaces)
+	if !s.attempt.Again || s.attempt.Stated != nil || replaced == nil {
+		return nil
+	}
+	_, revoked := all.entries()
+	for _, r := range revoked {
+		missed := r.in.Number() < replaced.Number() || hasHouse(s.ToLinks, r.Team) || s.addressees().teamAt(r.Link) >= 0
+		if missed && r.LastRevoked().Before(record.Claimed(s.attempt.terms().Time)) {
+			overridden = append(overridden, r.revocation())
+		}
+	}
+	return overridden
 }
 
 // carryOver runs after keys are revoked in known. It revokes the same people and houses in the versions whose sends

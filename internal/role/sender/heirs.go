@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"baton/internal/core/fault"
 	"baton/internal/core/identity"
@@ -152,14 +153,44 @@ func (s *send) strictestTerms(replaced *record.Record, all Series, houses []stri
 	return terms
 }
 
+// checkProtected refuses to finish a correction whose links lack a protection that they should have inherited.
+// Commit 9f0f77b gave none to a link that the command named.
+func (s *send) checkProtected(ctx context.Context, known *record.Record) error {
+	if a := s.attempt; a.Edition == nil || a.Stated != nil || a.HandedOff || len(s.ToLinks) == 0 {
+		return nil
+	}
+	all, err := s.editor().Series(ctx, known)
+	if err != nil {
+		return err
+	}
+	earlier := all.only(func(version *record.Record) bool { return version.Number() < known.Number() })
+	due := s.withInherited(s.strictestTerms(earlier.find(s.Replaces), earlier, s.ToLinks).and(s.LinkTerms))
+	if due == s.LinkTerms {
+		return nil
+	}
+	var waivers []string
+	if due.Expires != s.LinkTerms.Expires {
+		waivers = append(waivers, "--link-expires "+retentionText(s.LinkTerms.Expires))
+	}
+	if due.Locked != s.LinkTerms.Locked {
+		waivers = append(waivers, "--link-passphrase=false")
+	}
+	return fault.WithHint(fault.Usage.Errorf("an earlier release began delivery %s, with links that lack the passphrase or time limit of the earlier version's", known.ID.Short()),
+		"run `baton cancel "+known.ID.Short()+"` and send again with "+due.flags()+"; to go on with these links, add "+strings.Join(waivers, " "))
+}
+
 // protectLinks gives the send's links those inherited terms that the command has left open.
-func (s *send) protectLinks(inherited LinkTerms) {
+func (s *send) protectLinks(inherited LinkTerms) { s.LinkTerms = s.withInherited(inherited) }
+
+func (s *send) withInherited(inherited LinkTerms) LinkTerms {
+	terms := s.LinkTerms
 	if s.unstated.LinkExpires {
-		s.LinkTerms.Expires = inherited.Expires
+		terms.Expires = inherited.Expires
 	}
 	if s.unstated.LinkPassphrase {
-		s.LinkTerms.Locked = inherited.Locked
+		terms.Locked = inherited.Locked
 	}
+	return terms
 }
 
 func (s *send) address(to Addressees) { s.To, s.Teams, s.ToLinks = to.To, to.Teams, to.Links }

@@ -143,7 +143,7 @@ func (s *send) resume(ctx context.Context) (Result, error) {
 	if known == nil {             // so the delivery is still to be made
 		err = s.checkRevoked(ctx)
 	} else if checkLive(known) == nil {
-		err = s.warnOfEdits(ctx, known)
+		err = cmp.Or(s.checkProtected(ctx, known), s.warnOfEdits(ctx, known))
 	}
 	if err == nil {
 		err = cmp.Or(s.noteMove(), s.stopGivingWay(), s.leavePassed(ctx, false))
