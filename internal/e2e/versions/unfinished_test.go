@@ -11,6 +11,7 @@ import (
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
 	"baton/internal/lab/kit/memnet"
+	"baton/internal/role/sender"
 )
 
 // The send runs far away, and is cut off in the round trip between its offer and its version.
@@ -72,5 +73,18 @@ func TestOfTwoCorrectionsThatEndTogetherOneWarns(t *testing.T) {
 			sends = append(sends, far.Start(c.Context(), "send", c.Path(film), "--replaces", v1))
 		}
 		c.Says(sends[0].Wait().Stderr+sends[1].Wait().Stderr, "another send has replaced")
+	})
+}
+
+// A send that is paused after its handoff counts its copies again, by resuming its own delivery.
+func TestACorrectionThatIsHandedOffEndsWellThoughNobodyIsLeft(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		v1 := s.sendWith(sender.Options{})
+		s.correct()
+		v2 := s.sendWith(sender.Options{Replaces: v1})
+		s.edit("revoke", v2.String(), "--to", "bob")
+		s.removeLot(v2.String()+"-0-*.lot", 2)
+		equal(s, "the delivery that is reported", s.sendWith(sender.Options{Replaces: v1, Resume: v2}), v2)
 	})
 }

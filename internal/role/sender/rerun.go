@@ -202,6 +202,7 @@ func (s *send) checkAttempt(ctx context.Context, known *record.Record) error {
 		return s.pass(known, "has other files, and was sent with another --exclude or choice for links")
 	case s.inLeaseExtension(ctx, known):
 		return s.pass(known, "has expired, and stays only for a download that may be under way")
+	case known.ID == s.Resume && known.Certificate != nil: // the send only counts its copies again
 	case s.addressees().missing(known, false).empty() && !slices.ContainsFunc(known.Recipients, func(r record.Recipient) bool { return !r.Revoked }):
 		return s.pass(known, "has no recipient left")
 	case differs != nil && s.Again && known.ID != s.Resume:
