@@ -9,6 +9,7 @@ Many pages end with their subject's rules in detail, which the manual only outli
 - [bugs](bugs/README.md): one page for each cause, with its state and what its fix cost.
 - [cost-of-the-fixes](cost-of-the-fixes.md): sends, corrections and updates, timed against commit 9f0f77b.
 - [weakened-promises](weakened-promises.md): which of the promises that were weakened are bugs, and why the others stand.
+- [hundred-relays](hundred-relays.md): fault runs on 104 relays, and upgrades of a busy network.
 - [changes-in-detail](changes-in-detail.md): every change and fix of each release, which the changelog only sums up.
 - [refused-work](refused-work.md): the work that failed CI, and where it is kept.
 
