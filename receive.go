@@ -128,9 +128,9 @@ func receive(ctx context.Context, user *account.Account, id deliveryID, o Receiv
 }
 
 // ReceivedInto returns the folders into which this home has received all of a delivery, and those into which it has
-// received any of it. They may be gone by now.
-func (c *Client) ReceivedInto(id DeliveryID) (whole, begun []string) {
-	return recipient.ReceivedInto(c.home, deliveryID(id)), recipient.BegunIn(c.home, deliveryID(id))
+// received a part. They may be gone by now.
+func (c *Client) ReceivedInto(id DeliveryID) (whole, part []string) {
+	return recipient.ReceivedInto(c.home, deliveryID(id)), recipient.PartlyReceivedInto(c.home, deliveryID(id))
 }
 
 // Hold keeps a lease on a delivery until ctx ends. It is for programs that queue their receives: a queued delivery

@@ -20,6 +20,7 @@ import (
 const (
 	placePrefix   = "place.1."
 	arrivalPrefix = "arrived.1."
+	partPrefix    = "part.1."
 )
 
 // Places are the folders that the runs of one piece of work have used, with
@@ -37,6 +38,9 @@ func (h *Home) Places(kind, key string) Places {
 
 // Arrivals returns a second list in the same folder, for the places where the work was finished.
 func (p Places) Arrivals() Places { return Places{dir: p.dir, prefix: arrivalPrefix} }
+
+// Parts returns a third list, for the places where a chosen part of the work was finished.
+func (p Places) Parts() Places { return Places{dir: p.dir, prefix: partPrefix} }
 
 // Drives returns the mount points of everything that the user has sent and received. It also reads the separate list
 // that `baton watch` used to keep.

@@ -130,8 +130,14 @@ func (ts *transfers) nameLeftOut(j job, result *outcome) {
 	}
 	entries := slices.Clone(j.Receive.Entries)
 	for _, earlier := range ts.savings(j.Receive.Delivery) {
-		if earlier.out == string(j.Path) {
-			entries = append(entries, earlier.entries...)
+		taken, err := list.Select(nil, earlier.entries...)
+		if err != nil || earlier.out != string(j.Path) {
+			continue
+		}
+		for i, e := range list.Entries {
+			if taken.Has(i) && e.Kind != listing.Folder && earlier.holds(list.Path(i), e.Kind == listing.File, e.Size) {
+				entries = append(entries, i)
+			}
 		}
 	}
 	chosen, err := list.Select(nil, entries...)

@@ -87,20 +87,24 @@ func (t *tree) saved(ctx context.Context, i int, savings []saving) bool {
 // onDisk reports whether entry top and all inside it are on disk. It compares only names and sizes; `baton check`
 // compares the bytes.
 func (t *tree) onDisk(ctx context.Context, top int, s saving) bool {
-	for above := t.Path(top); above != "."; above = path.Dir(above) {
-		if s.lost[above] {
-			return false
-		}
-	}
 	for i := top; i < t.spans[top].End; i++ {
-		e, name := t.Entries[i], t.Path(i)
-		there, _ := lookInto(s.out, func() bool {
-			info, err := os.Lstat(filepath.Join(s.out, filepath.FromSlash(name)))
-			return err == nil && (e.Kind != baton.File || info.Mode().IsRegular() && info.Size() == e.Size)
-		})
-		if !there || ctx.Err() != nil || s.lost[name] {
+		if e := t.Entries[i]; ctx.Err() != nil || !s.holds(t.Path(i), e.Kind == baton.File, e.Size) {
 			return false
 		}
 	}
 	return true
+}
+
+// holds reports whether an entry that s has saved is still there.
+func (s saving) holds(name string, isFile bool, size int64) bool {
+	for above := name; above != "."; above = path.Dir(above) {
+		if s.lost[above] {
+			return false
+		}
+	}
+	there, _ := lookInto(s.out, func() bool {
+		info, err := os.Lstat(filepath.Join(s.out, filepath.FromSlash(name)))
+		return err == nil && (!isFile || info.Mode().IsRegular() && info.Size() == size)
+	})
+	return there
 }

@@ -54,15 +54,15 @@ func (s *server) earlierPlace(status baton.Status) *place {
 			continue
 		}
 		name := s.client().Label(earlier.Delivery).Name
-		whole, begun := s.client().ReceivedInto(earlier.Delivery)
+		whole, part := s.client().ReceivedInto(earlier.Delivery)
 		for _, folder := range whole {
 			wholes = append(wholes, copyIn{folder, name})
 		}
-		for _, folder := range begun {
+		for _, folder := range part {
 			parts = append(parts, copyIn{folder, name})
 		}
 	}
-	all := append(wholes, parts...)
+	all := slices.Concat(wholes, parts)
 	if len(all) == 0 {
 		return nil
 	}
@@ -87,11 +87,12 @@ func (s *server) checkUpdatable(ctx context.Context, j job, status baton.Status)
 		return nil //nolint:nilerr // the receive itself reports the error
 	}
 	folder, name := string(j.Path), printable.Text(list.Name)
-	if lacks(folder, list.Name) {
+	switch {
+	case lacks(folder, list.Name):
 		err = fault.Usage.Errorf("there is nothing to update: %s has no \"%s\"", placeOf(folder).Text, name)
-	} else if !s.usedFor(status, folder) && !list.sharesName(folder) {
+	case !s.usedFor(status, folder) && !list.sharesName(folder):
 		err = fault.Usage.Errorf("there is nothing to update: \"%s\" in %s has nothing in common with this package", name, placeOf(folder).Text)
-	} else {
+	default:
 		return nil
 	}
 	return fault.WithHint(err, "Choose the folder that holds your copy, and give the copy that name. For a new copy, clear the box.")
@@ -100,7 +101,7 @@ func (s *server) checkUpdatable(ctx context.Context, j job, status baton.Status)
 // usedFor reports whether any version of a delivery has been received into a folder, even in part.
 func (s *server) usedFor(status baton.Status, folder string) bool {
 	for _, version := range status.Versions {
-		if whole, begun := s.client().ReceivedInto(version.Delivery); slices.Contains(append(whole, begun...), folder) {
+		if whole, part := s.client().ReceivedInto(version.Delivery); slices.Contains(append(whole, part...), folder) {
 			return true
 		}
 	}

@@ -1,13 +1,14 @@
 # An inherited pattern missed files that had moved inside the package
 - Rows: new
-- Scripts: none
+- Scripts: inherited-pattern-that-still-matches-sends-moved-files
 - Tests: TestAnInheritedPatternDoesNotMissFilesThatHaveMoved
 - State: mended
-- Cost: a correction asks for the patterns if one with a slash matches nothing, and its last name fits a new path. The earlier listing is read once more
+- Cost: the note of the patterns lists what they left out, and the earlier listing is read once more. A new file with the name of a deleted one makes the send ask for the patterns
 
 Found by a model that tested [the inheritance of patterns](inherited-pattern-is-guessed.md). Version 1 left out `office/fees`. The sender renamed `office` to `admin`, and the correction sent the fees, with only a warning.
 
-A typed pattern with a slash is refused if it matches nothing. An inherited one was spared that check, since the sender may just have deleted those files. It is now spared only if nothing new could be them: no path that the earlier version lacked fits the pattern's last name.
+A typed pattern with a slash is refused if it matches nothing. An inherited one was spared that check, since the sender may just have deleted those files.
 
-Without the earlier listing, `fees/*.pdf` would have been refused for any package with a script in it. And the last name of `cache/*` is taken to be `cache`, or every new file would have stopped the send.
-I did not follow files by inode. A restore or a copy changes it, and a pattern names paths: a file that is renamed so that no part of the pattern fits is sent, as it would be with the pattern typed.
+My first fix refused a pattern that matched nothing, if its last name fitted a new path. A second model broke it in five ways, such as `*/fees` after one of two episodes had moved. It guessed from the pattern what had been left out.
+
+The send now notes the paths that it leaves out. A correction is refused if one of them is gone, or is of another kind, and a new path has its name. I did not follow files by inode, which a restore or a copy changes. A file that gets another name is sent, as it would be with the pattern typed. So is one that is taken out of an excluded folder, since such a folder is never listed.

@@ -20,3 +20,5 @@ The tick used to be left unsaved on purpose, since it allowed replacing any file
 
 A model that tested these fixes found two gaps in the offer. It took the first folder by name, though its copy was deleted. And it knew only whole copies, so after a part it fell back to the folder used last, where the update added its files to another sender's package.
 The offer now looks for the package's name, whole copies first and then parts. The dialog also refuses a folder that no version went to, if it has none of the names at the package's top. A moved copy in which every such name has changed is refused too; the row's **Update that copy** still takes it.
+
+That fix first took every folder that a receive had tried for one with a part. The next tester got it to offer a folder that had refused the package (page-offers-a-folder-that-refused-the-earlier-version). A finished part now has its own note.

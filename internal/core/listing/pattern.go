@@ -127,14 +127,8 @@ func (p Pattern) In(name string) Pattern {
 	return p
 }
 
-// LastName returns a pattern for names at any depth, made of p's last step that is more than stars.
-func (p Pattern) LastName() Pattern {
-	last := len(p.steps) - 1
-	for last > 0 && strings.Trim(p.steps[last].text, "*") == "" {
-		last--
-	}
-	return patternOf([]step{{anyFolders, anyFolders}, p.steps[last]})
-}
+// IsName reports whether p picks names at any depth, and so means the same wherever a file lies.
+func (p Pattern) IsName() bool { return len(p.steps) == 2 && p.steps[0].text == anyFolders }
 
 // Matches reports whether p picks a path, such as one from [Listing.Inner].
 func (p Pattern) Matches(path string) bool {

@@ -184,6 +184,10 @@ func TestARecipientsPageSaysWhatHasArrived(t *testing.T) {
 			m.click("b.txt")
 			m.receive("Receive chosen", out, "")
 			m.see("It leaves out reel/frames. That is 2 files in all.")
+			ct.Check(m.t, os.Remove(filepath.Join(out, "reel", "a.txt")))
+			m.click("frames")
+			m.receive("Receive chosen", out, "")
+			m.see("It leaves out reel/a.txt. That is 1 file in all.")
 		},
 		"a search": func(m mishaps) {
 			m.send(m.folder(treetest.Files{"reel/a.txt": "a", "reel/b.txt": "b"}), "Reel 13")

@@ -121,6 +121,7 @@ func TestAnUpdateOnThePageTouchesOnlyWhatItSays(t *testing.T) {
 		},
 		"a deleted copy, and a part elsewhere": func(u *updater) {
 			ct.Check(u.t, os.RemoveAll(filepath.Join(u.out, "reel")))
+			ct.Fails(u.t, u.bob.Run(u.t.Context(), "receive", u.first, "--out", filepath.Dir(u.folder(treetest.Files{"reel/z.txt": "her"}))), 5)
 			u.out = u.t.TempDir()
 			ct.Check(u.t, u.bob.Run(u.t.Context(), "receive", u.first, "--out", u.out, "--only", "a.txt").Err())
 			u.visit("inbox", u.second)

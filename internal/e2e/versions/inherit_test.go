@@ -119,9 +119,10 @@ func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
 		return func(c console.Console) {
 			c.Write("reel/script.pdf", 10)
 			c.Write("reel/office/fees/pay.pdf", 10)
+			c.Write("reel/lab/fees/rates", 10)
 			v1 := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude", pattern).Delivery.String()
 			ct.Check(c, os.RemoveAll(c.Path("reel/office")))
-			c.Write("reel/film", 10)
+			c.Write("reel/notes.pdf", 10)
 			again := ""
 			if to != "" {
 				c.Write("reel/"+to+"/pay.pdf", 10)
@@ -134,11 +135,15 @@ func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
 		}
 	}
 	playEach(t, map[string]func(console.Console){
-		"a folder":         story("office/fees", "admin/fees"),
-		"all in a folder":  story("office/fees/*", "old/office/fees"),
-		"files of a kind":  story("**/fees/*.pdf", "wages"),
-		"deleted files":    story("office/fees/*.pdf", ""),
-		"a deleted folder": story("office/fees/*", ""),
+		"a folder":                    story("office/fees", "admin/fees"),
+		"all in a folder":             story("office/fees/*", "old/office/fees"),
+		"files of a kind":             story("**/fees/*.pdf", "wages"),
+		"one of two folders":          story("*/fees", "done/office/fees"),
+		"all at a depth":              story("office/*", "admin/fees"),
+		"into a folder that was sent": story("office/fees/*", "lab/fees"),
+		"another spelling":            story("office/fees", "office/Fees"),
+		"deleted files":               story("office/fees/*.pdf", ""),
+		"a deleted folder":            story("office/fees/*", ""),
 	})
 }
 

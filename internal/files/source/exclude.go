@@ -129,6 +129,9 @@ func (s *Source) checkFollowed(met *sightings) error {
 
 // checkExclusions refuses a pattern that does not leave out what the user may have meant.
 func (s *Source) checkExclusions(ctx context.Context, met sightings, opts Options) error {
+	if err := s.checkNotMoved(opts.Replaced); err != nil {
+		return err
+	}
 	w := s.walker
 	for _, e := range w.exclude {
 		hasSlash := strings.Contains(e.text, "/")
@@ -143,29 +146,10 @@ func (s *Source) checkExclusions(ctx context.Context, met sightings, opts Option
 			return refusal(e.text, "matches nothing in "+printable.Text(w.name),
 				w.fromTheTop()+`. Start it with **/ if it may match nothing. What lies in a folder that is left out needs no pattern`)
 		default:
-			if err := s.checkNotMoved(e, opts); err != nil {
-				return err
-			}
 			opts.Warn("the pattern \"" + printable.Text(e.text) + "\" matches nothing, so it leaves nothing out")
 		}
 	}
 	return s.checkFollowed(&met)
-}
-
-// checkNotMoved refuses an inherited pattern that matches nothing, if its last name matches an entry that the
-// replaced version did not have. What it left out then may have moved there.
-func (s *Source) checkNotMoved(e exclusion, opts Options) error {
-	if !opts.Inherited {
-		return nil
-	}
-	name := e.inner.LastName()
-	for i := 1; i < len(s.listing.Entries); i++ {
-		if name.Matches(s.listing.Entries[i].Name) && !has(opts.Replaced, s.listing.Inner(i)) {
-			return refusal(e.text, "of the earlier version matches nothing, and "+printable.Text(s.listing.Path(i))+" may be what it left out",
-				"give the patterns for this version with --exclude, or add --no-exclude to send every file")
-		}
-	}
-	return nil
 }
 
 // howToWrite advises on a pattern that is a path on this computer.

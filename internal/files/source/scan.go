@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +20,9 @@ import (
 type Options struct {
 	Parts       []string // if set, these paths are sent as one folder, and the scan's path is that folder's name
 	Title, Note string
-	Exclude     []string         // see [listing.Pattern]
-	Inherited   bool             // the patterns come from an earlier version, so they may match nothing
-	Replaced    *listing.Listing // that version's listing, or nil
+	Exclude     []string // see [listing.Pattern]
+	Inherited   bool     // the patterns come from an earlier version, so they may match nothing
+	Replaced    Replaced // is set if they are inherited
 	Symlinks    SymlinkPolicy
 	// Earlier is the listing of the delivery that this scan resumes, or nil. Junk files that it lists are
 	// included, since earlier releases skipped less, and a file that is in the package must stay in it.
@@ -162,7 +163,10 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		skip:    skipped.add,
 		symlink: func(path string) { met.symlinks = append(met.symlinks, path) },
 		shut:    met.leftOut,
-		exclude: func(by exclusions) {
+		exclude: func(by exclusions, what Omission) {
+			if !slices.ContainsFunc(by, func(e exclusion) bool { return e.inner.IsName() }) {
+				s.omitted = append(s.omitted, what)
+			}
 			for _, e := range by {
 				met.matched[e.text] = true
 			}

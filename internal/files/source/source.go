@@ -28,6 +28,7 @@ type Source struct {
 	mounts       []string
 	mounting     digest.Hash // see [mounting]
 	sideData     tree.Problems
+	omitted      []Omission
 	keptJunk     bool
 
 	volumes   volumes

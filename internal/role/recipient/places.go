@@ -31,8 +31,10 @@ func arrivalsOf(h *home.Home, id delivery.ID) home.Places { return placesOf(h, i
 // ReceivedInto returns the folders into which the home has received all of a delivery. It does not look at them.
 func ReceivedInto(h *home.Home, id delivery.ID) []string { return foldersAround(arrivalsOf(h, id)) }
 
-// BegunIn is like [ReceivedInto], but also has the folders that got only a part.
-func BegunIn(h *home.Home, id delivery.ID) []string { return foldersAround(placesOf(h, id)) }
+// PartlyReceivedInto is like [ReceivedInto], for the folders that got some chosen files.
+func PartlyReceivedInto(h *home.Home, id delivery.ID) []string {
+	return foldersAround(placesOf(h, id).Parts())
+}
 
 // foldersAround returns the folders in which the noted hidden folders are, or were.
 func foldersAround(places home.Places) (folders []string) {
@@ -57,7 +59,7 @@ func (r *reception) noteArrival(extra []string) {
 // locate tells v what the notes say of the destination.
 func (r *reception) locate(v *dest.Version) {
 	v.Arrived = slices.ContainsFunc(ReceivedInto(r.Home, v.ID), r.isOut)
-	v.Tried = slices.ContainsFunc(BegunIn(r.Home, v.ID), r.isOut)
+	v.Tried = slices.ContainsFunc(foldersAround(placesOf(r.Home, v.ID)), r.isOut)
 }
 
 // isOut reports whether a folder that an earlier run used is the destination.
@@ -100,7 +102,7 @@ func patiently[T any](s *session, path string, call func() T) (_ T, answered boo
 // copiesOf returns the paths at which there may be files of e, the likeliest first.
 func (r *reception) copiesOf(e *earlier) (paths []string) {
 	candidates := []string{r.target(), filepath.Join(r.Out, e.Listing.Name)}
-	for _, folder := range BegunIn(r.Home, e.ID) {
+	for _, folder := range foldersAround(placesOf(r.Home, e.ID)) {
 		if r.record.Patch() != nil && r.visit(folder) != nil && !r.isOut(folder) {
 			candidates = append(candidates, filepath.Join(folder, e.Listing.Name))
 		}

@@ -124,6 +124,8 @@ func (s *session) receive(ctx context.Context) (Result, error) {
 	if p.only.All() {
 		r.noteArrival(extra)
 		r.discardParts()
+	} else {
+		_ = placesOf(r.Home, r.Delivery).Parts().Note(r.dest.PartialPath()) // it is only a hint where to look
 	}
 	result := Result{Delivery: r.Delivery, Root: r.record.Seal.Root, Bytes: p.only.Bytes(p.listing), Path: r.path, Complete: p.only.All(), Extra: extra, Sums: p.sums, Changes: changes}
 	if !result.Complete && r.me.State != record.Complete {

@@ -23,6 +23,7 @@ type excluded struct {
 	Package  []byte
 	Patterns [][]byte
 	Layout   layout
+	Omitted  []source.Omission `cbor:",omitempty"`
 }
 
 // A layout is what a package's top consists of: the contents of one folder, or several paths.
@@ -78,7 +79,7 @@ func (e Editor) inheritPatterns(o *Options) error {
 		if o.Exclude, err = then.in(o); err != nil {
 			return err
 		}
-		o.replacedFiles = memo.Files(e.Home, o.Replaces)
+		o.patternsFrom = source.Replaced{Files: memo.Files(e.Home, o.Replaces), Omitted: then.Omitted}
 		e.Progress.Warn("leaving out " + quoted(o.Exclude) + ", as the earlier version did; --no-exclude sends every file")
 	case choice == digest.Hash{}:
 		e.Progress.Warn("this home can't know whether delivery " + o.Replaces.Short() + " was sent with --exclude, so the new version leaves nothing out")
@@ -112,7 +113,7 @@ func (x excluded) in(o *Options) (patterns []string, _ error) {
 		switch p, err := listing.ParsePattern(slashed); {
 		case err != nil:
 			return nil, err
-		case strings.HasPrefix(p.String(), "**/") && strings.Count(p.String(), "/") == 1:
+		case p.IsName():
 		case !o.layout().keeps(x.Layout):
 			return nil, fault.WithHint(fault.Usage.Errorf("delivery %s left out %s, which may mean other files now that the paths have changed", o.Replaces.Short(), quoted(stringsOf(x.Patterns))),
 				"give the patterns for these paths with --exclude, or add --no-exclude to send every file")

@@ -98,8 +98,8 @@ type Options struct {
 	stated   stated         // is set by [Editor.Inherit]
 	replaced *record.Record // as [Editor.Inherit] has read it
 	unstated Unstated       // see [Editor.Inherit]
-	// replacedFiles is the listing of Replaces, if the send has inherited its patterns.
-	replacedFiles *listing.Listing
+	// patternsFrom describes Replaces, if the send has inherited its patterns.
+	patternsFrom source.Replaced
 
 	// These are set by [send.scanAsBefore].
 	begunWith    *listing.Listing
@@ -320,7 +320,7 @@ func (o *Options) scanOptions(warn func(string)) source.Options {
 	}
 	return source.Options{
 		Parts: o.Parts, Title: o.Title, Note: o.Note, Exclude: o.Exclude, Symlinks: symlinks, Earlier: o.begunWith, Home: o.Home.Dir,
-		Warn: warn, Rescan: warn == nil, Inherited: o.unstated.Exclude, Replaced: o.replacedFiles,
+		Warn: warn, Rescan: warn == nil, Inherited: o.unstated.Exclude, Replaced: o.patternsFrom,
 		Advance: func() { o.Progress.Advance(0) },
 	}
 }

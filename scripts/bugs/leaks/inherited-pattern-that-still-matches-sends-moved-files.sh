@@ -1,0 +1,19 @@
+#!/bin/bash
+# A correction is never more open than the version that it replaces, unless a flag says so.
+# Version 1 leaves out "*/fees", which is in two episodes. Alice moves one episode into done/, and sends a correction.
+# Right: the send asks for the patterns, or Bob gets no fees. CONTROL=1 moves both episodes.
+set -u; B=${BATON:?set BATON to the program}; W=$(mktemp -d); cd "$W" || exit 2
+trap 'exec 2>/dev/null; "$B" dev down --dir "$W/net" >/dev/null; cd /; rm -rf "$W"' EXIT
+fail(){ echo "setup failed: $*"; exit 2; }
+"$B" dev up --dir net --relays 4 --users alice,bob,carol >/dev/null 2>&1 || fail network
+as(){ BATON_HOME=$W/net/users/$1 "$B" "${@:2}" --timeout 60s; }
+send(){ as alice send "$@" --json 2>send.log | jq -r 'select(.safe).delivery' | grep .; }
+rnd(){ mkdir -p "$(dirname "$2")"; head -c "$1" /dev/urandom >"$2"; }
+control(){ [ "${CONTROL:-}" = 1 ]; }
+for e in ep1 ep2; do rnd 1000 show/$e/cut.mov; rnd 100 show/$e/fees/pay.pdf; done
+V1=$(send show --to bob --exclude '*/fees') || fail version 1
+mkdir show/done; mv show/ep1 show/done; control && mv show/ep2 show/done
+V2=$(send show --replaces $V1) || { grep -e 'may be what it left out' -e 'hint.*--no-exclude' send.log || fail "$(tail -2 send.log)"; echo "the send asks for the patterns"; exit 0; }
+grep warning send.log; as bob receive $V2 --out in >/dev/null || fail receive
+find in -name pay.pdf | grep . && { echo "FAULT: Bob has the fees that version 1 left out, and the send only said that it was leaving them out"; exit 1; }
+echo "Bob has no fees"
