@@ -21,3 +21,4 @@ A model that tested the fix lost deliveries in two more ways. Our hint advised w
 
 The list of absences has only 16 entries, so in a large network every drained relay would have been refused, and operators would have learned to give the flag always. The roster and that list were also read at two moments, between which a relay could return.
 Our first mend had the nodes answer from their view and their departures. It still took "not heard of" for "drained", and a tester withdrew an absent group after the record nodes had been replaced. Nodes now remember who has said that it has drained, and everyone else counts as undrained. So a relay that drained before the upgrade, or under other record nodes, needs the flag too.
+A tester then had one node miss a drain, and restored another, and the relay was refused for good. A starting node now takes the list from its peers (record-nodes-forget-a-drain, TestRecordNodesLearnOfADrainThatTheyHaveMissed).

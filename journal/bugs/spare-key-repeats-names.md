@@ -14,6 +14,6 @@ The first test only ran `relay init`, and failed with the fix. An invite is spen
 A tester then restored a folder while an invite was still unused, and got two `club#1` again. No folder can know what another copy has signed, so both halves of the mend are on the record.
 
 - A folder [marks the numbers that it gives](restored-invite-key-spoils-its-invites.md). Then both invites work.
-- The root key may be offline, where it can mark nothing. So the record nodes refuse a second seat with a name that is taken, even by a withdrawn member, since senders' lists may still have it. That also covers a new invite key with an earlier key's name.
+- The root key may be offline, where it can mark nothing. So the record nodes refuse a second seat with a name that is taken, even by a withdrawn member, since senders' lists may still have it. That also covers a new invite key with an earlier key's name. A tester found that such a key then signed invites that nobody could use, so it now asks first, and refuses (new-invite-key-signs-a-dead-invite, TestANewInviteKeyRepeatsNoNameOfItsNamesake).
 
 Refusing to sign offline in every copied folder was weighed. A folder can't tell a copy from a move to the offline machine, which the manual advises. It warns there.

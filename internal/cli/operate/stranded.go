@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"slices"
 
 	"baton/internal/cli/units"
 	"baton/internal/core/fault"
@@ -17,7 +18,11 @@ func checkStranded(ctx context.Context, operator *authority.Authority, records *
 	for _, part := range operator.WithFormer(note) {
 		relays = append(relays, operator.Relays(part)...)
 	}
-	undrained, err := records.CountUndrained(ctx, relays)
+	if len(relays) == 0 {
+		return nil
+	}
+	drained, err := records.Drained(ctx)
+	undrained := len(slices.DeleteFunc(relays, func(relay network.Serial) bool { return drained[relay] }))
 	if err != nil || undrained == 0 {
 		return err
 	}

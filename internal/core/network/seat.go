@@ -36,6 +36,9 @@ func (i Invite) SignedElsewhere() bool { return i.Inviter != "" || i.Serial == i
 // No member has it, and its withdrawal ends all the seats that are free.
 func Whole(first int) int { return -1 - first }
 
+// Given returns the index whose withdrawal marks the seats up to last as given. No member or invite has its serial.
+func Given(last int) int { return Whole(MaxSeats + last) }
+
 // Shared reports whether i admits several members.
 func (i Invite) Shared() bool { return i.Seats > 1 }
 

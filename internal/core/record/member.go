@@ -37,7 +37,9 @@ func MayWithdraw(net *network.Network, m signed.Message, serial network.Serial) 
 	}
 	inviter, named := net.Inviter(author)
 	seat, err := signed.Open[Unseating](m, net.ID)
-	return named && err == nil && network.Whole(inviter.Count) < seat.Index && seat.Index < inviter.Count && inviter.Serial.Seat(seat.Index) == serial
+	isInvite := network.Whole(inviter.Count) < seat.Index && seat.Index < inviter.Count
+	isMark := network.Given(inviter.Count) < seat.Index && seat.Index <= network.Given(0)
+	return named && err == nil && (isInvite || isMark) && inviter.Serial.Seat(seat.Index) == serial
 }
 
 // Kind implements [signed.Body].

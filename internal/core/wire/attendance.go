@@ -14,9 +14,9 @@ const MaxAbsences = 16
 // that a filter allows. It is for members only.
 var AttendanceWithin = Call[Allowed, Absences]{"/v2/roster/attendance-within", 4 << 10, MaxAbsences * 1024}
 
-// Undrained returns those of up to [MaxSerials] invites whose relays may hold lots, because they have not told the
-// record node that their drain is finished. It is for members only.
-var Undrained = Call[codec.List[network.Serial], codec.List[network.Serial]]{"/v2/roster/undrained", 32 * MaxSerials, 32 * MaxSerials}
+// DrainedRelays returns the invites of the relays whose last word to a record node was that their drain is finished.
+// It is for members only.
+var DrainedRelays = Call[None, codec.List[network.Serial]]{"/v2/roster/drained", 16, 4 << 20}
 
 // Allowed is a [roster.Filter] as a request.
 type Allowed struct {

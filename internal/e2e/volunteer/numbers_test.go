@@ -5,19 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/core/network"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
 	"baton/internal/lab/kit/console"
+	"baton/internal/role/authority"
 )
 
 func TestCopiesOfAFolderGoOnWithEachOthersNumbers(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
-		key := c.Do("operator network inviter --dir ./guild $net/network.json")
-		c.Do("operator network change --dir $net --count 2000 --add-inviter", "guild="+key)
-		for _, node := range c.Records() {
-			c.Try("operator record approve --dir", node.Dir, "$net/next.json") // the last ones may come too late
-		}
-		c.AwaitRecords(1)
+		allowGuild(c, "./guild", 1, "--count 2000")
 		for dir, restored := range map[string]string{"$net": "./root-again", "./guild": "./guild-again"} {
 			given := 0
 			c.Do("operator network backup --dir", dir, "--out", restored+".backup")
@@ -53,4 +50,46 @@ func TestNoTwoVolunteersJoinUnderANameThatWasGivenOffline(t *testing.T) {
 		console.Equal(c, "the relays that are up", c.Network().RelaysUp, 4)
 		c.Says(c.Do("bob relay status --dir ./relay-bob"), `another volunteer has joined as "club#1"`)
 	})
+}
+
+func TestANewInviteKeyRepeatsNoNameOfItsNamesake(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		allowGuild(c, "./lost", 1, "")
+		defer joinAsRelay(c, c.Do("operator network invite --dir ./lost --volunteers club")).Kill()
+		allowGuild(c, "./new", 2, "--remove-inviter guild")
+		ct.Fails(c, c.Try("operator network invite --dir ./new --volunteers club --count 2"), 2, "guild/club#1", "another name")
+		c.Do("operator network invite --dir ./new --volunteers team --count 20")
+	})
+}
+
+// An earlier release set no mark, so a restored folder gives its invite's first seat again.
+func TestAMarkClosesNoUnmarkedInvite(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
+		allowGuild(c, "./guild", 1, "")
+		c.Do("operator network backup --dir ./guild --out ./backup")
+		c.Do("operator network restore --dir ./restored --from ./backup")
+		earlier := ct.Must(authority.Open(c.Path("restored")))(c)
+		unmarked, _, err := earlier.Invite(network.Invite{Role: network.Relay, Volunteer: "ana", Seats: 5}, "ana")
+		ct.Check(c, err)
+		c.Do("operator network invite --dir ./guild --relay solo")
+		joinAsRelay(c, unmarked.String()).Kill()
+	})
+}
+
+// allowGuild makes an invite key in dir, and allows it in the given epoch.
+func allowGuild(c console.Console, dir string, epoch int, flags string) {
+	c.Do("operator network change --dir $net", flags, "--add-inviter", "guild="+c.Do("operator network inviter $net/network.json --dir", dir))
+	for _, node := range c.Records() {
+		c.Try("operator record approve --dir", node.Dir, "$net/next.json") // the last ones may come too late
+	}
+	c.AwaitRecords(epoch)
+}
+
+// joinAsRelay starts the network's fourth relay.
+func joinAsRelay(c console.Console, invite string) *cluster.Process {
+	addr := c.User("alice").Host.Addr(7400)
+	c.Do("alice relay init --capacity 1GB --uplink 1Gbit --dir ./relay", invite, "--addr", addr, "--listen", addr)
+	relay := c.Start("alice relay run --dir ./relay")
+	c.Await("the volunteer has joined", 3*time.Minute, func() bool { return c.Network().RelaysUp == 4 })
+	return relay
 }

@@ -3,6 +3,7 @@ package volunteer
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -88,6 +89,19 @@ func TestARelayIsDrainedOnlyIfTheRecordNodesRememberThat(t *testing.T) {
 		ct.Check(c, os.Remove(view))
 		c.Restart(c.Records()...)
 		ct.Fails(c, c.Try("operator network withdraw --dir $net volunteer-1"), 2, "1 relay")
+	})
+}
+
+func TestRecordNodesLearnOfADrainThatTheyHaveMissed(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 4}, func(c console.Console) {
+		c.Do("operator relay drain --dir", c.Relays()[0].Dir)
+		for _, node := range c.Records() {
+			c.Shut(node)
+			ct.Check(c, os.Remove(filepath.Join(node.Dir, "store", "roster.cbor")))
+			c.Restart(node)
+			time.Sleep(time.Minute)
+		}
+		c.Do("operator network withdraw --dir $net volunteer-0")
 	})
 }
 

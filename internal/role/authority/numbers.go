@@ -4,7 +4,7 @@ package authority
 // be an old copy, and the record learns of an invite only when it is used. So a folder marks an invite's last seat on
 // the record before it hands the invite out, and begins the next invite after the last mark.
 //
-// A mark is the withdrawal of a shared invite that would begin at that seat. There is none, so it ends nothing.
+// A mark is the withdrawal of [network.Given], which ends nothing.
 
 import (
 	"context"
@@ -56,6 +56,9 @@ func (a *Authority) InviteNumbered(ctx context.Context, terms network.Invite, na
 	}
 	terms.First = seats.next
 	token, note, err := a.sign(terms, name)
+	if err == nil && named && terms.Apart {
+		err = checkNames(ctx, records, note)
+	}
 	if err == nil {
 		err = seats.mark(note.First + note.Count - 1)
 	}
@@ -63,6 +66,18 @@ func (a *Authority) InviteNumbered(ctx context.Context, terms network.Invite, na
 		return network.Token{}, Issued{}, err
 	}
 	return token, note, a.Note(note)
+}
+
+// checkNames refuses an invite key's group if an earlier key of the same name has admitted one of its names. A
+// volunteer's number is that of its seat, so going on with the earlier key's numbers would waste this key's places.
+func checkNames(ctx context.Context, records *quorum.Client, invite Issued) error {
+	members, err := records.JoinedWith(ctx, wire.Named(invite.Name))
+	for _, j := range members {
+		if j.Role == network.Relay && invite.First <= j.Seat && j.Seat < invite.First+invite.Count {
+			return fault.WithHint(fault.Usage.Errorf("an earlier invite key has admitted a volunteer as %q", network.SeatName(invite.Name, j.Seat)), "give the group another name")
+		}
+	}
+	return err
 }
 
 // A numbering has the first seat that is not given, and marks those up to last as given.
@@ -82,15 +97,20 @@ func numberingOfKey(ctx context.Context, records *quorum.Client, inviter network
 		}
 		next = max(next, given)
 	}
-	return numbering{next, func(last int) error { return records.WithdrawSeat(ctx, inviter.Serial, network.Whole(last)) }}, nil
+	return numbering{next, func(last int) error { return records.WithdrawSeat(ctx, inviter.Serial, network.Given(last)) }}, nil
 }
 
-// afterGiven is like [afterMarks], and also counts the seats that are taken, since earlier releases set no marks.
+// afterGiven is like [afterMarks], and also counts the seats that are taken or closed, since earlier releases set no marks.
 func afterGiven(ctx context.Context, records *quorum.Client, inviter network.Inviter, first int) (int, error) {
-	next, err := afterMarks(ctx, records, inviter.Serial, first)
+	next, err := afterMarks(ctx, records, inviter.Serial, first, network.Given)
 	if err != nil {
 		return 0, err
 	}
+	closed, err := afterMarks(ctx, records, inviter.Serial, first, network.Whole)
+	if err != nil {
+		return 0, err
+	}
+	next = max(next, closed)
 	count := min(wire.SeatWindow, inviter.Count-first)
 	free, err := records.FreeSeats(ctx, inviter.Serial, first, count)
 	for seat := first; seat < first+count; seat++ {
@@ -120,7 +140,7 @@ func (a *Authority) numberingOfGroup(ctx context.Context, records *quorum.Client
 	hash := digest.Sum("group", []byte(group))
 	family, marked := network.Serial(hash[:len(network.Serial{})]), 0
 	for {
-		next, err := afterMarks(ctx, records, family, marked)
+		next, err := afterMarks(ctx, records, family, marked, network.Given)
 		if err != nil {
 			return numbering{}, err
 		} else if next <= marked {
@@ -131,7 +151,7 @@ func (a *Authority) numberingOfGroup(ctx context.Context, records *quorum.Client
 	return numbering{max(noted, marked), func(last int) error {
 		for marked <= last {
 			marked = min(marked+wire.SeatWindow, last+1)
-			if err := records.WithdrawSeat(ctx, family, network.Whole(marked-1)); err != nil {
+			if err := records.WithdrawSeat(ctx, family, network.Given(marked-1)); err != nil {
 				return err
 			}
 			progress.From(ctx).Advance(0)
@@ -156,10 +176,10 @@ func (a *Authority) afterNotes(group string) (next int, _ error) {
 }
 
 // afterMarks returns the seat after the last mark in the [wire.SeatWindow] that begins at first, or 0 if it has none.
-func afterMarks(ctx context.Context, records *quorum.Client, family network.Serial, first int) (next int, _ error) {
+func afterMarks(ctx context.Context, records *quorum.Client, family network.Serial, first int, index func(int) int) (next int, _ error) {
 	serials := make([]network.Serial, wire.SeatWindow)
 	for i := range serials {
-		serials[i] = family.Seat(network.Whole(first + i))
+		serials[i] = family.Seat(index(first + i))
 	}
 	marks, err := records.JoinedBy(ctx, serials)
 	for _, mark := range marks {

@@ -15,23 +15,30 @@ import (
 )
 
 func (n *node) joined(_ context.Context, from identity.ID, part wire.MemberPart) (codec.List[wire.Joined], error) {
-	return n.listJoined(from, []byte{byte(part)})
+	return n.listJoined(from, "", []byte{byte(part)})
 }
 
 func (n *node) joinedBy(_ context.Context, from identity.ID, serials codec.List[network.Serial]) (codec.List[wire.Joined], error) {
+	return n.listJoined(from, "", inviteStateKeys(serials)...)
+}
+
+func inviteStateKeys(serials []network.Serial) [][]byte {
 	keys := make([][]byte, len(serials))
 	for i, serial := range serials {
 		key := inviteStateKey(serial)
 		keys[i] = key[:]
 	}
-	return n.listJoined(from, keys...)
+	return keys
 }
 
 // listJoined lists the members whose invite states have keys with one of prefixes. An invite key gets only its own
-// members, and the root key gets all.
-func (n *node) listJoined(from identity.ID, prefixes ...[]byte) (codec.List[wire.Joined], error) {
+// members and the groups of any key called namesake, and the root key gets all.
+func (n *node) listJoined(from identity.ID, namesake string, prefixes ...[]byte) (codec.List[wire.Joined], error) {
 	if !n.keyring().has(from) {
 		return nil, wire.Forbidden.Refuse("that is for the network's key and its invite keys, unless they are replaced, withdrawn or past their term")
+	}
+	shown := func(invite network.Invite) bool {
+		return invite.Issuer == from || from == n.now().Root() || invite.Apart && namesake != "" && invite.Inviter == namesake
 	}
 	return query(n.store, func(tx *bolt.Tx) (members codec.List[wire.Joined], _ error) {
 		for _, prefix := range prefixes {
@@ -40,7 +47,7 @@ func (n *node) listJoined(from identity.ID, prefixes ...[]byte) (codec.List[wire
 				if err != nil {
 					return nil, err
 				}
-				if inviteState.Member == nil || inviteState.Member.Membership.Signed().Issuer == from || from == n.now().Root() {
+				if inviteState.Member == nil || shown(inviteState.Member.Membership.Signed()) {
 					members = append(members, joinedOf(inviteState))
 				}
 			}

@@ -64,10 +64,11 @@ func (s *store) withLabel(label wire.Label) ([]network.Serial, error) {
 	})
 }
 
-func (n *node) joinedWith(ctx context.Context, from identity.ID, label wire.Label) (codec.List[wire.Joined], error) {
+func (n *node) joinedWith(_ context.Context, from identity.ID, label wire.Label) (codec.List[wire.Joined], error) {
 	serials, err := n.store.withLabel(label)
 	if err != nil {
 		return nil, err
 	}
-	return n.joinedBy(ctx, from, serials)
+	inviter, _ := n.now().Inviter(from) // it must not repeat the names that an earlier key with its name has given
+	return n.listJoined(from, inviter.Name, inviteStateKeys(serials)...)
 }

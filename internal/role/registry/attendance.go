@@ -12,6 +12,7 @@ import (
 	"baton/internal/core/roster"
 	"baton/internal/core/wire"
 	"baton/internal/remote/follow"
+	"baton/internal/remote/quorum"
 	"baton/internal/system/wait"
 )
 
@@ -47,14 +48,14 @@ func (s *Service) attendanceWithin(_ context.Context, from identity.ID, allowed 
 	return away, nil
 }
 
-// undrained serves [wire.Undrained].
-func (s *Service) undrained(_ context.Context, from identity.ID, asked codec.List[network.Serial]) (codec.List[network.Serial], error) {
+// drainedRelays serves [wire.DrainedRelays].
+func (s *Service) drainedRelays(_ context.Context, from identity.ID, _ wire.None) (codec.List[network.Serial], error) {
 	if err := s.config.Members.Insider(from); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(asked, func(serial network.Serial) bool { return slices.Contains(s.drained, serial) }), nil
+	return s.drained, nil
 }
 
 // noteDrained keeps what a relay last said of its drain, until its invite is withdrawn.
@@ -73,9 +74,14 @@ func (s *Service) noteDrained(invite network.Serial, drained bool) {
 // learnDepartures takes from the other nodes what a new, empty or old disk lacks. It asks a second
 // time for the relays that died during the start, which the others had yet to drop.
 func (s *Service) learnDepartures(ctx context.Context) {
+	records := quorum.New(s.config.Node.Network, s.config.Node.Key, s.config.Client)
 	for learnt := 0; learnt < 2; {
 		heard, ok := follow.AskAbsences(ctx, s.config.Node.Network, s.config.Client)
+		drained, _ := records.Drained(ctx) // a drain that stays unknown only makes `withdraw` refuse
 		s.mu.Lock()
+		for invite := range drained {
+			s.noteDrained(invite, true)
+		}
 		pause := max(sweepEvery, s.pace().CheckIn)
 		if ok {
 			s.mergeDepartures(heard)

@@ -134,7 +134,7 @@ func (s *Service) Mount(mux *http.ServeMux) {
 	})
 	transport.Handle(mux, wire.Clock, follow.TellTime)
 	transport.Handle(mux, wire.AttendanceWithin, s.attendanceWithin)
-	transport.Handle(mux, wire.Undrained, s.undrained)
+	transport.Handle(mux, wire.DrainedRelays, s.drainedRelays)
 	withSource := func(w http.ResponseWriter, r *http.Request) {
 		remote, _ := netip.ParseAddrPort(r.RemoteAddr) // of a TCP connection
 		calls.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), sourceKey{}, remote.Addr().Unmap())))
