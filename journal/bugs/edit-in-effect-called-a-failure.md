@@ -16,3 +16,5 @@ The first idea was to exit 0 whenever the edit itself returned no error. But a r
 She must wait until the removal is settled. A removal that saw her edit as unfinished may overrule it even after her write.
 
 She exits 0 if the edit stands, and 1 if it is overruled. She also exits 1, and is told why, if a correction was under way in which she can no longer revoke, or if the removal never ends.
+
+A tester found that her `cancel` then said nothing of a version that stays. It now names the versions that the nodes give (removed-deputys-cancel-hides-a-live-version, TestARemovedDeputysCancelNamesTheVersionThatStays).

@@ -58,3 +58,20 @@ func TestADeputyWhoIsRemovedDuringHerEditIsToldTheTruth(t *testing.T) {
 		})
 	}
 }
+
+func TestARemovedDeputysCancelNamesTheVersionThatStays(t *testing.T) {
+	inStudio(t, func(t *testing.T, s *studio) {
+		first, _ := s.send()
+		second, _ := s.send("--replaces", first)
+		s.run(s.alice, "deputy", "add", "dora")
+		s.dora.Host.SetLine(memnet.Line{Delay: 500 * time.Millisecond})
+		cancelling := s.dora.Start(t.Context(), "cancel", second)
+		for began := time.Now(); last[baton.Status](t, s.alice, "status", second).State != baton.Cancelled && time.Since(began) < time.Minute; {
+			time.Sleep(200 * time.Millisecond)
+		}
+		s.run(s.alice, "deputy", "remove", "dora")
+		if ran := cancelling.Wait(); ran.Code != 0 || !strings.Contains(ran.Stderr, first[:12]) || !strings.Contains(ran.Stderr, "can no longer see") {
+			t.Errorf("she exits %d: %s", ran.Code, ran.Stderr)
+		}
+	})
+}

@@ -483,9 +483,6 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 		return e.nameWhatStays(ctx, known)
 	}
 	err = e.propose(ctx, id, []signed.Message{sign(e, cancellation)}, nil)
-	if err == nil && known.Appointed(e.Home.ID()) { // she may be removed before she reads the status
-		_, err = e.own(ctx, id)
-	}
 	if err == nil || errors.Is(err, quorum.ErrReleased) { // it may have just ended by itself
 		return e.nameWhatStays(ctx, known)
 	}
@@ -501,6 +498,15 @@ func (e Editor) liveVersions(ctx context.Context, known *record.Record) ([]*reco
 // nameWhatStays runs after a cancel, and warns of the other versions that keep the delivery's bytes on the relays.
 func (e Editor) nameWhatStays(ctx context.Context, known *record.Record) error {
 	others, err := e.liveVersions(ctx, known)
+	if err == nil && known.Appointed(e.Home.ID()) { // a deputy who was removed meanwhile has been shown no versions
+		_, err = e.own(ctx, known.ID)
+	}
+	unseen, _ := e.Outcome.removal()
+	for _, id := range unseen {
+		if Series(others).find(id) == nil {
+			e.Progress.Warn(fmt.Sprintf("another version of this package, delivery %s, stays on the relays with all the data that it needs; its sender can cancel that too", id.Short()))
+		}
+	}
 	for _, other := range others {
 		if slices.Contains(known.LentTo, other.ID) {
 			e.Progress.Warn(fmt.Sprintf("the data of delivery %s stays on the relays, because its later version %s needs it; only that one's recipients can fetch it, and it is deleted when that ends",
