@@ -21,10 +21,12 @@ Admission now also keeps within that average, less one standard deviation for th
 | Seed 9201, before | 200 TB | 6, the first in hour 48 | 8 |
 | A trial without the standard deviation | 177 TB | none | 2 |
 | **Seed 9201, now** | 164 TB | none | 1 |
+| Seed 9203, now | 144 TB in hour 7 | none | 1 |
 | The test's 70 equal relays for two days, before | 50 TB | 1 by hour 48 | 7 |
 | The same with the rule | 33 TB in hour 26 | none | 1 |
 
 Among 2,000 relays, seed 9201 still admits all 300 deliveries of the peak load.
+A network that an earlier release filled keeps its old risk until deliveries end. TestADayOfDoubledChurnOnAFullNetworkLosesNothing now starts with that release's deliveries, so that it asks as much of repair as before.
 
 ## What failed
 

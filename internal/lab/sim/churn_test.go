@@ -54,6 +54,7 @@ func TestADayOfDoubledChurnOnAFullNetworkLosesNothing(t *testing.T) {
 	s := Peak(100)
 	s.Seed, s.Deliveries, s.Largest, s.Coarse, s.Tick = 1002, 19, 0, 8, time.Minute
 	s.History, s.DoublesAt, s.Duration = 30*day, 2*time.Hour, 26*time.Hour
+	s.Inherited = []int{0, 1, 2, 6, 10, 11, 13, 16, 17} // all that fitted before admission kept a margin for surges
 	r := run(t, s)
 	surge := r.Samples[len(r.Samples)/4]
 	if r.Lost > 0 || r.MostLost > 4 || r.Refusals > 5*r.Repairs || surge.Promised < surge.Bearable*6/5 {
