@@ -12,20 +12,38 @@ import (
 	"syscall"
 
 	"baton/internal/core/fault"
+	"baton/internal/core/listing"
 )
 
 // isTurnedBack reports whether the update has lost a new file, which is gone or has given way to the old one, or
 // whether all that it had set aside is there again.
 func (u *updater) isTurnedBack(ctx context.Context) bool {
+	if u.lacksMoved() {
+		return true
+	}
 	begun := false
 	for n, s := range u.steps {
-		if there, err := u.exists(s.Name.local()); err == nil && u.hasMoved(n) && (!there || u.holdsOld(ctx, s)) {
+		if u.hasMoved(n) && u.holdsOld(ctx, s) {
 			return true
 		}
 		aside, _ := u.exists(u.aside(n)) // the step itself says what is wrong
 		begun = begun || aside
 	}
 	return begun && !slices.ContainsFunc(u.steps, func(s step) bool { return s.Old != nil && !u.holdsOld(ctx, s) })
+}
+
+// lacksMoved reports whether anything that has left the stage is missing from its place.
+func (u *updater) lacksMoved() bool {
+	isGone := func(it item) bool {
+		there, err := u.exists(it.Name.local())
+		return !there && err == nil
+	}
+	for n, s := range u.steps {
+		if u.hasMoved(n) && slices.ContainsFunc(s.New, isGone) {
+			return true
+		}
+	}
+	return false
 }
 
 // holdsOld reports whether the path of a step can be shown to hold what was to give way.
@@ -68,6 +86,8 @@ func (u *updater) takeBack(ctx context.Context, n int) error {
 		ours, err := u.holds(ctx, storedName.local, byBytes, s.New)
 		if ours {
 			err = move(s.Name.local(), u.staged(s.Name))
+		} else if err == nil && len(s.New) > 1 {
+			err = u.removeUnchanged(ctx, s.New)
 		}
 		if err != nil {
 			return err
@@ -79,4 +99,21 @@ func (u *updater) takeBack(ctx context.Context, n int) error {
 		return err
 	}
 	return move(u.aside(n), s.Name.local())
+}
+
+// removeUnchanged deletes what is still the new version's in an added folder that the user has changed. To put only
+// that in the stage would make the step look untaken.
+func (u *updater) removeUnchanged(ctx context.Context, items []item) error {
+	for _, it := range slices.Backward(items) {
+		now, err := u.match(ctx, it.Name.local(), u.clock, byBytes, it.State)
+		if now != nil && now.Kind == listing.Folder {
+			_ = u.dir.Remove(it.Name.local()) // one that is not empty stays
+		} else if now != nil && it.State.Summed {
+			err = u.dir.Remove(it.Name.local())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"baton/internal/core/fault"
@@ -24,7 +25,7 @@ const treeGone = "an update of this was stopped halfway, and it is no longer the
 // can't finish is only a warning, since that may be another package than the caller's. warn and wait are as in [Options].
 func FinishUpdates(ctx context.Context, dir string, warn, wait func(string)) {
 	for _, path := range StoppedUpdates(dir) {
-		if plan, _ := readPlan(filepath.Join(path, planName)); plan != nil && plan.lacksTree(dir) { // it may come back
+		if plan, _ := readPlan(filepath.Join(path, planName)); plan != nil && lacksTreeAt(ctx, path, plan) { // it may come back
 			warn(printable.Text(filepath.Join(dir, plan.Top.local())) + ": " + treeGone + "; put it back and receive again, or else delete " + printable.Text(path))
 		} else if err := finishAt(ctx, path, disk{}, &warner{to: warn}, wait); err != nil && !errors.Is(err, ErrBusy) {
 			warn(err.Error())
@@ -97,7 +98,7 @@ func (u *updater) finish(ctx context.Context, warn *warner) error {
 	top := u.plan.Top
 	if _, err := u.exists(top.local()); err != nil {
 		return tree.Failure("examine", u.shown(top), err)
-	} else if u.plan.lacksTree(u.dirPath) {
+	} else if u.lacksTree(ctx) {
 		warn.once(treeGone, u.shown(top))
 		return u.drop()
 	} else if u.isTurnedBack(ctx) {
@@ -131,10 +132,30 @@ func (u *updater) finish(ctx context.Context, warn *warner) error {
 
 var errTakenBack = errors.New("an update that had been stopped halfway was taken back")
 
-// lacksTree reports whether the tree to update is missing from dir, and not because the plan replaces all of it.
-func (p *updatePlan) lacksTree(dir string) bool {
-	_, err := os.Lstat(filepath.Join(dir, p.Top.local()))
-	return errors.Is(err, fs.ErrNotExist) && (len(p.Moves) == 0 || p.Moves[0].Name.local() != p.Top.local())
+// lacksTreeAt is [updater.lacksTree] for the plan in a hidden folder.
+func lacksTreeAt(ctx context.Context, path string, plan *updatePlan) bool {
+	a, err := openAreaAt(path, disk{})
+	if err != nil {
+		return false // whoever finishes the update says what is wrong
+	}
+	defer a.close()
+	return newUpdater(a, plan, &clock{}, nil).lacksTree(ctx)
+}
+
+// lacksTree reports whether the tree to update is missing, and not because the plan replaces all of it. What has its
+// name is another tree if it lacks what was moved there, and has no file of the plan.
+func (u *updater) lacksTree(ctx context.Context) bool {
+	top := u.plan.Top.local()
+	if there, err := u.exists(top); !there {
+		return err == nil && (len(u.plan.Moves) == 0 || u.plan.Moves[0].Name.local() != top)
+	}
+	isThere := func(it item) bool {
+		held, _ := u.holds(ctx, storedName.local, byTime, []item{it}) // what can't be read shows nothing
+		return held && it.State.Kind != listing.Folder
+	}
+	return u.lacksMoved() && !slices.ContainsFunc(u.steps, func(s step) bool {
+		return slices.ContainsFunc(s.New, isThere) || s.Old != nil && isThere(item{Name: s.Name, State: *s.Old})
+	}) && ctx.Err() == nil
 }
 
 // hasMoved reports whether the new files of step n may have left the stage.

@@ -272,6 +272,31 @@ func TestAStoppedUpdateWaitsForAFolderThatIsSetAside(t *testing.T) {
 	expect(t, film, filmIn(t, v2.dir))
 }
 
+func TestAStoppedUpdateLeavesAnotherFolderOfItsNameAlone(t *testing.T) {
+	out, _, v2 := halfUpdate(t)
+	film, other := filepath.Join(out, "film"), files{"notes": "hers", "z": "hers"}
+	must(t, os.Rename(film, film+" aside"))
+	treetest.Write(t, film, other)
+	FinishUpdates(t.Context(), out, unheard, unheard)
+	expect(t, film, other)
+	must(t, errors.Join(os.RemoveAll(film), os.Rename(film+" aside", film)))
+	FinishUpdates(t.Context(), out, unheard, unheard)
+	expect(t, film, filmIn(t, v2.dir))
+}
+
+func TestAStoppedUpdateIsTakenBackIfAnAddedFolderHasLostAFile(t *testing.T) {
+	v1, v2 := pack(t, files{"film/z": "1"}), pack(t, files{"film/new/a": "22", "film/new/b": "22", "film/new/deep/c": "22", "film/z": "22"})
+	out := treetest.Write(t, t.TempDir(), v1.files)
+	_, err := v2.receive(t.Context(), out, v2.over(v1), killedAt("film/z"))
+	refused(t, err, "film")
+	must(t, os.Remove(filepath.Join(treetest.Write(t, out, files{"film/new/b": "my"}), "film", "new", "a")))
+	FinishUpdates(t.Context(), out, unheard, unheard)
+	expect(t, filepath.Join(out, "film"), files{"new": treetest.Folder, "new/b": "my", "z": "1"})
+	must(t, os.Remove(filepath.Join(out, "film", "new", "b")))
+	v2.mustReceive(t, out, v2.over(v1), newHasty())
+	expect(t, out, v2.files)
+}
+
 func TestAStoppedUpdateIsTakenBackIfAMoveFails(t *testing.T) {
 	out, v1, _ := halfUpdate(t)
 	var failed atomic.Bool
