@@ -1,7 +1,7 @@
 # Going back to the first version destroyed an edited file
 - Rows: none; found after the list at 9f0f77b
-- Scripts: going-back-destroys-an-edit, going-back-to-the-first-version-has-no-plan, going-back-past-a-missed-version-destroys-an-edit
-- Tests: TestGoingBackToTheFirstVersionKeepsAnEdit, TestGoingBackPastAMissedVersionKeepsAnEdit
+- Scripts: going-back-destroys-an-edit, going-back-to-the-first-version-has-no-plan, going-back-past-a-missed-version-destroys-an-edit, unused-link-cannot-go-back-a-version, going-back-in-another-home-omits-the-check
+- Tests: TestGoingBackToTheFirstVersionKeepsAnEdit, TestGoingBackPastAMissedVersionKeepsAnEdit, TestAnUnusedLinkCanGoBackAVersion, TestGoingBackInAnotherHomePointsToCheck
 - State: mended
 - Cost: once a first version is replaced, repairing any copy of it needs `--replace`. Going back past a missed version reads all file lists in the home. Receiving a later version syncs one more small note
 
@@ -14,3 +14,5 @@ The next fix made a first version an update if the home had received a later one
 Now a delivery is an update as soon as its record says that it was replaced, so a search that finds nothing can only cause a refusal. To spare the user that refusal, the search goes on past an unreadable version among the home's own deliveries.
 
 The record gets that mark only after the correction's handoff, and a send can be killed in between. So a home that receives a later version also notes it beside the first. Searching the home at every `--overwrite` would have done without the note, but at one record read for each earlier delivery of the same name.
+
+A third model found two places that still knew only earlier versions. The trial before a link is used refused files that the home could prove, and the refusal in another home did not advise `check` of the later version. Both now look in both directions.

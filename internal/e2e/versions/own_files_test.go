@@ -250,3 +250,29 @@ func TestARefusalAdvisesACheckIfTheHomeLacksSomeSums(t *testing.T) {
 		s.receive(s.bob, v2.id, out, "--overwrite")
 	})
 }
+
+func TestGoingBackInAnotherHomePointsToCheck(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob,carol"), s.TempDir()
+		s.write(filepath.Join(s.reel, frame(5)), "shorter")
+		v2 := s.send("--replaces", v1.id)
+		mine, back := s.receive(s.bob, v2.id, out).Path, []string{"receive", v1.id, "--out", out, "--overwrite"}
+		ct.Check(s, os.RemoveAll(filepath.Join(s.bob.Home, "work", "received")))
+		ct.Fails(s, s.bob.Run(s.Context(), back...), 5, "baton check "+v2.id[:12])
+		s.run(s.bob, []string{"check", v2.id, mine})
+		s.run(s.bob, back)
+	})
+}
+
+func TestAnUnusedLinkCanGoBackAVersion(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := result[struct {
+			Delivery string
+			Links    []struct{ Link string }
+		}](s, s.alice, "send", s.reel, "--to-link", "North"), s.TempDir()
+		s.write(filepath.Join(s.reel, frame(5)), "shorter")
+		mine := s.receive(s.bob, s.send("--replaces", v1.Delivery, "--to", "bob").id, out).Path
+		s.run(s.bob, []string{"receive", v1.Links[0].Link, "--out", out, "--overwrite"})
+		s.run(s.bob, []string{"check", v1.Delivery, mine})
+	})
+}

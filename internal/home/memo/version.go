@@ -33,14 +33,15 @@ func (m *Memo) CutHashes() map[int]digest.Hash {
 // say so if that send was stopped just after its handoff.
 func NoteLater(h *home.Home, first, later delivery.ID) error {
 	m, err := Open(h, first)
-	if known := m.Later(); err == nil && !slices.Contains(known, later) {
+	if known := Later(h, first); err == nil && !slices.Contains(known, later) {
 		return m.keep("later", codec.Encode(append(known, later)))
 	}
 	return err
 }
 
-// Later returns the deliveries that [NoteLater] has noted. Any sender may have named this one as an earlier version.
-func (m *Memo) Later() []delivery.ID {
+// Later returns the deliveries that [NoteLater] has noted. Any sender may have named the first as an earlier version.
+func Later(h *home.Home, first delivery.ID) []delivery.ID {
+	m := &Memo{h.WorkPath(Kind, first.String()), first}
 	ids, _ := codec.Decode[[]delivery.ID](m.read("later", record.MaxAttachmentBytes)) // a missing file gives none
 	return ids
 }

@@ -143,8 +143,9 @@ func Rehearse(ctx context.Context, opts Options, trial Trial) error {
 		return err
 	}
 	defer (&session{Options: opts}).localPhase(ctx, "trying the destination")()
-	known := slices.ContainsFunc(trial.Lineage.Earlier(), func(id delivery.ID) bool { return memo.Files(opts.Home, id) != nil })
-	if isOneOfSeveral(trial.Lineage) && !known { // no file can be shown to be an earlier version's
+	others := slices.Concat(trial.Lineage.Earlier(), trial.Lineage.Successors, memo.Later(opts.Home, opts.Delivery))
+	known := slices.ContainsFunc(others, func(id delivery.ID) bool { return memo.Files(opts.Home, id) != nil })
+	if isOneOfSeveral(trial.Lineage) && !known { // no file can be shown to be another version's
 		opts.Consent = opts.Consent.ForUpdate()
 	}
 	err = dest.Try(ctx, opts.Out, list, dest.Options{Tag: opts.Delivery.String(), Consent: opts.Consent, Only: only})

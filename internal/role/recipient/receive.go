@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"baton/internal/core/delivery"
 	"baton/internal/core/fault"
 	"baton/internal/core/record"
 	"baton/internal/engine/download"
@@ -78,6 +79,7 @@ type reception struct {
 	series   *dest.Series           // nil unless [reception.isUpdate]
 	earlier  []*earlier             // the latest first
 	later    []*earlier             // likewise, for a user who goes back
+	laterIDs []delivery.ID          // of those, and of the later versions that the home has not received
 	visited  map[string]fs.FileInfo // see [reception.visit]
 	outdated bool                   // [reception.planOutdated] has found a file
 	rechecks int                    // how often files were checked again because another program changed them

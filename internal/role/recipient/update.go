@@ -101,7 +101,7 @@ func (r *reception) findSeries(ctx context.Context) error {
 }
 
 func (r *reception) findLater(ctx context.Context) error {
-	rec, noted := r.wholeRecord(), r.pkg.memo.Later()
+	rec, noted := r.wholeRecord(), memo.Later(r.Home, r.Delivery)
 	if len(rec.Successors)+len(noted) == 0 {
 		return nil
 	}
@@ -119,7 +119,9 @@ func (r *reception) findLater(ctx context.Context) error {
 	for _, other := range slices.Backward(all) {
 		if other.ID == rec.ID {
 			break
-		} else if e, _ := r.loadEarlier(ctx, other.ID); e != nil { // or else its files stay unproved
+		}
+		r.laterIDs = append(r.laterIDs, other.ID)
+		if e, _ := r.loadEarlier(ctx, other.ID); e != nil { // or else its files stay unproved
 			r.later = append(r.later, e)
 		}
 	}
@@ -264,13 +266,13 @@ func (r *reception) suggestUpdate(ctx context.Context, err error) error {
 	}
 	const yours = "they may be your own: move them away, or give up each with --replace PATH, and run the same command again"
 	check := func(id delivery.ID) string {
-		return fmt.Sprintf("if the folder holds the earlier version, show that with `baton check %s %s`, and run the same command again", id.Short(), printable.Text(r.target()))
+		return fmt.Sprintf("if the folder holds the version that you signed for, show that with `baton check %s %s`, and run the same command again", id.Short(), printable.Text(r.target()))
 	}
-	signed := r.latestSigned(ctx)
-	switch at := slices.IndexFunc(r.earlier, func(e *earlier) bool { return signed != nil && e.ID == signed.ID }); {
-	case signed == nil && len(r.earlier)+len(r.later) == 0 && r.wholeRecord().Version != nil:
+	signed, known := r.latestSigned(ctx), slices.Concat(r.earlier, r.later)
+	switch at := slices.IndexFunc(known, func(e *earlier) bool { return signed != nil && e.ID == signed.ID }); {
+	case signed == nil && len(known) == 0 && r.wholeRecord().Version != nil:
 		return fault.WithHint(err, "you have received no earlier version: receive into another folder; or first receive that version into this one, which compares the files as `baton check` does")
-	case signed == nil, r.isRevokedFrom(signed), at >= 0 && !r.earlier[at].lacksSums():
+	case signed == nil, r.isRevokedFrom(signed), at >= 0 && !known[at].lacksSums():
 		return fault.WithHint(err, yours)
 	case at >= 0:
 		return fault.WithHint(err, check(signed.ID)+"; otherwise "+yours)
@@ -286,11 +288,12 @@ func (r *reception) isRevokedFrom(rec *record.Record) bool {
 	return me.Revoked
 }
 
-// latestSigned returns the latest earlier version that the user has signed for, in any home, or nil.
+// latestSigned returns the latest earlier version that the user has signed for in any home, or else such a later
+// one, or nil.
 func (r *reception) latestSigned(ctx context.Context) *record.Record {
 	ctx, cancel := context.WithTimeout(ctx, lastCallsTimeout)
 	defer cancel()
-	for _, id := range r.wholeRecord().Earlier() {
+	for _, id := range slices.Concat(r.wholeRecord().Earlier(), r.laterIDs) {
 		if rec, _ := r.readVersion(ctx, id); rec != nil { // it is only for a hint
 			if me, _ := rec.Recipient(r.Home.ID()); me.State == record.Complete {
 				return rec
