@@ -1,8 +1,8 @@
 # An update deleted a file of the new version, or one that was put back
 - Rows: A10 of the list at 9f0f77b
-- Scripts: update-deletes-a-file-of-the-new-version, update-deletes-a-restored-file-unsaid, copy-keeps-a-cut-scene, second-folder-keeps-a-cut-scene, killed-update-of-a-second-folder-keeps-a-cut-scene, undeletable-cut-file-stays-for-good, cut-file-stays-for-good-after-check, update-deletes-a-parts-file-unsaid
+- Scripts: update-deletes-a-file-of-the-new-version, update-deletes-a-restored-file-unsaid, copy-keeps-a-cut-scene, used-copy-keeps-a-cut-scene, second-folder-keeps-a-cut-scene, killed-update-of-a-second-folder-keeps-a-cut-scene, undeletable-cut-file-stays-for-good, cut-file-stays-for-good-after-check, update-deletes-a-parts-file-unsaid
 - Tests: TestACutFileStaysOnlyIfTheUserMayHavePutItBack, TestANameThatOpensButIsNotListedIsFoundByItsFile, TestAFolderCanGoBackAVersionAndForwardAgain, TestACutFileGoesIfItHasNeverLeft
-- State: mended
+- State: mended, but for a copy that can't be told from a folder with a restored file
 - Cost: if a version only cuts files, a copy that missed it keeps and names them unless its change times show that they never left
 
 Found by a model that tested updates. On a Shift-JIS share two wave dashes are one name, so the respelled file looked cut, and was deleted after the last check. And a scene that the user had put back was deleted by each later update, which said "0 removed".
@@ -18,3 +18,5 @@ A second model found two more cut files that stayed. What a part had brought was
 After a version that only cuts, a copy that missed it has the very bytes of a folder in which the files were put back, and so it kept them. The bytes are not all the evidence, though. Putting a file back makes or moves it, or a folder above it, and that sets a change time which no program can set back. If all those times lie before the cutting version's handoff, the file has never left, and it goes. A time before the earlier version's handoff shows a wrong clock, and proves nothing. The time of the home's own note of arrival was considered instead, but a restore renews that.
 
 This is used only on ext4, XFS, Btrfs and F2FS, whose change times baton trusts already. Elsewhere, and for a copy that was made after that handoff, nothing tells the two cases apart: a fresh copy of a folder with a restored file is the same in every respect. There the rule holds that such a file stays, and is named.
+
+used-copy-keeps-a-cut-scene shows such a case, as an expected failure: a file was added to the cut file's subfolder. We considered accepting a folder whose change time equals its modification time, as adding a file leaves them. But a folder that is moved back from a backup and then gets a file looks just the same, and its restored file would be deleted.
