@@ -79,18 +79,19 @@ type Record struct {
 	// may depend on it.
 	KeepFrom time.Time
 
-	index     map[identity.ID]int
-	shared    []digest.Hash // the attachments that every party may fetch
-	answer    *Answer
-	signers   map[identity.ID][]int // for which recipients each key signs
-	revoked   map[int][]identity.ID // the keys of the revocations at each Seq
-	edited    time.Time             // the last naming or revocation after the handoff, by the sender's clock
-	granted   time.Duration         // see [Record.Period]
-	census    census
-	lapsed    bool // see [ending]
-	timedOut  bool // see [ending]
-	lastTerms int  // see [Set.lastTerms]
-	straddles bool // see [Record.Straddles]
+	index       map[identity.ID]int
+	shared      []digest.Hash // the attachments that every party may fetch
+	answer      *Answer
+	signers     map[identity.ID][]int // for which recipients each key signs
+	revoked     map[int][]identity.ID // the keys of the revocations at each Seq
+	revokedWhen map[int]time.Time     // their dates
+	edited      time.Time             // the last naming or revocation after the handoff, by the sender's clock
+	granted     time.Duration         // see [Record.Period]
+	census      census
+	lapsed      bool // see [ending]
+	timedOut    bool // see [ending]
+	lastTerms   int  // see [Set.lastTerms]
+	straddles   bool // see [Record.Straddles]
 }
 
 // Amended says which periods an amendment has set, even to the value that they had. The field names are stored.
@@ -273,8 +274,9 @@ func (r *Record) foldLast(it *item) {
 		r.noteEdit(b.Time)
 	case statement.Revoke:
 		if r.noteEdit(b.Time); r.revoked == nil {
-			r.revoked = map[int][]identity.ID{}
+			r.revoked, r.revokedWhen = map[int][]identity.ID{}, map[int]time.Time{}
 		}
+		r.revokedWhen[b.Seq] = latest(r.revokedWhen[b.Seq], Claimed(b.Time))
 		r.revoked[b.Seq] = append(r.revoked[b.Seq], b.Revoked...)
 		for _, id := range b.Revoked {
 			if at, named := r.index[id]; named && r.Recipients[at].namedAt <= b.Seq {
@@ -298,11 +300,8 @@ func (r *Record) noteEdit(at int64) {
 // RevokedAlone reports whether key's line is revoked by a revocation that names nobody else. It needs the whole record.
 func (r *Record) RevokedAlone(key identity.ID) bool {
 	line, named := r.Line(key)
-	own, _ := r.Line(line.Signer())
-	vacancy := Vacancy(own.Team)
-	isVacancy := func(id identity.ID) bool { return id == vacancy }
 	for seq, keys := range r.revoked {
-		if named && line.namedAt <= seq && slices.Contains(keys, key) && r.OnePerson(slices.DeleteFunc(slices.Clone(keys), isVacancy)) {
+		if named && line.namedAt <= seq && slices.Contains(keys, key) && r.OnePerson(keys) {
 			return true
 		}
 	}

@@ -2,29 +2,35 @@ package record
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/core/digest"
 	"baton/internal/core/identity"
 	"baton/internal/core/statement"
 )
 
-// Vacancy returns an id that is nobody's key. Revoking it together with members of a team says that only those
-// people are meant, and not the team.
+// Vacancy returns an id that is nobody's key. Its revocation, at the Seq after one that leaves a team with nobody,
+// says that only those people were meant. Commit 9f0f77b would count it as a person if it had the same Seq.
 func Vacancy(team string) identity.ID { return identity.ID(digest.Sum("vacancy", []byte(team))) }
 
-// TeamRevoked reports whether a team has lost its last member by a revocation that had no [Vacancy]. It needs the
-// whole record.
-func (r *Record) TeamRevoked(team string) bool {
-	if slices.ContainsFunc(r.Recipients, func(line Recipient) bool { return line.Team == team && !line.Revoked }) {
-		return false
+// TeamRevoked returns the Seq and the date of the latest revocation of a team itself: one that has left it with
+// nobody, and has no [Vacancy]. The Seq is 0 if there is none. It needs the whole record.
+func (r *Record) TeamRevoked(team string) (last int, _ time.Time) {
+	members, emptied := map[identity.ID]bool{}, 0
+	for _, line := range r.Recipients {
+		if line.Team != team {
+			continue
+		} else if !line.Revoked {
+			return 0, time.Time{}
+		}
+		members[line.ID], emptied = true, max(emptied, line.RevokedAt)
 	}
-	last := 0
 	for seq, keys := range r.revoked {
-		if slices.ContainsFunc(keys, func(key identity.ID) bool { line, _ := r.Line(key); return line.Team == team }) {
+		if seq >= emptied && slices.ContainsFunc(keys, func(key identity.ID) bool { return members[key] }) && !slices.Contains(r.revoked[seq+1], Vacancy(team)) {
 			last = max(last, seq)
 		}
 	}
-	return !slices.Contains(r.revoked[last], Vacancy(team))
+	return last, r.revokedWhen[last]
 }
 
 // A seat is one person's place in a team.

@@ -144,6 +144,23 @@ func TestATeamOutlastsItsLastMember(t *testing.T) {
 			console.Equal(c, "the houses", standing(c, v2), "carol")
 			ct.Fails(c, c.Try("alice send ./1/film", successor), 1, "you have revoked Sound")
 		},
+		"unless it is named with that member": func(c console.Console) {
+			c.Do("alice revoke", sendFresh(c, "1", "--to carol --to-any Sound=bob").id, "--to-any Sound=bob")
+			ct.Fails(c, c.Try("alice send ./1/film", successor), 1, "you have revoked Sound")
+		},
+		"also once it is let back": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol --to-any Sound=bob,erin").id
+			c.Do("alice revoke", v1, "--to Sound")
+			v2 := sendFresh(c, "2", "--replaces", v1).id
+			for _, edit := range []string{"add " + v2 + " --to-any Sound=dave", "revoke " + v1 + " --to bob"} {
+				time.Sleep(time.Second)
+				c.Do("alice", edit)
+			}
+			v3 := sendFresh(c, "3", "--replaces", v2).id
+			console.Equal(c, "the heirs", standing(c, v3), "Sound carol")
+			c.Do("alice revoke", v1, "--to Sound")
+			console.Equal(c, "the heirs at last", standing(c, sendFresh(c, "4", "--replaces", v3).id), "carol")
+		},
 		"who stays out of it": func(c console.Console) {
 			v1 := sendFresh(c, "1", "--to carol --to-any Sound=bob").id
 			c.Do("alice revoke", v1, "--to bob")

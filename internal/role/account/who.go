@@ -97,7 +97,8 @@ func (a *Account) grouped(who Who) ([]identity.ID, error) {
 }
 
 // Revoke is [sender.Editor.Revoke] in the user's words. A name in People or Lists takes all that it means
-// in the delivery: a contact, a link and a team. A team with no members stands for all of them.
+// in the delivery: a contact, a link and a team. A team with no members, or with all that it has, stands for the
+// team itself.
 func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 	known, err := a.Read(ctx, id, "")
 	if err != nil {
@@ -116,6 +117,15 @@ func (a *Account) Revoke(ctx context.Context, id delivery.ID, who Who) error {
 	}
 	editor := a.Editor()
 	editor.Houses = slices.DeleteFunc(houses, func(name string) bool { return houseKeys(known, name) == nil })
+	for _, team := range who.Teams {
+		name := norm.NFC.String(team.Name)
+		stays := func(line record.Recipient) bool {
+			return line.Team == name && !line.Revoked && !slices.Contains(ids, line.ID)
+		}
+		if !slices.ContainsFunc(known.Recipients, stays) {
+			editor.Houses = append(editor.Houses, name)
+		}
+	}
 	if err := editor.Revoke(ctx, id, ids); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/identity"
@@ -32,16 +33,36 @@ type entry struct {
 
 func (n entry) revocation() revocation { return revocation{n.in.ID, n.ID, n.RevokedAt} }
 
+// ofHouse returns the revocation that bars a revoked entry's link or team, and its date. It is zero if there is none.
+func (n entry) ofHouse() (revocation, time.Time) {
+	if n.Link != "" {
+		return n.revocation(), n.LastRevoked()
+	} else if n.Team != "" {
+		if seq, date := n.in.TeamRevoked(n.Team); seq > 0 {
+			return revocation{n.in.ID, record.Vacancy(n.Team), seq}, date
+		}
+	}
+	return revocation{}, time.Time{}
+}
+
+// revocations returns those of a revoked entry and of its house.
+func (n entry) revocations() []revocation {
+	house, _ := n.ofHouse()
+	return []revocation{n.revocation(), house}
+}
+
 // house returns the name of the entry's link or team, or "".
 func (n entry) house() string { return cmp.Or(n.Link, n.Team) }
 
 // outranks reports whether n, which stands, is the later word.
-func (n entry) outranks(revoked entry) bool { return n.in == revoked.in || n.addedAfter(revoked) }
+func (n entry) outranks(revoked entry) bool {
+	return n.in == revoked.in || n.addedAfter(revoked.LastRevoked())
+}
 
 // addedAfter reports whether the sender has added n since a revocation. Two records have no order but their edits'
 // dates, which come from the record nodes' clocks.
-func (n entry) addedAfter(revoked entry) bool {
-	return n.NamedAt() > recipientsSeq && n.AddedBy == identity.ID{} && n.Added().After(revoked.LastRevoked())
+func (n entry) addedAfter(revoked time.Time) bool {
+	return n.NamedAt() > recipientsSeq && n.AddedBy == identity.ID{} && n.Added().After(revoked)
 }
 
 func (all Series) entries() (standing, revoked []entry) {
@@ -60,7 +81,7 @@ func (all Series) entries() (standing, revoked []entry) {
 func (all Series) revocations() (made []revocation) {
 	_, revoked := all.entries()
 	for _, n := range revoked {
-		made = append(made, n.revocation())
+		made = append(made, n.revocations()...)
 	}
 	return made
 }
@@ -68,7 +89,11 @@ func (all Series) revocations() (made []revocation) {
 // inForce returns the revocations that still bar someone. One that is lifted keeps its name if it is made again.
 func (all Series) inForce() (holding []revocation) {
 	for _, b := range all.bars() {
-		holding = append(holding, b.revocation())
+		by := b.revocation()
+		if b.person == (identity.ID{}) {
+			by, _ = b.ofHouse()
+		}
+		holding = append(holding, by)
 	}
 	return slices.Compact(holding)
 }
@@ -88,14 +113,15 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 		ofPerson[who], ofHouse[house] = append(ofPerson[who], n), append(ofHouse[house], n)
 	}
 	for _, r := range revoked {
-		if slices.Contains(ignored, r.revocation()) {
-			continue
+		var people []identity.ID
+		if !slices.Contains(ignored, r.revocation()) {
+			people = append(people, r.Signer())
 		}
-		people := []identity.ID{r.Signer()}
+		house, date := r.ofHouse()
 		reopens := func(n entry) bool {
-			return n.in == r.in && (n.house() == r.house() || n.NamedAt() > r.RevokedAt) || n.addedAfter(r)
+			return n.in == r.in && (n.house() == r.house() || n.NamedAt() > r.RevokedAt) || n.addedAfter(date)
 		}
-		if r.house() != "" && !slices.ContainsFunc(ofHouse[spelling(r.house())], reopens) && (r.Link != "" || r.in.TeamRevoked(r.Team)) {
+		if house != (revocation{}) && !slices.Contains(ignored, house) && !slices.ContainsFunc(ofHouse[spelling(r.house())], reopens) {
 			bars = append(bars, bar{entry: r})
 			people = append(people, all.ownersOf(r.house())...)
 		}
@@ -110,18 +136,27 @@ func (all Series) bars(ignored ...revocation) (bars []bar) {
 }
 
 // vacancies returns the [record.Vacancy] of each team that has nobody left in known once keys are revoked, unless
-// the team itself is revoked, now or before.
+// the team itself is meant.
 func (e Editor) vacancies(known *record.Record, keys []identity.ID) (ids []identity.ID) {
 	seen := map[string]bool{"": true}
 	for _, key := range keys {
 		line, _ := known.Line(key)
 		stays := func(other record.Recipient) bool { return other.Team == line.Team && spared(keys)(other) }
-		if !seen[line.Team] && !hasHouse(e.Houses, line.Team) && !slices.ContainsFunc(known.Recipients, stays) && !known.TeamRevoked(line.Team) {
+		if !seen[line.Team] && !hasHouse(e.Houses, line.Team) && !slices.ContainsFunc(known.Recipients, stays) {
 			ids = append(ids, record.Vacancy(line.Team))
 		}
 		seen[line.Team] = true
 	}
 	return ids
+}
+
+// isYetToBar reports whether a team is meant, and known has revoked at most its people.
+func (e Editor) isYetToBar(known *record.Record, team string) bool {
+	if !hasHouse(e.Houses, team) {
+		return false
+	}
+	seq, _ := known.TeamRevoked(team)
+	return seq == 0
 }
 
 // ownersOf returns the people who have some version only by the link of a house.

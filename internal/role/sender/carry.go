@@ -108,7 +108,7 @@ func (s *send) unlisted(all Series) (overridden []revocation) {
 	for _, r := range revoked {
 		missed := r.in.Number() < replaced.Number() || hasHouse(s.ToLinks, r.Team) || s.addressees().teamAt(r.Link) >= 0
 		if missed && r.LastRevoked().Before(record.Claimed(s.attempt.terms().Time)) {
-			overridden = append(overridden, r.revocation())
+			overridden = append(overridden, r.revocations()...)
 		}
 	}
 	return overridden
@@ -161,6 +161,9 @@ func (e Editor) renew(ctx context.Context, known *record.Record, all Series, key
 	holding := all.bars()
 	for _, b := range (Series{known}).bars() {
 		meant := slices.Contains(keys, b.ID) || slices.Contains(keys, b.Owner)
+		if b.person == (identity.ID{}) && b.Team != "" {
+			meant = meant && hasHouse(e.Houses, b.Team)
+		}
 		holds := func(other bar) bool { return other.revocation() == b.revocation() && other.person == b.person }
 		if meant && !slices.ContainsFunc(holding, holds) {
 			lifted = append(lifted, b.ID)

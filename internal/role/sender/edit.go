@@ -393,7 +393,7 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 			active = append(active, who)
 		}
 		for _, line := range lines {
-			if !line.Revoked || live && known.open.MayName(line.ID) || hasHouse(e.Houses, line.Team) && !known.TeamRevoked(line.Team) {
+			if !line.Revoked || live && known.open.MayName(line.ID) || e.isYetToBar(known.Record, line.Team) {
 				active = append(active, line.ID)
 			}
 		}
@@ -417,6 +417,8 @@ func (e Editor) shutOut(ctx context.Context, known basis, to []identity.ID) (err
 		recipient, _ := known.Recipient(who)
 		if !recipient.Revoked && slices.Contains(active, recipient.ID) {
 			return overtaken(id, "named "+who.String()+" again")
+		} else if e.isYetToBar(known.Record, recipient.Team) && addresseesOf(known.Record).teamAt(recipient.Team) < 0 {
+			return overtaken(id, "revoked only the people of "+printable.Text(recipient.Team))
 		}
 		if recipient.Collected || recipient.State == record.Complete {
 			e.Progress.Warn(recipient.Signer().String() + " has collected the key already, and revoking can't take it back")
@@ -451,13 +453,16 @@ func (e Editor) now(ctx context.Context) time.Time {
 }
 
 func (e Editor) revoke(ctx context.Context, known *record.Record, next ranking, to []identity.ID) error {
-	to = slices.Concat(e.vacancies(known, to), to)
-	a, parties := known.Admitted, make([]string, len(to))
-	for i, who := range to {
-		parties[i] = who.String()
+	a, vacancies := known.Admitted, e.vacancies(known, to)
+	var parties []string
+	for _, who := range slices.Concat(to, vacancies) {
+		parties = append(parties, who.String())
 	}
 	now := e.now(ctx)
 	revocations, _ := signOnce(e.Home, a.ID, statement.Revoke{}.Kind(), parties, next, func(p *proposal) error {
+		for vacancy := range apart(a, vacancies) {
+			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq + 1, Time: now.UnixMilli(), Revoked: vacancy}))
+		}
 		for revoked := range apart(a, to) {
 			p.Statements = append(p.Statements, sign(e, statement.Revoke{Delivery: a.ID, Seq: p.Seq, Time: now.UnixMilli(), Revoked: revoked}))
 		}
