@@ -20,3 +20,24 @@ Commits 9f0f77b and d47b09c0 ran in turns, three times each, on a quiet machine 
 Only the tiny correction is clearly slower, by about 40 ms. It now lists the sender's deliveries and counts its borrowed lots. The other ranges overlap, but they are so wide that they could hide a cost of tens of percent. The large receive's median is 3.7 s against 1.5 s.
 
 Two costs can't show on loopback with cached files. Each send has at least one more round trip. An update reads each replaced file once more, so a small change to one huge file takes two reads instead of one.
+
+## After the second group of fixes
+
+The same method, at commit f321db67. By then every download took a lease.
+
+| Folder | Command | 9f0f77b | f321db67 |
+|---|---|---|---|
+| 2 GiB in 64 files, 8 rewritten | send | 2698, 2852, 3078 | 2592, 2903, 2790 |
+| | receive | 1108, 1239, 1425 | 1147, 1270, 1305 |
+| | correction | 3538, 2303, 2745 | 2247, 2396, 2908 |
+| | update | 3178, 1578, 1857 | 2281, 1694, 1527 |
+| 200 MiB in 20,480 files, a tenth rewritten | send | 1040, 574, 633 | 674, 768, 774 |
+| | receive | 1476, 1199, 1286 | 1425, 1250, 1404 |
+| | correction | 1055, 1232, 1440 | 1304, 1414, 1495 |
+| | update | 3916, 3413, 4009 | 4050, 3773, 4747 |
+| 20 KiB in 2 files, one rewritten | send | 59, 56, 75 | 65, 57, 74 |
+| | receive | 74, 78, 86 | 85, 71, 89 |
+| | correction | 117, 119, 140 | 200, 167, 210 |
+| | update | 127, 132, 155 | 159, 130, 157 |
+
+The tiny correction now takes 50 to 80 ms more. The update of many files was slower in each turn, by 3 to 18%. The large receive's earlier gap did not show again.

@@ -14,3 +14,4 @@ The place of a hash list had the same blind spot: it was checked against the typ
 A second model found two more ways: the excluded folder is itself a symlink, or is one of several typed paths. A followed symlink is now refused if any step of its chain names something excluded (`TestNoSymlinkIsFollowedThroughWhatIsExcluded`). I did not compare real targets, since excluding one of two symlinks to the same folder is a fair way to send it once.
 
 A third model found that each step was compared as it was spelled. Below a symlink, as `/tmp` is on macOS, the excluded path was not recognised, and the file was sent. Each step is now named by its real folder, and every symlink among the steps is followed in turn (`TestWhatIsExcludedIsKnownByAnyPathToIt`). Writing that test showed a second way: a symlink outside the package that leads to the excluded one.
+The next tester saw that `..` after a symlink was still read as text, so a target is now walked name by name, as the system does.

@@ -13,6 +13,8 @@ Found by a model that read the journal and CI.
 
 **The race detector.** One run of the quick tests reported no race in 121 packages. In `internal/role/recordnode` the test program died of a segmentation fault inside Go's runtime, in a fake-time bubble, after two seconds. We did not trace that, so the detector is not in CI.
 
+**Two tests that failed now and then.** One cut a random link in two, and once in 64 runs the second half began with a dash, and so was a flag. Another reissued a link that inherited a limit of one second, and had to see it unused in that second.
+
 **The independent checker** has its three loosened rules back: for a killed update, a due release and a cancelled lender. It also has wrong clocks, power cuts and a full network now.
 
 **Not looked into:** the one failure of `TestLimitsAndAge`, which passed in every run on busy cores, and a test of a long stall on real disks.

@@ -176,7 +176,7 @@ func TestALinkIsTakenFromAFile(t *testing.T) {
 	fails(north, 2, "cut short", "show", "cut.txt")
 	fails(north, 2, "cut short", "show", link[:120])
 	fails(north, 2, `"out" not set`, "receive", link)
-	fails(north, 2, "received 2", "receive", link[:70], link[70:], "--out", "in")
+	fails(north, 2, "received 2", "receive", link[:70], strings.TrimLeft(link[70:], "-"), "--out", "in")
 	fails(north, 2, "not repeated", "receive", link[:13], "-"+link[13:], "--out", "in")
 	fails(north, 3, "the name of a file", "receive", "missing.txt", "--out", "in")
 	lacks(t, "an error", said, "baton join", link[13:33])

@@ -92,8 +92,7 @@ func (met *sightings) leftOut(path string, mode fs.FileMode) {
 func (met *sightings) passes(path string) string {
 	symlinks := []string{path}
 	for n := 0; n < len(symlinks); n++ {
-		for above := targetOf(symlinks[n]); above != filepath.Dir(above); above = filepath.Dir(above) {
-			step := inRealFolder(above)
+		for _, step := range stepsOf(symlinks[n]) {
 			if met.closed[step] {
 				return step
 			} else if targetOf(step) != "" && !slices.Contains(symlinks, step) {
@@ -102,6 +101,25 @@ func (met *sightings) passes(path string) string {
 		}
 	}
 	return ""
+}
+
+// stepsOf returns the entries that the system passes as it reads a symlink's target, each in its real folder.
+func stepsOf(symlink string) (steps []string) {
+	target, _ := os.Readlink(symlink) // anything else has no steps
+	at := filepath.Dir(symlink)
+	if volume := filepath.VolumeName(target); filepath.IsAbs(target) {
+		at, target = volume+string(filepath.Separator), target[len(volume):]
+	}
+	for name := range strings.SplitSeq(filepath.ToSlash(target), "/") {
+		folder, err := disk.RealPath(at)
+		if err != nil {
+			break
+		}
+		if at = filepath.Join(folder, name); filepath.Base(at) == name {
+			steps = append(steps, at)
+		}
+	}
+	return steps
 }
 
 // inRealFolder resolves the symlinks on a path, except for its last name.

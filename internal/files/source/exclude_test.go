@@ -143,6 +143,7 @@ func TestWhatIsExcludedIsKnownByAnyPathToIt(t *testing.T) {
 		opts   source.Options
 	}{
 		"through an alias above it":     {"../alias/film/private/contracts", source.Options{}},
+		"back out of another symlink":   {"../shelf/../private/contracts", source.Options{}},
 		"through an alias of it":        {"../office/contracts", source.Options{}},
 		"named through an alias itself": {"private/contracts", source.Options{Parts: []string{"alias/film/docs", "alias/film/private"}}},
 	} {
@@ -150,6 +151,7 @@ func TestWhatIsExcludedIsKnownByAnyPathToIt(t *testing.T) {
 			t.Chdir(filepath.Dir(film(t, treetest.Files{
 				"private": treetest.Symlink("../raid"), "../raid/contracts/fees": "x", "docs": treetest.Symlink(c.target),
 				"../alias": treetest.Symlink("."), "../office": treetest.Symlink("film/private"),
+				"reels": treetest.Folder, "../shelf": treetest.Symlink("film/reels"),
 			})))
 			c.opts.Symlinks, c.opts.Exclude = source.FollowSymlinks, []string{"private"}
 			if got := outcome(t, "film", c.opts); !strings.HasPrefix(got, "!") || !strings.Contains(got, "film/docs") {
