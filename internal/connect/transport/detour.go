@@ -221,7 +221,9 @@ func (r *routes) noteDetour() {
 
 // explain returns the one failure that says most, of a dial in which all ways failed.
 func (d detour) explain(direct error, detours []error) error {
-	if i := slices.IndexFunc(detours, func(err error) bool { return errors.Is(err, errProxyFull) }); i >= 0 {
+	if i := slices.IndexFunc(detours, func(err error) bool {
+		return errors.Is(err, errProxyFull) || errors.Is(err, ErrGatewayFull) && d.neverDirect()
+	}); i >= 0 {
 		return detours[i]
 	}
 	shut := errors.Is(direct, errForbidden)

@@ -61,7 +61,9 @@ type Permit struct {
 	Payer identity.ID
 	// Withdrawn is cancelled when the connection must be closed.
 	Withdrawn context.Context //nolint:containedctx // it is a signal, and no call's context
-	Release   func()
+	// Moved is told whenever bytes have passed.
+	Moved   func(fromNode bool)
+	Release func()
 }
 
 // A Gateway passes connections on to nodes, as a middle relay does to those that are attached to it.
@@ -120,7 +122,7 @@ func (g *Gateway) pass(ctx context.Context, stream *Stream) error {
 	}
 	_ = stream.SetDeadline(time.Time{})
 	go node.closeOn(stream.conn.socket.closed) // a write to a frozen node would outlast the caller
-	lane.join(newSocket(stream.conn, new(Line)), node, func() {}, payers...)
+	lane.join(newSocket(stream.conn, new(Line)), node, permit.Moved, payers...)
 	return nil
 }
 

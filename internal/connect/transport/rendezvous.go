@@ -206,7 +206,7 @@ func (d *frontListener) serveNote(ctx context.Context, kind noteKind, conn *secu
 			_ = conn.SetDeadline(time.Time{})
 			d.accepted.splice(conn)
 			go attached.closeOn(conn.socket.closed) // a write to a frozen relay would outlast the caller, and the server
-			b.splices.join(conn.socket, attached, func() { d.accepted.touch(conn) }, payer{account: share.Address(from)})
+			b.splices.join(conn.socket, attached, func(bool) { d.accepted.touch(conn) }, payer{account: share.Address(from)})
 		}
 	}
 	return false

@@ -105,7 +105,7 @@ func TestCallersShareASplicesRateByAddress(t *testing.T) {
 		caller, callerEnd := net.Pipe()
 		attached, attachedEnd := net.Pipe()
 		context.AfterFunc(ctx, func() { _ = caller.Close() })
-		go s.join(newSocket(callerEnd, &got[who]), newSocket(attachedEnd, new(Line)), func() {}, payer{account: share.Address(netip.PrefixFrom(netip.AddrFrom4([4]byte{3: byte(who)}), 32))})
+		go s.join(newSocket(callerEnd, &got[who]), newSocket(attachedEnd, new(Line)), func(bool) {}, payer{account: share.Address(netip.PrefixFrom(netip.AddrFrom4([4]byte{3: byte(who)}), 32))})
 		go io.Copy(io.Discard, caller)                              //nolint:errcheck // it ends with the test
 		go io.Copy(attached, bytes.NewReader(make([]byte, 4*rate))) //nolint:errcheck // likewise
 	}

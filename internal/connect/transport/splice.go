@@ -43,15 +43,15 @@ func newSplices(rate int64) *splices {
 
 // join copies bytes both ways until either end closes, and calls moved after each step. Each step waits for the turn
 // of every payer in payers, which lists the most specific payer first.
-func (s *splices) join(caller, target *socket, moved func(), payers ...payer) {
+func (s *splices) join(caller, target *socket, moved func(fromTarget bool), payers ...payer) {
 	var queues []*queue
 	for _, p := range payers {
 		queues = append(queues, s.count(p, 1))
 		defer s.count(p, -1)
 	}
 	var both sync.WaitGroup
-	both.Go(func() { s.pass(caller, target, queues, moved) })
-	s.pass(target, caller, queues, moved)
+	both.Go(func() { s.pass(caller, target, queues, func() { moved(false) }) })
+	s.pass(target, caller, queues, func() { moved(true) })
 	both.Wait()
 }
 

@@ -27,7 +27,7 @@ func TestSmallMessagesWaitOnlyForTheirOwnBytes(t *testing.T) {
 				t.Cleanup(func() { _ = user.Close() })
 				account := share.Sender(identity.ID{member})
 				running.Go(func() {
-					s.join(newSocket(caller, new(Line)), newSocket(target, new(Line)), func() {}, payer{account, identity.ID{1}}, payer{account: account})
+					s.join(newSocket(caller, new(Line)), newSocket(target, new(Line)), func(bool) {}, payer{account, identity.ID{1}}, payer{account: account})
 				})
 				running.Go(func() { serve(node) })
 				return user

@@ -105,26 +105,26 @@ func (g *gateway) admit(ctx context.Context, caller wire.Caller, from netip.Pref
 	withdrawn, cut := context.WithCancel(permit.Withdrawn)
 	end := func() { cut(); permit.Release() }
 	// The role is a group, so that a caller's own connections to relays can't keep it from the record nodes.
-	vacate, placed := pool.take(cut, account, string(caller.Key[:]), role, string(node[:]))
-	if !placed {
+	place := pool.take(cut, account, string(caller.Key[:]), role, string(node[:]))
+	if place == nil {
 		end()
 		return transport.Permit{}, transport.ErrGatewayFull
 	}
-	return transport.Permit{Addr: addr, Payer: permit.Payer, Withdrawn: withdrawn, Release: func() { vacate(); end() }}, nil
+	return transport.Permit{Addr: addr, Payer: permit.Payer, Withdrawn: withdrawn, Moved: place.moved, Release: func() { pool.release(place); end() }}, nil
 }
 
 // locate returns a node's address and role. A caller whose key has met a refusal learns nothing of relays.
 func (g *gateway) locate(ctx context.Context, node identity.ID, refusal error) (addr, role string, err error) {
 	for _, record := range g.net.Newest().Records {
 		if record.ID == node {
-			return record.Addr, "record", nil
+			return record.Addr, recordRole, nil
 		}
 	}
 	if refusal != nil {
 		return "", "", refusal
 	}
 	addr, err = g.relays.find(ctx, node)
-	return addr, "relay", err
+	return addr, relayRole, err
 }
 
 func (g *gateway) measure(metrics prometheus.Registerer, passage *transport.Gateway) error {
