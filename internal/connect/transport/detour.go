@@ -161,7 +161,10 @@ func (c *Client) connectAnyhow(ctx context.Context, peer network.Peer, protocols
 	}
 	conn, err := race(ctx, ways)
 	if err != nil { // so every way has ended
-		return nil, d.explain(directFailure, failures)
+		if err = d.explain(directFailure, failures); errors.Is(err, ErrGatewayFull) {
+			noteCrowded(ctx, d.openTunnels())
+		}
+		return nil, err
 	}
 	return conn, nil
 }
@@ -183,6 +186,17 @@ func (r *routes) through(g network.Gateway) *tunnels {
 		r.tunnels[g.ID] = &tunnels{open: map[*tunnel]bool{}}
 	}
 	return r.tunnels[g.ID]
+}
+
+func (r *routes) openTunnels() (count int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, ts := range r.tunnels {
+		ts.mu.Lock()
+		count += len(ts.open)
+		ts.mu.Unlock()
+	}
+	return count
 }
 
 // plan returns the gateways to try, in a random order that spreads flows over them, and whether to try them first.

@@ -1,9 +1,14 @@
 package transport
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -12,6 +17,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/roster"
 	"baton/internal/core/signed"
+	"baton/internal/core/wire"
 	"baton/internal/system/sysproxy"
 )
 
@@ -65,5 +71,31 @@ func TestEveryKindOfClientReachesAGatewayThroughTheSystemsProxy(t *testing.T) {
 		if asked.Swap(0) != 1 {
 			t.Errorf("%s did not ask the proxy", name)
 		}
+	}
+}
+
+func TestAFullGatewayIsNamedAndTheTransferIsTold(t *testing.T) {
+	t.Setenv("NO_PROXY", "*")
+	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, addr := identity.NewKey(), listener.Addr().String()
+	n := &network.Network{ID: key.ID(), Private: true}
+	if err := n.TakeGateways(new(signed.Sign(key, n.ID, n.NextGateways([]network.Gateway{{ID: key.ID(), Addr: addr}}, 1)))); err != nil {
+		t.Fatal(err)
+	}
+	full := NewGateway(n, func(context.Context, wire.Caller, netip.Prefix, identity.ID) (Permit, error) {
+		return Permit{}, ErrGatewayFull
+	}, 0, 0)
+	server := Server{Key: key, Line: new(Line), MaxConns: 8, Log: slog.New(slog.DiscardHandler), Streams: func(s *Stream) { full.Serve(t.Context(), s) }}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() { _ = server.Serve(t.Context(), listener) })
+
+	told := false
+	relay := network.Peer{ID: identity.NewKey().ID(), Addr: addr} // where another key answers
+	if _, err = NewUserClient(identity.NewKey(), new(Line), n).Dial(WhenCrowded(t.Context(), func(int) { told = true }), relay); !errors.Is(err, ErrGatewayFull) || !told {
+		t.Errorf("the transfer is told: %t, and the error is %v", told, err)
 	}
 }

@@ -60,16 +60,7 @@ func (p *proxied) Close() error {
 	return p.Conn.Close()
 }
 
-type (
-	closeIdleKey struct{}
-	crowdedKey   struct{}
-)
-
-// WhenCrowded returns a context whose dials call crowded while they wait for room at a proxy. It is told how many
-// connections the proxy allows this process.
-func WhenCrowded(ctx context.Context, crowded func(conns int)) context.Context {
-	return context.WithValue(ctx, crowdedKey{}, crowded)
-}
+type closeIdleKey struct{}
 
 func (r *proxyRoom) change(apply func()) {
 	r.mu.Lock()
@@ -181,9 +172,7 @@ func (r *proxyRoom) report(ctx context.Context, addr string) {
 	noteObstacle(ctx, addr, r.failure())
 	var allowed int
 	r.change(func() { allowed = max(r.most, len(r.open)+r.asking) })
-	if crowded, has := ctx.Value(crowdedKey{}).(func(int)); has {
-		crowded(allowed)
-	}
+	noteCrowded(ctx, allowed)
 }
 
 func (r *proxyRoom) failure() error {

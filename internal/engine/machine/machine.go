@@ -58,7 +58,7 @@ type (
 		Err  error
 	}
 
-	// Crowded says that a dial waits, because a proxy allows the whole program only so many connections.
+	// Crowded says that a proxy or a gateway allows the whole program only so many connections.
 	Crowded struct {
 		News
 		Conns int

@@ -97,7 +97,7 @@ func (s *Scheduler) watchRouter() {
 	s.narrow(open - tuning.CallConns)
 }
 
-// crowded keeps the flows within what a proxy allows, and leaves some of that to the program's calls.
+// crowded keeps the flows within what a proxy or a gateway allows, and leaves some of that to the program's calls.
 func (s *Scheduler) crowded(allowed int) {
 	conns := max(allowed-tuning.CallConns, allowed/2, 1)
 	if conns >= s.config.MaxConns {
