@@ -75,7 +75,7 @@ func (c *Client) ResolveShowing(ctx context.Context, prefix string, seen chan<- 
 	}
 	l.keepHints(ids[0])
 	return c.readBrief(ctx, question{
-		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true, remember: true, began: began,
+		checked: record.NewSet(c.net, ids[0]), nonce: nonce, brief: true, remember: c.shown, began: began,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
 			if reply, err := l.calls[node.ID].wait(ctx); err == nil && slices.Equal(reply.ids, ids) {
 				return reply.shown

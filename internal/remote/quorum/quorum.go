@@ -82,6 +82,7 @@ type common struct {
 	enclosed *cache.Map[digest.Hash, []byte] // attachments that came unasked
 	hints    *cache.Map[delivery.ID, []wire.Hint]
 	shown    *cache.Map[delivery.ID, lastRead]
+	listed   *cache.Map[delivery.ID, lastRead] // see [Batch.Read]
 }
 
 // New returns a client. client must authenticate with key.
@@ -89,7 +90,7 @@ func New(net *network.Network, key *identity.Key, client *transport.Client) *Cli
 	shared := &common{
 		key: key, client: client,
 		enclosed: cache.New[digest.Hash, []byte](len(net.Records)), hints: cache.New[delivery.ID, []wire.Hint](1),
-		shown: cache.New[delivery.ID, lastRead](1),
+		shown: cache.New[delivery.ID, lastRead](1), listed: cache.New[delivery.ID, lastRead](mostListed),
 	}
 	return shared.in(net)
 }

@@ -24,7 +24,7 @@ import (
 func (c *Client) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	c = c.now()
 	last := c.lastRead(id)
-	return c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: true})
+	return c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: c.shown})
 }
 
 // A lastRead caches a read's entries, so that the next read of the delivery need not download or verify them again.
@@ -34,7 +34,10 @@ type lastRead struct {
 }
 
 func (c *Client) lastRead(id delivery.ID) lastRead {
-	if last, ok := c.shown.Get(id); ok {
+	if last, ok := c.listed.Get(id); ok {
+		c.listed.Remove(id)
+		return last
+	} else if last, ok := c.shown.Get(id); ok {
 		return last
 	}
 	return lastRead{checked: record.NewSet(c.net, id)}
@@ -148,8 +151,8 @@ func (c *Client) readBrief(ctx context.Context, q question) (*record.Record, err
 	if q.open != nil {
 		q.open.set = reading.Union()
 	}
-	if q.remember {
-		c.shown.Add(q.checked.ID(), lastRead{v.shown(reading), reading.Union()})
+	if q.remember != nil {
+		q.remember.Add(q.checked.ID(), lastRead{v.shown(reading), reading.Union()})
 	}
 	return reading.Record(), nil
 }

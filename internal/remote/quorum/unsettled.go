@@ -18,7 +18,7 @@ type openEdits struct {
 func (c *Client) ReadToEdit(ctx context.Context, id delivery.ID) (*record.Record, record.Unsettled, error) {
 	c = c.now()
 	last, shown := c.lastRead(id), &openEdits{}
-	known, err := c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: true, open: shown})
+	known, err := c.readBrief(ctx, question{checked: last.checked, nonce: newNonce(), brief: true, have: last.have, remember: c.shown, open: shown})
 	if err != nil {
 		return nil, record.Unsettled{}, err
 	}

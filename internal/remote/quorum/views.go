@@ -14,6 +14,7 @@ import (
 	"baton/internal/core/network"
 	"baton/internal/core/record"
 	"baton/internal/core/wire"
+	"baton/internal/system/cache"
 )
 
 // A question asks for the views of one delivery.
@@ -26,9 +27,9 @@ type question struct {
 	// rough skips the extra work of making sure that a slice's delivery is not delivered.
 	rough bool
 	check bool // see [wire.ReadRequest]
-	// have has entries that views need only name, and remember keeps those shown for the next read.
+	// have has entries that views need only name, and remember, if not nil, keeps those shown for the next read.
 	have     named
-	remember bool
+	remember *cache.Map[delivery.ID, lastRead]
 	open     *openEdits // if not nil, collects the open edits that the views show
 	// early, if not nil, returns the view that a node gave in another call, or nil.
 	early func(context.Context, network.Peer) *wire.ViewReply
@@ -190,6 +191,9 @@ func (v *views) takeAs(ctx context.Context, checked *record.Set, known []record.
 	return reading, sliced, err
 }
 
+// mostListed bounds the records that a client keeps from its batches.
+const mostListed = 64
+
 // A Batch reads many records with one call to each node for every [wire.MaxViews].
 // It is safe for concurrent use.
 type Batch struct {
@@ -219,13 +223,15 @@ func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 
 // Read is like [Client.Read], for one of the batch's ids. A node whose reply failed or
 // left it out is asked for it alone. So is every node, once the batch's epoch is over.
+//
+// The next read of the delivery, such as that for its verdict, need not download or verify these entries again.
 func (b *Batch) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
 	if b.client.now() != b.client {
 		return b.client.Read(ctx, id)
 	}
 	page, place := b.pages[b.places[id]/wire.MaxViews](), b.places[id]%wire.MaxViews
 	return b.client.readBrief(ctx, question{
-		checked: record.NewSet(b.client.net, id), nonce: b.nonce, brief: true,
+		checked: record.NewSet(b.client.net, id), nonce: b.nonce, brief: true, remember: b.client.listed,
 		early: func(ctx context.Context, node network.Peer) *wire.ViewReply {
 			if reply, err := page[node.ID].wait(ctx); err == nil && place < len(reply.Views) {
 				return &reply.Views[place]
