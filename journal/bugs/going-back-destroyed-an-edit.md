@@ -1,7 +1,7 @@
 # Going back to the first version destroyed an edited file
 - Rows: none; found after the list at 9f0f77b
 - Scripts: going-back-destroys-an-edit, going-back-to-the-first-version-has-no-plan, going-back-past-a-missed-version-destroys-an-edit, unused-link-cannot-go-back-a-version, going-back-in-another-home-omits-the-check
-- Tests: TestGoingBackToTheFirstVersionKeepsAnEdit, TestGoingBackPastAMissedVersionKeepsAnEdit, TestAnUnusedLinkCanGoBackAVersion, TestGoingBackInAnotherHomePointsToCheck
+- Tests: TestGoingBackToTheFirstVersionKeepsAnEdit, TestGoingBackPastAMissedVersionKeepsAnEdit, TestGoingBackKeepsAnEditThoughTheFirstVersionIsNotMarkedAsReplaced, TestAnUnusedLinkCanGoBackAVersion, TestGoingBackInAnotherHomePointsToCheck
 - State: mended
 - Cost: once a first version is replaced, repairing any copy of it needs `--replace`. Going back past a missed version reads all file lists in the home. Receiving a later version syncs one more small note
 

@@ -6,10 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"baton"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
+	"baton/internal/lab/kit/memnet"
 	"baton/internal/lab/kit/sample"
 )
 
@@ -274,5 +276,22 @@ func TestAnUnusedLinkCanGoBackAVersion(t *testing.T) {
 		mine := s.receive(s.bob, s.send("--replaces", v1.Delivery, "--to", "bob").id, out).Path
 		s.run(s.bob, []string{"receive", v1.Links[0].Link, "--out", out, "--overwrite"})
 		s.run(s.bob, []string{"check", v1.Delivery, mine})
+	})
+}
+
+func TestGoingBackKeepsAnEditThoughTheFirstVersionIsNotMarkedAsReplaced(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob,carol"), s.TempDir()
+		s.render(frame(5))
+		s.alice.Host.SetLine(memnet.Line{Delay: 200 * time.Millisecond})
+		sending := s.alice.Start(s.Context(), "send", s.reel, "--replaces", v1.id, "--limit", "20kB")
+		v2 := s.awaitUpload()
+		for s.status(s.bob, v2).State == baton.Uploading {
+			time.Sleep(100 * time.Millisecond)
+		}
+		sending.Kill()
+		s.write(filepath.Join(s.receive(s.bob, v2, out).Path, frame(6)), "mine")
+		equal(s, "the mark", s.status(s.bob, v1.id).ReplacedBy, baton.DeliveryID{})
+		ct.Fails(s, s.bob.Run(s.Context(), "receive", v1.id, "--out", out, "--overwrite"), 5, frame(6), "--replace")
 	})
 }
