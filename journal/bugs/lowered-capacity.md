@@ -1,7 +1,7 @@
 # A relay stayed above a lowered capacity
 - Rows: E4 (K24)
-- Scripts: none
-- Tests: TestRelaysHandOnWhatIsAboveALoweredCapacity, TestARelayKeepsWhatNobodyElseCanTakeAboveALoweredCapacity
+- Scripts: unsheddable-lots-leave-a-delivery-short
+- Tests: TestRelaysHandOnWhatIsAboveALoweredCapacity, TestARelayKeepsWhatNobodyElseCanTakeAboveALoweredCapacity, TestCopiesThatNobodyHasRoomForGoOnCounting
 - State: mended, where other relays can take the lots
 - Cost: those deliveries are `short` until their new copies exist. All of the relay's lots of a delivery are copied, though it may keep some
 
@@ -10,4 +10,7 @@ Found by a model that tested the operator's steps. A relay with 12 MB was given 
 A relay may drop a lot only once k others have it, and keepers make no further copy while the relay counts. That seemed to need a new kind of drain. It did not: an overdue holder already answers as draining for single deliveries, so every keeper understands that.
 A relay above its capacity now does the same for enough deliveries to cover the excess. It deletes by the rule for surplus copies, after k others have proved the lot twice, ten minutes apart. Its own copy comes last in that rule's order. Two such relays can't count on each other, since each tells the other that it does not count.
 
-In the test, two of five relays were within their capacity after 30 minutes. A relay hands on no delivery for which there are too few other volunteers, since that would only leave it `short`, and none of format 1, whose copies are never surplus.
+In the test, two of five relays were within their capacity after 30 minutes. A relay hands on no delivery of format 1, whose copies are never surplus.
+
+**The fix caused a wrong answer.** It first asked only whether there were enough other volunteers. A model that tested it lowered all four relays of a network. Nobody had room, all answered as draining, and `status` said "0 copies signed" for good, while a roll call counted three.
+Every ten minutes a relay now works out, lot by lot, whether the others have room for all its lots of a delivery, and answers as draining only if so. Its roll calls give the same answer. Two relays that count on the same room find that out in the next round.

@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,5 +43,20 @@ func TestARelayKeepsWhatNobodyElseCanTakeAboveALoweredCapacity(t *testing.T) {
 		c.Says(c.Do("alice custody", id), "3 copies signed")
 		c.Do("alice cancel", id)
 		c.Await("it is within its capacity", time.Hour, func() bool { return c.Relay(relay.Name).Used <= 2e6 })
+	})
+}
+
+func TestCopiesThatNobodyHasRoomForGoOnCounting(t *testing.T) {
+	console.Play(t, cluster.Options{Relays: 4, Records: 1}, func(c console.Console) {
+		id := c.Send("film", 10e6, "--to bob")
+		for lowered := range slices.Chunk(c.Relays(), 2) {
+			c.Shut(lowered...)
+			for _, relay := range lowered {
+				c.Do("operator relay set --capacity 2MB --dir", relay.Dir)
+			}
+			c.Restart(lowered...)
+			time.Sleep(25 * time.Minute)
+			c.Says(c.Do("alice custody", id), "3 copies signed")
+		}
 	})
 }

@@ -1,10 +1,15 @@
 package relay
 
 import (
+	"context"
+	"maps"
 	"slices"
 
 	"baton/internal/core/delivery"
+	"baton/internal/core/identity"
+	"baton/internal/core/placement"
 	"baton/internal/core/statement"
+	"baton/internal/storage/lotstore"
 )
 
 // overCapacity returns the bytes that the relay holds beyond a capacity that its volunteer has lowered.
@@ -12,12 +17,13 @@ func (r *relay) overCapacity() int64 { return max(0, r.store.Usage().Bytes-r.sto
 
 // chooseShed picks enough deliveries to bring the relay within its capacity. It answers for those as a draining relay
 // does, so their keepers have them copied elsewhere, and [relay.trim] then finds its own copies surplus.
-func (r *relay) chooseShed() {
+func (r *relay) chooseShed(ctx context.Context) {
 	var shed []delivery.ID
+	planned := map[identity.ID]int64{}
 	ids := slices.SortedFunc(slices.Values(r.store.Deliveries()), delivery.Compare) // so that each round picks the same
 	for over := r.overCapacity(); over > 0 && len(ids) > 0; ids = ids[1:] {
 		stored, a, err := r.lotsOf(ids[0])
-		if err != nil || !r.mayTrim(a) || !r.othersCouldHold(a) {
+		if err != nil || !r.mayTrim(a) || !r.othersCouldHold(ctx, a, stored.Signed(), planned) {
 			continue
 		}
 		for _, lot := range stored.Signed() {
@@ -30,13 +36,32 @@ func (r *relay) chooseShed() {
 
 func (r *relay) sheds(id delivery.ID) bool { return slices.Contains(*r.shed.Load(), id) }
 
-// othersCouldHold reports whether there are enough other volunteers for all copies of a delivery.
-func (r *relay) othersCouldHold(a *statement.Admitted) bool {
-	others := map[string]bool{}
-	for _, other := range r.follower.Roster().Within(r.terms(a).Holders).Relays() {
-		if other.ID != r.node.Key.ID() && other.Counts() {
-			others[other.Volunteer] = true
+// othersCouldHold reports whether every one of lots could have all its copies on other relays, beside the bytes that are
+// planned for those already. If so, it adds the new copies to planned.
+func (r *relay) othersCouldHold(ctx context.Context, a *statement.Admitted, lots []*lotstore.Lot, planned map[identity.ID]int64) bool {
+	relays := r.follower.Roster()
+	found, err := r.finder(a).FindLots(ctx, relays, indexes(lots))
+	if err != nil {
+		return false
+	}
+	counter, plan := placement.NewCounter(r.terms(a), relays), maps.Clone(planned)
+	for _, lot := range lots {
+		staying := map[string]bool{}
+		for _, holder := range r.others(found.Of(lot.Index())) {
+			if holder.Relay.Counts() && holder.Relay.Free > 0 { // a holder with no room may be above its capacity too
+				staying[holder.Relay.Volunteer] = true
+			}
+		}
+		for other := range counter.Candidates(lot.Index()) {
+			if len(staying) < a.Copies && !staying[other.Volunteer] && other.Counts() && other.Free-plan[other.ID] >= lot.Bytes() {
+				staying[other.Volunteer] = true
+				plan[other.ID] += lot.Bytes()
+			}
+		}
+		if len(staying) < a.Copies {
+			return false
 		}
 	}
-	return len(others) >= a.Copies
+	maps.Copy(planned, plan)
+	return true
 }

@@ -37,7 +37,7 @@ func (r *relay) trim(ctx context.Context) error {
 				r.metrics.trimmedBytes.Add(float64(lot.Bytes()))
 			}
 		}
-		r.chooseShed()
+		r.chooseShed(ctx)
 		aside = r.setAside(ctx, excess)
 	}
 	return nil
