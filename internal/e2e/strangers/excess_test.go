@@ -44,9 +44,9 @@ func TestASenderIsChargedForCopiesBeyondItsOffer(t *testing.T) {
 }
 
 func TestASenderFarBeyondItsQuotaCannotFillAnOfferThatWasAdmittedBefore(t *testing.T) {
-	console.Play(t, cluster.Options{Relays: 8}, func(c console.Console) {
+	console.Play(t, cluster.Options{Relays: 9}, func(c console.Console) {
 		c.Write("file", 4e6)
-		u := invited(c.T, c.Cluster, "eve", "--quota", "9MB")
+		u := invited(c.T, c.Cluster, "eve", "--quota", "8MB")
 		a, bob := actor(c.T, u), ct.Must(home.Open(c.User("bob").Home))(c).ID()
 		earlier := ct.Must(liar.BankGrant(c.Context(), a, ct.Must(geometry.Plan(100, 1e6))(c)))(c)
 		ct.Check(c, a.Records.Confirm(c.Context(), earlier))

@@ -129,7 +129,7 @@ func (m *Machine) reserve(a *statement.Admitted, order wire.LotOrder, placed del
 	return nil
 }
 
-var errOverdrawn = wire.Full.Refuse("over quota: with the copies that you uploaded beyond those asked for, your deliveries take half as much again as your quota")
+var errOverdrawn = wire.Full.Refuse("over quota: with the copies that you uploaded beyond those asked for, your deliveries take over twice your quota")
 
 // makeRoom charges a new lot to its sender's invite, if it is within its share. A lot that replaces a damaged copy
 // has been charged.
