@@ -22,9 +22,12 @@ func checkStranded(ctx context.Context, operator *authority.Authority, records *
 		return nil
 	}
 	drained, err := records.Drained(ctx)
+	if err != nil {
+		return fault.WithHint(err, "the record nodes must be up and upgraded to tell whether a relay has drained; for one that is stolen or hostile, give --undrained")
+	}
 	undrained := len(slices.DeleteFunc(relays, func(relay network.Serial) bool { return drained[relay] }))
-	if err != nil || undrained == 0 {
-		return err
+	if undrained == 0 {
+		return nil
 	}
 	return fault.WithHint(
 		fault.Usage.Errorf("the record nodes know of no drain by %s of %s, which may hold a delivery's only copies; nobody copies from a withdrawn relay", units.Count(undrained, "relay"), note.Name),

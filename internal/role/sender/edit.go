@@ -490,6 +490,8 @@ func (e Editor) Cancel(ctx context.Context, id delivery.ID) error {
 	err = e.propose(ctx, id, []signed.Message{sign(e, cancellation)}, nil)
 	if err == nil || errors.Is(err, quorum.ErrReleased) { // it may have just ended by itself
 		return e.nameWhatStays(ctx, known)
+	} else if errors.Is(err, quorum.ErrRefused) && known.Appointed(e.Home.ID()) {
+		return fault.WithHint(err, "ask its sender to cancel it")
 	}
 	return err
 }
