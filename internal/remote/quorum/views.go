@@ -200,6 +200,7 @@ type Batch struct {
 	client *Client
 	nonce  custody.Nonce
 	places map[delivery.ID]int
+	read   sync.Map // the ids whose replies are used
 	pages  []func() map[identity.ID]*pending[wire.ViewsReply]
 }
 
@@ -222,11 +223,12 @@ func (c *Client) Batch(ctx context.Context, ids []delivery.ID) *Batch {
 }
 
 // Read is like [Client.Read], for one of the batch's ids. A node whose reply failed or
-// left it out is asked for it alone. So is every node, once the batch's epoch is over.
+// left it out is asked for it alone. So is every node, once the batch's epoch is over, and in a repeated
+// read, since the same replies would fail in the same way.
 //
 // The next read of the delivery, such as that for its verdict, need not download or verify these entries again.
 func (b *Batch) Read(ctx context.Context, id delivery.ID) (*record.Record, error) {
-	if b.client.now() != b.client {
+	if _, again := b.read.LoadOrStore(id, true); again || b.client.now() != b.client {
 		return b.client.Read(ctx, id)
 	}
 	page, place := b.pages[b.places[id]/wire.MaxViews](), b.places[id]%wire.MaxViews

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"baton/internal/connect/transport"
+	"baton/internal/core/delivery"
+	"baton/internal/core/fault"
 	"baton/internal/core/identity"
 	"baton/internal/core/record"
 	"baton/internal/core/signed"
@@ -175,5 +177,20 @@ func TestAnOverruledCancelStaysDeadWhenSheIsNamedAgain(t *testing.T) {
 		}
 		check(t, n.propose(d, d.Name(n.carol)))
 		check(t, remove())
+	})
+}
+
+func TestARepeatedReadOfABatchSeesHerRemoval(t *testing.T) {
+	t.Parallel()
+	inFakeTime(t, func(t *testing.T) {
+		n := startNet(t, netOptions{timers: noGossip})
+		d, dora, remove := n.withDeputy(t)
+		batch := n.as(dora).Batch(t.Context(), []delivery.ID{d.ID})
+		must(batch.Read(t.Context(), d.ID))(t)
+		check(t, remove())
+		time.Sleep(time.Second) // for the node that is not in the quorum
+		if _, err := batch.Read(t.Context(), d.ID); !fault.NotFound.Has(err) {
+			t.Errorf("the read goes by the old replies: %v", err)
+		}
 	})
 }
