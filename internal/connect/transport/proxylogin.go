@@ -25,7 +25,8 @@ const (
 	// A first try may be for a node that is down, so after trialHeadStart the next goes beside it.
 	maxTrials, trialHeadStart = 3, time.Second
 	// maxInDoubt takes the place of maxTrials for a password that has worked, since it may lapse at any moment.
-	maxInDoubt = 6
+	// With more, maxFailures would not leave a try for the end of each pause.
+	maxInDoubt = 4
 	// maxFailures is never exceeded within longestLoginPause, unless the password is proved right in between.
 	maxFailures = 9
 )
@@ -91,13 +92,16 @@ func (l *login) await(ctx context.Context, addr string) (*loginTry, error) {
 	return try, nil
 }
 
-// mostInDoubt returns how many tries may be in doubt with one for addr. The last place is kept for an address that
-// is likely to answer, or else the tries for nodes that are down would take them all. The caller holds l.mu.
+// mostInDoubt returns how many tries may be in doubt with one for addr. So that the tries for nodes that are down
+// don't take every place, an address that has never answered gets only one, and the last is kept for an address that
+// is likely to answer. The caller holds l.mu.
 func (l *login) mostInDoubt(addr string) int {
-	switch {
+	switch asked := slices.ContainsFunc(l.inDoubt, func(t *loginTry) bool { return t.addr == addr }); {
 	case len(l.reached) == 0:
 		return maxTrials
-	case !l.reached[addr] || slices.ContainsFunc(l.inDoubt, func(t *loginTry) bool { return t.addr == addr }):
+	case asked && !l.reached[addr]:
+		return 0
+	case asked || !l.reached[addr]:
 		return maxInDoubt - 1
 	}
 	return maxInDoubt

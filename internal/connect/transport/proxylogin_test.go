@@ -89,6 +89,33 @@ func TestAPasswordThatLapsesFailsTooSeldomToLockAnAccount(t *testing.T) {
 	}
 }
 
+func TestABurstOfRefusalsLeavesTheLaterTries(t *testing.T) {
+	for _, outage := range []time.Duration{10 * time.Second, 90 * time.Second, 9 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLogin(url.UserPassword("ann", "right"))
+			_ = ask(t.Context(), l, 0, func() int { return http.StatusOK })
+			began := time.Now()
+			status := func() int {
+				if time.Since(began) < outage {
+					return http.StatusProxyAuthRequired
+				}
+				return http.StatusOK
+			}
+			var callers sync.WaitGroup
+			for range 20 {
+				callers.Go(func() {
+					for ask(t.Context(), l, time.Millisecond, status) != nil {
+						time.Sleep(time.Second)
+					}
+				})
+			}
+			if callers.Wait(); time.Since(began) > 3*outage {
+				t.Errorf("an outage of %s cost %s", outage, time.Since(began))
+			}
+		})
+	}
+}
+
 func TestNodesThatAreDownDoNotHoldUpALoginThatWorks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, began := newLogin(url.UserPassword("ann", "right")), time.Now()
