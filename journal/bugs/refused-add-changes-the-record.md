@@ -20,3 +20,5 @@ A tester found three gaps in that fix.
 - An `add` and a `cancel` at the same moment gave a release "as delivered", which shows everyone unsigned as revoked. A node now gives that reason only if it holds with the open namings too. Enough voters of every release have voted for any such naming, so the person shows as waiting in a cancelled delivery, as if the `add` had come first.
 
 An edit that a node stored before the end was not overtaken, and takes effect. The command says that it may.
+
+That question to the quorum broke the setup of TestAnInterruptedEditUndoesNoLaterOne, which we had not run. It cut the sender's line once the near node had stored an edit, and by then the far nodes had got it too. Cutting the line after a fixed time failed too. It now stops the command after its votes, and gives the write to one node itself. Its checks are unchanged.

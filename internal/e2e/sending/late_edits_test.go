@@ -1,7 +1,6 @@
 package sending
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +8,8 @@ import (
 
 	"baton/internal/core/delivery"
 	"baton/internal/core/network"
+	"baton/internal/core/record"
+	"baton/internal/core/signed"
 	"baton/internal/core/wire"
 	"baton/internal/lab/cluster"
 	ct "baton/internal/lab/kit/clustertest"
@@ -17,29 +18,36 @@ import (
 	"baton/internal/lab/lies/front"
 )
 
-// loseEdit runs a command of Alice's until its write has reached record-0, and no other node.
+// loseEdit runs a command of Alice's until it has its votes, and gives its write to record-0, and no other node.
 // Both then go away. The result brings record-0 back, and waits until the nodes have merged.
 func loseEdit(c console.Console, id string, args ...string) (nodeReturns func()) {
 	c.Helper()
 	alice, node := ct.Must(front.AsUser(c.User("alice").Home))(c), c.Records()[0]
 	defer alice.Close()
 	peer := alice.Network.Records[slices.IndexFunc(alice.Network.Records, func(p network.Peer) bool { return p.Addr == node.Addr })]
-	view := func() string {
-		reply := ct.Must(front.Ask(c.Context(), alice, peer, wire.RecordView, wire.ReadRequest{Delivery: ct.Must(delivery.ParseID(id))(c)}))(c)
-		return string(ct.Must(json.Marshal(reply.Entries))(c))
-	}
 	time.Sleep(time.Minute) // in which the nodes settle what came before
-	before, laptop := view(), *c.User("alice")
-	laptop.Host = cluster.NewHost()
-	edit := laptop.Start(c.Context(), append(args, id)...)
-	for view() == before {
-		c.Runs(edit)
-		time.Sleep(20 * time.Millisecond)
-	}
-	laptop.Host.CutOff()
-	node.Host.CutOff()
+	edit, _ := stallEdit(c, id, args...)
 	edit.Kill()
+	write := wire.WriteRequest{Delivery: ct.Must(delivery.ParseID(id))(c)}
+	var statements, votes []signed.Message
+	for _, voter := range alice.Network.Records {
+		if open := ct.Must(front.Ask(c.Context(), alice, voter, wire.RecordView, wire.ReadRequest{Delivery: write.Delivery, Open: true}))(c).Open; len(open) > 0 {
+			again := ct.Must(front.Ask(c.Context(), alice, voter, wire.RecordVote, wire.VoteRequest{Delivery: write.Delivery, Proposals: open}))(c)
+			statements, votes = open, append(votes, again.Votes...)
+		}
+	}
+	write.Entries, _ = record.Group(alice.Network, slices.Concat(statements, votes))
+	console.Equal(c, "the statements with a quorum's votes", len(write.Entries), 1)
+	setLines := func(line memnet.Line) {
+		for _, other := range c.Records()[1:] {
+			other.Host.SetLine(line)
+		}
+	}
+	setLines(memnet.Line{Delay: 100 * time.Millisecond}) // so that no merge comes before the cut
+	ct.Must(front.Ask(c.Context(), alice, peer, wire.RecordWrite, write))(c)
+	node.Host.CutOff()
 	c.Kill(node)
+	setLines(memnet.Line{})
 	return func() {
 		node.Host.Reconnect()
 		c.Restart(node)
@@ -49,9 +57,6 @@ func loseEdit(c console.Console, id string, args ...string) (nodeReturns func())
 
 func TestAnInterruptedEditUndoesNoLaterOne(t *testing.T) {
 	console.Play(t, cluster.Options{Relays: 3}, func(c console.Console) {
-		for _, far := range c.Records()[1:] {
-			far.Host.SetLine(memnet.Line{Delay: 100 * time.Millisecond})
-		}
 		const tosses = 8 // since a hash would decide a tie
 		c.Case("an add, and then a revoke", func(c console.Console) {
 			for i := range tosses {
