@@ -1,9 +1,9 @@
 # An inherited pattern missed files that had moved inside the package
 - Rows: new
-- Scripts: inherited-pattern-that-still-matches-sends-moved-files
+- Scripts: inherited-pattern-that-still-matches-sends-moved-files, third-version-sends-moved-files, moved-folder-with-new-files-is-sent, refilled-path-hides-moved-files
 - Tests: TestAnInheritedPatternDoesNotMissFilesThatHaveMoved
 - State: mended
-- Cost: the note of the patterns lists what they left out, and the earlier listing is read once more. A new file with the name of a deleted one makes the send ask for the patterns
+- Cost: the note of the patterns lists what they left out, and the earlier listing is read once more. A new file with the name of an excluded one makes the send ask for the patterns
 
 Found by a model that tested [the inheritance of patterns](inherited-pattern-is-guessed.md). Version 1 left out `office/fees`. The sender renamed `office` to `admin`, and the correction sent the fees, with only a warning.
 
@@ -11,4 +11,6 @@ A typed pattern with a slash is refused if it matches nothing. An inherited one 
 
 My first fix refused a pattern that matched nothing, if its last name fitted a new path. A second model broke it in five ways, such as `*/fees` after one of two episodes had moved. It guessed from the pattern what had been left out.
 
-The send now notes the paths that it leaves out. A correction is refused if one of them is gone, or is of another kind, and a new path has its name. I did not follow files by inode, which a restore or a copy changes. A file that gets another name is sent, as it would be with the pattern typed. So is one that is taken out of an excluded folder, since such a folder is never listed.
+My second noted the paths that were left out, and refused if one was gone and a new path had its name. A third model broke that in three ways: a version in between, new files in the moved folder, and a new folder in the old place.
+
+So the condition is gone. The send notes the names of what it leaves out, and of their folders, and later versions keep them. A new path with such a name is refused. I did not follow files by inode, which a restore or a copy changes. A file that gets another name is sent, as it would be with the pattern typed. So is one that is taken out of an excluded folder, since such a folder is never listed.

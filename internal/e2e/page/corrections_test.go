@@ -1,6 +1,7 @@
 package page
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,7 +64,9 @@ func TestACorrectionOnThePageIsNoMoreOpenThanTheLast(t *testing.T) {
 			ct.Check(m.t, ct.Want("the new version's days", int(status.Seconds/86400), 30))
 		},
 		"more relays for shared data": func(m corrector) {
-			treetest.Write(m.t, m.source, treetest.Files{"film": strings.Repeat("frame", 2e6)})
+			film := make([]byte, 10e6)
+			ct.Must(rand.NewChaCha8([32]byte{}).Read(film))(m.t)
+			treetest.Write(m.t, m.source, treetest.Files{"film": string(film)})
 			first := m.first("--regions", "europe")
 			m.correct(func() {})
 			m.click("Allow more relays")

@@ -114,7 +114,7 @@ func TestAPatternWithASlashIsInheritedOnlyForTheSamePaths(t *testing.T) {
 }
 
 func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
-	// The folder office/fees moves to the path to, or is deleted. Either way the correction has a new file.
+	// The folder office/fees is missing from version 2. In version 3 it may be back at the path to, beside a new one in its old place.
 	story := func(pattern, to string) func(console.Console) {
 		return func(c console.Console) {
 			c.Write("reel/script.pdf", 10)
@@ -123,10 +123,12 @@ func TestAnInheritedPatternDoesNotMissFilesThatHaveMoved(t *testing.T) {
 			v1 := console.Last[baton.Handoff](c, "alice send ./reel --to bob --exclude", pattern).Delivery.String()
 			ct.Check(c, os.RemoveAll(c.Path("reel/office")))
 			c.Write("reel/notes.pdf", 10)
+			v1 = console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1).Delivery.String()
 			again := ""
 			if to != "" {
+				c.Write("reel/office/fees/pay.pdf", 0)
 				c.Write("reel/"+to+"/pay.pdf", 10)
-				ct.Fails(c, c.Try("alice send ./reel --replaces", v1), 2, "reel/"+to, "--no-exclude")
+				ct.Fails(c, c.Try("alice send ./reel --replaces", v1), 2, "may be what it left out", "--no-exclude")
 				again = "--exclude pay.pdf"
 			}
 			files := c.Do("bob show", console.Last[baton.Handoff](c, "alice send ./reel --replaces", v1, again).Delivery.String())

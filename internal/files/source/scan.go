@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,7 +101,7 @@ func locate(path string, opts Options) (*Source, error) {
 		top = listing.Entry{Kind: tree.KindOf(w.parts[0].mode)}
 	}
 	l := &listing.Listing{Name: w.name, Title: opts.Title, Note: opts.Note, Entries: []listing.Entry{top}}
-	s := &Source{listing: l, tree: tree.New(w.top, l), walker: w}
+	s := &Source{listing: l, tree: tree.New(w.top, l), walker: w, omitted: opts.Replaced.omitted()}
 	s.tree.ReadThrough(s.openToRead)
 	return s, nil
 }
@@ -143,7 +142,7 @@ func findParts(path string, parts []string) (w walker, err error) {
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
 	var skipped skipTally
-	met := sightings{matched: map[string]bool{}, closed: map[string]bool{}}
+	met := sightings{matched: map[string]bool{}, closed: map[string]bool{}, sifted: map[string]bool{}}
 	v := visitor{
 		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
@@ -163,10 +162,8 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		skip:    skipped.add,
 		symlink: func(path string) { met.symlinks = append(met.symlinks, path) },
 		shut:    met.leftOut,
-		exclude: func(by exclusions, what Omission) {
-			if !slices.ContainsFunc(by, func(e exclusion) bool { return e.inner.IsName() }) {
-				s.omitted = append(s.omitted, what)
-			}
+		exclude: func(by exclusions, inner string) {
+			s.noteOmitted(met, by, inner)
 			for _, e := range by {
 				met.matched[e.text] = true
 			}

@@ -28,7 +28,7 @@ type Source struct {
 	mounts       []string
 	mounting     digest.Hash // see [mounting]
 	sideData     tree.Problems
-	omitted      []Omission
+	omitted      map[string]bool
 	keptJunk     bool
 
 	volumes   volumes
