@@ -2,7 +2,7 @@
 - Rows: T1, T3, T4, T5
 - Scripts: none
 - Tests: TestReleasedDataOpens, TestReleasedWorkGoesOn, TestReleasedVersionsGoOn, TestUpgradeOfABusyNetworkOfFormat2
-- State: partly: CI has no race detector, and the two old failures are still unexplained
+- State: partly: the race detector leaves out the record node and the whole networks, and the two old failures are still unexplained
 - Cost: 18 MB of stored networks, and more minutes of CI
 
 Found by a model that read the journal and CI.
@@ -11,7 +11,7 @@ Found by a model that read the journal and CI.
 
 **Guards that CI left out.** The 28 long scripts of mended bugs each passed three times at a load of 50 to 170 on 32 cores. Ten that guard against a loss or a wrong answer, and depend on no race, now run in CI.
 
-**The race detector.** One run of the quick tests reported no race in 121 packages. In `internal/role/recordnode` the test program died of a segmentation fault inside Go's runtime, in a fake-time bubble, after two seconds. We did not trace that, so the detector is not in CI.
+**The race detector.** One run of the quick tests reported no race in 121 packages. In `internal/role/recordnode` the test program died of a segmentation fault inside Go's runtime, in a fake-time bubble, after two seconds. The manual already had the cure, which we had missed: one thread. CI now runs the detector that way. The record node's tests had used seven minutes of CPU without ending, so they are left out.
 
 **Two tests that failed now and then.** One cut a random link in two, and once in 64 runs the second half began with a dash, and so was a flag. Another reissued a link that inherited a limit of one second, and had to see it unused in that second.
 

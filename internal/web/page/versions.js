@@ -1,7 +1,7 @@
 // The versions of a package: who has which, and the form for the next one.
 import { me, post } from "./api.js";
 import { badge, card, fill, h, notice, table } from "./dom.js";
-import { called, count, lines, some } from "./format.js";
+import { called, count, lines, order, some } from "./format.js";
 import { ask, field, input, limitField, textarea, tickBox } from "./forms.js";
 import { portableBox, symlinksField, weigher } from "./send.js";
 import { sourcePicker } from "./sources.js";
@@ -19,7 +19,7 @@ const housesOf = (heirs) => ({
 
 // heirsText says who gets a new version of d. The heirs are known once the send has been rehearsed.
 function heirsText(d, heirs) {
-  const names = (who) => h("bdi", who.map((r) => called(d.recipients.find((known) => known.id === r.id) ?? r)).join(", ")), unused = heirs.filter((r) => r.link);
+  const names = (who) => h("bdi", who.map((r) => called(d.recipients.find((known) => known.id === r.id) ?? r)).sort(order).join(", ")), unused = heirs.filter((r) => r.link);
   return ["It goes to ", heirs.length > 0 ? names(heirs) : "this version's recipients", ", and is kept at least as long as this one. Nobody who is revoked gets it. Everyone then sees this one as replaced.",
     unused.length > 0 && [" You must then pass on a new link to ", names(unused), "."]];
 }
