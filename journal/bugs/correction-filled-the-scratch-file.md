@@ -12,3 +12,5 @@ The assembly now works in rounds of a 64th of the pieces, from 8 to 1,024, and t
 In the test the scratch file shrank from 15.7 MB to 1.3 MB. Its first limit was so generous that the old code passed too.
 
 At first only mixed pieces counted towards a round, so that a small correction kept one long download. But a piece that is merely shifted also waits, for the slower of its two holders. That was left as a doubt, until a script paused one holder for eight seconds and filled the disk. Counting every piece would have cut a large correction into thousands of rounds. So a round instead ends where its pieces could take half of the room that the check of space found to spare.
+
+That fix crashed a receive that only compares existing files, since it has made no check of space. The long tests found it. It now has the smallest rounds (TestAPartOfACorrectionCanBeComparedInPlace).

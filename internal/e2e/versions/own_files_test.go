@@ -295,3 +295,14 @@ func TestGoingBackKeepsAnEditThoughTheFirstVersionIsNotMarkedAsReplaced(t *testi
 		ct.Fails(s, s.bob.Run(s.Context(), "receive", v1.id, "--out", out, "--overwrite"), 5, frame(6), "--replace")
 	})
 }
+
+func TestAPartOfACorrectionCanBeComparedInPlace(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		v1, out := s.send("--to", "bob"), s.TempDir()
+		s.correct()
+		v2 := s.send("--replaces", v1.id)
+		for range 2 {
+			s.run(s.bob, []string{"receive", v2.id, "--out", out, "--only", frame(5)})
+		}
+	})
+}

@@ -194,7 +194,13 @@ var errNotEnough = errors.New("not enough")
 func LacksRoom(err error) bool { return errors.Is(err, errNotEnough) || isFull(err) }
 
 // SpareBytes returns the room that the drive had beyond the package and [Options.Scratch], when d was made writable.
-func (d *Dest) SpareBytes() int64 { return d.stage.spareBytes }
+// It is zero for an existing package, whose room was not checked.
+func (d *Dest) SpareBytes() int64 {
+	if d.Existing() {
+		return 0
+	}
+	return d.stage.spareBytes
+}
 
 // checkSpace fails if the package does not fit beside need. It counts each file in whole blocks and at its full length, since
 // holes are written out. A file that is in place counts only if it may be replaced, and not in an update, where
