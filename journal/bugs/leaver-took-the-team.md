@@ -12,3 +12,5 @@ A revocation of people that empties a team now also revokes an id made from the 
 We first thought of marking the revoked team instead. But then a team that 9f0f77b has revoked would pass with new members. As it is, every doubt falls on the side of refusing: a team is barred if 9f0f77b emptied it, or two commands at once did, or a revocation came before the send had named the member. A new field would have needed upgraded record nodes for a `revoke`.
 
 The next model found three faults in our first form. The mark had the revocation's own seq, so a deputy on 9f0f77b counted it as a second person, and her group brought the leaver back. It now has the next seq. `revoke --to-any` with all of a team's members spared the team, and now bars it. And a team's bar was dated by each member's last revocation, so revoking a former member barred a team that had been let back. The team's revocation now has its own seq and date.
+
+It also saw that a used link, which is a team of one in later versions, was no longer barred with its owner. Such a team gets no mark.

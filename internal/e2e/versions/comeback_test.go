@@ -148,6 +148,13 @@ func TestATeamOutlastsItsLastMember(t *testing.T) {
 			c.Do("alice revoke", sendFresh(c, "1", "--to carol --to-any Sound=bob").id, "--to-any Sound=bob")
 			ct.Fails(c, c.Try("alice send ./1/film", successor), 1, "you have revoked Sound")
 		},
+		"unless it stands for that member's link": func(c console.Console) {
+			v1 := sendFresh(c, "1", "--to carol --to-link North")
+			c.Receives("bob", v1.Links[0].Secret, "1/film")
+			v2 := sendFresh(c, "2", "--replaces", v1.id).id
+			c.Do("alice revoke", v2, "--to bob")
+			ct.Fails(c, c.Try("alice send ./2/film --to-link North --replaces", v2), 1, "you have revoked North")
+		},
 		"also once it is let back": func(c console.Console) {
 			v1 := sendFresh(c, "1", "--to carol --to-any Sound=bob,erin").id
 			c.Do("alice revoke", v1, "--to Sound")

@@ -150,6 +150,18 @@ func (e Editor) vacancies(known *record.Record, keys []identity.ID) (ids []ident
 	return ids
 }
 
+// linkHouses returns the teams that keys leave with nobody, and that stand for a link which one of keys has used.
+// Revoking a link's owner revokes the house, whichever version it is done in.
+func (e Editor) linkHouses(all Series, known *record.Record, keys []identity.ID) (houses []string) {
+	emptied := e.vacancies(known, keys)
+	for _, key := range keys {
+		if line, _ := known.Line(key); slices.Contains(emptied, record.Vacancy(line.Team)) && slices.Contains(all.ownersOf(line.Team), key) {
+			houses = append(houses, line.Team)
+		}
+	}
+	return houses
+}
+
 // isYetToBar reports whether a team is meant, and known has revoked at most its people.
 func (e Editor) isYetToBar(known *record.Record, team string) bool {
 	if !hasHouse(e.Houses, team) {

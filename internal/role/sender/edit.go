@@ -371,7 +371,9 @@ func (e Editor) Revoke(ctx context.Context, id delivery.ID, to []identity.ID) er
 	before, err := progress.Await(ctx, e.Progress, func() ([]*record.Record, error) { return e.Records.Series(ctx, known.Record) })
 	if err != nil {
 		return err
-	} else if err = e.shutOut(ctx, known, once.To); err == nil {
+	}
+	e.Houses = slices.Concat(e.Houses, e.linkHouses(before, known.Record, once.To))
+	if err = e.shutOut(ctx, known, once.To); err == nil {
 		return e.carryOver(ctx, known.Record, before, once.To)
 	} else if !known.Ended() {
 		return err

@@ -34,7 +34,12 @@ func (s *send) keepTerms() {
 	s.setTerms(*s.asked)
 	now, then, amended := s.termsFor(s.last.attempt), s.last.attempt.asked(), s.keptAmendments()
 	if now.Holders.Key() == then.Holders.Key() {
-		s.Holders = s.last.Holders
+		if len(s.last.Holders.Regions) > 0 { // else commit 9f0f77b may have dropped an inherited list
+			s.Holders.Regions = s.last.Holders.Regions
+		}
+		if len(s.last.Holders.Volunteers) > 0 {
+			s.Holders.Volunteers = s.last.Holders.Volunteers
+		}
 	}
 	s.asked.Expires, s.asked.Keep = longerExpiry(s.Expires, now.Expires), max(s.Keep, now.Keep) // an inherited period only grows
 	s.Expires, s.Keep = s.asked.Expires, s.asked.Keep
