@@ -32,12 +32,16 @@ var (
 
 // sendWith sends the reel to bob, with options that no command has.
 func (s *studio) sendWith(o sender.Options) delivery.ID {
+	sent := ct.Must(s.trySendWith(o))(s)
+	equal(s, "safe", sent.Safe, true)
+	return sent.Delivery
+}
+
+func (s *studio) trySendWith(o sender.Options) (sender.Result, error) {
 	o.Home, o.To = ct.Must(home.Open(s.alice.Home))(s), []identity.ID{ct.Must(home.Open(s.bob.Home))(s).ID()}
 	o.Client, o.Progress, o.Path, o.Copies = front.NewClient(o.Home.Key), progress.New(func(warning string) { s.Log(warning) }), s.reel, 3
 	defer o.Client.Close()
-	sent := ct.Must(sender.Send(s.alice.Context(s.Context()), o))(s)
-	equal(s, "safe", sent.Safe, true)
-	return sent.Delivery
+	return sender.Send(s.alice.Context(s.Context()), o)
 }
 
 // sendInLots sends the reel in lots of one piece.

@@ -88,3 +88,13 @@ func TestACorrectionThatIsHandedOffEndsWellThoughNobodyIsLeft(t *testing.T) {
 		equal(s, "the delivery that is reported", s.sendWith(sender.Options{Replaces: v1, Resume: v2}), v2)
 	})
 }
+
+func TestASendThatIsPausedPastItsExpiryMakesNoSecondDelivery(t *testing.T) {
+	ct.Quick(t)
+	inStudio(t, func(s *studio) {
+		_, err := s.trySendWith(sender.Options{Expires: 15 * time.Second, Noted: func(sender.Result) { time.Sleep(30 * time.Second) }})
+		if err == nil || !strings.Contains(err.Error(), "has expired") {
+			s.Fatalf("the send ends with %v, want that its delivery has expired", err)
+		}
+	})
+}

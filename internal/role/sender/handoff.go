@@ -99,7 +99,7 @@ func (s *send) explainEnd(ctx context.Context, cause error) (Result, error) {
 		return Result{}, fmt.Errorf("delivery %s was cancelled", known.ID.Short())
 	case record.Expired:
 		if known.Certificate != nil {
-			return Result{}, fmt.Errorf("delivery %s has expired", known.ID.Short())
+			return Result{}, errExpired(known.ID)
 		}
 		return Result{}, s.pass(known, "was dropped after the sender's long silence")
 	default:

@@ -50,6 +50,9 @@ func (s *send) resumeFinished(ctx context.Context) (_ Result, finished bool, _ e
 	case s.mayBeCancelled(known.ID):
 		return Result{}, false, mayBeCancelled(known.ID)
 	case known.State == record.Expired || s.inLeaseExtension(ctx, known):
+		if s.recounts {
+			return Result{}, false, errExpired(known.ID)
+		}
 		return Result{}, false, nil
 	case s.attempt == nil || s.attempt.id() != known.ID:
 		return Result{}, false, errResumesOther(known.ID, "is not one that this home has sent of these paths to these recipients")
@@ -72,6 +75,8 @@ func (s *send) resumeFinished(ctx context.Context) (_ Result, finished bool, _ e
 	s.earlier, s.Again = known, false // it has made its delivery
 	return s.awaitCopies(ctx, known)
 }
+
+func errExpired(id delivery.ID) error { return errors.New("delivery " + id.Short() + " has expired") }
 
 func errResumesOther(id delivery.ID, how string) error {
 	return fault.WithHint(fault.Usage.Errorf("delivery %s, which was to be resumed, %s", id.Short(), how), "send without resuming it")

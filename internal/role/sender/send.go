@@ -94,6 +94,7 @@ type Options struct {
 	Plan func(listingBytes, contentBytes int64) (geometry.Geometry, error)
 
 	link     *uploadLink    // see [Options.ByLink]
+	recounts bool           // the send has its delivery, and only counts the copies again
 	inherits bool           // the recipients are those of Replaces
 	stated   stated         // is set by [Editor.Inherit]
 	replaced *record.Record // as [Editor.Inherit] has read it
@@ -189,7 +190,7 @@ func Send(ctx context.Context, opts Options) (Result, error) {
 		opts.Noted(result)
 	}
 	first := result
-	opts.Resume, opts.Hashed = first.Delivery, nil
+	opts.Resume, opts.Hashed, opts.recounts = first.Delivery, nil, true
 	for err == nil && result.Safe && wait.Since(result.lapses) > 0 { // a pause, or a slow disk under the home, has outdated the receipts
 		if result, err = sendOnce(ctx, opts); result.Delivery == first.Delivery {
 			result.Repeated = first.Repeated
@@ -364,7 +365,7 @@ func (s *send) conclude(ctx context.Context) (Result, error) {
 	if err := s.listHashes(ctx, result); err != nil {
 		return result, err
 	}
-	s.Resume, s.own = result.Delivery, []*attempt{s.attempt}
+	s.Resume, s.own, s.recounts = result.Delivery, []*attempt{s.attempt}, true
 	recounted, err := s.deliver(ctx)
 	recounted.Repeated = result.Repeated
 	return recounted, err
