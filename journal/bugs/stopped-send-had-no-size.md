@@ -2,7 +2,7 @@
 - Rows: new
 - Scripts: stopped-send-is-listed-as-empty
 - Tests: TestNothingIsAssumedOfASendThatHasOnlyMadeItsOffer
-- State: mended
+- State: partly: `proof`, `report` and events still say 0 (proof-of-a-stopped-send-is-empty)
 - Cost: in another home of the sender, such a delivery has no `bytes` in JSON, and 0 in Go
 
 A model's independent checker found it, and [an earlier fix](unfinished-correction-misleads.md) had caused it. A bare offer may have the size of a correction's changes, so we showed no size for any. The text said `unknown`, but JSON said `bytes: 0`, and we had narrowed the manual to match.

@@ -77,7 +77,6 @@ type sightings struct {
 	matched            map[string]bool // the text of each pattern that has matched
 	symlinks, excluded []string        // the real paths of all symlinks, and of the folders that were left out
 	closed             map[string]bool // the paths of the folders and symlinks that were left out
-	sifted             map[string]bool // the folders, below the top, in which a pattern with a slash has matched
 }
 
 func (met *sightings) leftOut(path string, mode fs.FileMode) {
@@ -148,7 +147,7 @@ func (s *Source) checkFollowed(met *sightings) error {
 
 // checkExclusions refuses a pattern that does not leave out what the user may have meant.
 func (s *Source) checkExclusions(ctx context.Context, met sightings, opts Options) error {
-	if err := s.checkNotMoved(met, opts.Replaced); err != nil {
+	if err := s.checkNotMoved(opts.Replaced); err != nil {
 		return err
 	}
 	w := s.walker

@@ -20,15 +20,19 @@ type Replaced struct {
 	Omitted []string         // see [Source.Omitted]
 }
 
-// Omitted returns the names, in lower case, of the entries that were left out only because of where they lie, and of
-// their folders. It includes those of [Options.Replaced].
+// Omitted returns the names, in lower case, of the entries that were left out only because of where they lie. For
+// each it also has its folder's name with the pattern's last step, as in "audio/*.tmp". It includes those of
+// [Options.Replaced].
 func (s *Source) Omitted() []string { return slices.Sorted(maps.Keys(s.omitted)) }
 
-func (s *Source) noteOmitted(met sightings, by exclusions, inner string) {
-	if !slices.ContainsFunc(by, func(e exclusion) bool { return e.inner.IsName() }) {
-		met.sifted[path.Dir(inner)] = true
-		inner = strings.ToLower(inner)
-		s.omitted[path.Base(inner)], s.omitted[path.Base(path.Dir(inner))] = true, true
+func (s *Source) noteOmitted(by exclusions, inner string) {
+	if slices.ContainsFunc(by, func(e exclusion) bool { return e.inner.IsName() }) {
+		return
+	}
+	inner = strings.ToLower(inner)
+	s.omitted[path.Base(inner)] = true
+	for _, e := range by {
+		s.omitted[path.Base(path.Dir(inner))+"/"+path.Base(e.inner.String())] = true
 	}
 }
 
@@ -41,14 +45,27 @@ func (r Replaced) omitted() map[string]bool {
 }
 
 // checkNotMoved refuses a path that is new in this version, if it has a name that earlier ones have omitted. A
-// folder in which a pattern still matches has not moved out of its reach.
-func (s *Source) checkNotMoved(met sightings, earlier Replaced) error {
-	names := earlier.omitted()
-	for i := 1; i < len(s.listing.Entries) && len(names) > 0; i++ {
-		if names[strings.ToLower(s.listing.Entries[i].Name)] && !met.sifted[s.listing.Inner(i)] && !has(earlier.Files, s.listing.Inner(i)) {
-			return fault.WithHint(fault.Usage.Errorf("%s was not in the earlier version, and by its name may be what it left out", printable.Text(s.listing.Path(i))),
-				"give the patterns for this version with --exclude, or add --no-exclude to send every file")
+// folder to which the pattern's last step still applies has not moved out of its reach.
+func (s *Source) checkNotMoved(earlier Replaced) error {
+	steps := map[string][]string{}
+	for _, omitted := range earlier.Omitted {
+		name, step, _ := strings.Cut(omitted, "/")
+		steps[name] = append(steps[name], step)
+	}
+	for i := 1; i < len(s.listing.Entries) && len(steps) > 0; i++ {
+		for _, step := range steps[strings.ToLower(s.listing.Entries[i].Name)] {
+			if inner := s.listing.Inner(i); !has(earlier.Files, inner) && !s.walker.exclude.apply(step, inner) {
+				return fault.WithHint(fault.Usage.Errorf("%s was not in the earlier version, and by its name may be what it left out", printable.Text(s.listing.Path(i))),
+					"give the patterns for this version with --exclude, or add --no-exclude to send every file")
+			}
 		}
 	}
 	return nil
+}
+
+// apply reports whether a pattern ends with step inside a folder below the top.
+func (all exclusions) apply(step, folder string) bool {
+	return slices.ContainsFunc(all, func(e exclusion) bool {
+		return slices.ContainsFunc(e.inner.Below(folder, false), func(rest listing.Pattern) bool { return strings.TrimPrefix(rest.String(), "**/") == step })
+	})
 }

@@ -142,7 +142,7 @@ func findParts(path string, parts []string) (w walker, err error) {
 func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Problems) error {
 	l := s.listing
 	var skipped skipTally
-	met := sightings{matched: map[string]bool{}, closed: map[string]bool{}, sifted: map[string]bool{}}
+	met := sightings{matched: map[string]bool{}, closed: map[string]bool{}}
 	v := visitor{
 		entry: func(e listing.Entry, followed string) error {
 			if len(l.Entries) == listing.MaxEntries {
@@ -163,7 +163,7 @@ func (s *Source) findNames(ctx context.Context, opts Options, problems *tree.Pro
 		symlink: func(path string) { met.symlinks = append(met.symlinks, path) },
 		shut:    met.leftOut,
 		exclude: func(by exclusions, inner string) {
-			s.noteOmitted(met, by, inner)
+			s.noteOmitted(by, inner)
 			for _, e := range by {
 				met.matched[e.text] = true
 			}
